@@ -1,0 +1,16 @@
+//! The requests and replies of a node's public interface. The JSON of the HTTP API is these types.
+
+mod error;
+mod reply;
+mod request;
+
+pub use error::{ApiError, ErrorCode};
+pub use reply::*;
+pub use request::*;
+
+/// The longest text of a command or event, in bytes of UTF-8.
+pub const TEXT_BYTES_MAX: usize = 1000;
+/// The longest `kind` of an event, in bytes of UTF-8.
+pub const KIND_BYTES_MAX: usize = 32;
+/// The longest that `wait` holds a read, in seconds.
+pub const WAIT_S_MAX: f64 = 300.0;

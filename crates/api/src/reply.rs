@@ -1,0 +1,286 @@
+//! What nodes answer.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Answer, Capabilities, CommandKind, EventClass, Placement, Position, Readings};
+
+/// The answer to a [`Request`](crate::Request). Over HTTP, the body is the value inside.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reply {
+    Status(Status),
+    Emitted(Emitted),
+    Events(Events),
+    Capabilities(Capabilities),
+    Placed(Placement),
+    Roster(Roster),
+    Positions(Positions),
+    Summary(Summary),
+    Issued(Issued),
+    Cancelled(Command),
+    Commands(Commands),
+    RollCall(RollCall),
+    Inbox(Inbox),
+    Answered(Answered),
+    Revisions(Revisions),
+}
+
+fn is_false(flag: &bool) -> bool {
+    !flag
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeState {
+    CatchingUp,
+    Ready,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    pub node: String,
+    pub tier: String,
+    pub parent: Option<String>,
+    pub state: NodeState,
+    pub links: Vec<LinkStatus>,
+    pub counters: BTreeMap<String, u64>,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct LinkStatus {
+    pub peer: String,
+    pub up: bool,
+    /// `parent`, `child` or `spare`.
+    pub role: String,
+    /// Since the peer was last heard.
+    pub silent_ms: Option<u64>,
+    pub rtt_ms: Option<u64>,
+    /// The share of recent frames lost towards the peer.
+    pub loss_out: f64,
+    /// The share of recent frames lost from the peer.
+    pub loss_in: f64,
+    /// Air bytes, headers included.
+    pub sent_bytes: u64,
+    pub received_bytes: u64,
+}
+
+/// Each start of a device opens one log for each class. Numbers count from 1 in each log.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Emitted {
+    pub id: String,
+    pub log: String,
+    pub number: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Extremes {
+    pub min: f64,
+    pub max: f64,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Event {
+    pub id: String,
+    pub origin: String,
+    pub class: EventClass,
+    pub log: String,
+    pub first: u64,
+    pub last: u64,
+    /// Whether this is one event exactly as it was saved. Otherwise it is coarsened, and may be rounded.
+    pub whole: bool,
+    /// Of event `last`; null if this node can't know.
+    pub age_ms: Option<u64>,
+    pub position: Option<Position>,
+    /// If coarsened, the newest of each as of `last`.
+    pub readings: Readings,
+    /// If coarsened, bounds that cover the events folded away: the worst gust and the lowest humidity.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub extremes: BTreeMap<String, Extremes>,
+    pub kind: Option<String>,
+    pub text: Option<String>,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Events {
+    pub events: Vec<Event>,
+    pub next: String,
+    /// Whether the node holds more to look through after `next`. A page may be empty and still have more.
+    pub more: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Member {
+    pub device: String,
+    pub crew: String,
+    pub present: bool,
+    pub capabilities: Capabilities,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roster {
+    pub unit: String,
+    /// Covers the members, their crews, presence and capabilities.
+    pub digest: String,
+    pub members: Vec<Member>,
+    #[serde(default, skip_serializing_if = "is_false")]
+    pub stale: bool,
+}
+
+/// A GeoJSON feature collection.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "type", rename = "FeatureCollection")]
+pub struct Positions {
+    pub features: Vec<Feature>,
+    #[serde(default, skip_serializing_if = "is_false")]
+    pub stale: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "type")]
+pub struct Feature {
+    pub geometry: Point,
+    pub properties: Sighting,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "type")]
+pub struct Point {
+    /// Longitude, then latitude.
+    pub coordinates: [f64; 2],
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Sighting {
+    pub device: String,
+    /// Of the position; null if this node can't know.
+    pub age_ms: Option<u64>,
+    pub readings: Readings,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct ReadingSummary {
+    pub count: u64,
+    pub sum: f64,
+    pub min: f64,
+    pub max: f64,
+}
+
+/// Totals of zero, and readings that no member has, are left out.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Summary {
+    pub unit: String,
+    pub age_ms: Option<u64>,
+    pub oldest_ms: Option<u64>,
+    pub devices: u64,
+    pub present: u64,
+    /// Over all members, present or not.
+    pub capabilities: Capabilities,
+    pub events: u64,
+    pub readings: BTreeMap<String, ReadingSummary>,
+    pub roster_digest: String,
+    /// Covers the standing commands whose target is this unit, a unit below it, or a device in it.
+    pub commands_digest: String,
+    #[serde(default, skip_serializing_if = "is_false")]
+    pub stale: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Issued {
+    pub id: String,
+    pub issuer: String,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum CommandState {
+    Standing,
+    Cancelled,
+    Expired,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Command {
+    pub id: String,
+    pub issuer: String,
+    pub kind: CommandKind,
+    pub target: String,
+    pub text: String,
+    pub to: Option<String>,
+    pub state: CommandState,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commands {
+    pub commands: Vec<Command>,
+    #[serde(default, skip_serializing_if = "is_false")]
+    pub stale: bool,
+}
+
+/// `targets` is `applied` plus `pending` plus `left`. Those who answered count as applied too.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RollCall {
+    #[serde(flatten)]
+    pub command: Command,
+    pub targets: u64,
+    pub applied: u64,
+    pub accepted: u64,
+    pub unable: Vec<String>,
+    pub pending: Vec<String>,
+    pub left: Vec<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub applied_names: Option<Vec<String>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub accepted_names: Option<Vec<String>>,
+    pub next: String,
+    #[serde(default, skip_serializing_if = "is_false")]
+    pub stale: bool,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum EntryType {
+    Applied,
+    Repeat,
+    Cancelled,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InboxEntry {
+    #[serde(rename = "type")]
+    pub entry_type: EntryType,
+    pub id: String,
+    pub issuer: String,
+    pub kind: CommandKind,
+    pub text: String,
+    pub to: Option<String>,
+}
+
+/// A cursor that this disk never gave out (it was replaced or restored) reads from the last entry that both share.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Inbox {
+    pub entries: Vec<InboxEntry>,
+    pub next: String,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Answered {
+    pub id: String,
+    pub reply: Answer,
+}
+
+/// Each number grows when that part of the picture changes. They start again when `boot` changes.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revisions {
+    pub boot: String,
+    pub status: u64,
+    pub roster: u64,
+    /// Positions and readings, and with them the summaries.
+    pub readings: u64,
+    pub commands: u64,
+    pub roll_calls: u64,
+    pub events: u64,
+    pub inbox: u64,
+    pub next: String,
+}

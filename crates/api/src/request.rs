@@ -1,0 +1,174 @@
+//! What clients ask.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+/// One call. `key` is the `Idempotency-Key` header.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Request {
+    /// `GET /v1/status`
+    Status,
+    /// `POST /v1/events`
+    Emit { event: NewEvent, key: Option<String> },
+    /// `GET /v1/events`
+    Events(EventsQuery),
+    /// `PUT /v1/capabilities`
+    SetCapabilities(Capabilities),
+    /// `PUT /v1/placement`
+    Place(Placement),
+    /// `GET /v1/roster`
+    Roster(UnitQuery),
+    /// `GET /v1/positions`
+    Positions(UnitQuery),
+    /// `GET /v1/summary`
+    Summary(UnitQuery),
+    /// `POST /v1/commands`
+    Issue { command: NewCommand, key: Option<String> },
+    /// `POST /v1/commands/{id}/cancel`
+    Cancel { id: String, key: Option<String> },
+    /// `GET /v1/commands`
+    Commands(CommandsQuery),
+    /// `GET /v1/commands/{id}`
+    RollCall { id: String, query: RollCallQuery },
+    /// `GET /v1/inbox`
+    Inbox(CursorQuery),
+    /// `POST /v1/commands/{id}/reply`
+    Answer { id: String, answer: NewAnswer, key: Option<String> },
+    /// What drives `GET /v1/stream`: how often each part of the node's picture has changed.
+    Revisions(CursorQuery),
+}
+
+pub type Capabilities = BTreeMap<String, i64>;
+pub type Readings = BTreeMap<String, f64>;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum EventClass {
+    Telemetry,
+    Critical,
+}
+
+/// Degrees, kept to 0.00001.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Position {
+    pub lat: f64,
+    pub lon: f64,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewEvent {
+    pub class: EventClass,
+    pub position: Option<Position>,
+    #[serde(default)]
+    pub readings: Readings,
+    pub kind: Option<String>,
+    pub text: Option<String>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Placement {
+    pub crew: String,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum CommandKind {
+    Evacuate,
+    Reassign,
+    Notice,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewCommand {
+    pub kind: CommandKind,
+    pub target: String,
+    #[serde(default)]
+    pub text: String,
+    /// The crew to join, for `reassign`.
+    pub to: Option<String>,
+    /// Without it, the command stands until cancelled.
+    pub expires_s: Option<u32>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Answer {
+    Accepted,
+    Unable,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NewAnswer {
+    pub reply: Answer,
+}
+
+/// `stale=ok`: answer with what the node has, even while it is catching up.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Stale {
+    Ok,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct UnitQuery {
+    /// By default the node itself, or a device's crew.
+    pub unit: Option<String>,
+    pub stale: Option<Stale>,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum StateFilter {
+    #[default]
+    Standing,
+    All,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CommandsQuery {
+    pub unit: Option<String>,
+    pub state: Option<StateFilter>,
+    pub stale: Option<Stale>,
+}
+
+/// Entries come in the order in which this node learned them.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EventsQuery {
+    pub class: Option<EventClass>,
+    pub origin: Option<String>,
+    /// The `next` of an earlier reply to the same query.
+    pub after: Option<String>,
+    /// Seconds to hold the read while there is nothing to return.
+    pub wait: Option<f64>,
+    /// About the most entries to return; 1,000 by default, and 10,000 at most.
+    pub limit: Option<u32>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CursorQuery {
+    pub after: Option<String>,
+    pub wait: Option<f64>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RollCallQuery {
+    /// Seconds to hold the read until the roll call differs from that of `after`. Without `after`, until
+    /// it next changes, unless no one is pending.
+    pub wait: Option<f64>,
+    pub after: Option<String>,
+    /// Also list those who applied and accepted.
+    pub names: Option<bool>,
+    pub stale: Option<Stale>,
+}

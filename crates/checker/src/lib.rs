@@ -1,0 +1,1 @@
+//! Checks a history of client calls against Echelon's promises, and takes its measures.

@@ -1,0 +1,3 @@
+//! Coordination for wildfire devices over slow, lossy radios.
+
+fn main() {}

@@ -1,0 +1,1 @@
+//! Echelon's replicated types.

@@ -1,0 +1,1 @@
+//! Runs a node on real sockets and disks, and serves its HTTP API.

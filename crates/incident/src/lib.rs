@@ -1,0 +1,108 @@
+//! What every node of an incident is told in advance: the tree, the catalogue, the radios and the keys.
+
+mod catalogue;
+mod keys;
+mod tree;
+
+use serde::{Deserialize, Serialize};
+
+pub use catalogue::{Catalogue, ReadingKind};
+pub use keys::{Authority, Credentials, PublicKeys};
+pub use tree::{NodeId, Shape, Tier, Tree};
+
+/// A setting that can't be used. The message names it and says what would do.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct SettingError(pub String);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Default, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Duplex {
+    #[default]
+    Full,
+    Half,
+}
+
+/// The radios, as an operator reads them off the case.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Radio {
+    /// Counts each packet's UDP payload and 28 bytes of headers.
+    pub kbps: f64,
+    /// The largest packet, headers included.
+    pub mtu: u16,
+    pub duplex: Duplex,
+}
+
+impl Default for Radio {
+    fn default() -> Self {
+        Self { kbps: 20.0, mtu: 1280, duplex: Duplex::Full }
+    }
+}
+
+/// The part of an incident that people edit.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// Whether ring and standby links exist.
+    pub neighbours: bool,
+    /// How much telemetry history a node keeps on disk before it drops the oldest.
+    pub telemetry_cap_kib: u32,
+    pub radio: Radio,
+    pub catalogue: Catalogue,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            neighbours: true,
+            telemetry_cap_kib: 64 * 1024,
+            radio: Radio::default(),
+            catalogue: Catalogue::default(),
+        }
+    }
+}
+
+impl Settings {
+    /// A handshake, and a frame with a full set of readings, must each fit one packet.
+    pub const MTU_MIN: u16 = 256;
+
+    pub fn validate(&self) -> Result<(), SettingError> {
+        let Radio { kbps, mtu, .. } = self.radio;
+        if !(1.0..=1e6).contains(&kbps) {
+            return Err(SettingError(format!("kbps is {kbps}; give a rate from 1 to 1000000")));
+        }
+        if mtu < Self::MTU_MIN {
+            return Err(SettingError(format!(
+                "mtu is {mtu}; Echelon needs packets of at least {} bytes",
+                Self::MTU_MIN
+            )));
+        }
+        if self.telemetry_cap_kib < 16 {
+            return Err(SettingError(format!("telemetry_cap_kib is {}; give at least 16", self.telemetry_cap_kib)));
+        }
+        self.catalogue.validate()
+    }
+}
+
+/// Everything public about an incident. Every node holds the same one.
+#[derive(Debug, Clone)]
+pub struct Incident {
+    pub tree: Tree,
+    pub settings: Settings,
+    pub keys: PublicKeys,
+}
+
+impl Incident {
+    pub fn new(tree: Tree, settings: Settings, authority: &Authority) -> Result<Self, SettingError> {
+        settings.validate()?;
+        let keys = authority.public_keys(&tree);
+        Ok(Self { tree, settings, keys })
+    }
+
+    /// Covers all that two nodes must agree on to understand each other's frames.
+    pub fn fingerprint(&self) -> [u8; 32] {
+        let agreed = (self.keys.authority_bytes(), &self.tree, &self.settings.catalogue);
+        blake3::hash(&postcard::to_stdvec(&agreed).expect("settings serialise")).into()
+    }
+}

@@ -1,0 +1,290 @@
+//! The five-tier tree. Units never move; a device starts in its home crew and may join any other.
+
+use std::fmt;
+use std::ops::Range;
+use std::str::FromStr;
+
+use serde::{Deserialize, Serialize};
+
+use crate::SettingError;
+
+/// A node's place in a breadth-first walk of the tree, so all that is below a unit in one tier is a range.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Default, Serialize, Deserialize)]
+pub struct NodeId(pub u32);
+
+impl NodeId {
+    pub const IC: Self = Self(0);
+}
+
+/// Ordered from the top down.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Tier {
+    Ic,
+    Division,
+    Strike,
+    Crew,
+    Device,
+}
+
+impl Tier {
+    pub const ALL: [Self; 5] = [Self::Ic, Self::Division, Self::Strike, Self::Crew, Self::Device];
+
+    pub fn name(self) -> &'static str {
+        ["ic", "division", "strike", "crew", "device"][self as usize]
+    }
+}
+
+/// Divisions, strike teams in each, crews in each, devices in each.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Shape([u32; 4]);
+
+impl Shape {
+    pub const DEVICES_MAX: u64 = 1_000_000;
+
+    pub fn fan_outs(self) -> [u32; 4] {
+        self.0
+    }
+}
+
+impl FromStr for Shape {
+    type Err = SettingError;
+
+    fn from_str(text: &str) -> Result<Self, SettingError> {
+        let parts: Option<Vec<u32>> =
+            text.split(['x', 'X']).map(|n| n.trim().parse().ok().filter(|&n| n > 0)).collect();
+        let fan_outs: [u32; 4] = parts.and_then(|parts| parts.try_into().ok()).ok_or_else(|| {
+            SettingError(format!(
+                "shape {text:?} must be four numbers above zero, such as 2x2x5x10: \
+                 divisions, strike teams in each, crews in each, devices in each"
+            ))
+        })?;
+        if fan_outs.iter().fold(1u64, |product, &n| product.saturating_mul(n.into())) > Self::DEVICES_MAX {
+            return Err(SettingError(format!("shape {text} has more than {} devices", Self::DEVICES_MAX)));
+        }
+        Ok(Self(fan_outs))
+    }
+}
+
+impl TryFrom<String> for Shape {
+    type Error = SettingError;
+
+    fn try_from(text: String) -> Result<Self, SettingError> {
+        text.parse()
+    }
+}
+
+impl fmt::Display for Shape {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [divisions, strikes, crews, devices] = self.0;
+        write!(f, "{divisions}x{strikes}x{crews}x{devices}")
+    }
+}
+
+impl From<Shape> for String {
+    fn from(shape: Shape) -> Self {
+        shape.to_string()
+    }
+}
+
+/// The letter that starts each tier's part of a name, from divisions down.
+const LETTERS: [char; 4] = ['d', 's', 'c', 'u'];
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tree {
+    /// The first id of each tier, then the number of nodes.
+    tier_starts: [u32; 6],
+    /// Each unit's first child, then the number of nodes.
+    first_child: Vec<u32>,
+    /// Each unit's parent; `ic` is its own.
+    parents: Vec<u32>,
+}
+
+impl Tree {
+    pub fn from_shape(shape: Shape) -> Self {
+        Self::from_fan_outs(|tier| shape.0[tier as usize])
+    }
+
+    /// An uneven tree: `fan_out` is asked for each unit's number of children, breadth first.
+    pub fn from_fan_outs(mut fan_out: impl FnMut(Tier) -> u32) -> Self {
+        let mut tree = Self { tier_starts: [0, 1, 0, 0, 0, 0], first_child: Vec::new(), parents: vec![0] };
+        let mut next = 1;
+        for tier in &Tier::ALL[..4] {
+            let depth = *tier as usize;
+            for unit in tree.tier_starts[depth]..tree.tier_starts[depth + 1] {
+                tree.first_child.push(next);
+                next += fan_out(*tier).max(1);
+                if *tier != Tier::Crew {
+                    tree.parents.resize(next as usize, unit);
+                }
+            }
+            tree.tier_starts[depth + 2] = next;
+        }
+        tree.first_child.push(next);
+        tree
+    }
+
+    pub fn node_count(&self) -> u32 {
+        self.tier_starts[5]
+    }
+
+    pub fn unit_count(&self) -> u32 {
+        self.tier_starts[4]
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (0..self.node_count()).map(NodeId)
+    }
+
+    pub fn units(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (0..self.unit_count()).map(NodeId)
+    }
+
+    pub fn has(&self, node: NodeId) -> bool {
+        node.0 < self.node_count()
+    }
+
+    pub fn is_unit(&self, node: NodeId) -> bool {
+        node.0 < self.unit_count()
+    }
+
+    pub fn is_device(&self, node: NodeId) -> bool {
+        self.has(node) && !self.is_unit(node)
+    }
+
+    pub fn is_crew(&self, node: NodeId) -> bool {
+        self.tier(node) == Tier::Crew
+    }
+
+    pub fn tier(&self, node: NodeId) -> Tier {
+        Tier::ALL[self.tier_starts[1..5].iter().filter(|&&start| node.0 >= start).count()]
+    }
+
+    /// A unit's parent, or a device's home crew.
+    pub fn parent(&self, node: NodeId) -> Option<NodeId> {
+        match self.parents.get(node.0 as usize) {
+            Some(_) if node == NodeId::IC => None,
+            Some(&parent) => Some(NodeId(parent)),
+            None => Some(NodeId(self.first_child.partition_point(|&first| first <= node.0) as u32 - 1)),
+        }
+    }
+
+    /// The node itself, then each unit above it up to `ic`. For a device, from its home crew.
+    pub fn lineage(&self, node: NodeId) -> impl Iterator<Item = NodeId> + '_ {
+        std::iter::successors(Some(node), |&node| self.parent(node))
+    }
+
+    /// The node of `tier` in this node's lineage.
+    pub fn ancestor(&self, node: NodeId, tier: Tier) -> Option<NodeId> {
+        self.lineage(node).find(|&above| self.tier(above) == tier)
+    }
+
+    /// Whether `node` is `unit` or below it. For a device, by its home crew.
+    pub fn contains(&self, unit: NodeId, node: NodeId) -> bool {
+        self.lineage(node).take_while(|&above| above >= unit).any(|above| above == unit)
+    }
+
+    /// The ids of a unit's child units, or of a crew's home devices.
+    pub fn child_ids(&self, unit: NodeId) -> Range<u32> {
+        match self.first_child.get(unit.0 as usize..unit.0 as usize + 2) {
+            Some(&[first, end]) => first..end,
+            _ => 0..0,
+        }
+    }
+
+    pub fn children(&self, unit: NodeId) -> impl Iterator<Item = NodeId> + use<> {
+        self.child_ids(unit).map(NodeId)
+    }
+
+    /// The ids of all nodes of `tier` in `node`, itself included. Devices go by their home crews.
+    pub fn ids_below(&self, node: NodeId, tier: Tier) -> Range<u32> {
+        if tier < self.tier(node) {
+            return 0..0;
+        }
+        (self.tier(node) as usize..tier as usize)
+            .fold(node.0..node.0 + 1, |ids, _| self.first_child[ids.start as usize]..self.first_child[ids.end as usize])
+    }
+
+    pub fn below(&self, node: NodeId, tier: Tier) -> impl Iterator<Item = NodeId> + use<> {
+        self.ids_below(node, tier).map(NodeId)
+    }
+
+    /// The next unit under the same parent, round the ring. An only child has none.
+    pub fn ring_next(&self, unit: NodeId) -> Option<NodeId> {
+        let ring = self.child_ids(self.parent(unit).filter(|_| self.is_unit(unit))?);
+        (ring.len() > 1).then(|| NodeId(if unit.0 + 1 == ring.end { ring.start } else { unit.0 + 1 }))
+    }
+
+    /// For a crew or strike team, the next unit in its parent's ring.
+    pub fn standby(&self, unit: NodeId) -> Option<NodeId> {
+        self.ring_next(self.parent(unit).filter(|_| self.is_unit(unit))?)
+    }
+
+    pub fn name(&self, node: NodeId) -> String {
+        let Some(parent) = self.parent(node) else { return "ic".to_owned() };
+        let (letter, number) = (LETTERS[self.tier(parent) as usize], node.0 - self.child_ids(parent).start + 1);
+        if parent == NodeId::IC {
+            format!("{letter}{number}")
+        } else {
+            format!("{}-{letter}{number}", self.name(parent))
+        }
+    }
+
+    pub fn find(&self, name: &str) -> Option<NodeId> {
+        if name == "ic" {
+            return Some(NodeId::IC);
+        }
+        name.split('-').try_fold(NodeId::IC, |unit, part| {
+            let digits = part.strip_prefix(*LETTERS.get(self.tier(unit) as usize)?)?;
+            let number: usize = digits.parse().ok().filter(|_| !digits.starts_with(['0', '+']))?;
+            self.child_ids(unit).nth(number - 1).map(NodeId)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn tree(shape: &str) -> Tree {
+        Tree::from_shape(shape.parse().unwrap())
+    }
+
+    #[test]
+    fn the_full_incident_has_44821_nodes_and_each_is_found_by_its_name() {
+        let tree = tree("20x40x5x10");
+        assert_eq!(tree.node_count(), 44_821);
+        assert!(tree.nodes().all(|node| tree.find(&tree.name(node)) == Some(node)));
+        for unknown in ["", "d0", "d21", "d01", "d1-c1", "d1-s1-c1-u1-u1", "ic-d1"] {
+            assert_eq!(tree.find(unknown), None, "{unknown}");
+        }
+    }
+
+    #[test]
+    fn rings_wrap_and_standby_follows_the_parents_ring() {
+        let tree = tree("1x3x2x2");
+        let id = |name| tree.find(name).unwrap();
+        assert_eq!(tree.ring_next(id("d1-s3")), Some(id("d1-s1")));
+        assert_eq!(tree.ring_next(id("d1")), None);
+        assert_eq!(tree.standby(id("d1-s1-c2")), Some(id("d1-s2")));
+        assert_eq!(tree.standby(id("d1-s1")), None);
+    }
+
+    #[test]
+    fn uneven_units_hold_exactly_their_descendants() {
+        let mut sizes = [1, 3, 2].into_iter().cycle();
+        let tree = Tree::from_fan_outs(|_| sizes.next().unwrap());
+        for unit in tree.units() {
+            let inside = tree.nodes().filter(|&node| tree.is_device(node) && tree.contains(unit, node));
+            assert!(inside.eq(tree.below(unit, Tier::Device)));
+        }
+    }
+
+    #[test]
+    fn bad_shapes_are_refused() {
+        for shape in ["2x2x5", "0x1x1x1", "axbxcxd", "9999x9999x9999x9999"] {
+            assert!(shape.parse::<Shape>().unwrap_err().0.contains(shape));
+        }
+    }
+}

@@ -1,0 +1,1 @@
+//! Encrypted, paced and acknowledged frames over a lossy radio.

@@ -1,0 +1,1 @@
+//! The model of a radio link that both test drivers use.

@@ -1,0 +1,1 @@
+//! Scenario files, their load, and the clients that play them.
