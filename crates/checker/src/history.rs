@@ -1,0 +1,232 @@
+//! The history of a run: what clients asked and saw, and what was done to the nodes. It holds no verdicts.
+//!
+//! A history is a sequence of [`Record`]s in time order, the first of them a [`Header`]. In a file, each is one line
+//! of JSON. Times are microseconds on the clients' own clock, from any origin before the first record.
+//!
+//! # Writes
+//!
+//! Record [`Entry::Call`] before a write is sent, and [`Entry::Return`] when it ends. Don't retry a write. Give
+//! commands distinct texts where their length allows: one whose outcome is unknown is recognised by its text.
+//!
+//! # Reads
+//!
+//! Record one [`Entry::Read`] when a read is answered. Reads without an answer, and long-polls that come back empty,
+//! may be left out. The checker judges every read that it is given, and needs these:
+//!
+//! | when | where | read |
+//! | --- | --- | --- |
+//! | from `Load` to `Check` | every device | a standing long-poll on the inbox |
+//! | from `Load` to `Check` | `ic` | a standing long-poll on critical events |
+//! | from each issue until no one is pending, it is cancelled or expires, or `Check` | its issuer | a standing long-poll on the roll call, with `names` |
+//! | every 200 ms | each division | its own summary |
+//! | every second | `ic` | each division's summary |
+//! | every 5 s | `ic` and a few random nodes | positions, roster and summary of the default unit |
+//! | every 500 ms, for 30 s after a cut ends | `ic` | positions and roster of the unit that was cut off |
+//! | if the telemetry cap may be reached | each division | a standing poll on telemetry, so that whole events are counted before they are folded |
+//! | after `Check` | every node | status; roster, positions and commands of the default unit; the summary of that unit and of each above it; all events, from no cursor until `more` is false; on a device, the whole inbox |
+//! | after `Check` | every unit | the summary of each child unit; the roster of its division; the roll call, with `names`, of each command that it issued and did not cancel |
+//!
+//! After a node starts again, its polls of the inbox and events begin again with no cursor, which shows what
+//! survived. Record nothing from a standing poll after `Check`. A poll may rest between replies, at the cost of that
+//! much precision in the measures.
+//!
+//! # Faults
+//!
+//! Record a fault before it takes effect, and its end after it has ended, except for `Started` and `Resumed`, which
+//! come before any reply that they make possible. At first every node runs and every link is up. The checker works out
+//! which links exist from the tree and the devices' moves. [`Entry::Link`] speaks of a pair of nodes whether or not
+//! they have a link just then, so when a device moves, record which of its new links are down.
+
+use echelon_api::{ApiError, Command, Reply, Request};
+use echelon_incident::{Catalogue, Duplex, Shape};
+use serde::{Deserialize, Serialize};
+
+/// A time or a span, in microseconds.
+pub type Micros = u64;
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Record {
+    pub at_us: Micros,
+    #[serde(flatten)]
+    pub entry: Entry,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Entry {
+    Header(Header),
+    Phase(Phase),
+    /// A write is about to be sent.
+    Call {
+        /// Unique among the writes of the run.
+        id: u64,
+        node: String,
+        /// When the load wanted it sent. Measures count from here.
+        due_us: Micros,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        label: Option<String>,
+        request: Request,
+    },
+    /// The write `id` has ended. One that never returns counts as [`Outcome::Unknown`].
+    Return {
+        id: u64,
+        outcome: Outcome,
+    },
+    /// A read was answered. It shows the node at some moment between `sent_us` and now.
+    Read {
+        node: String,
+        sent_us: Micros,
+        request: Request,
+        outcome: Outcome,
+    },
+    /// The short form in which [`Writer`](crate::Writer) stores a `Read` of a roll call. Clients needn't make it.
+    RollCall(RollCallChange),
+    Killed {
+        node: String,
+    },
+    Started {
+        node: String,
+        disk: Disk,
+    },
+    Paused {
+        node: String,
+    },
+    Resumed {
+        node: String,
+    },
+    /// The node's writes fail from now on, or work again.
+    DiskFull {
+        node: String,
+        full: bool,
+    },
+    /// The node's wall clock is off by this much from now on. No promise depends on it.
+    Clock {
+        node: String,
+        offset_s: i64,
+    },
+    /// Packets from one node to another are all lost from now on, or pass again.
+    Link {
+        from: String,
+        to: String,
+        up: bool,
+    },
+    /// Packets from one node to another meet these conditions from now on, while that direction is up.
+    Conditions {
+        from: String,
+        to: String,
+        link: LinkConditions,
+    },
+    /// What a node used. At most one for each node, at any time before the end.
+    Usage(Usage),
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Header {
+    pub shape: Shape,
+    /// Whether ring and standby links exist.
+    pub neighbours: bool,
+    pub link: LinkConditions,
+    pub catalogue: Catalogue,
+    pub telemetry_cap_kib: u32,
+    pub seed: u64,
+}
+
+/// What decides a link's goodput.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct LinkConditions {
+    pub kbps: f64,
+    pub loss: f64,
+    pub corrupt: f64,
+    pub duplex: Duplex,
+}
+
+impl Default for LinkConditions {
+    fn default() -> Self {
+        Self { kbps: 20.0, loss: 0.3, corrupt: 0.0, duplex: Duplex::Full }
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// Every node is ready, and the load starts.
+    Load,
+    /// The load has stopped. Record it after the ends of the faults.
+    Heal,
+    /// The quiet period is over (see [`Checker::quiet_until_us`](crate::Checker::quiet_until_us)). Reads sent from now
+    /// on are final.
+    Check,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    Reply(Reply),
+    Refused(ApiError),
+    /// It certainly never reached the node, as when the node was not running.
+    NotSent,
+    /// No answer came. A write may or may not have happened.
+    Unknown,
+}
+
+/// What a node starts from.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Disk {
+    Kept,
+    Empty,
+    /// A copy that holds all that was saved before `as_of_us`, and perhaps a little more.
+    Old {
+        as_of_us: Micros,
+    },
+}
+
+/// A roll call, with each list of names given as its difference from the last one that this node gave for the command.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct RollCallChange {
+    pub node: String,
+    pub sent_us: Micros,
+    pub command: Command,
+    pub targets: u64,
+    pub applied: u64,
+    pub accepted: u64,
+    /// Whether the reply named those who applied and accepted. If not, those two lists have no changes.
+    pub named: bool,
+    pub stale: bool,
+    pub changes: Vec<ListChange>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListChange {
+    pub list: RollList,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub added: Vec<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub removed: Vec<String>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RollList {
+    Applied,
+    Accepted,
+    Unable,
+    Pending,
+    Left,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Usage {
+    pub node: String,
+    /// The span over which the bytes and the CPU time were counted.
+    pub over_us: Micros,
+    /// Air bytes that it sent on its upward links and on its link to the next in its ring.
+    pub air_up_bytes: u64,
+    /// Air bytes sent to it on the same links.
+    pub air_down_bytes: u64,
+    /// Peak private memory. This and what follows come only from real processes.
+    pub memory_kib: Option<u64>,
+    pub cpu_us: Option<Micros>,
+    /// Bytes that it made the disk write.
+    pub write_bytes: Option<u64>,
+}
