@@ -1,0 +1,102 @@
+//! The names and encodings of an incident's files.
+
+use std::fmt::Display;
+use std::fs;
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use echelon_incident::{Incident, Settings};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub const AUTHORITY: &str = "authority.key";
+pub const SETTINGS: &str = "settings.toml";
+pub const DIRECTORY: &str = "directory.bin";
+pub const ADDRESSES: &str = "addresses.txt";
+pub const NODES: &str = "nodes";
+pub const CONFIG: &str = "node.toml";
+pub const KEY: &str = "node.key";
+pub const TOKEN: &str = "api.token";
+pub const DATA: &str = "data";
+
+pub const SECRET: u32 = 0o600;
+pub const PUBLIC: u32 = 0o644;
+
+/// A binary file is this, a version byte, a BLAKE3 hash of the rest, and the value in postcard's encoding.
+const MAGIC: &[u8] = b"echelon";
+const VERSION: u8 = 1;
+
+/// A file or folder that can't be read, written or used.
+#[derive(Debug, thiserror::Error)]
+#[error("{}: {problem}", path.display())]
+pub struct FolderError {
+    pub path: PathBuf,
+    pub problem: String,
+}
+
+impl FolderError {
+    pub(crate) fn new(path: &Path, problem: impl Display) -> Self {
+        Self { path: path.to_owned(), problem: problem.to_string() }
+    }
+}
+
+/// Names the file that a failure is about.
+pub trait At<T> {
+    fn at(self, path: &Path) -> Result<T, FolderError>;
+}
+
+impl<T, E: Display> At<T> for Result<T, E> {
+    fn at(self, path: &Path) -> Result<T, FolderError> {
+        self.map_err(|problem| FolderError::new(path, problem))
+    }
+}
+
+/// Never overwrites.
+pub fn write_new(path: &Path, mode: u32, bytes: impl AsRef<[u8]>) -> Result<(), FolderError> {
+    let mut file = fs::OpenOptions::new().write(true).create_new(true).mode(mode).open(path).at(path)?;
+    file.write_all(bytes.as_ref()).at(path)
+}
+
+pub fn write_toml(path: &Path, comment: &str, value: &impl Serialize) -> Result<(), FolderError> {
+    write_new(path, PUBLIC, format!("{comment}\n{}", toml::to_string(value).at(path)?))
+}
+
+pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FolderError> {
+    toml::from_str(&fs::read_to_string(path).at(path)?).at(path)
+}
+
+pub fn write_binary(path: &Path, mode: u32, value: &impl Serialize) -> Result<(), FolderError> {
+    let body = postcard::to_stdvec(value).at(path)?;
+    write_new(path, mode, [MAGIC, &[VERSION], blake3::hash(&body).as_bytes(), &body].concat())
+}
+
+pub fn read_binary<T: DeserializeOwned>(path: &Path) -> Result<T, FolderError> {
+    let damaged = || FolderError::new(path, "the file is damaged; copy it again from where `echelon init` ran");
+    let bytes = fs::read(path).at(path)?;
+    let (&version, rest) = bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first).ok_or_else(damaged)?;
+    if version != VERSION {
+        let problem =
+            format!("the file has format {version} and this program reads {VERSION}; use the release that made it");
+        return Err(FolderError::new(path, problem));
+    }
+    match rest.split_first_chunk() {
+        Some((hash, body)) if blake3::hash(body) == *hash => postcard::from_bytes(body).map_err(|_| damaged()),
+        _ => Err(damaged()),
+    }
+}
+
+/// Reads the shared files, from an incident's directory or a node's folder alike.
+pub fn read_incident(folder: &Path) -> Result<Incident, FolderError> {
+    let (tree, keys) = read_binary(&folder.join(DIRECTORY))?;
+    let path = folder.join(SETTINGS);
+    let settings: Settings = read_toml(&path)?;
+    settings.validate().at(&path)?;
+    Ok(Incident { tree, settings, keys })
+}
+
+pub(crate) fn random_bytes() -> [u8; 32] {
+    let mut bytes = [0; 32];
+    getrandom::fill(&mut bytes).expect("the kernel supplies randomness");
+    bytes
+}

@@ -1,0 +1,114 @@
+//! Makes an incident and its nodes' folders.
+
+use std::fs;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use echelon_incident::{Authority, Incident, NodeId, Settings, Shape, Tree};
+
+use super::files::{self, At, FolderError};
+use super::{AddressBook, Endpoints, NodeFolder};
+
+pub const BASE_PORT_DEFAULT: u16 = 17_000;
+
+/// How many folders share one copy of a file. ext4 allows 65,000 links.
+const LINKS_MAX: usize = 50_000;
+
+const SETTINGS_COMMENT: &str = "\
+# The incident's settings. A node reads them when it starts.
+# The catalogue must be the same on every node, or they refuse each other.";
+
+pub fn fresh_authority() -> Authority {
+    Authority::from_seed(files::random_bytes())
+}
+
+/// The folder that `echelon init` makes. It holds the authority's key, so it is never copied to a device.
+pub struct IncidentDir {
+    path: PathBuf,
+    incident: Incident,
+    authority: Authority,
+}
+
+impl IncidentDir {
+    /// Makes a whole incident that runs on this machine's loopback. Each node has one port number, counted from
+    /// `base_port`, for both its radio and its API. Devices beyond the last port take any free one.
+    pub fn init(path: &Path, shape: Shape, settings: Settings, base_port: u16) -> Result<Self, FolderError> {
+        let tree = Tree::from_shape(shape);
+        let port = |node: NodeId| u16::try_from(u32::from(base_port) + node.0).ok();
+        if base_port == 0 || port(NodeId(tree.unit_count() - 1)).is_none() {
+            let units = tree.unit_count();
+            let problem = format!("{units} units need a port each, from 1 to 65535; {base_port} can't be the first");
+            return Err(FolderError::new(path, problem));
+        }
+        let address = |node| SocketAddr::from((Ipv4Addr::LOCALHOST, port(node).unwrap_or(0)));
+        let book = AddressBook::from_fn(&tree, address);
+        let dir = Self::create(path, tree, settings, fresh_authority(), &book)?;
+        dir.add_nodes(dir.incident.tree.nodes(), |node| Endpoints { listen: address(node), api: address(node) })?;
+        Ok(dir)
+    }
+
+    /// Makes an incident with no node folders yet. The same authority, tree and catalogue give the same incident on
+    /// any machine.
+    pub fn create(
+        path: &Path,
+        tree: Tree,
+        settings: Settings,
+        authority: Authority,
+        addresses: &AddressBook,
+    ) -> Result<Self, FolderError> {
+        if Self::exists(path) {
+            return Err(FolderError::new(path, "there is an incident here already; remove it or name another folder"));
+        }
+        let incident = Incident::new(tree, settings, &authority).at(path)?;
+        fs::create_dir_all(path.join(files::NODES)).at(path)?;
+        files::write_toml(&path.join(files::SETTINGS), SETTINGS_COMMENT, &incident.settings)?;
+        files::write_binary(&path.join(files::DIRECTORY), files::PUBLIC, &(&incident.tree, &incident.keys))?;
+        files::write_binary(&path.join(files::AUTHORITY), files::SECRET, &authority)?;
+        addresses.write(&path.join(files::ADDRESSES), &incident.tree)?;
+        Ok(Self { path: path.to_owned(), incident, authority })
+    }
+
+    pub fn exists(path: &Path) -> bool {
+        path.join(files::DIRECTORY).exists()
+    }
+
+    pub fn open(path: &Path) -> Result<Self, FolderError> {
+        let incident = files::read_incident(path)?;
+        Ok(Self { path: path.to_owned(), incident, authority: files::read_binary(&path.join(files::AUTHORITY))? })
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    pub fn incident(&self) -> &Incident {
+        &self.incident
+    }
+
+    /// Where a node's folder is, or would be.
+    pub fn node(&self, node: NodeId) -> NodeFolder {
+        NodeFolder::in_incident(&self.path, &self.incident.tree.name(node))
+    }
+
+    /// Makes the folders of these nodes, which must have none yet.
+    pub fn add_nodes(
+        &self,
+        nodes: impl IntoIterator<Item = NodeId>,
+        mut endpoints: impl FnMut(NodeId) -> Endpoints,
+    ) -> Result<(), FolderError> {
+        let mut originals = self.path.clone();
+        for (node, count) in nodes.into_iter().zip(1usize..) {
+            let folder = self.node(node);
+            folder.create(&self.incident.tree.name(node), &self.authority.credentials(node), endpoints(node))?;
+            let fresh_copies = count.is_multiple_of(LINKS_MAX);
+            for name in [files::SETTINGS, files::DIRECTORY, files::ADDRESSES] {
+                let (from, to) = (originals.join(name), folder.path().join(name));
+                if fresh_copies { fs::copy(from, &to).map(drop) } else { fs::hard_link(from, &to) }.at(&to)?;
+            }
+            if fresh_copies {
+                originals = folder.path().to_owned();
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,22 @@
+//! An incident on disk: [`IncidentDir`] makes the folders, and [`NodeFolder`] reads one.
+//!
+//! ```text
+//! DIR/authority.key      secret; stays here
+//! DIR/settings.toml      radios and catalogue  \
+//! DIR/directory.bin      tree and public keys   > hard-linked into each node's folder
+//! DIR/addresses.txt      where units are dialled /
+//! DIR/nodes/NAME/        node.toml, node.key, api.token, those three, and data/
+//! ```
+
+mod addresses;
+mod files;
+mod incident_dir;
+mod node_folder;
+
+pub use addresses::AddressBook;
+pub use files::FolderError;
+pub use incident_dir::{BASE_PORT_DEFAULT, IncidentDir, fresh_authority};
+pub use node_folder::{Bound, Endpoints, NodeFolder};
+
+#[cfg(test)]
+mod tests;

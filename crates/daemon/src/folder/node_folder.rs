@@ -1,0 +1,141 @@
+//! One node's folder.
+
+use std::fs::{self, File, TryLockError};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use echelon_incident::{Credentials, Incident};
+use serde::{Deserialize, Serialize};
+
+use super::files::{self, At, FolderError};
+use crate::Client;
+
+const BOUND: &str = "bound.toml";
+const CONFIG_COMMENT: &str =
+    "# Where this node listens: `listen` is UDP for the radios, `api` is HTTP. Port 0 is any free one.";
+
+/// Where a node listens.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Endpoints {
+    /// UDP, for other nodes.
+    pub listen: SocketAddr,
+    /// TCP, for the HTTP API.
+    pub api: SocketAddr,
+}
+
+/// What a running node says of itself in `data/bound.toml`. A node that was killed leaves it behind.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Bound {
+    pub pid: u32,
+    pub listen: SocketAddr,
+    pub api: SocketAddr,
+}
+
+/// The path of a node's folder. Each method reads only the files that it needs.
+#[derive(Debug, Clone)]
+pub struct NodeFolder(PathBuf);
+
+impl NodeFolder {
+    pub fn open(path: &Path) -> Result<Self, FolderError> {
+        if !path.join(files::CONFIG).is_file() {
+            let problem =
+                "this is not a node's folder, as it has no node.toml; `echelon init DIR` makes DIR/nodes/NAME";
+            return Err(FolderError::new(path, problem));
+        }
+        Ok(Self(path.to_owned()))
+    }
+
+    /// The folder that a node of this name has in an incident's directory, whether or not it exists.
+    pub fn in_incident(dir: &Path, name: &str) -> Self {
+        Self(dir.join(files::NODES).join(name))
+    }
+
+    pub(super) fn create(&self, name: &str, credentials: &Credentials, at: Endpoints) -> Result<(), FolderError> {
+        fs::create_dir(&self.0).at(&self.0)?;
+        files::write_toml(&self.0.join(files::CONFIG), &format!("# {name}\n{CONFIG_COMMENT}"), &at)?;
+        files::write_binary(&self.0.join(files::KEY), files::SECRET, credentials)?;
+        let token = blake3::Hash::from_bytes(files::random_bytes()).to_hex();
+        files::write_new(&self.0.join(files::TOKEN), files::SECRET, token.as_bytes())
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    /// Holds everything that the node writes.
+    pub fn data(&self) -> PathBuf {
+        self.0.join(files::DATA)
+    }
+
+    pub fn addresses_path(&self) -> PathBuf {
+        self.0.join(files::ADDRESSES)
+    }
+
+    pub fn endpoints(&self) -> Result<Endpoints, FolderError> {
+        files::read_toml(&self.0.join(files::CONFIG))
+    }
+
+    /// The incident, and who this node is in it.
+    pub fn identity(&self) -> Result<(Incident, Credentials), FolderError> {
+        let incident = files::read_incident(&self.0)?;
+        let path = self.0.join(files::KEY);
+        let credentials: Credentials = files::read_binary(&path)?;
+        if !incident.tree.has(credentials.node) || !incident.keys.issued(&credentials) {
+            return Err(FolderError::new(&path, "this key is for another incident; copy the whole folder again"));
+        }
+        Ok((incident, credentials))
+    }
+
+    pub fn token(&self) -> Result<String, FolderError> {
+        let path = self.0.join(files::TOKEN);
+        let token = fs::read_to_string(&path).at(&path)?.trim().to_owned();
+        if token.len() < 16 || !token.bytes().all(|byte| byte.is_ascii_graphic()) {
+            return Err(FolderError::new(&path, "the token must be at least 16 ASCII characters, with no spaces"));
+        }
+        Ok(token)
+    }
+
+    /// Where the node last said that it listens. It says so once it is ready for calls.
+    pub fn bound(&self) -> Option<Bound> {
+        files::read_toml(&self.data().join(BOUND)).ok()
+    }
+
+    /// A client for the node, from the same machine.
+    pub fn client(&self) -> Result<Client, FolderError> {
+        let mut api = match self.bound() {
+            Some(bound) => bound.api,
+            None => self.endpoints()?.api,
+        };
+        if api.ip().is_unspecified() {
+            api.set_ip(if api.is_ipv4() { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::LOCALHOST.into() });
+        }
+        Ok(Client::new(api, &self.token()?))
+    }
+
+    /// Claims the folder until the file is dropped, and makes `data/`. The lock is on the folder itself, so that it
+    /// holds even if `data/` is removed.
+    pub fn claim(&self) -> Result<File, FolderError> {
+        let lock = File::open(&self.0).at(&self.0)?;
+        match lock.try_lock() {
+            Err(TryLockError::WouldBlock) => Err("another process is running this node; stop it first").at(&self.0),
+            result => result.at(&self.0),
+        }?;
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(self.data()).at(&self.data())?;
+        lock.sync_all().at(&self.0)?;
+        Ok(lock)
+    }
+
+    /// Replaces `data/bound.toml` in one step, so that no reader sees half of it.
+    pub fn announce(&self, bound: &Bound) -> Result<(), FolderError> {
+        let path = self.data().join(BOUND);
+        let draft = path.with_extension("new");
+        fs::write(&draft, toml::to_string(bound).at(&path)?).and_then(|()| fs::rename(&draft, &path)).at(&path)
+    }
+
+    pub fn withdraw(&self) {
+        // It is already gone if `data/` was removed, and a stale one does no more harm than after a crash.
+        let _ = fs::remove_file(self.data().join(BOUND));
+    }
+}

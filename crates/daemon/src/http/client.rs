@@ -1,0 +1,91 @@
+//! Calls a node's API.
+
+use std::error::Error;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use bytes::Bytes;
+use echelon_api::{ApiError, ErrorCode, Reply, Request};
+use http_body_util::{BodyExt, Full};
+use hyper::header::{AUTHORIZATION, CONTENT_TYPE};
+use hyper_util::client::legacy::{self, connect::HttpConnector};
+use hyper_util::rt::TokioExecutor;
+
+use super::mapping::{self, Call, ErrorBody};
+
+/// Below the time after which a node closes an idle connection, so that no call races that close.
+const IDLE_MAX: Duration = Duration::from_secs(50);
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum CallError {
+    /// The node said no, or the request could not be put into HTTP.
+    #[error(transparent)]
+    Refused(ApiError),
+    /// No connection was made, so the request had no effect.
+    #[error("can't connect to the node: {0}")]
+    Unreachable(String),
+    /// No usable answer came, and the request may have taken effect. Repeat it with the same idempotency key.
+    #[error("the node gave no answer: {0}")]
+    OutcomeUnknown(String),
+}
+
+/// Connects on first use and keeps its connections; calls made at once each get their own. Clones share them.
+#[derive(Clone)]
+pub struct Client {
+    api: SocketAddr,
+    authorization: String,
+    pool: legacy::Client<HttpConnector, Full<Bytes>>,
+}
+
+impl Client {
+    pub fn new(api: SocketAddr, token: &str) -> Self {
+        let mut connector = HttpConnector::new();
+        connector.set_nodelay(true);
+        let pool = legacy::Client::builder(TokioExecutor::new()).pool_idle_timeout(IDLE_MAX).build(connector);
+        Self { api, authorization: format!("Bearer {token}"), pool }
+    }
+
+    pub fn api(&self) -> SocketAddr {
+        self.api
+    }
+
+    /// Has no time limit of its own. Dropping the future closes its connection, and the node forgets a held read.
+    pub async fn call(&self, request: Request) -> Result<Reply, CallError> {
+        let (call, read_reply) = mapping::encode_request(&request);
+        let response = self.pool.request(self.http_request(call)?).await.map_err(|error| match error.is_connect() {
+            true => CallError::Unreachable(root_cause(&error)),
+            false => outcome_unknown(error),
+        })?;
+        let succeeded = response.status().is_success();
+        let body = response.into_body().collect().await.map_err(outcome_unknown)?.to_bytes();
+        if succeeded {
+            read_reply(&body).map_err(outcome_unknown)
+        } else {
+            Err(CallError::Refused(serde_json::from_slice::<ErrorBody>(&body).map_err(outcome_unknown)?.error))
+        }
+    }
+
+    fn http_request(&self, call: Call) -> Result<hyper::Request<Full<Bytes>>, CallError> {
+        let separator = if call.query.is_empty() { "" } else { "?" };
+        let mut request = hyper::Request::builder()
+            .method(call.method)
+            .uri(format!("http://{}{}{separator}{}", self.api, call.path, call.query))
+            .header(AUTHORIZATION, &self.authorization)
+            .header(CONTENT_TYPE, "application/json");
+        if let Some(key) = call.key {
+            request = request.header(mapping::IDEMPOTENCY_KEY, key);
+        }
+        request.body(call.body.into()).map_err(|error| {
+            let message = format!("the token, key or id can't be sent over HTTP: {error}");
+            CallError::Refused(ApiError::new(ErrorCode::BadRequest, message))
+        })
+    }
+}
+
+fn outcome_unknown(error: impl Error) -> CallError {
+    CallError::OutcomeUnknown(root_cause(&error))
+}
+
+fn root_cause(error: &dyn Error) -> String {
+    error.source().map_or_else(|| error.to_string(), root_cause)
+}

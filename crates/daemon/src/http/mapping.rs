@@ -1,0 +1,210 @@
+//! How requests and replies are spelled in HTTP. The client and the server both go by the one table here.
+
+use echelon_api::{ApiError, ErrorCode, Reply, Request};
+use hyper::{Method, StatusCode};
+use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
+
+/// The body of a refusal.
+#[derive(Serialize, Deserialize)]
+pub struct ErrorBody {
+    pub error: ApiError,
+}
+
+/// The parts of an HTTP request that carry meaning.
+#[derive(Debug, Default)]
+pub struct Call {
+    pub method: Method,
+    pub path: String,
+    pub query: String,
+    pub key: Option<String>,
+    pub body: Vec<u8>,
+}
+
+pub type ReadReply = fn(&[u8]) -> serde_json::Result<Reply>;
+
+/// Each row is a route, its request with the place where each field travels, and its reply with its status. A place
+/// is a pair of functions in `put` and `take`.
+macro_rules! routes {
+    ($($method:ident $path:literal: $request:ident { $($field:tt: $place:ident),* } => $status:ident $reply:ident;)*) => {
+        const ROUTES: &[(Method, &str, fn(&Call) -> Result<Request, ApiError>)] = &[$(
+            (Method::$method, $path, |_call| Ok(Request::$request { $($field: take::$place(_call)?),* })),
+        )*];
+
+        /// The call to make, and how to read the body of its success.
+        pub fn encode_request(request: &Request) -> (Call, ReadReply) {
+            match request {$(
+                Request::$request { $($field: $place),* } => {
+                    let call = Call { method: Method::$method, path: $path.to_owned(), ..Call::default() };
+                    $(let call = put::$place(call, $place);)*
+                    (call, |body| serde_json::from_slice(body).map(Reply::$reply))
+                }
+            )*}
+        }
+
+        pub fn encode_reply(reply: &Reply) -> (StatusCode, Vec<u8>) {
+            match reply {$(
+                Reply::$reply(body) => (StatusCode::$status, to_json(body)),
+            )*}
+        }
+    };
+}
+
+routes! {
+    GET "/v1/status": Status {} => OK Status;
+    POST "/v1/events": Emit { event: body, key: key } => CREATED Emitted;
+    GET "/v1/events": Events { 0: query } => OK Events;
+    PUT "/v1/capabilities": SetCapabilities { 0: body } => OK Capabilities;
+    PUT "/v1/placement": Place { 0: body } => OK Placed;
+    GET "/v1/roster": Roster { 0: query } => OK Roster;
+    GET "/v1/positions": Positions { 0: query } => OK Positions;
+    GET "/v1/summary": Summary { 0: query } => OK Summary;
+    POST "/v1/commands": Issue { command: body, key: key } => CREATED Issued;
+    POST "/v1/commands/{id}/cancel": Cancel { id: id, key: key } => OK Cancelled;
+    GET "/v1/commands": Commands { 0: query } => OK Commands;
+    GET "/v1/commands/{id}": RollCall { id: id, query: query } => OK RollCall;
+    GET "/v1/inbox": Inbox { 0: query } => OK Inbox;
+    POST "/v1/commands/{id}/reply": Answer { id: id, answer: body, key: key } => OK Answered;
+    GET "/v1/revisions": Revisions { 0: query } => OK Revisions;
+}
+
+pub fn to_json(value: &impl Serialize) -> Vec<u8> {
+    serde_json::to_vec(value).expect("API types have string keys")
+}
+
+fn matches(pattern: &str, path: &str) -> bool {
+    pattern.split('/').count() == path.split('/').count()
+        && pattern.split('/').zip(path.split('/')).all(|(want, got)| want == got || (want == "{id}" && !got.is_empty()))
+}
+
+/// The methods that a path takes.
+pub fn methods(path: &str) -> Vec<&'static str> {
+    ROUTES.iter().filter(|route| matches(route.1, path)).map(|route| route.0.as_str()).collect()
+}
+
+pub fn decode_request(call: &Call) -> Result<Request, ApiError> {
+    let Call { method, path, .. } = call;
+    if let Some((.., decode)) = ROUTES.iter().find(|route| route.0 == method && matches(route.1, path)) {
+        return decode(call);
+    }
+    Err(match methods(path).join(" or ").as_str() {
+        "" => ApiError::new(ErrorCode::NotFound, format!("there is no {path}; docs/api.md lists the calls")),
+        allowed => ApiError::new(ErrorCode::MethodNotAllowed, format!("{path} takes {allowed}, not {method}")),
+    })
+}
+
+mod put {
+    use super::*;
+
+    pub fn id(call: Call, id: &str) -> Call {
+        Call { path: call.path.replace("{id}", &utf8_percent_encode(id, NON_ALPHANUMERIC).to_string()), ..call }
+    }
+
+    pub fn key(call: Call, key: &Option<String>) -> Call {
+        Call { key: key.clone(), ..call }
+    }
+
+    pub fn query(call: Call, query: &impl Serialize) -> Call {
+        Call { query: serde_urlencoded::to_string(query).expect("queries are flat"), ..call }
+    }
+
+    pub fn body(call: Call, body: &impl Serialize) -> Call {
+        Call { body: to_json(body), ..call }
+    }
+}
+
+pub mod take {
+    use super::*;
+
+    fn bad(message: String) -> ApiError {
+        ApiError::new(ErrorCode::BadRequest, message)
+    }
+
+    /// Every route with an id has it after `/v1/commands/`.
+    pub fn id(call: &Call) -> Result<String, ApiError> {
+        Ok(percent_decode_str(call.path.split('/').nth(3).unwrap_or_default()).decode_utf8_lossy().into_owned())
+    }
+
+    pub fn key(call: &Call) -> Result<Option<String>, ApiError> {
+        Ok(call.key.clone())
+    }
+
+    /// A parameter with no value counts as left out, so a first read may send `after=`.
+    pub fn query<T: DeserializeOwned>(call: &Call) -> Result<T, ApiError> {
+        let given = call.query.split('&').filter(|pair| !matches!(pair.split_once('='), Some((_, ""))));
+        let given = given.collect::<Vec<_>>().join("&");
+        serde_path_to_error::deserialize(serde_urlencoded::Deserializer::new(form_urlencoded::parse(given.as_bytes())))
+            .map_err(|error| bad(format!("the query is not valid: {error}")))
+    }
+
+    pub fn body<T: DeserializeOwned>(call: &Call) -> Result<T, ApiError> {
+        let invalid =
+            |error: &dyn std::fmt::Display| bad(format!("the body is not the JSON that this call takes: {error}"));
+        let mut json = serde_json::Deserializer::from_slice(&call.body);
+        let value = serde_path_to_error::deserialize(&mut json).map_err(|error| invalid(&error))?;
+        json.end().map_err(|error| invalid(&error))?;
+        Ok(value)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    fn call(method: Method, path: &str, query: &str, body: &str) -> Result<Request, ApiError> {
+        decode_request(&Call { method, path: path.into(), query: query.into(), key: None, body: body.into() })
+    }
+
+    #[test]
+    fn every_request_survives_the_trip() {
+        let id = "a/b ?%é";
+        let requests = json!([
+            "status",
+            {"emit": {"event": {"class": "critical", "position": {"lat": 1.5, "lon": -2.0}}, "key": "k"}},
+            {"events": {"class": "telemetry", "origin": "d1", "after": "a&b=c", "wait": 0.5, "limit": 3}},
+            {"set_capabilities": {"medic": 1}},
+            {"place": {"crew": "d1-s1-c1"}},
+            {"roster": {"unit": "d1", "stale": "ok"}},
+            {"positions": {}},
+            {"summary": {"unit": "ic"}},
+            {"issue": {"command": {"kind": "notice", "target": "ic", "text": "hello"}}},
+            {"cancel": {"id": id, "key": "k"}},
+            {"commands": {"state": "all"}},
+            {"roll_call": {"id": id, "query": {"names": true, "wait": 2.0}}},
+            {"inbox": {"after": "7"}},
+            {"answer": {"id": id, "answer": {"reply": "unable"}}},
+            {"revisions": {}},
+        ]);
+        let requests: Vec<Request> = serde_json::from_value(requests).unwrap();
+        assert_eq!(requests.len(), ROUTES.len());
+        for request in requests {
+            assert_eq!(decode_request(&encode_request(&request).0), Ok(request));
+        }
+    }
+
+    #[test]
+    fn empty_parameters_count_as_left_out() {
+        assert_eq!(call(Method::GET, "/v1/events", "class=&after=&wait=", ""), Ok(Request::Events(Default::default())));
+    }
+
+    #[test]
+    fn refusals_name_the_cause() {
+        for (result, code, cause) in [
+            (call(Method::GET, "/v1/nothing", "", ""), ErrorCode::NotFound, "/v1/nothing"),
+            (call(Method::PUT, "/v1/events", "", ""), ErrorCode::MethodNotAllowed, "POST or GET"),
+            (call(Method::GET, "/v1/inbox", "wait=soon", ""), ErrorCode::BadRequest, "wait"),
+            (call(Method::GET, "/v1/roster", "unti=d1", ""), ErrorCode::BadRequest, "unti"),
+            (call(Method::POST, "/v1/events", "", r#"{"class": "x"}"#), ErrorCode::BadRequest, "telemetry"),
+            (call(Method::PUT, "/v1/capabilities", "", r#"{"medic": 0.5}"#), ErrorCode::BadRequest, "medic"),
+            (call(Method::PUT, "/v1/capabilities", "", "{} {}"), ErrorCode::BadRequest, "trailing"),
+        ] {
+            let error = result.unwrap_err();
+            assert!(error.code == code && error.message.contains(cause), "{error:?}");
+        }
+    }
+}

@@ -1,0 +1,4 @@
+//! The HTTP API, both ends.
+
+pub mod client;
+mod mapping;
