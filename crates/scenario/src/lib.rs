@@ -1,1 +1,42 @@
 //! Scenario files, their load, and the clients that play them.
+//!
+//! A [`Scenario`] says what happens. A [`Conductor`] plays it, with no IO or clock of its own: it tells a driver what
+//! to do to the nodes and links, and writes what comes back into a history for the checker.
+
+mod args;
+mod conductor;
+mod driver;
+mod file;
+mod step;
+
+pub use args::RunArgs;
+pub use conductor::{Conductor, Endless, Recording};
+pub use driver::*;
+pub use echelon_checker::Report;
+pub use echelon_checker::history::{Micros, Outcome, Phase, Usage};
+pub use file::{Load, Scenario};
+pub use step::*;
+
+const SECOND: Micros = 1_000_000;
+
+fn micros(seconds: f64) -> Micros {
+    (seconds * 1e6).round() as Micros
+}
+
+/// A run that can't start or can't be judged. A broken promise is not an error: it is in the [`Report`].
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The message names the key or value, and says what would do.
+    #[error("{0}")]
+    Scenario(String),
+    #[error("can't use {}: {cause}", path.display())]
+    File { path: std::path::PathBuf, cause: std::io::Error },
+    #[error("the run's history is unusable: {0}")]
+    History(#[from] echelon_checker::HistoryError),
+}
+
+impl Error {
+    fn file(path: &std::path::Path) -> impl FnOnce(std::io::Error) -> Self {
+        |cause| Self::File { path: path.to_owned(), cause }
+    }
+}

@@ -1,0 +1,145 @@
+//! A scenario file: its top level and its `[load]`.
+
+use std::ops::RangeInclusive;
+use std::path::Path;
+use std::str::FromStr;
+
+use echelon_incident::{Settings, Shape, Tree};
+use echelon_radio::LinkConditions;
+use serde::Deserialize;
+
+use crate::{Error, Step};
+
+/// Ten years, which keeps every sum of times far from overflow.
+pub(crate) const SECONDS: RangeInclusive<f64> = 0.0..=315_360_000.0;
+
+#[derive(Debug, Clone, PartialEq)]
+pub struct Scenario {
+    pub shape: Shape,
+    pub duration_s: f64,
+    pub seed: u64,
+    /// Whether ring and standby links exist.
+    pub neighbours: bool,
+    pub link: LinkConditions,
+    pub load: Load,
+    pub steps: Vec<Step>,
+}
+
+/// Background traffic.
+#[derive(Debug, Clone, Copy, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Load {
+    /// The mean for each device.
+    pub events_per_s: f64,
+    /// The Zipf exponent of event rates and of command targets.
+    pub skew: f64,
+    pub critical_share: f64,
+    /// For each device.
+    pub capability_changes_per_h: f64,
+    /// For each device.
+    pub moves_per_h: f64,
+    /// For each strike team, each division and `ic`.
+    pub commands_per_min: f64,
+    pub cancel_share: f64,
+}
+
+impl Default for Load {
+    fn default() -> Self {
+        Self {
+            events_per_s: 1.0,
+            skew: 0.5,
+            critical_share: 0.001,
+            capability_changes_per_h: 1.0,
+            moves_per_h: 0.2,
+            commands_per_min: 1.0,
+            cancel_share: 0.1,
+        }
+    }
+}
+
+impl Load {
+    fn validate(&self) -> Result<(), String> {
+        within("events_per_s", self.events_per_s, 0.0..=1000.0)?;
+        within("skew", self.skew, 0.0..=10.0)?;
+        within("critical_share", self.critical_share, 0.0..=1.0)?;
+        within("capability_changes_per_h", self.capability_changes_per_h, 0.0..=36_000.0)?;
+        within("moves_per_h", self.moves_per_h, 0.0..=36_000.0)?;
+        within("commands_per_min", self.commands_per_min, 0.0..=6000.0)?;
+        within("cancel_share", self.cancel_share, 0.0..=1.0)
+    }
+}
+
+pub(crate) fn within(key: &str, value: f64, range: RangeInclusive<f64>) -> Result<(), String> {
+    if range.contains(&value) {
+        return Ok(());
+    }
+    Err(format!("{key} is {value}; give a number from {} to {}", range.start(), range.end()))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct TopLevel {
+    shape: Shape,
+    duration_s: f64,
+    seed: Option<u64>,
+    neighbours: Option<bool>,
+    #[serde(default)]
+    link: LinkConditions,
+    #[serde(default)]
+    load: Load,
+    #[serde(default)]
+    step: Vec<toml::Table>,
+}
+
+impl Scenario {
+    pub fn read(path: &Path) -> Result<Self, Error> {
+        let text = std::fs::read_to_string(path).map_err(Error::file(path))?;
+        text.parse().map_err(|error| Error::Scenario(format!("{}: {error}", path.display())))
+    }
+
+    pub fn tree(&self) -> Tree {
+        Tree::from_shape(self.shape)
+    }
+
+    /// All that the nodes are told.
+    pub fn settings(&self) -> Settings {
+        Settings { neighbours: self.neighbours, radio: self.link.radio(), ..Settings::default() }
+    }
+
+    /// Parsing does this already. It is for a scenario that was built or changed in code.
+    pub fn validate(&self) -> Result<(), Error> {
+        within("duration_s", self.duration_s, SECONDS).map_err(Error::Scenario)?;
+        let link = self.link.validate().and_then(|()| self.settings().validate());
+        link.map_err(|error| Error::Scenario(format!("[link]: {error}")))?;
+        self.load.validate().map_err(|error| Error::Scenario(format!("[load]: {error}")))?;
+        let tree = self.tree();
+        let mut steps = self.steps.iter().enumerate();
+        steps.try_for_each(|(index, step)| step.validate(&tree, self.duration_s).map_err(in_step(index)))
+    }
+}
+
+fn in_step(index: usize) -> impl FnOnce(String) -> Error {
+    move |error| Error::Scenario(format!("step {}: {error}", index + 1))
+}
+
+impl FromStr for Scenario {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self, Error> {
+        let top: TopLevel = toml::from_str(text).map_err(|error| Error::Scenario(error.to_string()))?;
+        let steps = top.step.into_iter().enumerate();
+        let scenario = Self {
+            shape: top.shape,
+            duration_s: top.duration_s,
+            seed: top.seed.unwrap_or(1),
+            neighbours: top.neighbours.unwrap_or(true),
+            link: top.link,
+            load: top.load,
+            steps: steps
+                .map(|(index, keys)| Step::from_keys(keys).map_err(in_step(index)))
+                .collect::<Result<_, _>>()?,
+        };
+        scenario.validate()?;
+        Ok(scenario)
+    }
+}

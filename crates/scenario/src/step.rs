@@ -1,0 +1,289 @@
+//! A `[[step]]`: something that happens during the load.
+
+use echelon_api::{CommandKind, EventClass, TEXT_BYTES_MAX};
+use echelon_incident::{NodeId, Tier, Tree};
+use echelon_radio::LinkOverride;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use toml::{Table, Value};
+
+use crate::file::{SECONDS, within};
+
+/// In place of a crew's name: one drawn at random.
+pub const ANY_CREW: &str = "any";
+
+#[derive(Debug, Clone, PartialEq)]
+pub struct Step {
+    /// From the start of the load.
+    pub at_s: f64,
+    pub every_s: f64,
+    /// Repeats that would come after the load are left out.
+    pub times: u32,
+    pub nodes: Nodes,
+    pub deed: Deed,
+}
+
+#[derive(Debug, Clone, PartialEq)]
+pub enum Nodes {
+    Named(Vec<String>),
+    Drawn(Draw),
+}
+
+#[derive(Debug, Clone, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Draw {
+    pub tier: Tier,
+    #[serde(default = "one")]
+    pub count: usize,
+    /// Devices go by where they are at the time.
+    pub under: Option<String>,
+}
+
+#[derive(Debug, Clone, PartialEq)]
+pub enum Deed {
+    /// Without `for_s`, it lasts until the heal.
+    Fault {
+        fault: Fault,
+        for_s: Option<f64>,
+    },
+    Command(CommandStep),
+    Move(MoveStep),
+    Burst(BurstStep),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Fault {
+    Cut {},
+    CutUplink {
+        #[serde(default)]
+        direction: CutDirection,
+    },
+    Link(LinkOverride),
+    Kill {
+        #[serde(default)]
+        disk: DiskFate,
+        #[serde(default = "minute")]
+        old_by_s: f64,
+    },
+    Pause {},
+    Clock {
+        offset_s: i64,
+    },
+    DiskFull {},
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum CutDirection {
+    #[default]
+    Both,
+    Up,
+    Down,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum DiskFate {
+    #[default]
+    Kept,
+    Empty,
+    Old,
+}
+
+#[derive(Debug, Clone, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct CommandStep {
+    pub issuer: String,
+    pub kind: CommandKind,
+    pub to: Option<String>,
+    pub text_bytes: usize,
+    pub expires_s: u32,
+    pub cancel_after_s: Option<f64>,
+    pub label: Option<String>,
+}
+
+impl Default for CommandStep {
+    fn default() -> Self {
+        Self {
+            issuer: "ic".to_owned(),
+            kind: CommandKind::Evacuate,
+            to: None,
+            text_bytes: TEXT_BYTES,
+            expires_s: 3600,
+            cancel_after_s: None,
+            label: None,
+        }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct MoveStep {
+    pub to: String,
+}
+
+#[derive(Debug, Clone, PartialEq, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct BurstStep {
+    pub class: EventClass,
+    /// For each device.
+    pub count: u32,
+    pub over_s: f64,
+    pub text_bytes: usize,
+    pub label: Option<String>,
+}
+
+impl Default for BurstStep {
+    fn default() -> Self {
+        Self { class: EventClass::Critical, count: 1, over_s: 1.0, text_bytes: TEXT_BYTES, label: None }
+    }
+}
+
+/// The length of a text, unless a step gives another.
+pub(crate) const TEXT_BYTES: usize = 40;
+
+fn one() -> usize {
+    1
+}
+
+fn minute() -> f64 {
+    60.0
+}
+
+fn parse<T: DeserializeOwned>(value: impl Into<Value>) -> Result<T, String> {
+    value.into().try_into().map_err(|error: toml::de::Error| error.to_string().trim().replace('\n', " "))
+}
+
+fn take<T: DeserializeOwned>(keys: &mut Table, key: &str) -> Result<Option<T>, String> {
+    keys.remove(key).map(|value| parse(value).map_err(|error| format!("{key}: {error}"))).transpose()
+}
+
+fn require<T: DeserializeOwned>(keys: &mut Table, key: &str) -> Result<T, String> {
+    take(keys, key)?.ok_or_else(|| format!("it has no `{key}`; every step needs `at_s`, `do` and `nodes`"))
+}
+
+impl Step {
+    /// Serde's flattened and internally tagged forms would lose the name of a bad key, so the shared keys are taken
+    /// out first, and the rest go to the deed.
+    pub(crate) fn from_keys(mut keys: Table) -> Result<Self, String> {
+        let at_s = require(&mut keys, "at_s")?;
+        let verb: String = require(&mut keys, "do")?;
+        let (every_s, times) = match (take(&mut keys, "every_s")?, take(&mut keys, "times")?) {
+            (Some(every_s), Some(times)) => (every_s, times),
+            (None, None | Some(1)) => (0.0, 1),
+            _ => return Err("`every_s` and `times` go together; give both or neither".to_owned()),
+        };
+        let nodes = match require(&mut keys, "nodes")? {
+            Value::String(name) => Ok(Nodes::Named(vec![name])),
+            Value::Table(draw) => parse(draw).map(Nodes::Drawn),
+            names => parse(names).map(Nodes::Named),
+        };
+        let nodes =
+            nodes.map_err(|error| format!("nodes: {error}; give a name, a list, or {{ tier, count, under }}"))?;
+        let deed = match verb.as_str() {
+            "command" => Deed::Command(parse(keys)?),
+            "move" => Deed::Move(parse(keys)?),
+            "burst" => Deed::Burst(parse(keys)?),
+            "cut" | "cut_uplink" | "link" | "kill" | "pause" | "clock" | "disk_full" => {
+                let for_s = take(&mut keys, "for_s")?;
+                Deed::Fault { fault: parse(Table::from_iter([(verb, keys.into())]))?, for_s }
+            }
+            _ => {
+                return Err(format!(
+                    "do = {verb:?} is unknown; give cut, cut_uplink, link, kill, pause, clock, disk_full, command, \
+                     move or burst"
+                ));
+            }
+        };
+        Ok(Self { at_s, every_s, times, nodes, deed })
+    }
+
+    pub(crate) fn validate(&self, tree: &Tree, duration_s: f64) -> Result<(), String> {
+        within("at_s", self.at_s, 0.0..=duration_s).map_err(|error| error + ", which is duration_s")?;
+        within("every_s", self.every_s, SECONDS)?;
+        within("times", self.times.into(), 1.0..=1e6)?;
+        let tiers = self.nodes.tiers(tree)?;
+        match &self.deed {
+            Deed::Fault { fault, for_s } => {
+                for_s.iter().try_for_each(|&for_s| within("for_s", for_s, SECONDS))?;
+                fault.validate(&tiers)
+            }
+            Deed::Command(command) => command.validate(tree),
+            Deed::Move(MoveStep { to }) => match tiers.iter().find(|&&tier| tier != Tier::Device) {
+                Some(tier) => Err(format!("nodes has one of tier {}; only devices move", tier.name())),
+                None => validate_crew(tree, to),
+            },
+            Deed::Burst(burst) => {
+                within("count", burst.count.into(), 0.0..=1e6)?;
+                within("over_s", burst.over_s, SECONDS)?;
+                validate_text_bytes(burst.text_bytes)
+            }
+        }
+    }
+}
+
+impl Nodes {
+    /// Checks the names, and gives the tiers of the nodes that may be chosen.
+    fn tiers(&self, tree: &Tree) -> Result<Vec<Tier>, String> {
+        match self {
+            Self::Named(names) => names.iter().map(|name| Ok(tree.tier(find(tree, "nodes", name)?))).collect(),
+            Self::Drawn(Draw { tier, under: Some(under), .. }) if tree.tier(find(tree, "under", under)?) > *tier => {
+                Err(format!("there is no {} under {under}; give a lower tier or a higher unit", tier.name()))
+            }
+            Self::Drawn(draw) => Ok(vec![draw.tier]),
+        }
+    }
+}
+
+impl Fault {
+    fn validate(&self, tiers: &[Tier]) -> Result<(), String> {
+        match *self {
+            Self::CutUplink { .. } | Self::Link(_) if tiers.contains(&Tier::Ic) => {
+                Err("nodes has ic, which has no uplink; name the divisions instead".to_owned())
+            }
+            Self::Link(changes) => changes.validate().map_err(|error| error.0),
+            Self::Kill { old_by_s, .. } => within("old_by_s", old_by_s, SECONDS),
+            Self::Clock { offset_s } => within("offset_s", offset_s as f64, -1e10..=1e10),
+            Self::Cut {} | Self::CutUplink { .. } | Self::Pause {} | Self::DiskFull {} => Ok(()),
+        }
+    }
+}
+
+impl CommandStep {
+    fn validate(&self, tree: &Tree) -> Result<(), String> {
+        if tree.is_device(find(tree, "issuer", &self.issuer)?) {
+            return Err(format!("issuer {} is a device; only units issue commands", self.issuer));
+        }
+        match (self.kind == CommandKind::Reassign, &self.to) {
+            (true, Some(to)) => validate_crew(tree, to)?,
+            (true, None) => return Err(format!("a reassign needs `to`: a crew, or {ANY_CREW:?}")),
+            (false, Some(_)) => return Err("`to` is only for kind = \"reassign\"".to_owned()),
+            (false, None) => {}
+        }
+        if self.label.as_deref() == Some("all") {
+            return Err("label \"all\" is the report's name for every command; choose another".to_owned());
+        }
+        within("expires_s", self.expires_s.into(), 1.0..=*SECONDS.end())?;
+        self.cancel_after_s.iter().try_for_each(|&after_s| within("cancel_after_s", after_s, SECONDS))?;
+        validate_text_bytes(self.text_bytes)
+    }
+}
+
+fn find(tree: &Tree, key: &str, name: &str) -> Result<NodeId, String> {
+    tree.find(name).ok_or_else(|| {
+        let last = tree.name(NodeId(tree.node_count() - 1));
+        format!("{key}: this shape has no node {name:?}; names run from ic, d1 and d1-s1 to {last}")
+    })
+}
+
+fn validate_crew(tree: &Tree, to: &str) -> Result<(), String> {
+    if to == ANY_CREW || tree.is_crew(find(tree, "to", to)?) {
+        return Ok(());
+    }
+    Err(format!("to: {to} is not a crew; give one such as d1-s1-c1, or {ANY_CREW:?}"))
+}
+
+fn validate_text_bytes(text_bytes: usize) -> Result<(), String> {
+    within("text_bytes", text_bytes as f64, 0.0..=TEXT_BYTES_MAX as f64)
+}
