@@ -6,7 +6,7 @@ use echelon_api::Request;
 use echelon_incident::NodeId;
 use echelon_radio::LinkConditions;
 
-use crate::{Micros, Phase, SECOND};
+use crate::Phase;
 
 /// The longest `wait` that the conductor puts on a read, in seconds.
 pub const POLL_WAIT_S: f64 = 120.0;
@@ -91,6 +91,12 @@ pub struct LinkState {
     pub cut_down: bool,
 }
 
+impl LinkState {
+    pub(crate) fn whole(conditions: LinkConditions) -> Self {
+        Self { conditions, cut_up: false, cut_down: false }
+    }
+}
+
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Stage {
     StartUp,
@@ -109,12 +115,6 @@ pub struct Progress {
     pub total: u64,
     /// Nodes that were still not ready when start-up ran out of time. The load starts without them.
     pub late_nodes: u64,
-}
-
-impl Progress {
-    pub(crate) fn seconds(span: Micros) -> u64 {
-        span / SECOND
-    }
 }
 
 impl fmt::Display for Progress {

@@ -7,7 +7,11 @@ mod args;
 mod conductor;
 mod driver;
 mod file;
+mod graph;
+mod load;
+mod random;
 mod step;
+mod whereabouts;
 
 pub use args::RunArgs;
 pub use conductor::{Conductor, Endless, Recording};
@@ -15,9 +19,13 @@ pub use driver::*;
 pub use echelon_checker::Report;
 pub use echelon_checker::history::{Micros, Outcome, Phase, Usage};
 pub use file::{Load, Scenario};
+pub use graph::{FaultId, LinkChange, LinkGraph};
+pub use random::{Generator, generator};
 pub use step::*;
+pub use whereabouts::Whereabouts;
 
-const SECOND: Micros = 1_000_000;
+pub const MILLISECOND: Micros = 1_000;
+pub const SECOND: Micros = 1_000_000;
 
 fn micros(seconds: f64) -> Micros {
     (seconds * 1e6).round() as Micros

@@ -1,20 +1,35 @@
-//! The conductor: the four parts of a run, and every client in it.
+//! The conductor: its agenda, and the calls that it has out. Each client, and the parts of a run, have a file beside
+//! this one.
 
-use std::path::Path;
+mod faults;
+mod finals;
+mod moves;
+mod observers;
+mod recorder;
+mod stages;
+mod steps;
+mod writes;
 
-use echelon_incident::Tree;
+use std::collections::{BTreeMap, HashMap, VecDeque};
+
+use echelon_api::Request;
+use echelon_checker::history::Entry;
+use echelon_incident::{NodeId, Tree};
 use echelon_radio::LinkConditions;
 
-use crate::{Action, CallId, Error, Load, Micros, Outcome, Progress, Report, Scenario, Usage};
-
-/// What the checker must know of the driver, and where the history goes.
-#[derive(Debug, Clone, Copy)]
-pub struct Recording<'a> {
-    /// The nodes' setting.
-    pub telemetry_cap_kib: u32,
-    /// A JSON Lines file to write.
-    pub history: Option<&'a Path>,
-}
+use crate::load::{Stream, Traffic};
+use crate::{
+    Action, CallId, Error, FaultId, Generator, LinkChange, LinkGraph, Load, Micros, Outcome, Report, Scenario, Stage,
+    Usage, Whereabouts, generator, micros,
+};
+use faults::{Health, Outage};
+use finals::Finals;
+use moves::Trail;
+use observers::{Poll, Sample};
+use recorder::Recorder;
+pub use recorder::Recording;
+use steps::{Burst, Round, Script};
+use writes::Write;
 
 /// An incident that runs until it is stopped, with no steps and no check. Its links follow devices wherever they go.
 #[derive(Debug, Clone)]
@@ -27,53 +42,261 @@ pub struct Endless {
     pub seed: u64,
 }
 
+/// Something that is due at a time.
+enum Task {
+    Greet(NodeId),
+    Equip(NodeId),
+    BeginLoad,
+    Arrival(Stream),
+    Draw { step: usize, round: u32 },
+    Play(Round),
+    Burst(Burst),
+    Cancel { issuer: NodeId, id: String },
+    EndFault(FaultId),
+    Poll(Box<Poll>),
+    Sample(Sample),
+    Locate { device: NodeId, turn: u64 },
+    Rejoin(NodeId),
+    Heal,
+    EndQuiet,
+    ReadFinal(NodeId),
+    GiveUpFinals,
+}
+
+/// Why a read was made.
+enum Purpose {
+    Greet,
+    Poll(Box<Poll>),
+    Sample,
+    Locate { turn: u64 },
+    Final,
+}
+
+/// A call that is out.
+enum Errand {
+    Write(Write),
+    Read { sent_us: Micros, request: Box<Request>, purpose: Purpose },
+}
+
+/// What the clients know of one node.
+#[derive(Default)]
+struct Contact {
+    name: String,
+    health: Health,
+    trail: Trail,
+    /// Whether its first capabilities are saved.
+    equipped: bool,
+    /// Polls that wait for it to start again.
+    parked: Vec<Poll>,
+}
+
 /// Plays a scenario. Time is in microseconds on the driver's clock, which reads 0 when start-up begins.
 ///
 /// The driver starts every node itself, on an empty disk. The first actions give every link. After any `handle_*`
 /// call, and when the time from `poll_timeout` comes, call `poll_action` until it gives `None`. Once `is_done`, call
 /// `finish`.
-pub struct Conductor;
+pub struct Conductor {
+    now: Micros,
+    stage: Stage,
+    stage_began: Micros,
+    /// For the quiet part, as far as is known. An endless load has none.
+    stage_ends: Option<Micros>,
+    ready_nodes: u32,
+    /// Tasks that are due at the same time keep the order in which they were put here.
+    agenda: BTreeMap<(Micros, u64), Task>,
+    actions: VecDeque<Action>,
+    errands: HashMap<CallId, (NodeId, Errand)>,
+    /// The source of every id.
+    serial: u64,
+    contacts: Vec<Contact>,
+    graph: LinkGraph,
+    traffic: Option<Traffic>,
+    /// An endless run has neither of these two.
+    script: Option<Script>,
+    recorder: Option<Recorder>,
+    outages: BTreeMap<FaultId, Outage>,
+    finals: Finals,
+    /// For the observers alone.
+    rng: Generator,
+}
 
-#[allow(unused_variables)]
 impl Conductor {
     pub fn new(scenario: &Scenario, recording: Recording<'_>) -> Result<Self, Error> {
-        todo!()
+        scenario.validate()?;
+        let &Scenario { neighbours, link, load, seed, .. } = scenario;
+        let mut conductor = Self::endless(Endless { tree: scenario.tree(), neighbours, link, load: Some(load), seed });
+        conductor.recorder = Some(Recorder::new(scenario, recording)?);
+        conductor.script = Some(Script {
+            duration: micros(scenario.duration_s),
+            steps: scenario.steps.iter().zip(0..).map(|(step, n)| (step.clone(), generator(seed, "step", n))).collect(),
+            polls_telemetry: observers::may_reach_cap(scenario, recording.telemetry_cap_kib),
+        });
+        Ok(conductor)
     }
 
-    pub fn endless(endless: Endless) -> Self {
-        todo!()
+    pub fn endless(Endless { tree, neighbours, link, load, seed }: Endless) -> Self {
+        let mut conductor = Self {
+            now: 0,
+            stage: Stage::StartUp,
+            stage_began: 0,
+            stage_ends: None,
+            ready_nodes: 0,
+            agenda: BTreeMap::new(),
+            actions: VecDeque::new(),
+            errands: HashMap::new(),
+            serial: 0,
+            contacts: tree.nodes().map(|node| Contact { name: tree.name(node), ..Contact::default() }).collect(),
+            traffic: load.map(|load| Traffic::new(&tree, load, seed)),
+            graph: LinkGraph::new(tree, neighbours, link),
+            script: None,
+            recorder: None,
+            outages: BTreeMap::new(),
+            finals: Finals::default(),
+            rng: generator(seed, "observers", 0),
+        };
+        conductor.begin_start_up();
+        conductor
     }
 
     /// `now` must not go back.
     pub fn poll_action(&mut self, now: Micros) -> Option<Action> {
-        todo!()
+        self.now = now;
+        while self.actions.is_empty() && !self.is_done() {
+            let Some(entry) = self.agenda.first_entry().filter(|entry| entry.key().0 <= now) else {
+                // The checker's turn comes only when the driver has been given all that is due.
+                self.release_records();
+                break;
+            };
+            let ((due, _), task) = entry.remove_entry();
+            self.perform(due, task);
+        }
+        self.actions.pop_front()
     }
 
-    /// When `poll_action` next has work, if nothing else happens first.
+    /// When `poll_action` next has work, if nothing else happens first. That time may have passed.
     pub fn poll_timeout(&self) -> Micros {
-        todo!()
+        match self.agenda.first_key_value() {
+            _ if !self.actions.is_empty() => self.now,
+            Some((&(due, _), _)) if !self.is_done() => due,
+            _ => Micros::MAX,
+        }
     }
 
     /// `at` is when the call ended. Outcomes may come out of order, and up to a second behind `poll_action`'s time,
     /// and still be recorded at `at`.
     pub fn handle_outcome(&mut self, at: Micros, id: CallId, outcome: Outcome) {
-        todo!()
+        match self.errands.remove(&id).expect("a call has one outcome") {
+            (node, Errand::Write(write)) => {
+                self.follow_write(at, node, write, &outcome);
+                self.record(at, Entry::Return { id: id.0, outcome });
+            }
+            (node, Errand::Read { sent_us, request, purpose }) => {
+                let is_news = match purpose {
+                    Purpose::Greet => self.follow_greeting(at, node, &outcome),
+                    Purpose::Poll(poll) => self.follow_poll(at, poll, &outcome),
+                    Purpose::Locate { turn } => self.follow_location(at, node, turn, &outcome),
+                    Purpose::Final => self.follow_final(at, node, &request, &outcome),
+                    Purpose::Sample => true,
+                };
+                if is_news && matches!(outcome, Outcome::Reply(_) | Outcome::Refused(_)) {
+                    self.record(at, Entry::Read { node: self.name(node), sent_us, request: *request, outcome });
+                }
+            }
+        }
     }
 
     /// At most once for each node.
     pub fn handle_usage(&mut self, usage: Usage) {
-        todo!()
-    }
-
-    pub fn progress(&self) -> Progress {
-        todo!()
+        self.record(self.now, Entry::Usage(usage));
     }
 
     pub fn is_done(&self) -> bool {
-        todo!()
+        self.stage == Stage::Done || self.recorder.as_ref().is_some_and(Recorder::has_failed)
     }
 
+    /// Panics on an endless run, which has no verdict.
     pub fn finish(self) -> Result<Report, Error> {
-        todo!()
+        self.recorder.expect("only a scenario is judged").finish()
+    }
+
+    fn perform(&mut self, due: Micros, task: Task) {
+        match task {
+            Task::Greet(node) => self.greet(node),
+            Task::Equip(device) => self.equip(due, device),
+            Task::BeginLoad => self.begin_load(),
+            Task::Arrival(_) | Task::Draw { .. } | Task::Play(_) | Task::Burst(_) | Task::Cancel { .. }
+                if self.stage != Stage::Load => {}
+            Task::Arrival(stream) => self.arrive(due, stream),
+            Task::Draw { step, round } => self.draw(step, round),
+            Task::Play(round) => self.play(due, round),
+            Task::Burst(burst) => self.burst(due, burst),
+            Task::Cancel { issuer, id } => self.cancel(due, issuer, id),
+            Task::EndFault(id) => self.end_faults(vec![id]),
+            Task::Poll(_) | Task::Sample(_) | Task::Locate { .. } | Task::Rejoin(_) if self.stage > Stage::Quiet => {}
+            Task::Poll(poll) => self.poll(poll),
+            Task::Sample(sample) => self.sample(sample),
+            Task::Locate { device, turn } => self.ask_location(device, turn),
+            Task::Rejoin(device) => self.rejoin(due, device),
+            Task::Heal => self.heal(),
+            Task::EndQuiet => self.end_quiet(),
+            Task::ReadFinal(node) => self.read_final(node),
+            Task::GiveUpFinals => self.give_up_finals(),
+        }
+    }
+
+    fn next_id(&mut self) -> u64 {
+        self.serial += 1;
+        self.serial
+    }
+
+    fn schedule(&mut self, due: Micros, task: Task) {
+        let order = self.next_id();
+        self.agenda.insert((due, order), task);
+    }
+
+    fn read(&mut self, node: NodeId, request: Request, purpose: Purpose) {
+        let id = CallId(self.next_id());
+        let errand = Errand::Read { sent_us: self.now, request: Box::new(request.clone()), purpose };
+        self.errands.insert(id, (node, errand));
+        self.actions.push_back(Action::Call { id, node, request });
+    }
+
+    fn change_links(&mut self, at: Micros, changes: Vec<LinkChange>) {
+        for (ends, state) in changes {
+            if let (Some(recorder), Some(state)) = (&mut self.recorder, state) {
+                recorder.record_link(at, self.graph.whereabouts().tree(), ends, state);
+            }
+            self.actions.push_back(Action::Link { ends, state });
+        }
+    }
+
+    fn record(&mut self, at: Micros, entry: Entry) {
+        if let Some(recorder) = &mut self.recorder {
+            recorder.record(at, entry);
+        }
+    }
+
+    fn release_records(&mut self) {
+        // Final reads are large, and nothing is timed by them.
+        let hold = if self.stage < Stage::Check { recorder::HOLD } else { 0 };
+        if let Some(recorder) = &mut self.recorder {
+            recorder.release(self.now.saturating_sub(hold));
+        }
+    }
+
+    fn whereabouts(&self) -> &Whereabouts {
+        self.graph.whereabouts()
+    }
+
+    fn tree(&self) -> &Tree {
+        self.whereabouts().tree()
+    }
+
+    fn contact(&mut self, node: NodeId) -> &mut Contact {
+        &mut self.contacts[node.0 as usize]
+    }
+
+    fn name(&self, node: NodeId) -> String {
+        self.contacts[node.0 as usize].name.clone()
     }
 }

@@ -1,0 +1,142 @@
+//! Faults as they begin and end. They overlap, so a node's health is worked out afresh from all that it has.
+
+use echelon_checker::history::{Disk, Entry};
+use echelon_incident::NodeId;
+
+use super::{Conductor, Task};
+use crate::{Action, DiskFate, Fault, FaultId, Micros, SnapshotId, StartDisk};
+
+/// A paused node's clients hold a connection open for each call, so they give up beyond this many.
+const PAUSED_WRITES_MAX: u32 = 64;
+
+/// One round of a step's fault.
+pub(super) struct Outage {
+    fault: Fault,
+    nodes: Vec<NodeId>,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Snapshot {
+    pub(super) id: SnapshotId,
+    pub(super) as_of_us: Micros,
+}
+
+/// What the driver has been told of a node.
+#[derive(Default)]
+pub(super) struct Health {
+    pub(super) killed: bool,
+    pub(super) paused: bool,
+    /// How often it has been killed.
+    pub(super) boot: u32,
+    disk_full: bool,
+    offset_s: i64,
+    paused_writes: u32,
+    /// What it will start from, if not its own disk. Of overlapping kills, the last that loses the disk decides.
+    next_disk: Option<(StartDisk, Disk)>,
+}
+
+impl Health {
+    pub(super) fn admits_write(&mut self) -> bool {
+        self.paused_writes = if self.paused { self.paused_writes.saturating_add(1) } else { 0 };
+        !self.killed && self.paused_writes <= PAUSED_WRITES_MAX
+    }
+}
+
+impl Conductor {
+    /// For a kill with an old disk, each node comes with its snapshot.
+    pub(super) fn begin_fault(&mut self, fault: Fault, victims: &[(NodeId, Option<Snapshot>)], ends: Option<Micros>) {
+        let id = FaultId(self.next_id());
+        for &(node, snapshot) in victims {
+            if let Some(Snapshot { id, as_of_us }) = snapshot {
+                self.contact(node).health.next_disk = Some((StartDisk::Old(id), Disk::Old { as_of_us }));
+            } else if let Fault::Kill { disk: DiskFate::Empty, .. } = fault {
+                self.contact(node).health.next_disk = Some((StartDisk::Empty, Disk::Empty));
+            }
+            self.graph.begin(node, id, fault);
+        }
+        let nodes: Vec<_> = victims.iter().map(|&(node, _)| node).collect();
+        self.settle(&nodes);
+        self.outages.insert(id, Outage { fault, nodes });
+        if let Some(ends) = ends {
+            self.schedule(ends, Task::EndFault(id));
+        }
+    }
+
+    /// Passes over any that the heal has ended already.
+    pub(super) fn end_faults(&mut self, ids: Vec<FaultId>) {
+        let mut relieved = Vec::new();
+        for id in ids {
+            let Some(Outage { fault, nodes }) = self.outages.remove(&id) else { continue };
+            for node in nodes {
+                self.graph.end(node, id);
+                relieved.push(node);
+                if matches!(fault, Fault::Cut {} | Fault::CutUplink { .. } | Fault::Kill { .. } | Fault::Pause {}) {
+                    self.watch_return(node);
+                }
+            }
+        }
+        self.settle(&relieved);
+    }
+
+    fn settle(&mut self, nodes: &[NodeId]) {
+        let changes = self.graph.changes();
+        self.change_links(self.now, changes);
+        nodes.iter().for_each(|&node| self.settle_health(node));
+    }
+
+    fn settle_health(&mut self, node: NodeId) {
+        let (mut killed, mut paused, mut full, mut offset_s) = (false, false, false, 0);
+        for fault in self.graph.faults(node) {
+            match fault {
+                Fault::Kill { .. } => killed = true,
+                Fault::Pause {} => paused = true,
+                Fault::DiskFull {} => full = true,
+                Fault::Clock { offset_s: more } => offset_s += more,
+                Fault::Cut {} | Fault::CutUplink { .. } | Fault::Link(_) => {}
+            }
+        }
+        let paused = paused && !killed;
+        let name = || self.name(node);
+        let health = &self.contacts[node.0 as usize].health;
+        let mut changes = Vec::new();
+        if full != health.disk_full {
+            changes.push((Entry::DiskFull { node: name(), full }, Some(Action::DiskFull { node, full })));
+        }
+        if offset_s != health.offset_s {
+            changes.push((Entry::Clock { node: name(), offset_s }, Some(Action::Clock { node, offset_s })));
+        }
+        let (dies, starts) = (killed && !health.killed, !killed && health.killed);
+        if dies {
+            changes.push((Entry::Killed { node: name() }, Some(Action::Kill { node })));
+        } else if starts {
+            let (disk, recorded) = health.next_disk.unwrap_or((StartDisk::Kept, Disk::Kept));
+            changes.push((Entry::Started { node: name(), disk: recorded }, Some(Action::Start { node, disk })));
+        }
+        if paused && !health.paused {
+            changes.push((Entry::Paused { node: name() }, Some(Action::Pause { node })));
+        } else if health.paused && !paused {
+            // A kill ends a pause with no help from the driver.
+            changes.push((Entry::Resumed { node: name() }, (!dies).then_some(Action::Resume { node })));
+        }
+        for (entry, action) in changes {
+            self.record(self.now, entry);
+            self.actions.extend(action);
+        }
+        let health = &mut self.contact(node).health;
+        *health = Health { killed, paused, disk_full: full, offset_s, boot: health.boot + u32::from(dies), ..*health };
+        if starts {
+            self.follow_start(node);
+        }
+    }
+
+    fn follow_start(&mut self, node: NodeId) {
+        let lost_disk = self.contact(node).health.next_disk.take().is_some();
+        if self.tree().is_device(node) {
+            self.contact(node).trail.lost |= lost_disk;
+            self.locate(self.now, node);
+        }
+        for poll in std::mem::take(&mut self.contact(node).parked) {
+            self.schedule(self.now, Task::Poll(Box::new(poll)));
+        }
+    }
+}

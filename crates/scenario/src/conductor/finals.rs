@@ -1,0 +1,114 @@
+//! The check: reads all that every node holds, a few nodes at a time.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use echelon_api::{CommandsQuery, CursorQuery, EventsQuery, Reply, Request, RollCallQuery, UnitQuery};
+use echelon_incident::{NodeId, Tier};
+
+use super::{Conductor, Purpose, Task};
+use crate::{Micros, Outcome, SECOND, Stage};
+
+/// With no answer from any node for this long, the check ends, and the checker finds the missing reads.
+const PATIENCE: Micros = 120 * SECOND;
+
+#[derive(Default)]
+pub(super) struct Finals {
+    /// The ids of the commands that each unit issued and did not cancel.
+    issued: BTreeMap<NodeId, Vec<String>>,
+    /// What is left to ask of each node that is being read. A node has one read out at a time.
+    reading: BTreeMap<NodeId, VecDeque<Request>>,
+    /// Nodes are taken in the order of their ids.
+    nodes_begun: u32,
+    last_outcome: Micros,
+}
+
+impl Finals {
+    pub(super) fn note_issued(&mut self, issuer: NodeId, id: &str) {
+        self.issued.entry(issuer).or_default().push(id.to_owned());
+    }
+
+    pub(super) fn note_cancelled(&mut self, issuer: NodeId, id: &str) {
+        self.issued.entry(issuer).or_default().retain(|other| other != id);
+    }
+
+    pub(super) fn nodes_read(&self) -> u64 {
+        u64::from(self.nodes_begun) - self.reading.len() as u64
+    }
+}
+
+impl Conductor {
+    /// A larger incident is read more nodes at a time, so that the check takes about as long.
+    pub(super) fn begin_finals(&mut self) {
+        (0..(self.tree().node_count() / 64).max(32)).for_each(|_| self.begin_next_node());
+        self.finals.last_outcome = self.now;
+        self.give_up_finals();
+    }
+
+    fn begin_next_node(&mut self) {
+        let node = NodeId(self.finals.nodes_begun);
+        if self.tree().has(node) {
+            self.finals.nodes_begun += 1;
+            let reads = self.final_reads(node);
+            self.finals.reading.insert(node, reads);
+            self.read_final(node);
+        } else if self.finals.reading.is_empty() {
+            self.stage = Stage::Done;
+        }
+    }
+
+    fn final_reads(&mut self, node: NodeId) -> VecDeque<Request> {
+        let issued = self.finals.issued.remove(&node).unwrap_or_default();
+        let tree = self.tree();
+        let of = |unit| UnitQuery { unit: Some(self.name(unit)), stale: None };
+        let mut reads = VecDeque::from([
+            Request::Status,
+            Request::Roster(UnitQuery::default()),
+            Request::Positions(UnitQuery::default()),
+            Request::Commands(CommandsQuery::default()),
+            Request::Summary(UnitQuery::default()),
+        ]);
+        let above = tree.lineage(self.whereabouts().unit(node)).skip(1);
+        let below = tree.children(node).filter(|&child| tree.is_unit(child));
+        reads.extend(above.chain(below).map(|unit| Request::Summary(of(unit))));
+        if tree.is_device(node) {
+            reads.push_back(Request::Inbox(CursorQuery::default()));
+        } else if let Some(division) = tree.ancestor(node, Tier::Division).filter(|&division| division != node) {
+            reads.push_back(Request::Roster(of(division)));
+        }
+        let query = RollCallQuery { names: Some(true), ..RollCallQuery::default() };
+        reads.extend(issued.into_iter().map(|id| Request::RollCall { id, query: query.clone() }));
+        reads.push_back(Request::Events(EventsQuery::default()));
+        reads
+    }
+
+    pub(super) fn read_final(&mut self, node: NodeId) {
+        match self.finals.reading.get_mut(&node).and_then(VecDeque::pop_front) {
+            Some(request) => self.read(node, request, Purpose::Final),
+            None => {
+                self.finals.reading.remove(&node);
+                self.begin_next_node();
+            }
+        }
+    }
+
+    pub(super) fn follow_final(&mut self, at: Micros, node: NodeId, request: &Request, outcome: &Outcome) -> bool {
+        // A cursor that doesn't advance would never reach the end.
+        if let (Request::Events(query), Outcome::Reply(Reply::Events(page))) = (request, outcome)
+            && page.more
+            && query.after.as_ref() != Some(&page.next)
+        {
+            let next_page = Request::Events(EventsQuery { after: Some(page.next.clone()), ..query.clone() });
+            self.finals.reading.entry(node).or_default().push_front(next_page);
+        }
+        self.finals.last_outcome = self.finals.last_outcome.max(at);
+        self.schedule(at, Task::ReadFinal(node));
+        true
+    }
+
+    pub(super) fn give_up_finals(&mut self) {
+        match self.finals.last_outcome + PATIENCE {
+            deadline if deadline > self.now => self.schedule(deadline, Task::GiveUpFinals),
+            _ => self.stage = Stage::Done,
+        }
+    }
+}

@@ -1,0 +1,199 @@
+//! The clients that watch: standing long-polls, and samples. The checker's history format lists what it needs of them.
+
+use echelon_api::{
+    CommandState, CursorQuery, EventClass, EventsQuery, Reply, Request, RollCall, RollCallQuery, UnitQuery,
+};
+use echelon_incident::{NodeId, Tier};
+use rand::Rng;
+
+use super::{Conductor, Purpose, Task};
+use crate::{Deed, MILLISECOND, Micros, Outcome, POLL_WAIT_S, SECOND, Scenario, Stage};
+
+/// After a read that got no answer, as from a process that is still starting.
+pub(super) const RETRY_AFTER: Micros = 50 * MILLISECOND;
+const REFUSED_REST: Micros = SECOND;
+/// Telemetry is only counted, not timed.
+const TELEMETRY_REST: Micros = 200 * MILLISECOND;
+/// Confirmations are timed closely while an order is this young. Later ones come from devices that were away, and
+/// many old orders change at once when those return.
+const YOUNG_ORDER: Micros = 10 * SECOND;
+const OLD_ORDER_REST: Micros = SECOND;
+const RETURN_WATCHED_FOR: Micros = 30 * SECOND;
+const RANDOM_NODES: usize = 3;
+const EVENTS_PER_PAGE: u32 = 10_000;
+
+/// A read that is made again each time that it is answered.
+pub(super) struct Poll {
+    node: NodeId,
+    subject: Subject,
+    /// The cursor, and the boot of the node that gave it out.
+    after: Option<String>,
+    boot: u32,
+}
+
+enum Subject {
+    Inbox,
+    Events(EventClass),
+    RollCall { id: String, issued: Micros },
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum Sample {
+    /// A division's summary, as it shows it.
+    OwnSummary(NodeId),
+    /// A division's summary, as `ic` shows it.
+    SummaryAtIc(NodeId),
+    PictureAtIc,
+    RandomPictures,
+    /// A unit that has come back, as `ic` shows it.
+    Return {
+        unit: NodeId,
+        until: Micros,
+    },
+}
+
+impl Sample {
+    fn period(self) -> Micros {
+        match self {
+            Self::OwnSummary(_) => 200 * MILLISECOND,
+            Self::SummaryAtIc(_) => SECOND,
+            Self::PictureAtIc | Self::RandomPictures => 5 * SECOND,
+            Self::Return { .. } => 500 * MILLISECOND,
+        }
+    }
+}
+
+/// Whether a division might drop telemetry before the check. It errs towards yes.
+pub(super) fn may_reach_cap(scenario: &Scenario, telemetry_cap_kib: u32) -> bool {
+    const EVENT_BYTES: f64 = 200.0;
+    let burst_bytes = scenario.steps.iter().map(|step| match &step.deed {
+        Deed::Burst(burst) => f64::from(step.times) * f64::from(burst.count) * (EVENT_BYTES + burst.text_bytes as f64),
+        _ => 0.0,
+    });
+    let device_bytes = scenario.duration_s * scenario.load.events_per_s * EVENT_BYTES + burst_bytes.sum::<f64>();
+    let devices: u32 = scenario.shape.fan_outs()[1..].iter().product();
+    device_bytes * f64::from(devices) > f64::from(telemetry_cap_kib) * 1024.0
+}
+
+impl Conductor {
+    pub(super) fn begin_observing(&mut self) {
+        for device in self.tree().below(NodeId::IC, Tier::Device) {
+            self.watch(self.now, device, Subject::Inbox);
+        }
+        self.watch(self.now, NodeId::IC, Subject::Events(EventClass::Critical));
+        for division in self.tree().children(NodeId::IC) {
+            if self.script.as_ref().is_some_and(|script| script.polls_telemetry) {
+                self.watch(self.now, division, Subject::Events(EventClass::Telemetry));
+            }
+            self.schedule(self.now, Task::Sample(Sample::OwnSummary(division)));
+            self.schedule_sample(Sample::SummaryAtIc(division));
+        }
+        self.schedule_sample(Sample::PictureAtIc);
+        self.schedule_sample(Sample::RandomPictures);
+    }
+
+    pub(super) fn watch_roll_call(&mut self, at: Micros, issuer: NodeId, id: &str) {
+        self.watch(at, issuer, Subject::RollCall { id: id.to_owned(), issued: at });
+    }
+
+    pub(super) fn watch_return(&mut self, node: NodeId) {
+        if node != NodeId::IC {
+            let unit = self.whereabouts().unit(node);
+            self.schedule_sample(Sample::Return { unit, until: self.now + RETURN_WATCHED_FOR });
+        }
+    }
+
+    fn watch(&mut self, due: Micros, node: NodeId, subject: Subject) {
+        self.schedule(due, Task::Poll(Box::new(Poll { node, subject, after: None, boot: 0 })));
+    }
+
+    pub(super) fn poll(&mut self, mut poll: Box<Poll>) {
+        let contact = self.contact(poll.node);
+        if contact.health.killed {
+            return contact.parked.push(*poll);
+        }
+        if poll.boot != contact.health.boot {
+            (poll.after, poll.boot) = (None, contact.health.boot);
+        }
+        // The first read doesn't wait, so that what was there before can be told from what is new.
+        let (after, wait) = (poll.after.clone(), poll.after.is_some().then_some(POLL_WAIT_S));
+        let request = match &poll.subject {
+            Subject::Inbox => Request::Inbox(CursorQuery { after, wait }),
+            &Subject::Events(class) => {
+                let limit = Some(EVENTS_PER_PAGE);
+                Request::Events(EventsQuery { class: Some(class), origin: None, after, wait, limit })
+            }
+            Subject::RollCall { id, .. } => Request::RollCall {
+                id: id.clone(),
+                query: RollCallQuery { wait, after, names: Some(true), stale: None },
+            },
+        };
+        self.read(poll.node, request, Purpose::Poll(poll));
+    }
+
+    pub(super) fn follow_poll(&mut self, at: Micros, mut poll: Box<Poll>, outcome: &Outcome) -> bool {
+        if self.stage > Stage::Quiet {
+            return false;
+        }
+        let (next, rest) = match (&poll.subject, outcome) {
+            (Subject::Inbox, Outcome::Reply(Reply::Inbox(inbox))) => {
+                self.follow_inbox(at, poll.node, inbox, poll.after.is_none());
+                (Some(&inbox.next), 0)
+            }
+            (&Subject::Events(class), Outcome::Reply(Reply::Events(page))) => {
+                (Some(&page.next), if class == EventClass::Telemetry && !page.more { TELEMETRY_REST } else { 0 })
+            }
+            (&Subject::RollCall { issued, .. }, Outcome::Reply(Reply::RollCall(roll))) => {
+                if roll.pending.is_empty() || roll.command.state != CommandState::Standing {
+                    return true;
+                }
+                (Some(&roll.next), roll_call_rest(roll, at.saturating_sub(issued)))
+            }
+            (_, Outcome::NotSent | Outcome::Unknown) => (None, RETRY_AFTER),
+            _ => (None, REFUSED_REST),
+        };
+        if let Some(next) = next {
+            poll.after = Some(next.clone());
+        }
+        self.schedule(at + rest, Task::Poll(poll));
+        true
+    }
+
+    /// The period is blurred, so that samples keep step neither with a step's rounds nor with the nodes' timers.
+    fn schedule_sample(&mut self, sample: Sample) {
+        let gap = self.rng.random_range(sample.period() * 3 / 4..=sample.period() * 5 / 4);
+        self.schedule(self.now + gap, Task::Sample(sample));
+    }
+
+    pub(super) fn sample(&mut self, sample: Sample) {
+        const PICTURE: [fn(UnitQuery) -> Request; 3] = [Request::Positions, Request::Roster, Request::Summary];
+        match sample {
+            Sample::OwnSummary(division) => self.look(division, None, &[Request::Summary]),
+            Sample::SummaryAtIc(division) => self.look(NodeId::IC, Some(division), &[Request::Summary]),
+            Sample::PictureAtIc => self.look(NodeId::IC, None, &PICTURE),
+            Sample::RandomPictures => (0..RANDOM_NODES).for_each(|_| {
+                // By tier first, or nearly all would be devices.
+                let tier = Tier::ALL[self.rng.random_range(1..Tier::ALL.len())];
+                let ids = self.tree().ids_below(NodeId::IC, tier);
+                let node = NodeId(self.rng.random_range(ids));
+                self.look(node, None, &PICTURE);
+            }),
+            Sample::Return { until, .. } if self.now > until => return,
+            Sample::Return { unit, .. } => self.look(NodeId::IC, Some(unit), &PICTURE[..2]),
+        }
+        self.schedule_sample(sample);
+    }
+
+    fn look(&mut self, node: NodeId, unit: Option<NodeId>, reads: &[fn(UnitQuery) -> Request]) {
+        let health = &self.contact(node).health;
+        if !health.killed && !health.paused {
+            let query = UnitQuery { unit: unit.map(|unit| self.name(unit)), stale: None };
+            reads.iter().for_each(|request| self.read(node, request(query.clone()), Purpose::Sample));
+        }
+    }
+}
+
+/// Each reply lists every target, so a poll that never rested would keep its issuer busy: 10 ms, and 1 µs a name.
+fn roll_call_rest(roll: &RollCall, age: Micros) -> Micros {
+    if age < YOUNG_ORDER { 10 * MILLISECOND + roll.targets } else { OLD_ORDER_REST }
+}

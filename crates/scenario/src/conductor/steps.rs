@@ -1,0 +1,168 @@
+//! Plays the scenario's steps.
+
+use echelon_api::NewCommand;
+use echelon_incident::{NodeId, Tier, Tree};
+use rand::Rng;
+use rand::seq::IndexedRandom;
+
+use super::faults::Snapshot;
+use super::{Conductor, Task};
+use crate::load::Wish;
+use crate::{
+    ANY_CREW, Action, BurstStep, CommandStep, Deed, DiskFate, Fault, Generator, Micros, Nodes, SnapshotId, Step, micros,
+};
+
+pub(super) struct Script {
+    pub(super) duration: Micros,
+    /// Each has its own random numbers, so that adding a step changes no other's.
+    pub(super) steps: Vec<(Step, Generator)>,
+    pub(super) polls_telemetry: bool,
+}
+
+/// One round of a step, with its nodes drawn.
+pub(super) struct Round {
+    step: usize,
+    nodes: Vec<(NodeId, Option<Snapshot>)>,
+}
+
+/// The next event of one device's burst.
+pub(super) struct Burst {
+    step: usize,
+    device: NodeId,
+    began: Micros,
+    sent: u32,
+}
+
+impl Step {
+    /// From the start of the load.
+    fn round_at(&self, round: u32) -> Micros {
+        micros(self.at_s + self.every_s * f64::from(round))
+    }
+
+    /// How long before a kill its nodes' disks are copied, if they are.
+    fn snapshot_lead(&self) -> Option<Micros> {
+        match self.deed {
+            Deed::Fault { fault: Fault::Kill { disk: DiskFate::Old, old_by_s }, .. } => Some(micros(old_by_s)),
+            _ => None,
+        }
+    }
+}
+
+fn find(tree: &Tree, name: &str) -> NodeId {
+    tree.find(name).expect("the scenario's names were validated")
+}
+
+impl Conductor {
+    fn script(&mut self) -> &mut Script {
+        self.script.as_mut().expect("only a scenario has steps")
+    }
+
+    /// Lends out a step and its random numbers beside the conductor.
+    fn with_step(&mut self, index: usize, work: impl FnOnce(&mut Self, &Step, &mut Generator)) {
+        let (step, mut rng) = self.script().steps[index].clone();
+        work(self, &step, &mut rng);
+        self.script().steps[index].1 = rng;
+    }
+
+    pub(super) fn begin_steps(&mut self) {
+        (0..self.script().steps.len()).for_each(|step| self.schedule_draw(step, 0));
+    }
+
+    /// A disk has to be copied before its node is killed, so those nodes are drawn early.
+    fn schedule_draw(&mut self, index: usize, round: u32) {
+        let script = self.script();
+        let (step, _) = &script.steps[index];
+        if round < step.times && step.round_at(round) <= script.duration {
+            let at = step.round_at(round).saturating_sub(step.snapshot_lead().unwrap_or(0));
+            self.schedule(self.stage_began + at, Task::Draw { step: index, round });
+        }
+    }
+
+    pub(super) fn draw(&mut self, index: usize, round: u32) {
+        self.with_step(index, |this, step, rng| {
+            let nodes = this.choose(step, rng).into_iter();
+            let nodes = nodes.map(|node| (node, step.snapshot_lead().map(|_| this.snapshot(node)))).collect();
+            this.schedule(this.stage_began + step.round_at(round), Task::Play(Round { step: index, nodes }));
+        });
+        self.schedule_draw(index, round + 1);
+    }
+
+    fn choose(&self, step: &Step, rng: &mut Generator) -> Vec<NodeId> {
+        let draw = match &step.nodes {
+            Nodes::Named(names) => return names.iter().map(|name| find(self.tree(), name)).collect(),
+            Nodes::Drawn(draw) => draw,
+        };
+        let under = match (&draw.under, &step.deed) {
+            (Some(name), _) | (None, Deed::Command(CommandStep { issuer: name, .. })) => find(self.tree(), name),
+            (None, _) => NodeId::IC,
+        };
+        self.whereabouts().below(under, draw.tier).choose_multiple(rng, draw.count).copied().collect()
+    }
+
+    fn snapshot(&mut self, node: NodeId) -> Snapshot {
+        let id = SnapshotId(self.next_id());
+        self.actions.push_back(Action::Snapshot { node, snapshot: id });
+        Snapshot { id, as_of_us: self.now }
+    }
+
+    pub(super) fn play(&mut self, due: Micros, round: Round) {
+        let nodes = round.nodes.iter().map(|&(node, _)| node);
+        self.with_step(round.step, |this, step, rng| match &step.deed {
+            &Deed::Fault { fault, for_s } => this.begin_fault(fault, &round.nodes, for_s.map(|s| due + micros(s))),
+            Deed::Command(command) => nodes.for_each(|target| this.command(due, command, target, rng)),
+            Deed::Move(step) => nodes.for_each(|device| {
+                let crew = this.destination(&step.to, NodeId::IC, device, rng);
+                this.grant(due, device, Wish::Move { crew }, None);
+            }),
+            Deed::Burst(step) => {
+                let mut devices: Vec<_> = nodes.flat_map(|node| this.whereabouts().below(node, Tier::Device)).collect();
+                devices.sort_unstable();
+                devices.dedup();
+                for device in devices {
+                    this.schedule_burst(step, Burst { step: round.step, device, began: due, sent: 0 }, rng);
+                }
+            }
+        });
+    }
+
+    fn command(&mut self, due: Micros, step: &CommandStep, target: NodeId, rng: &mut Generator) {
+        let issuer = find(self.tree(), &step.issuer);
+        let command = NewCommand {
+            kind: step.kind,
+            target: self.name(target),
+            text: self.traffic().command_text(rng, step.text_bytes),
+            to: step.to.as_ref().map(|to| self.name(self.destination(to, issuer, target, rng))),
+            expires_s: Some(step.expires_s),
+        };
+        let cancel_after = step.cancel_after_s.map(micros);
+        self.grant(due, issuer, Wish::Issue { command, cancel_after }, step.label.clone());
+    }
+
+    /// The crew named, or one drawn from `under`: another than the mover's own, if there is one.
+    fn destination(&self, to: &str, under: NodeId, mover: NodeId, rng: &mut Generator) -> NodeId {
+        if to != ANY_CREW {
+            return find(self.tree(), to);
+        }
+        let own = self.whereabouts().unit(mover);
+        let others: Vec<_> = self.tree().below(under, Tier::Crew).filter(|&crew| crew != own).collect();
+        others.choose(rng).copied().unwrap_or(own)
+    }
+
+    /// Each event comes at a random moment of its own share of the burst's span.
+    fn schedule_burst(&mut self, step: &BurstStep, burst: Burst, rng: &mut Generator) {
+        if burst.sent < step.count {
+            let share = (f64::from(burst.sent) + rng.random::<f64>()) / f64::from(step.count);
+            self.schedule(burst.began + micros(step.over_s * share), Task::Burst(burst));
+        }
+    }
+
+    pub(super) fn burst(&mut self, due: Micros, burst: Burst) {
+        self.with_step(burst.step, |this, step, rng| {
+            let Deed::Burst(step) = &step.deed else { unreachable!("only a burst step makes bursts") };
+            let at = due - this.stage_began;
+            let event = this.traffic().event(rng, burst.device, at, step.class, step.text_bytes);
+            this.grant(due, burst.device, Wish::Emit(event), step.label.clone());
+            this.schedule_burst(step, Burst { sent: burst.sent + 1, ..burst }, rng);
+        });
+    }
+}

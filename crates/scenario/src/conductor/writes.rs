@@ -1,0 +1,85 @@
+//! The clients that write. They are open loop: none waits for an earlier call, and none tries again.
+
+use echelon_api::{Placement, Reply, Request};
+use echelon_checker::history::Entry;
+use echelon_incident::NodeId;
+
+use super::{Conductor, Errand, Task};
+use crate::load::{Stream, Traffic, Wish};
+use crate::{Action, CallId, Micros, Outcome};
+
+/// What has to follow a write.
+pub(super) enum Write {
+    Plain,
+    Equip,
+    Move { crew: NodeId },
+    Issue { cancel_at: Option<Micros> },
+}
+
+impl Conductor {
+    pub(super) fn traffic(&mut self) -> &mut Traffic {
+        self.traffic.as_mut().expect("only a run with a load writes")
+    }
+
+    pub(super) fn schedule_arrival(&mut self, after: Micros, stream: Stream) {
+        if let Some(gap) = self.traffic().gap(stream) {
+            self.schedule(after.saturating_add(gap), Task::Arrival(stream));
+        }
+    }
+
+    pub(super) fn arrive(&mut self, due: Micros, stream: Stream) {
+        // The load's own time starts with the load, so that it is the same however long start-up took.
+        let at = due - self.stage_began;
+        if let Some((node, wish)) = self.traffic.as_mut().and_then(|traffic| traffic.arrival(stream, at, &self.graph)) {
+            self.grant(due, node, wish, None);
+        }
+        self.schedule_arrival(due, stream);
+    }
+
+    pub(super) fn grant(&mut self, due: Micros, node: NodeId, wish: Wish, label: Option<String>) {
+        let (request, write) = match wish {
+            Wish::Emit(event) => (Request::Emit { event, key: None }, Write::Plain),
+            Wish::SetCapabilities(capabilities) => (Request::SetCapabilities(capabilities), Write::Plain),
+            Wish::Move { crew } => (Request::Place(Placement { crew: self.name(crew) }), Write::Move { crew }),
+            Wish::Issue { command, cancel_after } => {
+                (Request::Issue { command, key: None }, Write::Issue { cancel_at: cancel_after.map(|gap| due + gap) })
+            }
+        };
+        self.write(due, node, request, label, write);
+    }
+
+    pub(super) fn cancel(&mut self, due: Micros, issuer: NodeId, id: String) {
+        self.write(due, issuer, Request::Cancel { id, key: None }, None, Write::Plain);
+    }
+
+    pub(super) fn write(&mut self, due: Micros, node: NodeId, request: Request, label: Option<String>, write: Write) {
+        let id = CallId(self.next_id());
+        let call = Entry::Call { id: id.0, node: self.name(node), due_us: due, label, request: request.clone() };
+        self.record(self.now, call);
+        self.errands.insert(id, (node, Errand::Write(write)));
+        if self.contact(node).health.admits_write() {
+            self.actions.push_back(Action::Call { id, node, request });
+        } else {
+            self.handle_outcome(self.now, id, Outcome::NotSent);
+        }
+    }
+
+    pub(super) fn follow_write(&mut self, at: Micros, node: NodeId, write: Write, outcome: &Outcome) {
+        let saved = matches!(outcome, Outcome::Reply(_));
+        match (write, outcome) {
+            (Write::Equip, _) => self.follow_equip(at, node, saved),
+            (Write::Move { crew }, _) => self.follow_move(at, node, crew, outcome),
+            (Write::Issue { cancel_at }, Outcome::Reply(Reply::Issued(issued))) => {
+                if self.script.is_some() {
+                    self.finals.note_issued(node, &issued.id);
+                    self.watch_roll_call(at, node, &issued.id);
+                }
+                if let Some(cancel_at) = cancel_at {
+                    self.schedule(cancel_at.max(at), Task::Cancel { issuer: node, id: issued.id.clone() });
+                }
+            }
+            (Write::Plain, Outcome::Reply(Reply::Cancelled(command))) => self.finals.note_cancelled(node, &command.id),
+            _ => {}
+        }
+    }
+}

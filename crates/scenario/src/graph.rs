@@ -1,0 +1,107 @@
+//! Which pairs of nodes have a link right now, and in what state.
+
+use echelon_incident::{NodeId, Tree};
+use echelon_radio::LinkConditions;
+
+use crate::{CutDirection, Fault, LinkEnds, LinkState, Whereabouts};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FaultId(pub u64);
+
+/// A link that has appeared or changed, or (with `None`) is gone.
+pub type LinkChange = (LinkEnds, Option<LinkState>);
+
+#[derive(Debug, Clone)]
+pub struct LinkGraph {
+    whereabouts: Whereabouts,
+    neighbours: bool,
+    conditions: LinkConditions,
+    /// For each node, in the order in which they began.
+    faults: Vec<Vec<(FaultId, Fault)>>,
+    /// For each node, the links of which it is the lower end, as last given out.
+    given: Vec<Vec<(NodeId, LinkState)>>,
+}
+
+impl LinkGraph {
+    /// The first [`changes`](Self::changes) are all the links.
+    pub fn new(tree: Tree, neighbours: bool, conditions: LinkConditions) -> Self {
+        let nodes = tree.node_count() as usize;
+        let (faults, given) = (vec![Vec::new(); nodes], vec![Vec::new(); nodes]);
+        Self { whereabouts: Whereabouts::new(tree), neighbours, conditions, faults, given }
+    }
+
+    pub fn whereabouts(&self) -> &Whereabouts {
+        &self.whereabouts
+    }
+
+    /// Faults of every kind are kept here, though only some bear on links.
+    pub fn begin(&mut self, node: NodeId, id: FaultId, fault: Fault) {
+        self.faults[node.0 as usize].push((id, fault));
+    }
+
+    pub fn end(&mut self, node: NodeId, id: FaultId) {
+        self.faults[node.0 as usize].retain(|&(other, _)| other != id);
+    }
+
+    pub fn faults(&self, node: NodeId) -> impl Iterator<Item = Fault> + '_ {
+        self.faults[node.0 as usize].iter().map(|&(_, fault)| fault)
+    }
+
+    /// Walks a device over to a crew, and gives the changes to its links.
+    pub fn relocate(&mut self, device: NodeId, crew: NodeId) -> Vec<LinkChange> {
+        self.whereabouts.relocate(device, crew);
+        self.changes_at(device)
+    }
+
+    /// What faults have done to the links since the last call.
+    pub fn changes(&mut self) -> Vec<LinkChange> {
+        self.whereabouts.tree().nodes().flat_map(|node| self.changes_at(node)).collect()
+    }
+
+    /// Whether a `cut` lies between two nodes. Cuts nest, so it is enough to compare the innermost around each.
+    pub fn is_ridge_between(&self, one: NodeId, other: NodeId) -> bool {
+        let innermost =
+            |node| self.whereabouts.lineage(node).find(|&above| self.faults(above).any(|fault| fault == Fault::Cut {}));
+        innermost(one) != innermost(other)
+    }
+
+    fn changes_at(&mut self, lower: NodeId) -> Vec<LinkChange> {
+        let links: Vec<_> = self.uppers(lower).into_iter().map(|upper| (upper, self.state(lower, upper))).collect();
+        let given = &mut self.given[lower.0 as usize];
+        let gone = given.iter().filter(|(old, _)| links.iter().all(|(upper, _)| upper != old));
+        let gone = gone.map(|&(upper, _)| (upper, None));
+        let changed = links.iter().filter(|link| !given.contains(link)).map(|&(upper, state)| (upper, Some(state)));
+        let changes = gone.chain(changed).map(|(upper, state)| (LinkEnds { lower, upper }, state)).collect();
+        *given = links;
+        changes
+    }
+
+    /// The far ends of the links of which this node is the lower end.
+    fn uppers(&self, lower: NodeId) -> Vec<NodeId> {
+        let tree = self.whereabouts.tree();
+        let Some(parent) = self.whereabouts.parent(lower) else { return Vec::new() };
+        if tree.is_device(lower) {
+            return tree.children(tree.parent(parent).expect("a crew has a strike team")).collect();
+        }
+        // A ring of two is one link, which belongs to the lower id.
+        let ring = tree.ring_next(lower).filter(|&next| lower < next || tree.ring_next(next) != Some(lower));
+        let spare = ring.into_iter().chain(tree.standby(lower)).filter(|_| self.neighbours);
+        std::iter::once(parent).chain(spare).collect()
+    }
+
+    fn state(&self, lower: NodeId, upper: NodeId) -> LinkState {
+        let ridge = self.is_ridge_between(lower, upper);
+        let mut state = LinkState { conditions: self.conditions, cut_up: ridge, cut_down: ridge };
+        for fault in self.faults(lower).filter(|_| self.whereabouts.parent(lower) == Some(upper)) {
+            match fault {
+                Fault::CutUplink { direction } => {
+                    state.cut_up |= direction != CutDirection::Down;
+                    state.cut_down |= direction != CutDirection::Up;
+                }
+                Fault::Link(changes) => state.conditions = state.conditions.with(&changes),
+                _ => {}
+            }
+        }
+        state
+    }
+}
