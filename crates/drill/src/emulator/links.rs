@@ -1,0 +1,65 @@
+//! The links that exist, and the model of each.
+
+use std::collections::HashMap;
+
+use echelon_incident::NodeId;
+use echelon_radio::{Arrival, Direction, Link, LinkConditions, Micros};
+use echelon_scenario::{LinkEnds, LinkState};
+use parking_lot::{Mutex, RwLock};
+
+struct Entry {
+    link: Link,
+    /// `None` while the link is gone. The entry stays, for its count of air bytes.
+    conditions: Option<LinkConditions>,
+}
+
+/// The two directions of a link may belong to different shards, so each link has a lock.
+pub(super) struct Links {
+    seed: u64,
+    entries: RwLock<HashMap<LinkEnds, Mutex<Entry>>>,
+}
+
+impl Links {
+    pub fn new(seed: u64) -> Self {
+        Self { seed, entries: RwLock::default() }
+    }
+
+    pub fn set(&self, ends: LinkEnds, state: Option<LinkState>) {
+        let seed = self.seed.wrapping_mul(1 << 40 | 1) ^ (u64::from(ends.lower.0) << 20 | u64::from(ends.upper.0));
+        let fresh = || Mutex::new(Entry { link: Link::new(seed), conditions: None });
+        let mut entries = self.entries.write();
+        let entry = entries.entry(ends).or_insert_with(fresh).get_mut();
+        entry.conditions = state.map(|state| state.conditions);
+        if let Some(LinkState { cut_up, cut_down, .. }) = state {
+            entry.link.set_cut(Direction::Up, cut_up);
+            entry.link.set_cut(Direction::Down, cut_down);
+        }
+    }
+
+    /// `None` if the packet is lost, or the two have no link.
+    pub fn carry(
+        &self,
+        from: NodeId,
+        to: NodeId,
+        at: Micros,
+        bytes: &[u8],
+    ) -> Option<impl Iterator<Item = Arrival> + use<>> {
+        let entries = self.entries.read();
+        let ways = [(from, to, Direction::Up), (to, from, Direction::Down)];
+        let (entry, direction) = ways
+            .into_iter()
+            .find_map(|(lower, upper, direction)| Some((entries.get(&LinkEnds { lower, upper })?, direction)))?;
+        let Entry { link, conditions } = &mut *entry.lock();
+        link.send(conditions.as_ref()?, direction, at, bytes.to_vec()).ok()
+    }
+
+    pub fn air_bytes(&self, nodes: usize) -> Vec<[u64; 2]> {
+        let mut totals = vec![[0; 2]; nodes];
+        for (ends, entry) in self.entries.read().iter() {
+            let ([up, down], link) = (&mut totals[ends.lower.0 as usize], &entry.lock().link);
+            *up += link.air_bytes(Direction::Up);
+            *down += link.air_bytes(Direction::Down);
+        }
+        totals
+    }
+}

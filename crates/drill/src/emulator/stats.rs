@@ -1,0 +1,45 @@
+//! How well the emulator kept up.
+
+use std::fmt;
+use std::iter::Sum;
+
+use hdrhistogram::Histogram;
+
+const LATENESS_US_MAX: u64 = 3_600_000_000;
+
+#[derive(Debug, Clone)]
+pub struct EmulatorStats {
+    /// For each packet handed over, the time from when its link said that it arrives until the node's socket had it.
+    pub lateness_us: Histogram<u64>,
+    /// Packets that their link lost, or that had no link.
+    pub lost: u64,
+    /// Packets lost by the emulator's own sockets, on top of what the scenario asks for.
+    pub mislaid: u64,
+}
+
+impl Default for EmulatorStats {
+    fn default() -> Self {
+        let lateness_us = Histogram::new_with_max(LATENESS_US_MAX, 2).expect("the bounds are valid");
+        Self { lateness_us, lost: 0, mislaid: 0 }
+    }
+}
+
+impl Sum for EmulatorStats {
+    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
+        parts.fold(Self::default(), |sum, part| Self {
+            lateness_us: sum.lateness_us + part.lateness_us,
+            lost: sum.lost + part.lost,
+            mislaid: sum.mislaid + part.mislaid,
+        })
+    }
+}
+
+impl fmt::Display for EmulatorStats {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { lateness_us, lost, mislaid } = self;
+        let [p50, p99, max] = [0.5, 0.99, 1.0].map(|quantile| lateness_us.value_at_quantile(quantile) as f64 / 1e3);
+        write!(f, "emulator: {} packets handed over, ", lateness_us.len())?;
+        write!(f, "late by {p50:.2} ms (p50), {p99:.2} ms (p99), {max:.2} ms (max); ")?;
+        write!(f, "{lost} lost on the air, {mislaid} lost by the emulator itself")
+    }
+}

@@ -1,0 +1,41 @@
+//! Copies, empties and restores a node's `data/`. No process may be writing to it.
+
+use std::path::{Path, PathBuf};
+use std::{fs, io};
+
+use echelon_daemon::folder::NodeFolder;
+use echelon_scenario::{SnapshotId, StartDisk};
+
+pub(super) fn snapshot(folder: &NodeFolder, snapshot: SnapshotId) -> io::Result<()> {
+    // A node that has only just started may have made none.
+    fs::create_dir_all(folder.data())?;
+    copy_folder(&folder.data(), &snapshot_path(folder, snapshot))
+}
+
+pub(super) fn prepare(folder: &NodeFolder, disk: StartDisk) -> io::Result<()> {
+    if disk != StartDisk::Kept && folder.data().try_exists()? {
+        fs::remove_dir_all(folder.data())?;
+    }
+    match disk {
+        StartDisk::Old(snapshot) => fs::rename(snapshot_path(folder, snapshot), folder.data()),
+        StartDisk::Kept | StartDisk::Empty => Ok(()),
+    }
+}
+
+fn snapshot_path(folder: &NodeFolder, SnapshotId(id): SnapshotId) -> PathBuf {
+    folder.path().join(format!("snapshot-{id}"))
+}
+
+fn copy_folder(from: &Path, to: &Path) -> io::Result<()> {
+    fs::create_dir(to)?;
+    for entry in fs::read_dir(from)? {
+        let entry = entry?;
+        let copy = to.join(entry.file_name());
+        if entry.file_type()?.is_dir() {
+            copy_folder(&entry.path(), &copy)
+        } else {
+            fs::copy(entry.path(), copy).map(drop)
+        }?;
+    }
+    Ok(())
+}

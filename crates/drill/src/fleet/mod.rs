@@ -1,0 +1,133 @@
+//! The nodes' processes: starting them, calling them, and doing them harm.
+
+mod caller;
+mod clock;
+mod disk;
+mod keeper;
+mod process;
+mod spawner;
+
+use std::ffi::OsString;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::sync::{Arc, mpsc};
+
+use anyhow::Result;
+pub use clock::{FakeClock, LIBFAKETIME_DEFAULT};
+use echelon_api::Request;
+use echelon_daemon::folder::NodeFolder;
+use echelon_incident::NodeId;
+use echelon_scenario::{CallId, Micros, Outcome, SnapshotId, StartDisk};
+use keeper::Keeper;
+use spawner::{SpawnHandle, Spawner};
+use tokio::runtime::{self, Runtime};
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+
+use crate::Stopwatch;
+use crate::meter::Meter;
+
+/// Threads for HTTP. More would only take cores from the nodes.
+const WORKERS_MAX: usize = 8;
+/// Threads that copy disks and wait for processes.
+const BLOCKING_THREADS_MAX: usize = 16;
+
+/// How to run one node.
+pub struct NodePlan {
+    pub name: String,
+    pub folder: NodeFolder,
+    /// What follows `node FOLDER` on its command line.
+    pub args: Vec<OsString>,
+    pub api: SocketAddr,
+    /// The file that its output is added to.
+    pub log: PathBuf,
+    /// Only a node that has one takes [`Order::Clock`].
+    pub clock: Option<FakeClock>,
+}
+
+/// The conductor's actions on a node.
+pub enum Order {
+    Call(CallId, Box<Request>),
+    Start(StartDisk),
+    Kill,
+    Snapshot(SnapshotId),
+    Paused(bool),
+    DiskFull(bool),
+    Clock(i64),
+}
+
+#[derive(Debug)]
+pub enum Event {
+    /// `at` is read as the call ends, however long the event then waits.
+    Outcome { at: Micros, id: CallId, outcome: Box<Outcome> },
+    /// The run can't go on.
+    Failed(anyhow::Error),
+    /// The user wants it to stop.
+    Interrupted,
+}
+
+/// What all keepers share.
+struct Common {
+    executable: PathBuf,
+    spawner: SpawnHandle,
+    meter: Meter,
+    clock: Stopwatch,
+    events: mpsc::Sender<Event>,
+}
+
+/// No one listens once the run is ending, so a failure to send means nothing.
+impl Common {
+    fn report(&self, id: CallId, outcome: Outcome) {
+        let _ = self.events.send(Event::Outcome { at: self.clock.now(), id, outcome: Box::new(outcome) });
+    }
+
+    fn fail(&self, name: &str, error: anyhow::Error) {
+        let _ = self.events.send(Event::Failed(error.context(format!("node {name}"))));
+    }
+}
+
+/// Once it is dropped, no process of it is left. The order of the fields matters: the spawner's end kills all
+/// processes at once, and the runtime's end then reaps them.
+pub struct Fleet {
+    _spawner: Spawner,
+    _runtime: Runtime,
+    keepers: Vec<UnboundedSender<Order>>,
+    meter: Meter,
+}
+
+impl Fleet {
+    /// Takes a plan for each node, in order of id. No node runs until it is told to start.
+    pub fn new(
+        executable: PathBuf,
+        plans: Vec<NodePlan>,
+        clock: Stopwatch,
+        events: mpsc::Sender<Event>,
+    ) -> Result<Self> {
+        let runtime = runtime::Builder::new_multi_thread()
+            .worker_threads(std::thread::available_parallelism()?.get().min(WORKERS_MAX))
+            .max_blocking_threads(BLOCKING_THREADS_MAX)
+            .enable_all()
+            .build()?;
+        let (spawner, meter) = (Spawner::start()?, Meter::new(plans.len() as u32));
+        let common = Arc::new(Common { executable, spawner: spawner.handle(), meter: meter.clone(), clock, events });
+        let keep = |(plan, id)| {
+            let (sender, orders) = unbounded_channel();
+            runtime.spawn(Keeper::new(NodeId(id), plan, common.clone()).run(orders));
+            sender
+        };
+        let keepers = plans.into_iter().zip(0..).map(keep).collect();
+        Ok(Self { _spawner: spawner, _runtime: runtime, keepers, meter })
+    }
+
+    /// Returns at once. Orders to one node take effect in turn.
+    pub fn order(&self, node: NodeId, order: Order) {
+        // A keeper that is gone has reported why.
+        let _ = self.keepers[node.0 as usize].send(order);
+    }
+
+    pub fn meter(&self) -> &Meter {
+        &self.meter
+    }
+}
+
+#[cfg(test)]
+mod tests;
