@@ -1,0 +1,90 @@
+//! The radio links of one shard. Both directions of a link are in one place, as they may share its air time.
+
+use std::collections::BTreeMap;
+
+use echelon_incident::NodeId;
+use echelon_radio::{Arrival, Direction, Link};
+use echelon_scenario::{LinkEnds, LinkState, Micros, generator};
+use rand::Rng;
+
+pub(crate) struct Packet {
+    /// When it was sent, and once it has crossed its link, when it arrives.
+    pub(crate) at: Micros,
+    pub(crate) from: NodeId,
+    pub(crate) to: NodeId,
+    /// Sent to a configured address, which only the lower end of a link has.
+    pub(crate) dialled: bool,
+    pub(crate) bytes: Vec<u8>,
+}
+
+/// The same for both directions. The first of the two names the shard that holds the link.
+pub(crate) fn pair(one: NodeId, other: NodeId) -> (NodeId, NodeId) {
+    (one.max(other), one.min(other))
+}
+
+/// It is kept when its link is gone, for its count of bytes.
+struct Channel {
+    lower: NodeId,
+    state: Option<LinkState>,
+    link: Link,
+}
+
+pub(crate) struct Air {
+    seed: u64,
+    channels: BTreeMap<(NodeId, NodeId), Channel>,
+    /// For the present window, in time order.
+    pub(crate) changes: Vec<(Micros, LinkEnds, Option<LinkState>)>,
+    /// For the present window, in any order.
+    pub(crate) sent: Vec<Packet>,
+    pub(crate) arrivals: Vec<Packet>,
+}
+
+impl Air {
+    pub(crate) fn new(seed: u64) -> Self {
+        Self { seed, channels: BTreeMap::new(), changes: Vec::new(), sent: Vec::new(), arrivals: Vec::new() }
+    }
+
+    /// Turns the window's `sent` into `arrivals`.
+    pub(crate) fn carry(&mut self) {
+        let mut sent = std::mem::take(&mut self.sent);
+        sent.sort_by_key(|packet| packet.at);
+        let mut changes = std::mem::take(&mut self.changes).into_iter().peekable();
+        for packet in sent.drain(..) {
+            while let Some((_, ends, state)) = changes.next_if(|&(at, ..)| at <= packet.at) {
+                self.change(ends, state);
+            }
+            self.send(packet);
+        }
+        changes.for_each(|(_, ends, state)| self.change(ends, state));
+        self.sent = sent;
+    }
+
+    fn change(&mut self, LinkEnds { lower, upper }: LinkEnds, state: Option<LinkState>) {
+        let channel = self.channels.entry(pair(lower, upper)).or_insert_with(|| {
+            let seed = generator(self.seed, "link", u64::from(lower.0) << 32 | u64::from(upper.0)).random();
+            Channel { lower, state, link: Link::new(seed) }
+        });
+        channel.state = state;
+        if let Some(state) = state {
+            channel.link.set_cut(Direction::Up, state.cut_up);
+            channel.link.set_cut(Direction::Down, state.cut_down);
+        }
+    }
+
+    fn send(&mut self, Packet { at, from, to, dialled, bytes }: Packet) {
+        let Some(Channel { lower, state: Some(state), link }) = self.channels.get_mut(&pair(from, to)) else { return };
+        let direction = match (from == *lower, dialled) {
+            (true, _) => Direction::Up,
+            (false, false) => Direction::Down,
+            (false, true) => return,
+        };
+        let arrivals = link.send(&state.conditions, direction, at, bytes).into_iter().flatten();
+        self.arrivals.extend(arrivals.map(|Arrival { at, bytes }| Packet { at, from, to, dialled, bytes }));
+    }
+
+    /// For each link: its lower end, and the air bytes so far up and down.
+    pub(crate) fn air_bytes(&self) -> impl Iterator<Item = (NodeId, [u64; 2])> {
+        let both = |link: &Link| [Direction::Up, Direction::Down].map(|direction| link.air_bytes(direction));
+        self.channels.values().map(move |channel| (channel.lower, both(&channel.link)))
+    }
+}

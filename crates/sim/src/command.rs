@@ -1,0 +1,109 @@
+//! `echelon sim`.
+
+use std::num::NonZeroUsize;
+use std::ops::RangeInclusive;
+
+use echelon_scenario::RunArgs;
+use indicatif::ProgressBar;
+use rayon::prelude::*;
+
+use crate::{Error, Options, run, swarm};
+
+#[derive(Debug, Clone, clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    pub run: Option<RunArgs>,
+    /// Draw a small scenario from each of these seeds, both ends included, and list those that fail
+    #[arg(long, value_name = "FIRST..LAST", value_parser = parse_seeds, conflicts_with = "RunArgs")]
+    pub swarm: Option<RangeInclusive<u64>>,
+    /// Print the scenario that the swarm draws from this seed
+    #[arg(long, value_name = "SEED", conflicts_with_all = ["RunArgs", "swarm"])]
+    pub swarm_scenario: Option<u64>,
+    /// Each node's cap on telemetry [default: the nodes' own, lowered for a load that might not fit in memory]
+    #[arg(long, value_name = "KIB", conflicts_with_all = ["swarm", "swarm_scenario"])]
+    pub telemetry_cap_kib: Option<u32>,
+    /// The result is the same with any number [default: one for each core]
+    #[arg(long)]
+    pub threads: Option<NonZeroUsize>,
+}
+
+fn parse_seeds(text: &str) -> Result<RangeInclusive<u64>, String> {
+    let seeds = text.split_once("..").and_then(|(first, last)| Some(first.parse().ok()?..=last.parse().ok()?));
+    seeds.filter(|seeds| !seeds.is_empty()).ok_or_else(|| "give the first and last seed, such as 1..100".to_owned())
+}
+
+/// Says whether every promise held.
+pub fn command(args: &Args) -> Result<bool, Error> {
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(args.threads.map_or(0, NonZeroUsize::get)).build()?;
+    pool.install(|| match (&args.run, &args.swarm, args.swarm_scenario) {
+        (Some(run_args), ..) => run_file(run_args, args.telemetry_cap_kib),
+        (_, Some(seeds), _) => Ok(run_swarm(seeds.clone())),
+        (.., seed) => {
+            print!("{}", swarm::scenario_text(seed.expect("the command line requires one of the three")));
+            Ok(true)
+        }
+    })
+}
+
+fn run_file(args: &RunArgs, telemetry_cap_kib: Option<u32>) -> Result<bool, Error> {
+    let scenario = args.prepare()?;
+    let spinner = ProgressBar::new_spinner();
+    let on_progress = |progress: echelon_scenario::Progress| spinner.set_message(progress.to_string());
+    let report =
+        run(&scenario, &Options { history: args.history.clone(), telemetry_cap_kib, on_progress: Some(&on_progress) });
+    spinner.finish_and_clear();
+    let report = report?;
+    args.publish(&report)?;
+    Ok(report.ok)
+}
+
+fn run_swarm(seeds: RangeInclusive<u64>) -> bool {
+    let count = (seeds.end() - seeds.start()).saturating_add(1);
+    let bar = ProgressBar::new(count);
+    let fails = |&seed: &u64| {
+        let failure = swarm::try_seed(seed).err();
+        if let Some(failure) = &failure {
+            bar.suspend(|| println!("seed {seed} failed\n  {}", failure.replace('\n', "\n  ")));
+        }
+        bar.inc(1);
+        failure.is_some()
+    };
+    let mut failed: Vec<_> = seeds.par_bridge().filter(fails).collect();
+    bar.finish_and_clear();
+    failed.sort_unstable();
+    println!("{} of {count} seeds passed", count - failed.len() as u64);
+    if let Some(first) = failed.first() {
+        println!("failed: {failed:?}\nto look into one: echelon sim --swarm-scenario {first} > {first}.toml");
+    }
+    failed.is_empty()
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+
+    #[derive(Parser)]
+    struct Line {
+        #[command(flatten)]
+        args: Args,
+    }
+
+    fn parse(line: &str) -> Option<Args> {
+        Line::try_parse_from(line.split(' ')).ok().map(|line| line.args)
+    }
+
+    #[test]
+    fn the_command_line_takes_a_file_or_a_swarm_but_not_both() {
+        assert_eq!(parse("sim a.toml --seed 4").unwrap().run.unwrap().seed, Some(4));
+        let swarm = parse("sim --swarm 3..5 --threads 2").unwrap();
+        assert_eq!((swarm.swarm, swarm.run.is_none()), (Some(3..=5), true));
+        assert_eq!(parse("sim --swarm-scenario 9").unwrap().swarm_scenario, Some(9));
+        for bad in
+            ["sim", "sim --threads 2", "sim a.toml --swarm 1..2", "sim --swarm 5..3", "sim --swarm 1..2 --seed 1"]
+        {
+            assert!(parse(bad).is_none(), "{bad}");
+        }
+    }
+}

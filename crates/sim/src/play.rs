@@ -1,0 +1,91 @@
+//! Drives a scenario's conductor in virtual time.
+
+use std::path::PathBuf;
+
+use echelon_incident::{Settings, Tree};
+use echelon_scenario::{Action, Conductor, Micros, Phase, Progress, Recording, Report, Scenario, Usage};
+
+use crate::Error;
+use crate::world::World;
+
+/// What the telemetry of all nodes together may take. It lowers their cap only in large incidents.
+const TELEMETRY_BUDGET_KIB: u32 = 8 << 20;
+
+#[derive(Default)]
+pub struct Options<'a> {
+    /// A JSON Lines file to write.
+    pub history: Option<PathBuf>,
+    /// By default the nodes' own, unless the load could then take more than 8 GiB on all disks together.
+    pub telemetry_cap_kib: Option<u32>,
+    /// Called whenever the progress changes.
+    pub on_progress: Option<&'a (dyn Fn(Progress) + Sync)>,
+}
+
+/// Runs on the current `rayon` thread pool.
+pub fn run(scenario: &Scenario, options: &Options<'_>) -> Result<Report, Error> {
+    let (tree, settings) = (scenario.tree(), scenario.settings());
+    let telemetry_cap_kib = options.telemetry_cap_kib.unwrap_or_else(|| default_cap_kib(scenario, &tree, &settings));
+    let mut world = World::new(tree, Settings { telemetry_cap_kib, ..settings }, scenario.seed)?;
+    let mut conductor = Conductor::new(scenario, Recording { telemetry_cap_kib, history: options.history.as_deref() })?;
+    let mut meter = AirMeter::default();
+    let mut shown = None;
+    while !conductor.is_done() {
+        let end = world.window_end(conductor.poll_timeout());
+        let mut now = world.now();
+        while conductor.poll_timeout().max(now) < end {
+            now = conductor.poll_timeout().max(now);
+            while let Some(action) = conductor.poll_action(now) {
+                match action {
+                    Action::Phase(Phase::Load) => meter = AirMeter::start(&world, now),
+                    Action::Phase(Phase::Heal) => meter.read(&world, now).for_each(|used| conductor.handle_usage(used)),
+                    action => world.apply(now, action),
+                }
+            }
+        }
+        world.step(end)?;
+        for (at, id, outcome) in world.take_outcomes() {
+            conductor.handle_outcome(at, id, outcome);
+        }
+        if let Some(on_progress) = options.on_progress
+            && shown.replace(conductor.progress()) != shown
+        {
+            on_progress(conductor.progress());
+        }
+    }
+    Ok(conductor.finish()?)
+}
+
+/// A cap matters only if a node could reach it, so it is lowered only if the load could overrun the budget.
+fn default_cap_kib(scenario: &Scenario, tree: &Tree, settings: &Settings) -> u32 {
+    /// An event as five tiers keep it, generously.
+    const EVENT_KIB: f64 = 0.25;
+    let events = f64::from(tree.node_count() - tree.unit_count()) * scenario.load.events_per_s * scenario.duration_s;
+    if events * EVENT_KIB <= f64::from(TELEMETRY_BUDGET_KIB) {
+        return settings.telemetry_cap_kib;
+    }
+    (TELEMETRY_BUDGET_KIB / tree.node_count()).clamp(16, settings.telemetry_cap_kib)
+}
+
+/// The air bytes as they stood when the load began.
+#[derive(Default)]
+struct AirMeter {
+    since: Micros,
+    bytes: Vec<[u64; 2]>,
+}
+
+impl AirMeter {
+    fn start(world: &World, now: Micros) -> Self {
+        Self { since: now, bytes: world.air_bytes() }
+    }
+
+    fn read(&self, world: &World, now: Micros) -> impl Iterator<Item = Usage> {
+        let tree = &world.incident().tree;
+        tree.nodes().zip(world.air_bytes()).zip(&self.bytes).map(move |((node, [up, down]), before)| Usage {
+            node: tree.name(node),
+            over_us: now - self.since,
+            air_up_bytes: up - before[0],
+            air_down_bytes: down - before[1],
+            ..Usage::default()
+        })
+    }
+}

@@ -1,0 +1,246 @@
+//! One node with all that its machine gives it: a process that can be killed or paused, a socket, a disk and a clock.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::ops::Range;
+use std::sync::Arc;
+
+use echelon_api::Request;
+use echelon_incident::{Authority, Incident, NodeId};
+use echelon_node::{DiskError, Node, Output, Write};
+use echelon_scenario::{CallId, Generator, Micros, Outcome, SnapshotId, StartDisk, generator};
+use rand::Rng;
+
+use crate::air::Packet;
+use crate::disk::{Pages, SharedDisk};
+
+const FSYNC: Range<Micros> = 500..1500;
+/// About what Linux's default receive buffer holds of small datagrams.
+const SOCKET_DATAGRAMS: usize = 256;
+/// A node that passes either of these without a rest would hold its real process at full load.
+const OUTPUTS_MAX: u32 = 1_000_000;
+const SPINS_MAX: u32 = 10_000;
+const FIRST_ADDRESS: u32 = Ipv4Addr::LOCALHOST.to_bits();
+
+/// No socket is opened: the address is only the name by which a node knows a sender.
+fn address(node: NodeId) -> SocketAddr {
+    (Ipv4Addr::from_bits(FIRST_ADDRESS + node.0), 7400).into()
+}
+
+fn node_at(address: SocketAddr) -> NodeId {
+    let SocketAddr::V4(address) = address else { panic!("it answered {address}, from which nothing came") };
+    NodeId(address.ip().to_bits().wrapping_sub(FIRST_ADDRESS))
+}
+
+/// Something that happens to a station.
+#[derive(Debug)]
+pub(crate) enum Event {
+    Datagram {
+        from: NodeId,
+        bytes: Vec<u8>,
+    },
+    Call(CallId, Box<Request>),
+    /// The fsync of the station's batch with this number is over.
+    Synced(u64),
+    Timer,
+    Start(StartDisk),
+    Kill,
+    Pause,
+    Resume,
+    Snapshot(SnapshotId),
+    DiskFull(bool),
+}
+
+/// What a station's events give rise to.
+#[derive(Default)]
+pub(crate) struct Effects {
+    /// For the same station.
+    pub(crate) later: Vec<(Micros, Event)>,
+    pub(crate) sent: Vec<Packet>,
+    pub(crate) outcomes: Vec<(Micros, CallId, Outcome)>,
+}
+
+/// All that a kill takes away.
+struct Process {
+    node: Node,
+    /// The node's clock reads `clock_at_start` at `started`.
+    started: Micros,
+    clock_at_start: Micros,
+    /// The earliest timer event that is on its way. Others are stale.
+    timer: Micros,
+    /// Events in a row after which the node's timeout was still in the past.
+    spins: u32,
+    calls: BTreeSet<CallId>,
+    batch: Option<Vec<Write>>,
+    /// While it is paused, what waits for it.
+    backlog: Option<Backlog>,
+}
+
+#[derive(Default)]
+struct Backlog {
+    events: VecDeque<Event>,
+    datagrams: usize,
+}
+
+pub(crate) struct Station {
+    pub(crate) id: NodeId,
+    process: Option<Process>,
+    pub(crate) disk: SharedDisk,
+    disk_full: bool,
+    snapshots: BTreeMap<SnapshotId, Pages>,
+    /// Counted across starts, so that the end of a dead process's fsync is not taken for a later one's.
+    batches: u64,
+    rng: Generator,
+}
+
+/// What every station of a world is set up from.
+pub(crate) struct Provision {
+    pub(crate) incident: Arc<Incident>,
+    pub(crate) authority: Authority,
+}
+
+impl Station {
+    pub(crate) fn new(id: NodeId, seed: u64) -> Self {
+        Self {
+            id,
+            process: None,
+            disk: SharedDisk::default(),
+            disk_full: false,
+            snapshots: BTreeMap::new(),
+            batches: 0,
+            rng: generator(seed, "station", id.0.into()),
+        }
+    }
+
+    pub(crate) fn handle(&mut self, now: Micros, event: Event, provision: &Provision, effects: &mut Effects) {
+        match (event, &mut self.process) {
+            (Event::Start(disk), None) => self.start(now, disk, provision, effects),
+            (Event::Start(_), Some(_)) => panic!("it was started while it ran"),
+            (Event::Kill, _) => self.kill(now, effects),
+            (Event::Snapshot(id), _) => drop(self.snapshots.insert(id, self.disk.copy())),
+            (Event::DiskFull(full), _) => self.disk_full = full,
+            (Event::Call(id, _), None) => effects.outcomes.push((now, id, Outcome::NotSent)),
+            (_, None) => {}
+            (Event::Pause, Some(process)) => drop(process.backlog.get_or_insert_default()),
+            (Event::Resume, Some(process)) => {
+                let waiting = process.backlog.take().unwrap_or_default().events;
+                waiting.into_iter().for_each(|event| self.handle(now, event, provision, effects));
+                self.drain(now, effects);
+            }
+            (event, Some(Process { backlog: Some(backlog), calls, .. })) => {
+                match event {
+                    Event::Datagram { .. } if backlog.datagrams == SOCKET_DATAGRAMS => return,
+                    Event::Datagram { .. } => backlog.datagrams += 1,
+                    Event::Call(id, _) => drop(calls.insert(id)),
+                    _ => {}
+                }
+                backlog.events.push_back(event);
+            }
+            (Event::Datagram { from, bytes }, Some(process)) => {
+                process.node.handle_datagram(process.clock(now), address(from), &bytes);
+                self.drain(now, effects);
+            }
+            (Event::Call(id, request), Some(process)) => {
+                process.calls.insert(id);
+                process.node.handle_request(process.clock(now), id.0, *request);
+                self.drain(now, effects);
+            }
+            (Event::Synced(number), Some(process)) => {
+                let Some(batch) = process.batch.take_if(|_| number == self.batches) else { return };
+                let result = if self.disk_full {
+                    Err(DiskError("no space left on the disk".to_owned()))
+                } else {
+                    self.disk.apply(&batch);
+                    Ok(())
+                };
+                process.node.handle_persisted(process.clock(now), result);
+                self.drain(now, effects);
+            }
+            (Event::Timer, Some(process)) if process.timer <= now => {
+                process.timer = Micros::MAX;
+                if process.node.poll_timeout() <= process.clock(now) {
+                    self.drain(now, effects);
+                } else {
+                    process.set_timer(now, effects);
+                }
+            }
+            (Event::Timer, Some(_)) => {}
+        }
+    }
+
+    fn start(&mut self, now: Micros, disk: StartDisk, provision: &Provision, effects: &mut Effects) {
+        match disk {
+            StartDisk::Kept => {}
+            StartDisk::Empty => self.disk = SharedDisk::default(),
+            StartDisk::Old(id) => self.disk = SharedDisk::new(self.snapshots.remove(&id).expect("no such snapshot")),
+        }
+        // A clock that counts from the machine's boot may read almost nothing, or years.
+        let bits = self.rng.random_range(0..48);
+        let clock_at_start = self.rng.random_range(0..1 << bits);
+        let (incident, credentials) = (provision.incident.clone(), provision.authority.credentials(self.id));
+        let node = Node::new(incident, credentials, Box::new(self.disk.clone()), self.rng.random(), clock_at_start);
+        self.process = Some(Process {
+            node: node.unwrap_or_else(|error| panic!("it refused a disk that it wrote itself: {error}")),
+            started: now,
+            clock_at_start,
+            timer: Micros::MAX,
+            spins: 0,
+            calls: BTreeSet::new(),
+            batch: None,
+            backlog: None,
+        });
+        self.drain(now, effects);
+    }
+
+    fn kill(&mut self, now: Micros, effects: &mut Effects) {
+        let Some(process) = self.process.take() else { return };
+        if let Some(batch) = process.batch.filter(|_| !self.disk_full && self.rng.random()) {
+            self.disk.apply(&batch);
+        }
+        effects.outcomes.extend(process.calls.into_iter().map(|id| (now, id, Outcome::Unknown)));
+    }
+
+    fn drain(&mut self, now: Micros, effects: &mut Effects) {
+        let process = self.process.as_mut().expect("only a running node has output");
+        let clock = process.clock(now);
+        let mut outputs = 0;
+        while let Some(output) = process.node.poll_output(clock) {
+            outputs += 1;
+            assert!(outputs < OUTPUTS_MAX, "poll_output never ends; the last was {output:?}");
+            match output {
+                Output::Send { peer, heard_at, bytes } => {
+                    let to = heard_at.map_or(peer, node_at);
+                    effects.sent.push(Packet { at: now, from: self.id, to, dialled: heard_at.is_none(), bytes });
+                }
+                Output::Persist(batch) => {
+                    assert!(process.batch.replace(batch).is_none(), "it had two batches out at once");
+                    self.batches += 1;
+                    effects.later.push((now + self.rng.random_range(FSYNC), Event::Synced(self.batches)));
+                }
+                Output::Reply(id, result) => {
+                    assert!(process.calls.remove(&CallId(id)), "it answered a request that was not open: {result:?}");
+                    effects.outcomes.push((now, CallId(id), result.map_or_else(Outcome::Refused, Outcome::Reply)));
+                }
+            }
+        }
+        process.set_timer(now, effects);
+    }
+}
+
+impl Process {
+    fn clock(&self, now: Micros) -> Micros {
+        self.clock_at_start + (now - self.started)
+    }
+
+    /// A timer that is on its way is left to fire early, which is cheaper than moving it.
+    fn set_timer(&mut self, now: Micros, effects: &mut Effects) {
+        let wait = self.node.poll_timeout().saturating_sub(self.clock(now));
+        self.spins = if wait == 0 { self.spins + 1 } else { 0 };
+        assert!(self.spins < SPINS_MAX, "poll_timeout stays in the past though poll_output has nothing to give");
+        let due = now.saturating_add(wait.max(1));
+        if due < self.timer {
+            self.timer = due;
+            effects.later.push((due, Event::Timer));
+        }
+    }
+}
