@@ -11,6 +11,7 @@ mod graph;
 mod load;
 mod random;
 mod step;
+mod view;
 mod whereabouts;
 
 pub use args::RunArgs;
@@ -22,6 +23,7 @@ pub use file::{Load, Scenario};
 pub use graph::{FaultId, LinkChange, LinkGraph};
 pub use random::{Generator, generator};
 pub use step::*;
+pub use view::ProgressView;
 pub use whereabouts::Whereabouts;
 
 pub const MILLISECOND: Micros = 1_000;

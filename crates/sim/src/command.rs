@@ -2,6 +2,7 @@
 
 use std::num::NonZeroUsize;
 use std::ops::RangeInclusive;
+use std::process::ExitCode;
 
 use echelon_scenario::RunArgs;
 use indicatif::ProgressBar;
@@ -32,27 +33,23 @@ fn parse_seeds(text: &str) -> Result<RangeInclusive<u64>, String> {
     seeds.filter(|seeds| !seeds.is_empty()).ok_or_else(|| "give the first and last seed, such as 1..100".to_owned())
 }
 
-/// Says whether every promise held.
-pub fn command(args: &Args) -> Result<bool, Error> {
+/// Succeeds only if every promise held. An error means that there is no verdict.
+pub fn command(args: &Args) -> Result<ExitCode, Error> {
     let pool = rayon::ThreadPoolBuilder::new().num_threads(args.threads.map_or(0, NonZeroUsize::get)).build()?;
-    pool.install(|| match (&args.run, &args.swarm, args.swarm_scenario) {
+    let held = pool.install(|| match (&args.run, &args.swarm, args.swarm_scenario) {
         (Some(run_args), ..) => run_file(run_args, args.telemetry_cap_kib),
         (_, Some(seeds), _) => Ok(run_swarm(seeds.clone())),
         (.., seed) => {
             print!("{}", swarm::scenario_text(seed.expect("the command line requires one of the three")));
             Ok(true)
         }
-    })
+    })?;
+    Ok(if held { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 fn run_file(args: &RunArgs, telemetry_cap_kib: Option<u32>) -> Result<bool, Error> {
-    let scenario = args.prepare()?;
-    let spinner = ProgressBar::new_spinner();
-    let on_progress = |progress: echelon_scenario::Progress| spinner.set_message(progress.to_string());
-    let report =
-        run(&scenario, &Options { history: args.history.clone(), telemetry_cap_kib, on_progress: Some(&on_progress) });
-    spinner.finish_and_clear();
-    let report = report?;
+    let options = Options { history: args.history.clone(), telemetry_cap_kib, show_progress: true };
+    let report = run(&args.prepare()?, &options)?;
     args.publish(&report)?;
     Ok(report.ok)
 }

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use echelon_incident::{Settings, Tree};
-use echelon_scenario::{Action, Conductor, Micros, Phase, Progress, Recording, Report, Scenario, Usage};
+use echelon_scenario::{Action, Conductor, Micros, Phase, ProgressView, Recording, Report, Scenario, Usage};
 
 use crate::Error;
 use crate::world::World;
@@ -11,24 +11,24 @@ use crate::world::World;
 /// What the telemetry of all nodes together may take. It lowers their cap only in large incidents.
 const TELEMETRY_BUDGET_KIB: u32 = 8 << 20;
 
-#[derive(Default)]
-pub struct Options<'a> {
+#[derive(Debug, Clone, Default)]
+pub struct Options {
     /// A JSON Lines file to write.
     pub history: Option<PathBuf>,
     /// By default the nodes' own, unless the load could then take more than 8 GiB on all disks together.
     pub telemetry_cap_kib: Option<u32>,
-    /// Called whenever the progress changes.
-    pub on_progress: Option<&'a (dyn Fn(Progress) + Sync)>,
+    /// On standard error.
+    pub show_progress: bool,
 }
 
 /// Runs on the current `rayon` thread pool.
-pub fn run(scenario: &Scenario, options: &Options<'_>) -> Result<Report, Error> {
+pub fn run(scenario: &Scenario, options: &Options) -> Result<Report, Error> {
     let (tree, settings) = (scenario.tree(), scenario.settings());
     let telemetry_cap_kib = options.telemetry_cap_kib.unwrap_or_else(|| default_cap_kib(scenario, &tree, &settings));
     let mut world = World::new(tree, Settings { telemetry_cap_kib, ..settings }, scenario.seed)?;
     let mut conductor = Conductor::new(scenario, Recording { telemetry_cap_kib, history: options.history.as_deref() })?;
     let mut meter = AirMeter::default();
-    let mut shown = None;
+    let (mut view, mut shown) = (options.show_progress.then(ProgressView::default), None);
     while !conductor.is_done() {
         let end = world.window_end(conductor.poll_timeout());
         let mut now = world.now();
@@ -46,10 +46,11 @@ pub fn run(scenario: &Scenario, options: &Options<'_>) -> Result<Report, Error> 
         for (at, id, outcome) in world.take_outcomes() {
             conductor.handle_outcome(at, id, outcome);
         }
-        if let Some(on_progress) = options.on_progress
+        // A window can take less time than the bar does to update.
+        if let Some(view) = &mut view
             && shown.replace(conductor.progress()) != shown
         {
-            on_progress(conductor.progress());
+            view.show(conductor.progress());
         }
     }
     Ok(conductor.finish()?)
