@@ -1,0 +1,36 @@
+//! Tells data that can't be trusted from a disk that can't be used just now.
+
+use rusqlite::ErrorCode;
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum StoreError {
+    /// Close the store and set it aside.
+    #[error("the store is damaged: {0}")]
+    Damaged(String),
+    /// The data may be sound. Nothing changed.
+    #[error("the store has format {found} and this program reads {known}; run the release that wrote it")]
+    Format { found: i32, known: i32 },
+    /// Nothing changed, and the same call may succeed later.
+    #[error("{0}; check that the disk has room and can be written")]
+    Disk(String),
+}
+
+impl From<std::io::Error> for StoreError {
+    fn from(error: std::io::Error) -> Self {
+        Self::Disk(error.to_string())
+    }
+}
+
+impl From<rusqlite::Error> for StoreError {
+    fn from(error: rusqlite::Error) -> Self {
+        use ErrorCode::*;
+        match error.sqlite_error_code() {
+            // The statements are fixed, so an unknown table or a value of the wrong type is damage too. `connect` has
+            // made sure that the file can be written, which leaves a spoilt header as the cause of `ReadOnly`.
+            None | Some(DatabaseCorrupt | NotADatabase | Unknown | ConstraintViolation | ReadOnly) => {
+                Self::Damaged(error.to_string())
+            }
+            Some(_) => Self::Disk(error.to_string()),
+        }
+    }
+}

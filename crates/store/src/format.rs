@@ -1,0 +1,88 @@
+//! The file's version, tables and tuning. `journal/store.md` has the measurements behind the numbers.
+
+use std::path::Path;
+
+use rusqlite::{Connection, MAIN_DB, OpenFlags};
+
+use crate::StoreError;
+
+/// Kept in `user_version`.
+const VERSION: i32 = 1;
+/// `application_id` is this plus the version, so that a flipped bit does not pass for a newer format.
+const MAGIC: i32 = i32::from_be_bytes(*b"ECH\0");
+
+/// What a store is tuned for. A store opens under either; its page size stays what it was made with.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Load {
+    /// A row or two in each commit. Small pages spare the flash.
+    Device,
+    /// Up to thousands of rows in each commit. Large pages spare the processor.
+    Unit,
+}
+
+impl Load {
+    fn page_bytes(self) -> u32 {
+        match self {
+            Self::Device => 1024,
+            Self::Unit => 4096,
+        }
+    }
+
+    /// For each of the two connections. The kernel's page cache is behind it.
+    fn cache_kib(self) -> u32 {
+        match self {
+            Self::Device => 32,
+            Self::Unit => 128,
+        }
+    }
+}
+
+/// The log is folded into the main file at this many pages.
+const CHECKPOINT_PAGES: u32 = 256;
+
+pub fn connect(path: &Path, load: Load) -> Result<Connection, StoreError> {
+    let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_CREATE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+    // This VFS locks the file once for the whole process and keeps the log's index on the heap, off the flash.
+    let db = Connection::open_with_flags_and_vfs(std::path::absolute(path)?, flags, "unix-excl")?;
+    if db.is_readonly(MAIN_DB)? {
+        return Err(StoreError::Disk(format!("{} is read-only", path.display())));
+    }
+    let (cache_kib, log_bytes_kept) = (load.cache_kib(), 4 * CHECKPOINT_PAGES * load.page_bytes());
+    db.execute_batch(&format!(
+        "PRAGMA synchronous = FULL;
+         PRAGMA cell_size_check = ON;
+         PRAGMA cache_size = -{cache_kib};
+         PRAGMA wal_autocheckpoint = {CHECKPOINT_PAGES};
+         PRAGMA journal_size_limit = {log_bytes_kept};"
+    ))?;
+    Ok(db)
+}
+
+/// Writes nothing to a store that exists, so a node starts on a full disk.
+pub fn create_or_check(db: &mut Connection, load: Load) -> Result<(), StoreError> {
+    let number = |name| db.pragma_query_value(None, name, |row| row.get::<_, i32>(0));
+    match (number("application_id")?, number("user_version")?) {
+        (0, 0) => create(db, load),
+        (id, found) if id != MAGIC.wrapping_add(found) => Err(StoreError::Damaged("its header is not ours".into())),
+        (_, VERSION) => Ok(()),
+        (_, found) => Err(StoreError::Format { found, known: VERSION }),
+    }
+}
+
+fn create(db: &mut Connection, load: Load) -> Result<(), StoreError> {
+    db.execute_batch(&format!("PRAGMA page_size = {}; PRAGMA journal_mode = WAL;", load.page_bytes()))?;
+    let transaction = db.transaction()?;
+    transaction.execute_batch(
+        "CREATE TABLE rows (key BLOB PRIMARY KEY, hash INTEGER, value BLOB) WITHOUT ROWID;
+         CREATE TABLE seal (total INTEGER);
+         INSERT INTO seal VALUES (0);",
+    )?;
+    transaction.pragma_update(None, "application_id", MAGIC + VERSION)?;
+    stamp(&transaction)?;
+    Ok(transaction.commit()?)
+}
+
+/// Writes the version, even where it is there already.
+pub fn stamp(db: &Connection) -> rusqlite::Result<()> {
+    db.pragma_update(None, "user_version", VERSION)
+}

@@ -1,0 +1,75 @@
+//! Reads and writes rows, keeping their hashes and the seal true.
+
+use echelon_node::{Visit, Write};
+use rusqlite::{Connection, OptionalExtension, Row, Rows};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::StoreError;
+
+fn hash(key: &[u8], value: &[u8]) -> i64 {
+    xxh3_64_with_seed(value, xxh3_64(key)).cast_signed()
+}
+
+/// Returns the new seal.
+pub fn commit(db: &mut Connection, mut seal: i64, batch: &[Write]) -> rusqlite::Result<i64> {
+    let transaction = db.transaction()?;
+    {
+        let mut find = transaction.prepare_cached("SELECT hash FROM rows WHERE key = ?")?;
+        let mut put = transaction.prepare_cached("REPLACE INTO rows VALUES (?, ?, ?)")?;
+        let mut delete = transaction.prepare_cached("DELETE FROM rows WHERE key = ?")?;
+        for write in batch {
+            let (Write::Put { key, .. } | Write::Delete { key }) = write;
+            seal = seal.wrapping_sub(find.query_row([key], |row| row.get(0)).optional()?.unwrap_or(0));
+            match write {
+                Write::Put { value, .. } => {
+                    let hash = hash(key, value);
+                    seal = seal.wrapping_add(hash);
+                    put.execute((key, hash, value))?
+                }
+                Write::Delete { .. } => delete.execute([key])?,
+            };
+        }
+        transaction.prepare_cached("UPDATE seal SET total = ?")?.execute([seal])?;
+    }
+    transaction.commit()?;
+    Ok(seal)
+}
+
+pub fn scan(db: &Connection, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<(), StoreError> {
+    let mut select = db.prepare_cached("SELECT key, hash, value FROM rows WHERE key >= ? AND key < ? ORDER BY key")?;
+    visit_checked(select.query([from, to])?, visit)
+}
+
+/// Checks the whole store, and returns its seal.
+pub fn verify(db: &Connection) -> Result<i64, StoreError> {
+    let verdict: String = db.query_row("PRAGMA quick_check(1)", [], |row| row.get(0))?;
+    if verdict != "ok" {
+        return Err(StoreError::Damaged(verdict));
+    }
+    let mut total = 0i64;
+    visit_checked(db.prepare("SELECT key, hash, value FROM rows")?.query([])?, &mut |key, value| {
+        total = total.wrapping_add(hash(key, value));
+        true
+    })?;
+    if db.query_row("SELECT total FROM seal", [], |row| row.get::<_, i64>(0))? != total {
+        return Err(StoreError::Damaged("its rows are not those of its last commit".into()));
+    }
+    Ok(total)
+}
+
+fn visit_checked(mut rows: Rows<'_>, visit: Visit<'_>) -> Result<(), StoreError> {
+    while let Some(row) = rows.next()? {
+        let (key, value) = (blob(row, 0)?, blob(row, 2)?);
+        if row.get::<_, i64>(1)? != hash(key, value) {
+            return Err(StoreError::Damaged("a row does not match its checksum".into()));
+        }
+        if !visit(key, value) {
+            break;
+        }
+    }
+    Ok(())
+}
+
+fn blob<'a>(row: &'a Row<'_>, column: usize) -> rusqlite::Result<&'a [u8]> {
+    Ok(row.get_ref(column)?.as_blob()?)
+}

@@ -1,0 +1,58 @@
+//! The faults here hit the whole process, so this file has one test.
+
+mod common;
+
+use std::ffi::c_int;
+use std::os::fd::BorrowedFd;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
+
+use common::*;
+use echelon_store::{Load, Store, StoreError};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tempfile::TempDir;
+
+static SYNCS: AtomicU32 = AtomicU32::new(0);
+static SYNCS_FAIL: AtomicBool = AtomicBool::new(false);
+
+/// Takes the place of libc's for SQLite.
+#[unsafe(no_mangle)]
+extern "C" fn fsync(fd: c_int) -> c_int {
+    SYNCS.fetch_add(1, SeqCst);
+    // SAFETY: the caller keeps the descriptor open for the call.
+    let file = unsafe { BorrowedFd::borrow_raw(fd) };
+    if SYNCS_FAIL.load(SeqCst) || rustix::fs::fdatasync(file).is_err() { -1 } else { 0 }
+}
+
+fn fail_writes(fail: bool) {
+    let maximum = getrlimit(Resource::Fsize).maximum;
+    setrlimit(Resource::Fsize, Rlimit { current: if fail { Some(0) } else { maximum }, maximum }).unwrap();
+}
+
+#[test]
+fn a_failed_write_or_sync_leaves_nothing_and_later_commits_work() {
+    signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Default::default()).unwrap();
+    let faults: [fn(bool); 2] = [fail_writes, |fail| SYNCS_FAIL.store(fail, SeqCst)];
+    for fault in faults {
+        let data = TempDir::new().unwrap();
+        let (mut store, reader) = open(data.path());
+        let syncs = SYNCS.load(SeqCst);
+        store.commit(&[put(1)]).unwrap();
+        assert_eq!(SYNCS.load(SeqCst), syncs + 1);
+        let saved = all(&reader);
+
+        fault(true);
+        let (refused, read) = (store.commit(&[put(2), put(3)]), all(&reader));
+        fault(false);
+        assert!(matches!(refused, Err(StoreError::Disk(_))), "{refused:?}");
+        assert_eq!(read, saved);
+
+        let killed = snapshot(data.path());
+        fail_writes(true);
+        let restarted = Store::open(killed.path(), Load::Device);
+        fail_writes(false);
+        assert_eq!(all(&restarted.unwrap().1), saved);
+
+        store.commit(&[put(4)]).unwrap();
+        assert_eq!(all(&open(snapshot(data.path()).path()).1).len(), 2);
+    }
+}

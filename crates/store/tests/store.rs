@@ -1,0 +1,148 @@
+mod common;
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+
+use common::*;
+use echelon_node::{Disk, Write};
+use echelon_store::{Load, Store, StoreError};
+use proptest::collection::vec;
+use proptest::prelude::*;
+use tempfile::TempDir;
+
+fn file(data: &Path) -> PathBuf {
+    data.join("store/node.sqlite")
+}
+
+/// A closed store of several pages, and its rows.
+fn filled() -> (TempDir, Rows) {
+    let data = TempDir::new().unwrap();
+    let (mut store, reader) = open(data.path());
+    store.commit(&(0..60).map(put).collect::<Vec<_>>()).unwrap();
+    store
+        .commit(&(0..30u16).map(|number| Write::Delete { key: number.to_be_bytes().into() }).collect::<Vec<_>>())
+        .unwrap();
+    let rows = all(&reader);
+    (data, rows)
+}
+
+fn key() -> impl Strategy<Value = Vec<u8>> {
+    vec(0..3u8, 0..4)
+}
+
+fn write() -> impl Strategy<Value = Write> {
+    let value = prop_oneof![vec(any::<u8>(), 0..4), vec(any::<u8>(), 0..3000)];
+    prop_oneof![
+        (key(), value).prop_map(|(key, value)| Write::Put { key, value }),
+        key().prop_map(|key| Write::Delete { key }),
+    ]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(32))]
+
+    #[test]
+    fn it_behaves_as_an_ordered_map_and_survives_a_kill(batches in vec((vec(write(), 0..12), key(), key()), 1..8)) {
+        let data = TempDir::new().unwrap();
+        let (mut store, reader) = open(data.path());
+        let mut model = BTreeMap::new();
+        for (batch, from, to) in batches {
+            store.commit(&batch).unwrap();
+            for write in batch {
+                match write {
+                    Write::Put { key, value } => model.insert(key, value),
+                    Write::Delete { key } => model.remove(&key),
+                };
+            }
+            let expected: Rows = model.clone().into_iter().filter(|(key, _)| (&from..&to).contains(&key)).collect();
+            prop_assert_eq!(scan(&reader, &from, &to), expected);
+        }
+        prop_assert_eq!(all(&open(snapshot(data.path()).path()).1), Rows::from_iter(model));
+    }
+}
+
+#[test]
+fn a_reader_sees_a_batch_whole_or_not_at_all() {
+    let data = TempDir::new().unwrap();
+    let (mut store, reader) = open(data.path());
+    let writer = std::thread::spawn(move || {
+        (0..40).for_each(|round| store.commit(&(round * 100..round * 100 + 100).map(put).collect::<Vec<_>>()).unwrap())
+    });
+    while !writer.is_finished() {
+        assert_eq!(all(&reader).len() % 100, 0);
+    }
+    writer.join().unwrap();
+    assert_eq!(all(&reader).len(), 4000);
+}
+
+#[test]
+fn no_flipped_bit_is_read_as_true() {
+    let (data, rows) = filled();
+    let sound = fs::read(file(data.path())).unwrap();
+    let mut caught = 0;
+    // Every byte of the header, then a stride that meets every part of a page.
+    for at in (0..110).chain((110..sound.len()).step_by(7)) {
+        let mut bytes = sound.clone();
+        bytes[at] ^= 1 << (at % 8);
+        fs::write(file(data.path()), bytes).unwrap();
+        match Store::open(data.path(), Load::Device) {
+            Ok((_, reader)) => assert_eq!(all(&reader), rows, "byte {at}"),
+            Err(StoreError::Damaged(_)) => caught += 1,
+            Err(error) => panic!("byte {at}: {error}"),
+        }
+    }
+    assert!(caught > 300, "only {caught} flips hit anything");
+}
+
+#[test]
+fn a_missing_row_is_damage_and_the_store_is_set_aside() {
+    let (data, _) = filled();
+    rusqlite::Connection::open(file(data.path())).unwrap().execute("DELETE FROM rows WHERE key = x'0028'", []).unwrap();
+    assert!(matches!(Store::open(data.path(), Load::Device), Err(StoreError::Damaged(_))));
+    assert!(Store::set_aside(data.path()).unwrap().join("node.sqlite").exists());
+    assert_eq!(all(&open(data.path()).1), []);
+}
+
+#[test]
+fn damage_met_while_running_fails_the_scan_and_later_commits() {
+    let (data, rows) = filled();
+    let (mut store, reader) = open(data.path());
+    let bytes = fs::read(file(data.path())).unwrap();
+    let spoil = fs::OpenOptions::new().write(true).open(file(data.path())).unwrap();
+    for (at, _) in bytes.windows(60).enumerate().filter(|(_, window)| *window == rows[20].1) {
+        spoil.write_at(b"!", at as u64).unwrap();
+    }
+    assert!(reader.scan(&[], &[0xff], &mut |_, _| true).unwrap_err().0.contains("checksum"));
+    assert!(matches!(store.commit(&[put(99)]), Err(StoreError::Damaged(_))));
+}
+
+#[test]
+fn a_torn_log_reads_as_an_earlier_commit() {
+    let data = TempDir::new().unwrap();
+    let (mut store, reader) = open(data.path());
+    (0..20).for_each(|number| store.commit(&[put(2 * number), put(2 * number + 1)]).unwrap());
+    let length = fs::metadata(data.path().join("store/node.sqlite-wal")).unwrap().len();
+    for kept in (0..length).step_by(1500) {
+        let copy = snapshot(data.path());
+        fs::OpenOptions::new()
+            .write(true)
+            .open(copy.path().join("store/node.sqlite-wal"))
+            .unwrap()
+            .set_len(kept)
+            .unwrap();
+        let rows = all(&open(copy.path()).1);
+        assert!(rows.len().is_multiple_of(2) && rows.len() < 40 && all(&reader).starts_with(&rows));
+    }
+}
+
+#[test]
+fn a_newer_format_is_refused_and_left_alone() {
+    let (data, _) = filled();
+    let newer = format!("PRAGMA user_version = 2; PRAGMA application_id = {}", i32::from_be_bytes(*b"ECH\x02"));
+    rusqlite::Connection::open(file(data.path())).unwrap().execute_batch(&newer).unwrap();
+    let before = fs::read(file(data.path())).unwrap();
+    assert_eq!(Store::open(data.path(), Load::Device).err(), Some(StoreError::Format { found: 2, known: 1 }));
+    assert_eq!(fs::read(file(data.path())).unwrap(), before);
+}
