@@ -1,6 +1,15 @@
 //! Runs a node on real sockets and disks, and serves its HTTP API.
+//!
+//! One thread runs the node, its socket, its timer and the HTTP connections. A second one commits to the store, so
+//! that no fsync delays a packet. A third comes and goes to serialise large replies.
 
+mod clock;
+mod driver;
 pub mod folder;
+mod handle;
 mod http;
+mod run;
+mod writer;
 
 pub use http::client::{CallError, Client};
+pub use run::{Overrides, RunError, run};

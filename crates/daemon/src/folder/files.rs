@@ -95,7 +95,7 @@ pub fn read_incident(folder: &Path) -> Result<Incident, FolderError> {
     Ok(Incident { tree, settings, keys })
 }
 
-pub(crate) fn random_bytes() -> [u8; 32] {
+pub fn random_bytes() -> [u8; 32] {
     let mut bytes = [0; 32];
     getrandom::fill(&mut bytes).expect("the kernel supplies randomness");
     bytes

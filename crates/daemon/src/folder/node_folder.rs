@@ -9,7 +9,6 @@ use echelon_incident::{Credentials, Incident};
 use serde::{Deserialize, Serialize};
 
 use super::files::{self, At, FolderError};
-use crate::Client;
 
 const BOUND: &str = "bound.toml";
 const CONFIG_COMMENT: &str =
@@ -102,8 +101,8 @@ impl NodeFolder {
         files::read_toml(&self.data().join(BOUND)).ok()
     }
 
-    /// A client for the node, from the same machine.
-    pub fn client(&self) -> Result<Client, FolderError> {
+    /// Where to call the node from the same machine.
+    pub fn api(&self) -> Result<SocketAddr, FolderError> {
         let mut api = match self.bound() {
             Some(bound) => bound.api,
             None => self.endpoints()?.api,
@@ -111,7 +110,7 @@ impl NodeFolder {
         if api.ip().is_unspecified() {
             api.set_ip(if api.is_ipv4() { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::LOCALHOST.into() });
         }
-        Ok(Client::new(api, &self.token()?))
+        Ok(api)
     }
 
     /// Claims the folder until the file is dropped, and makes `data/`. The lock is on the folder itself, so that it

@@ -8,6 +8,10 @@ use serde::{Deserialize, Serialize};
 
 pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
 
+/// The paths that the server answers itself, from several calls to the node or in another format.
+pub const STREAM: &str = "/v1/stream";
+pub const METRICS: &str = "/metrics";
+
 /// The body of a refusal.
 #[derive(Serialize, Deserialize)]
 pub struct ErrorBody {
@@ -24,13 +28,14 @@ pub struct Call {
     pub body: Vec<u8>,
 }
 
+type ReadRequest = fn(&Call) -> Result<Request, ApiError>;
 pub type ReadReply = fn(&[u8]) -> serde_json::Result<Reply>;
 
 /// Each row is a route, its request with the place where each field travels, and its reply with its status. A place
 /// is a pair of functions in `put` and `take`.
 macro_rules! routes {
     ($($method:ident $path:literal: $request:ident { $($field:tt: $place:ident),* } => $status:ident $reply:ident;)*) => {
-        const ROUTES: &[(Method, &str, fn(&Call) -> Result<Request, ApiError>)] = &[$(
+        const ROUTES: &[(Method, &str, ReadRequest)] = &[$(
             (Method::$method, $path, |_call| Ok(Request::$request { $($field: take::$place(_call)?),* })),
         )*];
 
@@ -82,6 +87,9 @@ fn matches(pattern: &str, path: &str) -> bool {
 
 /// The methods that a path takes.
 pub fn methods(path: &str) -> Vec<&'static str> {
+    if [STREAM, METRICS].contains(&path) {
+        return vec!["GET"];
+    }
     ROUTES.iter().filter(|route| matches(route.1, path)).map(|route| route.0.as_str()).collect()
 }
 

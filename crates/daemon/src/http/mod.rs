@@ -2,3 +2,9 @@
 
 pub mod client;
 mod mapping;
+mod metrics;
+pub mod server;
+mod stream;
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,62 @@
+//! The node's clock and timer. Both are `CLOCK_BOOTTIME`, which ignores the wall clock and counts time asleep.
+
+use std::future::poll_fn;
+use std::io;
+use std::os::fd::OwnedFd;
+
+use echelon_node::Micros;
+use rustix::time::{self, ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec};
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+
+pub fn now() -> Micros {
+    let time = time::clock_gettime(ClockId::Boottime);
+    time.tv_sec as u64 * 1_000_000 + time.tv_nsec as u64 / 1000
+}
+
+/// A timerfd, because tokio's own timers round up to whole milliseconds and stand still while the machine sleeps.
+pub struct Timer {
+    fd: AsyncFd<OwnedFd>,
+    set_for: Option<Micros>,
+}
+
+impl Timer {
+    pub fn new() -> io::Result<Self> {
+        let fd = time::timerfd_create(TimerfdClockId::Boottime, TimerfdFlags::NONBLOCK | TimerfdFlags::CLOEXEC)?;
+        // SAFETY: the descriptor is owned, and never closed or replaced while it is registered.
+        let fd = unsafe { AsyncFd::register_with_interest(fd, Interest::READABLE) }?;
+        Ok(Self { fd, set_for: None })
+    }
+
+    /// May return early, once, if an earlier deadline passed while no one was waiting.
+    pub async fn sleep_until(&mut self, deadline: Micros) -> io::Result<()> {
+        if self.set_for != Some(deadline) {
+            // The extra nanosecond keeps the value from zero, which would switch the timer off.
+            let at = Timespec { tv_sec: (deadline / 1_000_000) as _, tv_nsec: (deadline % 1_000_000 * 1000 + 1) as _ };
+            let once = Itimerspec { it_interval: Timespec::default(), it_value: at };
+            time::timerfd_settime(&self.fd, TimerfdTimerFlags::ABSTIME, &once)?;
+            self.set_for = Some(deadline);
+        }
+        // Setting the timer again clears its count, so there is no need to read it.
+        poll_fn(|context| self.fd.poll_read_ready(context)).await?.clear_ready();
+        self.set_for = None;
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn the_timer_fires_for_past_and_future_deadlines_and_not_before() {
+        let mut timer = Timer::new().unwrap();
+        for deadline in [0, 0, now() + 3000, now() + 6000] {
+            timer.sleep_until(deadline).await.unwrap();
+            assert!(now() >= deadline);
+        }
+        assert!(tokio::time::timeout(Duration::from_millis(5), timer.sleep_until(Micros::MAX)).await.is_err());
+    }
+}

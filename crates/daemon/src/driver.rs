@@ -1,0 +1,144 @@
+//! Feeds a node its datagrams, calls, commits and time, and carries out what it asks.
+
+use std::collections::HashMap;
+use std::future::poll_fn;
+use std::io;
+use std::net::{SocketAddr, UdpSocket};
+
+use echelon_api::Reply;
+use echelon_incident::NodeId;
+use echelon_node::{DiskError, Node, Output, RequestId};
+use echelon_store::StoreError;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use tokio::sync::mpsc::UnboundedReceiver;
+use tracing::{info, warn};
+
+use crate::clock::{Timer, now};
+use crate::folder::AddressBook;
+use crate::handle::{Message, Responder};
+use crate::writer::Writer;
+
+/// How many datagrams are taken in before the node may send again.
+const RECEIVES_MAX: usize = 16;
+
+pub struct Driver {
+    /// Not tokio's own socket type, which would also wake the process after each send.
+    socket: AsyncFd<UdpSocket>,
+    addresses: AddressBook,
+    messages: UnboundedReceiver<Message>,
+    timer: Timer,
+    waiting: HashMap<RequestId, Responder>,
+    unsent: u64,
+    commits: u64,
+    commits_failed: u64,
+    disk_failing: bool,
+}
+
+impl Driver {
+    pub fn new(socket: UdpSocket, addresses: AddressBook, messages: UnboundedReceiver<Message>) -> io::Result<Self> {
+        socket.set_nonblocking(true)?;
+        Ok(Self {
+            // SAFETY: the socket owns its descriptor, and is never closed or replaced while it is registered.
+            socket: unsafe { AsyncFd::register_with_interest(socket, Interest::READABLE) }?,
+            addresses,
+            messages,
+            timer: Timer::new()?,
+            waiting: HashMap::new(),
+            unsent: 0,
+            commits: 0,
+            commits_failed: 0,
+            disk_failing: false,
+        })
+    }
+
+    /// Runs until the store proves damaged, and returns what is wrong with it. The store is closed by then.
+    pub async fn drive(&mut self, mut node: Node, mut writer: Writer) -> io::Result<String> {
+        let mut buffer = vec![0; usize::from(u16::MAX)];
+        loop {
+            self.carry_out(&mut node, &writer);
+            tokio::select! {
+                ready = poll_fn(|context| self.socket.poll_read_ready(context)) => {
+                    let mut ready = ready?;
+                    for _ in 0..RECEIVES_MAX {
+                        let Ok(received) = ready.try_io(|socket| socket.get_ref().recv_from(&mut buffer)) else { break };
+                        let (length, from) = received?;
+                        node.handle_datagram(now(), from, &buffer[..length]);
+                    }
+                }
+                Some(message) = self.messages.recv() => self.handle_message(&mut node, message),
+                result = writer.committed() => {
+                    if let Err(StoreError::Damaged(damage)) = result {
+                        self.waiting.clear();
+                        return Ok(damage);
+                    }
+                    self.count_commit(&result);
+                    node.handle_persisted(now(), result.map_err(|error| DiskError(error.to_string())));
+                }
+                fired = self.timer.sleep_until(node.poll_timeout()) => fired?,
+            }
+        }
+    }
+
+    fn handle_message(&mut self, node: &mut Node, message: Message) {
+        match message {
+            Message::Call(id, request, responder) => {
+                self.waiting.insert(id, responder);
+                node.handle_request(now(), id, *request);
+            }
+            Message::Forget(id) => {
+                if self.waiting.remove(&id).is_some() {
+                    node.forget_request(id);
+                }
+            }
+        }
+    }
+
+    /// Logs only the changes, as the log may be on the disk that is full.
+    fn count_commit(&mut self, result: &Result<(), StoreError>) {
+        match result {
+            Err(error) if !self.disk_failing => warn!(%error, "writes are refused"),
+            Ok(()) if self.disk_failing => info!("writes are saved again"),
+            _ => {}
+        }
+        self.disk_failing = result.is_err();
+        self.commits += 1;
+        self.commits_failed += u64::from(result.is_err());
+    }
+
+    fn carry_out(&mut self, node: &mut Node, writer: &Writer) {
+        while let Some(output) = node.poll_output(now()) {
+            match output {
+                Output::Send { peer, heard_at, bytes } => self.send(peer, heard_at, &bytes),
+                Output::Persist(batch) => writer.submit(batch),
+                Output::Reply(id, mut reply) => {
+                    if let Ok(Reply::Status(status)) = &mut reply {
+                        status.counters.extend(self.counters().map(|(name, count)| (name.to_owned(), count)));
+                    }
+                    if let Some(responder) = self.waiting.remove(&id) {
+                        // The client may have gone.
+                        let _ = responder.send(reply);
+                    }
+                }
+            }
+        }
+    }
+
+    /// A datagram that can't leave is, to the node, one more that the radio lost.
+    fn send(&mut self, peer: NodeId, heard_at: Option<SocketAddr>, bytes: &[u8]) {
+        let sent = match heard_at.or_else(|| self.addresses.get(peer)) {
+            Some(address) => self.socket.get_ref().send_to(bytes, address),
+            None => Err(io::Error::other("a neighbour has no address in addresses.txt")),
+        };
+        if let Err(error) = sent {
+            self.unsent += 1;
+            if self.unsent.is_power_of_two() {
+                warn!(%error, count = self.unsent, "datagrams could not be sent");
+            }
+        }
+    }
+
+    fn counters(&self) -> [(&'static str, u64); 3] {
+        [("udp_unsent", self.unsent), ("store_commits", self.commits), ("store_commits_failed", self.commits_failed)]
+    }
+}

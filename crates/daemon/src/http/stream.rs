@@ -1,0 +1,185 @@
+//! `GET /v1/stream`. Each reader pulls from the node's logs at its own pace, so nothing queues up behind a slow one.
+
+use std::convert::Infallible;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use bytes::Bytes;
+use echelon_api::{ApiError, CursorQuery, ErrorCode, EventClass, EventsQuery, Reply, Request, Revisions};
+use hyper::body::Frame;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep_until};
+
+use crate::handle::Handle;
+
+/// The least time between two rounds of notices.
+const ROUND: Duration = Duration::from_millis(100);
+/// A quiet stream carries a comment this often, so that both ends notice a dead connection.
+const QUIET_S: f64 = 15.0;
+/// A reader that takes nothing for this long is told that what it has just read is old.
+const STALL: Duration = Duration::from_secs(5);
+const PAGE_EVENTS: u32 = 100;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StreamQuery {
+    class: Option<EventClass>,
+}
+
+/// How far a reader has got. Spelled as a query string, it is the stream's event id.
+#[derive(Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Cursors {
+    events: Option<String>,
+    inbox: Option<String>,
+}
+
+pub struct Body(mpsc::Receiver<Bytes>);
+
+impl hyper::body::Body for Body {
+    type Data = Bytes;
+    type Error = Infallible;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
+        self.0.poll_recv(context).map(|chunk| chunk.map(|bytes| Ok(Frame::data(bytes))))
+    }
+}
+
+pub fn open(node: Handle, query: StreamQuery, last_id: Option<String>) -> Body {
+    let (out, chunks) = mpsc::channel(1);
+    let mut stream = Stream { node, class: query.class, cursors: Cursors::default(), out: out.clone() };
+    tokio::spawn(async move {
+        tokio::select! {
+            Err(error) = stream.run(last_id) => stream.send(message("error", &error, None)).await,
+            () = out.closed() => {}
+        }
+    });
+    Body(chunks)
+}
+
+struct Stream {
+    node: Handle,
+    class: Option<EventClass>,
+    cursors: Cursors,
+    out: mpsc::Sender<Bytes>,
+}
+
+impl Stream {
+    async fn run(&mut self, last_id: Option<String>) -> Result<Infallible, ApiError> {
+        match serde_urlencoded::from_str(&last_id.unwrap_or_default()) {
+            Ok(cursors) => self.cursors = cursors,
+            Err(_) => self.send(resync("unknown_id")).await,
+        }
+        let (mut known, mut behind) = (None::<Revisions>, true);
+        loop {
+            let after = known.as_ref().map(|known| known.next.clone());
+            let request = Request::Revisions(CursorQuery { after, wait: (!behind).then_some(QUIET_S) });
+            let Reply::Revisions(revisions) = self.node.call(request).await? else { unreachable!() };
+            self.send(notice(known.as_ref(), &revisions)).await;
+            known = Some(revisions);
+
+            let round_end = Instant::now() + ROUND;
+            loop {
+                behind = self.send_inbox().await? | self.send_events().await?;
+                if !behind || Instant::now() >= round_end {
+                    break;
+                }
+            }
+            sleep_until(round_end).await;
+        }
+    }
+
+    /// Sends one page, and says whether there may be another.
+    async fn send_inbox(&mut self) -> Result<bool, ApiError> {
+        let after = self.cursors.inbox.take();
+        match self.node.call(Request::Inbox(CursorQuery { after: after.clone(), wait: None })).await {
+            Ok(Reply::Inbox(page)) => {
+                self.cursors.inbox = Some(page.next);
+                self.send_page("inbox", &page.entries).await;
+                Ok(!page.entries.is_empty())
+            }
+            Ok(_) => unreachable!(),
+            Err(error) if error.code == ErrorCode::WrongTier => Ok(false),
+            Err(error) => self.start_again(after, error).await,
+        }
+    }
+
+    /// Sends one page, and says whether there may be another.
+    async fn send_events(&mut self) -> Result<bool, ApiError> {
+        let after = self.cursors.events.take();
+        let query =
+            EventsQuery { class: self.class, after: after.clone(), limit: Some(PAGE_EVENTS), ..Default::default() };
+        match self.node.call(Request::Events(query)).await {
+            Ok(Reply::Events(page)) => {
+                self.cursors.events = Some(page.next);
+                self.send_page("event", &page.events).await;
+                Ok(page.more)
+            }
+            Ok(_) => unreachable!(),
+            Err(error) => self.start_again(after, error).await,
+        }
+    }
+
+    /// If it was the cursor that the node refused, that log is read again from its start.
+    async fn start_again(&self, cursor: Option<String>, error: ApiError) -> Result<bool, ApiError> {
+        if cursor.is_none() || error.code != ErrorCode::BadRequest {
+            return Err(error);
+        }
+        self.send(resync("unknown_id")).await;
+        Ok(true)
+    }
+
+    /// Cursors mark the ends of pages, so only the last entry carries an id.
+    async fn send_page(&self, name: &str, entries: &[impl Serialize]) {
+        let Some((last, others)) = entries.split_last() else { return };
+        let id = serde_urlencoded::to_string(&self.cursors).expect("cursors are flat");
+        let others: String = others.iter().map(|entry| message(name, entry, None)).collect();
+        self.send(others + &message(name, last, Some(&id))).await;
+    }
+
+    /// Failures are left to `open`, which ends the stream once its reader has gone.
+    async fn send(&self, text: String) {
+        let start = Instant::now();
+        let _ = self.out.send(text.into()).await;
+        if start.elapsed() >= STALL {
+            let _ = self.out.send(resync("slow_reader").into()).await;
+        }
+    }
+}
+
+fn message(name: &str, data: &impl Serialize, id: Option<&str>) -> String {
+    let data = serde_json::to_string(data).expect("API types have string keys");
+    let id = id.map(|id| format!("id: {id}\n")).unwrap_or_default();
+    format!("event: {name}\n{id}data: {data}\n\n")
+}
+
+fn resync(reason: &str) -> String {
+    message("resync", &json!({ "reason": reason }), None)
+}
+
+/// Names the reads whose answers may have changed: all of them at first, and after the node has restarted.
+fn notice(known: Option<&Revisions>, now: &Revisions) -> String {
+    let parts = |revisions: &Revisions| {
+        let &Revisions { status, roster, readings, commands, roll_calls, .. } = revisions;
+        [
+            ("status", status),
+            ("roster", roster),
+            ("positions", readings),
+            ("summary", readings + roster + commands),
+            ("commands", commands),
+            ("roll_calls", roll_calls),
+        ]
+    };
+    let known = known.filter(|known| known.boot == now.boot).map(parts);
+    let changed = parts(now).into_iter().filter(|part| !known.is_some_and(|known| known.contains(part)));
+    match changed.map(|(name, _)| name).collect::<Vec<_>>().as_slice() {
+        [] => ":\n\n".to_owned(),
+        parts => message("changed", &json!({ "parts": parts }), None),
+    }
+}

@@ -1,0 +1,189 @@
+//! The server and client against a scripted node.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use echelon_api::*;
+use http_body_util::BodyExt;
+use serde_json::{from_value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc::UnboundedReceiver;
+
+use super::{server, stream};
+use crate::handle::{Handle, Message};
+use crate::{CallError, Client};
+
+const TOKEN: &str = "a-token-for-these-tests";
+
+async fn listen(node: Handle) -> SocketAddr {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    tokio::spawn(server::serve(listener, node, TOKEN.into()));
+    address
+}
+
+/// A unit with `count` events and a roster of as many devices. Its roster changes with every look.
+fn unit(count: u64) -> Handle {
+    let (handle, messages) = Handle::new();
+    tokio::spawn(answer_as_unit(count, messages));
+    handle
+}
+
+async fn answer_as_unit(count: u64, mut messages: UnboundedReceiver<Message>) {
+    while let Some(message) = messages.recv().await {
+        let Message::Call(id, request, responder) = message else { continue };
+        let reply = match *request {
+            Request::Status => Ok(json!({"status": {
+                "node": "d1", "tier": "division", "state": "ready", "counters": {"frames.bad": 3},
+                "links": [{"peer": "ic", "up": true, "role": "parent", "rtt_ms": 250, "loss_out": 0.3, "loss_in": 0.2,
+                           "sent_bytes": 7, "received_bytes": 8}],
+            }})),
+            Request::Issue { key, .. } => Ok(json!({"issued": {"id": key, "issuer": "d1"}})),
+            Request::Roster(_) => {
+                let member = |n| json!({"device": format!("u{n}"), "crew": "c", "present": true, "capabilities": {}});
+                Ok(json!({"roster": {"unit": "d1", "digest": "", "members": Vec::from_iter((0..count).map(member))}}))
+            }
+            Request::Revisions(_) => Ok(json!({"revisions": Revisions { roster: id, ..Revisions::default() }})),
+            Request::Events(query) => query.after.map_or(Ok(0), |after| after.parse()).or(Err(ErrorCode::BadRequest)).map(|after: u64| {
+                let end = count.min(after + u64::from(query.limit.unwrap()));
+                let event = |n| json!({"id": format!("e{n}"), "origin": "u", "class": "critical", "log": "l", "first": n,
+                                       "last": n, "whole": true, "readings": {}, "text": "two\nlines"});
+                json!({"events": {"events": Vec::from_iter((after..end).map(event)), "next": end.to_string(), "more": end < count}})
+            }),
+            _ => Err(ErrorCode::WrongTier),
+        };
+        let _ = responder.send(reply.map(|json| from_value(json).unwrap()).map_err(|code| ApiError::new(code, "no")));
+    }
+}
+
+async fn raw(api: SocketAddr, line: &str, body: &str) -> String {
+    let mut socket = TcpStream::connect(api).await.unwrap();
+    let headers = format!("Authorization: bearer {TOKEN}\r\nIdempotency-Key: k1\r\nConnection: close");
+    let request = format!("{line} HTTP/1.1\r\n{headers}\r\nContent-Length: {}\r\n\r\n{body}", body.len());
+    socket.write_all(request.as_bytes()).await.unwrap();
+    let mut response = String::new();
+    socket.read_to_string(&mut response).await.unwrap();
+    response
+}
+
+fn refusal(result: Result<Reply, CallError>) -> ErrorCode {
+    match result {
+        Err(CallError::Refused(error)) => error.code,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[tokio::test]
+async fn replies_have_their_statuses_and_bodies() {
+    let api = listen(unit(0)).await;
+    let oversize = " ".repeat(100 * server::BODY_BYTES_MAX);
+    for (line, body, status, part) in [
+        ("POST /v1/commands", r#"{"kind": "notice", "target": "d1"}"#, 201, r#"{"id":"k1","issuer":"d1"}"#),
+        ("POST /v1/commands", "{", 400, r#"{"error":{"code":"bad_request""#),
+        ("POST /v1/commands", &oversize, 413, r#""code":"too_large""#),
+        ("GET /v2/status", "", 404, r#""code":"not_found""#),
+        ("DELETE /v1/commands", "", 405, "allow: POST, GET"),
+        ("POST /metrics", "", 405, "allow: GET"),
+        ("GET /v1/stream?class=all", "", 400, "critical"),
+        ("GET /v1/inbox", "", 409, r#""code":"wrong_tier""#),
+        ("GET /metrics", "", 200, "\nechelon_frames_bad 3\n"),
+        ("GET /metrics", "", 200, "\nechelon_link_rtt_seconds{peer=\"ic\",role=\"parent\"} 0.25\n"),
+    ] {
+        let response = raw(api, line, body).await;
+        assert!(response.starts_with(&format!("HTTP/1.1 {status}")) && response.contains(part), "{line}: {response}");
+    }
+}
+
+#[tokio::test]
+async fn the_client_tells_replies_refusals_and_lost_answers_apart() {
+    let api = listen(unit(3000)).await;
+    let roster = Client::new(api, TOKEN).call(Request::Roster(UnitQuery::default())).await;
+    assert!(matches!(roster, Ok(Reply::Roster(roster)) if roster.members.len() == 3000));
+    for wrong in ["", &TOKEN[1..], &TOKEN.to_uppercase()] {
+        assert_eq!(refusal(Client::new(api, wrong).call(Request::Status).await), ErrorCode::Unauthorized);
+    }
+
+    // The socket stays bound throughout, so the port can't become anyone else's.
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let client = Client::new(socket.local_addr().unwrap(), TOKEN);
+    assert!(matches!(client.call(Request::Status).await, Err(CallError::Unreachable(_))));
+    let listener = socket.listen(1).unwrap();
+    let (result, ()) = tokio::join!(client.call(Request::Status), async { drop(listener.accept().await) });
+    assert!(matches!(result, Err(CallError::OutcomeUnknown(_))));
+}
+
+#[tokio::test]
+async fn a_held_read_is_forgotten_when_its_client_goes() {
+    let (handle, mut messages) = Handle::new();
+    let client = Client::new(listen(handle).await, TOKEN);
+    let read = tokio::spawn(async move { client.call(Request::Inbox(CursorQuery::default())).await });
+    let Some(Message::Call(id, _, _responder)) = messages.recv().await else { panic!("expected a call") };
+    read.abort();
+    assert!(matches!(messages.recv().await, Some(Message::Forget(forgotten)) if forgotten == id));
+}
+
+#[tokio::test]
+async fn connections_past_the_limit_are_refused_until_one_closes() {
+    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
+    let raised = rustix::process::Rlimit { current: limit.maximum, ..limit };
+    rustix::process::setrlimit(rustix::process::Resource::Nofile, raised).unwrap();
+    let api = listen(unit(0)).await;
+    let mut clients: Vec<_> = (0..server::CONNECTIONS_MAX).map(|_| Client::new(api, TOKEN)).collect();
+    for client in &clients {
+        client.call(Request::Status).await.unwrap();
+    }
+    let extra = Client::new(api, TOKEN);
+    assert_eq!(refusal(extra.call(Request::Status).await), ErrorCode::Busy);
+    clients[0].call(Request::Status).await.expect("it reuses its connection");
+    clients.pop();
+    while let Err(error) = extra.call(Request::Status).await {
+        assert_eq!(refusal(Err(error)), ErrorCode::Busy);
+    }
+}
+
+fn open_stream(node: &Handle, last_id: Option<&str>) -> stream::Body {
+    stream::open(node.clone(), from_value(json!({})).unwrap(), last_id.map(str::to_owned))
+}
+
+async fn read_until(body: &mut stream::Body, end: &str) -> String {
+    let mut text = String::new();
+    while !text.contains(end) {
+        text += str::from_utf8(&body.frame().await.unwrap().unwrap().into_data().unwrap()).unwrap();
+    }
+    text
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_resumes_after_its_last_id_and_names_what_changed() {
+    let node = unit(250);
+    let first = read_until(&mut open_stream(&node, None), "\nid: ").await;
+    assert!(first.starts_with("event: changed\ndata: {\"parts\":[\"status\",\"roster\","));
+    assert_eq!(first.matches("event: event\n").count(), 100);
+
+    let mut resumed = open_stream(&node, first.lines().find_map(|line| line.strip_prefix("id: ")));
+    let rest = read_until(&mut resumed, "\"e249\"").await;
+    assert!(rest.contains("\"e100\"") && rest.matches("event: event\n").count() == 150);
+    assert_eq!(
+        read_until(&mut resumed, "changed").await,
+        "event: changed\ndata: {\"parts\":[\"roster\",\"summary\"]}\n\n"
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unknown_id_starts_the_stream_again_with_a_resync() {
+    for id in ["nonsense", "events=nonsense"] {
+        assert!(read_until(&mut open_stream(&unit(1), Some(id)), "\"e0\"").await.contains("unknown_id"));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stalled_reader_delays_no_one_misses_nothing_and_is_told_to_resync() {
+    let node = unit(1000);
+    let mut stalled = open_stream(&node, None);
+    assert!(!read_until(&mut open_stream(&node, None), "\"e999\"").await.contains("resync"));
+    tokio::time::sleep(Duration::from_secs(60)).await;
+    let late = read_until(&mut stalled, "\"e999\"").await;
+    assert!(late.contains("slow_reader") && late.matches("event: event\n").count() == 1000);
+}

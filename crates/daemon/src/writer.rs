@@ -1,0 +1,47 @@
+//! Commits batches on a thread of their own.
+
+use std::{io, thread};
+
+use echelon_node::Write;
+use echelon_store::{Store, StoreError};
+use tokio::sync::mpsc;
+
+/// Dropping it finishes the batch that is out and closes the store.
+pub struct Writer {
+    // The order matters: the thread ends once this sender is gone.
+    batches: std::sync::mpsc::Sender<Vec<Write>>,
+    results: mpsc::UnboundedReceiver<Result<(), StoreError>>,
+    _thread: JoinOnDrop,
+}
+
+impl Writer {
+    /// Neither channel holds more than one item, as the node has one batch out at a time.
+    pub fn start(mut store: Store) -> io::Result<Self> {
+        let (batches, incoming) = std::sync::mpsc::channel::<Vec<Write>>();
+        let (outgoing, results) = mpsc::unbounded_channel();
+        let thread = thread::Builder::new().name("store".into()).spawn(move || {
+            for batch in incoming {
+                // No one listens once the node is stopping.
+                let _ = outgoing.send(store.commit(&batch));
+            }
+        })?;
+        Ok(Self { batches, results, _thread: JoinOnDrop(Some(thread)) })
+    }
+
+    pub fn submit(&self, batch: Vec<Write>) {
+        self.batches.send(batch).expect("the store's thread is running");
+    }
+
+    pub async fn committed(&mut self) -> Result<(), StoreError> {
+        self.results.recv().await.expect("the store's thread is running")
+    }
+}
+
+struct JoinOnDrop(Option<thread::JoinHandle<()>>);
+
+impl Drop for JoinOnDrop {
+    fn drop(&mut self) {
+        // A panic there has been printed already.
+        let _ = self.0.take().map(thread::JoinHandle::join);
+    }
+}
