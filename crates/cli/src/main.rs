@@ -1,3 +1,165 @@
-//! Coordination for wildfire devices over slow, lossy radios.
+//! The `echelon` command.
 
-fn main() {}
+mod init;
+mod node;
+mod output;
+mod parse;
+mod session;
+mod verbs;
+
+use std::io::{self, Write};
+use std::process::ExitCode;
+
+use anyhow::Result;
+use clap::{Parser, Subcommand};
+
+use crate::session::SessionArgs;
+use crate::verbs::{device, events, orders, picture};
+
+/// Where `init` and `up` put an incident, and where the other commands look for it.
+const DIR_DEFAULT: &str = "incident";
+
+macro_rules! examples {
+    ($($line:literal),*) => { concat!("Examples:", $("\n  echelon ", $line),*) };
+}
+
+#[derive(Parser)]
+#[command(name = "echelon", version, about, after_help = examples!(
+    "up",
+    "order evacuate ic \"Leave by the south road\" --wait",
+    "inbox --node d1-s1-c1-u1"
+))]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start a whole incident on this machine, behind emulated radios, until Ctrl-C
+    #[command(after_help = examples!("up", "up small --shape 1x1x2x3 --no-traffic"))]
+    Up(echelon_drill::UpArgs),
+    /// Make an incident: its keys, and a folder to copy to each node
+    #[command(after_help = examples!(
+        "init incident --shape 2x2x5x10",
+        "init ridge --shape 1x4x5x10 --kbps 9.6 --duplex half --reading smoke_ppm=1 --capability dozer"
+    ))]
+    Init(init::InitArgs),
+    /// Run one node
+    #[command(after_help = examples!(
+        "node incident/nodes/ic",
+        "node d1-s1 --listen 0.0.0.0:17000 --peer d1=192.0.2.7:17000"
+    ))]
+    Node(node::NodeArgs),
+    /// Show a node's state, links and counters
+    #[command(after_help = examples!("status", "status --node d1-s2"))]
+    Status(SessionArgs),
+    /// List a unit's devices, whether they are present, and what they can do
+    #[command(after_help = examples!("roster", "roster d1-s2 --json"))]
+    Roster(picture::UnitArgs),
+    /// Show a unit's totals and readings, and how old they are
+    #[command(after_help = examples!("summary", "summary d1 --node d1"))]
+    Summary(picture::UnitArgs),
+    /// List where a unit's devices last were
+    #[command(after_help = examples!("positions d1-s1-c1", "positions --json > map.geojson"))]
+    Positions(picture::UnitArgs),
+    /// Save an event on a device
+    #[command(after_help = examples!(
+        "emit --node d1-s1-c1-u1 --position 39.1,-120.9 --reading wind_kph=32",
+        "emit --node d1-s1-c1-u1 --critical --kind mayday --text \"Trapped at the saddle\""
+    ))]
+    Emit(events::EmitArgs),
+    /// List the events that a node holds, oldest first
+    #[command(after_help = examples!("events --class critical --follow", "events --node d1 --origin d1-s1-c1-u1"))]
+    Events(events::EventsArgs),
+    /// Issue an order from a unit
+    #[command(after_help = examples!(
+        "order evacuate ic \"Leave by the south road\" --wait",
+        "order reassign d1-s1-c1-u3 --to d1-s1-c2 --node d1-s1",
+        "order notice d2 \"Wind shift at 15:00\" --expires 3600"
+    ))]
+    Order(orders::OrderArgs),
+    /// Cancel an order, on its issuer or a unit above it
+    #[command(after_help = examples!("cancel ID"))]
+    Cancel(orders::CancelArgs),
+    /// List the standing orders, or show who has one of them
+    #[command(after_help = examples!("orders --unit d1 --all", "orders ID --wait"))]
+    Orders(orders::OrdersArgs),
+    /// List the orders that a device has applied, and their cancellations
+    #[command(after_help = examples!("inbox --node d1-s1-c1-u1 --follow"))]
+    Inbox(device::InboxArgs),
+    /// Answer an order on a device
+    #[command(after_help = examples!("reply ID accepted --node d1-s1-c1-u1"))]
+    Reply(device::ReplyArgs),
+    /// Move a device to another crew
+    #[command(after_help = examples!("move d1-s1-c2 --node d1-s1-c1-u1"))]
+    Move(device::MoveArgs),
+    /// Replace the list of what a device can do
+    #[command(after_help = examples!("capabilities medic=1 pump_lpm=190 --node d1-s1-c1-u1"))]
+    Capabilities(device::CapabilitiesArgs),
+    /// Run a scenario on real processes, and check every promise
+    #[command(after_help = examples!("drill scenarios/ridge.toml", "drill scenarios/division.toml --report report.json"))]
+    Drill(echelon_drill::DrillArgs),
+    /// Run a scenario in virtual time, and check every promise
+    #[command(after_help = examples!("sim scenarios/faults.toml --seed 7 --history history.jsonl", "sim --swarm 1..100"))]
+    Sim(echelon_sim::Args),
+}
+
+impl Command {
+    fn run(self) -> Result<ExitCode> {
+        match self {
+            Self::Up(args) => return echelon_drill::up::run(&args),
+            Self::Drill(args) => return echelon_drill::drill::run(&args),
+            Self::Sim(args) => return Ok(echelon_sim::command(&args)?),
+            Self::Order(args) => return orders::order(args),
+            Self::Orders(args) => return orders::orders(args),
+            Self::Init(args) => init::run(args),
+            Self::Node(args) => node::run(args),
+            Self::Status(args) => picture::status(args),
+            Self::Roster(args) => picture::roster(args),
+            Self::Summary(args) => picture::summary(args),
+            Self::Positions(args) => picture::positions(args),
+            Self::Emit(args) => events::emit(args),
+            Self::Events(args) => events::events(args),
+            Self::Cancel(args) => orders::cancel(args),
+            Self::Inbox(args) => device::inbox(args),
+            Self::Reply(args) => device::reply(args),
+            Self::Move(args) => device::move_to(args),
+            Self::Capabilities(args) => device::capabilities(args),
+        }
+        .map(|()| ExitCode::SUCCESS)
+    }
+}
+
+fn main() -> ExitCode {
+    Cli::parse().command.run().unwrap_or_else(|error| {
+        // A reader such as `head` that has seen enough needs no message.
+        if error.downcast_ref::<io::Error>().is_none_or(|error| error.kind() != io::ErrorKind::BrokenPipe) {
+            let lines: Vec<_> = format!("{error:#}").lines().map(output::harmless).collect();
+            let _ = writeln!(io::stderr(), "error: {}", lines.join("\n"));
+        }
+        ExitCode::FAILURE
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    use super::*;
+
+    #[test]
+    fn every_command_has_examples_and_they_parse() {
+        let cli = Cli::command();
+        for command in cli.get_subcommands().chain([&cli]) {
+            for example in command.get_after_help().expect("examples").to_string().lines().skip(1) {
+                let parts = example.split(" > ").next().unwrap().split('"').zip([false, true].into_iter().cycle());
+                let words = parts
+                    .flat_map(|(part, quoted)| if quoted { vec![part] } else { part.split_whitespace().collect() });
+                if let Err(error) = Cli::try_parse_from(words) {
+                    panic!("{example}: {error}");
+                }
+            }
+        }
+    }
+}

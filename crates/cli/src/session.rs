@@ -1,0 +1,110 @@
+//! Finds the node that a verb is for, and calls it.
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Result, anyhow};
+use echelon_api::{ErrorCode, Reply, Request};
+use echelon_daemon::folder::{IncidentDir, NodeFolder};
+use echelon_daemon::{CallError, Client};
+use serde::Serialize;
+use tokio::runtime::Runtime;
+
+use crate::{DIR_DEFAULT, output};
+
+/// The longest that a verb has the node hold a read, in seconds.
+pub const HOLD_S: f64 = 10.0;
+const PATIENCE: Duration = Duration::from_secs(HOLD_S as u64 + 10);
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Node and output")]
+pub struct SessionArgs {
+    /// The node to call: its name, or the path of its folder
+    #[arg(long, env = "ECHELON_NODE", default_value = "ic")]
+    node: PathBuf,
+    /// The incident's folder, in which a name is looked up
+    #[arg(long, env = "ECHELON_DIR", default_value = DIR_DEFAULT)]
+    dir: PathBuf,
+    /// Call the API at this address
+    #[arg(long, value_name = "ADDR", env = "ECHELON_API")]
+    api: Option<SocketAddr>,
+    /// The API's token, in place of the folder's api.token
+    #[arg(long, env = "ECHELON_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+    /// Print the API's JSON, one reply on each line
+    #[arg(long)]
+    json: bool,
+}
+
+impl SessionArgs {
+    pub fn open(&self) -> Result<Session> {
+        let api = match self.api {
+            Some(api) => api,
+            None => self.folder()?.api()?,
+        };
+        let token = match &self.token {
+            Some(token) => token.trim().to_owned(),
+            None => self.folder()?.token()?,
+        };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        Ok(Session { client: Client::new(api, &token), runtime, json: self.json })
+    }
+
+    fn folder(&self) -> Result<NodeFolder> {
+        let (name, dir) = (self.node.to_string_lossy(), self.dir.display());
+        if name.contains('/') {
+            return Ok(NodeFolder::open(&self.node)?);
+        }
+        let named = NodeFolder::in_incident(&self.dir, &name);
+        NodeFolder::open(named.path()).or_else(|_| NodeFolder::open(&self.node)).map_err(|_| {
+            if IncidentDir::exists(&self.dir) {
+                anyhow!("{dir} has no node {name:?}; names look like ic, d1, d1-s2, d1-s2-c3 and d1-s2-c3-u4")
+            } else {
+                anyhow!(
+                    "there is no incident in {dir}; start one with `echelon up`, or give --dir, or --api and --token"
+                )
+            }
+        })
+    }
+}
+
+pub struct Session {
+    client: Client,
+    runtime: Runtime,
+    pub json: bool,
+}
+
+/// Makes a call and unwraps the variant of `Reply` that goes with it.
+macro_rules! call {
+    ($session:expr, $request:expr => $variant:ident) => {
+        $session.call($request).map(|reply| match reply {
+            echelon_api::Reply::$variant(value) => value,
+            _ => unreachable!("the client reads each reply as its request's"),
+        })
+    };
+}
+pub(crate) use call;
+
+impl Session {
+    pub fn call(&self, request: Request) -> Result<Reply> {
+        let result = self.runtime.block_on(async { tokio::time::timeout(PATIENCE, self.client.call(request)).await });
+        let result = result.unwrap_or_else(|_| Err(CallError::OutcomeUnknown(format!("waited {PATIENCE:?}"))));
+        let api = self.client.api();
+        let advice = match &result {
+            Err(CallError::Unreachable(_)) => format!("is `echelon up` or `echelon node` running it at {api}?"),
+            Err(CallError::OutcomeUnknown(_)) => format!("the call to {api} may or may not have taken effect"),
+            Err(CallError::Refused(error)) if error.code == ErrorCode::WrongTier => {
+                "choose another node with --node".into()
+            }
+            Err(CallError::Refused(error)) if error.code == ErrorCode::CatchingUp => "try again, or add --stale".into(),
+            _ => return Ok(result?),
+        };
+        result.map_err(|error| anyhow!("{error} ({advice})"))
+    }
+
+    /// Prints a reply as JSON if that was asked for, and otherwise for people.
+    pub fn show<T: Serialize>(&self, reply: &T, for_people: impl FnOnce(&T) -> Result<()>) -> Result<()> {
+        if self.json { output::json(reply) } else { for_people(reply) }
+    }
+}

@@ -1,0 +1,104 @@
+//! `inbox`, `reply`, `move` and `capabilities`
+
+use anyhow::Result;
+use echelon_api::{Answer, CursorQuery, InboxEntry, NewAnswer, Placement, Request};
+
+use super::{KeyArg, order_text};
+use crate::output::{columns, line, pairs, table, word};
+use crate::parse;
+use crate::session::{HOLD_S, SessionArgs, call};
+
+#[derive(clap::Args)]
+pub struct InboxArgs {
+    /// Go on from the `next` of an earlier reply
+    #[arg(long, value_name = "CURSOR")]
+    after: Option<String>,
+    /// Keep listing new entries as they come
+    #[arg(long)]
+    follow: bool,
+    #[command(flatten)]
+    session: SessionArgs,
+}
+
+pub fn inbox(args: InboxArgs) -> Result<()> {
+    let session = args.session.open()?;
+    let read = |after, wait| call!(session, Request::Inbox(CursorQuery { after, wait }) => Inbox);
+    let mut inbox = read(args.after, None)?;
+    loop {
+        let page = read(Some(inbox.next), None)?;
+        inbox.next = page.next;
+        if page.entries.is_empty() {
+            break;
+        }
+        inbox.entries.extend(page.entries);
+    }
+    session.show(&inbox, |inbox| table(["ENTRY", "ID", "FROM", "KIND", "TEXT"], inbox.entries.iter().map(row)))?;
+    if !args.follow {
+        return Ok(());
+    }
+    loop {
+        inbox = read(Some(inbox.next), Some(HOLD_S))?;
+        if !inbox.entries.is_empty() {
+            session.show(&inbox, |inbox| columns(inbox.entries.iter().map(row)))?;
+        }
+    }
+}
+
+fn row(entry: &InboxEntry) -> [String; 5] {
+    let text = order_text(&entry.text, entry.to.as_deref());
+    [word(entry.entry_type), entry.id.clone(), entry.issuer.clone(), word(entry.kind), text]
+}
+
+#[derive(clap::Args)]
+pub struct ReplyArgs {
+    /// The order, as the inbox names it
+    id: String,
+    #[arg(value_parser = parse::one_of::<Answer>(&["accepted", "unable"]))]
+    reply: Answer,
+    #[command(flatten)]
+    key: KeyArg,
+    #[command(flatten)]
+    session: SessionArgs,
+}
+
+pub fn reply(args: ReplyArgs) -> Result<()> {
+    let session = args.session.open()?;
+    let request = Request::Answer { id: args.id, answer: NewAnswer { reply: args.reply }, key: args.key.key };
+    let answered = call!(session, request => Answered)?;
+    session.show(&answered, |answered| line(format_args!("Answered {}: {}", answered.id, word(answered.reply))))
+}
+
+#[derive(clap::Args)]
+pub struct MoveArgs {
+    /// The crew to join
+    crew: String,
+    #[command(flatten)]
+    session: SessionArgs,
+}
+
+pub fn move_to(args: MoveArgs) -> Result<()> {
+    let session = args.session.open()?;
+    let placed = call!(session, Request::Place(Placement { crew: args.crew }) => Placed)?;
+    session.show(&placed, |placed| line(format_args!("Joined {}", placed.crew)))
+}
+
+#[derive(clap::Args)]
+pub struct CapabilitiesArgs {
+    /// Every capability that the device has, from the incident's catalogue
+    #[arg(value_name = "NAME=INTEGER", value_parser = parse::named::<i64>, required_unless_present = "none")]
+    capabilities: Vec<(String, i64)>,
+    /// The device has none
+    #[arg(long, conflicts_with = "capabilities")]
+    none: bool,
+    #[command(flatten)]
+    session: SessionArgs,
+}
+
+pub fn capabilities(args: CapabilitiesArgs) -> Result<()> {
+    let session = args.session.open()?;
+    let saved = call!(session, Request::SetCapabilities(args.capabilities.into_iter().collect()) => Capabilities)?;
+    session.show(&saved, |saved| match pairs(saved).as_str() {
+        "" => line("Saved: no capabilities"),
+        list => line(format_args!("Saved: {list}")),
+    })
+}

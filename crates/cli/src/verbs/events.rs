@@ -1,0 +1,110 @@
+//! `emit` and `events`
+
+use anyhow::Result;
+use echelon_api::{Event, EventClass, Events, EventsQuery, NewEvent, Position, Request};
+
+use super::KeyArg;
+use crate::output::{age, columns, line, pairs, table, word};
+use crate::parse;
+use crate::session::{HOLD_S, Session, SessionArgs, call};
+
+#[derive(clap::Args)]
+pub struct EmitArgs {
+    /// Make it a critical event, which is never coarsened or dropped. Otherwise it is telemetry
+    #[arg(long)]
+    critical: bool,
+    /// In degrees
+    #[arg(long, value_name = "LAT,LON", value_parser = parse::position, allow_hyphen_values = true)]
+    position: Option<Position>,
+    /// A reading from the incident's catalogue
+    #[arg(long = "reading", value_name = "NAME=NUMBER", value_parser = parse::reading)]
+    readings: Vec<(String, f64)>,
+    /// A short label, such as mayday
+    #[arg(long)]
+    kind: Option<String>,
+    /// Up to 1,000 bytes
+    #[arg(long)]
+    text: Option<String>,
+    #[command(flatten)]
+    key: KeyArg,
+    #[command(flatten)]
+    session: SessionArgs,
+}
+
+pub fn emit(args: EmitArgs) -> Result<()> {
+    let session = args.session.open()?;
+    let event = NewEvent {
+        class: if args.critical { EventClass::Critical } else { EventClass::Telemetry },
+        position: args.position,
+        readings: args.readings.into_iter().collect(),
+        kind: args.kind,
+        text: args.text,
+    };
+    let emitted = call!(session, Request::Emit { event, key: args.key.key } => Emitted)?;
+    session.show(&emitted, |emitted| line(format_args!("Saved {}", emitted.id)))
+}
+
+#[derive(clap::Args)]
+pub struct EventsArgs {
+    /// Only this class
+    #[arg(long, value_parser = parse::one_of::<EventClass>(&["telemetry", "critical"]))]
+    class: Option<EventClass>,
+    /// Only this device's
+    #[arg(long, value_name = "DEVICE")]
+    origin: Option<String>,
+    /// Go on from where an earlier listing ended
+    #[arg(long, value_name = "CURSOR")]
+    after: Option<String>,
+    /// About the most to list
+    #[arg(long, default_value_t = 1000, conflicts_with = "follow")]
+    limit: u32,
+    /// List them all, and then new ones as they come
+    #[arg(long)]
+    follow: bool,
+    #[command(flatten)]
+    session: SessionArgs,
+}
+
+pub fn events(args: EventsArgs) -> Result<()> {
+    let session = args.session.open()?;
+    let mut query =
+        EventsQuery { class: args.class, origin: args.origin, after: args.after, wait: None, limit: Some(args.limit) };
+    let mut page = gather(&session, &query)?;
+    session.show(&page, |page| {
+        table(["AGE", "ORIGIN", "CLASS", "NUMBER", "POSITION", "REPORT"], page.events.iter().map(row))?;
+        if page.more && !args.follow { line(format_args!("There is more: add --after {}", page.next)) } else { Ok(()) }
+    })?;
+    if !args.follow {
+        return Ok(());
+    }
+    query.wait = Some(HOLD_S);
+    loop {
+        query.after = Some(page.next);
+        page = call!(session, Request::Events(query.clone()) => Events)?;
+        if !page.events.is_empty() {
+            session.show(&page, |page| columns(page.events.iter().map(row)))?;
+        }
+    }
+}
+
+/// Joins pages up to the limit, as a filter may leave any number of them short or empty.
+fn gather(session: &Session, query: &EventsQuery) -> Result<Events> {
+    let mut all = call!(session, Request::Events(query.clone()) => Events)?;
+    while let (true, Some(room @ 1..)) =
+        (all.more, query.limit.and_then(|limit| limit.checked_sub(all.events.len() as u32)))
+    {
+        let rest = EventsQuery { after: Some(all.next), limit: Some(room), ..query.clone() };
+        let page = call!(session, Request::Events(rest) => Events)?;
+        all.events.extend(page.events);
+        (all.next, all.more) = (page.next, page.more);
+    }
+    Ok(all)
+}
+
+fn row(event: &Event) -> [String; 6] {
+    let number = if event.whole { event.last.to_string() } else { format!("{}-{} coarsened", event.first, event.last) };
+    let position = event.position.map(|Position { lat, lon }| format!("{lat:.5},{lon:.5}")).unwrap_or_default();
+    let readings = (!event.readings.is_empty()).then(|| pairs(&event.readings));
+    let report: Vec<_> = [event.kind.clone(), event.text.clone(), readings].into_iter().flatten().collect();
+    [age(event.age_ms), event.origin.clone(), word(event.class), number, position, report.join(": ")]
+}

@@ -1,0 +1,32 @@
+//! The operator's verbs. Each is a thin client of the HTTP API.
+
+pub mod device;
+pub mod events;
+pub mod orders;
+pub mod picture;
+mod roll_call;
+
+#[derive(clap::Args)]
+struct KeyArg {
+    /// An idempotency key: repeating the command with the same key returns the first result
+    #[arg(long)]
+    key: Option<String>,
+}
+
+#[derive(clap::Args)]
+struct StaleArg {
+    /// Show what the node has, even while it is catching up
+    #[arg(long)]
+    stale: bool,
+}
+
+impl StaleArg {
+    fn query(&self) -> Option<echelon_api::Stale> {
+        self.stale.then_some(echelon_api::Stale::Ok)
+    }
+}
+
+/// An order's text, with the crew that a reassignment is to.
+fn order_text(text: &str, to: Option<&str>) -> String {
+    to.map_or_else(|| text.to_owned(), |crew| format!("[to {crew}] {text}"))
+}

@@ -1,0 +1,115 @@
+//! `order`, `cancel` and `orders`
+
+use std::process::ExitCode;
+
+use anyhow::{Context, Result};
+use echelon_api::{Command, CommandKind, CommandsQuery, NewCommand, Request, StateFilter};
+
+use super::roll_call::{self, WaitArgs};
+use super::{KeyArg, StaleArg, order_text};
+use crate::output::{line, table, warn_if_stale, word};
+use crate::parse;
+use crate::session::{SessionArgs, call};
+
+#[derive(clap::Args)]
+pub struct OrderArgs {
+    #[arg(value_parser = parse::one_of::<CommandKind>(&["evacuate", "reassign", "notice"]))]
+    kind: CommandKind,
+    /// The issuing unit, or a unit or device below it
+    target: String,
+    /// Up to 1,000 bytes; shorter orders arrive sooner
+    text: Option<String>,
+    /// The crew to join, for reassign
+    #[arg(long, value_name = "CREW", required_if_eq("kind", "reassign"))]
+    to: Option<String>,
+    /// How long it stands [default: until cancelled]
+    #[arg(long, value_name = "SECONDS")]
+    expires: Option<u32>,
+    #[command(flatten)]
+    wait: WaitArgs,
+    #[command(flatten)]
+    key: KeyArg,
+    #[command(flatten)]
+    session: SessionArgs,
+}
+
+pub fn order(args: OrderArgs) -> Result<ExitCode> {
+    let session = args.session.open()?;
+    let (kind, text) = (args.kind, args.text.unwrap_or_default());
+    let command = NewCommand { kind, target: args.target, text, to: args.to, expires_s: args.expires };
+    let issued = call!(session, Request::Issue { command, key: args.key.key } => Issued)?;
+    let id = &issued.id;
+    // A program that waits gets one JSON value: the roll call, which has the id too.
+    if !(args.wait.wait && session.json) {
+        session.show(&issued, |issued| line(format_args!("{} issued {id}", issued.issuer)))?;
+    }
+    if !args.wait.wait {
+        return Ok(ExitCode::SUCCESS);
+    }
+    roll_call::follow(&session, id, &args.wait).with_context(|| {
+        format!("the order is saved, but its roll call broke off; go on with `echelon orders {id} --wait`")
+    })
+}
+
+#[derive(clap::Args)]
+pub struct CancelArgs {
+    /// The order, as `order` or `orders` names it
+    id: String,
+    #[command(flatten)]
+    key: KeyArg,
+    #[command(flatten)]
+    session: SessionArgs,
+}
+
+pub fn cancel(args: CancelArgs) -> Result<()> {
+    let session = args.session.open()?;
+    let command = call!(session, Request::Cancel { id: args.id, key: args.key.key } => Cancelled)?;
+    session.show(&command, |command| list([command]))
+}
+
+#[derive(clap::Args)]
+pub struct OrdersArgs {
+    /// Show this order's roll call
+    #[arg(required_if_eq("wait", "true"))]
+    id: Option<String>,
+    /// List the orders that bind this unit or anything in it [default: the node itself, or a device's crew]
+    #[arg(long, conflicts_with = "id")]
+    unit: Option<String>,
+    /// Also list recent cancelled and expired orders
+    #[arg(long, conflicts_with = "id")]
+    all: bool,
+    #[command(flatten)]
+    wait: WaitArgs,
+    #[command(flatten)]
+    stale: StaleArg,
+    #[command(flatten)]
+    session: SessionArgs,
+}
+
+pub fn orders(args: OrdersArgs) -> Result<ExitCode> {
+    let session = args.session.open()?;
+    match args.id {
+        Some(id) if args.wait.wait => return roll_call::follow(&session, &id, &args.wait),
+        Some(id) => session.show(&roll_call::read(&session, &id, args.stale.query(), None)?, |roll_call| {
+            list([&roll_call.command])?;
+            line("")?;
+            roll_call::report(roll_call)
+        })?,
+        None => {
+            let state = args.all.then_some(StateFilter::All);
+            let query = CommandsQuery { unit: args.unit, state, stale: args.stale.query() };
+            session.show(&call!(session, Request::Commands(query) => Commands)?, |found| {
+                list(&found.commands)?;
+                warn_if_stale(found.stale)
+            })?
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn list<'a>(commands: impl IntoIterator<Item = &'a Command>) -> Result<()> {
+    let rows = commands.into_iter().map(|Command { id, issuer, kind, target, text, to, state }| {
+        [id.clone(), word(state), issuer.clone(), word(kind), target.clone(), order_text(text, to.as_deref())]
+    });
+    table(["ID", "STATE", "FROM", "KIND", "TARGET", "TEXT"], rows)
+}

@@ -1,0 +1,99 @@
+//! `status`, `roster`, `summary` and `positions`
+
+use anyhow::Result;
+use echelon_api::{Feature, LinkStatus, Request, UnitQuery};
+
+use super::StaleArg;
+use crate::output::{self, age, line, pairs, table, warn_if_stale, word, yes_or_no};
+use crate::session::{SessionArgs, call};
+
+#[derive(clap::Args)]
+pub struct UnitArgs {
+    /// The unit to show [default: the node itself, or a device's crew]
+    unit: Option<String>,
+    #[command(flatten)]
+    stale: StaleArg,
+    #[command(flatten)]
+    session: SessionArgs,
+}
+
+impl UnitArgs {
+    fn query(&self) -> UnitQuery {
+        UnitQuery { unit: self.unit.clone(), stale: self.stale.query() }
+    }
+}
+
+pub fn status(args: SessionArgs) -> Result<()> {
+    let session = args.open()?;
+    session.show(&call!(session, Request::Status => Status)?, |status| {
+        let under = status.parent.as_ref().map(|parent| format!(", under {parent}")).unwrap_or_default();
+        line(format_args!("{} ({}{under}): {}", status.node, status.tier, word(status.state).replace('_', " ")))?;
+        line("")?;
+        let head = ["PEER", "ROLE", "UP", "SILENT", "ROUND TRIP", "LOSS OUT", "LOSS IN", "BYTES OUT", "BYTES IN"];
+        table(head, status.links.iter().map(link_row))?;
+        line("")?;
+        table(["COUNTER", "VALUE"], status.counters.iter().map(|(name, count)| [name.clone(), count.to_string()]))
+    })
+}
+
+fn link_row(link: &LinkStatus) -> [String; 9] {
+    let percent = |share: f64| format!("{:.0}%", share * 100.0);
+    [
+        link.peer.clone(),
+        link.role.clone(),
+        yes_or_no(link.up),
+        age(link.silent_ms),
+        link.rtt_ms.map_or_else(|| "unknown".to_owned(), |ms| format!("{ms} ms")),
+        percent(link.loss_out),
+        percent(link.loss_in),
+        link.sent_bytes.to_string(),
+        link.received_bytes.to_string(),
+    ]
+}
+
+pub fn roster(args: UnitArgs) -> Result<()> {
+    let session = args.session.open()?;
+    session.show(&call!(session, Request::Roster(args.query()) => Roster)?, |roster| {
+        let rows = roster.members.iter().map(|member| {
+            [member.device.clone(), member.crew.clone(), yes_or_no(member.present), pairs(&member.capabilities)]
+        });
+        table(["DEVICE", "CREW", "PRESENT", "CAPABILITIES"], rows)?;
+        let present = roster.members.iter().filter(|member| member.present).count();
+        line(format_args!("{}: {present} of {} present.", roster.unit, roster.members.len()))?;
+        warn_if_stale(roster.stale)
+    })
+}
+
+pub fn summary(args: UnitArgs) -> Result<()> {
+    let session = args.session.open()?;
+    session.show(&call!(session, Request::Summary(args.query()) => Summary)?, |summary| {
+        let facts = [
+            ("Unit", summary.unit.clone()),
+            ("Present", format!("{} of {}", summary.present, summary.devices)),
+            ("Capabilities", pairs(&summary.capabilities)),
+            ("Events", summary.events.to_string()),
+            ("Age", age(summary.age_ms)),
+            ("Longest unheard", age(summary.oldest_ms)),
+        ];
+        output::columns(facts.map(|(name, value)| [name.to_owned(), value]))?;
+        line("")?;
+        let rows = summary.readings.iter().map(|(name, reading)| {
+            let mean = format!("{:.2}", reading.sum / reading.count as f64);
+            [name.clone(), reading.count.to_string(), reading.min.to_string(), mean, reading.max.to_string()]
+        });
+        table(["READING", "DEVICES", "MIN", "MEAN", "MAX"], rows)?;
+        warn_if_stale(summary.stale)
+    })
+}
+
+pub fn positions(args: UnitArgs) -> Result<()> {
+    let session = args.session.open()?;
+    session.show(&call!(session, Request::Positions(args.query()) => Positions)?, |positions| {
+        let rows = positions.features.iter().map(|Feature { geometry, properties: seen }| {
+            let [lon, lat] = geometry.coordinates;
+            [seen.device.clone(), format!("{lat:.5}"), format!("{lon:.5}"), age(seen.age_ms), pairs(&seen.readings)]
+        });
+        table(["DEVICE", "LAT", "LON", "AGE", "READINGS"], rows)?;
+        warn_if_stale(positions.stale)
+    })
+}

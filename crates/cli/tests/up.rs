@@ -1,0 +1,48 @@
+//! `echelon up`, and the operator's verbs against it.
+
+mod common;
+mod supervised;
+
+use common::Incident;
+use rustix::process::Signal;
+use supervised::{Background, processes};
+
+fn up(home: &Incident, options: &str) -> Background {
+    let mut up = Background::start(home, &format!("up {options}"));
+    up.until("every node is up", |up| up.output().contains("Ctrl-C"));
+    assert!(!up.output().contains("still catching up"), "{}", up.output());
+    up
+}
+
+#[test]
+fn every_device_confirms_an_order_while_it_reports() {
+    let home = Incident::empty();
+    let mut up = up(&home, "--shape 2x1x2x3");
+    assert!(up.output().contains("echelon order evacuate ic"), "{}", up.output());
+
+    let roll_call = home.json("order evacuate ic Leave --wait");
+    assert_eq!((&roll_call["targets"], &roll_call["applied"]), (&12.into(), &12.into()), "{roll_call:#}");
+    home.until("summary", |summary| summary["events"].as_u64() > Some(0));
+
+    assert!(up.stop(Signal::INT).success(), "{}", up.output());
+    assert_eq!(processes(&home), []);
+}
+
+#[test]
+fn an_incident_keeps_its_data_and_runs_in_one_place_at_a_time() {
+    let home = Incident::empty();
+    let mut first = up(&home, "--shape 1x1x1x2 --no-traffic");
+    let id = home.json("order notice ic Wind")["id"].clone();
+    home.refused("up", "another process");
+    assert_eq!(home.json("summary")["events"], 0);
+    assert!(first.stop(Signal::TERM).success());
+
+    home.refused("up --shape 1x1x1x3", "another shape");
+    let mut second = up(&home, "--no-traffic");
+    assert_eq!(home.json("orders")["commands"][0]["id"], id);
+    assert!(second.stop(Signal::TERM).success());
+
+    let mut node = Background::start(&home, "node incident/nodes/ic --listen 127.0.0.1:0 --api 127.0.0.1:0");
+    node.until("it listens", |_| home.folder("ic").bound().is_some());
+    assert_eq!(home.json("orders --stale")["commands"][0]["id"], id);
+}

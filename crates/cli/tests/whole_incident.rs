@@ -1,0 +1,56 @@
+//! The operator's verbs on five tiers of real processes.
+
+mod common;
+
+use common::{DEVICE, Incident};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+#[test]
+fn an_order_is_confirmed_by_name_answered_and_cancelled() {
+    let incident = Incident::whole();
+    let shown = incident.ok("order evacuate ic south --wait");
+    assert!(shown.contains(DEVICE) && shown.contains("d1-s1-c2-u2") && shown.contains("4 of 4"), "{shown}");
+    let id = incident.json("orders")["commands"][0]["id"].as_str().unwrap().to_owned();
+    assert!(shown.contains(&id) && incident.ok(&format!("inbox --node {DEVICE}")).contains("south"));
+
+    incident.ok(&format!("reply {id} unable --node {DEVICE}"));
+    incident.until(&format!("orders {id}"), |roll_call| roll_call["unable"] == json!([DEVICE]));
+    assert!(incident.ok(&format!("cancel {id}")).contains("cancelled"));
+    incident.until(&format!("inbox --node {DEVICE}"), |inbox| inbox["entries"][1]["type"] == "cancelled");
+    assert!(!incident.ok("orders").contains(&id) && incident.ok("orders --all").contains(&id));
+}
+
+#[test]
+fn a_stopped_device_is_named_as_missing_and_confirms_once_it_is_back() {
+    let mut incident = Incident::whole();
+    incident.stop(DEVICE, Signal::KILL);
+    let ran = incident.run("order evacuate d1-s1-c1 south --wait --timeout 0 --json");
+    assert_eq!(ran.code, Some(3), "{}", ran.err);
+    let id = serde_json::from_str::<Value>(&ran.out).unwrap()["id"].as_str().unwrap().to_owned();
+    incident.until(&format!("orders {id}"), |roll_call| roll_call["applied"] == 1);
+    assert!(incident.ok(&format!("orders {id}")).contains(&format!("MISSING (1):\n  {DEVICE}\n")));
+
+    incident.stop("ic", Signal::KILL);
+    incident.start("ic");
+    incident.start(DEVICE);
+    assert!(incident.ok(&format!("orders {id} --wait --timeout 120")).contains("2 of 2"));
+}
+
+#[test]
+fn events_capabilities_and_moves_reach_command() {
+    let incident = Incident::whole();
+    incident.ok(&format!("emit --node {DEVICE} --critical --kind mayday --text trapped"));
+    incident.ok(&format!("emit --node {DEVICE} --position -33.5,150.25 --reading wind_kph=32.5"));
+    incident.ok(&format!("capabilities medic=1 pump_lpm=190 --node {DEVICE}"));
+    incident.until("events --class critical", |page| page["events"][0]["text"] == "trapped");
+    incident.until("positions", |map| map["features"][0]["geometry"]["coordinates"] == json!([150.25, -33.5]));
+    incident
+        .until("summary", |all| all["capabilities"]["pump_lpm"] == 190 && all["readings"]["wind_kph"]["max"] == 32.5);
+    assert!(incident.ok("events").contains("mayday: trapped") && incident.ok("positions").contains("-33.50000"));
+    assert!(incident.ok("summary").contains("4 of 4") && incident.ok("status").contains("child"));
+
+    incident.ok(&format!("move d1-s1-c2 --node {DEVICE}"));
+    incident.until("roster", |roster| roster["members"][0]["crew"] == "d1-s1-c2");
+    assert!(incident.ok("roster d1-s1-c2").contains("medic=1 pump_lpm=190"));
+}
