@@ -87,6 +87,7 @@ fn a_node_that_stops_fails_the_drill_and_its_folder_can_be_kept() {
     let home = with_scenario(LONG_PAUSE);
     home.refused(&format!("{DRILL} --executable /bin/echo"), "its log ends:\n    node ");
     assert_left(&home, 0);
+    home.refused(&format!("{DRILL} --executable missing"), "can't start missing: No such file");
     home.refused(&format!("{DRILL} --executable /bin/false --keep"), "stopped by itself (exit status: 1)");
     assert_left(&home, 1);
 }

@@ -125,7 +125,7 @@ fn play(rig: &mut Rig, conductor: &mut Conductor, tree: &Tree) -> Result<()> {
     };
     rig.meter().keep_sampling()?;
     play_until(rig, Turn::Began(Phase::Load))?;
-    // Start-up, when every process is being forked, is no part of any measure.
+    // Start-up, when every process is being started, is no part of any measure.
     rig.emulator().take_stats();
     let start = Tally::take(rig);
     play_until(rig, Turn::Began(Phase::Heal))?;

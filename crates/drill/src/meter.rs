@@ -110,7 +110,7 @@ mod tests {
         assert_eq!((meter.peaks_kib()[0], meter.spent()[0]), (None, Spent::default()));
         meter.attach(node, std::process::id());
         let ballast = std::hint::black_box(vec![1u8; 64 << 20]);
-        // Other tests fork, and a page is shared until the child has started its program.
+        // CPU time is counted in ticks, so it takes a while to show.
         assert!((0..10_000).any(|_| meter.peaks_kib()[0] >= Some(64 << 10) && meter.spent()[0].cpu_us > 0));
         drop(ballast);
         meter.detach(node);

@@ -40,6 +40,11 @@ impl Site {
     /// Once in a process, as it takes over SIGINT, SIGTERM and SIGHUP.
     pub fn prepare(args: &RigArgs, tree: &Tree, seed: u64) -> Result<Self> {
         let nodes = tree.node_count();
+        let most = Addresses::NODES_MAX;
+        ensure!(
+            nodes <= most,
+            "one machine runs {most} nodes at most, not {nodes}; choose a smaller shape, or use `echelon sim`"
+        );
         let (needed, allowed) =
             (u64::from(nodes) * FILES_PER_NODE + FILES_BESIDES, rlimit::increase_nofile_limit(u64::MAX)?);
         ensure!(

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::thread::{self, JoinHandle};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use echelon_incident::NodeId;
 use echelon_scenario::{LinkEnds, LinkState};
 use links::Links;
@@ -49,14 +49,14 @@ pub struct Emulator {
 }
 
 impl Emulator {
-    /// Starts with no links. It takes one file descriptor for each node.
+    /// Starts with no links. It takes a file descriptor for each node, of which there may be [`Addresses::NODES_MAX`].
     pub fn start(nodes: u32, seed: u64) -> Result<Self> {
         let shards = (thread::available_parallelism()?.get() / 2).min(nodes.div_ceil(16) as usize);
         Self::with_shards(nodes, seed, shards.clamp(1, SHARDS_MAX))
     }
 
     pub fn with_shards(nodes: u32, seed: u64, shards: usize) -> Result<Self> {
-        ensure!(nodes <= Addresses::NODES_MAX, "one machine holds at most {} nodes", Addresses::NODES_MAX);
+        assert!(nodes <= Addresses::NODES_MAX && shards > 0);
         let (addresses, ports) = bind_proxies(nodes).context("can't open the emulator's sockets on loopback")?;
         let air = Air {
             addresses,

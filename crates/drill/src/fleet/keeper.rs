@@ -2,7 +2,7 @@
 
 use std::fs::File;
 use std::io::Write;
-use std::process::{Command, ExitStatus};
+use std::process::Command;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -121,7 +121,7 @@ impl Keeper {
         Ok(())
     }
 
-    async fn kill(&mut self) -> Result<ExitStatus> {
+    async fn kill(&mut self) -> Result<String> {
         let running = self.running.take().context("it can't be killed, as it isn't running")?;
         self.common.meter.detach(self.node);
         Ok(running.process.kill().await?)

@@ -4,6 +4,7 @@ mod caller;
 mod clock;
 mod disk;
 mod keeper;
+mod launch;
 mod process;
 mod spawner;
 

@@ -1,83 +1,73 @@
 //! One running process of a node.
 
 use std::io;
-use std::os::fd::OwnedFd;
+use std::os::fd::AsFd;
 use std::os::unix::net::UnixStream;
-use std::os::unix::process::CommandExt;
-use std::process::{Child, Command, ExitStatus, Stdio};
+use std::process::Command;
 
-use nix::sys::signal::{SigHandler, Signal, kill, signal};
-use nix::sys::wait::{Id, WaitPidFlag, waitid};
+use nix::sys::signal::{Signal, kill};
+use nix::sys::wait::{Id, WaitPidFlag, WaitStatus, waitid, waitpid};
 use nix::unistd::Pid;
 use rlimit::Resource;
 use tokio::task::spawn_blocking;
 
 use super::clock;
+use super::launch::launch;
 use super::spawner::SpawnHandle;
 
-/// Dropping it kills and reaps the process. Until then its id can't pass to another.
-pub(super) struct Process(Child);
+/// Dropping it kills and reaps the process. Nothing else reaps it, so until then its id can't pass to another.
+pub(super) struct Process(Pid);
 
 impl Process {
     /// Also returns the process's output, which ends when it does. A file wouldn't do, as a full disk would stop that.
-    pub async fn start(spawner: &SpawnHandle, mut command: Command, disk_full: bool) -> io::Result<(Self, UnixStream)> {
-        let (soft, hard) = file_size_limits(disk_full)?;
-        // SAFETY: the closure only makes system calls, which are safe between fork and exec.
-        unsafe {
-            command.pre_exec(move || {
-                // A write over the limit then fails, rather than ending the process.
-                signal(Signal::SIGXFSZ, SigHandler::SigIgn)?;
-                Resource::FSIZE.set(soft, hard)
-            });
-        }
-        // In a group of its own, the terminal's Ctrl-C doesn't reach it and look like a crash.
-        command.process_group(0).stdin(Stdio::null());
-        let spawn = |mut command: Command| {
+    pub async fn start(spawner: &SpawnHandle, command: Command, disk_full: bool) -> io::Result<(Self, UnixStream)> {
+        let start = move || {
             let (ours, theirs) = UnixStream::pair()?;
             ours.set_nonblocking(true)?;
-            command.stdout(OwnedFd::from(theirs.try_clone()?)).stderr(OwnedFd::from(theirs));
-            Ok((Self(command.spawn()?), ours))
+            Ok((Self(launch(&command, theirs.as_fd(), file_size_limits(disk_full)?)?), ours))
         };
-        spawner.spawn(command, spawn).await
+        spawner.run(start).await
     }
 
     pub fn id(&self) -> u32 {
-        self.0.id()
-    }
-
-    fn pid(&self) -> Pid {
-        Pid::from_raw(self.id() as i32)
+        self.0.as_raw() as u32
     }
 
     /// Returns once all of its threads have stopped, so that no write is under way.
     pub async fn pause(&self) -> io::Result<()> {
-        let pid = self.pid();
-        kill(pid, Signal::SIGSTOP)?;
-        let stopped_or_dead = WaitPidFlag::WSTOPPED | WaitPidFlag::WEXITED | WaitPidFlag::WNOWAIT;
-        spawn_blocking(move || waitid(Id::Pid(pid), stopped_or_dead)).await??;
-        Ok(())
+        self.signal_and_wait(Signal::SIGSTOP, WaitPidFlag::WSTOPPED).await.map(drop)
     }
 
     pub fn resume(&self) -> io::Result<()> {
-        Ok(kill(self.pid(), Signal::SIGCONT)?)
+        Ok(kill(self.0, Signal::SIGCONT)?)
     }
 
     pub fn set_disk_full(&self, full: bool) -> io::Result<()> {
-        rlimit::prlimit(self.pid().as_raw(), Resource::FSIZE, Some(file_size_limits(full)?), None)
+        rlimit::prlimit(self.0.as_raw(), Resource::FSIZE, Some(file_size_limits(full)?), None)
     }
 
-    /// If the process had ended already, the status is its own.
-    pub async fn kill(mut self) -> io::Result<ExitStatus> {
-        self.0.kill()?;
-        spawn_blocking(move || self.0.wait()).await?
+    /// Says how it ended, which may have been by itself and earlier.
+    pub async fn kill(self) -> io::Result<String> {
+        Ok(match self.signal_and_wait(Signal::SIGKILL, WaitPidFlag::WEXITED).await? {
+            WaitStatus::Exited(_, code) => format!("exit status: {code}"),
+            WaitStatus::Signaled(_, signal, _) => signal.to_string(),
+            other => format!("{other:?}"),
+        })
+    }
+
+    /// Its death ends the wait too.
+    async fn signal_and_wait(&self, signal: Signal, until: WaitPidFlag) -> io::Result<WaitStatus> {
+        let (pid, flags) = (self.0, until | WaitPidFlag::WEXITED | WaitPidFlag::WNOWAIT);
+        kill(pid, signal)?;
+        Ok(spawn_blocking(move || waitid(Id::Pid(pid), flags)).await??)
     }
 }
 
 impl Drop for Process {
     fn drop(&mut self) {
-        // Both do nothing if it has been reaped.
-        let _ = self.0.kill();
-        let _ = self.0.wait();
+        // Neither fails for a child that has not been reaped.
+        let _ = kill(self.0, Signal::SIGKILL);
+        let _ = waitpid(self.0, None);
         clock::tidy_after(self.id());
     }
 }

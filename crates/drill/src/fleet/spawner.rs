@@ -4,16 +4,10 @@
 //! them all and lives as long as they should, and ending it is how they are stopped.
 
 use std::io;
-use std::os::unix::process::CommandExt;
-use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 
-use nix::errno::Errno;
-use nix::sys::prctl::set_pdeathsig;
-use nix::sys::signal::Signal;
-use nix::unistd::{getpid, getppid};
 use tokio::sync::oneshot;
 
 type Job = Box<dyn FnOnce() + Send>;
@@ -53,24 +47,11 @@ impl Drop for Spawner {
 }
 
 impl SpawnHandle {
-    /// Has `spawn` start the command on the spawner's thread.
-    pub async fn spawn<T: Send + 'static>(
-        &self,
-        mut command: Command,
-        spawn: impl FnOnce(Command) -> io::Result<T> + Send + 'static,
-    ) -> io::Result<T> {
-        let parent = getpid();
-        // SAFETY: the closure only makes system calls, which are safe between fork and exec.
-        unsafe {
-            command.pre_exec(move || {
-                set_pdeathsig(Signal::SIGKILL)?;
-                // If the parent died just before that, no signal will come.
-                if getppid() == parent { Ok(()) } else { Err(Errno::ESRCH.into()) }
-            });
-        }
+    /// Does the job on the spawner's thread.
+    pub async fn run<T: Send + 'static>(&self, job: impl FnOnce() -> io::Result<T> + Send + 'static) -> io::Result<T> {
         let (sender, result) = oneshot::channel();
         // If the thread has ended, the job is dropped, and `result` says so.
-        let _ = self.0.send(Box::new(|| drop(sender.send(spawn(command)))));
+        let _ = self.0.send(Box::new(|| drop(sender.send(job()))));
         result.await.map_err(|_| io::Error::other("the run is ending"))?
     }
 }
