@@ -3,11 +3,13 @@
 use std::num::NonZeroUsize;
 use std::ops::RangeInclusive;
 use std::process::ExitCode;
+use std::sync::Mutex;
+use std::{iter, thread};
 
 use echelon_scenario::RunArgs;
 use indicatif::ProgressBar;
-use rayon::prelude::*;
 
+use crate::play::cores;
 use crate::{Error, Options, run, swarm};
 
 #[derive(Debug, Clone, clap::Args)]
@@ -23,7 +25,7 @@ pub struct Args {
     /// Each node's cap on telemetry [default: the nodes' own, lowered for a load that might not fit in memory]
     #[arg(long, value_name = "KIB", conflicts_with_all = ["swarm", "swarm_scenario"])]
     pub telemetry_cap_kib: Option<u32>,
-    /// The result is the same with any number [default: one for each core]
+    /// The result is the same with any number [default: as many as there is work for, up to one for each core]
     #[arg(long)]
     pub threads: Option<NonZeroUsize>,
 }
@@ -35,28 +37,26 @@ fn parse_seeds(text: &str) -> Result<RangeInclusive<u64>, String> {
 
 /// Succeeds only if every promise held. An error means that there is no verdict.
 pub fn command(args: &Args) -> Result<ExitCode, Error> {
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(args.threads.map_or(0, NonZeroUsize::get)).build()?;
-    let held = pool.install(|| match (&args.run, &args.swarm, args.swarm_scenario) {
-        (Some(run_args), ..) => run_file(run_args, args.telemetry_cap_kib),
-        (_, Some(seeds), _) => Ok(run_swarm(seeds.clone())),
+    let held = match (&args.run, &args.swarm, args.swarm_scenario) {
+        (Some(run_args), ..) => {
+            let (history, telemetry_cap_kib) = (run_args.history.clone(), args.telemetry_cap_kib);
+            let options = Options { history, telemetry_cap_kib, threads: args.threads, show_progress: true };
+            let report = run(&run_args.prepare()?, &options)?;
+            run_args.publish(&report)?;
+            report.ok
+        }
+        (_, Some(seeds), _) => run_swarm(seeds.clone(), args.threads.map_or_else(cores, NonZeroUsize::get)),
         (.., seed) => {
             print!("{}", swarm::scenario_text(seed.expect("the command line requires one of the three")));
-            Ok(true)
+            true
         }
-    })?;
+    };
     Ok(if held { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn run_file(args: &RunArgs, telemetry_cap_kib: Option<u32>) -> Result<bool, Error> {
-    let options = Options { history: args.history.clone(), telemetry_cap_kib, show_progress: true };
-    let report = run(&args.prepare()?, &options)?;
-    args.publish(&report)?;
-    Ok(report.ok)
-}
-
-fn run_swarm(seeds: RangeInclusive<u64>) -> bool {
+fn run_swarm(seeds: RangeInclusive<u64>, threads: usize) -> bool {
     let count = (seeds.end() - seeds.start()).saturating_add(1);
-    let bar = ProgressBar::new(count);
+    let (bar, seeds) = (ProgressBar::new(count), Mutex::new(seeds));
     let fails = |&seed: &u64| {
         let failure = swarm::try_seed(seed).err();
         if let Some(failure) = &failure {
@@ -65,7 +65,13 @@ fn run_swarm(seeds: RangeInclusive<u64>) -> bool {
         bar.inc(1);
         failure.is_some()
     };
-    let mut failed: Vec<_> = seeds.par_bridge().filter(fails).collect();
+    // Plain threads, as one of rayon's would take up further seeds while it waited for a run's own pool.
+    let work =
+        || iter::from_fn(|| seeds.lock().expect("counting can't panic").next()).filter(fails).collect::<Vec<_>>();
+    let mut failed: Vec<_> = thread::scope(|scope| {
+        let workers: Vec<_> = (0..threads).map(|_| scope.spawn(work)).collect();
+        workers.into_iter().flat_map(|worker| worker.join().expect("the test bench itself panicked")).collect()
+    });
     bar.finish_and_clear();
     failed.sort_unstable();
     println!("{} of {count} seeds passed", count - failed.len() as u64);

@@ -1,5 +1,6 @@
 //! Drives a scenario's conductor in virtual time.
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use echelon_incident::{Settings, Tree};
@@ -10,6 +11,8 @@ use crate::world::World;
 
 /// What the telemetry of all nodes together may take. It lowers their cap only in large incidents.
 const TELEMETRY_BUDGET_KIB: u32 = 8 << 20;
+/// With fewer nodes each, threads spend longer being woken for a window than working in it.
+const NODES_PER_THREAD: u32 = 500;
 
 #[derive(Debug, Clone, Default)]
 pub struct Options {
@@ -17,13 +20,25 @@ pub struct Options {
     pub history: Option<PathBuf>,
     /// By default the nodes' own, unless the load could then take more than 8 GiB on all disks together.
     pub telemetry_cap_kib: Option<u32>,
+    /// By default as many as the incident can keep busy, up to one for each core.
+    pub threads: Option<NonZeroUsize>,
     /// On standard error.
     pub show_progress: bool,
 }
 
-/// Runs on the current `rayon` thread pool.
 pub fn run(scenario: &Scenario, options: &Options) -> Result<Report, Error> {
-    let (tree, settings) = (scenario.tree(), scenario.settings());
+    let tree = scenario.tree();
+    let useful = (tree.node_count() / NODES_PER_THREAD).max(1) as usize;
+    let threads = options.threads.map_or(useful.min(cores()), NonZeroUsize::get);
+    rayon::ThreadPoolBuilder::new().num_threads(threads).build()?.install(|| play(scenario, tree, options))
+}
+
+pub(crate) fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZeroUsize::get)
+}
+
+fn play(scenario: &Scenario, tree: Tree, options: &Options) -> Result<Report, Error> {
+    let settings = scenario.settings();
     let telemetry_cap_kib = options.telemetry_cap_kib.unwrap_or_else(|| default_cap_kib(scenario, &tree, &settings));
     let mut world = World::new(tree, Settings { telemetry_cap_kib, ..settings }, scenario.seed)?;
     let mut conductor = Conductor::new(scenario, Recording { telemetry_cap_kib, history: options.history.as_deref() })?;

@@ -82,7 +82,10 @@ pub fn scenario_text(seed: u64) -> String {
 pub fn try_seed(seed: u64) -> Result<(), String> {
     let scenario: Scenario = scenario_text(seed).parse().expect("the swarm draws valid scenarios");
     let report = run(&scenario, &Options::default()).map_err(|error| error.to_string())?;
-    if report.ok { Ok(()) } else { Err(report.to_string()) }
+    let broken = report.promises.iter().filter(|(_, verdict)| verdict.violations > 0).map(|(promise, verdict)| {
+        format!("{promise} ({}): {}", verdict.violations, verdict.examples.first().map_or("", String::as_str))
+    });
+    if report.ok { Ok(()) } else { Err(broken.collect::<Vec<_>>().join("\n")) }
 }
 
 struct Draft {

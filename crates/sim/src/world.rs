@@ -27,6 +27,8 @@ const WINDOW_MIN: Micros = MILLISECOND;
 const PARALLEL_NODES_MIN: u32 = 500;
 const NODES_PER_SHARD_MIN: u32 = 32;
 const SHARDS_MAX: u32 = 256;
+/// Fewer are carried sooner than another thread wakes.
+const PACKETS_PER_JOB: usize = 256;
 
 /// A datagram as its node sent it, whatever then became of it.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -126,6 +128,7 @@ impl World {
 
         let mut in_hand = std::mem::take(&mut self.in_hand);
         self.shards.iter_mut().for_each(|shard| in_hand.append(&mut shard.effects.sent));
+        let shards_per_job = self.shards.len() * PACKETS_PER_JOB / in_hand.len().max(1);
         for packet in in_hand.drain(..) {
             if let Some(captured) = &mut self.captured {
                 captured.push(Datagram {
@@ -138,7 +141,7 @@ impl World {
             let (shard, _) = self.seat(pair(packet.from, packet.to).0);
             self.shards[shard].air.sent.push(packet);
         }
-        self.shards.par_iter_mut().with_min_len(16).for_each(|shard| shard.air.carry());
+        self.shards.par_iter_mut().with_min_len(shards_per_job).for_each(|shard| shard.air.carry());
 
         self.shards.iter_mut().for_each(|shard| in_hand.append(&mut shard.air.arrivals));
         for Packet { at, from, to, bytes, .. } in in_hand.drain(..) {
