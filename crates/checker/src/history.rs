@@ -10,8 +10,8 @@
 //!
 //! # Reads
 //!
-//! Record one [`Entry::Read`] when a read is answered. Reads without an answer, and long-polls that come back empty,
-//! may be left out. The checker judges every read that it is given, and needs these:
+//! Record one [`Entry::Read`] when a read is answered. Reads without an answer, and long-polls that come back empty
+//! after waiting, may be left out. The checker judges every read that it is given, and needs these:
 //!
 //! | when | where | read |
 //! | --- | --- | --- |
@@ -32,7 +32,7 @@
 //!
 //! # Faults
 //!
-//! Record a fault before it takes effect, and its end after it has ended, except for `Started` and `Resumed`, which
+//! Record a fault before it takes effect, by a second at most, and its end after it has ended, except for `Started` and `Resumed`, which
 //! come before any reply that they make possible. At first every node runs and every link is up. The checker works out
 //! which links exist from the tree and the devices' moves. [`Entry::Link`] speaks of a pair of nodes whether or not
 //! they have a link just then, so when a device moves, record which of its new links are down.
@@ -160,6 +160,7 @@ pub enum Phase {
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[expect(clippy::large_enum_variant, reason = "nearly every outcome is a reply")]
 pub enum Outcome {
     Reply(Reply),
     Refused(ApiError),

@@ -1,73 +1,60 @@
 //! Checks a history of client calls against Echelon's promises, and takes its measures.
+//!
+//! It shares no logic with the node. `facts` keeps the records in compact form as they come; `truth` works out from
+//! them who was where, who could reach whom, and what stood; `judge` holds each observation against that.
 
+mod facts;
+mod file;
+mod findings;
 pub mod history;
+mod judge;
+pub mod report;
+mod roll_log;
+mod spans;
+mod table;
+mod time;
+mod truth;
+mod waits;
 
-use std::fmt;
-use std::io::{self, Write};
-use std::path::Path;
-
-use history::{Micros, Record};
+use facts::Facts;
+pub use file::{Writer, check_file};
+use findings::Findings;
+use history::{Entry, Micros, Record};
+pub use report::{Promise, Report, Spread};
+use truth::Truth;
 
 /// The history itself is unusable. A broken promise is not an error: it is in the [`Report`].
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
 pub struct HistoryError(pub String);
 
-/// Serialises to the JSON report, and displays as the table.
-#[derive(Debug, Clone, serde::Serialize)]
-pub struct Report {
-    /// Whether no promise was broken.
-    pub ok: bool,
+pub struct Checker {
+    facts: Facts,
+    findings: Findings,
 }
-
-impl fmt::Display for Report {
-    fn fmt(&self, _: &mut fmt::Formatter<'_>) -> fmt::Result {
-        todo!()
-    }
-}
-
-pub struct Checker {}
 
 impl Checker {
     /// `first` is the history's first record, the header.
-    pub fn new(_first: &Record) -> Result<Self, HistoryError> {
-        todo!()
+    pub fn new(first: &Record) -> Result<Self, HistoryError> {
+        let Entry::Header(header) = &first.entry else {
+            return Err(HistoryError("a history must start with its header".into()));
+        };
+        Ok(Self { facts: Facts::new(header.clone())?, findings: Findings::default() })
     }
 
     /// Takes each later record, in time order.
-    pub fn feed(&mut self, _record: &Record) -> Result<(), HistoryError> {
-        todo!()
+    pub fn feed(&mut self, record: &Record) -> Result<(), HistoryError> {
+        self.facts.feed(record, &mut self.findings)
     }
 
-    /// After `Phase::Heal`: the earliest time for `Phase::Check`. Ask again when it comes, as a late write or move
-    /// can put it off.
+    /// After `Phase::Heal`: the earliest time for `Phase::Check`. Ask again when it comes, as a late write can put it
+    /// off. Each call goes over the whole history.
     pub fn quiet_until_us(&mut self) -> Micros {
-        todo!()
+        Truth::new(&self.facts).quiet_until()
     }
 
-    pub fn finish(self) -> Report {
-        todo!()
+    pub fn finish(mut self) -> Report {
+        self.facts.settle(&mut self.findings);
+        judge::judge(&Truth::new(&self.facts), self.findings)
     }
-}
-
-/// Writes a history as JSON Lines. Give it a buffered sink.
-pub struct Writer<W>(W);
-
-impl<W: Write> Writer<W> {
-    pub fn new(sink: W) -> Self {
-        Self(sink)
-    }
-
-    pub fn write(&mut self, record: &Record) -> io::Result<()> {
-        serde_json::to_writer(&mut self.0, record)?;
-        self.0.write_all(b"\n")
-    }
-
-    pub fn flush(&mut self) -> io::Result<()> {
-        self.0.flush()
-    }
-}
-
-pub fn check_file(_path: &Path) -> Result<Report, HistoryError> {
-    todo!()
 }

@@ -1,0 +1,171 @@
+//! Commands as clients issued them, and as nodes listed them.
+
+use std::collections::{BTreeMap, HashMap};
+
+use echelon_api::{self as api, Answer, Command, CommandKind, CommandState, NewCommand};
+use echelon_incident::NodeId;
+
+use super::{Call, Read, Setup, Write};
+use crate::findings::Findings;
+use crate::history::{Micros, RollCallChange, RollList};
+use crate::report::Promise;
+use crate::time::Secs;
+
+/// A command's id, as its place in [`Commands::names`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Id(pub u32);
+
+pub struct Issue {
+    pub command: NewCommand,
+    pub target: NodeId,
+    pub due: Micros,
+    pub label: Option<String>,
+    /// From the reply.
+    pub id: Option<Id>,
+}
+
+/// What a node says that a command is. An inbox doesn't name the target.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Wording<Text = String> {
+    pub issuer: Text,
+    pub kind: CommandKind,
+    pub text: Text,
+    pub to: Option<Text>,
+    pub target: Option<Text>,
+}
+
+pub struct Name {
+    pub text: String,
+    issued: bool,
+    /// As it was first shown.
+    pub wording: Option<(Read, Wording)>,
+}
+
+pub struct List {
+    pub read: Read,
+    /// `None` for a device's own crew.
+    pub unit: Option<NodeId>,
+    pub stale: bool,
+    pub commands: Vec<(Id, CommandState)>,
+}
+
+pub struct Roll {
+    pub read: Read,
+    pub state: CommandState,
+    pub targets: u64,
+    pub applied: u64,
+    pub accepted: u64,
+    pub named: bool,
+    pub stale: bool,
+    /// Since this node's last roll call of the command: each device added to a list (1) or taken from it (-1).
+    pub changes: Vec<(NodeId, RollList, i8)>,
+}
+
+#[derive(Default)]
+pub struct Commands {
+    ids: HashMap<String, Id>,
+    pub names: Vec<Name>,
+    pub issues: Vec<Write<Issue>>,
+    pub cancels: Vec<Write<Id>>,
+    pub answers: Vec<Write<(Id, Answer)>>,
+    pub lists: Vec<List>,
+    pub rolls: BTreeMap<(Id, NodeId), Vec<Roll>>,
+}
+
+impl Commands {
+    pub fn id(&mut self, text: &str) -> Id {
+        self.ids.get(text).copied().unwrap_or_else(|| {
+            let id = Id(self.names.len() as u32);
+            self.ids.insert(text.to_owned(), id);
+            self.names.push(Name { text: text.to_owned(), issued: false, wording: None });
+            id
+        })
+    }
+
+    pub fn name(&self, id: Id) -> &str {
+        &self.names[id.0 as usize].text
+    }
+
+    /// Each time that a list or a roll call showed a command.
+    pub fn states(&self) -> impl Iterator<Item = (Id, Read, CommandState)> {
+        let listed = self.lists.iter().flat_map(|list| list.commands.iter().map(|&(id, state)| (id, list.read, state)));
+        listed.chain(self.rolls.iter().flat_map(|(key, rolls)| rolls.iter().map(|roll| (key.0, roll.read, roll.state))))
+    }
+
+    pub fn issued(&mut self, setup: &Setup, call: Call, slot: usize, text: &str, findings: &mut Findings) {
+        let id = self.id(text);
+        let taken = std::mem::replace(&mut self.names[id.0 as usize].issued, true);
+        findings.check(Promise::CaughtUp, !taken, || {
+            format!("{} at {} gave a new command the used id {text}", setup.tree.name(call.node), Secs(call.done))
+        });
+        self.issues[slot].call = call;
+        self.issues[slot].value.id = (!taken).then_some(id);
+    }
+
+    /// Notes that a node showed a command, which must read the same everywhere.
+    pub fn sight(
+        &mut self,
+        setup: &Setup,
+        read: Read,
+        text: &str,
+        shown: Wording<&str>,
+        findings: &mut Findings,
+    ) -> Id {
+        let id = self.id(text);
+        let (first, known) = self.names[id.0 as usize].wording.get_or_insert_with(|| {
+            let (issuer, text, to) = (shown.issuer.to_owned(), shown.text.to_owned(), shown.to.map(str::to_owned));
+            (read, Wording { issuer, kind: shown.kind, text, to, target: None })
+        });
+        let same_target =
+            shown.target.is_none_or(|target| known.target.get_or_insert_with(|| target.to_owned()) == target);
+        let words = (known.issuer.as_str(), known.kind, known.text.as_str(), known.to.as_deref());
+        if !same_target || words != (shown.issuer, shown.kind, shown.text, shown.to) {
+            findings.fail(Promise::Delivered, || {
+                format!(
+                    "{} showed command {text} as {shown:?}, but {} as {known:?}",
+                    setup.shown(read),
+                    setup.shown(*first)
+                )
+            });
+        }
+        id
+    }
+
+    fn sight_in_full(&mut self, setup: &Setup, read: Read, command: &Command, findings: &mut Findings) -> Id {
+        let Command { id, issuer, kind, target, text, to, .. } = command;
+        let wording = Wording { issuer: issuer.as_str(), kind: *kind, text, to: to.as_deref(), target: Some(target) };
+        self.sight(setup, read, id, wording, findings)
+    }
+
+    pub fn list(
+        &mut self,
+        setup: &Setup,
+        read: Read,
+        unit: Option<NodeId>,
+        list: &api::Commands,
+        findings: &mut Findings,
+    ) {
+        let sight = |command: &Command| (self.sight_in_full(setup, read, command, findings), command.state);
+        let commands = list.commands.iter().map(sight).collect();
+        self.lists.push(List { read, unit, stale: list.stale, commands });
+    }
+
+    pub fn roll_call(&mut self, setup: &Setup, read: Read, roll: &RollCallChange, findings: &mut Findings) {
+        let id = self.sight_in_full(setup, read, &roll.command, findings);
+        let mut changes = Vec::new();
+        for change in &roll.changes {
+            let signed = change.added.iter().map(|name| (name, 1)).chain(change.removed.iter().map(|name| (name, -1)));
+            for (name, sign) in signed {
+                match setup.device(name) {
+                    Some(device) => changes.push((device, change.list, sign)),
+                    None => findings.fail(Promise::TrueAcknowledgments, || {
+                        format!("{} named {name:?}, which is no device, in a roll call", setup.shown(read))
+                    }),
+                }
+            }
+        }
+        let RollCallChange { targets, applied, accepted, named, stale, .. } = *roll;
+        let roll = Roll { read, state: roll.command.state, targets, applied, accepted, named, stale, changes };
+        self.rolls.entry((id, read.node)).or_default().push(roll);
+    }
+}

@@ -1,0 +1,150 @@
+//! What was done to nodes and links, over time.
+
+use std::collections::HashMap;
+
+use echelon_incident::NodeId;
+
+use crate::history::{Disk, LinkConditions, Micros};
+use crate::spans::{NEVER, Spans};
+
+/// A start from an old or empty disk.
+#[derive(Debug, Clone, Copy)]
+pub struct Loss {
+    pub killed: Micros,
+    pub started: Micros,
+    /// What was saved before this is still there. Zero for an empty disk.
+    pub as_of: Micros,
+}
+
+#[derive(Debug, Clone, Default)]
+pub struct NodeFaults {
+    pub dead: Spans,
+    pub paused: Spans,
+    pub disk_full: Spans,
+    pub losses: Vec<Loss>,
+    pub starts: Vec<Micros>,
+}
+
+impl NodeFaults {
+    pub fn running(&self) -> Spans {
+        self.dead.clone().or(&self.paused).complement()
+    }
+
+    /// When the node lost what it had saved by `saved`, if it may have: or else [`NEVER`].
+    pub fn lost_at(&self, saved: Micros) -> Micros {
+        self.losses.iter().find(|loss| (loss.as_of..=loss.started).contains(&saved)).map_or(NEVER, |loss| loss.killed)
+    }
+
+    pub fn keeps(&self, saved: Micros) -> bool {
+        self.lost_at(saved) == NEVER
+    }
+
+    pub fn lost_disk_within(&self, from: Micros, to: Micros) -> bool {
+        self.losses.iter().any(|loss| (from..=to).contains(&loss.started))
+    }
+
+    /// By when a write has taken effect, if it ever does: one without an answer ends with its process.
+    pub fn over_by(&self, sent: Micros, done: Micros) -> Micros {
+        self.starts.iter().find(|&&start| start > sent).map_or(done, |&start| done.min(start))
+    }
+}
+
+#[derive(Debug, Default)]
+struct OneWay {
+    cut: Spans,
+    /// While its conditions let nothing through.
+    useless: Spans,
+    conditions: Vec<(Micros, LinkConditions)>,
+}
+
+pub struct Faults {
+    nodes: Vec<NodeFaults>,
+    links: HashMap<(NodeId, NodeId), OneWay>,
+    usual: LinkConditions,
+}
+
+/// Bytes a second that get through, headers included.
+pub fn goodput(link: LinkConditions) -> f64 {
+    link.kbps * 125.0 * (1.0 - link.loss) * (1.0 - link.corrupt)
+}
+
+impl Faults {
+    pub fn new(nodes: usize, usual: LinkConditions) -> Self {
+        Self { nodes: vec![NodeFaults::default(); nodes], links: HashMap::new(), usual }
+    }
+
+    pub fn of(&self, node: NodeId) -> &NodeFaults {
+        &self.nodes[node.0 as usize]
+    }
+
+    pub fn kill(&mut self, node: NodeId, at: Micros) {
+        self.nodes[node.0 as usize].dead.switch(at, true);
+    }
+
+    pub fn start(&mut self, node: NodeId, at: Micros, disk: Disk) -> Option<Loss> {
+        let node = &mut self.nodes[node.0 as usize];
+        let killed = node.dead.around(at).map_or(at, |span| span.0);
+        // Even the quickest restart breaks every path through the node.
+        node.dead.switch(at, true);
+        node.dead.switch(at.max(killed + 1), false);
+        node.paused.switch(at, false);
+        node.starts.push(at);
+        let as_of = match disk {
+            Disk::Kept => return None,
+            Disk::Empty => 0,
+            Disk::Old { as_of_us } => as_of_us,
+        };
+        node.losses.push(Loss { killed, started: at, as_of });
+        node.losses.last().copied()
+    }
+
+    pub fn pause(&mut self, node: NodeId, at: Micros, paused: bool) {
+        self.nodes[node.0 as usize].paused.switch(at, paused);
+    }
+
+    pub fn fill_disk(&mut self, node: NodeId, at: Micros, full: bool) {
+        self.nodes[node.0 as usize].disk_full.switch(at, full);
+    }
+
+    pub fn set_link(&mut self, from: NodeId, to: NodeId, at: Micros, up: bool) {
+        self.links.entry((from, to)).or_default().cut.switch(at, !up);
+    }
+
+    pub fn set_conditions(&mut self, from: NodeId, to: NodeId, at: Micros, link: LinkConditions) {
+        let way = self.links.entry((from, to)).or_default();
+        way.useless.switch(at, goodput(link) <= 0.0);
+        way.conditions.push((at, link));
+    }
+
+    fn blocked(&self, from: NodeId, to: NodeId) -> Spans {
+        self.links.get(&(from, to)).map(|way| way.cut.clone().or(&way.useless)).unwrap_or_default()
+    }
+
+    /// When both nodes ran and packets passed both ways.
+    pub fn two_way(&self, a: NodeId, b: NodeId) -> Spans {
+        self.of(a).running().and(&self.of(b).running()).minus(&self.blocked(a, b).or(&self.blocked(b, a)))
+    }
+
+    /// When neither node was dead and packets passed at least one way. A paused node's socket keeps what it is sent.
+    pub fn any_way(&self, a: NodeId, b: NodeId) -> Spans {
+        self.blocked(a, b).and(&self.blocked(b, a)).or(&self.of(a).dead).or(&self.of(b).dead).complement()
+    }
+
+    fn conditions(&self, from: NodeId, to: NodeId) -> &[(Micros, LinkConditions)] {
+        self.links.get(&(from, to)).map_or(&[], |way| &way.conditions)
+    }
+
+    pub fn condition_changes(&self, a: NodeId, b: NodeId) -> impl Iterator<Item = Micros> + '_ {
+        self.conditions(a, b).iter().chain(self.conditions(b, a)).map(|change| change.0)
+    }
+
+    /// Of the worse direction, whether or not the link is up.
+    pub fn goodput(&self, a: NodeId, b: NodeId, at: Micros) -> f64 {
+        let way = |from, to| {
+            goodput(
+                self.conditions(from, to).iter().rfind(|change| change.0 <= at).map_or(self.usual, |change| change.1),
+            )
+        };
+        way(a, b).min(way(b, a))
+    }
+}

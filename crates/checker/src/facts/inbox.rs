@@ -1,0 +1,104 @@
+//! A device's inbox, pieced together from pages, across restarts and lost disks.
+
+use echelon_api::{self as api, CursorQuery, EntryType, InboxEntry};
+
+use super::commands::{Commands, Id, Wording};
+use super::faults::{Faults, Loss};
+use super::{Read, Setup};
+use crate::findings::Findings;
+use crate::history::Micros;
+use crate::report::Promise;
+use crate::spans::NEVER;
+use crate::time::{SECOND, Secs};
+
+/// A running node answers a waiting poll within this long of having something new, even on a busy machine.
+const POLL_LAG_MAX: Micros = 10 * SECOND;
+
+/// An entry, once, however often it was read.
+#[derive(Debug, Clone, Copy)]
+pub struct Appearance {
+    pub id: Id,
+    pub kind: EntryType,
+    /// It was written between these two times.
+    pub earliest: Micros,
+    pub seen: Micros,
+    /// When it went with a lost disk, or [`NEVER`].
+    pub lost: Micros,
+}
+
+#[derive(Debug, Clone, Default)]
+pub struct Inbox {
+    pub appearances: Vec<Appearance>,
+    /// The appearances that the present disk should hold.
+    held: Vec<usize>,
+    /// What each lost disk held, as an old copy may bring it back.
+    lost_disks: Vec<(Loss, Vec<usize>)>,
+    /// The place in `held` from which entries may be missing, until a read has shown the new disk.
+    doubt: Option<(usize, Loss)>,
+    /// The place in `held` that the client has read to.
+    cursor: usize,
+    /// When the last read that was answered was sent: what it didn't show was written later.
+    last_sent: Micros,
+    pub read_out: bool,
+}
+
+impl Inbox {
+    pub fn lose_disk(&mut self, loss: Loss) {
+        self.lost_disks.push((loss, self.held.clone()));
+        self.held.iter().for_each(|&index| self.appearances[index].lost = loss.killed);
+        let copied = self.lost_disks.iter().find(|(earlier, _)| earlier.started > loss.as_of);
+        self.held = copied.filter(|_| loss.as_of > 0).map(|(_, held)| held.clone()).unwrap_or_default();
+        self.cursor = self.held.partition_point(|&index| self.appearances[index].seen < loss.as_of);
+        self.held[..self.cursor].iter().for_each(|&index| self.appearances[index].lost = NEVER);
+        self.doubt = Some((self.cursor, loss));
+    }
+
+    pub fn page(
+        &mut self,
+        setup: &Setup,
+        faults: &Faults,
+        commands: &mut Commands,
+        (read, query): (Read, &CursorQuery),
+        page: &api::Inbox,
+        findings: &mut Findings,
+    ) {
+        if query.after.is_none() {
+            self.cursor = 0;
+            self.read_out |= read.is_final;
+        }
+        let lately = read.at.saturating_sub(POLL_LAG_MAX);
+        let waited = read.sent < lately && faults.of(read.node).running().covers(lately, read.at);
+        let earliest = if waited { lately } else { self.last_sent };
+        for InboxEntry { entry_type: kind, id, issuer, kind: command_kind, text, to } in &page.entries {
+            let wording =
+                Wording { issuer: issuer.as_str(), kind: *command_kind, text, to: to.as_deref(), target: None };
+            let id = commands.sight(setup, read, id, wording, findings);
+            match self.held.get(self.cursor).map(|&index| &mut self.appearances[index]) {
+                Some(known) if (known.id, known.kind) == (id, *kind) => known.lost = NEVER,
+                _ => {
+                    self.drop_rest(setup, commands, read, findings);
+                    self.held.push(self.appearances.len());
+                    self.appearances.push(Appearance { id, kind: *kind, earliest, seen: read.at, lost: NEVER });
+                }
+            }
+            self.cursor += 1;
+        }
+        self.drop_rest(setup, commands, read, findings);
+        // A reply from before the loss says nothing of the new disk.
+        self.doubt = self.doubt.filter(|(_, loss)| read.sent < loss.started);
+        self.last_sent = read.sent;
+    }
+
+    /// The node no longer has what follows the cursor.
+    fn drop_rest(&mut self, setup: &Setup, commands: &Commands, read: Read, findings: &mut Findings) {
+        let Some(&index) = self.held.get(self.cursor) else { return };
+        let Appearance { id, kind, seen, .. } = self.appearances[index];
+        findings.check(Promise::Saved, self.doubt.is_some_and(|(from, _)| self.cursor >= from), || {
+            let (who, id, seen) = (setup.shown(read), commands.name(id), Secs(seen));
+            format!("{who} no longer had the inbox entry {kind:?} {id} where it had shown it at {seen}")
+        });
+        for index in self.held.drain(self.cursor..) {
+            self.appearances[index].lost = self.appearances[index].lost.min(read.sent);
+        }
+    }
+}

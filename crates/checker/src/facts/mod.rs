@@ -1,0 +1,205 @@
+//! The history in compact form. Only what needs no hindsight is judged as it comes.
+
+pub mod commands;
+pub mod events;
+pub mod faults;
+pub mod inbox;
+pub mod pictures;
+pub mod shown;
+mod writes;
+
+use std::collections::HashMap;
+
+use echelon_api::{Reply, Request};
+use echelon_incident::{Catalogue, NodeId, Tree};
+
+use crate::HistoryError;
+use crate::findings::Findings;
+use crate::history::{Entry, Header, Micros, Outcome, Phase, Record, Usage};
+use crate::roll_log::RollLog;
+use crate::spans::NEVER;
+use crate::time::{GRACE, Secs};
+pub use writes::{Call, Fate, Write};
+
+/// Who answered a read, and the interval in which it did.
+#[derive(Debug, Clone, Copy)]
+pub struct Read {
+    pub node: NodeId,
+    pub sent: Micros,
+    pub at: Micros,
+    /// Sent after the quiet period.
+    pub is_final: bool,
+}
+
+/// What the header says, and the tree that follows from it.
+pub struct Setup {
+    pub header: Header,
+    pub tree: Tree,
+}
+
+impl Setup {
+    /// The start of an example: who showed something, and when.
+    pub fn shown(&self, read: Read) -> String {
+        format!("{} at {}", self.tree.name(read.node), Secs(read.at))
+    }
+
+    fn node(&self, name: &str) -> Result<NodeId, HistoryError> {
+        let shape = self.header.shape;
+        self.tree.find(name).ok_or_else(|| HistoryError(format!("the header's shape {shape} has no node {name:?}")))
+    }
+
+    fn device(&self, name: &str) -> Option<NodeId> {
+        self.tree.find(name).filter(|&node| self.tree.is_device(node))
+    }
+}
+
+pub struct Facts {
+    pub setup: Setup,
+    /// When each phase began, or [`NEVER`].
+    pub load: Micros,
+    pub heal: Micros,
+    pub check: Micros,
+    /// The time of the last record.
+    pub now: Micros,
+    pub last_write: Micros,
+    pub faults: faults::Faults,
+    pub events: events::Events,
+    pub shown: shown::Shown,
+    pub commands: commands::Commands,
+    pub pictures: pictures::Pictures,
+    /// These three are by node.
+    pub inboxes: Vec<inbox::Inbox>,
+    pub moves: Vec<Vec<Write<NodeId>>>,
+    pub capabilities: Vec<Vec<Write<pictures::CapabilitySet>>>,
+    pub usage: Vec<(NodeId, Usage)>,
+    pending: HashMap<u64, writes::Pending>,
+    rolls: RollLog,
+}
+
+impl Facts {
+    pub fn new(header: Header) -> Result<Self, HistoryError> {
+        if header.catalogue.readings.len() > Catalogue::ENTRIES_MAX {
+            return Err(HistoryError(format!("the header has more than {} readings", Catalogue::ENTRIES_MAX)));
+        }
+        let tree = Tree::from_shape(header.shape);
+        let nodes = tree.node_count() as usize;
+        Ok(Self {
+            load: NEVER,
+            heal: NEVER,
+            check: NEVER,
+            now: 0,
+            last_write: 0,
+            faults: faults::Faults::new(nodes, header.link),
+            events: events::Events::new(nodes),
+            shown: shown::Shown::default(),
+            commands: commands::Commands::default(),
+            pictures: pictures::Pictures::default(),
+            inboxes: vec![inbox::Inbox::default(); nodes],
+            moves: vec![Vec::new(); nodes],
+            capabilities: vec![Vec::new(); nodes],
+            usage: Vec::new(),
+            pending: HashMap::new(),
+            rolls: RollLog::default(),
+            setup: Setup { header, tree },
+        })
+    }
+
+    pub fn feed(&mut self, record: &Record, findings: &mut Findings) -> Result<(), HistoryError> {
+        let at = record.at_us;
+        if at < self.now {
+            return Err(HistoryError(format!("a record at {at} µs follows one at {} µs; sort them by time", self.now)));
+        }
+        self.now = at;
+        let node = |name: &str| self.setup.node(name);
+        match &record.entry {
+            Entry::Header(_) => return Err(HistoryError("a history has only one header".into())),
+            Entry::Phase(Phase::Load) => self.load = at,
+            Entry::Phase(Phase::Heal) => self.heal = at,
+            Entry::Phase(Phase::Check) if at < self.heal.saturating_add(GRACE) => {
+                return Err(HistoryError("the check must come at least 60 s after the heal".into()));
+            }
+            Entry::Phase(Phase::Check) => self.check = at,
+            Entry::Call { id, node: name, due_us, label, request } => {
+                self.call(*id, node(name)?, *due_us, label.as_ref(), request)?;
+            }
+            Entry::Return { id, outcome } => self.end_call(*id, outcome, findings)?,
+            Entry::Read { node, sent_us, request, outcome: Outcome::Reply(reply) } => {
+                self.take_reply(self.read(node, *sent_us)?, request, reply, findings)?;
+            }
+            Entry::Read { .. } | Entry::Clock { .. } => {}
+            Entry::RollCall(change) => {
+                self.commands.roll_call(&self.setup, self.read(&change.node, change.sent_us)?, change, findings);
+            }
+            Entry::Killed { node: name } => self.faults.kill(node(name)?, at),
+            Entry::Started { node: name, disk } => {
+                let node = node(name)?;
+                self.shown.restart(node);
+                if let Some(loss) = self.faults.start(node, at, *disk) {
+                    self.inboxes[node.0 as usize].lose_disk(loss);
+                }
+            }
+            Entry::Paused { node: name } => self.faults.pause(node(name)?, at, true),
+            Entry::Resumed { node: name } => self.faults.pause(node(name)?, at, false),
+            Entry::DiskFull { node: name, full } => self.faults.fill_disk(node(name)?, at, *full),
+            Entry::Link { from, to, up } => self.faults.set_link(node(from)?, node(to)?, at, *up),
+            Entry::Conditions { from, to, link } => self.faults.set_conditions(node(from)?, node(to)?, at, *link),
+            Entry::Usage(usage) => self.usage.push((node(&usage.node)?, usage.clone())),
+        }
+        Ok(())
+    }
+
+    fn read(&self, node: &str, sent: Micros) -> Result<Read, HistoryError> {
+        if sent > self.now {
+            return Err(HistoryError(format!("a read on {node} was answered before it was sent, at {sent} µs")));
+        }
+        Ok(Read { node: self.setup.node(node)?, sent, at: self.now, is_final: sent >= self.check })
+    }
+
+    /// The unit that a query is about. A device's default is its crew, which only hindsight can tell.
+    fn unit(&self, read: Read, named: Option<&String>) -> Result<Option<NodeId>, HistoryError> {
+        let default = self.setup.tree.is_unit(read.node).then_some(read.node);
+        Ok(named.map(|name| self.setup.node(name)).transpose()?.or(default))
+    }
+
+    fn take_reply(
+        &mut self,
+        read: Read,
+        request: &Request,
+        reply: &Reply,
+        findings: &mut Findings,
+    ) -> Result<(), HistoryError> {
+        let setup = &self.setup;
+        match (request, reply) {
+            (Request::Status, Reply::Status(status)) => self.pictures.status(setup, read, status),
+            (Request::Roster(_), Reply::Roster(roster)) => self.pictures.roster(setup, read, roster, findings)?,
+            (Request::Summary(_), Reply::Summary(summary)) => self.pictures.summary(setup, read, summary)?,
+            (Request::Positions(query), Reply::Positions(positions)) => {
+                let unit = self.unit(read, query.unit.as_ref())?;
+                self.pictures.positions(setup, read, unit, positions, findings);
+            }
+            (Request::Events(query), Reply::Events(page)) => {
+                self.shown.page(setup, &mut self.events, read, query, page, findings);
+            }
+            (Request::Commands(query), Reply::Commands(list)) => {
+                let unit = self.unit(read, query.unit.as_ref())?;
+                self.commands.list(setup, read, unit, list, findings);
+            }
+            (Request::RollCall { .. }, Reply::RollCall(roll)) => {
+                let change = self.rolls.change(&setup.tree.name(read.node), read.sent, roll);
+                self.commands.roll_call(setup, read, &change, findings);
+            }
+            (Request::Inbox(query), Reply::Inbox(page)) => {
+                let inbox = &mut self.inboxes[read.node.0 as usize];
+                inbox.page(setup, &self.faults, &mut self.commands, (read, query), page, findings);
+            }
+            (Request::Revisions(_), _) => {}
+            _ => return Err(HistoryError(format!("the reply of {} is not one to {request:?}", setup.shown(read)))),
+        }
+        Ok(())
+    }
+
+    /// Judges what had to wait for replies that were still to come.
+    pub fn settle(&mut self, findings: &mut Findings) {
+        self.shown.settle(&self.setup, &mut self.events, findings);
+    }
+}

@@ -1,0 +1,188 @@
+//! The statuses, rosters, positions and summaries that nodes showed.
+
+use std::collections::HashMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
+
+use echelon_api::{self as api, Capabilities, NodeState, Position};
+use echelon_incident::NodeId;
+
+use super::events::{Spot, quantise};
+use super::{Read, Setup};
+use crate::HistoryError;
+use crate::findings::Findings;
+use crate::report::Promise;
+
+/// A set of capabilities, as its place in a list of all that occur. The default is the empty one.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Hash)]
+pub struct CapabilitySet(u32);
+
+pub struct Status {
+    pub read: Read,
+    pub ready: bool,
+    pub parent: Option<NodeId>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Row {
+    pub device: NodeId,
+    pub crew: NodeId,
+    pub present: bool,
+    pub capabilities: CapabilitySet,
+}
+
+pub struct Roster {
+    pub read: Read,
+    pub unit: NodeId,
+    pub stale: bool,
+    pub digest: String,
+    /// By device, each once.
+    pub rows: Vec<Row>,
+}
+
+pub struct Sighting {
+    pub device: NodeId,
+    pub spot: Spot,
+    /// `u32::MAX` for null, and for what is older than that.
+    age_ms: u32,
+    /// Of its readings.
+    pub fingerprint: u32,
+}
+
+impl Sighting {
+    pub fn age_ms(&self) -> Option<u64> {
+        (self.age_ms != u32::MAX).then_some(self.age_ms.into())
+    }
+}
+
+pub struct Positions {
+    pub read: Read,
+    /// `None` for a device's own crew.
+    pub unit: Option<NodeId>,
+    pub stale: bool,
+    /// By device, each once.
+    pub sightings: Vec<Sighting>,
+    /// Kept only from final reads.
+    pub readings: HashMap<NodeId, Vec<(usize, i32)>>,
+}
+
+pub struct Summary {
+    pub read: Read,
+    pub unit: NodeId,
+    pub body: api::Summary,
+}
+
+#[derive(Default)]
+pub struct Pictures {
+    pub statuses: Vec<Status>,
+    pub rosters: Vec<Roster>,
+    pub positions: Vec<Positions>,
+    pub summaries: Vec<Summary>,
+    set_ids: HashMap<Capabilities, CapabilitySet>,
+    /// All but the empty one.
+    sets: Vec<Capabilities>,
+}
+
+pub fn hash_of<T: Hash>(items: impl IntoIterator<Item = T>) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    items.into_iter().for_each(|item| item.hash(&mut hasher));
+    hasher.finish()
+}
+
+/// Sorts by device, and takes out and reports repeats.
+fn each_once<T>(setup: &Setup, read: Read, rows: &mut Vec<T>, device: impl Fn(&T) -> NodeId, findings: &mut Findings) {
+    rows.sort_by_key(&device);
+    let twice = rows.windows(2).find(|pair| device(&pair[0]) == device(&pair[1]));
+    findings.check(Promise::CountedOnce, twice.is_none(), || {
+        let name = twice.map(|pair| setup.tree.name(device(&pair[0]))).unwrap_or_default();
+        format!("{} listed {name} twice in one reply", setup.shown(read))
+    });
+    rows.dedup_by_key(|row| device(row));
+    rows.shrink_to_fit();
+}
+
+impl Pictures {
+    /// A capability of zero is the same as none.
+    pub fn intern(&mut self, set: &Capabilities) -> CapabilitySet {
+        if set.is_empty() {
+            return CapabilitySet::default();
+        }
+        if set.values().any(|&amount| amount == 0) {
+            return self.intern(&set.clone().into_iter().filter(|&(_, amount)| amount != 0).collect());
+        }
+        self.set_ids.get(set).copied().unwrap_or_else(|| {
+            self.sets.push(set.clone());
+            *self.set_ids.entry(set.clone()).or_insert(CapabilitySet(self.sets.len() as u32))
+        })
+    }
+
+    pub fn capabilities(&self, set: CapabilitySet) -> &Capabilities {
+        static NONE: Capabilities = Capabilities::new();
+        set.0.checked_sub(1).map_or(&NONE, |place| &self.sets[place as usize])
+    }
+
+    pub fn status(&mut self, setup: &Setup, read: Read, status: &api::Status) {
+        let parent = status.parent.as_ref().and_then(|name| setup.tree.find(name));
+        self.statuses.push(Status { read, ready: status.state == NodeState::Ready, parent });
+    }
+
+    pub fn roster(
+        &mut self,
+        setup: &Setup,
+        read: Read,
+        roster: &api::Roster,
+        findings: &mut Findings,
+    ) -> Result<(), HistoryError> {
+        let mut rows = Vec::with_capacity(roster.members.len());
+        for member in &roster.members {
+            match setup.device(&member.device).zip(setup.tree.find(&member.crew)) {
+                Some((device, crew)) => {
+                    rows.push(Row {
+                        device,
+                        crew,
+                        present: member.present,
+                        capabilities: self.intern(&member.capabilities),
+                    });
+                }
+                None => findings
+                    .fail(Promise::CountedOnce, || format!("{} listed a stranger: {member:?}", setup.shown(read))),
+            }
+        }
+        each_once(setup, read, &mut rows, |row| row.device, findings);
+        let unit = setup.node(&roster.unit)?;
+        self.rosters.push(Roster { read, unit, stale: roster.stale, digest: roster.digest.clone(), rows });
+        Ok(())
+    }
+
+    pub fn positions(
+        &mut self,
+        setup: &Setup,
+        read: Read,
+        unit: Option<NodeId>,
+        positions: &api::Positions,
+        findings: &mut Findings,
+    ) {
+        let mut kept =
+            Positions { read, unit, stale: positions.stale, sightings: Vec::new(), readings: HashMap::new() };
+        for feature in &positions.features {
+            let (shown, [lon, lat]) = (&feature.properties, feature.geometry.coordinates);
+            let Some(device) = setup.device(&shown.device) else {
+                findings.fail(Promise::CountedOnce, || format!("{} placed a stranger: {shown:?}", setup.shown(read)));
+                continue;
+            };
+            let readings = quantise(&setup.header.catalogue, &shown.readings);
+            let age_ms = shown.age_ms.and_then(|age| age.try_into().ok()).unwrap_or(u32::MAX);
+            let (spot, fingerprint) = (Spot::new(Position { lat, lon }), hash_of(&readings) as u32);
+            kept.sightings.push(Sighting { device, spot, age_ms, fingerprint });
+            if read.is_final {
+                kept.readings.insert(device, readings);
+            }
+        }
+        each_once(setup, read, &mut kept.sightings, |sighting| sighting.device, findings);
+        self.positions.push(kept);
+    }
+
+    pub fn summary(&mut self, setup: &Setup, read: Read, summary: &api::Summary) -> Result<(), HistoryError> {
+        self.summaries.push(Summary { read, unit: setup.node(&summary.unit)?, body: summary.clone() });
+        Ok(())
+    }
+}

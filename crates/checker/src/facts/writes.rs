@@ -1,0 +1,153 @@
+//! Writes, from the call to its outcome.
+
+use echelon_api::{ErrorCode, Reply, Request};
+use echelon_incident::NodeId;
+
+use super::Facts;
+use super::commands::Issue;
+use crate::HistoryError;
+use crate::findings::Findings;
+use crate::history::{Micros, Outcome};
+use crate::report::Promise;
+use crate::spans::NEVER;
+use crate::time::{FAULT_LAG_MAX, Secs};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Fate {
+    Saved,
+    /// It may or may not have happened.
+    Unknown,
+    Refused,
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct Call {
+    pub node: NodeId,
+    pub sent: Micros,
+    /// [`NEVER`] while the outcome is unknown.
+    pub done: Micros,
+    pub fate: Fate,
+}
+
+#[derive(Debug, Clone)]
+pub struct Write<T> {
+    pub call: Call,
+    pub value: T,
+}
+
+/// A write that has not returned, and its place in the list of its kind.
+pub struct Pending {
+    call: Call,
+    slot: Option<(Kind, usize)>,
+}
+
+#[derive(Clone, Copy)]
+enum Kind {
+    Event,
+    Move,
+    Capabilities,
+    Issue,
+    Cancel,
+    Answer,
+}
+
+fn append<T>(list: &mut Vec<Write<T>>, call: Call, value: T) -> usize {
+    list.push(Write { call, value });
+    list.len() - 1
+}
+
+impl Facts {
+    pub(super) fn call(
+        &mut self,
+        id: u64,
+        node: NodeId,
+        due: Micros,
+        label: Option<&String>,
+        request: &Request,
+    ) -> Result<(), HistoryError> {
+        let call = Call { node, sent: self.now, done: NEVER, fate: Fate::Unknown };
+        let (tree, index, commands) = (&self.setup.tree, node.0 as usize, &mut self.commands);
+        // A write that names no node, or commands from a device, has no slot: it can only be refused.
+        let slot = match request {
+            Request::Issue { .. } | Request::Cancel { .. } if tree.is_device(node) => None,
+            Request::Emit { event, .. } => Some((Kind::Event, self.events.call(&self.setup, call, due, label, event))),
+            Request::Place(placement) => {
+                let crew = tree.find(&placement.crew).filter(|&crew| tree.is_crew(crew));
+                crew.map(|crew| (Kind::Move, append(&mut self.moves[index], call, crew)))
+            }
+            Request::SetCapabilities(set) => {
+                Some((Kind::Capabilities, append(&mut self.capabilities[index], call, self.pictures.intern(set))))
+            }
+            Request::Issue { command, .. } => tree.find(&command.target).map(|target| {
+                let issue = Issue { command: command.clone(), target, due, label: label.cloned(), id: None };
+                (Kind::Issue, append(&mut commands.issues, call, issue))
+            }),
+            Request::Cancel { id, .. } => {
+                let id = commands.id(id);
+                Some((Kind::Cancel, append(&mut commands.cancels, call, id)))
+            }
+            Request::Answer { id, answer, .. } => {
+                let id = commands.id(id);
+                Some((Kind::Answer, append(&mut commands.answers, call, (id, answer.reply))))
+            }
+            _ => return Err(HistoryError(format!("call {id} is a read; record it as one when it is answered"))),
+        };
+        self.last_write = self.now;
+        match self.pending.insert(id, Pending { call, slot }) {
+            None => Ok(()),
+            Some(_) => Err(HistoryError(format!("two calls in flight have the id {id}"))),
+        }
+    }
+
+    pub(super) fn end_call(&mut self, id: u64, outcome: &Outcome, findings: &mut Findings) -> Result<(), HistoryError> {
+        let pending = self.pending.remove(&id).ok_or_else(|| HistoryError(format!("call {id} is not in flight")))?;
+        let fate = match outcome {
+            Outcome::Reply(_) => Fate::Saved,
+            Outcome::Refused(_) | Outcome::NotSent => Fate::Refused,
+            Outcome::Unknown => return Ok(()),
+        };
+        let call = Call { done: self.now, fate, ..pending.call };
+        let Some((kind, slot)) = pending.slot else { return Ok(()) };
+        if fate == Fate::Saved {
+            self.last_write = self.now;
+        }
+        if matches!(kind, Kind::Event | Kind::Issue) {
+            self.judge_outcome(call, outcome, findings);
+        }
+        let node = call.node.0 as usize;
+        match (kind, outcome) {
+            (Kind::Event, Outcome::Reply(Reply::Emitted(emitted))) => {
+                self.events.save(&self.setup, call, slot, emitted, findings);
+            }
+            (Kind::Issue, Outcome::Reply(Reply::Issued(issued))) => {
+                self.commands.issued(&self.setup, call, slot, &issued.id, findings);
+            }
+            (Kind::Event | Kind::Issue, Outcome::Reply(reply)) => {
+                return Err(HistoryError(format!("{reply:?} is not a reply to call {id}")));
+            }
+            (Kind::Event, _) => self.events.refuse(call, slot),
+            (Kind::Issue, _) => self.commands.issues[slot].call = call,
+            (Kind::Move, _) => self.moves[node][slot].call = call,
+            (Kind::Capabilities, _) => self.capabilities[node][slot].call = call,
+            (Kind::Cancel, _) => self.commands.cancels[slot].call = call,
+            (Kind::Answer, _) => self.commands.answers[slot].call = call,
+        }
+        Ok(())
+    }
+
+    /// For events and commands, which always need the disk and never wait for a node to catch up.
+    fn judge_outcome(&self, call: Call, outcome: &Outcome, findings: &mut Findings) {
+        let write = || format!("a write sent to {} at {}", self.setup.tree.name(call.node), Secs(call.sent));
+        match outcome {
+            Outcome::Reply(_) => {
+                let full =
+                    self.faults.of(call.node).disk_full.covers(call.sent.saturating_sub(FAULT_LAG_MAX), call.done);
+                findings.check(Promise::Saved, !full, || format!("{} succeeded while the disk was full", write()));
+            }
+            Outcome::Refused(error) if error.code == ErrorCode::CatchingUp => {
+                findings.fail(Promise::CaughtUp, || format!("{} was refused as the node was catching up", write()));
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! That nodes show only commands that were issued, list all that stand, and revive none.
+
+use std::collections::{HashMap, HashSet};
+
+use echelon_api::{CommandState, EntryType};
+use echelon_incident::NodeId;
+
+use crate::facts::commands::{Id, List};
+use crate::facts::{Fate, Read};
+use crate::findings::Findings;
+use crate::history::Micros;
+use crate::report::{Direction, Promise};
+use crate::spans::Spans;
+use crate::time::{GRACE, Secs};
+use crate::truth::Truth;
+use crate::truth::orders::{End, Order, matches};
+
+pub fn judge(truth: &Truth, findings: &mut Findings) {
+    judge_origins(truth, findings);
+    judge_states(truth, findings);
+    for list in truth.facts.commands.lists.iter().filter(|list| !list.stale) {
+        let standing = list.commands.iter().filter(|command| command.1 == CommandState::Standing);
+        let standing: Vec<Id> = standing.map(|command| command.0).collect();
+        let listed: HashSet<Id> = standing.iter().copied().collect();
+        findings.check(Promise::Converged, listed.len() == standing.len(), || {
+            format!("{} listed a command twice", truth.facts.setup.shown(list.read))
+        });
+        if list.read.is_final {
+            judge_final(truth, list, &standing, &listed, findings);
+        } else {
+            judge_current(truth, list, &listed, findings);
+        }
+    }
+}
+
+fn judge_origins(truth: &Truth, findings: &mut Findings) {
+    let (facts, commands) = (truth.facts, &truth.facts.commands);
+    let calls: HashMap<_, _> = commands.issues.iter().filter_map(|write| Some((write.value.id?, write))).collect();
+    for (id, name) in (0..).map(Id).zip(&commands.names) {
+        let Some((read, wording)) = &name.wording else { continue };
+        let what = || format!("{} showed command {} as {wording:?}", facts.setup.shown(*read), name.text);
+        if let Some(write) = calls.get(&id) {
+            findings.check(Promise::Delivered, matches(facts, write, wording), || {
+                format!("{}, but it is {:?}", what(), write.value.command)
+            });
+        }
+        findings.check(Promise::Saved, truth.orders.get(id).is_some(), || {
+            let refused =
+                commands.issues.iter().any(|write| write.call.fate == Fate::Refused && matches(facts, write, wording));
+            format!("{}, which {}", what(), if refused { "its issuer refused" } else { "no client issued" })
+        });
+    }
+}
+
+/// A state that a node shows has its cause, and what it has seen cancelled never stands there again.
+fn judge_states(truth: &Truth, findings: &mut Findings) {
+    let (facts, commands) = (truth.facts, &truth.facts.commands);
+
+    // When each node first knew of each cancellation, and whether it had to have it on disk by then.
+    let mut knew: HashMap<(NodeId, Id), (Micros, bool)> = HashMap::new();
+    for cancel in commands.cancels.iter().filter(|cancel| cancel.call.fate == Fate::Saved) {
+        knew.entry((cancel.call.node, cancel.value)).or_insert((cancel.call.done, true));
+    }
+    for device in truth.devices() {
+        for entry in
+            facts.inboxes[device.0 as usize].appearances.iter().filter(|entry| entry.kind == EntryType::Cancelled)
+        {
+            knew.entry((device, entry.id)).or_insert((entry.seen, true));
+        }
+    }
+    for (id, read, _) in commands.states().filter(|shown| shown.2 == CommandState::Cancelled) {
+        knew.entry((read.node, id)).or_insert((read.at, truth.tree.is_device(read.node)));
+    }
+
+    for (id, read, state) in commands.states() {
+        let Some(order) = truth.orders.get(id) else { continue };
+        let what = || format!("{} showed {} as {state:?}", facts.setup.shown(read), truth.orders.describe(order));
+        let faults = facts.faults.of(read.node);
+        match (state, knew.get(&(read.node, id))) {
+            (CommandState::Cancelled, _) => {
+                findings.check(Promise::CancelWins, order.cancel_sent <= read.at, || {
+                    format!("{}, before anyone cancelled it", what())
+                });
+            }
+            (CommandState::Expired, _) => {
+                let near = read.at + GRACE >= order.expiry.0;
+                findings.check(Promise::Delivered, near, || format!("{}, long before its time", what()));
+            }
+            (CommandState::Standing, Some(&(since, durable))) if since < read.sent => {
+                let forgot =
+                    if durable { faults.lost_at(since) <= read.at } else { faults.dead.touches(since, read.at) };
+                findings.check(Promise::CancelWins, forgot, || {
+                    format!("{}, having known it cancelled at {}", what(), Secs(since))
+                });
+            }
+            (CommandState::Standing, _) => {}
+        }
+    }
+}
+
+/// Whether a command binds a unit or anything in it at the check. `None` for one to a device that has left its
+/// issuer's unit: it binds no one, but still stands.
+pub fn binds(truth: &Truth, order: &Order, unit: NodeId) -> Option<bool> {
+    let placements = &truth.placements;
+    let related = placements.ends_in(order.target, unit) || placements.ends_in(unit, order.target);
+    let strayed = !placements.ends_in(order.target, order.issuer);
+    (!strayed || !(related || truth.tree.contains(unit, order.issuer))).then_some(related)
+}
+
+fn judge_final(truth: &Truth, list: &List, standing: &[Id], listed: &HashSet<Id>, findings: &mut Findings) {
+    let node = list.read.node;
+    let unit = list.unit.unwrap_or(truth.placements.unit(node));
+    let what = |verb: &str, order| {
+        format!(
+            "{}, among the commands of {}, {verb} {}",
+            truth.facts.setup.shown(list.read),
+            truth.name(unit),
+            truth.orders.describe(order)
+        )
+    };
+    for order in standing.iter().filter_map(|&id| truth.orders.get(id)) {
+        let promise =
+            if order.end == End::Gone && order.cancel.is_some() { Promise::CancelWins } else { Promise::Converged };
+        findings.check(promise, order.end != End::Gone, || format!("{}, which no longer stands", what("had", order)));
+        findings.check(Promise::Converged, binds(truth, order, unit) != Some(false), || {
+            format!("{}, which doesn't bind it", what("had", order))
+        });
+    }
+    for order in truth.orders_about(unit).filter(|order| order.end == End::Standing) {
+        if binds(truth, order, unit) == Some(true)
+            && (node == NodeId::IC || binds(truth, order, truth.view(node)) == Some(true))
+        {
+            let promise = match order {
+                Order { rescued: true, .. } => Promise::CaughtUp,
+                Order { issuer, .. } if *issuer == node => Promise::Saved,
+                _ => Promise::Converged,
+            };
+            findings.check(promise, listed.contains(&order.id), || what("lacked", order));
+        }
+    }
+}
+
+/// A list given as current has the commands to the node's own units that were due there. After a lost disk that
+/// holds at once, if the issuer has been in reach since the start.
+fn judge_current(truth: &Truth, list: &List, listed: &HashSet<Id>, findings: &mut Findings) {
+    let Read { node, sent, at, .. } = list.read;
+    if list.unit.is_some_and(|unit| unit != node) {
+        return;
+    }
+    let faults = truth.facts.faults.of(node);
+    let started = faults.starts.iter().rfind(|&&start| start <= at).copied();
+    for order in truth.units_above(node).into_iter().flat_map(|unit| truth.orders.addressed_to(unit)) {
+        let stayed = truth.tree.is_unit(node) || truth.placements.surely_in(node, order.target).covers(order.sent, at);
+        let path = truth.path(node, order.issuer);
+        // Its neighbours had it too, if none of them has started since.
+        let steady = |unit: NodeId| unit == node || !truth.facts.faults.of(unit).dead.touches(order.sent, at);
+        let refilled = started.is_none_or(|start| path.covers(start, at) && truth.placements.lineage(node).all(steady));
+        let windows = path.and(&Spans::of(order.done, sent));
+        if stayed
+            && refilled
+            && at < order.stands_until().min(order.lost)
+            && truth.deadline(&windows, node, order.issuer, Direction::Down).is_some()
+        {
+            let promise = if started.is_some() { Promise::CaughtUp } else { Promise::Delivered };
+            findings.check(promise, listed.contains(&order.id), || {
+                format!(
+                    "{} gave its commands as current without {}",
+                    truth.facts.setup.shown(list.read),
+                    truth.orders.describe(order)
+                )
+            });
+        }
+    }
+}

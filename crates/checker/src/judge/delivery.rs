@@ -1,0 +1,153 @@
+//! That commands and their cancellations reached inboxes in time, and how long they took.
+
+use std::collections::{BTreeMap, HashMap};
+
+use echelon_api::EntryType;
+use echelon_incident::NodeId;
+
+use super::roll_call::{Confirmation, Confirmations};
+use super::{Passage, passage, when};
+use crate::facts::commands::Id;
+use crate::facts::inbox::Appearance;
+use crate::findings::Findings;
+use crate::history::Micros;
+use crate::report::{Direction, OrderSpreads, Promise, Report};
+use crate::spans::{NEVER, Spans};
+use crate::time::Secs;
+use crate::truth::Truth;
+use crate::truth::orders::{End, Order};
+use crate::waits::Waits;
+
+const POOLED_LABEL: &str = "all";
+
+#[derive(Default)]
+struct OrderWaits {
+    applied: Waits,
+    confirmed: Waits,
+    last_confirmed: HashMap<Id, Micros>,
+    late_applied: Waits,
+}
+
+/// One command, and one device that it may have bound.
+struct Errand<'a> {
+    truth: &'a Truth<'a>,
+    device: NodeId,
+    order: &'a Order<'a>,
+    /// When the device was certainly in the command's reach.
+    bound: Spans,
+    /// When it was first seen applied or repeated, or [`NEVER`].
+    seen: Micros,
+    confirmed: Option<Confirmation>,
+}
+
+pub fn judge(truth: &Truth, confirmations: &Confirmations, findings: &mut Findings, report: &mut Report) {
+    let labels = truth.facts.commands.issues.iter().filter_map(|issue| issue.value.label.as_deref());
+    let mut waits: BTreeMap<&str, OrderWaits> =
+        labels.chain([POOLED_LABEL]).map(|label| (label, OrderWaits::default())).collect();
+    let mut first_orders = Waits::default();
+    for device in truth.devices() {
+        let mut entries: HashMap<Id, Vec<&Appearance>> = HashMap::new();
+        for entry in &truth.facts.inboxes[device.0 as usize].appearances {
+            entries.entry(entry.id).or_default().push(entry);
+        }
+        // By the time at which a path returned.
+        let mut first_order: BTreeMap<Micros, Micros> = BTreeMap::new();
+        let targets = truth.placements.of(device).units.iter().copied().chain([device]);
+        for order in targets.flat_map(|target| truth.orders.addressed_to(target)) {
+            let entries = entries.get(&order.id).map_or(&[][..], Vec::as_slice);
+            let errand = Errand {
+                truth,
+                device,
+                order,
+                bound: truth.placements.surely_in(device, truth.reach(order)),
+                seen: entries.iter().find(|entry| entry.kind != EntryType::Cancelled).map_or(NEVER, |entry| entry.seen),
+                confirmed: confirmations.get(&(order.id, device)).copied(),
+            };
+            errand.judge_arrival(findings);
+            errand.judge_cancellation(entries, findings);
+            let labels =
+                order.issue.label.as_deref().filter(|&label| label != POOLED_LABEL).into_iter().chain([POOLED_LABEL]);
+            for label in labels {
+                errand.measure(waits.entry(label).or_default(), &mut first_order);
+            }
+        }
+        first_order.into_values().for_each(|wait| first_orders.push(wait));
+    }
+    report.rejoin.first_order_ms = first_orders.spread();
+    for (label, waits) in waits {
+        let spreads = OrderSpreads {
+            applied_ms: waits.applied.spread(),
+            confirmed_ms: waits.confirmed.spread(),
+            last_confirmed_ms: waits.last_confirmed.into_values().collect::<Waits>().spread(),
+            late_applied_ms: waits.late_applied.spread(),
+        };
+        report.orders.insert(label.to_owned(), spreads);
+    }
+}
+
+impl Errand<'_> {
+    /// By when something that `source` held throughout `held` had to be in the inbox.
+    fn deadline(&self, source: NodeId, held: &Spans) -> Option<Micros> {
+        let truth = self.truth;
+        let able = truth.path(self.device, source).minus(&truth.facts.faults.of(self.device).disk_full);
+        truth.deadline(&able.and(&self.bound).and(held), self.device, source, Direction::Down)
+    }
+
+    fn judge_arrival(&self, findings: &mut Findings) {
+        let Self { truth, device, order, seen, .. } = *self;
+        // If the issuer lost it, whoever kept it is certainly in reach only after the heal.
+        let kept = Spans::of(if order.survives { truth.facts.heal } else { NEVER }, NEVER);
+        let held = Spans::of(0, order.lost).or(&kept).within(order.done, order.stands_until());
+        let bound_finally = order.end == End::Standing && truth.placements.ends_in(device, truth.reach(order));
+        let at_the_check = (bound_finally && truth.facts.check != NEVER).then_some(truth.facts.now);
+        let Some(deadline) = self.deadline(order.issuer, &held).or(at_the_check) else { return };
+        // It may have applied it and lost its disk before any client looked.
+        let unwitnessed = truth.facts.faults.of(device).lost_disk_within(order.sent, NEVER) && self.confirmed.is_some();
+        findings.check(Promise::Delivered, seen <= deadline || (seen == NEVER && unwitnessed), || {
+            let (what, name) = (truth.orders.describe(order), truth.name(device));
+            format!("{what} was due in the inbox of {name} by {}, and came {}", Secs(deadline), when(seen))
+        });
+    }
+
+    fn judge_cancellation(&self, entries: &[&Appearance], findings: &mut Findings) {
+        let Self { truth, device, order, .. } = *self;
+        let Some((cancel, taken)) = order.cancel.zip(entries.iter().rfind(|entry| entry.kind != EntryType::Cancelled))
+        else {
+            return;
+        };
+        let until = taken.lost.min(order.expiry.0).min(truth.facts.faults.of(cancel.node).lost_at(cancel.done));
+        let Some(deadline) = self.deadline(cancel.node, &Spans::of(cancel.done.max(taken.seen), until)) else { return };
+        let followed =
+            entries.iter().find(|entry| entry.kind == EntryType::Cancelled).map_or(NEVER, |entry| entry.seen);
+        findings.check(Promise::CancelWins, followed <= deadline, || {
+            let (what, name, due) = (truth.orders.describe(order), truth.name(device), Secs(deadline));
+            format!("the cancellation of {what} was due in the inbox of {name} by {due}, and came {}", when(followed))
+        });
+    }
+
+    fn measure(&self, waits: &mut OrderWaits, first_order: &mut BTreeMap<Micros, Micros>) {
+        let Self { truth, device, order, seen, confirmed, .. } = *self;
+        // Just before the issue, as a `reassign` puts the device's place in doubt from then on.
+        let Some((_, left)) = self.bound.around(order.sent.saturating_sub(1)) else { return };
+        let (path, due) = (truth.path(device, order.issuer), order.issue.due);
+        let owed_until = order.stands_until().min(order.lost).min(truth.facts.now);
+        match passage(&path, due, seen, owed_until.min(left)) {
+            Passage::Direct(wait) => waits.applied.push(wait),
+            Passage::Late { returned, wait } => {
+                waits.late_applied.push(wait);
+                first_order.entry(returned).and_modify(|first| *first = wait.min(*first)).or_insert(wait);
+                return;
+            }
+            Passage::Unmeasured => return,
+        }
+        // No client can poll the roll call of a command whose id it never got.
+        if order.issue.id.is_some()
+            && confirmed.is_none_or(|confirmed| confirmed.timed)
+            && let Passage::Direct(wait) =
+                passage(&path, due, confirmed.map_or(NEVER, |confirmed| confirmed.at), owed_until)
+        {
+            waits.confirmed.push(wait);
+            waits.last_confirmed.entry(order.id).and_modify(|last| *last = wait.max(*last)).or_insert(wait);
+        }
+    }
+}

@@ -1,0 +1,147 @@
+//! That positions are ones that devices reported, no fresher than they are, and the newest at the check.
+
+use echelon_incident::NodeId;
+
+use super::rejoin::{Part, Returns};
+use super::totals::Members;
+use crate::facts::events::{Emissions, Sample};
+use crate::facts::pictures::{Positions, Sighting, hash_of};
+use crate::facts::{Fate, Read};
+use crate::findings::Findings;
+use crate::history::Micros;
+use crate::report::{Promise, Report};
+use crate::time::{GRACE, Secs, dated};
+use crate::truth::Truth;
+use crate::waits::Waits;
+
+/// How many samples past the oldest fit are searched for an exact one.
+const EXACT_SEARCH_MAX: usize = 64;
+
+pub fn judge(truth: &Truth, members: &Members, returns: &mut Returns, findings: &mut Findings, report: &mut Report) {
+    let (facts, mut ages) = (truth.facts, Waits::default());
+    for positions in &facts.pictures.positions {
+        let read = positions.read;
+        let is_measured = read.node == NodeId::IC
+            && positions.unit == Some(NodeId::IC)
+            && (facts.load..facts.heal).contains(&read.at);
+        let is_reachable =
+            |device| truth.path(device, NodeId::IC).covers(read.sent.saturating_sub(GRACE).max(facts.load), read.at);
+        for sighting in &positions.sightings {
+            let Some(sample) = identify(truth, read, sighting, findings) else { continue };
+            if is_measured && is_reachable(sighting.device) {
+                ages.push(read.at - sample.sent);
+            }
+            returns.show(sighting.device, read, Part::Position, |returned| {
+                let emissions = facts.events.of(sighting.device);
+                let saved =
+                    |last: &&Sample| last.fate == Fate::Saved && last.done() < returned && last.spot().is_some();
+                emissions.samples[..emissions.sent_by(returned)]
+                    .iter()
+                    .rfind(saved)
+                    .is_none_or(|last| sample.sent >= last.sent)
+            });
+        }
+        // A device that `ic` can't yet place has waited since its first position.
+        for device in
+            truth.devices().take_while(|_| is_measured).filter(|&device| sighting_of(positions, device).is_none())
+        {
+            let first = facts
+                .events
+                .of(device)
+                .samples
+                .iter()
+                .find(|sample| sample.fate == Fate::Saved && sample.spot().is_some());
+            if let Some(first) = first.filter(|first| first.sent <= read.at && is_reachable(device)) {
+                ages.push(read.at - first.sent);
+            }
+        }
+        if read.is_final {
+            judge_final(truth, members, positions, findings);
+        }
+    }
+    report.position_age_ms = ages.spread();
+}
+
+fn sighting_of(positions: &Positions, device: NodeId) -> Option<&Sighting> {
+    let place = positions.sightings.binary_search_by_key(&device, |sighting| sighting.device).ok()?;
+    Some(&positions.sightings[place])
+}
+
+/// The samples that may have been saved from `since` on, and were sent by `until`, oldest first.
+fn saved_within(emissions: &Emissions, since: Micros, until: Micros) -> impl Iterator<Item = &Sample> {
+    let start = emissions.samples.partition_point(|sample| sample.sent < since.saturating_sub(emissions.longest_call));
+    let answered = emissions.samples[start..].iter().take_while(move |sample| sample.sent <= until);
+    let unanswered =
+        emissions.doubtful.iter().take_while(move |&&index| index < start).map(|&index| &emissions.samples[index]);
+    answered.filter(move |sample| sample.fate != Fate::Refused && sample.done() >= since).chain(unanswered)
+}
+
+/// Finds the sample that a node showed. A device that stands still has many within rounding distance, so unless one
+/// matches exactly, this takes the oldest that the stated age allows: the measure is never flattered.
+fn identify<'a>(truth: &'a Truth, read: Read, sighting: &Sighting, findings: &mut Findings) -> Option<&'a Sample> {
+    let emissions = truth.facts.events.of(sighting.device);
+    let is_near = |sample: &&Sample| sample.spot().is_some_and(|spot| spot.rounds_to(sighting.spot));
+    let is_exact = |sample: &&Sample| {
+        sample.spot() == Some(sighting.spot) && hash_of(emissions.readings(sample)) as u32 == sighting.fingerprint
+    };
+    let what =
+        || format!("{} placed {} at {}", truth.facts.setup.shown(read), truth.name(sighting.device), sighting.spot);
+    let by_age = sighting.age_ms().and_then(|age_ms| {
+        let since = dated(read.sent, age_ms);
+        let oldest = saved_within(emissions, since, read.at).find(is_near)?;
+        Some(saved_within(emissions, since, read.at).take(EXACT_SEARCH_MAX).find(is_exact).unwrap_or(oldest))
+    });
+    let sample = by_age.or_else(|| {
+        let mut sent =
+            emissions.samples[..emissions.sent_by(read.at)].iter().filter(|sample| sample.fate != Fate::Refused);
+        sent.clone().rfind(is_exact).or_else(|| sent.rfind(is_near))
+    });
+    findings
+        .check(Promise::Telemetry, sample.is_some(), || format!("{}, over 10 m from all that it had reported", what()));
+    if let Some((sample, age_ms)) = sample.zip(sighting.age_ms()) {
+        // A place that a device keeps reporting can't be dated by its samples, but can by when it was last in touch.
+        let is_true = by_age.is_some() && truth.has_news(sighting.device, read.node, dated(read.sent, age_ms), read.at);
+        findings.check(Promise::TrueAge, is_true, || {
+            let in_touch = truth.news(sighting.device, read.node, read.at);
+            format!(
+                "{} as of {age_ms} ms before, but that dates from {} at the latest",
+                what(),
+                Secs(sample.done().min(in_touch))
+            )
+        });
+    }
+    sample
+}
+
+fn judge_final(truth: &Truth, members: &Members, positions: &Positions, findings: &mut Findings) {
+    let (node, placements) = (positions.read.node, &truth.placements);
+    let unit = positions.unit.unwrap_or(placements.unit(node));
+    for &device in
+        placements.members(&unit).iter().filter(|&&device| !positions.stale && placements.ends_in(device, node))
+    {
+        let latest = &members.of(device).latest;
+        let what = || format!("{}, for {},", truth.facts.setup.shown(positions.read), truth.name(device));
+        let spot = sighting_of(positions, device).map(|sighting| sighting.spot);
+        findings.check(Promise::Telemetry, latest.spot.allows(spot), || {
+            let [shown, newest] = [spot, latest.spot.values.last().copied()]
+                .map(|spot| spot.map_or("none".to_owned(), |spot| spot.to_string()));
+            format!("{} had the position {shown}, but the newest is {newest}", what())
+        });
+        let Some(shown) = positions.readings.get(&device) else { continue };
+        let value = |kind| shown.iter().find(|reading| reading.0 == kind).map(|reading| reading.1);
+        let all_given = shown.iter().all(|reading| latest.readings.iter().any(|given| given.0 == reading.0));
+        let all_newest = latest.readings.iter().all(|(kind, choice)| choice.allows(value(*kind)));
+        findings.check(Promise::Telemetry, all_given && all_newest, || {
+            let newest: Vec<_> =
+                latest.readings.iter().filter_map(|(kind, choice)| Some((*kind, *choice.values.last()?))).collect();
+            let named = |readings: &[(usize, i32)]| {
+                let kinds = &truth.facts.setup.header.catalogue.readings;
+                readings
+                    .iter()
+                    .map(|&(kind, steps)| (&kinds[kind].name, kinds[kind].value(steps.into())))
+                    .collect::<Vec<_>>()
+            };
+            format!("{} had the readings {:?}, but the newest are {:?}", what(), named(shown), named(&newest))
+        });
+    }
+}

@@ -1,0 +1,65 @@
+//! How long `ic` took to show a device that came back.
+
+use std::collections::HashMap;
+
+use echelon_incident::NodeId;
+
+use crate::facts::Read;
+use crate::history::Micros;
+use crate::report::Spread;
+use crate::spans::NEVER;
+use crate::time::GRACE;
+use crate::truth::Truth;
+use crate::waits::{Waits, wait};
+
+#[derive(Clone, Copy)]
+pub enum Part {
+    /// Presence and capabilities.
+    Row,
+    Position,
+}
+
+struct Return {
+    /// The path to `ic` lasted from the one to the other.
+    at: Micros,
+    until: Micros,
+    /// When `ic` first showed each part, or [`NEVER`].
+    shown: [Micros; 2],
+}
+
+pub struct Returns {
+    devices: HashMap<NodeId, Vec<Return>>,
+    end: Micros,
+}
+
+impl Returns {
+    pub fn new(truth: &Truth) -> Self {
+        let returns = |device| {
+            let samples = &truth.facts.events.of(device).samples;
+            let located = samples.iter().find(|sample| sample.spot().is_some()).map_or(NEVER, |sample| sample.done());
+            let path = truth.path(device, NodeId::IC);
+            let returns = path.iter().filter(|span| span.0 > truth.facts.load);
+            returns
+                .map(|(at, until)| Return { at, until, shown: [NEVER, if located < at { NEVER } else { at }] })
+                .collect::<Vec<_>>()
+        };
+        let devices =
+            truth.devices().map(|device| (device, returns(device))).filter(|(_, returns)| !returns.is_empty());
+        Self { devices: devices.collect(), end: truth.facts.now }
+    }
+
+    /// Notes a read of a device. `is_current` says whether what it showed is as new as the return at the time given.
+    pub fn show(&mut self, device: NodeId, read: Read, part: Part, is_current: impl FnOnce(Micros) -> bool) {
+        let returns = self.devices.get_mut(&device).filter(|_| read.node == NodeId::IC);
+        let open = returns.and_then(|returns| returns.iter_mut().find(|open| (open.at..open.until).contains(&read.at)));
+        if let Some(open) = open.filter(|open| open.shown[part as usize] == NEVER && is_current(open.at)) {
+            open.shown[part as usize] = read.at;
+        }
+    }
+
+    pub fn spread(self) -> Spread {
+        let returns = self.devices.values().flatten().map(|open| (open, open.shown[0].max(open.shown[1])));
+        let measured = returns.filter(|(open, shown)| *shown != NEVER || open.at + GRACE <= open.until.min(self.end));
+        measured.map(|(open, shown)| wait(open.at, shown)).collect::<Waits>().spread()
+    }
+}

@@ -1,0 +1,147 @@
+//! What the checker returns.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use echelon_incident::Tier;
+use serde::{Deserialize, Serialize};
+
+/// The promises that a history of client calls can show.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Promise {
+    Saved,
+    Critical,
+    Telemetry,
+    Delivered,
+    OnceInOrder,
+    CancelWins,
+    TrueAcknowledgments,
+    Converged,
+    Exact,
+    CountedOnce,
+    TrueAge,
+    CaughtUp,
+}
+
+impl Promise {
+    pub const ALL: [Self; 12] = [
+        Self::Saved,
+        Self::Critical,
+        Self::Telemetry,
+        Self::Delivered,
+        Self::OnceInOrder,
+        Self::CancelWins,
+        Self::TrueAcknowledgments,
+        Self::Converged,
+        Self::Exact,
+        Self::CountedOnce,
+        Self::TrueAge,
+        Self::CaughtUp,
+    ];
+}
+
+/// As in the JSON report.
+impl fmt::Display for Promise {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(f)
+    }
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verdict {
+    pub checked: u64,
+    pub violations: u64,
+    /// The first few violations.
+    pub examples: Vec<String>,
+}
+
+/// Milliseconds. What never happened counts in `n` and `never`, and makes a quantile that it reaches `None`.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct Spread {
+    pub n: u64,
+    pub p50: Option<f64>,
+    pub p99: Option<f64>,
+    pub max: Option<f64>,
+    pub never: u64,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct OrderSpreads {
+    pub applied_ms: Spread,
+    pub confirmed_ms: Spread,
+    pub last_confirmed_ms: Spread,
+    pub late_applied_ms: Spread,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Rejoin {
+    pub first_order_ms: Spread,
+    pub picture_ms: Spread,
+    pub critical_ms: Spread,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct EventCounts {
+    pub saved: u64,
+    pub refused: u64,
+    #[serde(flatten)]
+    pub tiers: BTreeMap<Tier, Arrived>,
+}
+
+/// Events that some node of a tier showed whole, and those that it showed only within a coarsened range.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Arrived {
+    pub whole: u64,
+    pub coarsened: u64,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct AirRate {
+    pub up: f64,
+    pub down: f64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Direction {
+    Up,
+    Down,
+}
+
+/// A time when more waited at a node's uplink than it carries in 30 s, which put off the deadlines of what waited.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Extension {
+    pub node: String,
+    pub direction: Direction,
+    pub peak_bytes: u64,
+    pub from_s: f64,
+    pub until_s: f64,
+}
+
+/// Serialises to the JSON report, and displays as the table.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    /// Whether no promise was broken.
+    pub ok: bool,
+    pub promises: BTreeMap<Promise, Verdict>,
+    /// By label. `all` pools every command.
+    pub orders: BTreeMap<String, OrderSpreads>,
+    pub critical_ms: Spread,
+    /// `critical_ms` of the events that had each label.
+    pub labelled_critical_ms: BTreeMap<String, Spread>,
+    pub position_age_ms: Spread,
+    pub summary_age_ms: Spread,
+    pub rejoin: Rejoin,
+    pub events: EventCounts,
+    /// The share of reachable devices' telemetry that their division showed whole.
+    pub whole_telemetry: Option<f64>,
+    pub extensions: Vec<Extension>,
+    pub air_bytes_per_s: BTreeMap<Tier, AirRate>,
+    /// The largest node's peak.
+    pub memory_kib: BTreeMap<Tier, u64>,
+    /// The mean share of one core.
+    pub cpu_percent: BTreeMap<Tier, f64>,
+    /// What devices wrote to disk, for each event that they saved.
+    pub flash_kib_per_event: Option<f64>,
+}

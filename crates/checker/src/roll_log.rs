@@ -1,0 +1,55 @@
+//! Turns successive roll calls into their differences, as one to 40,000 devices is read hundreds of times.
+
+use std::collections::HashMap;
+
+use echelon_api::RollCall;
+
+use crate::history::{ListChange, Micros, RollCallChange, RollList};
+
+/// The last lists that each node gave for each command, sorted.
+#[derive(Debug, Default)]
+pub struct RollLog(HashMap<(String, String), [Vec<String>; 5]>);
+
+impl RollLog {
+    pub fn change(&mut self, node: &str, sent_us: Micros, roll: &RollCall) -> RollCallChange {
+        let kept = self.0.entry((node.to_owned(), roll.command.id.clone())).or_default();
+        let lists = [
+            (RollList::Applied, roll.applied_names.as_ref()),
+            (RollList::Accepted, roll.accepted_names.as_ref()),
+            (RollList::Unable, Some(&roll.unable)),
+            (RollList::Pending, Some(&roll.pending)),
+            (RollList::Left, Some(&roll.left)),
+        ];
+        let changes = lists.into_iter().filter_map(|(list, names)| update(list, &mut kept[list as usize], names?));
+        RollCallChange {
+            node: node.to_owned(),
+            sent_us,
+            command: roll.command.clone(),
+            targets: roll.targets,
+            applied: roll.applied,
+            accepted: roll.accepted,
+            named: roll.applied_names.is_some(),
+            stale: roll.stale,
+            changes: changes.collect(),
+        }
+    }
+}
+
+/// A name that is listed twice is added twice, so that the checker sees it.
+fn update(list: RollList, kept: &mut Vec<String>, names: &[String]) -> Option<ListChange> {
+    let mut sorted: Vec<&String> = names.iter().collect();
+    sorted.sort();
+    let mut change = ListChange { list, added: Vec::new(), removed: Vec::new() };
+    let mut old = std::mem::replace(kept, Vec::with_capacity(names.len())).into_iter().peekable();
+    for name in sorted {
+        while let Some(gone) = old.next_if(|old| old < name) {
+            change.removed.push(gone);
+        }
+        kept.push(old.next_if_eq(name).unwrap_or_else(|| {
+            change.added.push(name.clone());
+            name.clone()
+        }));
+    }
+    change.removed.extend(old);
+    (!change.added.is_empty() || !change.removed.is_empty()).then_some(change)
+}

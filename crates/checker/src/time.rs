@@ -1,0 +1,28 @@
+//! Spans of time that the promises name, and how times are shown.
+
+use std::fmt;
+
+use crate::history::Micros;
+
+pub const MILLISECOND: Micros = 1_000;
+pub const SECOND: Micros = 1_000_000;
+/// How long a path must stay up, and how long the incident must be quiet, before a promise falls due.
+pub const GRACE: Micros = 60 * SECOND;
+
+/// A fault is recorded before it takes effect, by up to this much.
+pub const FAULT_LAG_MAX: Micros = SECOND;
+
+/// Shows a time of the history, or a span, in seconds.
+pub struct Secs(pub Micros);
+
+impl fmt::Display for Secs {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}.{:03} s", self.0 / SECOND, self.0 % SECOND / MILLISECOND)
+    }
+}
+
+/// The earliest moment that data shown with this age, by a read sent at `sent`, may date from. Ages are whole
+/// milliseconds, so one more is allowed.
+pub fn dated(sent: Micros, age_ms: u64) -> Micros {
+    sent.saturating_sub(age_ms.saturating_add(1).saturating_mul(MILLISECOND))
+}

@@ -1,0 +1,203 @@
+//! The extension of deadlines.
+//!
+//! A backlog above 30 s of a link's goodput extends the 60 s by the time that the excess needs at half the goodput,
+//! which comes to this: the deadline is when all of it has crossed at half the goodput. So each uplink is modelled as a
+//! queue that drains at that rate. If it ever holds more than 30 s of goodput, what waits there is due when it is empty.
+
+use std::collections::BTreeMap;
+
+use echelon_api::EventClass;
+use echelon_incident::{Duplex, NodeId, Tier};
+
+use super::Truth;
+use super::network::team;
+use super::orders::Order;
+use crate::facts::Fate;
+use crate::history::Micros;
+use crate::report::Direction;
+use crate::spans::{NEVER, Spans};
+use crate::time::SECOND;
+
+const CRITICAL_BYTES: u64 = 60;
+const COMMAND_BYTES: u64 = 130;
+/// A roster row, or a device's newest reading.
+const ROW_BYTES: u64 = 10;
+const ALLOWANCE_S: f64 = 30.0;
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub struct Congestion {
+    pub from: Micros,
+    pub until: Micros,
+    pub peak_bytes: u64,
+}
+
+/// By the node whose uplink it is.
+pub type Backlogs = BTreeMap<(NodeId, Direction), Vec<Congestion>>;
+
+/// Something that must cross a link.
+#[derive(Debug, Clone, Copy)]
+struct Load {
+    at: Micros,
+    bytes: u64,
+    /// Until then, a node that loses its disk needs it again.
+    needed_until: Micros,
+}
+
+pub fn backlogs(truth: &Truth) -> Backlogs {
+    let mut backlogs = Backlogs::new();
+    for (node, upward) in truth.tree.nodes().zip(upward_loads(truth)).skip(1) {
+        let open = open(truth, node);
+        let [mut up, mut down] = arrivals(truth, node, &open, [upward, downward_loads(truth, node)]);
+        if truth.facts.setup.header.link.duplex == Duplex::Half {
+            up.append(&mut down);
+            down = up.clone();
+        }
+        for (direction, mut arrivals) in [(Direction::Up, up), (Direction::Down, down)] {
+            let parents = parents(truth, node);
+            let changes = parents.iter().flat_map(|&parent| truth.facts.faults.condition_changes(node, parent));
+            arrivals.extend(open.edges().chain(changes).map(|at| (at, 0)));
+            arrivals.sort_unstable();
+            let congestions = drain(&arrivals, |at| if open.contains(at) { goodput(truth, node, at) } else { 0.0 });
+            if !congestions.is_empty() {
+                backlogs.insert((node, direction), congestions);
+            }
+        }
+    }
+    backlogs
+}
+
+/// By node: the critical events and commands that start at it or below it.
+fn upward_loads(truth: &Truth) -> Vec<Vec<Load>> {
+    let mut loads = vec![Vec::new(); truth.tree.node_count() as usize];
+    for device in truth.devices() {
+        let emissions = truth.facts.events.of(device);
+        for (&index, detail) in &emissions.details {
+            let sample = emissions.samples[index];
+            if sample.class == EventClass::Critical && sample.fate != Fate::Refused {
+                let bytes = CRITICAL_BYTES + detail.text.as_ref().map_or(0, String::len) as u64;
+                // If it has to wait, it goes by whichever crew the device is in when it can.
+                let path = truth.path(device, NodeId::IC).within(sample.sent, NEVER);
+                let crew = truth.placements.of(device).crews_at(path.first().unwrap_or(sample.sent))[0];
+                for node in truth.tree.lineage(crew).chain([device]) {
+                    loads[node.0 as usize].push(Load { at: sample.sent, bytes, needed_until: NEVER });
+                }
+            }
+        }
+    }
+    for order in truth.orders.iter() {
+        truth.tree.lineage(order.issuer).for_each(|unit| loads[unit.0 as usize].push(command_load(order)));
+    }
+    loads
+}
+
+fn command_load(order: &Order) -> Load {
+    let bytes = COMMAND_BYTES + order.issue.command.text.len() as u64;
+    Load { at: order.sent, bytes, needed_until: order.stands_until() }
+}
+
+/// The commands in a node's view that were issued outside it.
+fn downward_loads(truth: &Truth, node: NodeId) -> Vec<Load> {
+    let outside = truth.orders_in_view(node).filter(|order| !truth.tree.contains(node, order.issuer));
+    outside.map(command_load).collect()
+}
+
+/// A unit's parent, or each crew that a device has been in.
+fn parents(truth: &Truth, node: NodeId) -> Vec<NodeId> {
+    if truth.tree.is_unit(node) {
+        return truth.tree.parent(node).into_iter().collect();
+    }
+    truth.placements.of(node).units.iter().copied().filter(|&unit| truth.tree.is_crew(unit)).collect()
+}
+
+/// When a node could hand anything upward.
+fn open(truth: &Truth, node: NodeId) -> Spans {
+    parents(truth, node)
+        .into_iter()
+        .chain([NodeId::IC])
+        .fold(Spans::default(), |all, above| all.or(&truth.path(node, above)))
+}
+
+/// When how many bytes came to wait, upward and downward.
+fn arrivals(truth: &Truth, node: NodeId, open: &Spans, loads: [Vec<Load>; 2]) -> [Vec<(Micros, u64)>; 2] {
+    let (faults, placements) = (&truth.facts.faults, &truth.placements);
+    let rows = |unit: NodeId| ROW_BYTES * placements.members(&unit).len() as u64;
+    let again = |loads: &[Load], at| {
+        loads.iter().filter(|load| (load.at..load.needed_until).contains(&at)).map(|load| load.bytes).sum::<u64>()
+    };
+    let [mut up, mut down] =
+        loads.each_ref().map(|loads| loads.iter().map(|load| (load.at, load.bytes)).collect::<Vec<_>>());
+
+    // Rows and newest readings cross after each outage, after each start of a node above, and when the load stops.
+    let above: Vec<_> = placements.lineage(node).skip(1).collect();
+    let starts = above.iter().flat_map(|&unit| faults.of(unit).starts.iter().copied());
+    let returns = open.iter().map(|span| span.0).filter(|&at| at > truth.facts.load);
+    let moments: Spans =
+        starts.chain(returns).chain([truth.facts.heal]).map(|at| (at, at.saturating_add(SECOND))).collect();
+    up.extend(moments.iter().map(|(at, _)| (at, 2 * rows(node))));
+
+    let lost = |unit: NodeId| faults.of(unit).losses.iter().map(|loss| loss.started);
+    up.extend(above.iter().flat_map(|&unit| lost(unit)).map(|at| (at, again(&loads[0], at))));
+    let division = placements.lineage(node).find(|&unit| truth.tree.tier(unit) == Tier::Division).unwrap_or(node);
+    down.extend(lost(node).map(|at| (at, again(&loads[1], at) + rows(division))));
+    [up, down]
+}
+
+/// Of the best way up that a node has.
+fn goodput(truth: &Truth, node: NodeId, at: Micros) -> f64 {
+    let (tree, faults) = (truth.tree, &truth.facts.faults);
+    let running = |other: &NodeId| !faults.of(*other).dead.contains(at) && !faults.of(*other).paused.contains(at);
+    let direct = |other: NodeId| faults.goodput(node, other, at);
+    if tree.is_device(node) {
+        let crew = truth.placements.of(node).crews_at(at)[0];
+        return team(tree, crew).filter(running).map(direct).fold(direct(crew), f64::max);
+    }
+    let parent = tree.parent(node).expect("ic has no uplink");
+    let standby = tree.standby(node).filter(running).map(direct);
+    let ring = tree.ring_next(node).filter(running).map(|next| direct(next).min(faults.goodput(next, parent, at)));
+    standby.into_iter().chain(ring).filter(|_| truth.facts.setup.header.neighbours).fold(direct(parent), f64::max)
+}
+
+/// `arrivals` are in time order, and include each moment at which the goodput changes.
+fn drain(arrivals: &[(Micros, u64)], goodput: impl Fn(Micros) -> f64) -> Vec<Congestion> {
+    let mut congestions = Vec::new();
+    let (mut waiting, mut peak, mut from, mut congested) = (0.0, 0.0f64, 0, false);
+    for (index, &(at, bytes)) in arrivals.iter().enumerate() {
+        if waiting == 0.0 {
+            (peak, from, congested) = (0.0, at, false);
+        }
+        waiting += bytes as f64;
+        peak = peak.max(waiting);
+        let goodput = goodput(at);
+        if goodput <= 0.0 {
+            continue;
+        }
+        congested |= waiting > ALLOWANCE_S * goodput;
+        let bytes_per_us = goodput / 2.0 / SECOND as f64;
+        let until = at.saturating_add((waiting / bytes_per_us) as Micros);
+        match arrivals.get(index + 1) {
+            Some(&(next, _)) if next < until => waiting -= (next - at) as f64 * bytes_per_us,
+            _ => {
+                congestions.extend(congested.then_some(Congestion { from, until, peak_bytes: peak as u64 }));
+                waiting = 0.0;
+            }
+        }
+    }
+    congestions
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn thirty_seconds_of_goodput_extend_nothing() {
+        assert_eq!(drain(&[(0, 30_000), (100 * SECOND, 30_000)], |_| 1000.0), []);
+    }
+
+    #[test]
+    fn the_excess_crosses_at_half_the_goodput_once_the_link_is_back() {
+        let arrivals = [(5 * SECOND, 25_000), (6 * SECOND, 15_000), (100 * SECOND, 0)];
+        let congestions = drain(&arrivals, |at| if at < 100 * SECOND { 0.0 } else { 1000.0 });
+        assert_eq!(congestions, [Congestion { from: 5 * SECOND, until: (100 + 60 + 20) * SECOND, peak_bytes: 40_000 }]);
+    }
+}

@@ -1,0 +1,177 @@
+//! What was so, worked out from the writes and faults with the whole history in hand.
+
+pub mod backlog;
+pub mod latest;
+pub mod network;
+pub mod orders;
+pub mod placement;
+pub mod register;
+
+use std::rc::Rc;
+
+use echelon_incident::{NodeId, Tier, Tree};
+
+use crate::facts::Facts;
+use crate::facts::commands::Id;
+use crate::history::Micros;
+use crate::report::Direction;
+use crate::spans::{NEVER, Spans};
+use crate::time::{FAULT_LAG_MAX, GRACE};
+use backlog::{Backlogs, Congestion};
+use network::{Certainty, Network};
+use orders::{Order, Orders};
+use placement::Placements;
+
+pub struct Truth<'a> {
+    pub facts: &'a Facts,
+    pub tree: &'a Tree,
+    pub orders: Orders<'a>,
+    pub placements: Placements<'a>,
+    pub backlogs: Backlogs,
+    network: Network<'a>,
+    /// By unit: the commands whose target is it, a unit below it, or a device that was ever in it.
+    inside: Vec<Vec<Id>>,
+}
+
+impl<'a> Truth<'a> {
+    pub fn new(facts: &'a Facts) -> Self {
+        let (tree, orders) = (&facts.setup.tree, Orders::new(facts));
+        let placements = Placements::new(facts, &orders);
+        let inside = vec![Vec::new(); tree.unit_count() as usize];
+        let mut truth =
+            Self { facts, tree, orders, placements, backlogs: Backlogs::new(), network: Network::new(facts), inside };
+        for order in truth.orders.iter() {
+            for unit in truth.units_above(order.target) {
+                truth.inside[unit.0 as usize].push(order.id);
+            }
+        }
+        truth.backlogs = backlog::backlogs(&truth);
+        truth
+    }
+
+    pub fn name(&self, node: NodeId) -> String {
+        self.tree.name(node)
+    }
+
+    pub fn devices(&self) -> impl Iterator<Item = NodeId> + use<> {
+        self.tree.below(NodeId::IC, Tier::Device)
+    }
+
+    /// A unit and those above it, or every unit that a device may ever have been in.
+    pub fn units_above(&self, node: NodeId) -> Vec<NodeId> {
+        if self.tree.is_unit(node) { self.tree.lineage(node).collect() } else { self.placements.of(node).units.clone() }
+    }
+
+    /// When a node certainly had a path to a unit.
+    pub fn path(&self, node: NodeId, unit: NodeId) -> Rc<Spans> {
+        self.path_with(node, unit, Certainty::Surely)
+    }
+
+    /// When it may have had one.
+    pub fn maybe_path(&self, node: NodeId, unit: NodeId) -> Rc<Spans> {
+        self.path_with(node, unit, Certainty::Maybe)
+    }
+
+    fn path_with(&self, node: NodeId, unit: NodeId, certainty: Certainty) -> Rc<Spans> {
+        if self.tree.is_unit(node) {
+            self.network.unit_path(node, unit)
+        } else {
+            self.network.device_path(node, self.placements.of(node), unit, certainty)
+        }
+    }
+
+    /// The latest moment of `from` that `to` can know of at `at`.
+    pub fn news(&self, from: NodeId, to: NodeId, at: Micros) -> Micros {
+        let carried = self.last_carried(from, to, at);
+        self.facts.faults.of(from).paused.around(carried).map_or(carried, |(paused, _)| paused)
+    }
+
+    /// Whether `to`, at `at`, can know anything of `from` that dates from `since` or later.
+    pub fn has_news(&self, from: NodeId, to: NodeId, since: Micros, at: Micros) -> bool {
+        since <= self.news(from, to, at) + FAULT_LAG_MAX
+    }
+
+    fn last_carried(&self, from: NodeId, to: NodeId, at: Micros) -> Micros {
+        let contacts = |device| self.network.contacts(device, self.placements.of(device));
+        let latest = if from == to {
+            Some(at)
+        } else if self.tree.is_device(to) {
+            contacts(to)
+                .iter()
+                .filter_map(|(crew, linked)| Some(self.last_carried(from, *crew, linked.latest(at)?)))
+                .max()
+        } else if self.tree.is_device(from) {
+            contacts(from).iter().filter_map(|(crew, linked)| linked.latest(self.last_carried(*crew, to, at))).max()
+        } else {
+            Some(self.network.news_of_unit(from, to, at))
+        };
+        latest.unwrap_or(0)
+    }
+
+    /// Whether a node may have heard any other in `from..=to`.
+    pub fn had_company(&self, node: NodeId, from: Micros, to: Micros) -> bool {
+        let heard = |device: NodeId| {
+            let contacts = self.network.contacts(device, self.placements.of(device));
+            contacts.iter().any(|(crew, linked)| (node == device || node == *crew) && linked.touches(from, to))
+        };
+        match self.tree.tier(node) {
+            Tier::Device => heard(node),
+            Tier::Crew if self.placements.visitors(&self.view(node)).iter().copied().any(heard) => true,
+            _ => self.network.in_earshot(node).touches(from, to),
+        }
+    }
+
+    /// The commands whose target is this node or may ever have been in it.
+    pub fn orders_inside(&self, node: NodeId) -> Box<dyn Iterator<Item = &Order<'a>> + '_> {
+        match self.inside.get(node.0 as usize) {
+            Some(ids) => Box::new(ids.iter().filter_map(|&id| self.orders.get(id))),
+            None => Box::new(self.orders.addressed_to(node)),
+        }
+    }
+
+    /// The node within which this one holds every command at the check: itself, or its strike team.
+    pub fn view(&self, node: NodeId) -> NodeId {
+        self.tree.ancestor(self.placements.unit(node), Tier::Strike).unwrap_or(node)
+    }
+
+    /// The commands that bind a unit or anything that was ever in it.
+    pub fn orders_about(&self, unit: NodeId) -> impl Iterator<Item = &Order<'a>> {
+        let above = self.placements.lineage(unit).skip(1).flat_map(|above| self.orders.addressed_to(above));
+        above.chain(self.orders_inside(unit))
+    }
+
+    pub fn orders_in_view(&self, node: NodeId) -> impl Iterator<Item = &Order<'a>> {
+        self.orders_about(self.view(node))
+    }
+
+    /// The unit that a device must be in for a command to bind it.
+    pub fn reach(&self, order: &Order) -> NodeId {
+        if self.tree.is_unit(order.target) { order.target } else { order.issuer }
+    }
+
+    /// The congestion on the uplinks between a node and a unit above it.
+    pub fn congestions(&self, node: NodeId, unit: NodeId, direction: Direction) -> Vec<Congestion> {
+        if self.backlogs.is_empty() {
+            return Vec::new();
+        }
+        let below = self.units_above(node).into_iter().chain([node]).filter(|&below| !self.tree.contains(below, unit));
+        below.filter_map(|below| self.backlogs.get(&(below, direction))).flatten().copied().collect()
+    }
+
+    /// By when something must have passed between a node and a unit, given the windows in which it had all it needed.
+    /// `None` if no window was long enough before the check.
+    pub fn deadline(&self, windows: &Spans, node: NodeId, unit: NodeId, direction: Direction) -> Option<Micros> {
+        let congestions = self.congestions(node, unit, direction);
+        windows.iter().find_map(|(start, end)| {
+            let met = congestions.iter().filter(|congestion| congestion.from <= start + GRACE);
+            let due = met.map(|congestion| congestion.until).fold(start + GRACE, Micros::max);
+            (due <= end && due <= self.facts.check.min(self.facts.now)).then_some(due)
+        })
+    }
+
+    pub fn quiet_until(&self) -> Micros {
+        let quiet_from = if self.facts.heal == NEVER { self.facts.now } else { self.facts.heal };
+        let extended = self.backlogs.values().flatten().map(|congestion| congestion.until);
+        extended.fold(quiet_from.max(self.facts.last_write) + GRACE, Micros::max)
+    }
+}

@@ -1,0 +1,199 @@
+//! Who could reach whom, and when.
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::hash::Hash;
+use std::rc::Rc;
+
+use echelon_incident::{NodeId, Tree};
+use petgraph::unionfind::UnionFind;
+
+use super::placement::Placement;
+use crate::facts::Facts;
+use crate::history::Micros;
+use crate::spans::{NEVER, Spans};
+
+/// The label of a unit that is not running.
+const OFF: u32 = u32::MAX;
+
+/// How the units fell into connected groups over time. Devices never relay, so they have no part in it.
+struct Epochs {
+    starts: Vec<Micros>,
+    /// For each epoch and unit, the lowest id in its group.
+    labels: Vec<Vec<u32>>,
+}
+
+impl Epochs {
+    /// `usable` gives when a link counts and, for a unit and itself, when that unit does.
+    fn new(facts: &Facts, usable: impl Fn(NodeId, NodeId) -> Spans) -> Self {
+        let tree = &facts.setup.tree;
+        let ends = tree.units().flat_map(|unit| uppers(facts, unit).map(move |upper| (unit, upper)));
+        let links: Vec<_> = ends.map(|(unit, upper)| (unit.0, upper.0, usable(unit, upper))).collect();
+        let running: Vec<_> = tree.units().map(|unit| usable(unit, unit)).collect();
+        let mut edges: Vec<_> =
+            links.iter().map(|link| &link.2).chain(&running).flat_map(Spans::edges).chain([0]).collect();
+        edges.sort_unstable();
+        edges.dedup();
+
+        let mut epochs = Self { starts: Vec::new(), labels: Vec::new() };
+        for at in edges {
+            let mut groups = UnionFind::new(running.len());
+            for (unit, upper, _) in links.iter().filter(|link| link.2.contains(at)) {
+                groups.union(*unit, *upper);
+            }
+            let mut lowest = vec![OFF; running.len()];
+            let label = |(unit, root): (u32, u32)| {
+                lowest[root as usize] = lowest[root as usize].min(unit);
+                if running[unit as usize].contains(at) { lowest[root as usize] } else { OFF }
+            };
+            let labels: Vec<u32> = (0..).zip(groups.into_labeling()).map(label).collect();
+            if epochs.labels.last() != Some(&labels) {
+                epochs.starts.push(at);
+                epochs.labels.push(labels);
+            }
+        }
+        epochs
+    }
+
+    fn end(&self, epoch: usize) -> Micros {
+        self.starts.get(epoch + 1).copied().unwrap_or(NEVER)
+    }
+
+    fn joined(&self, a: NodeId, b: NodeId) -> Spans {
+        let is_joined = |labels: &[u32]| labels[a.0 as usize] != OFF && labels[a.0 as usize] == labels[b.0 as usize];
+        let epochs = (0..self.starts.len()).filter(|&epoch| is_joined(&self.labels[epoch]));
+        epochs.map(|epoch| (self.starts[epoch], self.end(epoch))).collect()
+    }
+
+    /// For each unit, the last moment from which news of it could be at `to` during `epoch`, relayed and stored on the
+    /// way. Zero if there is none.
+    fn news(&self, to: NodeId, epoch: usize) -> Vec<Micros> {
+        let mut latest = vec![0; self.labels[0].len()];
+        latest[to.0 as usize] = NEVER;
+        for (earlier, labels) in self.labels[..=epoch].iter().enumerate().rev() {
+            let mut informs = vec![false; labels.len()];
+            for (&label, _) in labels.iter().zip(&latest).filter(|&(&label, &at)| label != OFF && at > 0) {
+                informs[label as usize] = true;
+            }
+            for (&label, at) in labels.iter().zip(&mut latest) {
+                if *at == 0 && label != OFF && informs[label as usize] {
+                    *at = self.end(earlier);
+                }
+            }
+            if !latest.contains(&0) {
+                break;
+            }
+        }
+        latest
+    }
+}
+
+/// A unit's parent, the next in its ring and its standby.
+fn uppers(facts: &Facts, unit: NodeId) -> impl Iterator<Item = NodeId> + use<> {
+    let (tree, neighbours) = (&facts.setup.tree, facts.setup.header.neighbours);
+    let spares = [tree.ring_next(unit), tree.standby(unit)].into_iter().flatten().filter(move |_| neighbours);
+    tree.parent(unit).into_iter().chain(spares)
+}
+
+/// The crews that a device in this crew has links to.
+pub fn team(tree: &Tree, crew: NodeId) -> impl Iterator<Item = NodeId> + use<> {
+    tree.children(tree.parent(crew).expect("a crew has a strike team"))
+}
+
+struct Memo<K, V>(RefCell<HashMap<K, Rc<V>>>);
+
+impl<K: Hash + Eq, V> Memo<K, V> {
+    fn new() -> Self {
+        Self(RefCell::default())
+    }
+
+    fn get(&self, key: K, make: impl FnOnce() -> V) -> Rc<V> {
+        let known = self.0.borrow().get(&key).cloned();
+        known.unwrap_or_else(|| {
+            let made = Rc::new(make());
+            self.0.borrow_mut().insert(key, made.clone());
+            made
+        })
+    }
+}
+
+pub struct Network<'a> {
+    facts: &'a Facts,
+    two_way: Epochs,
+    /// A link that works one way is no path, but news can cross it.
+    any_way: Epochs,
+    unit_paths: Memo<(NodeId, NodeId), Spans>,
+    device_paths: Memo<(NodeId, NodeId, Certainty), Spans>,
+    contacts: Memo<NodeId, Vec<(NodeId, Spans)>>,
+    earshot: Memo<NodeId, Spans>,
+    news: Memo<(NodeId, usize), Vec<Micros>>,
+}
+
+/// For a device whose crew is in doubt: whether something must hold in each of the crews, or in any.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Certainty {
+    Surely,
+    Maybe,
+}
+
+impl<'a> Network<'a> {
+    pub fn new(facts: &'a Facts) -> Self {
+        Self {
+            facts,
+            two_way: Epochs::new(facts, |a, b| facts.faults.two_way(a, b)),
+            any_way: Epochs::new(facts, |a, b| facts.faults.any_way(a, b)),
+            unit_paths: Memo::new(),
+            device_paths: Memo::new(),
+            contacts: Memo::new(),
+            earshot: Memo::new(),
+            news: Memo::new(),
+        }
+    }
+
+    pub fn unit_path(&self, a: NodeId, b: NodeId) -> Rc<Spans> {
+        self.unit_paths.get((a, b), || self.two_way.joined(a, b))
+    }
+
+    pub fn device_path(&self, device: NodeId, placement: &Placement, unit: NodeId, certainty: Certainty) -> Rc<Spans> {
+        let through = |relay| self.facts.faults.two_way(device, relay).and(&self.unit_path(relay, unit));
+        let from = |&crew: &NodeId| {
+            team(&self.facts.setup.tree, crew).fold(Spans::default(), |all, relay| all.or(&through(relay)))
+        };
+        let combine =
+            |all: Spans, one: Spans| if certainty == Certainty::Surely { all.and(&one) } else { all.or(&one) };
+        self.device_paths.get((device, unit, certainty), || {
+            placement.timeline.iter().fold(Spans::default(), |all, (start, end, crews)| {
+                all.or(&crews.iter().map(from).reduce(combine).unwrap_or_default().within(*start, *end))
+            })
+        })
+    }
+
+    /// Each crew that a device may have had a link to, and when anything could cross it.
+    pub fn contacts(&self, device: NodeId, placement: &Placement) -> Rc<Vec<(NodeId, Spans)>> {
+        self.contacts.get(device, || {
+            let mut contacts = Vec::new();
+            for (start, end, crews) in &placement.timeline {
+                for relay in crews.iter().flat_map(|&crew| team(&self.facts.setup.tree, crew)) {
+                    contacts.push((relay, self.facts.faults.any_way(device, relay).within(*start, *end)));
+                }
+            }
+            contacts
+        })
+    }
+
+    /// When a unit could hear any other unit.
+    pub fn in_earshot(&self, unit: NodeId) -> Rc<Spans> {
+        let others = self.facts.setup.tree.units().filter(|&other| other != unit);
+        self.earshot.get(unit, || others.fold(Spans::default(), |all, other| all.or(&self.any_way.joined(unit, other))))
+    }
+
+    /// The latest moment of unit `from` that unit `to` can know of at `at`.
+    pub fn news_of_unit(&self, from: NodeId, to: NodeId, at: Micros) -> Micros {
+        let epoch = self.any_way.starts.partition_point(|&start| start <= at) - 1;
+        let [from_group, to_group] = [from, to].map(|unit| self.any_way.labels[epoch][unit.0 as usize]);
+        if from_group == to_group && to_group != OFF {
+            return at;
+        }
+        self.news.get((to, epoch), || self.any_way.news(to, epoch))[from.0 as usize].min(at)
+    }
+}

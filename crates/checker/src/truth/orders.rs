@@ -1,0 +1,202 @@
+//! Which commands exist, and when each stood.
+
+use echelon_api::{CommandKind, CommandState, EntryType};
+use echelon_incident::NodeId;
+
+use crate::facts::commands::{Id, Issue, Wording};
+use crate::facts::{Call, Facts, Fate, Read, Write};
+use crate::history::Micros;
+use crate::spans::{NEVER, Spans};
+use crate::time::{GRACE, SECOND, Secs};
+
+/// Whether a command stands at the check.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum End {
+    Standing,
+    Gone,
+    /// It expires near the check, so nodes may differ.
+    Either,
+}
+
+pub struct Order<'a> {
+    pub id: Id,
+    pub issue: &'a Issue,
+    pub issuer: NodeId,
+    pub target: NodeId,
+    /// It was issued between these two times.
+    pub sent: Micros,
+    pub done: Micros,
+    /// When its issuer may have lost it with a disk, or [`NEVER`].
+    pub lost: Micros,
+    /// Whether some disk still holds it.
+    pub survives: bool,
+    /// Whether its issuer lost it, and another node kept it.
+    pub rescued: bool,
+    /// The first call that may have cancelled it, or [`NEVER`].
+    pub cancel_sent: Micros,
+    /// The first call that did.
+    pub cancel: Option<Call>,
+    /// It expires no sooner than the first, and every node knows so by the second.
+    pub expiry: (Micros, Micros),
+    pub end: End,
+}
+
+impl Order<'_> {
+    /// It certainly stands until then.
+    pub fn stands_until(&self) -> Micros {
+        self.cancel_sent.min(self.expiry.0)
+    }
+}
+
+/// What clients saw of one id, anywhere.
+#[derive(Debug, Clone, Copy, Default)]
+struct Seen {
+    on_surviving_disk: bool,
+    cancelled_on_surviving_disk: bool,
+    standing_at_the_end: bool,
+}
+
+pub struct Orders<'a> {
+    facts: &'a Facts,
+    /// By id. `None` for an id that belongs to no call.
+    by_id: Vec<Option<Order<'a>>>,
+    /// By node: the commands whose target it is.
+    addressed: Vec<Vec<Id>>,
+}
+
+/// Whether a node's account of a command is what this call asked for.
+pub fn matches(facts: &Facts, write: &Write<Issue>, wording: &Wording) -> bool {
+    let command = &write.value.command;
+    (command.kind, &command.text) == (wording.kind, &wording.text)
+        && (command.to == wording.to || wording.to.is_none() && command.kind != CommandKind::Reassign)
+        && wording.target.as_ref().is_none_or(|target| *target == command.target)
+        && facts.setup.tree.find(&wording.issuer) == Some(write.call.node)
+}
+
+fn sightings(facts: &Facts) -> Vec<Seen> {
+    let mut seen = vec![Seen::default(); facts.commands.names.len()];
+    let mut sight = |id: Id, node: NodeId, at: Micros, cancelled: bool, stands_finally: bool| {
+        let (seen, survives) = (&mut seen[id.0 as usize], facts.faults.of(node).keeps(at));
+        seen.on_surviving_disk |= survives;
+        seen.cancelled_on_surviving_disk |= survives && cancelled;
+        seen.standing_at_the_end |= stands_finally;
+    };
+    for (id, Read { node, at, is_final, .. }, state) in facts.commands.states() {
+        sight(id, node, at, state == CommandState::Cancelled, is_final && state == CommandState::Standing);
+    }
+    for (device, inbox) in facts.setup.tree.nodes().zip(&facts.inboxes) {
+        for entry in &inbox.appearances {
+            sight(entry.id, device, entry.seen, entry.kind == EntryType::Cancelled, false);
+        }
+    }
+    seen
+}
+
+/// The call behind each id, and by when it had happened.
+fn calls_by_id(facts: &Facts) -> Vec<Option<(&Write<Issue>, Micros)>> {
+    let commands = &facts.commands;
+    let mut calls = vec![None; commands.names.len()];
+    for write in &commands.issues {
+        if let Some(id) = write.value.id {
+            calls[id.0 as usize] = Some((write, write.call.done));
+        }
+    }
+    let mut unanswered: Vec<_> = commands.issues.iter().filter(|write| write.call.fate == Fate::Unknown).collect();
+    for (call, name) in calls.iter_mut().zip(&commands.names).filter(|(call, _)| call.is_none()) {
+        let Some((read, wording)) = &name.wording else { continue };
+        let found = unanswered.iter().position(|write| write.call.sent <= read.at && matches(facts, write, wording));
+        *call = found.map(|place| (unanswered.remove(place), read.at));
+    }
+    calls
+}
+
+impl<'a> Orders<'a> {
+    pub fn new(facts: &'a Facts) -> Self {
+        let (seen, tree) = (sightings(facts), &facts.setup.tree);
+        let mut cancels = vec![Vec::new(); seen.len()];
+        for cancel in facts.commands.cancels.iter().filter(|cancel| cancel.call.fate != Fate::Refused) {
+            cancels[cancel.value.0 as usize].push(cancel.call);
+        }
+        let anyone_dead = tree.nodes().fold(Spans::default(), |all, node| all.or(&facts.faults.of(node).dead));
+        let mut orders = Self { facts, by_id: Vec::new(), addressed: vec![Vec::new(); tree.node_count() as usize] };
+        for (index, call) in calls_by_id(facts).into_iter().enumerate() {
+            let order =
+                call.map(|call| order(facts, Id(index as u32), call, seen[index], &cancels[index], &anyone_dead));
+            if let Some(order) = &order {
+                orders.addressed[order.target.0 as usize].push(order.id);
+            }
+            orders.by_id.push(order);
+        }
+        orders
+    }
+
+    pub fn get(&self, id: Id) -> Option<&Order<'a>> {
+        self.by_id[id.0 as usize].as_ref()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Order<'a>> {
+        self.by_id.iter().flatten()
+    }
+
+    pub fn addressed_to(&self, node: NodeId) -> impl Iterator<Item = &Order<'a>> {
+        self.addressed[node.0 as usize].iter().filter_map(|&id| self.get(id))
+    }
+
+    pub fn describe(&self, order: &Order) -> String {
+        let (id, command) = (self.facts.commands.name(order.id), &order.issue.command);
+        let (issuer, sent) = (self.facts.setup.tree.name(order.issuer), Secs(order.sent));
+        format!("command {id} ({:?} from {issuer} to {}, issued at {sent})", command.kind, command.target)
+    }
+}
+
+fn order<'a>(
+    facts: &Facts,
+    id: Id,
+    (write, done): (&'a Write<Issue>, Micros),
+    seen: Seen,
+    cancels: &[Call],
+    anyone_dead: &Spans,
+) -> Order<'a> {
+    let (Call { node: issuer, sent, fate, .. }, issue) = (write.call, &write.value);
+    let faults = facts.faults.of(issuer);
+    let lost = faults.lost_at(faults.over_by(sent, done));
+    let kept_by_issuer = fate == Fate::Saved && lost == NEVER;
+    let survives = kept_by_issuer || seen.on_surviving_disk;
+
+    // A node can't know how long it was off, so time may stand still for a command while all who hold it are dead.
+    let expiry = |dead: &Spans| {
+        issue.command.expires_s.map_or((NEVER, NEVER), |seconds| {
+            let (life, stood_still) = (Micros::from(seconds) * SECOND, dead.within(sent, facts.now).total());
+            (sent + life, done + life + stood_still + GRACE)
+        })
+    };
+    let (expires, expired) = expiry(if kept_by_issuer { &faults.dead } else { anyone_dead });
+
+    let saved = || cancels.iter().filter(|call| call.fate == Fate::Saved);
+    let cancel_survives =
+        seen.cancelled_on_surviving_disk || saved().any(|call| facts.faults.of(call.node).keeps(call.done));
+    // A cancellation that may be lost, or never happened, is settled by what the nodes end up with.
+    let cancelled = !cancels.is_empty() && (cancel_survives || !seen.standing_at_the_end);
+    let end = if !survives || cancelled || expired < facts.check {
+        End::Gone
+    } else if expires <= facts.now + GRACE {
+        End::Either
+    } else {
+        End::Standing
+    };
+    Order {
+        id,
+        issue,
+        issuer,
+        target: issue.target,
+        sent,
+        done,
+        lost,
+        survives,
+        rescued: survives && lost != NEVER,
+        cancel_sent: cancels.first().map_or(NEVER, |call| call.sent),
+        cancel: saved().next().copied(),
+        expiry: (expires, expiry(anyone_dead).1),
+        end,
+    }
+}

@@ -1,0 +1,175 @@
+use echelon_api::{Member, NodeState, Reply, Request};
+use echelon_checker::Promise::*;
+use echelon_checker::history::{Disk, Entry, Phase};
+
+use crate::model::{CHECK, HIDDEN, MOVER, read, s};
+use crate::{EVERY_NODE, History, alter};
+
+#[test]
+fn a_device_listed_twice() {
+    let mut history = History::new();
+    let in_old_crew = |member: &Member| Member { crew: "d2-s1-c1".into(), ..member.clone() };
+    alter!(history, "ic", ..s(100), Roster(roster) => {
+        roster.members.extend(roster.members.iter().find(|member| member.device == MOVER).map(in_old_crew))
+    });
+    history.breaks(&[CountedOnce], "listed d2-s1-c1-u2 twice");
+}
+
+#[test]
+fn a_device_counted_twice() {
+    let mut history = History::new();
+    alter!(history, "d2", ..s(100), Summary(summary) => summary.devices += 1);
+    history.breaks(&[CountedOnce], "counted 9 devices");
+}
+
+#[test]
+fn a_movers_events_counted_twice() {
+    let mut history = History::new();
+    alter!(history, "d2", ..s(100), Summary(summary) => summary.events += 13);
+    history.breaks(&[CountedOnce], "had been sent");
+}
+
+#[test]
+fn a_mover_kept_in_its_old_crew() {
+    let mut history = History::new();
+    alter!(history, "ic", s(180)..s(190), Roster(roster) => {
+        roster.members.iter_mut().find(|member| member.device == MOVER).unwrap().crew = "d2-s1-c1".into()
+    });
+    history.breaks(&[CountedOnce], "not where it was");
+}
+
+#[test]
+fn a_silent_device_shown_as_present() {
+    let mut history = History::new();
+    alter!(history, "ic", s(180)..s(190), Roster(roster) => roster.members[0].present = true);
+    history.breaks(&[CountedOnce], "after 60 s without a path");
+}
+
+#[test]
+fn a_reachable_device_shown_as_not_present() {
+    let mut history = History::new();
+    alter!(history, "ic", ..s(100), Roster(roster) => roster.members[0].present = false);
+    history.breaks(&[CountedOnce], "after 60 s with a path");
+}
+
+#[test]
+fn a_silent_device_dropped_from_the_roster() {
+    let mut history = History::new();
+    alter!(history, "ic", s(180)..s(190), Roster(roster) => roster.members.retain(|member| member.device != HIDDEN));
+    history.breaks(&[CountedOnce], "left out d1-s1-c1-u1");
+}
+
+#[test]
+fn a_wrong_sum_on_which_all_agree() {
+    let mut history = History::new();
+    alter!(history, EVERY_NODE, CHECK.., Summary(summary) => summary.readings.get_mut("wind_kph").unwrap().sum += 0.1);
+    history.breaks(&[Exact], "wind_kph");
+}
+
+#[test]
+fn a_wrong_tally_of_events() {
+    let mut history = History::new();
+    alter!(history, HIDDEN, CHECK.., Summary(summary) => summary.events -= 1);
+    history.breaks(&[Exact], "events, where");
+}
+
+#[test]
+fn a_roster_with_old_capabilities() {
+    let mut history = History::new();
+    alter!(history, "d1", CHECK.., Roster(roster) => roster.members[0].capabilities.clear());
+    history.breaks(&[Converged], "where the truth is d1-s1-c1-u1 in d1-s1-c1, present, with {\"pump_lpm\": 15}");
+}
+
+#[test]
+fn digests_that_differ() {
+    let mut history = History::new();
+    alter!(history, HIDDEN, CHECK.., Summary(summary) => summary.commands_digest.push('x'));
+    history.breaks(&[Converged], "commands digest");
+}
+
+#[test]
+fn a_digest_that_covers_nothing() {
+    let mut history = History::new();
+    alter!(history, EVERY_NODE, CHECK.., Summary(summary) => summary.commands_digest.clear());
+    history.breaks(&[Converged], "which differs");
+}
+
+#[test]
+fn a_position_that_looks_too_fresh() {
+    let mut history = History::new();
+    alter!(history, "ic", ..s(100), Positions(positions) => *positions.features[0].properties.age_ms.as_mut().unwrap() -= 10);
+    history.breaks(&[TrueAge], "dates from 90.155 s");
+}
+
+#[test]
+fn a_summary_that_looks_too_fresh() {
+    let mut history = History::new();
+    alter!(history, "ic", s(180)..s(190), Summary(summary) => summary.age_ms = Some(500));
+    history.breaks(&[TrueAge], "no news of it after 100.000 s");
+}
+
+#[test]
+fn a_summary_older_than_it_says() {
+    let mut history = History::new();
+    alter!(history, "ic", s(203)..s(204), Summary(summary) => if summary.unit == "d2" { summary.events -= 1 });
+    history.breaks(&[TrueAge], "the unit itself had");
+}
+
+#[test]
+fn a_silence_that_looks_too_short() {
+    let mut history = History::new();
+    alter!(history, "ic", s(180)..s(190), Summary(summary) => summary.oldest_ms = Some(500));
+    history.breaks(&[TrueAge], "no news of d1-s1-c1-u1");
+}
+
+#[test]
+fn a_position_still_rounded_at_the_check() {
+    let mut history = History::new();
+    alter!(history, "ic", CHECK.., Positions(positions) => positions.features[0].geometry.coordinates[1] += 0.00002);
+    history.breaks(&[Telemetry], "but the newest is");
+}
+
+#[test]
+fn a_node_still_catching_up_at_the_check() {
+    let mut history = History::new();
+    alter!(history, "d1", CHECK.., Status(status) => status.state = NodeState::CatchingUp);
+    history.breaks(&[CaughtUp], "still catching up");
+}
+
+#[test]
+fn a_node_ready_on_an_empty_disk_with_no_one_in_reach() {
+    let mut history = History::new();
+    let status =
+        history.replies("d1-s1", CHECK..).into_iter().find(|reply| matches!(reply, Reply::Status(_))).unwrap().clone();
+    history.restart("d1-s1", s(110), s(112), Disk::Empty);
+    history.add([read(s(113), "d1-s1", Request::Status, status)]);
+    history.passes();
+    for crew in ["d1-s1-c1", "d1-s1-c2"] {
+        history.restart(crew, s(111), s(114), Disk::Kept);
+    }
+    history.breaks(&[CaughtUp], "no one in reach");
+}
+
+#[test]
+fn a_list_given_as_current_before_the_commands_are_back() {
+    let mut history = History::new();
+    history.restart("d2-s1", s(120), s(121), Disk::Empty);
+    let empty = echelon_api::Commands { commands: Vec::new(), stale: false };
+    history.add([read(s(122), "d2-s1", Request::Commands(Default::default()), Reply::Commands(empty))]);
+    history.breaks(&[CaughtUp], "as current without command o1");
+}
+
+#[test]
+fn a_node_that_does_not_answer_at_the_check() {
+    let mut history = History::new();
+    history.0.retain(|record| !matches!(&record.entry, Entry::Read { node, .. } if node == "d1-s2"));
+    history.breaks(&[Converged], "d1-s2 did not give its status, roster, positions, summary, commands, events");
+}
+
+#[test]
+fn a_history_that_stops_early() {
+    let mut history = History::new();
+    let check = history.0.iter().position(|record| record.entry == Entry::Phase(Phase::Check)).unwrap();
+    history.0.truncate(check);
+    history.breaks(&[Converged], "ends before the check");
+}

@@ -1,0 +1,161 @@
+//! The checker accepts what the promises allow, and rejects each way of breaking them.
+
+mod allowed;
+mod broken_commands;
+mod broken_events;
+mod broken_pictures;
+mod files;
+mod measures;
+mod model;
+
+use std::ops::RangeBounds;
+
+use echelon_api::{Event, EventClass, Extremes, InboxEntry, Reply, Request, RollCall};
+use echelon_checker::history::{Disk, Entry, Micros, Outcome, Record};
+use echelon_checker::{Checker, Promise, Report};
+
+/// The model's history, to be altered.
+struct History(Vec<Record>);
+
+/// Runs `$body` on each reply of one kind that a node gave within some times, of which there must be one.
+macro_rules! alter {
+    ($history:ident, $node:expr, $times:expr, $kind:ident($reply:ident) => $body:expr) => {
+        let mut replies = $history.replies($node, $times);
+        replies.retain(|reply| matches!(reply, echelon_api::Reply::$kind(_)));
+        assert!(!replies.is_empty(), "nothing to alter");
+        for reply in replies {
+            if let echelon_api::Reply::$kind($reply) = reply {
+                $body;
+            }
+        }
+    };
+}
+pub(crate) use alter;
+
+/// In place of a node's name.
+const EVERY_NODE: &str = "";
+
+impl History {
+    fn new() -> Self {
+        Self(model::story())
+    }
+
+    fn add(&mut self, records: impl IntoIterator<Item = Record>) {
+        self.0.extend(records);
+        self.0.sort_by_key(|record| record.at_us);
+    }
+
+    fn note(&mut self, at_us: Micros, entry: Entry) {
+        self.add([Record { at_us, entry }]);
+    }
+
+    fn restart(&mut self, node: &str, killed: Micros, started: Micros, disk: Disk) {
+        self.note(killed, Entry::Killed { node: node.into() });
+        self.note(started, Entry::Started { node: node.into(), disk });
+    }
+
+    fn replies(&mut self, name: &str, times: impl RangeBounds<Micros>) -> Vec<&mut Reply> {
+        let entries = self.0.iter_mut().filter(|record| times.contains(&record.at_us)).map(|record| &mut record.entry);
+        let replies = entries.filter_map(|entry| match entry {
+            Entry::Read { node, outcome: Outcome::Reply(reply), .. } if node == name || name == EVERY_NODE => {
+                Some(reply)
+            }
+            _ => None,
+        });
+        replies.collect()
+    }
+
+    /// The request and outcome of the write sent at `at`.
+    fn write_at(&mut self, at: Micros) -> (&mut Request, &mut Outcome) {
+        let (mut request, mut outcome) = (None, None);
+        for record in &mut self.0 {
+            match &mut record.entry {
+                Entry::Call { id, request: found, .. } if *id == at => request = Some(found),
+                Entry::Return { id, outcome: found } if *id == at => outcome = Some(found),
+                _ => {}
+            }
+        }
+        request.zip(outcome).unwrap()
+    }
+
+    /// Replaces all that a device's inbox showed: each entry comes at its time, and all again at the check.
+    fn set_inbox(&mut self, device: &str, entries: &[(Micros, InboxEntry)]) {
+        self.0.retain(
+            |record| !matches!(&record.entry, Entry::Read { node, request: Request::Inbox(_), .. } if node == device),
+        );
+        self.add(entries.iter().map(|(at, entry)| model::inbox_page(*at, device, false, vec![entry.clone()])));
+        let all = entries.iter().map(|(_, entry)| entry.clone()).collect();
+        self.add([model::inbox_page(model::CHECK + model::s(1), device, true, all)]);
+    }
+
+    /// What a device's inbox showed before the check.
+    fn inbox(&self, device: &str) -> Vec<(Micros, InboxEntry)> {
+        let entries =
+            self.0.iter().filter(|record| record.at_us < model::CHECK).filter_map(|record| match &record.entry {
+                Entry::Read { node, outcome: Outcome::Reply(Reply::Inbox(page)), .. } if node == device => {
+                    Some((record.at_us, page.entries[0].clone()))
+                }
+                _ => None,
+            });
+        entries.collect()
+    }
+
+    fn checker(&self) -> Checker {
+        let mut checker = Checker::new(&self.0[0]).unwrap();
+        self.0[1..].iter().for_each(|record| checker.feed(record).unwrap());
+        checker
+    }
+
+    fn report(&self) -> Report {
+        self.checker().finish()
+    }
+
+    #[track_caller]
+    fn passes(&self) {
+        let report = self.report();
+        assert!(report.ok, "{report}");
+    }
+
+    /// Exactly these promises are broken, and an example of the first says `words`.
+    #[track_caller]
+    fn breaks(&self, promises: &[Promise], words: &str) {
+        let report = self.report();
+        let is_as_expected =
+            Promise::ALL.iter().all(|promise| (report.promises[promise].violations > 0) == promises.contains(promise));
+        assert!(!report.ok && is_as_expected, "{report}");
+        assert!(report.promises[&promises[0]].examples.iter().any(|example| example.contains(words)), "{report}");
+    }
+}
+
+/// Folds some of a device's telemetry into one entry.
+fn coarsen(events: &mut Vec<Event>, origin: &str, first: u64, last: u64) {
+    let is_folded = |event: &mut Event| {
+        event.origin == origin && event.class == EventClass::Telemetry && (first..=last).contains(&event.last)
+    };
+    let folded: Vec<_> = events.extract_if(.., is_folded).collect();
+    let winds = || folded.iter().map(|event| event.readings["wind_kph"]);
+    let extremes =
+        [("wind_kph".to_owned(), Extremes { min: winds().fold(f64::MAX, f64::min), max: winds().fold(0.0, f64::max) })];
+    events.extend(folded.last().map(|newest| Event {
+        first,
+        whole: false,
+        extremes: extremes.into(),
+        ..newest.clone()
+    }));
+}
+
+/// Moves a device from those who applied a command to those who are pending.
+fn unconfirm(roll: &mut RollCall, id: &str, device: &str) {
+    let names = roll.applied_names.as_mut().unwrap();
+    if let Some(place) = names.iter().position(|name| roll.command.id == id && name == device) {
+        roll.pending.push(names.remove(place));
+        roll.applied -= 1;
+    }
+}
+
+#[test]
+fn the_ideal_history_keeps_every_promise_and_each_is_checked() {
+    let report = History::new().report();
+    assert!(report.ok, "{report}");
+    assert!(Promise::ALL.iter().all(|promise| report.promises[promise].checked > 0), "{report}");
+}

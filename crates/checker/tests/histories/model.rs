@@ -1,0 +1,366 @@
+//! An ideal incident of 16 devices, in which everything crosses in 300 ms. It plays one story and writes its history.
+//!
+//! | s | what happens |
+//! | --- | --- |
+//! | 20, 40, 150 | `ic` issues `o1`, `o2` and `o4` to everyone |
+//! | 25 | `WITNESS` accepts `o1` |
+//! | 30, 120 | critical events on `WITNESS` and on `HIDDEN` |
+//! | 50, 55 | `ic` issues `o3` to `d2`, and cancels it |
+//! | 70 | `MOVER` joins `d2-s2-c1` |
+//! | 100 to 200 | `d1-s1` is behind a ridge |
+//! | 260, 320 | the heal and the check |
+
+use std::collections::BTreeMap;
+
+use echelon_api::*;
+use echelon_checker::history::{Entry, Header, LinkConditions, Micros, Outcome, Phase, Record};
+use echelon_incident::{Catalogue, NodeId, Tier, Tree};
+
+pub const WITNESS: &str = "d2-s1-c1-u1";
+pub const MOVER: &str = "d2-s1-c1-u2";
+pub const HIDDEN: &str = "d1-s1-c1-u1";
+pub const CHECK: Micros = s(320);
+const NEW_CREW: &str = "d2-s2-c1";
+const RIDGE: std::ops::Range<Micros> = s(100)..s(200);
+const CROSSING: Micros = 300_000;
+const SAVING: Micros = 5_000;
+
+pub const fn s(seconds: u64) -> Micros {
+    seconds * 1_000_000
+}
+
+pub fn read(at: Micros, node: &str, request: Request, reply: Reply) -> Record {
+    let entry = Entry::Read { node: node.into(), sent_us: at - 1000, request, outcome: Outcome::Reply(reply) };
+    Record { at_us: at, entry }
+}
+
+pub fn write(at: Micros, node: &str, request: Request, outcome: Outcome) -> [Record; 2] {
+    let label = matches!(request, Request::Issue { .. }).then(|| "orders".to_owned());
+    [
+        Record { at_us: at, entry: Entry::Call { id: at, node: node.into(), due_us: at, label, request } },
+        Record { at_us: at + SAVING, entry: Entry::Return { id: at, outcome } },
+    ]
+}
+
+pub fn entry(entry_type: EntryType, id: &str) -> InboxEntry {
+    InboxEntry {
+        entry_type,
+        id: id.into(),
+        issuer: "ic".into(),
+        kind: CommandKind::Evacuate,
+        text: format!("text of {id}"),
+        to: None,
+    }
+}
+
+pub fn inbox_page(at: Micros, device: &str, from_start: bool, entries: Vec<InboxEntry>) -> Record {
+    let query = CursorQuery { after: (!from_start).then(String::new), wait: None };
+    read(at, device, Request::Inbox(query), Reply::Inbox(Inbox { entries, next: String::new() }))
+}
+
+pub fn events_page(at: Micros, node: &str, query: EventsQuery, events: Vec<Event>) -> Record {
+    read(at, node, Request::Events(query), Reply::Events(Events { events, next: String::new(), more: false }))
+}
+
+struct Model {
+    tree: Tree,
+    records: Vec<Record>,
+    /// By device, with the time of each call.
+    events: BTreeMap<NodeId, Vec<(Micros, Event)>>,
+    inboxes: BTreeMap<NodeId, Vec<InboxEntry>>,
+    standing: Vec<Command>,
+}
+
+pub fn story() -> Vec<Record> {
+    let shape = "2x2x2x2".parse().unwrap();
+    let (link, catalogue) = (LinkConditions::default(), Catalogue::default());
+    let header = Header { shape, neighbours: true, link, catalogue, telemetry_cap_kib: 1024, seed: 1 };
+    let (events, inboxes) = (BTreeMap::new(), BTreeMap::new());
+    let mut model = Model { tree: Tree::from_shape(shape), records: Vec::new(), events, inboxes, standing: Vec::new() };
+    model.note(0, Entry::Header(header));
+    for (at, phase) in [(s(2), Phase::Load), (s(260), Phase::Heal), (CHECK, Phase::Check)] {
+        model.note(at, Entry::Phase(phase));
+    }
+    model.ridge();
+    model.load();
+    model.orders();
+    for at in [s(93), s(183), s(203)] {
+        model.sample(at);
+    }
+    model.tree.nodes().for_each(|node| model.final_reads(node));
+    model.records.sort_by_key(|record| record.at_us);
+    model.records
+}
+
+impl Model {
+    fn note(&mut self, at_us: Micros, entry: Entry) {
+        self.records.push(Record { at_us, entry });
+    }
+
+    fn write(&mut self, at: Micros, node: &str, request: Request, reply: Reply) {
+        self.records.extend(write(at, node, request, Outcome::Reply(reply)));
+    }
+
+    fn id(&self, name: &str) -> NodeId {
+        self.tree.find(name).unwrap()
+    }
+
+    fn crew(&self, device: NodeId, at: Micros) -> NodeId {
+        if device == self.id(MOVER) && at > s(70) { self.id(NEW_CREW) } else { self.tree.parent(device).unwrap() }
+    }
+
+    fn members(&self, node: NodeId, at: Micros) -> Vec<NodeId> {
+        let devices = self.tree.below(NodeId::IC, Tier::Device);
+        devices.filter(|&device| device == node || self.tree.contains(node, self.crew(device, at))).collect()
+    }
+
+    fn is_hidden(&self, node: NodeId, at: Micros) -> bool {
+        RIDGE.contains(&at) && self.tree.contains(self.id("d1-s1"), node)
+    }
+
+    /// When something that leaves a device or `ic` at `at` comes to the other.
+    fn arrival(&self, device: NodeId, at: Micros) -> Micros {
+        CROSSING + if self.is_hidden(device, at) { RIDGE.end } else { at }
+    }
+
+    fn ridge(&mut self) {
+        let (inside, outside): (Vec<_>, Vec<_>) =
+            self.tree.units().partition(|&unit| self.is_hidden(unit, RIDGE.start));
+        for (at, up) in [(RIDGE.start, false), (RIDGE.end, true)] {
+            for (&a, &b) in inside.iter().flat_map(|a| outside.iter().flat_map(move |b| [(a, b), (b, a)])) {
+                self.note(at, Entry::Link { from: self.tree.name(a), to: self.tree.name(b), up });
+            }
+        }
+    }
+
+    fn capabilities(device: NodeId) -> Capabilities {
+        [("pump_lpm".to_owned(), i64::from(device.0))].into()
+    }
+
+    fn load(&mut self) {
+        for device in self.members(NodeId::IC, 0) {
+            let (set, offset) = (Self::capabilities(device), u64::from(device.0) * 10_000);
+            self.write(
+                s(1) + offset,
+                &self.tree.name(device),
+                Request::SetCapabilities(set.clone()),
+                Reply::Capabilities(set),
+            );
+            for tick in 1..=50 {
+                self.emit(s(tick * 5) + offset, device, EventClass::Telemetry, tick);
+            }
+        }
+        for (at, name) in [(s(30), WITNESS), (s(120), HIDDEN)] {
+            let event = self.emit(at, self.id(name), EventClass::Critical, 1);
+            let query =
+                EventsQuery { class: Some(EventClass::Critical), after: Some(String::new()), ..EventsQuery::default() };
+            self.records.push(events_page(self.arrival(self.id(name), at), "ic", query, vec![event]));
+        }
+        let placement = Placement { crew: NEW_CREW.into() };
+        self.write(s(70), MOVER, Request::Place(placement.clone()), Reply::Placed(placement));
+    }
+
+    fn emit(&mut self, at: Micros, device: NodeId, class: EventClass, number: u64) -> Event {
+        let (origin, log) = (self.tree.name(device), format!("{class:?}"));
+        let (position, readings, text) = match class {
+            EventClass::Critical => (None, Readings::new(), Some("mayday".to_owned())),
+            EventClass::Telemetry => {
+                let position = Position { lat: 40.0 + number as f64 * 0.001, lon: f64::from(device.0) };
+                (
+                    Some(position),
+                    [("wind_kph".to_owned(), ((number * 7 + u64::from(device.0)) % 30) as f64)].into(),
+                    None,
+                )
+            }
+        };
+        let event = NewEvent { class, position, readings: readings.clone(), kind: None, text: text.clone() };
+        let id = format!("{origin}/{log}/{number}");
+        let emitted = Emitted { id: id.clone(), log: log.clone(), number };
+        self.write(at, &origin, Request::Emit { event, key: None }, Reply::Emitted(emitted));
+        let (first, last, extremes) = (number, number, BTreeMap::new());
+        let event = Event {
+            id,
+            origin,
+            class,
+            log,
+            first,
+            last,
+            whole: true,
+            age_ms: None,
+            position,
+            readings,
+            extremes,
+            kind: None,
+            text,
+        };
+        self.events.entry(device).or_default().push((at, event.clone()));
+        event
+    }
+
+    fn orders(&mut self) {
+        self.issue(s(20), "o1", "ic");
+        let request = Request::Answer { id: "o1".into(), answer: NewAnswer { reply: Answer::Accepted }, key: None };
+        self.write(s(25), WITNESS, request, Reply::Answered(Answered { id: "o1".into(), reply: Answer::Accepted }));
+        self.issue(s(40), "o2", "ic");
+        self.issue(s(50), "o3", "d2");
+        let cancelled = Command { state: CommandState::Cancelled, ..self.standing.pop().unwrap() };
+        self.write(s(55), "ic", Request::Cancel { id: "o3".into(), key: None }, Reply::Cancelled(cancelled));
+        self.deliver(s(55), "d2", &entry(EntryType::Cancelled, "o3"));
+        self.issue(s(150), "o4", "ic");
+    }
+
+    fn issue(&mut self, at: Micros, id: &str, target: &str) {
+        let applied = entry(EntryType::Applied, id);
+        let InboxEntry { id, issuer, kind, text, .. } = applied.clone();
+        let command = NewCommand { kind, target: target.into(), text: text.clone(), to: None, expires_s: Some(3600) };
+        self.write(
+            at,
+            "ic",
+            Request::Issue { command, key: None },
+            Reply::Issued(Issued { id: id.clone(), issuer: issuer.clone() }),
+        );
+        self.deliver(at, target, &applied);
+        let command =
+            Command { id, issuer, kind, target: target.into(), text, to: None, state: CommandState::Standing };
+        for polled in [at + CROSSING / 2, at + 2 * CROSSING, RIDGE.end + 2 * CROSSING, CHECK + s(1)] {
+            if polled < at + s(1) || target == "ic" {
+                self.roll_call(polled, at, &command);
+            }
+        }
+        self.standing.push(command);
+    }
+
+    fn deliver(&mut self, at: Micros, target: &str, entry: &InboxEntry) {
+        for device in self.members(self.id(target), at) {
+            self.records.push(inbox_page(
+                self.arrival(device, at),
+                &self.tree.name(device),
+                false,
+                vec![entry.clone()],
+            ));
+            self.inboxes.entry(device).or_default().push(entry.clone());
+        }
+    }
+
+    fn roll_call(&mut self, at: Micros, issued: Micros, command: &Command) {
+        let targets = self.members(self.id(&command.target), at);
+        let names = |applied| -> Vec<_> {
+            let devices = targets.iter().filter(|&&device| (self.arrival(device, issued) < at) == applied);
+            devices.map(|&device| self.tree.name(device)).collect()
+        };
+        let accepted = Vec::from_iter((command.id == "o1" && at > s(26)).then(|| WITNESS.to_owned()));
+        let roll = RollCall {
+            command: command.clone(),
+            targets: targets.len() as u64,
+            applied: names(true).len() as u64,
+            accepted: accepted.len() as u64,
+            unable: Vec::new(),
+            pending: names(false),
+            left: Vec::new(),
+            applied_names: Some(names(true)),
+            accepted_names: Some(accepted),
+            next: String::new(),
+            stale: false,
+        };
+        let request = Request::RollCall { id: command.id.clone(), query: RollCallQuery::default() };
+        self.records.push(read(at, "ic", request, Reply::RollCall(roll)));
+    }
+
+    /// What a node outside the ridge has of a device.
+    fn known(&self, device: NodeId, at: Micros) -> impl Iterator<Item = &(Micros, Event)> {
+        self.events[&device].iter().filter(move |(sent, _)| self.arrival(device, *sent) < at)
+    }
+
+    fn latest(&self, device: NodeId, at: Micros) -> &(Micros, Event) {
+        self.known(device, at).filter(|(_, event)| event.position.is_some()).last().unwrap()
+    }
+
+    fn roster(&self, unit: NodeId, at: Micros) -> Roster {
+        let member = |device| Member {
+            device: self.tree.name(device),
+            crew: self.tree.name(self.crew(device, at)),
+            present: !self.is_hidden(device, at),
+            capabilities: Self::capabilities(device),
+        };
+        let devices = self.members(unit, at);
+        let digest = devices.iter().map(|device| 1u64 << device.0).sum::<u64>().to_string();
+        Roster { unit: self.tree.name(unit), digest, members: devices.into_iter().map(member).collect(), stale: false }
+    }
+
+    fn positions(&self, node: NodeId, at: Micros) -> Positions {
+        let feature = |device| {
+            let (sent, event) = self.latest(device, at);
+            let Position { lat, lon } = event.position.unwrap();
+            let properties = Sighting {
+                device: event.origin.clone(),
+                age_ms: Some((at - sent) / 1000),
+                readings: event.readings.clone(),
+            };
+            Feature { geometry: Point { coordinates: [lon, lat] }, properties }
+        };
+        Positions { features: self.members(node, at).into_iter().map(feature).collect(), stale: false }
+    }
+
+    fn summary(&self, unit: NodeId, at: Micros) -> Summary {
+        let (roster, devices) = (self.roster(unit, at), self.members(unit, at));
+        let winds = || devices.iter().map(|&device| self.latest(device, at).1.readings["wind_kph"]);
+        let (min, max) = (winds().fold(f64::MAX, f64::min), winds().fold(0.0, f64::max));
+        let wind = ReadingSummary { count: devices.len() as u64, sum: winds().sum(), min, max };
+        let present = roster.members.iter().filter(|member| member.present).count();
+        let unheard_ms = if present < devices.len() { (at - RIDGE.start) / 1000 } else { 0 };
+        let inside = self.standing.iter().filter(|command| self.tree.contains(unit, self.id(&command.target)));
+        Summary {
+            unit: roster.unit,
+            age_ms: Some(if self.is_hidden(unit, at) { unheard_ms } else { 0 }),
+            oldest_ms: Some(unheard_ms),
+            devices: devices.len() as u64,
+            present: present as u64,
+            capabilities: [("pump_lpm".to_owned(), devices.iter().map(|device| i64::from(device.0)).sum())].into(),
+            events: devices.iter().map(|&device| self.known(device, at).count() as u64).sum(),
+            readings: [("wind_kph".to_owned(), wind)].into(),
+            roster_digest: roster.digest,
+            commands_digest: inside.count().to_string(),
+            stale: false,
+        }
+    }
+
+    fn picture(&mut self, node: NodeId, unit: NodeId, at: Micros) {
+        let (name, query) = (self.tree.name(node), UnitQuery::default);
+        self.records.push(read(at, &name, Request::Roster(query()), Reply::Roster(self.roster(unit, at))));
+        self.records.push(read(at, &name, Request::Positions(query()), Reply::Positions(self.positions(node, at))));
+        self.tree.lineage(unit).collect::<Vec<_>>().into_iter().for_each(|above| self.read_summary(node, above, at));
+    }
+
+    fn read_summary(&mut self, node: NodeId, unit: NodeId, at: Micros) {
+        let request = Request::Summary(UnitQuery { unit: Some(self.tree.name(unit)), stale: None });
+        self.records.push(read(at, &self.tree.name(node), request, Reply::Summary(self.summary(unit, at))));
+    }
+
+    fn sample(&mut self, at: Micros) {
+        self.picture(NodeId::IC, NodeId::IC, at);
+        self.read_summary(NodeId::IC, self.id("d1-s1"), at);
+        self.read_summary(self.id("d2"), self.id("d2"), at - CROSSING);
+        self.read_summary(NodeId::IC, self.id("d2"), at);
+    }
+
+    fn final_reads(&mut self, node: NodeId) {
+        let (at, name, tier) = (CHECK + s(1), self.tree.name(node), self.tree.tier(node));
+        let parent = if tier == Tier::Device { Some(self.crew(node, at)) } else { self.tree.parent(node) };
+        self.picture(node, parent.filter(|_| tier == Tier::Device).unwrap_or(node), at);
+        let status = Status {
+            node: name.clone(),
+            tier: tier.name().into(),
+            parent: parent.map(|parent| self.tree.name(parent)),
+            state: NodeState::Ready,
+            links: Vec::new(),
+            counters: BTreeMap::new(),
+        };
+        self.records.push(read(at, &name, Request::Status, Reply::Status(status)));
+        let commands = Commands { commands: self.standing.clone(), stale: false };
+        self.records.push(read(at, &name, Request::Commands(CommandsQuery::default()), Reply::Commands(commands)));
+        let held = self.members(node, at).into_iter().flat_map(|device| &self.events[&device]);
+        let events = held.map(|(sent, event)| Event { age_ms: Some((at - sent) / 1000), ..event.clone() }).collect();
+        self.records.push(events_page(at, &name, EventsQuery::default(), events));
+        self.records.extend(self.inboxes.get(&node).map(|entries| inbox_page(at, &name, true, entries.clone())));
+    }
+}
