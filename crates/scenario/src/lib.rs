@@ -1,6 +1,6 @@
 //! Scenario files, their load, and the clients that play them.
 //!
-//! A [`Scenario`] says what happens. A [`Conductor`] plays it, with no IO or clock of its own: it tells a driver what
+//! A [`Scenario`] says what happens. A [`Conductor`] plays it, with no sockets or clock of its own: it tells a driver what
 //! to do to the nodes and links, and writes what comes back into a history for the checker.
 
 mod args;

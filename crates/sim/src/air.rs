@@ -1,6 +1,6 @@
 //! The radio links of one shard. Both directions of a link are in one place, as they may share its air time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use echelon_incident::NodeId;
 use echelon_radio::{Arrival, Direction, Link};
@@ -32,31 +32,34 @@ struct Channel {
 pub(crate) struct Air {
     seed: u64,
     channels: BTreeMap<(NodeId, NodeId), Channel>,
-    /// For the present window, in time order.
-    pub(crate) changes: Vec<(Micros, LinkEnds, Option<LinkState>)>,
-    /// For the present window, in any order.
+    /// In time order.
+    pub(crate) changes: VecDeque<(Micros, LinkEnds, Option<LinkState>)>,
+    /// In the last window, in any order.
     pub(crate) sent: Vec<Packet>,
     pub(crate) arrivals: Vec<Packet>,
 }
 
 impl Air {
     pub(crate) fn new(seed: u64) -> Self {
-        Self { seed, channels: BTreeMap::new(), changes: Vec::new(), sent: Vec::new(), arrivals: Vec::new() }
+        Self { seed, channels: BTreeMap::new(), changes: VecDeque::new(), sent: Vec::new(), arrivals: Vec::new() }
     }
 
-    /// Turns the window's `sent` into `arrivals`.
-    pub(crate) fn carry(&mut self) {
+    /// Turns `sent` into `arrivals`, and makes the changes up to `now`, the end of the last window.
+    pub(crate) fn carry(&mut self, now: Micros) {
         let mut sent = std::mem::take(&mut self.sent);
         sent.sort_by_key(|packet| packet.at);
-        let mut changes = std::mem::take(&mut self.changes).into_iter().peekable();
         for packet in sent.drain(..) {
-            while let Some((_, ends, state)) = changes.next_if(|&(at, ..)| at <= packet.at) {
-                self.change(ends, state);
-            }
+            self.change_until(packet.at);
             self.send(packet);
         }
-        changes.for_each(|(_, ends, state)| self.change(ends, state));
+        self.change_until(now);
         self.sent = sent;
+    }
+
+    fn change_until(&mut self, until: Micros) {
+        while let Some((_, ends, state)) = self.changes.pop_front_if(|&mut (at, ..)| at <= until) {
+            self.change(ends, state);
+        }
     }
 
     fn change(&mut self, LinkEnds { lower, upper }: LinkEnds, state: Option<LinkState>) {

@@ -57,7 +57,10 @@ fn play(scenario: &Scenario, tree: Tree, options: &Options) -> Result<Report, Er
                 }
             }
         }
-        world.step(end)?;
+        if let Err(failure) = world.step(end) {
+            conductor.abandon()?;
+            return Err(failure);
+        }
         for (at, id, outcome) in world.take_outcomes() {
             conductor.handle_outcome(at, id, outcome);
         }

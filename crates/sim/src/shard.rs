@@ -64,22 +64,38 @@ pub(crate) struct Shard {
     /// The first. It ends the run.
     pub(crate) failure: Option<Error>,
     agenda: Agenda,
+    /// Events from outside, which the shard's own thread puts on the agenda.
+    inbound: Vec<(Micros, usize, Event)>,
+    next_event: Micros,
 }
 
 impl Shard {
     pub(crate) fn new(stations: Vec<Station>, seed: u64) -> Self {
-        Self { stations, air: Air::new(seed), effects: Effects::default(), failure: None, agenda: Agenda::default() }
+        Self {
+            stations,
+            air: Air::new(seed),
+            effects: Effects::default(),
+            failure: None,
+            agenda: Agenda::default(),
+            inbound: Vec::new(),
+            next_event: Micros::MAX,
+        }
     }
 
     pub(crate) fn schedule(&mut self, at: Micros, station: usize, event: Event) {
-        self.agenda.push(at, station, event);
+        self.inbound.push((at, station, event));
+        self.next_event = self.next_event.min(at);
     }
 
+    /// Packets that wait to be carried are due at once.
     pub(crate) fn next_event(&self) -> Micros {
-        self.agenda.heap.peek().map_or(Micros::MAX, |due| due.at)
+        if self.air.sent.is_empty() { self.next_event } else { 0 }
     }
 
-    pub(crate) fn run_before(&mut self, end: Micros, provision: &Provision) {
+    /// Carries the packets of the window that ended at `now`, and runs the events of the one that ends at `end`.
+    pub(crate) fn run(&mut self, now: Micros, end: Micros, provision: &Provision) {
+        self.air.carry(now);
+        self.inbound.drain(..).for_each(|(at, station, event)| self.agenda.push(at, station, event));
         while let Some(Due { at, station: index, event, .. }) = self.agenda.pop_before(end) {
             let station = &mut self.stations[index];
             // Nothing looks at a station again once it has panicked.
@@ -92,5 +108,6 @@ impl Shard {
             }
             self.effects.later.drain(..).for_each(|(at, event)| self.agenda.push(at, index, event));
         }
+        self.next_event = self.agenda.heap.peek().map_or(Micros::MAX, |due| due.at);
     }
 }

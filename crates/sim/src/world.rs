@@ -1,9 +1,9 @@
 //! All the stations and links of an incident, stepped through time in windows.
 //!
-//! No window is longer than the quickest packet takes to cross a link, so nothing that a node does within one can
-//! reach another node before its end. Shards therefore run a window's events side by side; then they carry its packets
-//! over their links, side by side again. Between those turns one thread hands the packets on, in the order of the
-//! shards. The number of shards depends on the tree alone, so the number of threads changes nothing.
+//! In each window the shards, side by side, run their nodes and carry the packets of the window before over their
+//! links. The quickest packet takes at least two windows to cross a link, so it is never late for that. Between windows
+//! one thread hands packets on, in the order of the shards. The number of shards depends on the tree alone, so the
+//! number of threads changes nothing.
 
 use std::sync::Arc;
 
@@ -21,14 +21,12 @@ use crate::station::{Event, Provision, Station};
 
 /// Clients act on a reply only once its window is over, so this bounds how long a poll is off the line.
 const WINDOW_MAX: Micros = 10 * MILLISECOND;
-/// A packet on a link that is quicker than this arrives at the end of its window.
-const WINDOW_MIN: Micros = MILLISECOND;
+/// A packet on a link that is quicker than two of these may arrive late, at the end of the second.
+const WINDOW_MIN: Micros = MILLISECOND / 2;
 /// Below this, a window holds less work than it costs to share out.
 const PARALLEL_NODES_MIN: u32 = 500;
 const NODES_PER_SHARD_MIN: u32 = 32;
 const SHARDS_MAX: u32 = 256;
-/// Fewer are carried sooner than another thread wakes.
-const PACKETS_PER_JOB: usize = 256;
 
 /// A datagram as its node sent it, whatever then became of it.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -102,10 +100,10 @@ impl World {
             Action::Link { ends, state } => {
                 if let Some(state) = state {
                     let quickest_ms = state.conditions.delay_ms + (HEADER_BYTES * 8) as f64 / state.conditions.kbps;
-                    self.window = self.window.min((quickest_ms * 1e3) as Micros).max(WINDOW_MIN);
+                    self.window = self.window.min((quickest_ms * 1e3) as Micros / 2).max(WINDOW_MIN);
                 }
                 let (shard, _) = self.seat(pair(ends.lower, ends.upper).0);
-                return self.shards[shard].air.changes.push((at, ends, state));
+                return self.shards[shard].air.changes.push_back((at, ends, state));
             }
             // A node is never told the wall clock, so there is none to set.
             Action::Clock { .. } | Action::Phase(_) => return,
@@ -120,7 +118,7 @@ impl World {
 
     /// Runs the next window, up to `end` at most as [`window_end`](Self::window_end) gave it.
     pub(crate) fn step(&mut self, end: Micros) -> Result<(), Error> {
-        self.shards.par_iter_mut().with_max_len(1).for_each(|shard| shard.run_before(end, &self.provision));
+        self.shards.par_iter_mut().with_max_len(1).for_each(|shard| shard.run(self.now, end, &self.provision));
         if let Some(failure) = self.shards.iter_mut().find_map(|shard| shard.failure.take()) {
             return Err(failure);
         }
@@ -128,7 +126,6 @@ impl World {
 
         let mut in_hand = std::mem::take(&mut self.in_hand);
         self.shards.iter_mut().for_each(|shard| in_hand.append(&mut shard.effects.sent));
-        let shards_per_job = self.shards.len() * PACKETS_PER_JOB / in_hand.len().max(1);
         for packet in in_hand.drain(..) {
             if let Some(captured) = &mut self.captured {
                 captured.push(Datagram {
@@ -141,8 +138,6 @@ impl World {
             let (shard, _) = self.seat(pair(packet.from, packet.to).0);
             self.shards[shard].air.sent.push(packet);
         }
-        self.shards.par_iter_mut().with_min_len(shards_per_job).for_each(|shard| shard.air.carry());
-
         self.shards.iter_mut().for_each(|shard| in_hand.append(&mut shard.air.arrivals));
         for Packet { at, from, to, bytes, .. } in in_hand.drain(..) {
             self.schedule(at.max(end), to, Event::Datagram { from, bytes });

@@ -37,9 +37,10 @@ impl Finals {
 }
 
 impl Conductor {
-    /// A larger incident is read more nodes at a time, so that the check takes about as long.
+    /// A larger incident is read more nodes at a time, so that the check takes under a minute or so. More would
+    /// hold gigabytes of replies at once.
     pub(super) fn begin_finals(&mut self) {
-        (0..(self.tree().node_count() / 64).max(32)).for_each(|_| self.begin_next_node());
+        (0..(self.tree().node_count() / 256).max(32)).for_each(|_| self.begin_next_node());
         self.finals.last_outcome = self.now;
         self.give_up_finals();
     }

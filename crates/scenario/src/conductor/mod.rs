@@ -3,6 +3,7 @@
 
 mod faults;
 mod finals;
+mod judge;
 mod moves;
 mod observers;
 mod recorder;
@@ -163,7 +164,6 @@ impl Conductor {
         self.now = now;
         while self.actions.is_empty() && !self.is_done() {
             let Some(entry) = self.agenda.first_entry().filter(|entry| entry.key().0 <= now) else {
-                // The checker's turn comes only when the driver has been given all that is due.
                 self.release_records();
                 break;
             };
@@ -216,7 +216,12 @@ impl Conductor {
 
     /// Panics on an endless run, which has no verdict.
     pub fn finish(self) -> Result<Report, Error> {
-        self.recorder.expect("only a scenario is judged").finish()
+        Ok(self.recorder.expect("only a scenario is judged").close()?.finish())
+    }
+
+    /// Ends a run early, with no verdict but with all that has happened in its history file.
+    pub fn abandon(self) -> Result<(), Error> {
+        self.recorder.map_or(Ok(()), |recorder| recorder.close().map(drop))
     }
 
     fn perform(&mut self, due: Micros, task: Task) {
@@ -277,10 +282,11 @@ impl Conductor {
     }
 
     fn release_records(&mut self) {
-        // Final reads are large, and nothing is timed by them.
-        let hold = if self.stage < Stage::Check { recorder::HOLD } else { 0 };
-        if let Some(recorder) = &mut self.recorder {
-            recorder.release(self.now.saturating_sub(hold));
+        match &mut self.recorder {
+            Some(recorder) if self.stage < Stage::Check => recorder.release(self.now),
+            // Final reads are too large to hold, and nothing is timed by them.
+            Some(recorder) => recorder.release_until(self.now),
+            None => {}
         }
     }
 

@@ -1,19 +1,19 @@
-//! Puts records in time order, and hands them to the checker and the history file.
+//! Puts records in time order, and hands them to the judge.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::fs::File;
-use std::io::BufWriter;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
+use echelon_checker::Checker;
 use echelon_checker::history::{self, Entry, Header, Record};
-use echelon_checker::{Checker, Writer};
 use echelon_incident::Tree;
 use echelon_radio::LinkConditions;
 
-use crate::{Error, LinkEnds, LinkState, Micros, Report, SECOND, Scenario};
+use super::judge::{Batch, Judge};
+use crate::{Error, LinkEnds, LinkState, MILLISECOND, Micros, SECOND, Scenario};
 
 /// How long a record is held, so that one stamped earlier can still go before it.
 pub(super) const HOLD: Micros = SECOND;
+const BATCH_SPAN: Micros = 100 * MILLISECOND;
 
 /// What the checker must know of the driver, and where the history goes.
 #[derive(Debug, Clone, Copy)]
@@ -25,13 +25,12 @@ pub struct Recording<'a> {
 }
 
 pub(super) struct Recorder {
-    checker: Checker,
-    file: Option<(PathBuf, Writer<BufWriter<File>>)>,
+    judge: Judge,
     /// In time order. Boxes keep an insertion from moving whole records.
     held: VecDeque<(Micros, Box<Record>)>,
     released_until: Micros,
-    /// The first one. The run ends with it.
-    error: Option<Error>,
+    /// The judge has stopped on an error, so the run is over.
+    failed: bool,
     whole_link: LinkState,
     /// The pairs that the history last gave as anything but whole, whether or not they still have a link.
     faulty_links: BTreeMap<LinkEnds, LinkState>,
@@ -49,17 +48,11 @@ impl Recorder {
             seed: scenario.seed,
         };
         let header = Record { at_us: 0, entry: Entry::Header(header) };
-        let open = |path: &Path| {
-            let mut writer = Writer::new(BufWriter::new(File::create(path)?));
-            writer.write(&header)?;
-            Ok((path.to_owned(), writer))
-        };
         Ok(Self {
-            checker: Checker::new(&header)?,
-            file: recording.history.map(|path| open(path).map_err(Error::file(path))).transpose()?,
+            judge: Judge::start(&header, recording.history)?,
             held: VecDeque::new(),
             released_until: 0,
-            error: None,
+            failed: false,
             whole_link: LinkState::whole(scenario.link),
             faulty_links: BTreeMap::new(),
             last_link_at: 0,
@@ -107,37 +100,39 @@ impl Recorder {
         }
     }
 
-    pub(super) fn release(&mut self, until: Micros) {
-        while let Some((at, record)) = self.held.pop_front_if(|(at, _)| *at <= until) {
-            self.released_until = at;
-            if self.error.is_none() {
-                self.error = self.pass_on(&record).err();
-            }
+    /// Passes on what no later record can come before.
+    pub(super) fn release(&mut self, now: Micros) {
+        // Waking the judge for each record would cost more than judging it.
+        if self.held.front().is_some_and(|&(at, _)| at + HOLD + BATCH_SPAN <= now) {
+            self.release_until(now - HOLD);
         }
     }
 
-    fn pass_on(&mut self, record: &Record) -> Result<(), Error> {
-        if let Some((path, writer)) = &mut self.file {
-            writer.write(record).map_err(Error::file(path))?;
+    pub(super) fn release_until(&mut self, until: Micros) {
+        let count = self.held.partition_point(|&(at, _)| at <= until);
+        let batch: Batch = self.held.drain(..count).collect();
+        if let Some(&(last, _)) = batch.last() {
+            self.released_until = last;
+            self.failed |= self.judge.feed(batch).is_none();
         }
-        Ok(self.checker.feed(record)?)
     }
 
     pub(super) fn has_failed(&self) -> bool {
-        self.error.is_some()
+        self.failed
     }
 
-    /// Only once the heal's record has been released.
-    pub(super) fn quiet_until(&mut self) -> Micros {
-        self.checker.quiet_until_us()
+    /// The heal must be at least [`HOLD`] ago.
+    pub(super) fn quiet_until(&mut self, now: Micros) -> Micros {
+        self.release_until(now - HOLD);
+        let until = self.judge.quiet_until();
+        self.failed |= until.is_none();
+        until.unwrap_or(now)
     }
 
-    pub(super) fn finish(mut self) -> Result<Report, Error> {
-        self.release(Micros::MAX);
-        if let Some((path, writer)) = &mut self.file {
-            writer.flush().map_err(Error::file(path))?;
-        }
-        self.error.map_or_else(|| Ok(self.checker.finish()), Err)
+    /// Gives the checker once it has every record and the file is complete.
+    pub(super) fn close(mut self) -> Result<Checker, Error> {
+        self.release_until(Micros::MAX);
+        self.judge.close()
     }
 }
 

@@ -104,8 +104,7 @@ impl Conductor {
 
     /// The checker says how long the quiet lasts, and may put its end off.
     pub(super) fn end_quiet(&mut self) {
-        self.release_records();
-        let ends = self.recorder.as_mut().expect("only a scenario heals").quiet_until();
+        let ends = self.recorder.as_mut().expect("only a scenario heals").quiet_until(self.now);
         if ends > self.now {
             self.stage_ends = Some(ends);
             self.schedule(ends, Task::EndQuiet);
