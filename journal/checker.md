@@ -1,0 +1,55 @@
+# The checker: judge with hindsight, keep it compact
+
+## The problem
+
+The checker must be as strict as the promises and no stricter, from client calls alone, for up to 84 million events.
+Three things make a record hard to judge when it arrives. An inbox can show a command before the issuer's reply gives
+its id. Whether a write was lost depends on a later start from an old disk. And whether a deadline applies depends on
+the path staying up for the next 60 s.
+
+## Options
+
+Only the last was built, so the others have no measurements.
+
+| option | why not, or why |
+| --- | --- |
+| judge each record as it comes | each rule needs its own queue of undecided cases |
+| keep every record, and judge at the end | a reply alone is 304 B before its strings and maps: tens of GB for the full incident |
+| keep a compact form, and judge at the end | chosen. An event is 32 B plus its readings, and roll calls are differences. Entries of event reads, the other large stream, are compared as they come and kept as ranges |
+
+So a breach in mid-run is found, with its time, but reported only at the end.
+
+## Cost
+
+Synthetic histories with the usual observers, a standing poll of each division's telemetry, one reading an event and no
+critical events or moves. One run each, release build, one thread of a shared AMD EPYC machine. The generator was a
+throwaway and is not in the repository. Memory is the whole process's peak.
+
+| shape, load | events | feeding | judging | memory |
+| --- | --- | --- | --- | --- |
+| `1x40x5x10`, 240 s | 480,000 | 0.8 s | 0.3 s | 62 MiB |
+| `20x40x5x10`, 210 s | 8.4 million | 37 s | 11 s | 1.1 GiB |
+| `20x40x5x10`, 2,100 s | 84 million | 268 s | 160 s | 5.7 GiB |
+
+I had guessed 4.7 GB for the last. It takes over a quarter of the simulator's 20 GiB. If that is too much, the next step
+is to fold a device's old events into ranges once every ancestor has shown them.
+
+## Readings that took a decision
+
+- **The extension** is 60 s plus the excess over 30 s of goodput at half the goodput, which equals the whole backlog at
+  half the goodput. That makes it a plain queue. I first meant to count as waiting whatever `ic` had not yet shown, and
+  dropped that: a slow node would earn its own extension. The queue is fed only by writes and faults.
+- **A path during a move.** Counting only links common to both crews broke the path for the length of every
+  `reassign`, which would have left those orders out of `applied_ms`. A path now counts if it exists from each crew.
+- **Dating a position.** The newest sample within 10 m flatters a sensor that stands still, as nearly all its samples
+  are that close. The stated age is checked as an upper bound, so the measure takes an exact match or else the oldest
+  sample within it.
+- **True age** can't go by paths: news crosses one-way links, waits in relays, and sits in a paused node's socket. The
+  bound is the last moment from which any such chain leads to the reader.
+- **Confirmations.** A roll call's poll ends when no one is pending, which can be before the issuer hears of a newcomer.
+  Timing that device by the final read would put minutes into the tail, so it is checked but not timed.
+
+## What failed
+
+The first rule for whole telemetry reported a missing event a second time, as coarsened. The tests caught it because
+each requires exactly the promises that it breaks, and no others.
