@@ -74,12 +74,6 @@ pub struct Emitted {
     pub number: u64,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub struct Extremes {
-    pub min: f64,
-    pub max: f64,
-}
-
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Event {
     pub id: String,
@@ -95,9 +89,9 @@ pub struct Event {
     pub position: Option<Position>,
     /// If coarsened, the newest of each as of `last`.
     pub readings: Readings,
-    /// If coarsened, bounds that cover the events folded away: the worst gust and the lowest humidity.
+    /// If coarsened, the worst gust and the lowest humidity of the events folded away, or worse.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
-    pub extremes: BTreeMap<String, Extremes>,
+    pub worst: Readings,
     pub kind: Option<String>,
     pub text: Option<String>,
 }

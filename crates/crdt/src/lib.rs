@@ -1,1 +1,53 @@
 //! Echelon's replicated types.
+//!
+//! Each is a join-semilattice whose small values are its own deltas. Nearly every record has one writer, so its
+//! causal metadata is one version, whatever the number of devices.
+
+mod command;
+mod id_set;
+mod order;
+mod register;
+mod rollup;
+mod track;
+mod values;
+
+pub use command::{Action, Body, Cancel, CommandId, CommandLog, Entry, Header, IssuedAt, Receipts, StreamId};
+pub use id_set::IdSet;
+pub use order::{Delivery, Inbox};
+pub use register::{Card, Register};
+pub use rollup::{Member, Rollup, Stat, Totals};
+use serde::Serialize;
+use smallvec::SmallVec;
+pub use track::{Fix, Note, Point, Sample, Snapshot, Track, TrackId};
+pub use values::Values;
+
+/// Microseconds on one node's own clock, which counts its running time. Links translate times between clocks, always
+/// towards the past, so a time in a record means "no earlier than this" and nothing looks fresher than it is.
+pub type Time = i64;
+
+pub const MILLISECOND: Time = 1_000;
+pub const SECOND: Time = 1_000_000;
+
+/// A random name for one start of one node. No counter on a disk could serve, as the disk may be an old one.
+pub type Incarnation = [u8; 4];
+
+/// A join that is commutative, associative and idempotent.
+pub trait Join {
+    /// Returns whether `self` learned something that its neighbours should hear.
+    fn join(&mut self, other: &Self) -> bool;
+}
+
+/// A hash that is the same on every machine. Digests are wrapping sums of these, so they update by difference.
+pub fn fingerprint(value: &impl Serialize) -> u64 {
+    let bytes = postcard::to_extend(value, SmallVec::<[u8; 128]>::new()).expect("records serialise");
+    xxhash_rust::xxh3::xxh3_64(&bytes)
+}
+
+/// The join of a total order.
+fn raise<T: Ord + Clone>(mine: &mut T, theirs: &T) -> bool {
+    let higher = theirs > mine;
+    if higher {
+        mine.clone_from(theirs);
+    }
+    higher
+}

@@ -13,6 +13,29 @@ pub struct ReadingKind {
     /// Values are kept as whole multiples of this.
     #[serde(default = "default_resolution")]
     pub resolution: f64,
+    /// The extreme that must survive when events are folded away.
+    #[serde(default)]
+    pub worst: Worst,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Worst {
+    #[default]
+    Neither,
+    Highest,
+    Lowest,
+}
+
+impl Worst {
+    /// What to multiply a value by, so that higher is worse.
+    pub fn sign(self) -> Option<i32> {
+        match self {
+            Self::Neither => None,
+            Self::Highest => Some(1),
+            Self::Lowest => Some(-1),
+        }
+    }
 }
 
 fn default_resolution() -> f64 {
@@ -24,7 +47,7 @@ impl ReadingKind {
     pub const STEPS_MAX: i32 = 1_000_000_000;
 
     pub fn new(name: &str) -> Self {
-        Self { name: name.to_owned(), resolution: default_resolution() }
+        Self { name: name.to_owned(), resolution: default_resolution(), worst: Worst::Neither }
     }
 
     /// `None` if the value is out of range or not a number.
@@ -48,11 +71,18 @@ pub struct Catalogue {
 
 impl Default for Catalogue {
     fn default() -> Self {
-        let readings =
-            ["battery_pct", "water_l", "temperature_c", "humidity_pct", "wind_kph", "wind_deg", "altitude_m"];
+        let readings = [
+            ("battery_pct", Worst::Neither),
+            ("water_l", Worst::Neither),
+            ("temperature_c", Worst::Neither),
+            ("humidity_pct", Worst::Lowest),
+            ("wind_kph", Worst::Highest),
+            ("wind_deg", Worst::Neither),
+            ("altitude_m", Worst::Neither),
+        ];
         Self {
             capabilities: ["medic", "sawyer", "thermal_camera", "pump_lpm"].map(str::to_owned).into(),
-            readings: readings.map(ReadingKind::new).into(),
+            readings: readings.map(|(name, worst)| ReadingKind { worst, ..ReadingKind::new(name) }).into(),
         }
     }
 }
@@ -73,7 +103,7 @@ impl Catalogue {
         validate_names("capability", self.capabilities.iter())?;
         validate_names("reading", self.readings.iter().map(|kind| &kind.name))?;
         match self.readings.iter().find(|kind| !(1e-9..=1e9).contains(&kind.resolution)) {
-            Some(ReadingKind { name, resolution }) => {
+            Some(ReadingKind { name, resolution, .. }) => {
                 Err(SettingError(format!("the resolution of {name} is {resolution}; give a number from 1e-9 to 1e9")))
             }
             None => Ok(()),

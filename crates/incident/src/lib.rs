@@ -6,7 +6,7 @@ mod tree;
 
 use serde::{Deserialize, Serialize};
 
-pub use catalogue::{Catalogue, ReadingKind};
+pub use catalogue::{Catalogue, ReadingKind, Worst};
 pub use keys::{Authority, Credentials, PublicKeys};
 pub use tree::{NodeId, Shape, Tier, Tree};
 

@@ -1,1 +1,22 @@
 //! Encrypted, paced and acknowledged frames over a lossy radio.
+//!
+//! Nothing is ever sent again from here. The caller hands in a token with each frame, and gets it back marked as
+//! delivered or lost; it then decides what, by now, is worth sending.
+
+mod endpoint;
+mod flight;
+mod handshake;
+mod pacer;
+mod packet;
+mod session;
+
+pub use endpoint::{Endpoint, Incoming, Refusal, Transmit};
+pub use flight::Fate;
+pub use packet::{Ask, HEADER_BYTES};
+pub use session::{Frame, Session};
+
+/// Microseconds on the caller's clock.
+pub type Time = i64;
+
+const MILLISECOND: Time = 1_000;
+const SECOND: Time = 1_000_000;

@@ -13,6 +13,7 @@ pub type Micros = u64;
 pub type RequestId = u64;
 
 #[derive(Debug)]
+#[expect(clippy::large_enum_variant, reason = "outputs are taken at once, never kept")]
 pub enum Output {
     /// Send a datagram now; it is already paced. Without `heard_at`, dial the peer's configured address.
     Send {

@@ -1,18 +1,77 @@
 //! An Echelon node as a state machine with no IO, clock or randomness of its own.
+//!
+//! - `replica`: what the node knows, and what follows from it.
+//! - `sync`: what each neighbour lacks, and the items that bring it.
+//! - `telemetry`: the compact, newest-first way in which readings cross a link.
+//! - `net`: neighbours, the choice of an upstream, and frames in and out.
+//! - `disk`: what is saved, and how it is read back.
+//! - `api`: clients' reads and writes.
 
+mod api;
+mod counters;
+mod disk;
 mod io;
+mod net;
+mod progress;
+mod replica;
+mod signing;
+mod sync;
+mod telemetry;
 
+use std::collections::{BTreeMap, VecDeque};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use echelon_api::Request;
-use echelon_incident::{Credentials, Incident};
+use echelon_api::{Request, Revisions};
+use echelon_crdt::{Incarnation, SECOND, Time, TrackId};
+use echelon_incident::{Credentials, Incident, NodeId};
+use echelon_link::Endpoint;
+use ed25519_dalek::SigningKey;
 pub use io::*;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::api::{HeldReads, Own};
+use crate::counters::Counters;
+use crate::disk::Saver;
+use crate::net::{Peer, Route, Sent};
+use crate::progress::Progress;
+use crate::replica::Replica;
+use crate::telemetry::Recent;
+
+/// How often the node looks at everything that is not worth a timer of its own.
+const TICK: Time = SECOND;
 
 /// After any `handle_*` call, and when the time from `poll_timeout` comes, call `poll_output` until it gives `None`.
-pub struct Node;
+pub struct Node {
+    incident: Arc<Incident>,
+    me: NodeId,
+    incarnation: Incarnation,
+    signing_key: SigningKey,
+    /// For spreading timers out. Nothing secret comes from it.
+    random: ChaCha8Rng,
+    /// The node's own clock counts its running time over all its starts. This turns the driver's time into it.
+    clock_offset: Time,
+    now: Time,
+    started_at: Time,
+    tick_at: Time,
 
-#[allow(unused_variables)]
+    replica: Replica,
+    recent: Recent,
+    own: Own,
+    progress: Progress,
+    saver: Saver,
+
+    endpoint: Endpoint<Vec<Sent>>,
+    peers: BTreeMap<NodeId, Peer>,
+    route: Route,
+
+    held_reads: HeldReads,
+    revisions: Revisions,
+    counters: Counters,
+    outputs: VecDeque<Output>,
+}
+
 impl Node {
     /// `seed` must be fresh randomness at every start.
     pub fn new(
@@ -22,34 +81,108 @@ impl Node {
         seed: [u8; 32],
         now: Micros,
     ) -> Result<Self, StartError> {
-        todo!()
+        let me = credentials.node;
+        if !incident.tree.has(me) || !incident.keys.issued(&credentials) {
+            return Err(StartError::Refused("this node's keys were not made for this incident".to_owned()));
+        }
+        let mut random = ChaCha8Rng::from_seed(blake3::derive_key("echelon 1 timers", &seed));
+        let incarnation = random.random();
+        let found = disk::recover(&incident, &credentials, disk, incarnation)?;
+        let started_at = found.clock;
+        let mut node = Self {
+            me,
+            incarnation,
+            signing_key: credentials.signing_key(),
+            clock_offset: started_at - now as Time,
+            now: started_at,
+            started_at,
+            tick_at: started_at + random.random_range(0..TICK),
+            random,
+            replica: found.replica,
+            recent: found.recent,
+            own: found.own,
+            progress: Progress::new(me),
+            saver: found.saver,
+            endpoint: Endpoint::new(incident.clone(), &credentials, blake3::derive_key("echelon 1 links", &seed)),
+            peers: BTreeMap::new(),
+            route: Route::default(),
+            held_reads: HeldReads::default(),
+            revisions: Revisions::default(),
+            counters: Counters::default(),
+            outputs: VecDeque::new(),
+            incident,
+        };
+        node.choose_neighbours();
+        Ok(node)
     }
 
     pub fn handle_datagram(&mut self, now: Micros, from: SocketAddr, bytes: &[u8]) {
-        todo!()
+        self.advance(now);
+        self.receive_datagram(from, bytes);
     }
 
     /// Every request gets exactly one reply, unless it is forgotten first.
     pub fn handle_request(&mut self, now: Micros, id: RequestId, request: Request) {
-        todo!()
+        self.advance(now);
+        self.serve(id, request);
     }
 
     /// Drops a held read whose client has gone.
     pub fn forget_request(&mut self, id: RequestId) {
-        todo!()
+        self.held_reads.forget(id);
     }
 
     /// An error means that nothing of the batch was written.
     pub fn handle_persisted(&mut self, now: Micros, result: Result<(), DiskError>) {
-        todo!()
+        self.advance(now);
+        self.finish_batch(result);
     }
 
     pub fn poll_output(&mut self, now: Micros) -> Option<Output> {
-        todo!()
+        self.advance(now);
+        if self.outputs.is_empty() {
+            self.reroute();
+            // Frames first: a relay passes an order on before its own fsync.
+            self.poll_peers();
+            self.start_batch();
+            self.poll_held_reads();
+        }
+        self.outputs.pop_front()
     }
 
     /// When `poll_output` next has work, if nothing else happens first.
     pub fn poll_timeout(&self) -> Micros {
-        todo!()
+        let timers = [self.saver.due(), self.held_reads.due(), self.route.is_stale.then_some(self.now)];
+        let earliest =
+            self.peers.values().map(Peer::wake_at).chain(timers.into_iter().flatten()).fold(self.tick_at, Time::min);
+        (earliest.max(self.now) - self.clock_offset) as Micros
+    }
+
+    fn advance(&mut self, now: Micros) {
+        self.now = self.now.max(now as Time + self.clock_offset);
+        if self.now >= self.tick_at {
+            self.tick_at += (self.now - self.tick_at) / TICK * TICK + TICK;
+            self.tick();
+        }
+    }
+
+    fn tick(&mut self) {
+        self.review_peers();
+        self.reroute();
+        self.replica.reviewed_at = self.now;
+        self.recent.drop_old(self.now);
+        self.expire_commands();
+        self.release_lost_commands();
+        self.review_progress();
+        self.publish_summaries();
+    }
+
+    fn is_device(&self) -> bool {
+        self.incident.tree.is_device(self.me)
+    }
+
+    /// On a device, the track of this start.
+    fn own_track(&self) -> TrackId {
+        TrackId { device: self.me, incarnation: self.incarnation }
     }
 }

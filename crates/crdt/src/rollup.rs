@@ -1,0 +1,245 @@
+//! The totals of a unit and of every unit below it, kept up by difference.
+//!
+//! A change to one member touches one unit in each tier, whatever the number of members. Sums move at once. An
+//! extreme can't be un-done by difference, so when its holder retreats the unit is marked, and the next read takes
+//! that unit's extremes from its children again.
+
+use std::ops::Range;
+
+use echelon_incident::{Incident, NodeId, Tier, Tree};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::{Time, Values, fingerprint};
+
+/// One device's part in the totals.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Member {
+    pub crew: NodeId,
+    pub present: bool,
+    pub capabilities: Values,
+    pub events: u64,
+    pub readings: Values,
+    /// It was last heard no earlier than this.
+    pub heard: Option<Time>,
+}
+
+impl Member {
+    /// A device's part in a roster's digest.
+    pub fn digest(device: NodeId, crew: NodeId, present: bool, capabilities: &Values) -> u64 {
+        fingerprint(&(device, crew, present, capabilities))
+    }
+}
+
+/// `min` and `max` mean nothing while `count` is 0.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stat {
+    pub count: u32,
+    pub sum: i64,
+    pub min: i32,
+    pub max: i32,
+}
+
+impl Stat {
+    fn of(value: i32) -> Self {
+        Self { count: 1, sum: value.into(), min: value, max: value }
+    }
+
+    fn add(&mut self, other: Self) {
+        if self.count == 0 {
+            *self = other;
+        } else if other.count > 0 {
+            self.count = self.count.wrapping_add(other.count);
+            self.sum = self.sum.wrapping_add(other.sum);
+            (self.min, self.max) = (self.min.min(other.min), self.max.max(other.max));
+        }
+    }
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    pub devices: u32,
+    pub present: u32,
+    pub events: u64,
+    /// By place in the catalogue.
+    pub capabilities: Vec<i64>,
+    pub readings: Vec<Stat>,
+    #[serde(with = "postcard::fixint::le")]
+    pub roster_digest: u64,
+    #[serde(with = "postcard::fixint::le")]
+    pub commands_digest: u64,
+}
+
+impl Totals {
+    /// Takes the tally and readings from parts that between them have the same members.
+    pub fn take_readings<'a>(&mut self, parts: impl Iterator<Item = &'a Self>) {
+        self.events = 0;
+        self.readings.fill(Stat::default());
+        for part in parts {
+            self.events = self.events.wrapping_add(part.events);
+            self.readings.iter_mut().zip(&part.readings).for_each(|(sum, &stat)| sum.add(stat));
+        }
+    }
+}
+
+const NO_MEMBER: Option<Time> = Some(Time::MAX);
+
+#[derive(Debug, Clone)]
+struct Unit {
+    totals: Totals,
+    /// The earliest `heard` of the absent members, and of the present ones.
+    heard: [Option<Time>; 2],
+    /// Whether the extremes, `heard` among them, may be wider than the truth.
+    loose: bool,
+    /// In a crew, its devices.
+    members: Vec<NodeId>,
+}
+
+impl Unit {
+    fn add(&mut self, member: &Member, digest: u64) {
+        let totals = &mut self.totals;
+        totals.devices += 1;
+        totals.present += u32::from(member.present);
+        totals.events += member.events;
+        totals.roster_digest = totals.roster_digest.wrapping_add(digest);
+        for (place, amount) in member.capabilities.iter() {
+            totals.capabilities[usize::from(place)] += i64::from(amount);
+        }
+        self.add_extremes(member);
+    }
+
+    fn add_extremes(&mut self, member: &Member) {
+        for (place, value) in member.readings.iter() {
+            self.totals.readings[usize::from(place)].add(Stat::of(value));
+        }
+        let heard = &mut self.heard[usize::from(member.present)];
+        *heard = member.heard.min(*heard);
+    }
+
+    fn remove(&mut self, member: &Member, digest: u64) {
+        let totals = &mut self.totals;
+        totals.devices -= 1;
+        totals.present -= u32::from(member.present);
+        totals.events -= member.events;
+        totals.roster_digest = totals.roster_digest.wrapping_sub(digest);
+        for (place, amount) in member.capabilities.iter() {
+            totals.capabilities[usize::from(place)] -= i64::from(amount);
+        }
+        for (place, value) in member.readings.iter() {
+            let stat = &mut totals.readings[usize::from(place)];
+            stat.count -= 1;
+            stat.sum -= i64::from(value);
+            self.loose |= value == stat.min || value == stat.max;
+        }
+        self.loose |= member.heard == self.heard[usize::from(member.present)];
+    }
+}
+
+#[derive(Debug, Clone)]
+pub struct Rollup {
+    root: NodeId,
+    /// The ids of the units in each tier, which `units` holds in the same order.
+    tiers: [Range<u32>; 4],
+    units: Vec<Unit>,
+    members: FxHashMap<NodeId, (Member, u64)>,
+}
+
+impl Rollup {
+    pub fn new(incident: &Incident, root: NodeId) -> Self {
+        let catalogue = &incident.settings.catalogue;
+        let totals = Totals {
+            capabilities: vec![0; catalogue.capabilities.len()],
+            readings: vec![Stat::default(); catalogue.readings.len()],
+            ..Totals::default()
+        };
+        let tiers =
+            [Tier::Ic, Tier::Division, Tier::Strike, Tier::Crew].map(|tier| incident.tree.ids_below(root, tier));
+        let empty = Unit { totals, heard: [NO_MEMBER; 2], loose: false, members: Vec::new() };
+        let units = vec![empty; tiers.iter().map(ExactSizeIterator::len).sum()];
+        Self { root, tiers, units, members: FxHashMap::default() }
+    }
+
+    fn index(&self, unit: NodeId) -> Option<usize> {
+        let mut skipped = 0;
+        for ids in &self.tiers {
+            if ids.contains(&unit.0) {
+                return Some(skipped + (unit.0 - ids.start) as usize);
+            }
+            skipped += ids.len();
+        }
+        None
+    }
+
+    pub fn holds(&self, unit: NodeId) -> bool {
+        self.index(unit).is_some()
+    }
+
+    pub fn member(&self, device: NodeId) -> Option<&Member> {
+        self.members.get(&device).map(|(member, _)| member)
+    }
+
+    /// Visits `unit` and those above it, up to the root. Nothing, if it is outside the root.
+    fn update(&mut self, tree: &Tree, unit: NodeId, mut change: impl FnMut(&mut Unit)) {
+        let root = self.root;
+        for above in tree.lineage(unit).take_while(|&above| above >= root) {
+            let Some(index) = self.index(above) else { return };
+            change(&mut self.units[index]);
+        }
+    }
+
+    /// Replaces a device's part. A device whose crew is outside the root has none.
+    pub fn set(&mut self, tree: &Tree, device: NodeId, member: Member) {
+        let old = self.members.remove(&device);
+        if let Some((old, digest)) = &old {
+            self.update(tree, old.crew, |unit| unit.remove(old, *digest));
+        }
+        let old_crew = old.map(|(old, _)| old.crew);
+        if old_crew != Some(member.crew) {
+            if let Some(index) = old_crew.and_then(|crew| self.index(crew)) {
+                self.units[index].members.retain(|&other| other != device);
+            }
+            if let Some(index) = self.index(member.crew) {
+                self.units[index].members.push(device);
+            }
+        }
+        if self.holds(member.crew) {
+            let digest = Member::digest(device, member.crew, member.present, &member.capabilities);
+            self.update(tree, member.crew, |unit| unit.add(&member, digest));
+            self.members.insert(device, (member, digest));
+        }
+    }
+
+    /// Adds to the commands digest of `unit` and those above it. Adding the negation takes it out again.
+    pub fn add_command(&mut self, tree: &Tree, unit: NodeId, digest: u64) {
+        self.update(tree, unit, |unit| unit.totals.commands_digest = unit.totals.commands_digest.wrapping_add(digest));
+    }
+
+    /// A unit's totals, and the earliest `heard` of its absent and of its present members (`Time::MAX` for none).
+    pub fn totals(&mut self, tree: &Tree, unit: NodeId) -> Option<(&Totals, [Option<Time>; 2])> {
+        let index = self.index(unit)?;
+        if self.units[index].loose {
+            self.tighten(tree, unit, index);
+        }
+        Some((&self.units[index].totals, self.units[index].heard))
+    }
+
+    fn tighten(&mut self, tree: &Tree, id: NodeId, index: usize) {
+        let unit = &mut self.units[index];
+        unit.loose = false;
+        unit.heard = [NO_MEMBER; 2];
+        unit.totals.readings.fill(Stat::default());
+        if tree.is_crew(id) {
+            for position in 0..unit.members.len() {
+                unit.add_extremes(&self.members[&unit.members[position]].0);
+            }
+            return;
+        }
+        let (mut readings, mut heard) = (std::mem::take(&mut unit.totals.readings), unit.heard);
+        for child in tree.children(id) {
+            let (part, part_heard) = self.totals(tree, child).expect("a held unit's children are held");
+            readings.iter_mut().zip(&part.readings).for_each(|(sum, &stat)| sum.add(stat));
+            heard = [heard[0].min(part_heard[0]), heard[1].min(part_heard[1])];
+        }
+        (self.units[index].totals.readings, self.units[index].heard) = (readings, heard);
+    }
+}

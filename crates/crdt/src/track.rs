@@ -1,0 +1,126 @@
+//! What one start of one device has reported.
+
+use echelon_incident::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::{IdSet, Incarnation, Join, Time, Values, raise};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TrackId {
+    pub device: NodeId,
+    pub incarnation: Incarnation,
+}
+
+impl TrackId {
+    pub fn all_of(device: NodeId) -> std::ops::RangeInclusive<Self> {
+        Self { device, incarnation: [0; 4] }..=Self { device, incarnation: [u8::MAX; 4] }
+    }
+}
+
+/// In steps of 0.00001 degrees.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Point {
+    pub lat: i32,
+    pub lon: i32,
+}
+
+impl Point {
+    pub const STEPS_PER_DEGREE: f64 = 100_000.0;
+}
+
+/// A position keeps its own time, so that later events without one don't make it look fresh.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fix {
+    pub point: Point,
+    pub at: Option<Time>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Note {
+    pub kind: Option<String>,
+    pub text: Option<String>,
+}
+
+/// One event, whole. A time of `None` is unknown, and counts as older than any other.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sample {
+    pub at: Option<Time>,
+    pub point: Option<Point>,
+    pub readings: Values,
+    pub note: Option<Box<Note>>,
+}
+
+/// The newest of everything, after so many events of each class.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub telemetry: u32,
+    pub criticals: u32,
+    pub at: Option<Time>,
+    pub fix: Option<Fix>,
+    pub readings: Values,
+}
+
+impl Snapshot {
+    pub fn events(&self) -> u64 {
+        u64::from(self.telemetry) + u64::from(self.criticals)
+    }
+
+    /// Takes in an event's values. The caller counts it in its class.
+    pub fn observe(&mut self, sample: &Sample) {
+        self.at = sample.at;
+        self.fix = sample.point.map(|point| Fix { point, at: sample.at }).or(self.fix);
+        self.readings.overlay(&sample.readings);
+    }
+
+    /// For a restart, after which the node can't know how long it was off.
+    pub fn forget_times(&mut self) {
+        self.at = None;
+        self.fix = self.fix.map(|fix| Fix { at: None, ..fix });
+    }
+
+    fn content(&self) -> impl Ord + '_ {
+        (self.events(), self.telemetry, self.fix.map(|fix| fix.point), &self.readings)
+    }
+}
+
+impl Join for Snapshot {
+    fn join(&mut self, other: &Self) -> bool {
+        if other.content() > self.content() {
+            self.clone_from(other);
+            return true;
+        }
+        // A slightly better bound on a known time is kept, but is not news.
+        let mut dated = false;
+        if other.content() == self.content() {
+            let fix_times = self.fix.as_mut().zip(other.fix).map(|(mine, theirs)| (&mut mine.at, theirs.at));
+            for (mine, theirs) in fix_times.into_iter().chain([(&mut self.at, other.at)]) {
+                dated |= mine.is_none() && theirs.is_some();
+                raise(mine, &theirs);
+            }
+        }
+        dated
+    }
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Track {
+    /// Puts a device's starts in order. The device raises it above every other start of its own that it learns of.
+    pub rank: u32,
+    pub snapshot: Snapshot,
+    /// The worst of each reading that has a bad direction, signed so that higher is worse.
+    pub worst: Values,
+    /// The numbers of the telemetry events that are held whole.
+    pub whole: IdSet,
+    /// The numbers of the critical events that are held.
+    pub criticals: IdSet,
+}
+
+impl Join for Track {
+    fn join(&mut self, other: &Self) -> bool {
+        raise(&mut self.rank, &other.rank)
+            | self.snapshot.join(&other.snapshot)
+            | self.worst.join(&other.worst)
+            | self.whole.join(&other.whole)
+            | self.criticals.join(&other.criticals)
+    }
+}

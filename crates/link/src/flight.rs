@@ -1,0 +1,156 @@
+//! The frames that have gone out: which arrived, which were lost, and what that says of the link.
+
+use std::collections::VecDeque;
+
+use crate::pacer::Pacer;
+use crate::packet::{Ack, Ask};
+use crate::{MILLISECOND, SECOND, Time};
+
+/// Departures kept for timing. Past this the middle ones are thinned: after an outage, the peer's highest is nearly
+/// always one of the first or the last.
+const DEPARTURES_MAX: usize = 64;
+/// The quickest round trip is forgotten this often, in case the link's own delay has grown.
+const QUICKEST_LIFE: Time = 60 * SECOND;
+
+/// What became of a frame. One that is given up as lost stays lost, even if its acknowledgment comes after all.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Fate<T> {
+    pub number: u64,
+    pub delivered: bool,
+    pub token: T,
+}
+
+#[derive(Clone, Copy)]
+struct Departure {
+    number: u64,
+    at: Time,
+    air_time: Time,
+}
+
+struct Awaited<T> {
+    number: u64,
+    /// When its acknowledgment is due, the round trip aside.
+    due: Time,
+    token: T,
+}
+
+/// A running share of frames lost.
+#[derive(Default, Clone, Copy)]
+pub struct LossRate(pub f64);
+
+impl LossRate {
+    pub fn record(&mut self, lost: bool) {
+        self.0 += (f64::from(u8::from(lost)) - self.0) / 32.0;
+    }
+}
+
+pub struct Flight<T> {
+    pub next_number: u64,
+    /// The number after the highest that the peer has acknowledged.
+    pub confirmed: u64,
+    /// When that frame left, or earlier. The link worked both ways at some time since.
+    pub confirmed_at: Time,
+    /// Since when a frame has waited for an acknowledgment with none at all coming.
+    pub unanswered_since: Option<Time>,
+    pub loss: LossRate,
+    /// Smoothed, and without our frame's air time or the peer's holding.
+    pub round_trip: Option<Time>,
+    variation: Time,
+    quickest: Option<(Time, Time)>,
+    departures: VecDeque<Departure>,
+    awaited: VecDeque<Awaited<T>>,
+    pub fates: VecDeque<Fate<T>>,
+}
+
+impl<T> Flight<T> {
+    /// `began` is when our half of the handshake first left.
+    pub fn new(began: Time) -> Self {
+        Self {
+            next_number: 0,
+            confirmed: 0,
+            confirmed_at: began,
+            unanswered_since: None,
+            loss: LossRate::default(),
+            round_trip: None,
+            variation: 0,
+            quickest: None,
+            departures: VecDeque::new(),
+            awaited: VecDeque::new(),
+            fates: VecDeque::new(),
+        }
+    }
+
+    pub fn sent(&mut self, now: Time, air_time: Time, ask: Ask, token: T) {
+        let number = self.next_number;
+        self.next_number += 1;
+        if self.departures.len() == DEPARTURES_MAX {
+            let mut index = 0;
+            self.departures.retain(|_| {
+                index += 1;
+                !(12..DEPARTURES_MAX - 20).contains(&index) || index % 2 == 1
+            });
+        }
+        self.departures.push_back(Departure { number, at: now, air_time });
+        if let Some(delay) = ask.delay() {
+            self.unanswered_since.get_or_insert(now + delay);
+            self.awaited.push_back(Awaited { number, due: now + air_time + delay, token });
+        }
+    }
+
+    /// Returns the earliest that the peer can have built the frame that carried `ack`, and whether that is sharp.
+    pub fn acknowledged(&mut self, now: Time, ack: Ack, pacer: &mut Pacer) -> Option<(Time, bool)> {
+        let highest = ack.highest().filter(|&highest| highest < self.next_number)?;
+        while let Some(Awaited { number, token, .. }) = self.awaited.pop_front_if(|frame| frame.number <= highest) {
+            self.fates.push_back(Fate { number, delivered: ack.covers(number), token });
+        }
+        let known = self.departures.partition_point(|departure| departure.number <= highest);
+        let departure = self.departures[known.checked_sub(1)?];
+        let sharp = departure.number == highest;
+        let built_at = Some(((departure.at + ack.held()).min(now), sharp));
+        if highest < self.confirmed {
+            return built_at;
+        }
+        for number in self.confirmed.max(highest.saturating_sub(Ack::EARLIER_BITS))..=highest {
+            self.loss.record(!ack.covers(number));
+        }
+        (self.confirmed, self.confirmed_at) = (highest + 1, departure.at);
+        self.unanswered_since = self.awaited.front().map(|frame| frame.due);
+        // A few stay for acknowledgments that come out of order.
+        self.departures.drain(..known.saturating_sub(4));
+        // Over a long hold, as across an outage, the two clocks drift apart by more than a trip takes.
+        if sharp && ack.held() < 30 * SECOND {
+            let trip = (now - departure.at - departure.air_time - ack.held()).max(0);
+            pacer.observe(now, departure.at, self.time_trip(now, trip));
+        }
+        built_at
+    }
+
+    /// Returns how far the trip exceeded the quickest.
+    fn time_trip(&mut self, now: Time, trip: Time) -> Time {
+        // A trip that spans a pause says nothing of the link.
+        let trip = trip.min(self.round_trip.map_or(10 * SECOND, |usual| 2 * usual + SECOND));
+        let usual = self.round_trip.unwrap_or(trip);
+        self.variation += ((trip - usual).abs() - self.variation) / 4;
+        self.round_trip = Some(usual + (trip - usual) / 8);
+        let quickest = self.quickest.filter(|&(quickest, at)| quickest < trip && now - at < QUICKEST_LIFE);
+        trip - self.quickest.insert(quickest.unwrap_or((trip, now))).0
+    }
+
+    /// The wait allowed for an acknowledgment once it is due. There is no backing off: loss is not congestion.
+    pub fn patience(&self) -> Time {
+        self.round_trip.map_or(400 * MILLISECOND, |usual| usual + 4 * self.variation + 60 * MILLISECOND)
+    }
+
+    /// While frames keep going out, a later acknowledgment will tell of the earlier ones, so they wait for it.
+    pub fn timeout(&self) -> Option<Time> {
+        let (first, last) = (self.awaited.front()?, self.awaited.back()?);
+        Some((last.due + self.patience()).min(first.due + 4 * self.patience()))
+    }
+
+    pub fn give_up_overdue(&mut self, now: Time) {
+        while self.timeout().is_some_and(|timeout| timeout <= now) {
+            let Awaited { number, token, .. } = self.awaited.pop_front().expect("a timeout has a frame");
+            self.fates.push_back(Fate { number, delivered: false, token });
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! Keeps the radio's own queue empty, so that an urgent frame waits for one frame at most.
+
+use echelon_incident::{Duplex, Radio};
+
+use crate::packet::HEADER_BYTES;
+use crate::{MILLISECOND, Time};
+
+/// Waiting this much longer than the quickest round trip means a queue. A frame the other way explains less.
+const QUEUE_DELAY: Time = 400 * MILLISECOND;
+
+pub struct Pacer {
+    micros_per_byte: f64,
+    /// The share of the configured rate that we may use: a half-duplex radio must also listen.
+    share: f64,
+    /// Above 1 while the link is slower than configured. Loss says nothing of that; only delay does.
+    slowdown: f64,
+    slowed_at: Time,
+    pub free_at: Time,
+}
+
+impl Pacer {
+    pub fn new(radio: Radio) -> Self {
+        let share = if radio.duplex == Duplex::Half { 0.6 } else { 0.98 };
+        Self { micros_per_byte: 8_000.0 / radio.kbps, share, slowdown: 1.0, slowed_at: Time::MIN, free_at: Time::MIN }
+    }
+
+    pub fn air_time(&self, payload_bytes: usize) -> Time {
+        ((payload_bytes + HEADER_BYTES) as f64 * self.micros_per_byte) as Time
+    }
+
+    pub fn sent(&mut self, now: Time, payload_bytes: usize) {
+        // Timers fire a little late. Making up for that keeps a saturated link full.
+        let start = if now <= self.free_at.saturating_add(3 * MILLISECOND) { self.free_at } else { now };
+        self.free_at = start + (self.air_time(payload_bytes) as f64 * self.slowdown / self.share) as Time;
+    }
+
+    /// Takes a round trip's excess over the quickest, for a frame sent at `sent_at`.
+    pub fn observe(&mut self, now: Time, sent_at: Time, excess: Time) {
+        if excess < QUEUE_DELAY.max(2 * self.air_time(256)) {
+            self.slowdown = (self.slowdown * 0.98).max(1.0);
+        } else if sent_at > self.slowed_at {
+            self.slowdown = (self.slowdown * 1.5).min(16.0);
+            self.slowed_at = now;
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! The bytes of a datagram, outside and just inside the encryption.
+
+use echelon_incident::NodeId;
+use serde::{Deserialize, Serialize};
+
+use crate::{MILLISECOND, Time};
+
+/// What UDP and IP add to every packet on the air.
+pub const HEADER_BYTES: usize = 28;
+pub const TAG_BYTES: usize = 16;
+/// Goes into every handshake, so that nodes of different wire formats can't misread each other.
+pub const WIRE_VERSION: u8 = 1;
+
+const LONG: u8 = 0x80;
+const HELLO: u8 = 0xc0;
+const WELCOME: u8 = 0xc1;
+const RESET: u8 = 0xc2;
+const BECKON: u8 = 0xc3;
+
+/// The low bits of a frame's number. The receiver takes the number nearest to the one that it expects.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ShortNumber {
+    Bits7(u8),
+    Bits30(u32),
+}
+
+impl ShortNumber {
+    /// `unconfirmed` is how many frames have gone out since the last one known to have arrived.
+    pub fn new(number: u64, unconfirmed: u64) -> Self {
+        if unconfirmed < 48 { Self::Bits7(number as u8 & 0x7f) } else { Self::Bits30(number as u32 & 0x3fff_ffff) }
+    }
+
+    pub fn expand(self, expected: u64) -> u64 {
+        let (low, window) = match self {
+            Self::Bits7(low) => (u64::from(low), 1 << 7),
+            Self::Bits30(low) => (u64::from(low), 1 << 30),
+        };
+        let floor = expected.saturating_sub(window / 2);
+        floor + (low.wrapping_sub(floor) & (window - 1))
+    }
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Packet<'a> {
+    Sealed(ShortNumber, &'a [u8]),
+    /// The two messages of a handshake.
+    Hello(&'a [u8]),
+    Welcome(&'a [u8]),
+    /// "I am this node, and I can't read you." Only a hint: it is not authenticated.
+    Reset(NodeId),
+    /// "I am this crew; dial me." For a device that has lost the disk that said where it was. Also only a hint.
+    Beckon(NodeId),
+}
+
+impl<'a> Packet<'a> {
+    pub fn parse(bytes: &'a [u8]) -> Option<Self> {
+        let (&first, rest) = bytes.split_first()?;
+        let node = || Some(NodeId(u32::from_be_bytes(rest.try_into().ok()?)));
+        Some(match first {
+            ..LONG => Self::Sealed(ShortNumber::Bits7(first), rest),
+            LONG..HELLO => {
+                let (number, sealed) = bytes.split_first_chunk()?;
+                Self::Sealed(ShortNumber::Bits30(u32::from_be_bytes(*number) & 0x3fff_ffff), sealed)
+            }
+            HELLO => Self::Hello(rest),
+            WELCOME => Self::Welcome(rest),
+            RESET => Self::Reset(node()?),
+            BECKON => Self::Beckon(node()?),
+            _ => return None,
+        })
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let join = |head: &[u8], rest: &[u8]| [head, rest].concat();
+        match *self {
+            Self::Sealed(ShortNumber::Bits7(low), sealed) => join(&[low], sealed),
+            Self::Sealed(ShortNumber::Bits30(low), sealed) => {
+                join(&(low | u32::from(LONG) << 24).to_be_bytes(), sealed)
+            }
+            Self::Hello(message) => join(&[HELLO], message),
+            Self::Welcome(message) => join(&[WELCOME], message),
+            Self::Reset(node) => join(&[RESET], &node.0.to_be_bytes()),
+            Self::Beckon(node) => join(&[BECKON], &node.0.to_be_bytes()),
+        }
+    }
+}
+
+/// How soon a frame wants its acknowledgment. A later one has more chance of riding on a frame that goes anyway.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Ask {
+    Never,
+    Later,
+    Soon,
+    Now,
+}
+
+impl Ask {
+    pub(crate) fn delay(self) -> Option<Time> {
+        [None, Some(1_500 * MILLISECOND), Some(100 * MILLISECOND), Some(0)][self as usize]
+    }
+}
+
+/// Starts every frame.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ack {
+    /// One more than the highest number received, in full so that no outage can make it ambiguous. The low two bits
+    /// are this frame's own [`Ask`].
+    head: u64,
+    /// Bit n says whether the frame n + 1 below the highest was received.
+    pub earlier: u8,
+    /// How long ago the highest arrived, rounded down.
+    held: u32,
+}
+
+impl Ack {
+    pub const EARLIER_BITS: u64 = 8;
+    const HELD_STEP: Time = 16 * MILLISECOND;
+
+    pub fn new(ask: Ask, expected: u64, earlier: u8, held: Time) -> Self {
+        Self { head: expected << 2 | ask as u64, earlier, held: u32::try_from(held / Self::HELD_STEP).unwrap_or(0) }
+    }
+
+    pub fn ask(self) -> Ask {
+        [Ask::Never, Ask::Later, Ask::Soon, Ask::Now][(self.head & 3) as usize]
+    }
+
+    pub fn highest(self) -> Option<u64> {
+        (self.head >> 2).checked_sub(1)
+    }
+
+    pub fn held(self) -> Time {
+        Time::from(self.held) * Self::HELD_STEP
+    }
+
+    pub fn covers(self, number: u64) -> bool {
+        match self.highest().and_then(|highest| highest.checked_sub(number)) {
+            Some(0) => true,
+            Some(below) => below <= Self::EARLIER_BITS && self.earlier >> (below - 1) & 1 == 1,
+            None => false,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_number_is_recovered_after_any_outage() {
+        for confirmed in [0u64, 100, 127, 1 << 30, 5 << 30] {
+            for unconfirmed in [0, 1, 47, 48, 200, 1_000_000] {
+                let number = confirmed + unconfirmed;
+                let bytes = Packet::Sealed(ShortNumber::new(number, unconfirmed), b"x").to_bytes();
+                let Some(Packet::Sealed(short, b"x")) = Packet::parse(&bytes) else { panic!("{bytes:?}") };
+                assert_eq!((short.expand(confirmed), short.expand(number)), (number, number));
+            }
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! The frames between two nodes under one handshake. Keys and counters are never stored, so that no restored disk
+//! can repeat a nonce, and a session outlasts any outage.
+
+use echelon_incident::Radio;
+use snow::StatelessTransportState;
+
+use crate::Time;
+use crate::flight::{Fate, Flight, LossRate};
+use crate::pacer::Pacer;
+use crate::packet::{Ack, Ask, HEADER_BYTES, Packet, ShortNumber, TAG_BYTES};
+
+/// A frame that was sealed by the peer and has not been seen before.
+#[derive(Debug)]
+pub struct Frame {
+    pub number: u64,
+    /// The earliest that the peer can have built it, on our clock. It follows from the frame of ours that it
+    /// acknowledges, so no queue or pause on the way can make it too late.
+    pub built_at: Time,
+    /// Whether `built_at` is early by no more than one crossing of the link.
+    pub sharp: bool,
+    pub payload: Vec<u8>,
+}
+
+pub(crate) enum Unreadable {
+    /// Not under this session's key.
+    Foreign,
+    Replayed,
+    Malformed,
+}
+
+pub struct Session<T> {
+    keys: StatelessTransportState,
+    began: Time,
+    flight: Flight<T>,
+    pacer: Pacer,
+    /// One more than the highest number received, and when that one came.
+    expected: u64,
+    highest_at: Time,
+    /// Bit n is for the frame n below the highest: whether it came, and whether we own up to it.
+    seen: u64,
+    accepted: u64,
+    ack_due: Option<Time>,
+    heard_at: Time,
+    loss_in: LossRate,
+    sent_bytes: u64,
+    received_bytes: u64,
+}
+
+impl<T> Session<T> {
+    /// The most that a frame adds to its payload on the air: headers, number, acknowledgment and tag.
+    pub const OVERHEAD_BYTES: usize = HEADER_BYTES + 4 + 12 + TAG_BYTES;
+
+    pub(crate) fn new(keys: StatelessTransportState, radio: Radio, began: Time, now: Time) -> Self {
+        Self {
+            keys,
+            began,
+            flight: Flight::new(began),
+            pacer: Pacer::new(radio),
+            expected: 0,
+            highest_at: now,
+            seen: 0,
+            accepted: 0,
+            ack_due: None,
+            heard_at: now,
+            loss_in: LossRate::default(),
+            sent_bytes: 0,
+            received_bytes: 0,
+        }
+    }
+
+    /// The caller waits for [`Self::free_at`]. Unless `ask` is `Never`, the token comes back in a [`Fate`].
+    pub fn seal(&mut self, now: Time, payload: &[u8], ask: Ask, token: T) -> Vec<u8> {
+        let ack = Ack::new(ask, self.expected, (self.accepted >> 1) as u8, now - self.highest_at);
+        let mut plain = postcard::to_stdvec(&ack).expect("an acknowledgment serialises");
+        plain.extend_from_slice(payload);
+        let number = self.flight.next_number;
+        let mut sealed = vec![0; plain.len() + TAG_BYTES];
+        self.keys.write_message(number, &plain, &mut sealed).expect("a frame is far below Noise's limits");
+        let bytes = Packet::Sealed(ShortNumber::new(number, number - self.flight.confirmed), &sealed).to_bytes();
+        self.flight.sent(now, self.pacer.air_time(bytes.len()), ask, token);
+        self.pacer.sent(now, bytes.len());
+        self.sent_bytes += (bytes.len() + HEADER_BYTES) as u64;
+        self.ack_due = None;
+        bytes
+    }
+
+    pub(crate) fn open(&mut self, now: Time, number: ShortNumber, sealed: &[u8]) -> Result<Frame, Unreadable> {
+        let number = number.expand(self.expected);
+        let mut plain = vec![0; sealed.len().checked_sub(TAG_BYTES).ok_or(Unreadable::Foreign)?];
+        self.keys.read_message(number, sealed, &mut plain).map_err(|_| Unreadable::Foreign)?;
+        let (ack, payload): (Ack, _) = postcard::take_from_bytes(&plain).map_err(|_| Unreadable::Malformed)?;
+        self.admit(now, number)?;
+        self.heard_at = now;
+        self.received_bytes += (sealed.len() + 1 + HEADER_BYTES) as u64;
+        if let Some(delay) = ack.ask().delay() {
+            self.ack_due = Some(self.ack_due.map_or(now + delay, |due| due.min(now + delay)));
+        }
+        let (built_at, sharp) = self.flight.acknowledged(now, ack, &mut self.pacer).unwrap_or((self.began, false));
+        Ok(Frame { number, built_at, sharp, payload: payload.to_vec() })
+    }
+
+    fn admit(&mut self, now: Time, number: u64) -> Result<(), Unreadable> {
+        if let Some(skipped) = number.checked_sub(self.expected) {
+            (0..skipped.min(Ack::EARLIER_BITS)).for_each(|_| self.loss_in.record(true));
+            self.loss_in.record(false);
+            let shift = (skipped + 1).min(u64::from(u64::BITS)) as u32;
+            (self.seen, self.accepted) = (self.seen.unbounded_shl(shift), self.accepted.unbounded_shl(shift));
+            (self.expected, self.highest_at) = (number + 1, now);
+        }
+        let bit = self.bit(number);
+        if bit == 0 || self.seen & bit != 0 {
+            return Err(Unreadable::Replayed);
+        }
+        self.seen |= bit;
+        self.accepted |= bit;
+        Ok(())
+    }
+
+    /// 0 for a frame too old to remember.
+    fn bit(&self, number: u64) -> u64 {
+        u32::try_from(self.expected - 1 - number).map_or(0, |below| 1u64.unbounded_shl(below))
+    }
+
+    /// Treats a frame that was overtaken by a later one as lost after all.
+    pub fn disown(&mut self, number: u64) {
+        assert!(number + 1 < self.expected, "the highest frame is always acknowledged");
+        self.accepted &= !self.bit(number);
+    }
+
+    pub fn poll_fate(&mut self, now: Time) -> Option<Fate<T>> {
+        self.flight.give_up_overdue(now);
+        self.flight.fates.pop_front()
+    }
+
+    /// When [`Self::poll_fate`] next gives up on a frame.
+    pub fn fate_due(&self) -> Option<Time> {
+        self.flight.timeout()
+    }
+
+    /// When a frame must go out, even an empty one, to carry an acknowledgment.
+    pub fn ack_due(&self) -> Option<Time> {
+        self.ack_due
+    }
+
+    pub fn free_at(&self) -> Time {
+        self.pacer.free_at
+    }
+
+    pub fn next_number(&self) -> u64 {
+        self.flight.next_number
+    }
+
+    pub fn heard_at(&self) -> Time {
+        self.heard_at
+    }
+
+    /// The link has worked both ways since this time.
+    pub fn confirmed_at(&self) -> Time {
+        self.flight.confirmed_at
+    }
+
+    /// How long past its usual wait the peer has left our frames unanswered.
+    pub fn overdue(&self, now: Time) -> Time {
+        self.flight.unanswered_since.map_or(0, |since| now - since - self.flight.patience())
+    }
+
+    pub fn round_trip(&self) -> Option<Time> {
+        self.flight.round_trip
+    }
+
+    /// The shares of recent frames lost towards the peer, and from it.
+    pub fn loss(&self) -> (f64, f64) {
+        (self.flight.loss.0, self.loss_in.0)
+    }
+
+    /// Air bytes sent and received.
+    pub fn traffic(&self) -> (u64, u64) {
+        (self.sent_bytes, self.received_bytes)
+    }
+}

@@ -1,0 +1,173 @@
+//! A batch's own writes, worked out on copies so that nothing changes until they are saved.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use echelon_api::{ApiError, EntryType, ErrorCode, Reply, Request};
+use echelon_crdt::{Action, Body, Card, CommandId, Delivery, Receipts, Track, fingerprint};
+use echelon_incident::NodeId;
+
+use super::Outcome;
+use super::names::check_length;
+use crate::disk::{Effect, InboxLine, Ledger, Row, Table, put};
+use crate::telemetry::Update;
+use crate::{Node, RequestId, Write};
+
+const BATCH_WRITES_MAX: usize = 256;
+const KEY_BYTES_MAX: usize = 256;
+/// How many idempotency keys a node remembers.
+const KEYS_KEPT: u64 = 100_000;
+
+type KeyHash = [u8; 32];
+
+#[derive(Default)]
+pub struct Draft {
+    pub ledger: Ledger,
+    pub writes: Vec<Write>,
+    pub effects: Vec<Effect>,
+    pub acknowledgments: Vec<(RequestId, Reply)>,
+    /// Whether the rest of the replica and the meta record must be saved with it.
+    pub needs_meta: bool,
+    /// Whether it writes the card's crew, and its capabilities.
+    pub card_written: [bool; 2],
+    pub(super) track: Option<Track>,
+    pub(super) card: Option<Card>,
+    pub(super) last_issued: Option<CommandId>,
+    pub(super) receipts: BTreeMap<CommandId, Receipts>,
+    keys: BTreeSet<KeyHash>,
+}
+
+fn key_of(request: &Request) -> Option<&str> {
+    match request {
+        Request::Emit { key, .. }
+        | Request::Issue { key, .. }
+        | Request::Cancel { key, .. }
+        | Request::Answer { key, .. } => key.as_deref(),
+        _ => None,
+    }
+}
+
+impl Node {
+    /// `is_first` is for the batch that records this start.
+    pub(crate) fn draft(&mut self, ledger: Ledger, is_first: bool) -> Draft {
+        let mut draft = Draft { ledger, ..Draft::default() };
+        if is_first && self.is_device() {
+            // Even a start that reports nothing leaves a track, by which its neighbours can tell it of a lost disk.
+            let track = Track { rank: self.rank_of_this_start(), ..Track::default() };
+            draft.effects.push(Effect::Track(Update {
+                id: self.own_track(),
+                track: track.clone(),
+                samples: Vec::new(),
+            }));
+            draft.track = Some(track);
+        }
+        if std::mem::take(&mut self.own.inbox_may_grow) && self.is_device() {
+            self.draft_inbox(&mut draft);
+        }
+        let hash = |request: &Request| key_of(request).map(|key| KeyHash::from(blake3::hash(key.as_bytes())));
+        // A retry waits for the batch that has its first try.
+        while draft.acknowledgments.len() < BATCH_WRITES_MAX
+            && let Some((id, request)) = self
+                .own
+                .requests
+                .pop_front_if(|(_, request)| hash(request).is_none_or(|key| !draft.keys.contains(&key)))
+        {
+            match self.first_reply(&request, hash(&request)).transpose() {
+                Some(outcome) => self.reply(id, outcome),
+                None => match self.draft_keyed(&mut draft, &request, hash(&request)) {
+                    Ok(reply) => draft.acknowledgments.push((id, reply)),
+                    refusal => self.reply(id, refusal),
+                },
+            }
+        }
+        if let Some(track) = &draft.track {
+            draft.writes.push(put(Row::Track(self.own_track()).key(), &(self.own_track(), track)));
+        }
+        if let Some(card) = draft.card.take() {
+            draft.writes.push(put(Row::Card(self.me).key(), &(self.me, &card)));
+            draft.effects.push(Effect::Card(card, draft.card_written));
+        }
+        draft
+    }
+
+    /// What an earlier try of this request was told.
+    fn first_reply(&self, request: &Request, key: Option<KeyHash>) -> Outcome<Option<Reply>> {
+        let Some(key) = key else { return Ok(None) };
+        check_length("the Idempotency-Key", key_of(request).unwrap_or_default(), KEY_BYTES_MAX)?;
+        let Some((first, reply)) = self.saver.get::<(u64, String)>(&Table::Replies.key(&key))? else { return Ok(None) };
+        let conflict = "this Idempotency-Key was used for a different request; use a new key for each new request";
+        let reply = serde_json::from_str(&reply).ok().filter(|_| first == fingerprint(request));
+        reply.map(Some).ok_or_else(|| ApiError::new(ErrorCode::Conflict, conflict))
+    }
+
+    fn draft_keyed(&self, draft: &mut Draft, request: &Request, key: Option<KeyHash>) -> Outcome<Reply> {
+        let Some(key) = key else { return self.draft_write(draft, request) };
+        let count = draft.ledger.counts.replies;
+        let expired = count.checked_sub(KEYS_KEPT).map(|index| Table::ReplyOrder.nth(index));
+        let expired_key: Option<KeyHash> = expired.as_ref().map(|order| self.saver.get(order)).transpose()?.flatten();
+
+        let reply = self.draft_write(draft, request)?;
+        let json = serde_json::to_string(&reply).expect("a reply serialises");
+        draft.writes.push(put(Table::Replies.key(&key), &(fingerprint(request), json)));
+        draft.writes.push(put(Table::ReplyOrder.nth(count), &key));
+        let expired = expired.into_iter().chain(expired_key.map(|key| Table::Replies.key(&key)));
+        draft.writes.extend(expired.map(|key| Write::Delete { key }));
+        draft.ledger.counts.replies += 1;
+        draft.keys.insert(key);
+        Ok(reply)
+    }
+
+    fn draft_inbox(&mut self, draft: &mut Draft) {
+        let (replica, me) = (&self.replica, self.me);
+        let log = replica.commands();
+        let is_unannounced =
+            |id: &CommandId| self.own.inbox.entered.contains_key(id) && !self.own.cancellations.contains(id);
+        for id in replica.cancelled_for(me).filter(is_unannounced) {
+            if let Some(body) = &log[&id].body {
+                self.draft_line(draft, EntryType::Cancelled, id, body);
+            }
+        }
+        if !self.progress.may_apply {
+            return;
+        }
+
+        let mut drafted = Vec::new();
+        let issuers: Vec<NodeId> = replica.units_above().collect();
+        'issuers: for &issuer in issuers.iter().rev() {
+            while let Some((id, delivery)) =
+                self.own.inbox.next(log, issuer, |header| replica.binds(issuer, header, me))
+            {
+                let body = log[&id].body.as_deref().expect("a command that is due has its body");
+                let entry_type = if delivery == Delivery::Applied { EntryType::Applied } else { EntryType::Repeat };
+                self.draft_line(draft, entry_type, id, body);
+                draft.effects.push(Effect::Receipt(id, Receipts::APPLIED));
+                self.own.inbox.entered.insert(id, self.now);
+                drafted.push(id);
+
+                let mut card = replica.card(me);
+                let to = match body.action {
+                    Action::Reassign { to, moves } if delivery == Delivery::Applied || card.crew.version <= moves => {
+                        Some(to)
+                    }
+                    _ => None,
+                };
+                if to.is_some_and(|to| card.crew.write(to)) {
+                    (draft.card, draft.card_written[0]) = (Some(card), true);
+                }
+                // After a move, other commands bind it.
+                if draft.card.is_some() || drafted.len() == BATCH_WRITES_MAX {
+                    self.own.inbox_may_grow = true;
+                    break 'issuers;
+                }
+            }
+        }
+        drafted.iter().for_each(|id| _ = self.own.inbox.entered.remove(id));
+    }
+
+    fn draft_line(&self, draft: &mut Draft, entry_type: EntryType, id: CommandId, body: &Body) {
+        let line = InboxLine { entry_type, id, at: self.now, action: body.action, text: body.text.clone() };
+        draft.writes.push(put(Table::Inbox.nth(draft.ledger.counts.inbox), &line));
+        draft.effects.push(Effect::Inbox(line));
+        draft.ledger.counts.inbox += 1;
+        draft.needs_meta = true;
+    }
+}

@@ -1,0 +1,152 @@
+//! Reads of the logs on disk: events, and a device's inbox. They show only what has been saved.
+
+use echelon_api::{CursorQuery, Event, EventClass, Events, EventsQuery, Inbox, InboxEntry};
+use echelon_crdt::{Incarnation, TrackId};
+
+use super::names::{hex, parse_hex, position};
+use super::{Outcome, bad_request};
+use crate::Node;
+use crate::disk::{Counts, InboxLine, Logged, Table};
+use crate::telemetry::badness;
+
+const PAGE_DEFAULT: u32 = 1_000;
+const PAGE_MAX: u32 = 10_000;
+/// A read that filters looks through no more entries than this, so that it can't hold up an order for long.
+const LOOKED_AT_MAX: usize = 20_000;
+
+impl Node {
+    /// A cursor is the start that gave it, and a place in each of the tables that `places` picks.
+    fn parse_cursor<const N: usize>(
+        &self,
+        cursor: Option<&str>,
+        places: impl Fn(Counts) -> [u64; N],
+    ) -> Outcome<[u64; N]> {
+        let Some(cursor) = cursor else { return Ok([0; N]) };
+        if cursor == "now" {
+            return Ok(places(self.saver.meta.ledger.counts));
+        }
+        let parsed = cursor.split_once('.').and_then(|(start, numbers)| {
+            let numbers: Vec<u64> = numbers.split('.').map(|number| number.parse().ok()).collect::<Option<_>>()?;
+            Some((parse_hex(start)?, <[u64; N]>::try_from(numbers).ok()?))
+        });
+        let unknown = || {
+            bad_request(format!(
+                "after={cursor:?} is not a cursor of this call; pass an earlier reply's `next`, or `now`"
+            ))
+        };
+        let (start, numbers) = parsed.ok_or_else(unknown)?;
+        let shared = places(self.saver.shared_with(start)?);
+        Ok(std::array::from_fn(|index| numbers[index].min(shared[index])))
+    }
+
+    fn cursor(&self, places: &[u64]) -> String {
+        places.iter().fold(hex(self.saver.meta.ledger.incarnation), |cursor, place| format!("{cursor}.{place}"))
+    }
+
+    pub(super) fn inbox(&self, query: &CursorQuery) -> Outcome<Inbox> {
+        self.require_device("has an inbox")?;
+        let [first] = self.parse_cursor(query.after.as_deref(), |counts| [counts.inbox])?;
+        let mut entries = Vec::new();
+        let next = self.saver.scan(Table::Inbox, first, self.saver.meta.ledger.counts.inbox, |line: InboxLine| {
+            let (kind, to) = self.describe_action(line.action);
+            let (id, issuer) = (self.command_name(line.id), self.name(line.id.issuer()));
+            entries.push(InboxEntry { entry_type: line.entry_type, id, issuer, kind, text: line.text, to });
+            entries.len() < PAGE_MAX as usize
+        })?;
+        Ok(Inbox { entries, next: self.cursor(&[next]) })
+    }
+
+    pub(super) fn log_name(&self, id: TrackId, class: EventClass) -> String {
+        format!(
+            "{}.{}.{}",
+            self.name(id.device),
+            hex(id.incarnation),
+            if class == EventClass::Critical { 'c' } else { 't' }
+        )
+    }
+
+    fn event(&self, class: EventClass, Logged { track, last, folded, sample }: Logged) -> Event {
+        let log = self.log_name(track, class);
+        let note = sample.note.unwrap_or_default();
+        let worst = folded.as_ref().map(|(_, worst)| self.readings(&badness(&self.incident.settings.catalogue, worst)));
+        let first = folded.map(|(first, _)| first);
+        Event {
+            id: first.map_or_else(|| format!("{log}.{last}"), |first| format!("{log}.{first}-{last}")),
+            origin: self.name(track.device),
+            class,
+            log,
+            first: first.unwrap_or(last).into(),
+            last: last.into(),
+            whole: first.is_none(),
+            age_ms: self.age_ms(sample.at),
+            position: sample.point.map(position),
+            readings: self.readings(&sample.readings),
+            worst: worst.unwrap_or_default(),
+            kind: note.kind,
+            text: note.text,
+        }
+    }
+
+    /// Critical events come first, so that no backlog of telemetry hides one.
+    pub(super) fn events(&self, query: &EventsQuery) -> Outcome<Events> {
+        let limit = query.limit.unwrap_or(PAGE_DEFAULT);
+        if !(1..=PAGE_MAX).contains(&limit) {
+            return Err(bad_request(format!("limit is {limit}; give 1 to {PAGE_MAX}")));
+        }
+        let origin = query.origin.as_deref().map(|name| self.find(name)).transpose()?;
+        if origin.is_some_and(|origin| !self.incident.tree.is_device(origin)) {
+            return Err(bad_request("origin must name a device, like d1-s2-c3-u4"));
+        }
+        let is_wanted = |id: TrackId| origin.is_none_or(|origin| origin == id.device);
+        let [mut critical, mut chunk] =
+            self.parse_cursor(query.after.as_deref(), |counts| [counts.criticals, counts.chunks])?;
+        let ledger = self.saver.meta.ledger;
+        let (mut events, mut looked_at, mut more) = (Vec::new(), 0, false);
+        let has_room = |found: usize, looked_at: usize| found < limit as usize && looked_at < LOOKED_AT_MAX;
+
+        if query.class != Some(EventClass::Telemetry) {
+            let mut found = Vec::new();
+            critical = self.saver.scan(
+                Table::CriticalOrder,
+                critical,
+                ledger.counts.criticals,
+                |(id, number): (TrackId, u32)| {
+                    found.extend(is_wanted(id).then_some((id, number)));
+                    looked_at += 1;
+                    has_room(found.len(), looked_at)
+                },
+            )?;
+            for (id, number) in found {
+                let sample = self.saver.critical(id, number)?;
+                events.extend(sample.map(|sample| self.event(EventClass::Critical, Logged::whole(id, number, sample))));
+            }
+            more = critical < ledger.counts.criticals;
+        }
+        if query.class != Some(EventClass::Critical) && !more {
+            if chunk < ledger.first_chunk {
+                chunk = ledger.first_chunk;
+                let tracks = self.replica.tracks().iter().filter(|&(&id, _)| is_wanted(id));
+                events.extend(
+                    tracks
+                        .filter_map(|(&id, track)| Logged::all_of(id, track))
+                        .map(|all| self.event(EventClass::Telemetry, all)),
+                );
+            }
+            chunk = self.saver.scan(
+                Table::History,
+                chunk,
+                ledger.counts.chunks,
+                |(by, entries): (Incarnation, Vec<Logged>)| {
+                    looked_at += entries.len();
+                    for mut entry in entries.into_iter().filter(|entry| is_wanted(entry.track)) {
+                        entry.sample.at = entry.sample.at.filter(|_| self.saver.is_this_start(by));
+                        events.push(self.event(EventClass::Telemetry, entry));
+                    }
+                    has_room(events.len(), looked_at)
+                },
+            )?;
+            more = chunk < ledger.counts.chunks;
+        }
+        Ok(Events { events, next: self.cursor(&[critical, chunk]), more })
+    }
+}

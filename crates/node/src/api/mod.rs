@@ -1,0 +1,76 @@
+//! Clients' reads and writes.
+
+mod draft;
+mod held;
+mod history;
+mod names;
+mod own;
+mod picture;
+mod roll_call;
+mod writes;
+
+pub use draft::Draft;
+use echelon_api::{ApiError, ErrorCode, Reply, Request};
+pub use held::HeldReads;
+pub use own::Own;
+
+use crate::{DiskError, Node, Output, RequestId};
+
+type Outcome<T> = Result<T, ApiError>;
+
+fn bad_request(message: impl Into<String>) -> ApiError {
+    ApiError::new(ErrorCode::BadRequest, message)
+}
+
+impl From<DiskError> for ApiError {
+    fn from(error: DiskError) -> Self {
+        Self::new(ErrorCode::Storage, format!("this node's disk can't be read: {error}"))
+    }
+}
+
+impl Node {
+    pub(crate) fn serve(&mut self, id: RequestId, request: Request) {
+        self.reroute();
+        let outcome = match &request {
+            Request::Status => Ok(Reply::Status(self.status())),
+            Request::Roster(query) => self.roster(query).map(Reply::Roster),
+            Request::Positions(query) => self.positions(query).map(Reply::Positions),
+            Request::Summary(query) => self.summary(query).map(Reply::Summary),
+            Request::Commands(query) => self.list_commands(query).map(Reply::Commands),
+            Request::Events(_) | Request::Inbox(_) | Request::RollCall { .. } | Request::Revisions(_) => {
+                return self.serve_or_hold(id, request);
+            }
+            Request::Emit { .. }
+            | Request::SetCapabilities(_)
+            | Request::Place(_)
+            | Request::Issue { .. }
+            | Request::Cancel { .. }
+            | Request::Answer { .. } => match self.own.queue(id, request) {
+                Ok(()) => return,
+                Err(busy) => Err(busy),
+            },
+        };
+        self.reply(id, outcome);
+    }
+
+    fn reply(&mut self, id: RequestId, outcome: Outcome<Reply>) {
+        let outcome = match outcome {
+            Ok(reply @ Reply::Commands(_)) => self.saver.hold_until_saved(self.now, id, reply, None).map(Ok),
+            Ok(Reply::RollCall(roll_call)) => {
+                let command = self.parse_command_id(&roll_call.command.id);
+                self.saver.hold_until_saved(self.now, id, Reply::RollCall(roll_call), command).map(Ok)
+            }
+            other => Some(other),
+        };
+        if let Some(outcome) = outcome {
+            self.counters.requests_busy +=
+                u64::from(outcome.as_ref().is_err_and(|error| error.code == ErrorCode::Busy));
+            self.outputs.push_back(Output::Reply(id, outcome));
+        }
+    }
+
+    fn require_device(&self, what: &str) -> Outcome<()> {
+        let message = || format!("only a device {what}, and {} is a unit; call a device's node", self.name(self.me));
+        if self.is_device() { Ok(()) } else { Err(ApiError::new(ErrorCode::WrongTier, message())) }
+    }
+}

@@ -1,0 +1,160 @@
+//! Between what clients write and read, and the ids and integers inside.
+
+use echelon_api::{self as api, ApiError, Capabilities, CommandKind, CommandState, ErrorCode, Position, Readings};
+use echelon_crdt::{Action, Body, CommandId, Entry, IdSet, Incarnation, MILLISECOND, Point, StreamId, Time, Values};
+use echelon_incident::{NodeId, ReadingKind};
+
+use super::{Outcome, bad_request};
+use crate::Node;
+
+pub fn hex(incarnation: Incarnation) -> String {
+    format!("{:08x}", u32::from_be_bytes(incarnation))
+}
+
+pub fn parse_hex(text: &str) -> Option<Incarnation> {
+    u32::from_str_radix(text, 16).ok().map(u32::to_be_bytes)
+}
+
+pub fn position(point: Point) -> Position {
+    let degrees = |steps| f64::from(steps) / Point::STEPS_PER_DEGREE;
+    Position { lat: degrees(point.lat), lon: degrees(point.lon) }
+}
+
+pub fn parse_position(Position { lat, lon }: Position) -> Outcome<Point> {
+    if !(lat.abs() <= 90.0 && lon.abs() <= 180.0) {
+        return Err(bad_request(format!(
+            "position {lat}, {lon} is not on Earth; lat is within ±90 and lon within ±180"
+        )));
+    }
+    let steps = |degrees: f64| (degrees * Point::STEPS_PER_DEGREE).round() as i32;
+    Ok(Point { lat: steps(lat), lon: steps(lon) })
+}
+
+pub fn check_length(what: &str, text: &str, bytes_max: usize) -> Outcome<()> {
+    let message = || format!("{what} is {} bytes long; the most is {bytes_max}", text.len());
+    if text.len() <= bytes_max { Ok(()) } else { Err(ApiError::new(ErrorCode::TooLarge, message())) }
+}
+
+fn not_in_catalogue<'a>(what: &str, name: &str, known: impl Iterator<Item = &'a str>) -> ApiError {
+    bad_request(format!(
+        "{name:?} is not a {what} of this incident; its catalogue has {}",
+        known.collect::<Vec<_>>().join(", ")
+    ))
+}
+
+impl Node {
+    pub(super) fn name(&self, node: NodeId) -> String {
+        self.incident.tree.name(node)
+    }
+
+    /// Sorted.
+    pub(super) fn names(&self, devices: &IdSet) -> Vec<String> {
+        let mut names: Vec<String> = devices.iter().map(|id| self.name(NodeId(id))).collect();
+        names.sort_unstable();
+        names
+    }
+
+    pub(super) fn find(&self, name: &str) -> Outcome<NodeId> {
+        let message =
+            || format!("this incident has no unit or device named {name:?}; names are like d1-s2 or d1-s2-c3-u4");
+        self.incident.tree.find(name).ok_or_else(|| ApiError::new(ErrorCode::NotFound, message()))
+    }
+
+    pub(super) fn find_crew(&self, name: &str) -> Outcome<NodeId> {
+        let crew = self.find(name)?;
+        if self.incident.tree.is_crew(crew) {
+            Ok(crew)
+        } else {
+            Err(bad_request(format!("{name} is not a crew; name one like d1-s2-c3")))
+        }
+    }
+
+    pub(super) fn command_name(&self, CommandId { stream, number }: CommandId) -> String {
+        format!("{}.{}.{}.{number}", self.name(stream.issuer), stream.epoch, hex(stream.incarnation))
+    }
+
+    pub(super) fn parse_command_id(&self, text: &str) -> Option<CommandId> {
+        let mut parts = text.rsplitn(4, '.');
+        let (number, incarnation) = (parts.next()?.parse().ok()?, parse_hex(parts.next()?)?);
+        let (epoch, issuer) = (parts.next()?.parse().ok()?, self.incident.tree.find(parts.next()?)?);
+        Some(StreamId { issuer, epoch, incarnation }.command(number))
+    }
+
+    /// A command that this node holds in full.
+    pub(super) fn find_command(&self, text: &str) -> Outcome<(CommandId, &Entry, &Body)> {
+        let found = self.parse_command_id(text).and_then(|id| {
+            let entry = self.replica.commands().get(&id)?;
+            Some((id, entry, entry.body.as_deref()?))
+        });
+        found.ok_or_else(|| match self.progress.ready {
+            true => ApiError::new(ErrorCode::NotFound, format!("this node holds no command {text:?}; ask its issuer")),
+            false => ApiError::new(
+                ErrorCode::CatchingUp,
+                format!("this node is catching up and has no command {text:?} yet; try again"),
+            ),
+        })
+    }
+
+    pub(super) fn describe_action(&self, action: Action) -> (CommandKind, Option<String>) {
+        match action {
+            Action::Evacuate => (CommandKind::Evacuate, None),
+            Action::Notice => (CommandKind::Notice, None),
+            Action::Reassign { to, .. } => (CommandKind::Reassign, Some(self.name(to))),
+        }
+    }
+
+    pub(super) fn describe(&self, id: CommandId, entry: &Entry, body: &Body) -> api::Command {
+        let (kind, to) = self.describe_action(body.action);
+        let state = match entry {
+            Entry { cancel: Some(_), .. } => CommandState::Cancelled,
+            Entry { expired: true, .. } => CommandState::Expired,
+            _ => CommandState::Standing,
+        };
+        let (issuer, target) = (self.name(id.issuer()), self.name(entry.header.target));
+        api::Command { id: self.command_name(id), issuer, kind, target, text: body.text.clone(), to, state }
+    }
+
+    pub(super) fn age_ms(&self, at: Option<Time>) -> Option<u64> {
+        at.map(|at| (self.now.saturating_sub(at).max(0) as u64).div_ceil(MILLISECOND as u64))
+    }
+
+    pub(super) fn readings(&self, values: &Values) -> Readings {
+        let named = |(place, steps): (u8, i32)| {
+            let kind = self.incident.settings.catalogue.readings.get(usize::from(place))?;
+            Some((kind.name.clone(), kind.value(steps.into())))
+        };
+        values.iter().filter_map(named).collect()
+    }
+
+    pub(super) fn parse_readings(&self, readings: &Readings) -> Outcome<Values> {
+        let catalogue = &self.incident.settings.catalogue;
+        let parse = |(name, &value): (&String, &f64)| {
+            let known = catalogue.readings.iter().map(|kind| kind.name.as_str());
+            let place = catalogue.reading(name).ok_or_else(|| not_in_catalogue("reading", name, known))?;
+            let kind = &catalogue.readings[usize::from(place)];
+            let most = kind.value(ReadingKind::STEPS_MAX.into());
+            let steps = kind
+                .quantise(value)
+                .ok_or_else(|| bad_request(format!("{name} is {value}; it must be within ±{most}")))?;
+            Ok((place, steps))
+        };
+        readings.iter().map(parse).collect()
+    }
+
+    pub(super) fn capabilities(&self, values: &Values) -> Capabilities {
+        let names = &self.incident.settings.catalogue.capabilities;
+        values.iter().map(|(place, amount)| (names[usize::from(place)].clone(), amount.into())).collect()
+    }
+
+    pub(super) fn parse_capabilities(&self, capabilities: &Capabilities) -> Outcome<Values> {
+        let catalogue = &self.incident.settings.catalogue;
+        let parse = |(name, &amount): (&String, &i64)| {
+            let known = catalogue.capabilities.iter().map(String::as_str);
+            let place = catalogue.capability(name).ok_or_else(|| not_in_catalogue("capability", name, known))?;
+            let out_of_range =
+                || bad_request(format!("{name} is {amount}; give a whole number from 0 to {}", i32::MAX));
+            Ok((place, i32::try_from(amount).ok().filter(|&amount| amount >= 0).ok_or_else(out_of_range)?))
+        };
+        capabilities.iter().map(parse).collect()
+    }
+}

@@ -1,0 +1,118 @@
+//! What a node knows of its own writes, and how a device mends them after an old or empty disk.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use echelon_api::{ApiError, EntryType, ErrorCode, Request};
+use echelon_crdt::{Card, CommandId, Entry, Inbox, Time, Values};
+use echelon_incident::NodeId;
+
+use super::Outcome;
+use crate::disk::{InboxLine, Row};
+use crate::{Node, RequestId};
+
+const REQUESTS_MAX: usize = 1_024;
+
+#[derive(Default)]
+pub struct Own {
+    /// Writes that wait for the next batch.
+    pub(super) requests: VecDeque<(RequestId, Request)>,
+
+    pub inbox: Inbox,
+    /// The commands whose cancellation is in the inbox.
+    pub(super) cancellations: BTreeSet<CommandId>,
+    /// Whether anything has changed that could let another command in.
+    pub inbox_may_grow: bool,
+    /// What this device has written that is newer than anything its neighbours hold, whatever the versions say.
+    crew: Option<NodeId>,
+    capabilities: Option<Values>,
+
+    /// The last command that this start has issued.
+    pub(super) last_issued: Option<CommandId>,
+    /// Since when this issuer may have known of commands of its own that it does not hold.
+    pub lost_since: Option<Time>,
+}
+
+impl Own {
+    pub fn new(doubt_before: Option<Time>) -> Self {
+        Self { inbox: Inbox { doubt_before, ..Inbox::default() }, ..Self::default() }
+    }
+
+    pub(super) fn queue(&mut self, id: RequestId, request: Request) -> Outcome<()> {
+        if self.requests.len() >= REQUESTS_MAX {
+            let message =
+                format!("{REQUESTS_MAX} writes are waiting for the disk; nothing was saved. Try again shortly");
+            return Err(ApiError::new(ErrorCode::Busy, message));
+        }
+        self.requests.push_back((id, request));
+        Ok(())
+    }
+
+    pub fn has_requests(&self) -> bool {
+        !self.requests.is_empty()
+    }
+
+    pub fn enter(&mut self, line: &InboxLine) {
+        match line.entry_type {
+            EntryType::Cancelled => _ = self.cancellations.insert(line.id),
+            EntryType::Applied | EntryType::Repeat => _ = self.inbox.entered.insert(line.id, line.at),
+        }
+    }
+
+    /// Stands by the card's crew, its capabilities, or both.
+    pub fn reassert(&mut self, card: &Card, [crew, capabilities]: [bool; 2]) {
+        self.crew = crew.then_some(card.crew.value).or(self.crew);
+        self.capabilities = capabilities.then(|| card.capabilities.value.clone()).or(self.capabilities.take());
+    }
+}
+
+impl Node {
+    pub(crate) fn own_card_was_saved(&mut self, card: &Card, written: [bool; 2]) {
+        self.own.reassert(card, written);
+        let unsettled = &mut self.saver.meta.unsettled;
+        *unsettled = [0, 1].map(|part| unsettled[part] || (written[part] && !self.progress.may_apply));
+        self.merge_card(self.me, card, None);
+        self.stand_by_own_card();
+    }
+
+    /// Writes again, above the version that beat it, whatever this device wrote after that version was made.
+    fn stand_by_own_card(&mut self) {
+        let mut card = self.replica.card(self.me);
+        let moved = self.own.crew.is_some_and(|crew| card.crew.write(crew));
+        if self.own.capabilities.clone().is_some_and(|capabilities| card.capabilities.write(capabilities)) | moved {
+            self.merge_card(self.me, &card, None);
+            self.saver.save_soon(self.now);
+        }
+    }
+
+    /// A neighbour held a newer card of ours than the disk did.
+    pub(crate) fn own_card_was_overtaken(&mut self, moved: bool) {
+        self.doubt_own_disk();
+        // What it has learned of cancellations was for the wrong place.
+        self.progress.may_apply &= !moved;
+        self.stand_by_own_card();
+    }
+
+    pub(crate) fn settle_own_card(&mut self) {
+        if std::mem::take(&mut self.saver.meta.unsettled) != [false; 2] {
+            self.saver.save_soon(self.now);
+        }
+    }
+
+    /// A neighbour remembers something of this device that its disk does not.
+    pub(crate) fn doubt_own_disk(&mut self) {
+        if self.own.inbox.doubt_before.replace(self.started_at) != Some(self.started_at) {
+            self.counters.rollbacks_found += 1;
+            self.saver.save_soon(self.now);
+        }
+    }
+
+    pub(crate) fn own_command_was_saved(&mut self, id: CommandId, entry: &Entry) {
+        if entry.cancel.is_none() {
+            self.own.last_issued = Some(id);
+        }
+        self.merge_entry(id, entry, None);
+        if self.replica.commands().get(&id) == Some(entry) {
+            self.saver.unmark(Row::Command(id));
+        }
+    }
+}

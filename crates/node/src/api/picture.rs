@@ -1,0 +1,201 @@
+//! Reads of the node's picture: its status, and a unit's roster, positions, summary and commands.
+
+use echelon_api::{
+    self as api, ApiError, Commands, CommandsQuery, ErrorCode, Feature, LinkStatus, NodeState, Positions,
+    ReadingSummary, Roster, Sighting, Stale, StateFilter, Status, Summary, UnitQuery,
+};
+use echelon_crdt::{CommandId, MILLISECOND, Member};
+use echelon_incident::{NodeId, Tier};
+
+use super::names::position;
+use super::{Outcome, bad_request};
+use crate::Node;
+use crate::net::Peer;
+use crate::replica::{Interest, Published};
+
+/// The most cancelled and expired commands that a list shows.
+const PAST_COMMANDS_MAX: usize = 1_000;
+
+fn digest(digest: u64) -> String {
+    format!("{digest:016x}")
+}
+
+impl Node {
+    pub(super) fn status(&self) -> Status {
+        let parent = self.replica.parent();
+        let link = |(&id, peer): (&NodeId, &Peer)| {
+            let session = self.endpoint.session(id);
+            let is_child = self.replica.parent_of(id) == Some(self.me);
+            let silence = session.map(|session| self.now - session.heard_at());
+            let ((loss_out, loss_in), (sent_bytes, received_bytes)) =
+                session.map(|session| (session.loss(), session.traffic())).unwrap_or_default();
+            LinkStatus {
+                peer: self.name(id),
+                up: peer.is_up(silence),
+                role: if parent == Some(id) {
+                    "parent"
+                } else if is_child {
+                    "child"
+                } else {
+                    "spare"
+                }
+                .to_owned(),
+                silent_ms: silence.map(|silence| (silence / MILLISECOND) as u64),
+                rtt_ms: session.and_then(|session| session.round_trip()).map(|trip| (trip / MILLISECOND) as u64),
+                loss_out,
+                loss_in,
+                sent_bytes,
+                received_bytes,
+            }
+        };
+        Status {
+            node: self.name(self.me),
+            tier: self.incident.tree.tier(self.me).name().to_owned(),
+            parent: parent.map(|parent| self.name(parent)),
+            state: if self.progress.ready { NodeState::Ready } else { NodeState::CatchingUp },
+            links: self.peers.iter().map(link).collect(),
+            counters: self.counters.by_name(),
+        }
+    }
+
+    /// Returns whether the reply must be marked as stale.
+    pub(super) fn require_ready(&self, stale: Option<Stale>) -> Outcome<bool> {
+        if self.progress.ready || stale.is_some() {
+            return Ok(!self.progress.ready);
+        }
+        let message =
+            "this node is catching up with its neighbours; try again shortly, or add stale=ok to see what it has";
+        Err(ApiError::new(ErrorCode::CatchingUp, message))
+    }
+
+    /// The unit that a query names, if `is_in_view`. `what` says what the view is.
+    fn unit_in_view(&self, name: Option<&str>, what: &str, is_in_view: impl Fn(NodeId) -> bool) -> Outcome<NodeId> {
+        let unit = name.map_or(Ok(self.replica.unit_of(self.me)), |name| self.find(name))?;
+        if !self.incident.tree.is_unit(unit) {
+            return Err(bad_request(format!("{} is a device; name a crew or a unit above one", self.name(unit))));
+        }
+        let message = || format!("{} holds {what}; ask {} or a unit above it", self.name(self.me), self.name(unit));
+        if is_in_view(unit) { Ok(unit) } else { Err(ApiError::new(ErrorCode::OutOfView, message())) }
+    }
+
+    /// What this node needs by its place in the tree, whoever it carries.
+    fn own_interest(&self) -> Interest {
+        Interest::of_bystander(self.me, self.replica.unit_of(self.me))
+    }
+
+    pub(super) fn roster(&self, query: &UnitQuery) -> Outcome<Roster> {
+        let stale = self.require_ready(query.stale)?;
+        let tree = &self.incident.tree;
+        let widest = tree.ancestor(self.replica.unit_of(self.me), Tier::Division).unwrap_or(NodeId::IC);
+        let unit = self.unit_in_view(query.unit.as_deref(), "the roster of its own division only", |unit| {
+            tree.contains(widest, unit)
+        })?;
+        let mut sum = 0u64;
+        let member = |device| {
+            let (crew, present) = (self.replica.crew_of(device), self.replica.is_present(device));
+            let capabilities = self.replica.capabilities(device);
+            sum = sum.wrapping_add(Member::digest(device, crew, present, &capabilities));
+            api::Member {
+                device: self.name(device),
+                crew: self.name(crew),
+                present,
+                capabilities: self.capabilities(&capabilities),
+            }
+        };
+        let mut members: Vec<_> = self.replica.members(unit).iter().map(NodeId).map(member).collect();
+        members.sort_unstable_by(|a, b| a.device.cmp(&b.device));
+        Ok(Roster { unit: self.name(unit), digest: digest(sum), members, stale })
+    }
+
+    pub(super) fn positions(&self, query: &UnitQuery) -> Outcome<Positions> {
+        let stale = self.require_ready(query.stale)?;
+        let node = match query.unit.as_deref().filter(|&name| name != self.name(self.me)) {
+            None => self.me,
+            name => self.unit_in_view(name, "only its own and its descendants' positions", |unit| {
+                self.incident.tree.contains(self.me, unit)
+            })?,
+        };
+        let feature = |device| {
+            let (_, latest) = self.replica.latest(device);
+            let fix = latest.fix?;
+            let api::Position { lat, lon } = position(fix.point);
+            let properties = Sighting {
+                device: self.name(device),
+                age_ms: self.age_ms(fix.at),
+                readings: self.readings(&latest.readings),
+            };
+            Some(Feature { geometry: api::Point { coordinates: [lon, lat] }, properties })
+        };
+        Ok(Positions { features: self.replica.members(node).iter().map(NodeId).filter_map(feature).collect(), stale })
+    }
+
+    pub(super) fn summary(&mut self, query: &UnitQuery) -> Outcome<Summary> {
+        let stale = self.require_ready(query.stale)?;
+        let is_in_view = |unit| self.own_interest().touches(&self.incident.tree, unit);
+        let unit =
+            self.unit_in_view(query.unit.as_deref(), "the summaries of the units above and below it only", is_in_view)?;
+        let summary = self.replica.summarise(unit, self.now).or_else(|| self.replica.summaries.get(&unit).cloned());
+        let missing = || {
+            ApiError::new(
+                ErrorCode::CatchingUp,
+                format!("no summary of {} has reached this node yet; try again", self.name(unit)),
+            )
+        };
+        let Published { at, oldest, totals } = summary.ok_or_else(missing)?;
+
+        let catalogue = &self.incident.settings.catalogue;
+        let capabilities =
+            catalogue.capabilities.iter().cloned().zip(totals.capabilities).filter(|&(_, total)| total != 0);
+        let readings =
+            catalogue.readings.iter().zip(totals.readings).filter(|(_, stat)| stat.count > 0).map(|(kind, stat)| {
+                let (sum, min, max) = (kind.value(stat.sum), kind.value(stat.min.into()), kind.value(stat.max.into()));
+                (kind.name.clone(), ReadingSummary { count: stat.count.into(), sum, min, max })
+            });
+        Ok(Summary {
+            unit: self.name(unit),
+            age_ms: self.age_ms(at),
+            oldest_ms: self.age_ms(oldest),
+            devices: totals.devices.into(),
+            present: totals.present.into(),
+            capabilities: capabilities.collect(),
+            events: totals.events,
+            readings: readings.collect(),
+            roster_digest: digest(totals.roster_digest),
+            commands_digest: digest(totals.commands_digest),
+            stale,
+        })
+    }
+
+    pub(super) fn list_commands(&self, query: &CommandsQuery) -> Outcome<Commands> {
+        let stale = self.require_ready(query.stale)?;
+        let (replica, tree, view) = (&self.replica, &self.incident.tree, self.own_interest());
+        let is_in_view = |unit| view.touches(tree, tree.ancestor(unit, Tier::Strike).unwrap_or(unit));
+        let unit = self.unit_in_view(
+            query.unit.as_deref(),
+            "the commands of its own strike team and chain of command only",
+            is_in_view,
+        )?;
+        let listed = |id: CommandId| {
+            let entry = &replica.commands()[&id];
+            let scope = replica.scope(id.issuer(), &entry.header)?;
+            let binds = tree.contains(unit, scope) || (tree.is_unit(entry.header.target) && tree.contains(scope, unit));
+            Some((id, entry, entry.body.as_deref()?)).filter(|_| binds && view.wants_body(replica, id, entry))
+        };
+        let mut commands: Vec<_> = replica.standing().filter_map(listed).collect();
+        if query.state == Some(StateFilter::All) {
+            let mut past: Vec<_> = replica
+                .commands()
+                .iter()
+                .filter(|(_, entry)| entry.is_dead())
+                .filter_map(|(&id, _)| listed(id))
+                .collect();
+            past.sort_by_key(|(_, entry, _)| std::cmp::Reverse(entry.issued.time()));
+            commands.extend(past.into_iter().take(PAST_COMMANDS_MAX));
+        }
+        commands.sort_unstable_by_key(|&(id, ..)| id);
+        Ok(Commands {
+            commands: commands.into_iter().map(|(id, entry, body)| self.describe(id, entry, body)).collect(),
+            stale,
+        })
+    }
+}

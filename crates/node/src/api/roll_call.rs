@@ -1,0 +1,89 @@
+//! Who has a command, by name.
+
+use echelon_api::{Answer, RollCall, RollCallQuery};
+use echelon_crdt::{CommandId, Entry, IdSet, Join, Receipts, fingerprint};
+use serde::Serialize;
+
+use super::Outcome;
+use crate::Node;
+
+pub fn answer_of(rung: u8) -> Option<Answer> {
+    (rung != Receipts::APPLIED).then_some(if rung % 2 == 1 { Answer::Accepted } else { Answer::Unable })
+}
+
+#[derive(Default, Serialize)]
+struct Roll {
+    applied: IdSet,
+    accepted: IdSet,
+    unable: IdSet,
+    pending: IdSet,
+    left: IdSet,
+}
+
+impl Node {
+    /// Below the issuer, a node answers for its own devices only.
+    fn roll(&self, id: CommandId, entry: &Entry) -> Roll {
+        let (replica, tree, target) = (&self.replica, &self.incident.tree, entry.header.target);
+        let mut roll = Roll::default();
+        for (rung, devices) in replica.receipts.get(&id).into_iter().flat_map(Receipts::rungs) {
+            roll.applied.join(devices);
+            match answer_of(rung) {
+                Some(Answer::Accepted) => (_, roll.unable) = (roll.accepted.join(devices), roll.unable.minus(devices)),
+                Some(Answer::Unable) => (_, roll.accepted) = (roll.unable.join(devices), roll.accepted.minus(devices)),
+                None => {}
+            }
+        }
+        let mut bound = replica.members(target);
+        let mut leavers = replica.leavers.get(&id).cloned().unwrap_or_default();
+        if tree.is_device(target) && !replica.binds(id.issuer(), &entry.header, target) {
+            leavers = std::mem::take(&mut bound);
+        }
+        (roll.pending, roll.left) = (bound.minus(&roll.applied), leavers.minus(&bound).minus(&roll.applied));
+        if !tree.contains(self.me, id.issuer()) {
+            let own = replica.members(self.me);
+            for devices in [&mut roll.applied, &mut roll.accepted, &mut roll.unable, &mut roll.pending, &mut roll.left]
+            {
+                *devices = devices.intersection(&own);
+            }
+        }
+        roll
+    }
+
+    /// Changes whenever the roll call may have, and costs far less.
+    pub(super) fn roll_call_trigger(&self, name: &str) -> u64 {
+        let id = self.parse_command_id(name);
+        let receipts = id.and_then(|id| self.replica.receipts.get(&id)).into_iter().flat_map(Receipts::rungs);
+        let entry = id.and_then(|id| self.replica.commands().get(&id));
+        let state = entry.map_or(0, |entry| u64::from(entry.expired) + u64::from(entry.cancel.is_some()));
+        self.replica.moves + state + receipts.map(|(_, devices)| devices.len()).sum::<u64>()
+    }
+
+    /// With `may_wait`, gives `None` while it is the same as that of `query.after`, which it sets if there is none.
+    pub(super) fn roll_call(&self, name: &str, query: &mut RollCallQuery, may_wait: bool) -> Outcome<Option<RollCall>> {
+        let stale = self.require_ready(query.stale)?;
+        let (id, entry, body) = self.find_command(name)?;
+        let roll = self.roll(id, entry);
+        let command = self.describe(id, entry, body);
+        let next = format!("{:016x}", fingerprint(&(&roll, command.state)));
+        if may_wait
+            && (query.after.is_some() || !roll.pending.is_empty())
+            && *query.after.get_or_insert(next.clone()) == next
+        {
+            return Ok(None);
+        }
+        let names = |devices| query.names.unwrap_or(false).then(|| self.names(devices));
+        Ok(Some(RollCall {
+            command,
+            targets: roll.applied.len() + roll.pending.len() + roll.left.len(),
+            applied: roll.applied.len(),
+            accepted: roll.accepted.len(),
+            unable: self.names(&roll.unable),
+            pending: self.names(&roll.pending),
+            left: self.names(&roll.left),
+            applied_names: names(&roll.applied),
+            accepted_names: names(&roll.accepted),
+            next,
+            stale,
+        }))
+    }
+}

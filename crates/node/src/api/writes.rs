@@ -1,0 +1,185 @@
+//! Checks each kind of write, and adds it to a draft. A write that is refused adds nothing.
+
+use std::sync::Arc;
+
+use echelon_api::{
+    Answer, Answered, ApiError, CommandKind, Emitted, ErrorCode, EventClass, Issued, KIND_BYTES_MAX, NewCommand,
+    NewEvent, Reply, Request, TEXT_BYTES_MAX,
+};
+use echelon_crdt::{
+    Action, Body, Cancel, Card, CommandId, Entry, Header, IdSet, IssuedAt, Join, Note, Receipts, Sample, StreamId,
+    Track,
+};
+
+use super::names::{check_length, parse_position};
+use super::{Draft, Outcome, bad_request};
+use crate::Node;
+use crate::disk::{Effect, Logged, Row, put};
+use crate::signing::Statement;
+use crate::telemetry::{Update, badness};
+
+impl Node {
+    pub(super) fn draft_write(&self, draft: &mut Draft, request: &Request) -> Outcome<Reply> {
+        match request {
+            Request::Emit { event, .. } => self.draft_event(draft, event).map(Reply::Emitted),
+            Request::SetCapabilities(capabilities) => {
+                self.require_device("has capabilities")?;
+                let values = self.parse_capabilities(capabilities)?;
+                self.draft_card(draft, 1).capabilities.overwrite(values);
+                Ok(Reply::Capabilities(capabilities.clone()))
+            }
+            Request::Place(placement) => {
+                self.require_device("moves")?;
+                let crew = self.find_crew(&placement.crew)?;
+                self.draft_card(draft, 0).crew.overwrite(crew);
+                Ok(Reply::Placed(placement.clone()))
+            }
+            Request::Issue { command, .. } => self.draft_command(draft, command).map(Reply::Issued),
+            Request::Cancel { id, .. } => self.draft_cancel(draft, id),
+            Request::Answer { id, answer, .. } => self.draft_answer(draft, id, answer.reply).map(Reply::Answered),
+            _ => unreachable!("only writes are queued"),
+        }
+    }
+
+    fn draft_card<'a>(&self, draft: &'a mut Draft, part: usize) -> &'a mut Card {
+        (draft.card_written[part], draft.needs_meta) = (true, true);
+        draft.card.get_or_insert_with(|| self.replica.card(self.me))
+    }
+
+    fn draft_event(&self, draft: &mut Draft, event: &NewEvent) -> Outcome<Emitted> {
+        self.require_device("reports events")?;
+        check_length("text", event.text.as_deref().unwrap_or_default(), TEXT_BYTES_MAX)?;
+        check_length("kind", event.kind.as_deref().unwrap_or_default(), KIND_BYTES_MAX)?;
+        let note = Note { kind: event.kind.clone(), text: event.text.clone() };
+        let sample = Sample {
+            at: Some(self.now),
+            point: event.position.map(parse_position).transpose()?,
+            readings: self.parse_readings(&event.readings)?,
+            note: (note != Note::default()).then(|| Box::new(note)),
+        };
+
+        let id = self.own_track();
+        let track = draft.track.get_or_insert_with(|| self.replica.tracks()[&id].clone());
+        track.snapshot.observe(&sample);
+        let mut delta = Update { id, track: Track { rank: track.rank, ..Track::default() }, samples: Vec::new() };
+        let number = match event.class {
+            EventClass::Telemetry => {
+                track.snapshot.telemetry += 1;
+                let number = track.snapshot.telemetry;
+                delta.track.worst = badness(&self.incident.settings.catalogue, &sample.readings);
+                track.worst.join(&delta.track.worst);
+                track.whole.insert(number);
+                draft
+                    .writes
+                    .push(draft.ledger.append_history(self.incarnation, &[Logged::whole(id, number, sample.clone())]));
+                delta.samples.push(sample);
+                number
+            }
+            EventClass::Critical => {
+                track.snapshot.criticals += 1;
+                let number = track.snapshot.criticals;
+                track.criticals.insert(number);
+                draft.writes.extend(draft.ledger.append_critical(self.incarnation, id, number, &sample));
+                draft.effects.push(Effect::Critical(number, sample));
+                number
+            }
+        };
+        delta.track.snapshot = track.snapshot.clone();
+        draft.effects.push(Effect::Track(delta));
+        let log = self.log_name(id, event.class);
+        Ok(Emitted { id: format!("{log}.{number}"), log, number: number.into() })
+    }
+
+    fn draft_command(&self, draft: &mut Draft, command: &NewCommand) -> Outcome<Issued> {
+        let (tree, me) = (&self.incident.tree, self.me);
+        if self.is_device() {
+            return Err(ApiError::new(
+                ErrorCode::WrongTier,
+                "a device can't issue commands; call the node of a unit above the target",
+            ));
+        }
+        check_length("text", &command.text, TEXT_BYTES_MAX)?;
+        if command.expires_s == Some(0) {
+            return Err(bad_request(
+                "expires_s is 0; give at least 1, or leave it out for a command that stands until cancelled",
+            ));
+        }
+        let target = self.find(&command.target)?;
+        if !tree.contains(me, self.replica.unit_of(target)) {
+            let message =
+                format!("{} is not under {}; issue the command from a unit above it", command.target, self.name(me));
+            return Err(ApiError::new(ErrorCode::Forbidden, message));
+        }
+        let action = match (command.kind, &command.to) {
+            (CommandKind::Evacuate, None) => Action::Evacuate,
+            (CommandKind::Notice, None) => Action::Notice,
+            (CommandKind::Reassign, Some(to)) => {
+                let moves = self.replica.cards().get(&target).map_or(0, |card| card.crew.version);
+                Action::Reassign { to: self.find_crew(to)?, moves }
+            }
+            (CommandKind::Reassign, None) => return Err(bad_request("a reassign needs `to`, the crew to join")),
+            (_, Some(_)) => return Err(bad_request("only a reassign takes `to`; leave it out")),
+        };
+
+        let (id, after) = self.next_command(draft);
+        draft.last_issued = Some(id);
+        let header = Header { target, expires_s: command.expires_s, after: after.into() };
+        let signature = Statement::Command(id, &header, action, &command.text).sign(&self.signing_key);
+        let body = Some(Arc::new(Body { action, text: command.text.clone(), signature }));
+        draft.add_entry(id, Entry { body, ..Entry::new(header, IssuedAt::Known(self.now)) });
+        Ok(Issued { id: self.command_name(id), issuer: self.name(me) })
+    }
+
+    /// The stream goes on while it follows every command of ours that we know of. Otherwise a new one does.
+    fn next_command(&self, draft: &Draft) -> (CommandId, Vec<CommandId>) {
+        let heads = CommandId::heads(self.replica.commands(), self.me);
+        match draft.last_issued.or(self.own.last_issued.filter(|&last| heads == [last])) {
+            Some(last) => (last.stream.command(last.number + 1), Vec::new()),
+            None => {
+                let epoch = heads.iter().map(|head| head.stream.epoch).max().unwrap_or(0).saturating_add(1);
+                (StreamId { issuer: self.me, epoch, incarnation: self.incarnation }.command(1), heads)
+            }
+        }
+    }
+
+    fn draft_cancel(&self, draft: &mut Draft, name: &str) -> Outcome<Reply> {
+        let (id, entry, body) = self.find_command(name)?;
+        if !self.incident.tree.contains(self.me, id.issuer()) {
+            let message = format!("only {} or a unit above it can cancel this command", self.name(id.issuer()));
+            return Err(ApiError::new(ErrorCode::Forbidden, message));
+        }
+        let mut cancelled = entry.clone();
+        cancelled.cancel.get_or_insert_with(|| {
+            Arc::new(Cancel { by: self.me, signature: Statement::Cancel(id, &entry.header).sign(&self.signing_key) })
+        });
+        let reply = Reply::Cancelled(self.describe(id, &cancelled, body));
+        draft.add_entry(id, cancelled);
+        Ok(reply)
+    }
+
+    fn draft_answer(&self, draft: &mut Draft, name: &str, reply: Answer) -> Outcome<Answered> {
+        self.require_device("answers commands")?;
+        let id = self.parse_command_id(name).filter(|id| self.own.inbox.entered.contains_key(id));
+        let id = id.ok_or_else(|| {
+            ApiError::new(ErrorCode::NotFound, format!("this device's inbox has no command {name:?}"))
+        })?;
+        let receipts = draft.receipts.entry(id).or_insert_with(|| self.replica.receipts[&id].clone());
+        let highest = receipts.highest(self.me).unwrap_or(Receipts::APPLIED);
+        let rung = (highest.max(1)..Receipts::RUNGS).find(|&rung| super::roll_call::answer_of(rung) == Some(reply));
+        let rung = rung.ok_or_else(|| {
+            ApiError::new(ErrorCode::Conflict, "the answer to this command has been changed too often")
+        })?;
+        receipts.add(rung, &IdSet::of(self.me.0));
+        draft.writes.push(put(Row::Receipts(id).key(), &(id, Some(&receipts), None::<IdSet>)));
+        draft.effects.push(Effect::Receipt(id, rung));
+        Ok(Answered { id: self.command_name(id), reply })
+    }
+}
+
+impl Draft {
+    fn add_entry(&mut self, id: CommandId, entry: Entry) {
+        self.writes.push(put(Row::Command(id).key(), &(id, &entry)));
+        self.effects.push(Effect::Command(id, entry));
+        self.needs_meta = true;
+    }
+}

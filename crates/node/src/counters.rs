@@ -1,0 +1,50 @@
+//! What a node counts for `GET /v1/status`: everything that it refuses, drops or coarsens.
+
+use std::collections::BTreeMap;
+
+macro_rules! counters {
+    ($($(#[$doc:meta])* $name:ident,)*) => {
+        #[derive(Default)]
+        pub struct Counters {
+            $($(#[$doc])* pub $name: u64,)*
+        }
+
+        impl Counters {
+            pub fn by_name(&self) -> BTreeMap<String, u64> {
+                BTreeMap::from([$((stringify!($name).to_owned(), self.$name),)*])
+            }
+        }
+    };
+}
+
+counters! {
+    packets_malformed,
+    /// Damaged, forged, or from a session that is gone.
+    packets_unreadable,
+    packets_replayed,
+    handshakes_refused,
+    sessions_opened,
+    frames_sent,
+    frames_lost,
+    items_malformed,
+    /// The sender may not speak for that device or unit.
+    items_unauthorised,
+    signatures_refused,
+    resync_rounds,
+    /// Records sent because a comparison of digests found them missing.
+    resync_records,
+    events_saved,
+    /// Telemetry events that first came whole, and those that first came folded into a range.
+    telemetry_whole,
+    telemetry_coarsened,
+    /// Coarsened events that later came whole.
+    telemetry_filled_in,
+    /// Left for a later resync, because too many were waiting for the disk.
+    criticals_deferred,
+    /// Telemetry history folded away because the disk was over its cap, or failing.
+    history_trims,
+    /// Starts that turned out to be from an old or empty disk.
+    rollbacks_found,
+    disk_errors,
+    requests_busy,
+}

@@ -1,0 +1,148 @@
+//! Reads a disk back at a start. Nothing read is taken as current, and no time in it as known.
+
+use std::sync::Arc;
+
+use echelon_api::EntryType;
+use echelon_crdt::{
+    Card, CommandId, Entry, IdSet, Incarnation, IssuedAt, Receipts, Register, Sample, Time, Totals, Track, TrackId,
+};
+use echelon_incident::{Credentials, Incident, NodeId};
+
+use super::Saver;
+use super::schema::{FORMAT_VERSION, InboxLine, Ledger, Logged, Meta, Table, get};
+use crate::api::Own;
+use crate::replica::{Published, Replica};
+use crate::telemetry::Recent;
+use crate::{Disk, DiskError, StartError};
+
+/// How many chunks of its history a device offers again, in case it was stopped before they had all gone.
+const RESENT_CHUNKS: u64 = 1_500;
+
+pub struct Found {
+    pub clock: Time,
+    pub replica: Replica,
+    pub recent: Recent,
+    pub own: Own,
+    pub saver: Saver,
+}
+
+impl From<DiskError> for StartError {
+    fn from(error: DiskError) -> Self {
+        Self::Damaged(error.0)
+    }
+}
+
+pub fn recover(
+    incident: &Arc<Incident>,
+    credentials: &Credentials,
+    disk: Box<dyn Disk>,
+    incarnation: Incarnation,
+) -> Result<Found, StartError> {
+    let (me, tier) = (credentials.node, incident.tree.tier(credentials.node));
+    let mut meta = read_meta(&*disk, credentials)?;
+    let mut replica = read_replica(&*disk, incident, me, meta.clock)?;
+
+    let mut own = Own::new(meta.doubt_before);
+    Table::Inbox.each(&*disk, |line: InboxLine| {
+        own.enter(&line);
+        if line.entry_type != EntryType::Cancelled {
+            replica.receipts.entry(line.id).or_default().add(Receipts::APPLIED, &IdSet::of(me.0));
+        }
+    })?;
+    if incident.tree.is_device(me) {
+        own.reassert(&replica.card(me), meta.unsettled);
+    }
+    own.lost_since = replica.commands().range(CommandId::all_of(me)).next().map(|_| meta.clock);
+
+    let Ledger { counts, history_bytes, .. } = &mut meta.ledger;
+    let tails = [
+        (Table::CriticalOrder, &mut counts.criticals),
+        (Table::History, &mut counts.chunks),
+        (Table::ReplyOrder, &mut counts.replies),
+    ];
+    for (table, count) in tails {
+        table.scan(&*disk, &table.nth(*count), |(): (), bytes| {
+            *count += 1;
+            *history_bytes += if table == Table::History { bytes as u64 } else { 0 };
+            true
+        })?;
+    }
+
+    let mut recent = Recent::new(tier);
+    if incident.tree.is_device(me) {
+        let from = Table::History.nth(meta.ledger.counts.chunks.saturating_sub(RESENT_CHUNKS));
+        let mut newest = Vec::new();
+        Table::History.scan(&*disk, &from, |(_, entries): (Incarnation, Vec<Logged>), _| {
+            newest.extend(entries.into_iter().filter(|entry| entry.folded.is_none()));
+            true
+        })?;
+        for Logged { track, last, sample, .. } in newest {
+            if sample.at > Some(meta.clock - Recent::KEPT_FOR) {
+                recent.insert(meta.clock, track, last, &Sample { at: None, ..sample });
+            }
+        }
+    }
+    replica.reviewed_at = meta.clock;
+    Ok(Found { clock: meta.clock, replica, recent, own, saver: Saver::new(disk, incarnation, meta, tier) })
+}
+
+fn read_meta(disk: &dyn Disk, credentials: &Credentials) -> Result<Meta, StartError> {
+    let certificate = credentials.certificate;
+    match get::<u32>(disk, &Table::Format.key(&[]))? {
+        None => Ok(Meta {
+            certificate,
+            clock: 0,
+            filled: false,
+            doubt_before: None,
+            unsettled: [false; 2],
+            ledger: Ledger::default(),
+        }),
+        Some(FORMAT_VERSION) => {
+            let meta: Option<Meta> = get(disk, &Table::Meta.key(&[]))?;
+            let meta = meta.ok_or_else(|| StartError::Damaged("its meta record is missing".to_owned()))?;
+            let foreign = "this data belongs to another node or incident; move the data folder away to start afresh";
+            if meta.certificate == certificate { Ok(meta) } else { Err(StartError::Refused(foreign.to_owned())) }
+        }
+        Some(version) => Err(StartError::Refused(format!(
+            "this data is in format {version}, and this release reads format {FORMAT_VERSION}; run a newer Echelon"
+        ))),
+    }
+}
+
+fn read_replica(disk: &dyn Disk, incident: &Arc<Incident>, me: NodeId, clock: Time) -> Result<Replica, StartError> {
+    let catalogue = &incident.settings.catalogue;
+    let mut replica = Replica::new(incident.clone(), me);
+    let mut fits = true;
+    Table::Cards.each(disk, |(device, card): (NodeId, Card)| {
+        fits &= card.capabilities.value.fits(catalogue.capabilities.len());
+        if fits {
+            replica.join_card(device, &card);
+        }
+    })?;
+    Table::Tracks.each(disk, |(id, mut track): (TrackId, Track)| {
+        fits &= track.snapshot.readings.fits(catalogue.readings.len());
+        track.snapshot.forget_times();
+        if fits {
+            replica.join_track(id, &track);
+        }
+    })?;
+    if !fits {
+        let message =
+            "this data has readings or capabilities that the catalogue lacks; add to a catalogue only at its end";
+        return Err(StartError::Refused(message.to_owned()));
+    }
+    Table::Heard.each(disk, |(crew, heard): (NodeId, Register<IdSet>)| replica.replace_heard(crew, Some(heard)))?;
+    Table::Commands.each(disk, |(id, entry): (CommandId, Entry)| {
+        replica.join_entry(id, &Entry { issued: IssuedAt::Before(entry.issued.time()), ..entry }, clock);
+    })?;
+    Table::Receipts.each(disk, |(id, receipts, leavers): (CommandId, Option<Receipts>, Option<IdSet>)| {
+        replica.receipts.extend(receipts.map(|receipts| (id, receipts)));
+        replica.leavers.extend(leavers.map(|leavers| (id, leavers)));
+    })?;
+    Table::Summaries.each(disk, |(unit, mut totals): (NodeId, Totals)| {
+        totals.capabilities.resize(catalogue.capabilities.len(), 0);
+        totals.readings.resize(catalogue.readings.len(), Default::default());
+        replica.summaries.insert(unit, Published { at: None, oldest: None, totals });
+    })?;
+    Ok(replica)
+}

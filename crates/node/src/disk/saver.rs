@@ -1,0 +1,165 @@
+//! What has yet to be saved, and reads of what has been.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use echelon_api::Reply;
+use echelon_crdt::{CommandId, Incarnation, SECOND, Sample, Time, TrackId};
+use echelon_incident::Tier;
+use serde::de::DeserializeOwned;
+
+use super::batch::Batch;
+use super::schema::{Counts, Logged, Meta, Row, Table, critical_key, get};
+use crate::{Disk, DiskError, RequestId};
+
+/// Bounds on what waits for a failing disk.
+const HISTORY_MAX: usize = 32_768;
+const CRITICALS_MAX: usize = 2_048;
+
+pub struct Saver {
+    pub(super) disk: Box<dyn Disk>,
+    incarnation: Incarnation,
+    /// Its ledger is that of the last batch saved.
+    pub meta: Meta,
+    /// Other nodes' records can be fetched again, so they wait this long and share one fsync.
+    lazy_for: Time,
+    pub(super) due: Time,
+    pub(super) retry_at: Time,
+    pub(super) dirty: BTreeSet<Row>,
+    pub(super) history: Vec<Logged>,
+    /// Whether history was dropped unsaved.
+    pub(super) has_hole: bool,
+    /// They stay here until they can be read from the disk.
+    pub(super) criticals: BTreeMap<(TrackId, u32), Sample>,
+    /// Replies that show commands in `dirty`.
+    pub(super) replies: Vec<(RequestId, Reply)>,
+    pub(super) out: Option<Batch>,
+}
+
+impl Saver {
+    pub(super) fn new(disk: Box<dyn Disk>, incarnation: Incarnation, meta: Meta, tier: Tier) -> Self {
+        Self {
+            disk,
+            incarnation,
+            lazy_for: if tier == Tier::Device { 30 * SECOND } else { SECOND },
+            due: meta.clock,
+            retry_at: meta.clock,
+            meta,
+            dirty: BTreeSet::new(),
+            history: Vec::new(),
+            has_hole: false,
+            criticals: BTreeMap::new(),
+            replies: Vec::new(),
+            out: None,
+        }
+    }
+
+    pub fn due(&self) -> Option<Time> {
+        self.out.is_none().then(|| self.due.max(self.retry_at))
+    }
+
+    pub fn save_soon(&mut self, now: Time) {
+        self.due = self.due.min(now);
+    }
+
+    pub fn mark(&mut self, now: Time, row: Row) {
+        self.dirty.insert(row);
+        self.due = self.due.min(now + self.lazy_for);
+    }
+
+    pub fn unmark(&mut self, row: Row) {
+        self.dirty.remove(&row);
+    }
+
+    pub fn log(&mut self, now: Time, entry: Logged) {
+        self.history.push(entry);
+        self.due = self.due.min(now + self.lazy_for.min(SECOND));
+        self.bound_history();
+    }
+
+    pub(super) fn bound_history(&mut self) {
+        if self.history.len() > HISTORY_MAX {
+            (self.history, self.has_hole) = (Vec::new(), true);
+        }
+    }
+
+    /// Returns false if too many are waiting already.
+    pub fn keep_critical(&mut self, now: Time, id: TrackId, number: u32, sample: Sample) -> bool {
+        let has_room = self.criticals.len() < CRITICALS_MAX;
+        if has_room {
+            self.criticals.insert((id, number), sample);
+            self.mark(now, Row::Track(id));
+            self.save_soon(now);
+        }
+        has_room
+    }
+
+    /// A command that a client has been shown must survive any other node's loss of its disk, so a reply that shows
+    /// commands waits until they are saved here. Gives the reply back if it need not wait.
+    pub fn hold_until_saved(
+        &mut self,
+        now: Time,
+        id: RequestId,
+        reply: Reply,
+        only: Option<CommandId>,
+    ) -> Option<Reply> {
+        let shows = |rows: &BTreeSet<Row>| match only {
+            Some(command) => rows.contains(&Row::Command(command)),
+            None => rows.iter().any(|row| matches!(row, Row::Command(_))),
+        };
+        match &mut self.out {
+            // Refusing to show standing orders would be worse than showing them from memory.
+            _ if self.retry_at > now => return Some(reply),
+            _ if shows(&self.dirty) => {
+                self.replies.push((id, reply));
+                self.save_soon(now);
+            }
+            Some(batch) if shows(&batch.rows) => batch.replies.push((id, reply)),
+            _ => return Some(reply),
+        }
+        None
+    }
+
+    pub fn get<T: DeserializeOwned>(&self, key: &[u8]) -> Result<Option<T>, DiskError> {
+        get(&*self.disk, key)
+    }
+
+    /// Visits a numbered table from `first` up to `end`, until `visit` returns false. Returns where it stopped.
+    pub fn scan<T: DeserializeOwned>(
+        &self,
+        table: Table,
+        first: u64,
+        end: u64,
+        mut visit: impl FnMut(T) -> bool,
+    ) -> Result<u64, DiskError> {
+        let mut next = first;
+        if first < end {
+            table.scan(&*self.disk, &table.nth(first), |value, _| {
+                next += 1;
+                visit(value) && next < end
+            })?;
+        }
+        Ok(next)
+    }
+
+    /// Times saved by an earlier start are unknown now.
+    pub fn is_this_start(&self, incarnation: Incarnation) -> bool {
+        incarnation == self.incarnation
+    }
+
+    pub fn critical(&self, id: TrackId, number: u32) -> Result<Option<Sample>, DiskError> {
+        if let Some(sample) = self.criticals.get(&(id, number)) {
+            return Ok(Some(sample.clone()));
+        }
+        let saved: Option<(Incarnation, Sample)> = self.get(&critical_key(id, number))?;
+        Ok(saved.map(|(by, sample)| Sample { at: sample.at.filter(|_| self.is_this_start(by)), ..sample }))
+    }
+
+    /// How far the numbered tables are as they were when that start knew them. A restored disk numbers on from where
+    /// its copy was made, so a reader's place counts only up to there.
+    pub fn shared_with(&self, incarnation: Incarnation) -> Result<Counts, DiskError> {
+        if incarnation == self.meta.ledger.incarnation {
+            return Ok(self.meta.ledger.counts);
+        }
+        Ok(self.get(&Table::Starts.key(&incarnation))?.unwrap_or_default())
+    }
+}

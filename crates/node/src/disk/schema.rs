@@ -1,0 +1,198 @@
+//! The keys and values on disk. A key is a table's letter and a big-endian id; a value is in postcard's encoding.
+
+use std::ops::RangeInclusive;
+
+use echelon_api::EntryType;
+use echelon_crdt::{Action, CommandId, Incarnation, Sample, Time, Track, TrackId, Values};
+use echelon_incident::NodeId;
+use ed25519_dalek::Signature;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::{Disk, DiskError, Write};
+
+pub const FORMAT_VERSION: u32 = 1;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[repr(u8)]
+pub enum Table {
+    /// The format's version, under this letter alone in every format.
+    Format = b'!',
+    Meta = b'M',
+    /// For each earlier start, the [`Counts`] that it left.
+    Starts = b'B',
+    Cards = b'C',
+    Heard = b'H',
+    Commands = b'O',
+    Receipts = b'R',
+    Summaries = b'S',
+    Tracks = b'T',
+    /// By track and number: the start that saved it, and the event.
+    Criticals = b'K',
+    /// The critical events in order of arrival.
+    CriticalOrder = b'k',
+    /// Telemetry history in order of arrival, in chunks: the start that saved each, and its entries.
+    History = b'h',
+    Inbox = b'I',
+    /// By the hash of an idempotency key: the hash of its request, and the reply as JSON.
+    Replies = b'D',
+    /// Those hashes in order of use, so that the oldest can go.
+    ReplyOrder = b'd',
+}
+
+impl Table {
+    pub fn key(self, id: &[u8]) -> Vec<u8> {
+        [&[self as u8], id].concat()
+    }
+
+    pub fn nth(self, index: u64) -> Vec<u8> {
+        self.key(&index.to_be_bytes())
+    }
+
+    /// Visits each value from the key `from` to the table's end, with its size, until `visit` returns false.
+    pub fn scan<T: DeserializeOwned>(
+        self,
+        disk: &dyn Disk,
+        from: &[u8],
+        mut visit: impl FnMut(T, usize) -> bool,
+    ) -> Result<(), DiskError> {
+        let mut outcome = Ok(());
+        disk.scan(from, &[self as u8 + 1], &mut |_, bytes| match postcard::from_bytes(bytes) {
+            Ok(value) => visit(value, bytes.len()),
+            Err(error) => {
+                outcome = Err(DiskError(format!("a record of the table {self:?} can't be read: {error}")));
+                false
+            }
+        })?;
+        outcome
+    }
+
+    pub fn each<T: DeserializeOwned>(self, disk: &dyn Disk, mut visit: impl FnMut(T)) -> Result<(), DiskError> {
+        self.scan(disk, &self.key(&[]), |value, _| {
+            visit(value);
+            true
+        })
+    }
+}
+
+pub fn get<T: DeserializeOwned>(disk: &dyn Disk, key: &[u8]) -> Result<Option<T>, DiskError> {
+    let mut found = None;
+    disk.scan(key, &[key, &[0]].concat(), &mut |_, bytes| {
+        found = Some(postcard::from_bytes(bytes));
+        false
+    })?;
+    found.transpose().map_err(|error| DiskError(format!("the record {key:02x?} can't be read: {error}")))
+}
+
+pub fn put(key: Vec<u8>, value: &impl Serialize) -> Write {
+    Write::Put { key, value: postcard::to_stdvec(value).expect("a record serialises") }
+}
+
+fn track_bytes(id: TrackId) -> Vec<u8> {
+    [id.device.0.to_be_bytes(), id.incarnation].concat()
+}
+
+pub fn critical_key(id: TrackId, number: u32) -> Vec<u8> {
+    Table::Criticals.key(&[track_bytes(id), number.to_be_bytes().to_vec()].concat())
+}
+
+/// A record of the replica. Its value is its id followed by the record.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Row {
+    Card(NodeId),
+    Heard(NodeId),
+    Command(CommandId),
+    /// With the devices seen to leave.
+    Receipts(CommandId),
+    Summary(NodeId),
+    Track(TrackId),
+}
+
+impl Row {
+    pub fn key(self) -> Vec<u8> {
+        let command = |CommandId { stream, number }| {
+            [stream.issuer.0.to_be_bytes(), stream.epoch.to_be_bytes(), stream.incarnation, number.to_be_bytes()]
+                .concat()
+        };
+        match self {
+            Self::Card(node) => Table::Cards.key(&node.0.to_be_bytes()),
+            Self::Heard(node) => Table::Heard.key(&node.0.to_be_bytes()),
+            Self::Summary(node) => Table::Summaries.key(&node.0.to_be_bytes()),
+            Self::Command(id) => Table::Commands.key(&command(id)),
+            Self::Receipts(id) => Table::Receipts.key(&command(id)),
+            Self::Track(id) => Table::Tracks.key(&track_bytes(id)),
+        }
+    }
+}
+
+/// How many entries each of the numbered tables has ever had.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counts {
+    pub inbox: u64,
+    pub criticals: u64,
+    pub chunks: u64,
+    pub replies: u64,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ledger {
+    /// The start that last wrote to this disk.
+    pub incarnation: Incarnation,
+    /// A device's event is saved without the meta record, to spare its flash, so the tables may run past these.
+    pub counts: Counts,
+    /// The oldest chunk of history still kept, and the bytes from there on.
+    pub first_chunk: u64,
+    pub history_bytes: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Meta {
+    /// Says whose disk this is, and of which incident.
+    pub certificate: Signature,
+    pub clock: Time,
+    /// Whether this disk has ever caught up.
+    pub filled: bool,
+    pub doubt_before: Option<Time>,
+    /// Whether the device's crew, and its capabilities, were written before it had heard from any neighbour.
+    pub unsettled: [bool; 2],
+    pub ledger: Ledger,
+}
+
+/// An entry of telemetry history.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Logged {
+    pub track: TrackId,
+    pub last: u32,
+    /// For a coarsened range: its first number, and its worst readings, signed so that higher is worse.
+    pub folded: Option<(u32, Values)>,
+    pub sample: Sample,
+}
+
+impl Logged {
+    pub fn whole(track: TrackId, number: u32, sample: Sample) -> Self {
+        Self { track, last: number, folded: None, sample }
+    }
+
+    pub fn coarse(id: TrackId, numbers: RangeInclusive<u32>, track: &Track) -> Self {
+        let snapshot = &track.snapshot;
+        // The entry has one age, which must be true of its position too.
+        let at = snapshot.fix.map_or(snapshot.at, |fix| fix.at.min(snapshot.at));
+        let sample =
+            Sample { at, point: snapshot.fix.map(|fix| fix.point), readings: snapshot.readings.clone(), note: None };
+        Self { track: id, last: *numbers.end(), folded: Some((*numbers.start(), track.worst.clone())), sample }
+    }
+
+    /// One range for all that a track has saved, to stand in for history that is gone.
+    pub fn all_of(id: TrackId, track: &Track) -> Option<Self> {
+        (track.snapshot.telemetry > 0).then(|| Self::coarse(id, 1..=track.snapshot.telemetry, track))
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InboxLine {
+    pub entry_type: EntryType,
+    pub id: CommandId,
+    pub at: Time,
+    pub action: Action,
+    pub text: String,
+}

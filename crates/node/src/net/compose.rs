@@ -1,0 +1,304 @@
+//! Fills one frame from the replica as it is at this moment.
+
+use std::ops::Range;
+
+use echelon_crdt::{CommandId, IdSet, IssuedAt, Time, TrackId};
+use echelon_incident::NodeId;
+use echelon_link::{Ask, Session};
+
+use super::Exchange;
+use crate::disk::Saver;
+use crate::replica::Replica;
+use crate::sync::{Age, Class, Item, Key, Part, Signed};
+use crate::telemetry::{Recent, encode_samples};
+
+/// An order may have to wait behind one whole frame: 100 ms at 20 kbps.
+const FRAME_BYTES: usize = 256;
+/// Orders hold up only each other, and a backlog of them packs better.
+const ORDERS_FRAME_BYTES: usize = 480;
+/// The tag, serial, numbering, age and length around a piece's bytes.
+const PIECE_OVERHEAD_BYTES: usize = 18;
+/// The most messages queued before another long item is cut into pieces.
+const MESSAGES_MAX: usize = 48;
+const RECEIPT_RUNS_MAX: usize = 40;
+
+/// What a frame carried, to be settled when its fate is known.
+#[derive(Debug)]
+pub enum Sent {
+    Key(Class, Key),
+    Receipts(Class, CommandId, u8, IdSet),
+    Readings(Vec<NodeId>),
+    Backfill(TrackId, Range<u32>),
+}
+
+#[derive(PartialEq, Eq)]
+enum Placed {
+    InFrame,
+    InPieces,
+    NoRoom,
+}
+
+pub struct Composer<'a> {
+    replica: &'a Replica,
+    recent: &'a Recent,
+    saver: &'a Saver,
+    exchange: &'a mut Exchange,
+    now: Time,
+    frame: u64,
+    pub is_upstream: bool,
+    capacity: usize,
+    payload: Vec<u8>,
+    sent: Vec<Sent>,
+    first_class: Option<Class>,
+    last_class: Option<Class>,
+}
+
+impl<'a> Composer<'a> {
+    pub fn new(
+        replica: &'a Replica,
+        recent: &'a Recent,
+        saver: &'a Saver,
+        exchange: &'a mut Exchange,
+        now: Time,
+        frame: u64,
+    ) -> Self {
+        let (payload, sent) = (Vec::new(), Vec::new());
+        let mut composer = Self {
+            replica,
+            recent,
+            saver,
+            exchange,
+            now,
+            frame,
+            is_upstream: false,
+            capacity: 0,
+            payload,
+            sent,
+            first_class: None,
+            last_class: None,
+        };
+        composer.capacity = composer.capacity_within(FRAME_BYTES);
+        composer
+    }
+
+    fn capacity_within(&self, frame_bytes: usize) -> usize {
+        frame_bytes.min(self.replica.incident.settings.radio.mtu.into()) - Session::<()>::OVERHEAD_BYTES
+    }
+
+    /// For a silent link: the first of what is urgent, so that the first frame across is of use by itself.
+    pub fn probe(&mut self) {
+        for class in [Class::Orders, Class::Urgent] {
+            self.exchange.outbox.rewind(class);
+            self.add_waiting(class);
+        }
+    }
+
+    pub fn fill(&mut self, lead: Option<Class>) {
+        match lead {
+            // These frames stay lean, as every byte in them is time.
+            Some(Class::Orders) => {
+                self.capacity = self.capacity_within(ORDERS_FRAME_BYTES);
+                self.add_eagerly(Class::Orders, |_| true);
+            }
+            Some(Class::Urgent)
+                if self.exchange.outbox.has_any(Class::Urgent, |key| matches!(key, Key::Receipts(..))) =>
+            {
+                self.add_eagerly(Class::Urgent, |key| matches!(key, Key::Receipts(..)));
+            }
+            _ => {
+                if lead == Some(Class::Urgent) && !self.exchange.outbox.has_waiting(Class::Urgent) {
+                    self.add_eagerly(Class::Urgent, |_| true);
+                }
+                for class in lead.into_iter().chain(Class::ALL.into_iter().filter(|&class| Some(class) != lead)) {
+                    self.add_waiting(class);
+                    match class {
+                        Class::Readings => self.add_readings(),
+                        Class::Backfill => self.add_backfill(),
+                        _ => {}
+                    }
+                }
+            }
+        }
+    }
+
+    /// `is_bulk` is whether the roster class was due at once, rather than riding along.
+    pub fn finish(self, is_bulk: bool) -> (Vec<u8>, Ask, Vec<Sent>) {
+        let ask = match (self.first_class, self.last_class) {
+            (None, _) => Ask::Never,
+            (Some(Class::Orders | Class::Urgent), _) => Ask::Now,
+            (_, Some(Class::Roster)) if !is_bulk => Ask::Later,
+            _ => Ask::Soon,
+        };
+        (self.payload, ask, self.sent)
+    }
+
+    /// What has not gone yet, and with it again what is still unacknowledged.
+    fn add_eagerly(&mut self, class: Class, repeats: impl Fn(Key) -> bool) {
+        let in_flight = self.exchange.outbox.in_flight(class);
+        self.add_waiting(class);
+        if !self.exchange.outbox.has_waiting(class) {
+            for key in in_flight.into_iter().filter(|&key| repeats(key)) {
+                if !self.add_key(class, key) {
+                    break;
+                }
+            }
+        }
+    }
+
+    fn add_waiting(&mut self, class: Class) {
+        while self.exchange.outbox.next_waiting(class).is_some_and(|key| self.add_key(class, key)) {}
+    }
+
+    /// Returns whether there may be room for more.
+    fn add_key(&mut self, class: Class, key: Key) -> bool {
+        let Some(item) = self.item(key) else {
+            self.exchange.outbox.forget(key);
+            return true;
+        };
+        let placed = self.place(class, &item);
+        let outbox = &mut self.exchange.outbox;
+        match (placed, item) {
+            (Placed::NoRoom, _) => return false,
+            (Placed::InFrame, Item::Receipts { id, rung, devices }) => {
+                outbox.carried(class, key, self.frame);
+                self.sent.push(Sent::Receipts(class, id, rung, devices));
+            }
+            (Placed::InFrame, _) => {
+                outbox.carried(class, key, self.frame);
+                self.sent.push(Sent::Key(class, key));
+            }
+            (Placed::InPieces, Item::Receipts { id, rung, devices }) => outbox.receipts_delivered(id, rung, &devices),
+            (Placed::InPieces, _) => outbox.forget(key),
+        }
+        true
+    }
+
+    fn place(&mut self, class: Class, item: &Item) -> Placed {
+        let bytes = postcard::to_stdvec(item).expect("an item serialises");
+        if self.payload.len() + bytes.len() <= self.capacity {
+            self.payload.extend(bytes);
+            self.first_class = Some(self.first_class.map_or(class, |first| first.min(class)));
+            self.last_class = self.last_class.max(Some(class));
+            self.exchange.passed_over[class as usize] = 0;
+            return Placed::InFrame;
+        }
+        // Pieces are cut for the smallest frame, so that any frame can take one.
+        let smallest = self.capacity_within(FRAME_BYTES);
+        let has_room = class == Class::Orders || self.exchange.outbox.message_count() < MESSAGES_MAX;
+        if bytes.len() <= self.capacity.max(smallest) || !self.payload.is_empty() || !has_room {
+            return Placed::NoRoom;
+        }
+        self.exchange.outbox.post_in_pieces(self.now, class, &bytes, smallest - PIECE_OVERHEAD_BYTES);
+        Placed::InPieces
+    }
+
+    /// `None` if the record is gone, or no longer worth sending.
+    fn item(&self, key: Key) -> Option<Item> {
+        let Self { replica, now, .. } = *self;
+        let age = |at: Option<Time>| at.map(|at| Age::at_least(now - at));
+        Some(match key {
+            Key::Advert => Item::Advert { version: self.exchange.ours.0, advert: self.exchange.ours.1.clone() },
+            Key::Message(serial) => Item::Message { serial, message: self.exchange.outbox.message(now, serial)? },
+            Key::Command(id, part) => self.command(id, part)?,
+            Key::Receipts(id, rung) => Item::Receipts { id, rung, devices: self.receipts(id, rung)? },
+            Key::Critical(track, number) => {
+                let sample = self.saver.critical(track, number).ok().flatten()?;
+                Item::Critical {
+                    track,
+                    number,
+                    sample: encode_samples(&replica.incident.settings.catalogue, now, &[&sample]),
+                }
+            }
+            Key::Card(device) => Item::Card { device, card: replica.cards().get(&device)?.clone() },
+            Key::Heard(crew) => Item::Heard { crew, heard: replica.heard().get(&crew)?.clone() },
+            Key::Holdings(track, is_answer) => {
+                let held = replica
+                    .tracks()
+                    .get(&track)
+                    .map(|track| track.criticals.runs().take(4 * RECEIPT_RUNS_MAX).collect());
+                Item::Holdings { track, criticals: held.unwrap_or_default(), is_answer }
+            }
+            Key::Summary(unit) => {
+                let summary = replica.summaries.get(&unit)?;
+                Item::Summary {
+                    unit,
+                    age: age(summary.at),
+                    oldest: age(summary.oldest),
+                    totals: summary.totals.clone(),
+                }
+            }
+            Key::Track(_) => return None,
+        })
+    }
+
+    fn command(&self, id: CommandId, part: Part) -> Option<Item> {
+        let entry = self.replica.commands().get(&id)?;
+        let signed = match part {
+            Part::Header => Signed::Nothing,
+            // In a dead command's place goes its header, so that later ones don't wait for it.
+            Part::Body if entry.is_dead() => Signed::Nothing,
+            Part::Body => Signed::Body(entry.body.clone()?),
+            Part::Cancel => Signed::Cancel(entry.cancel.clone()?),
+            Part::Release => Signed::Release(entry.release.clone()?),
+        };
+        let mut span = self.now - entry.issued.time();
+        if let Some(expires_at) = entry.expires_at().filter(|_| entry.expired) {
+            span = span.max(expires_at - entry.issued.time());
+        }
+        let (dated, age) = match entry.issued {
+            IssuedAt::Known(_) => (true, Age::at_least(span)),
+            IssuedAt::Before(_) => (false, Age::at_most(span)),
+        };
+        Some(Item::Command { id, header: entry.header.clone(), dated, age, signed })
+    }
+
+    /// Going up, what is owed is widened to the whole runs that we hold, which join up as a roll call fills.
+    fn receipts(&self, id: CommandId, rung: u8) -> Option<IdSet> {
+        let owed = self.exchange.outbox.owed_receipts(id, rung)?.runs().take(RECEIPT_RUNS_MAX);
+        let held = self.replica.receipts.get(&id)?.rung(rung)?;
+        Some(if self.is_upstream { owed.flat_map(|run| held.runs_meeting(run)).collect() } else { owed.collect() })
+    }
+
+    fn add_readings(&mut self) {
+        if !self.exchange.readings_in_pieces.is_empty() {
+            return;
+        }
+        // The item's tag and length take three bytes at most.
+        let room = (self.capacity - self.payload.len()).saturating_sub(3);
+        let must = self.payload.is_empty() && self.exchange.outbox.message_count() < MESSAGES_MAX;
+        let encoded = self.exchange.telemetry.encode(self.replica, self.recent, self.now, room, must);
+        let Some((bytes, devices)) = encoded else { return };
+        self.exchange.telemetry.sent_at = self.now;
+        match self.place(Class::Readings, &Item::Readings(bytes)) {
+            Placed::InFrame => self.sent.push(Sent::Readings(devices)),
+            Placed::InPieces => self.exchange.readings_in_pieces = devices,
+            Placed::NoRoom => unreachable!("readings are encoded to fit, or may go in pieces"),
+        }
+    }
+
+    fn add_backfill(&mut self) {
+        let catalogue = &self.replica.incident.settings.catalogue;
+        while self.capacity - self.payload.len() > 32
+            && !self.exchange.outbox.has_pieces()
+            && let Some((track, first, samples)) = self.exchange.telemetry.take_backfill(self.recent)
+        {
+            let end = first + samples.len() as u32;
+            let mut count = samples.len();
+            let item = loop {
+                let bytes = encode_samples(catalogue, self.now, &samples[samples.len() - count..]);
+                let fits = self.payload.len() + bytes.len() + 16 <= self.capacity;
+                if fits || count == 1 {
+                    break Item::Backfill { track, first: end - count as u32, samples: bytes };
+                }
+                count = count * 2 / 3;
+            };
+            let placed = self.place(Class::Backfill, &item);
+            let unsent = if placed == Placed::NoRoom { end } else { end - count as u32 };
+            self.exchange.telemetry.give_back(track, first..unsent);
+            if placed != Placed::InFrame {
+                return;
+            }
+            self.sent.push(Sent::Backfill(track, unsent..end));
+        }
+    }
+}

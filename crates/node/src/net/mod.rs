@@ -1,0 +1,11 @@
+//! Neighbours, the choice of an upstream among them, and frames in and out.
+
+mod compose;
+mod peer;
+mod receive;
+mod route;
+mod send;
+
+pub use compose::Sent;
+pub use peer::{Exchange, Peer};
+pub use route::Route;

@@ -1,0 +1,201 @@
+//! What a node keeps for each neighbour, and which neighbours it keeps.
+
+use std::collections::BTreeMap;
+
+use echelon_crdt::{CommandId, IdSet, MILLISECOND, SECOND, Time};
+use echelon_incident::NodeId;
+use rand::Rng;
+
+use crate::Node;
+use crate::replica::Interest;
+use crate::sync::{Advert, Class, Key, Outbox, Part, Pieces, Resync};
+use crate::telemetry::{Receiver, Sender};
+
+/// A link is dead once nothing sent in this time has been acknowledged. By then some twenty probes have failed.
+const DEAD_AFTER: Time = 14 * SECOND;
+/// A neighbour that is not ours to keep is dropped after this much silence. If it comes back, it dials again.
+const FORGOTTEN_AFTER: Time = 300 * SECOND;
+
+/// How often a spare link is checked, so that its session is there when an order needs it.
+const SPARE_QUIET: Time = 25 * SECOND;
+
+#[derive(Default)]
+pub struct Peer {
+    /// Whether we dial it, rather than it us.
+    pub is_dialled: bool,
+    /// When to send the next hello, while a dial is unanswered, and how many have gone.
+    pub hello: Option<(Time, u32)>,
+    pub is_upstream: bool,
+    /// Whether it is worth knowing at once if this link works: the parent's, or one that would be better than ours.
+    pub is_watched: bool,
+    pub is_alive: bool,
+    pub wake_at: Time,
+    pub exchange: Option<Box<Exchange>>,
+}
+
+/// All that lasts as long as one session.
+#[derive(Default)]
+pub struct Exchange {
+    /// Each with its version.
+    pub theirs: Option<(u32, Advert)>,
+    pub ours: (u32, Advert),
+    /// What the peer's side needs from us.
+    pub interest: Interest,
+    pub outbox: Outbox,
+    pub resync: Resync,
+    pub telemetry: Sender,
+    pub readings: Receiver,
+    /// The devices of a readings item that went in pieces.
+    pub readings_in_pieces: Vec<NodeId>,
+    pub pieces: Pieces,
+    pub messages_seen: IdSet,
+    /// On a spare link, when to stop sending the commands that were offered to it.
+    pub spare_until: Option<Time>,
+    pub summaries_due: Time,
+    pub summaries_sent: BTreeMap<NodeId, Option<Time>>,
+    /// When a frame last asked for a prompt acknowledgment.
+    pub asked_at: Time,
+    /// Since when roster news has waited for a frame to ride on.
+    pub lazy_since: Option<Time>,
+    /// For each class, how many frames in a row have gone without it although it had something due.
+    pub passed_over: [u8; Class::ALL.len()],
+}
+
+impl Exchange {
+    pub fn advert(&self) -> Option<&Advert> {
+        self.theirs.as_ref().map(|(_, advert)| advert)
+    }
+
+    /// The top of what the peer reaches.
+    pub fn root(&self) -> Option<NodeId> {
+        self.advert()?.path.first().copied()
+    }
+
+    pub fn is_pending(&self, key: Key) -> bool {
+        if let Key::Track(id) = key { self.telemetry.is_pending(id) } else { self.outbox.is_pending(key) }
+    }
+
+    /// Going up, a command is only a copy for the ancestors.
+    pub fn queue_command(&mut self, upward: bool, id: CommandId, part: Part) {
+        let is_pending = |part| self.outbox.is_pending(Key::Command(id, part));
+        if is_pending(part) || (part == Part::Header && is_pending(Part::Body)) {
+            return;
+        }
+        if part == Part::Body {
+            self.outbox.forget(Key::Command(id, Part::Header));
+        }
+        self.outbox.mark(if upward { Class::Roster } else { Class::Orders }, Key::Command(id, part));
+    }
+
+    pub fn drop_records(&mut self) {
+        self.outbox.drop_records();
+        self.telemetry.clear();
+        self.summaries_sent.clear();
+        self.summaries_due = Time::MIN;
+    }
+}
+
+impl Peer {
+    pub fn advert(&self) -> Option<&Advert> {
+        self.exchange.as_ref()?.advert()
+    }
+
+    /// Whether it has chosen us as its upstream.
+    pub fn is_attached(&self) -> bool {
+        self.advert().is_some_and(|advert| advert.attachment.is_some())
+    }
+
+    pub fn has_given_all(&self) -> bool {
+        self.advert().and_then(|advert| advert.attachment.as_ref()).is_some_and(|attachment| attachment.has_given_all)
+    }
+
+    /// For people. A spare link is confirmed only now and then, and counts as up in between.
+    pub fn is_up(&self, silence: Option<Time>) -> bool {
+        let is_spare = !self.is_upstream && !self.is_watched && !self.is_attached();
+        self.is_alive || (is_spare && silence.is_some_and(|silence| silence < 3 * SPARE_QUIET))
+    }
+
+    pub fn wake(&mut self) {
+        self.wake_at = Time::MIN;
+    }
+
+    pub fn wake_at(&self) -> Time {
+        self.wake_at
+    }
+
+    /// How long the link may go unconfirmed before it is probed, and how long between probes.
+    pub fn vigilance(&self) -> Option<(Time, Time)> {
+        if self.is_upstream || self.is_watched {
+            Some((3 * SECOND, 500 * MILLISECOND))
+        } else if self.is_attached() {
+            Some((5 * SECOND, if self.is_alive { 500 * MILLISECOND } else { 2 * SECOND }))
+        } else {
+            self.is_dialled.then_some((SPARE_QUIET, 3 * SECOND))
+        }
+    }
+}
+
+impl Node {
+    /// Dials the neighbours that this node's place in the tree gives it.
+    pub(crate) fn choose_neighbours(&mut self) {
+        let (tree, me) = (&self.incident.tree, self.me);
+        let parent = self.replica.parent();
+        let mut wanted: Vec<NodeId> = parent.into_iter().chain(self.route.guide).collect();
+        if self.is_device() {
+            wanted
+                .extend(parent.and_then(|crew| tree.parent(crew)).into_iter().flat_map(|strike| tree.children(strike)));
+        } else if self.incident.settings.neighbours {
+            // In a ring of two, each names the other.
+            wanted.extend(tree.ring_next(me).filter(|&next| next > me || tree.ring_next(next) != Some(me)));
+            wanted.extend(tree.standby(me));
+        }
+        for (id, _) in self.peers.extract_if(.., |id, peer| peer.is_dialled && !wanted.contains(id)) {
+            self.endpoint.forget(id);
+        }
+        for id in wanted {
+            let delay = if Some(id) == parent { 0 } else { self.random.random_range(0..2 * SECOND) };
+            let peer = self.peers.entry(id).or_default();
+            if !std::mem::replace(&mut peer.is_dialled, true) {
+                peer.hello = Some((self.now + delay, 0));
+            }
+            peer.wake();
+        }
+        self.route.is_stale = true;
+    }
+
+    pub(crate) fn review_peers(&mut self) {
+        let (tree, me, now) = (&self.incident.tree, self.me, self.now);
+        let is_gone = |&id: &NodeId, peer: &mut Peer| {
+            let silence = now - self.endpoint.session(id).map_or(now, |session| session.heard_at());
+            let unit = self.replica.unit_of(id);
+            let is_child = self.replica.parent_of(id) == Some(me);
+            let has_walked_off = unit != id && tree.parent(unit) != tree.parent(me);
+            !peer.is_dialled && !is_child && silence > if has_walked_off { 2 * DEAD_AFTER } else { FORGOTTEN_AFTER }
+        };
+        for (id, _) in self.peers.extract_if(.., is_gone).collect::<Vec<_>>() {
+            self.endpoint.forget(id);
+            self.route.is_stale = true;
+        }
+        for id in self.peers.keys().copied().collect::<Vec<_>>() {
+            self.review_liveness(id);
+        }
+        // Rounds of resync start from `poll_peers`.
+        self.peers.values_mut().filter(|peer| peer.is_upstream).for_each(Peer::wake);
+        self.route.is_stale |= self.route.is_unsettled;
+    }
+
+    pub(super) fn review_liveness(&mut self, id: NodeId) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        let is_alive = self.endpoint.session(id).is_some_and(|session| self.now - session.confirmed_at() < DEAD_AFTER);
+        if std::mem::replace(&mut peer.is_alive, is_alive) == is_alive {
+            return;
+        }
+        if peer.is_upstream || peer.is_watched || peer.is_attached() {
+            self.route.is_stale = true;
+            self.revisions.status += 1;
+        }
+        if let Some(exchange) = peer.exchange.as_mut().filter(|_| is_alive) {
+            exchange.resync.again();
+        }
+    }
+}

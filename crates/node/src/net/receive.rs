@@ -1,0 +1,220 @@
+//! Takes datagrams apart, and hands each item to what it is for.
+
+use std::net::SocketAddr;
+
+use echelon_crdt::{CommandId, Entry, Header, IssuedAt, Time};
+use echelon_incident::NodeId;
+use echelon_link::{Frame, Incoming, Refusal, Transmit};
+
+use super::Exchange;
+use crate::replica::{Interest, Published};
+use crate::sync::{Age, Item, Message, Signed};
+use crate::telemetry::{Malformed, decode_samples};
+use crate::{Node, Output, signing};
+
+/// Messages arrive nearly in order, so an honest peer leaves few gaps.
+const MESSAGE_RUNS_MAX: usize = 256;
+
+/// Where an item came from, and the earliest that it can have been encoded.
+#[derive(Clone, Copy)]
+struct Origin {
+    peer: NodeId,
+    built_at: Time,
+    sharp: bool,
+    /// `None` for an item that came in pieces.
+    frame: Option<u64>,
+}
+
+impl Node {
+    pub(crate) fn transmit(&mut self, Transmit { peer, heard_at, bytes }: Transmit) {
+        self.outputs.push_back(Output::Send { peer, heard_at, bytes });
+    }
+
+    pub(crate) fn receive_datagram(&mut self, from: SocketAddr, bytes: &[u8]) {
+        match self.endpoint.receive(self.now, from, bytes) {
+            Incoming::Frame { peer, opened, frame } => {
+                if opened {
+                    self.open_exchange(peer);
+                }
+                self.receive_frame(peer, frame);
+            }
+            Incoming::Opened(peer) => self.open_exchange(peer),
+            Incoming::Answer(welcome) => self.transmit(welcome),
+            Incoming::Reset(id) => match self.peers.get_mut(&id) {
+                Some(peer) if peer.is_dialled => {
+                    peer.hello.get_or_insert((self.now, 0));
+                    peer.wake();
+                }
+                Some(_) if self.incident.tree.is_device(id) => self.transmit(self.endpoint.beckon(id)),
+                _ => {}
+            },
+            Incoming::Beckoned(crew) => {
+                let is_lost =
+                    self.is_device() && !self.progress.may_apply && !self.peers.values().any(|peer| peer.is_alive);
+                if is_lost
+                    && self.incident.tree.is_crew(crew)
+                    && !self.peers.contains_key(&crew)
+                    && self.route.guide.is_none()
+                {
+                    self.route.guide = Some(crew);
+                    self.choose_neighbours();
+                }
+            }
+            Incoming::Ignored => {}
+            Incoming::Refused(refusal, hint) => {
+                *match refusal {
+                    Refusal::Malformed => &mut self.counters.packets_malformed,
+                    Refusal::Unreadable => &mut self.counters.packets_unreadable,
+                    Refusal::Replayed => &mut self.counters.packets_replayed,
+                    Refusal::Stranger => &mut self.counters.handshakes_refused,
+                } += 1;
+                hint.into_iter().for_each(|hint| self.transmit(hint));
+            }
+        }
+    }
+
+    fn open_exchange(&mut self, id: NodeId) {
+        let tree = &self.incident.tree;
+        // A device has links to crews alone, and dials them itself.
+        if (tree.is_device(id) && !tree.is_crew(self.me)) || (self.is_device() && !self.peers.contains_key(&id)) {
+            self.counters.handshakes_refused += 1;
+            return self.endpoint.forget(id);
+        }
+        self.counters.sessions_opened += 1;
+        let interest = Interest::of_bystander(id, self.replica.unit_of(id));
+        let mut exchange = Exchange { interest, asked_at: Time::MIN / 2, ..Exchange::default() };
+        exchange.resync.restart();
+        let peer = self.peers.entry(id).or_default();
+        (peer.hello, peer.exchange) = (None, Some(Box::new(exchange)));
+        peer.wake();
+        if peer.is_upstream {
+            self.offer_telemetry(id);
+        }
+        self.route.is_stale = true;
+        self.review_liveness(id);
+    }
+
+    fn receive_frame(&mut self, id: NodeId, Frame { number, built_at, sharp, payload }: Frame) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        peer.wake();
+        self.settle_frames(id);
+        self.review_liveness(id);
+        self.receive_items(Origin { peer: id, built_at, sharp, frame: Some(number) }, &payload);
+    }
+
+    fn receive_items(&mut self, origin: Origin, mut bytes: &[u8]) {
+        while !bytes.is_empty() {
+            let Ok((item, rest)) = postcard::take_from_bytes::<Item>(bytes) else {
+                self.counters.items_malformed += 1;
+                return;
+            };
+            bytes = rest;
+            if !item.is_well_formed(&self.incident) {
+                self.counters.items_malformed += 1;
+            } else if !item.is_authorised(&self.incident, origin.peer) {
+                self.counters.items_unauthorised += 1;
+            } else if self.receive_item(origin, item).is_err() {
+                self.counters.items_malformed += 1;
+            }
+        }
+    }
+
+    fn receive_item(&mut self, origin: Origin, item: Item) -> Result<(), Malformed> {
+        let Origin { peer, built_at, .. } = origin;
+        let (source, catalogue) = (Some(peer), &self.incident.settings.catalogue);
+        match item {
+            Item::Advert { version, advert } => self.receive_advert(peer, version, advert),
+            Item::Message { serial, message } => self.receive_message(origin, serial, message),
+            Item::Command { id, header, dated, age, signed } => {
+                self.receive_command(origin, id, header, dated, age, signed)
+            }
+            Item::Receipts { id, rung, devices } => self.merge_receipts(id, rung, &devices, source),
+            Item::Card { device, card } => self.merge_card(device, &card, source),
+            Item::Heard { crew, heard } => self.merge_heard(crew, &heard, source),
+            Item::Holdings { track, criticals, is_answer } => self.receive_holdings(peer, track, &criticals, is_answer),
+            Item::Summary { unit, age, oldest, totals } => {
+                let time = |age: Option<Age>| age.map(|age| built_at - age.span());
+                self.merge_summary(unit, Published { at: time(age), oldest: time(oldest), totals });
+            }
+            Item::Critical { track, number, sample } => {
+                let sample = decode_samples(catalogue, built_at, &sample)?.pop().ok_or(Malformed)?;
+                self.merge_critical(track, number, sample, source);
+            }
+            Item::Backfill { track, first, samples } if track != self.own_track() => {
+                let samples = decode_samples(catalogue, built_at, &samples)?;
+                self.merge_whole(track, first, samples, u32::MAX, source);
+            }
+            Item::Backfill { .. } => {}
+            Item::Readings(bytes) => self.receive_readings(origin, &bytes)?,
+        }
+        Ok(())
+    }
+
+    fn receive_command(
+        &mut self,
+        origin: Origin,
+        id: CommandId,
+        header: Header,
+        dated: bool,
+        age: Age,
+        signed: Signed,
+    ) {
+        let issued = match () {
+            // A captured device must not be able to age a command.
+            () if self.incident.tree.is_device(origin.peer) => IssuedAt::Before(self.now),
+            () if dated && origin.sharp => IssuedAt::Known(origin.built_at - age.span()),
+            () => IssuedAt::Before(self.now - age.span()),
+        };
+        let mut entry = Entry::new(header, issued);
+        match signed {
+            Signed::Nothing => {}
+            Signed::Body(body) => entry.body = Some(body),
+            Signed::Cancel(cancel) => entry.cancel = Some(cancel),
+            Signed::Release(release) => entry.release = Some(release),
+        }
+        if signing::is_genuine(&self.incident, id, &entry, self.replica.commands().get(&id)) {
+            self.merge_entry(id, &entry, Some(origin.peer));
+        } else {
+            self.counters.signatures_refused += 1;
+        }
+    }
+
+    fn receive_message(&mut self, origin: Origin, serial: u32, message: Message) {
+        let Some(exchange) = self.peers.get_mut(&origin.peer).and_then(|peer| peer.exchange.as_mut()) else { return };
+        if !exchange.messages_seen.insert(serial) {
+            return;
+        }
+        exchange.messages_seen.fill_gaps_beyond(MESSAGE_RUNS_MAX);
+        match message {
+            Message::Probe { .. } => self.receive_probe(origin.peer, serial, message),
+            Message::Verdict { probe, differs, empty } => self.receive_verdict(origin.peer, probe, differs, empty),
+            Message::Piece { index, count, held, bytes } if origin.frame.is_some() => {
+                if let Some(item) = exchange.pieces.add(serial, index, count, bytes) {
+                    self.receive_items(
+                        Origin { built_at: origin.built_at - held.span(), frame: None, ..origin },
+                        &item,
+                    );
+                }
+            }
+            Message::Piece { .. } => self.counters.items_malformed += 1,
+        }
+    }
+
+    fn receive_readings(&mut self, origin: Origin, bytes: &[u8]) -> Result<(), Malformed> {
+        let Some(exchange) = self.peers.get_mut(&origin.peer).and_then(|peer| peer.exchange.as_mut()) else {
+            return Ok(());
+        };
+        if let Some(number) = origin.frame {
+            if number < exchange.readings.last_frame {
+                self.endpoint.session_mut(origin.peer).into_iter().for_each(|session| session.disown(number));
+                return Ok(());
+            }
+            exchange.readings.last_frame = number;
+        }
+        let only = Some(origin.peer).filter(|&peer| self.incident.tree.is_device(peer));
+        for update in exchange.readings.decode(&self.incident, origin.built_at, bytes, only)? {
+            self.merge_update(update, Some(origin.peer));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,233 @@
+//! Each node sends up through one neighbour, its upstream: its parent, unless another leads somewhere better. The
+//! choices make a spanning tree of whatever is connected, whose root is its highest unit. Records flow on that tree
+//! to wherever they are needed, so any path will do, and no node's place in the chain of command changes.
+
+use echelon_crdt::{IdSet, Join, SECOND, Time};
+use echelon_incident::{NodeId, Tier};
+
+use super::Peer;
+use crate::Node;
+use crate::replica::Interest;
+use crate::sync::{Advert, Attachment, Class, Key};
+
+/// How long another way must look better before it is taken. When a unit dies, its other children notice at about
+/// the same time as we do, and until they have, their paths lead through it.
+const DETOUR_AFTER: Time = 4 * SECOND;
+/// A start is given longer, as the parent may only be starting too.
+const DETOUR_AFTER_START: Time = 10 * SECOND;
+/// The share of frames lost at which a link is nearly useless.
+const POOR_LOSS: f64 = 0.75;
+
+#[derive(Default)]
+pub struct Route {
+    /// Whether something that the choice or the adverts depend on has changed.
+    pub is_stale: bool,
+    /// Whether to look again at the next tick even so.
+    pub is_unsettled: bool,
+    /// The units on our side of the upstream link, and what they need.
+    pub below: IdSet,
+    pub interest: Interest,
+    /// A crew that has beckoned a device that may not know where it is.
+    pub guide: Option<NodeId>,
+    detour_wanted_since: Option<Time>,
+}
+
+/// Lower is better.
+#[derive(PartialEq, Eq, PartialOrd, Ord, Clone, Copy)]
+struct Offer {
+    root: NodeId,
+    is_poor: bool,
+    is_detour: bool,
+    is_change: bool,
+    hops: usize,
+    via: NodeId,
+}
+
+impl Node {
+    pub(crate) fn reroute(&mut self) {
+        if !std::mem::take(&mut self.route.is_stale) {
+            return;
+        }
+        let upstreams = self.choose_upstreams();
+        let mut fresh = Vec::new();
+        for (&id, peer) in &mut self.peers {
+            let was_upstream = std::mem::replace(&mut peer.is_upstream, upstreams.contains(&id));
+            if let Some(exchange) = peer.exchange.as_mut().filter(|_| was_upstream != peer.is_upstream) {
+                exchange.drop_records();
+                exchange.resync.restart();
+                fresh.extend(peer.is_upstream.then_some(id));
+            }
+        }
+        self.survey();
+        fresh.into_iter().for_each(|id| self.offer_telemetry(id));
+        self.advertise();
+        self.review_progress();
+    }
+
+    fn offer(&self, id: NodeId, peer: &Peer) -> Option<Offer> {
+        let path = &peer.advert()?.path;
+        let parent = self.replica.parent();
+        let is_poor =
+            self.endpoint.session(id).is_some_and(|session| session.loss().0.max(session.loss().1) > POOR_LOSS);
+        let offer = Offer {
+            root: *path.first()?,
+            is_poor,
+            is_detour: Some(id) != parent,
+            is_change: !peer.is_upstream,
+            hops: path.len(),
+            via: id,
+        };
+        let leads_up = offer.root < self.me && !path.contains(&self.me) && !peer.is_attached();
+        (leads_up && path.len() < Advert::PATH_MAX).then_some(offer)
+    }
+
+    fn choose_upstreams(&mut self) -> Vec<NodeId> {
+        let Some(parent) = self.replica.parent() else { return Vec::new() };
+        let is_alive = |id: NodeId| self.peers.get(&id).is_some_and(|peer| peer.is_alive);
+        let mut offers: Vec<Offer> = self.peers.iter().filter_map(|(&id, peer)| self.offer(id, peer)).collect();
+        let direct = offers.iter().copied().find(|offer| offer.via == parent && is_alive(parent));
+        let is_device = self.is_device();
+        offers.retain(|offer| match direct.filter(|direct| !direct.is_poor && offer.is_detour) {
+            // A lone crew has nothing for another crew's device.
+            Some(direct) if is_device => offer.root < direct.root && !self.incident.tree.is_crew(offer.root),
+            // What leads through the parent is no better than the parent says.
+            Some(_) => !self.peers[&offer.via].advert().is_some_and(|advert| advert.path.contains(&parent)),
+            None => true,
+        });
+        offers.sort_unstable();
+        let best = offers.iter().position(|offer| is_alive(offer.via));
+        let better: Vec<NodeId> = offers[..best.unwrap_or(offers.len())].iter().map(|offer| offer.via).collect();
+        let kept = offers.iter().find(|offer| is_alive(offer.via) && !(offer.is_detour && offer.is_change));
+        let best = best.map(|index| &offers[index]);
+
+        let chosen = if best.is_some_and(|best| best.is_detour && best.is_change) {
+            let since = *self.route.detour_wanted_since.get_or_insert(self.now);
+            if self.now >= (since + DETOUR_AFTER).max(self.started_at + DETOUR_AFTER_START) { best } else { kept }
+        } else {
+            self.route.detour_wanted_since = None;
+            best
+        };
+        let is_usual = chosen.is_some_and(|offer| !offer.is_detour && !offer.is_poor);
+        self.route.is_unsettled = !is_usual || self.route.detour_wanted_since.is_some();
+        for (&id, peer) in &mut self.peers {
+            let is_watched = id == parent || better.contains(&id) || best.is_some_and(|best| best.via == id);
+            if std::mem::replace(&mut peer.is_watched, is_watched) != is_watched {
+                peer.wake();
+            }
+        }
+
+        let mut upstreams: Vec<NodeId> = chosen.map(|offer| offer.via).into_iter().collect();
+        // With nowhere better we stay with a dead parent, so that its return costs no resync. A device keeps a live
+        // crew even beside a better way, since it can't relay and may be that crew's only way to hear it.
+        let stays = (upstreams.is_empty() && !self.peers[&parent].is_attached()) || (is_device && direct.is_some());
+        if stays && !upstreams.contains(&parent) {
+            upstreams.push(parent);
+        }
+        upstreams
+    }
+
+    /// Works out who is below, who is in reach, and on a crew whom it hears.
+    fn survey(&mut self) {
+        let (tree, me) = (&self.incident.tree, self.me);
+        let mut below = if self.is_device() { IdSet::default() } else { IdSet::of(me.0) };
+        let (mut reach, mut devices) = (IdSet::default(), IdSet::default());
+        for (&id, peer) in self.peers.iter().filter(|(_, peer)| peer.is_alive) {
+            match peer.advert() {
+                Some(advert) if peer.is_upstream => reach.join(&advert.reach),
+                Some(Advert { attachment: Some(_), .. }) if tree.is_device(id) => devices.insert(id.0),
+                Some(Advert { attachment: Some(attachment), .. }) => below.join(&attachment.below),
+                _ => false,
+            };
+        }
+        reach.join(&below);
+
+        let tops = if self.is_device() { vec![self.replica.crew_of(me)] } else { Interest::tops_of(tree, &below) };
+        if tops != self.route.interest.tops() {
+            let is_device = self.is_device();
+            self.route.interest =
+                if is_device { Interest::of_device(me, tops[0]) } else { Interest::of_units(&self.replica, tops) };
+            for exchange in self.peers.values_mut().filter_map(|peer| peer.exchange.as_mut()) {
+                if is_device { exchange.resync.restart() } else { exchange.resync.again() }
+            }
+        }
+        self.route.below = below;
+        if self.replica.set_reach(reach) {
+            self.revisions.roster += 1;
+        }
+        let mut heard = self.replica.heard().get(&me).cloned().unwrap_or_default();
+        if tree.is_crew(me) && heard.write(devices) {
+            self.merge_heard(me, &heard, None);
+        }
+    }
+
+    fn advertise(&mut self) {
+        let (tree, me) = (&self.incident.tree, self.me);
+        let is_device = self.is_device();
+        let mut upstreams = self.peers.values().filter(|peer| peer.is_upstream && peer.is_alive);
+        let mut path = upstreams.find_map(Peer::advert).map(|advert| advert.path.clone()).unwrap_or_default();
+        if path.contains(&me) || path.len() >= Advert::PATH_MAX || path.first() > Some(&me) {
+            path.clear();
+        }
+        path.push(me);
+
+        for (&id, peer) in &mut self.peers {
+            let is_attached = peer.is_attached();
+            let Some(exchange) = &mut peer.exchange else { continue };
+            let mut view = IdSet::default();
+            for &top in exchange.interest.tops().iter().filter(|_| is_attached) {
+                let division = tree.ancestor(top, Tier::Division).unwrap_or(top);
+                view.insert(NodeId::IC.0);
+                Tier::ALL[1..4].iter().for_each(|&tier| _ = view.insert_run(tree.ids_below(division, tier)));
+            }
+            let has_given_all = self.progress.gathered && exchange.resync.is_level;
+            let advert = Advert {
+                path: path[..if is_device {
+                    0
+                } else if tree.is_device(id) {
+                    1
+                } else {
+                    path.len()
+                }]
+                    .to_vec(),
+                crew: is_device.then(|| self.replica.crew_of(me)),
+                attachment: peer.is_upstream.then(|| Attachment { below: self.route.below.clone(), has_given_all }),
+                reach: self.replica.reach().intersection(&view),
+            };
+            if advert != exchange.ours.1 {
+                exchange.ours = (exchange.ours.0 + 1, advert);
+                exchange.outbox.mark(Class::Roster, Key::Advert);
+                peer.wake();
+            }
+        }
+    }
+
+    pub(super) fn receive_advert(&mut self, id: NodeId, version: u32, advert: Advert) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        let (was_attached, is_upstream) = (peer.is_attached(), peer.is_upstream);
+        let Some(exchange) = &mut peer.exchange else { return };
+        if exchange.theirs.as_ref().is_some_and(|(known, _)| *known >= version) {
+            return;
+        }
+        let tree = &self.incident.tree;
+        let is_attached = advert.attachment.is_some();
+        let unit = advert.crew.filter(|_| tree.is_device(id)).unwrap_or_else(|| self.replica.unit_of(id));
+        match &advert.attachment {
+            None => exchange.interest = Interest::of_bystander(id, unit),
+            Some(_) if tree.is_device(id) => exchange.interest = Interest::of_device(id, unit),
+            Some(Attachment { below, .. }) => {
+                let tops = Interest::tops_of(tree, below);
+                if !was_attached || tops != exchange.interest.tops() {
+                    exchange.interest = Interest::of_units(&self.replica, tops);
+                }
+            }
+        }
+        if was_attached && !is_attached && !is_upstream {
+            exchange.drop_records();
+        }
+        if is_attached {
+            exchange.spare_until = None;
+        }
+        exchange.theirs = Some((version, advert));
+        self.route.is_stale = true;
+    }
+}

@@ -1,0 +1,101 @@
+//! The replica's commands: whom each binds, when it expires, and its part in the digests.
+
+use echelon_crdt::{CommandId, CommandLog, Entry, Header, Join, Receipts, Time, fingerprint};
+use echelon_incident::NodeId;
+
+use super::Replica;
+
+impl Replica {
+    pub fn commands(&self) -> &CommandLog {
+        &self.commands
+    }
+
+    /// The unit that a command is aimed at. For a device that is its crew, for as long as it is under the issuer.
+    pub fn scope(&self, issuer: NodeId, header: &Header) -> Option<NodeId> {
+        Some(self.unit_of(header.target)).filter(|&unit| self.tree().contains(issuer, unit))
+    }
+
+    pub fn binds(&self, issuer: NodeId, header: &Header, device: NodeId) -> bool {
+        let unit = if header.target == device { issuer } else { header.target };
+        self.tree().is_unit(unit) && self.tree().contains(unit, self.crew_of(device))
+    }
+
+    pub fn has_receipt(&self, id: CommandId, device: NodeId) -> bool {
+        self.receipts
+            .get(&id)
+            .and_then(|receipts| receipts.rung(Receipts::APPLIED))
+            .is_some_and(|all| all.contains(device.0))
+    }
+
+    pub fn join_entry(&mut self, id: CommandId, entry: &Entry, now: Time) -> bool {
+        let is_new = !self.commands.contains_key(&id);
+        let joined = self.commands.entry(id).or_insert_with(|| entry.clone());
+        if let Some(at) = joined.expires_at() {
+            self.expiries.remove(&(at, id));
+        }
+        let mut changed = is_new | joined.join(entry);
+        match joined.expires_at().filter(|_| !joined.expired) {
+            Some(at) if at <= now => (joined.expired, changed) = (true, true),
+            Some(at) => _ = self.expiries.insert((at, id)),
+            None => {}
+        }
+        if joined.cancel.is_some() {
+            self.cancelled.insert(id);
+        }
+        self.recount_command(id);
+        changed
+    }
+
+    /// Marks the next command whose time is up.
+    pub fn expire_next(&mut self, now: Time) -> Option<CommandId> {
+        let (_, id) = self.expiries.first().copied().filter(|&(at, _)| at <= now)?;
+        self.expiries.pop_first();
+        self.commands.get_mut(&id)?.expired = true;
+        self.recount_command(id);
+        Some(id)
+    }
+
+    pub fn standing(&self) -> impl Iterator<Item = CommandId> + '_ {
+        self.standing.keys().map(|&(_, id)| id)
+    }
+
+    pub fn standing_for(&self, target: NodeId) -> impl Iterator<Item = CommandId> + '_ {
+        let first = *CommandId::all_of(NodeId::IC).start();
+        self.standing.range((target, first)..).map_while(move |(&(to, id), _)| (to == target).then_some(id))
+    }
+
+    /// The standing commands that bind a device where it is now.
+    pub fn standing_over(&self, device: NodeId) -> impl Iterator<Item = CommandId> + '_ {
+        let targets = self.tree().lineage(self.crew_of(device)).chain([device]);
+        targets
+            .flat_map(|target| self.standing_for(target))
+            .filter(move |id| self.binds(id.issuer(), &self.commands[id].header, device))
+    }
+
+    /// The cancellations that must follow a device wherever it goes.
+    pub fn cancelled_for(&self, device: NodeId) -> impl Iterator<Item = CommandId> + '_ {
+        let concerns = move |id: &CommandId| self.has_receipt(*id, device) || self.commands[id].header.target == device;
+        self.cancelled.iter().copied().filter(concerns)
+    }
+
+    pub(super) fn recount_commands_for(&mut self, device: NodeId) {
+        for id in self.standing_for(device).collect::<Vec<_>>() {
+            self.recount_command(id);
+        }
+    }
+
+    fn recount_command(&mut self, id: CommandId) {
+        let entry = &self.commands[&id];
+        let (key, digest) = ((entry.header.target, id), fingerprint(&id));
+        let scope = entry.standing().map(|_| self.scope(id.issuer(), &entry.header));
+        let counted = match scope {
+            Some(scope) => self.standing.insert(key, scope),
+            None => self.standing.remove(&key),
+        };
+        for (unit, digest) in [(counted.flatten(), digest.wrapping_neg()), (scope.flatten(), digest)] {
+            if let Some(unit) = unit {
+                self.rollup.add_command(&self.incident.tree, unit, digest);
+            }
+        }
+    }
+}

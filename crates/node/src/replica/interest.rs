@@ -1,0 +1,110 @@
+//! What the nodes on the lower side of a link need. Both ends work it out alike, so they can compare digests of it.
+
+use echelon_crdt::{CommandId, Entry, IdSet, Join, Receipts};
+use echelon_incident::{NodeId, Tier, Tree};
+
+use super::Replica;
+
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Interest {
+    /// The units on that side that have no ancestor there: one, unless it carries others. For a device, its crew.
+    tops: Vec<NodeId>,
+    /// A device needs what binds its crew, but is no one's ancestor.
+    device: Option<NodeId>,
+    /// The devices whose events and receipts belong on that side.
+    members: IdSet,
+}
+
+impl Interest {
+    /// For commands alone: it leaves the members out.
+    pub fn of_bystander(node: NodeId, unit: NodeId) -> Self {
+        Self { tops: vec![unit], device: (node != unit).then_some(node), members: IdSet::default() }
+    }
+
+    pub fn of_device(device: NodeId, crew: NodeId) -> Self {
+        Self { members: IdSet::of(device.0), ..Self::of_bystander(device, crew) }
+    }
+
+    pub fn of_units(replica: &Replica, tops: Vec<NodeId>) -> Self {
+        let mut members = IdSet::default();
+        tops.iter().for_each(|&top| _ = members.join(&replica.members(top)));
+        Self { tops, device: None, members }
+    }
+
+    /// The units of a set that have no ancestor in it.
+    pub fn tops_of(tree: &Tree, units: &IdSet) -> Vec<NodeId> {
+        units
+            .iter()
+            .map(NodeId)
+            .filter(|&unit| !tree.lineage(unit).skip(1).any(|above| units.contains(above.0)))
+            .collect()
+    }
+
+    pub fn tops(&self) -> &[NodeId] {
+        &self.tops
+    }
+
+    pub fn members(&self) -> &IdSet {
+        &self.members
+    }
+
+    pub fn is_device(&self) -> bool {
+        self.device.is_some()
+    }
+
+    pub fn follow_move(&mut self, tree: &Tree, device: NodeId, crew: NodeId) {
+        if self.has_over(tree, crew) {
+            self.members.insert(device.0);
+        } else if !self.is_device() {
+            self.members.remove(device.0);
+        }
+    }
+
+    /// Whether `unit` or an ancestor of it is there.
+    pub fn has_over(&self, tree: &Tree, unit: NodeId) -> bool {
+        !self.is_device() && self.tops.iter().any(|&top| tree.contains(top, unit))
+    }
+
+    /// Whether any node in `unit`, or an ancestor of it, is there.
+    pub fn touches(&self, tree: &Tree, unit: NodeId) -> bool {
+        self.tops.iter().any(|&top| tree.contains(unit, top)) || self.has_over(tree, unit)
+    }
+
+    /// A roster is held throughout its division.
+    pub fn wants_roster_of(&self, tree: &Tree, node: NodeId) -> bool {
+        tree.ancestor(node, Tier::Division).is_some_and(|division| self.touches(tree, division))
+    }
+
+    /// A card also goes to the device's home division, where its absence would mean "at home".
+    pub fn wants_card(&self, tree: &Tree, device: NodeId, crew: NodeId) -> bool {
+        self.wants_roster_of(tree, crew) || self.wants_roster_of(tree, device)
+    }
+
+    pub fn wants_body(&self, replica: &Replica, id: CommandId, entry: &Entry) -> bool {
+        let tree = replica.tree();
+        match replica.scope(id.issuer(), &entry.header) {
+            Some(unit) => self.touches(tree, tree.ancestor(unit, Tier::Strike).unwrap_or(unit)),
+            None => self.has_over(tree, id.issuer()),
+        }
+    }
+
+    pub fn wants_header(&self, replica: &Replica, id: CommandId, entry: &Entry) -> bool {
+        self.touches(replica.tree(), id.issuer()) || self.wants_body(replica, id, entry)
+    }
+
+    /// A cancellation goes where the command does, and after any device that has applied it.
+    pub fn wants_cancel(&self, replica: &Replica, id: CommandId, entry: &Entry) -> bool {
+        let applied = || replica.receipts.get(&id)?.rung(Receipts::APPLIED);
+        self.wants_body(replica, id, entry) || applied().is_some_and(|applied| applied.meets(&self.members))
+    }
+
+    /// The issuer and those above it need every receipt. Others keep their own devices', to give back after a loss.
+    pub fn share_of_receipts(&self, tree: &Tree, id: CommandId, devices: &IdSet) -> IdSet {
+        if self.has_over(tree, id.issuer()) { devices.clone() } else { devices.intersection(&self.members) }
+    }
+
+    /// The units above that side, whose summaries it shows.
+    pub fn units_above<'a>(&'a self, tree: &'a Tree) -> impl Iterator<Item = NodeId> + 'a {
+        self.tops.iter().flat_map(|&top| tree.lineage(top).skip(usize::from(!self.is_device())))
+    }
+}

@@ -1,0 +1,252 @@
+//! What a node knows, and what follows from it: who is where and present, and the totals of its units.
+
+mod commands;
+mod interest;
+mod summary;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use echelon_crdt::{
+    Card, CommandId, CommandLog, IdSet, Join, Member, Receipts, Register, Rollup, SECOND, Snapshot, Time, Track,
+    TrackId, Values,
+};
+use echelon_incident::{Incident, NodeId, Tier, Tree};
+pub use interest::Interest;
+pub use summary::Published;
+
+/// A device that shows as present was heard at most this long ago.
+const PRESENCE_LAG: Time = 60 * SECOND;
+
+pub struct Replica {
+    pub incident: Arc<Incident>,
+    me: NodeId,
+    cards: BTreeMap<NodeId, Card>,
+    /// The crews of the devices that are not in their home crew.
+    away: BTreeMap<NodeId, NodeId>,
+    /// Counts changes of crew.
+    pub moves: u64,
+    /// Which devices each crew hears.
+    heard: BTreeMap<NodeId, Register<IdSet>>,
+    /// The units that this node has a path to, as far as its view goes.
+    reach: IdSet,
+    /// When the links were last checked. Presence is known as of then, even if the process has since been paused.
+    pub reviewed_at: Time,
+    tracks: BTreeMap<TrackId, Track>,
+    pub summaries: BTreeMap<NodeId, Published>,
+    rollup: Rollup,
+
+    commands: CommandLog,
+    pub receipts: BTreeMap<CommandId, Receipts>,
+    /// The devices that this node saw leave each command's target. It is not replicated.
+    pub leavers: BTreeMap<CommandId, IdSet>,
+    /// The standing commands by target, each with the unit in whose digest it counts.
+    standing: BTreeMap<(NodeId, CommandId), Option<NodeId>>,
+    cancelled: BTreeSet<CommandId>,
+    expiries: BTreeSet<(Time, CommandId)>,
+}
+
+impl Replica {
+    pub fn new(incident: Arc<Incident>, me: NodeId) -> Self {
+        let mut replica = Self {
+            rollup: Rollup::new(&incident, me),
+            incident,
+            me,
+            cards: BTreeMap::new(),
+            away: BTreeMap::new(),
+            moves: 0,
+            heard: BTreeMap::new(),
+            reach: IdSet::default(),
+            reviewed_at: 0,
+            tracks: BTreeMap::new(),
+            summaries: BTreeMap::new(),
+            commands: CommandLog::new(),
+            receipts: BTreeMap::new(),
+            leavers: BTreeMap::new(),
+            standing: BTreeMap::new(),
+            cancelled: BTreeSet::new(),
+            expiries: BTreeSet::new(),
+        };
+        replica.tree().below(me, Tier::Device).for_each(|device| replica.recount(device));
+        replica
+    }
+
+    pub fn tree(&self) -> &Tree {
+        &self.incident.tree
+    }
+
+    pub fn cards(&self) -> &BTreeMap<NodeId, Card> {
+        &self.cards
+    }
+
+    pub fn card(&self, device: NodeId) -> Card {
+        self.cards.get(&device).cloned().unwrap_or_else(|| Card::at_home(self.home_crew(device)))
+    }
+
+    fn home_crew(&self, device: NodeId) -> NodeId {
+        self.tree().parent(device).expect("a device has a home crew")
+    }
+
+    pub fn crew_of(&self, device: NodeId) -> NodeId {
+        self.away.get(&device).copied().unwrap_or_else(|| self.home_crew(device))
+    }
+
+    /// A unit itself, or a device's crew.
+    pub fn unit_of(&self, node: NodeId) -> NodeId {
+        if self.tree().is_unit(node) { node } else { self.crew_of(node) }
+    }
+
+    pub fn parent_of(&self, node: NodeId) -> Option<NodeId> {
+        if self.tree().is_unit(node) { self.tree().parent(node) } else { Some(self.crew_of(node)) }
+    }
+
+    pub fn parent(&self) -> Option<NodeId> {
+        self.parent_of(self.me)
+    }
+
+    pub fn units_above(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.parent().into_iter().flat_map(|parent| self.tree().lineage(parent))
+    }
+
+    /// This node's child units, or on a crew its present-day devices.
+    pub fn children(&self) -> IdSet {
+        if self.tree().is_crew(self.me) { self.members(self.me) } else { self.tree().child_ids(self.me).into() }
+    }
+
+    /// The devices now in a unit. A device is its own only member.
+    pub fn members(&self, node: NodeId) -> IdSet {
+        let tree = self.tree();
+        let mut members = IdSet::from(tree.ids_below(node, Tier::Device));
+        if tree.is_unit(node) && node != NodeId::IC {
+            let (crews, home) = (tree.ids_below(node, Tier::Crew), tree.ids_below(node, Tier::Device));
+            for (device, crew) in &self.away {
+                match (home.contains(&device.0), crews.contains(&crew.0)) {
+                    (true, false) => members.remove(device.0),
+                    (false, true) => _ = members.insert(device.0),
+                    _ => {}
+                }
+            }
+        }
+        members
+    }
+
+    pub fn join_card(&mut self, device: NodeId, card: &Card) -> bool {
+        let mut joined = self.card(device);
+        let changed = joined.join(card);
+        if changed {
+            self.replace_card(device, Some(joined));
+        }
+        changed
+    }
+
+    pub fn replace_card(&mut self, device: NodeId, card: Option<Card>) {
+        let (from, home) = (self.crew_of(device), self.home_crew(device));
+        let to = card.as_ref().map_or(home, |card| card.crew.value);
+        match card {
+            Some(card) => self.cards.insert(device, card),
+            None => self.cards.remove(&device),
+        };
+        if to != from {
+            if to == home {
+                self.away.remove(&device)
+            } else {
+                self.away.insert(device, to)
+            };
+            self.moves += 1;
+            self.recount_commands_for(device);
+        }
+        self.recount(device);
+    }
+
+    pub fn heard(&self) -> &BTreeMap<NodeId, Register<IdSet>> {
+        &self.heard
+    }
+
+    pub fn replace_heard(&mut self, crew: NodeId, heard: Option<Register<IdSet>>) {
+        let mut affected = heard.as_ref().map(|heard| heard.value.clone()).unwrap_or_default();
+        let old = match heard {
+            Some(heard) => self.heard.insert(crew, heard),
+            None => self.heard.remove(&crew),
+        };
+        affected.join(&old.unwrap_or_default().value);
+        affected.iter().for_each(|device| self.recount(NodeId(device)));
+    }
+
+    pub fn reach(&self) -> &IdSet {
+        &self.reach
+    }
+
+    /// Returns whether it differs. A whole team that goes behind a ridge is this one change.
+    pub fn set_reach(&mut self, reach: IdSet) -> bool {
+        let mut changed = reach.minus(&self.reach);
+        changed.join(&self.reach.minus(&reach));
+        self.reach = reach;
+        let crews = changed.runs().flat_map(|units| self.heard.range(NodeId(units.start)..NodeId(units.end)));
+        let affected: Vec<u32> = crews.flat_map(|(_, heard)| heard.value.iter()).collect();
+        affected.into_iter().for_each(|device| self.recount(NodeId(device)));
+        !changed.is_empty()
+    }
+
+    /// Whether a crew that we have a path to hears the device. It has links to every crew of its strike team.
+    pub fn is_present(&self, device: NodeId) -> bool {
+        let crews = self.tree().child_ids(self.tree().parent(self.crew_of(device)).expect("a crew has a parent"));
+        let mut nearby = self.heard.range(NodeId(crews.start)..NodeId(crews.end));
+        device == self.me || nearby.any(|(crew, heard)| heard.value.contains(device.0) && self.reach.contains(crew.0))
+    }
+
+    pub fn tracks(&self) -> &BTreeMap<TrackId, Track> {
+        &self.tracks
+    }
+
+    /// Changes the sets of events held, which no total depends on.
+    pub fn holdings_mut(&mut self, id: TrackId) -> (&mut IdSet, &mut IdSet) {
+        let track = self.tracks.entry(id).or_default();
+        (&mut track.whole, &mut track.criticals)
+    }
+
+    pub fn join_track(&mut self, id: TrackId, track: &Track) -> bool {
+        let changed = !self.tracks.contains_key(&id) | self.tracks.entry(id).or_default().join(track);
+        if changed {
+            self.recount(id.device);
+        }
+        changed
+    }
+
+    /// The track of the device's latest start.
+    pub fn latest_track(&self, device: NodeId) -> Option<(TrackId, &Track)> {
+        self.tracks.range(TrackId::all_of(device)).max_by_key(|(_, track)| track.rank).map(|(&id, track)| (id, track))
+    }
+
+    /// A device's tally of events and its newest values, over all its starts.
+    pub fn latest(&self, device: NodeId) -> (u64, Snapshot) {
+        let mut tracks: Vec<&Track> = self.tracks.range(TrackId::all_of(device)).map(|(_, track)| track).collect();
+        tracks.sort_by_key(|track| track.rank);
+        let (mut events, mut latest) = (0, Snapshot::default());
+        for Track { snapshot, .. } in tracks {
+            events += snapshot.events();
+            latest.at = latest.at.max(snapshot.at);
+            latest.fix = snapshot.fix.or(latest.fix);
+            latest.readings.overlay(&snapshot.readings);
+        }
+        (events, latest)
+    }
+
+    pub fn capabilities(&self, device: NodeId) -> Values {
+        self.cards.get(&device).map(|card| card.capabilities.value.clone()).unwrap_or_default()
+    }
+
+    /// Brings one device's part in the totals up to date.
+    fn recount(&mut self, device: NodeId) {
+        let crew = self.crew_of(device);
+        let old = self.rollup.member(device);
+        if old.is_none() && !self.rollup.holds(crew) {
+            return;
+        }
+        let present = self.is_present(device);
+        let (events, Snapshot { at, readings, .. }) = self.latest(device);
+        let last_present = old.filter(|old| old.present && !present).map(|_| self.reviewed_at - PRESENCE_LAG);
+        let heard = at.max(last_present).max(old.and_then(|old| old.heard));
+        let member = Member { crew, present, capabilities: self.capabilities(device), events, readings, heard };
+        self.rollup.set(&self.incident.tree, device, member);
+    }
+}

@@ -1,0 +1,50 @@
+//! Links queue the names of records, never their bytes. A record is read when the radio is free, so a value that
+//! changed while it waited costs nothing, and no outage makes a queue longer than the node's view.
+
+use echelon_crdt::{CommandId, TrackId};
+use echelon_incident::NodeId;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Part {
+    Cancel,
+    Release,
+    Body,
+    /// Every other part carries it too.
+    Header,
+}
+
+/// Within a class, keys go in this order. Commands thus go in each issuer's order, the highest issuer first.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Key {
+    Advert,
+    Message(u32),
+    Command(CommandId, Part),
+    /// One rung of a command's receipts.
+    Receipts(CommandId, u8),
+    Critical(TrackId, u32),
+    Card(NodeId),
+    Heard(NodeId),
+    /// Which of a track's critical events we hold, and whether that is in answer to the peer's own list.
+    Holdings(TrackId, bool),
+    Summary(NodeId),
+    Track(TrackId),
+}
+
+/// In order of priority.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Class {
+    /// Commands on their way down.
+    Orders,
+    /// Receipts on their way to the issuer, and critical events.
+    Urgent,
+    /// Adverts, resync, cards, summaries, and the ancestors' copies of commands and receipts.
+    Roster,
+    /// Critical events that a resync found missing.
+    Repair,
+    Readings,
+    Backfill,
+}
+
+impl Class {
+    pub const ALL: [Self; 6] = [Self::Orders, Self::Urgent, Self::Roster, Self::Repair, Self::Readings, Self::Backfill];
+}

@@ -1,0 +1,240 @@
+//! Joins deltas of the roster and of commands into the replica, and passes on and saves what was new.
+
+use std::sync::Arc;
+
+use echelon_crdt::{Card, CommandId, Entry, Header, IdSet, IssuedAt, Join, Receipts, Register, SECOND, Time};
+use echelon_incident::NodeId;
+
+use super::spread::Way;
+use super::{Class, Key, Part, Source};
+use crate::Node;
+use crate::disk::Row;
+use crate::replica::Published;
+use crate::signing::Statement;
+
+/// How long a caught-up issuer looks for a command of its own that it has lost, before it lets later ones pass.
+const RELEASE_AFTER: Time = 10 * SECOND;
+/// The most commands released at a tick.
+const RELEASES_MAX: usize = 64;
+
+impl Node {
+    /// Keeps the link to `source` from sending a record that it has just brought, or has it answer an older copy.
+    fn answer_source(&mut self, source: Source, key: Key, ours_is_newer: bool) {
+        let Some(exchange) = source.and_then(|id| self.peers.get_mut(&id)?.exchange.as_mut()) else { return };
+        if ours_is_newer { exchange.outbox.mark(Class::Roster, key) } else { exchange.outbox.forget(key) }
+    }
+
+    pub(crate) fn merge_card(&mut self, device: NodeId, card: &Card, source: Source) {
+        let from = self.replica.crew_of(device);
+        let moves = card.crew > self.replica.card(device).crew && card.crew.value != from;
+        let bound_before: Vec<CommandId> =
+            if moves { self.replica.standing_over(device).collect() } else { Vec::new() };
+        let changed = self.replica.join_card(device, card);
+        let may_answer = !self.is_device() || device == self.me;
+        self.answer_source(source, Key::Card(device), may_answer && self.replica.card(device) != *card);
+        if !changed {
+            return;
+        }
+        self.revisions.roster += 1;
+        self.saver.mark(self.now, Row::Card(device));
+        // The old crew's division must hear that the device has left.
+        self.spread_roster(Key::Card(device), &[self.replica.crew_of(device), from, device], source);
+        if moves {
+            self.follow_move(device, bound_before);
+        }
+        if device == self.me && source.is_some() {
+            self.own_card_was_overtaken(moves);
+        }
+    }
+
+    fn follow_move(&mut self, device: NodeId, bound_before: Vec<CommandId>) {
+        let crew = self.replica.crew_of(device);
+        let tree = &self.incident.tree;
+        self.route.interest.follow_move(tree, device, crew);
+        for exchange in self.peers.values_mut().filter_map(|peer| peer.exchange.as_mut()) {
+            exchange.interest.follow_move(tree, device, crew);
+        }
+        self.revisions.roll_calls += 1;
+        for id in bound_before {
+            let has_left = !self.replica.binds(id.issuer(), &self.replica.commands()[&id].header, device);
+            if has_left && !self.replica.has_receipt(id, device) && tree.contains(self.me, id.issuer()) {
+                self.replica.leavers.entry(id).or_default().insert(device.0);
+                self.saver.mark(self.now, Row::Receipts(id));
+            }
+        }
+        let bodies = self.replica.standing_for(device).map(|id| (id, Part::Body));
+        for (id, part) in
+            bodies.chain(self.replica.cancelled_for(device).map(|id| (id, Part::Cancel))).collect::<Vec<_>>()
+        {
+            self.send_after(device, id, part);
+        }
+        if device == self.me {
+            self.own.inbox_may_grow = true;
+            self.revisions.status += 1;
+            self.choose_neighbours();
+        }
+    }
+
+    /// Sends part of a command down towards where a device now is.
+    fn send_after(&mut self, device: NodeId, id: CommandId, part: Part) {
+        self.each_onward(None, |replica, _, way, exchange| {
+            let Some(entry) = replica.commands().get(&id) else { return false };
+            let interest = &exchange.interest;
+            let is_there = interest.members().contains(device.0)
+                || (replica.tree().parent(replica.crew_of(device)))
+                    .is_some_and(|strike| entry.header.target == device && interest.touches(replica.tree(), strike));
+            let goes = way == Way::Down && is_there && interest.wants_part(replica, id, entry, part);
+            if goes {
+                exchange.queue_command(false, id, part);
+            }
+            goes
+        });
+    }
+
+    pub(crate) fn merge_heard(&mut self, crew: NodeId, heard: &Register<IdSet>, source: Source) {
+        let mut joined = self.replica.heard().get(&crew).cloned().unwrap_or_default();
+        let changed = joined.join(heard);
+        self.answer_source(source, Key::Heard(crew), !self.is_device() && joined != *heard);
+        if changed {
+            self.replica.replace_heard(crew, Some(joined));
+            self.revisions.roster += 1;
+            self.saver.mark(self.now, Row::Heard(crew));
+            self.spread_roster(Key::Heard(crew), &[crew], source);
+            // Our own list, from before a restart: it is written again above that version.
+            self.route.is_stale |= crew == self.me && source.is_some();
+        }
+    }
+
+    /// On a device, drops a roster record that its crew does not hold.
+    pub(super) fn disown(&mut self, key: Key) {
+        match key {
+            Key::Card(device) => {
+                self.replica.replace_card(device, None);
+                self.saver.mark(self.now, Row::Card(device));
+            }
+            Key::Heard(crew) => {
+                self.replica.replace_heard(crew, None);
+                self.saver.mark(self.now, Row::Heard(crew));
+            }
+            _ => {}
+        }
+        self.revisions.roster += 1;
+    }
+
+    pub(crate) fn merge_summary(&mut self, unit: NodeId, summary: Published) {
+        if unit != self.me && self.replica.summaries.get(&unit).is_none_or(|known| known.at < summary.at) {
+            self.replica.summaries.insert(unit, summary);
+            self.revisions.readings += 1;
+            if self.replica.units_above().any(|above| above == unit) {
+                self.saver.mark(self.now, Row::Summary(unit));
+            }
+        }
+    }
+
+    /// The entry's signatures have been checked.
+    pub(crate) fn merge_entry(&mut self, id: CommandId, entry: &Entry, source: Source) {
+        let parts = |entry: &Entry| {
+            [
+                (Part::Cancel, entry.cancel.is_some()),
+                (Part::Release, entry.release.is_some()),
+                (Part::Body, entry.body.is_some()),
+            ]
+        };
+        let before = self.replica.commands().get(&id).cloned();
+        for (part, _) in parts(entry).into_iter().filter(|&(_, is_there)| is_there) {
+            self.answer_source(source, Key::Command(id, part), false);
+        }
+        if !self.replica.join_entry(id, entry, self.now) {
+            return;
+        }
+        self.command_changed(id);
+        if source.is_some() && id.issuer() == self.me {
+            self.own.lost_since.get_or_insert(self.now);
+        }
+        let after = self.replica.commands()[&id].clone();
+        let header_state = |entry: &Entry| (entry.header.clone(), entry.expired, entry.issued.known().is_some());
+        if before.as_ref().map(header_state) != Some(header_state(&after)) {
+            self.spread_command(id, Part::Header, source);
+        }
+        for (index, (part, is_there)) in parts(&after).into_iter().enumerate() {
+            if is_there && before.as_ref().is_none_or(|before| !parts(before)[index].1) {
+                self.spread_command(id, part, source);
+            }
+        }
+    }
+
+    fn command_changed(&mut self, id: CommandId) {
+        self.revisions.commands += 1;
+        self.revisions.roll_calls += 1;
+        self.own.inbox_may_grow = true;
+        self.saver.mark(self.now, Row::Command(id));
+    }
+
+    pub(crate) fn expire_commands(&mut self) {
+        while let Some(id) = self.replica.expire_next(self.now) {
+            self.command_changed(id);
+            // Nodes that know when it was issued all expire it together. The others must be told.
+            if self.replica.commands()[&id].issued.known().is_none() && !self.is_device() {
+                self.spread_command(id, Part::Header, None);
+            }
+        }
+    }
+
+    /// An issuer that lost its disk may learn that it issued commands that no one in reach holds.
+    pub(crate) fn release_lost_commands(&mut self) {
+        let Some(since) = self.own.lost_since else { return };
+        if !self.progress.ready {
+            self.own.lost_since = Some(self.now);
+        }
+        if !self.progress.ready || self.now - since < RELEASE_AFTER {
+            return;
+        }
+        let log = self.replica.commands();
+        let mut ends = std::collections::BTreeMap::new();
+        for (&id, entry) in log.range(CommandId::all_of(self.me)) {
+            for id in entry.header.after.iter().chain([&id]) {
+                ends.entry(id.stream).and_modify(|end| *end = id.number.max(*end)).or_insert(id.number);
+            }
+        }
+        let is_lost = |id: &CommandId| {
+            log.get(id).is_none_or(|entry| entry.body.is_none() && entry.release.is_none() && !entry.is_dead())
+        };
+        let all = ends.into_iter().flat_map(|(stream, end)| (1..=end).map(move |number| stream.command(number)));
+        let lost: Vec<CommandId> = all.filter(is_lost).take(RELEASES_MAX).collect();
+        if lost.len() < RELEASES_MAX {
+            self.own.lost_since = None;
+        }
+        for id in lost {
+            let release = Some(Arc::new(Statement::Release(id).sign(&self.signing_key)));
+            self.merge_entry(
+                id,
+                &Entry { release, ..Entry::new(Header::lost(self.me), IssuedAt::Before(self.now)) },
+                None,
+            );
+        }
+    }
+
+    pub(crate) fn merge_receipts(&mut self, id: CommandId, rung: u8, devices: &IdSet, source: Source) {
+        if let Some(exchange) = source.and_then(|id| self.peers.get_mut(&id)?.exchange.as_mut()) {
+            exchange.outbox.receipts_delivered(id, rung, devices);
+        }
+        let new = self.replica.receipts.entry(id).or_default().add(rung, devices);
+        if new.is_empty() {
+            return;
+        }
+        self.revisions.roll_calls += 1;
+        self.saver.mark(self.now, Row::Receipts(id));
+        self.spread_receipts(id, rung, &new, source);
+        if source.is_some() && new.contains(self.me.0) && !self.own.inbox.entered.contains_key(&id) {
+            self.doubt_own_disk();
+        }
+        if let Some(entry) =
+            self.replica.commands().get(&id).filter(|entry| entry.cancel.is_some() && rung == Receipts::APPLIED)
+        {
+            let has_left = |device: &NodeId| !self.replica.binds(id.issuer(), &entry.header, *device);
+            for device in new.iter().map(NodeId).filter(has_left).collect::<Vec<_>>() {
+                self.send_after(device, id, Part::Cancel);
+            }
+        }
+    }
+}

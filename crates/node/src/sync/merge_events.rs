@@ -1,0 +1,93 @@
+//! Joins deltas of devices' tracks and their events, and passes on and saves what was new.
+
+use echelon_crdt::{IdSet, Sample, Track, TrackId};
+
+use super::{Class, Source};
+use crate::Node;
+use crate::disk::{Logged, Row};
+use crate::telemetry::Update;
+
+/// Past this many gaps in a track's whole events, the oldest are no longer filled in.
+const WHOLE_RUNS_MAX: usize = 64;
+
+impl Node {
+    pub(crate) fn merge_update(&mut self, Update { id, track, samples }: Update, source: Source) {
+        if id == self.own_track() && source.is_some() {
+            return;
+        }
+        let before = self.replica.tracks().get(&id).map(|known| (known.snapshot.telemetry, known.snapshot.events()));
+        let logged = before.map_or(0, |(telemetry, _)| telemetry);
+        let folded = track.snapshot.telemetry - samples.len() as u32;
+        if folded > logged {
+            self.counters.telemetry_coarsened += u64::from(folded - logged);
+            self.saver.log(self.now, Logged::coarse(id, logged + 1..=folded, &track));
+        }
+        if self.replica.join_track(id, &track) {
+            self.revisions.readings += 1;
+            // A device's own events are saved, with their track, before they get here.
+            if source.is_some() || samples.is_empty() {
+                self.saver.mark(self.now, Row::Track(id));
+            }
+            let now = self.now;
+            self.spread_events(id.device, source, |exchange| exchange.telemetry.mark(now, id, &track.worst));
+            if id.device == self.me && source.is_some() {
+                if before.is_none_or(|(_, events)| events < track.snapshot.events()) {
+                    self.doubt_own_disk();
+                }
+                self.outrank_earlier_starts();
+            }
+        }
+        self.merge_whole(id, folded.saturating_add(1), samples, logged.max(folded), source);
+    }
+
+    /// Takes whole telemetry events numbered from `first`. Those up to `logged` were counted as coarsened before.
+    pub(crate) fn merge_whole(&mut self, id: TrackId, first: u32, samples: Vec<Sample>, logged: u32, source: Source) {
+        for (number, sample) in (first..u32::MAX).zip(samples) {
+            if self.recent.insert(self.now, id, number, &sample) {
+                self.spread_events(id.device, source, |exchange| exchange.telemetry.owe_whole(id, number..number + 1));
+            }
+            let (whole, _) = self.replica.holdings_mut(id);
+            if whole.insert(number) && source.is_some() {
+                whole.fill_gaps_beyond(WHOLE_RUNS_MAX);
+                let counters = &mut self.counters;
+                *if number <= logged { &mut counters.telemetry_filled_in } else { &mut counters.telemetry_whole } += 1;
+                self.saver.mark(self.now, Row::Track(id));
+                self.saver.log(self.now, Logged::whole(id, number, sample));
+            }
+        }
+    }
+
+    pub(crate) fn merge_critical(&mut self, id: TrackId, number: u32, sample: Sample, source: Source) {
+        let known = self.replica.tracks().get(&id);
+        if known.is_some_and(|track| track.criticals.contains(number)) {
+            return;
+        }
+        if source.is_some() {
+            if id.device == self.me {
+                self.doubt_own_disk();
+            }
+            // If it can't be taken now, our holdings differ from the sender's until a resync brings it again.
+            if !self.saver.keep_critical(self.now, id, number, sample) {
+                self.counters.criticals_deferred += 1;
+                return;
+            }
+        }
+        self.replica.holdings_mut(id).1.insert(number);
+        let numbers = IdSet::of(number);
+        self.spread_events(id.device, source, |exchange| exchange.outbox.owe_criticals(Class::Urgent, id, &numbers));
+    }
+
+    /// Keeps this start's track above every earlier one, also those that the disk has forgotten.
+    fn outrank_earlier_starts(&mut self) {
+        let id = self.own_track();
+        let rank = self.rank_of_this_start();
+        if self.replica.tracks().get(&id).is_some_and(|own| own.rank < rank) {
+            self.merge_update(Update { id, track: Track { rank, ..Track::default() }, samples: Vec::new() }, None);
+        }
+    }
+
+    pub(crate) fn rank_of_this_start(&self) -> u32 {
+        let earlier = self.replica.tracks().range(TrackId::all_of(self.me)).filter(|&(&id, _)| id != self.own_track());
+        earlier.map(|(_, track)| track.rank).max().unwrap_or(0).saturating_add(1)
+    }
+}

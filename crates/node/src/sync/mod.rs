@@ -1,0 +1,17 @@
+//! What each neighbour lacks, and the items that bring it.
+
+mod key;
+mod merge;
+mod merge_events;
+mod outbox;
+mod resync;
+mod shared;
+mod spread;
+mod wire;
+
+pub use key::{Class, Key, Part};
+pub use outbox::{Outbox, Pieces};
+pub use resync::Resync;
+pub use shared::Section;
+pub use spread::Source;
+pub use wire::{Advert, Age, Attachment, Item, Message, Signed};

@@ -1,0 +1,193 @@
+//! What one neighbour has yet to acknowledge.
+
+use std::collections::BTreeMap;
+
+use echelon_crdt::{CommandId, IdSet, Join, Time, TrackId};
+
+use super::{Age, Class, Key, Message};
+
+/// The first and the latest frame to carry a key's present value.
+type Carried = Option<(u64, u64)>;
+
+#[derive(Default)]
+pub struct Outbox {
+    keys: BTreeMap<(Class, Key), Carried>,
+    /// The devices that each `Key::Receipts` stands for.
+    receipts: BTreeMap<(CommandId, u8), IdSet>,
+    /// Critical events become keys one at a time, so that a backlog of any length takes a few runs.
+    criticals: BTreeMap<(Class, TrackId), IdSet>,
+    /// With when each was queued.
+    messages: BTreeMap<u32, (Message, Time)>,
+    next_serial: u32,
+}
+
+impl Outbox {
+    pub fn mark(&mut self, class: Class, key: Key) {
+        self.keys.insert((class, key), None);
+    }
+
+    /// The peer has it, or no longer needs it.
+    pub fn forget(&mut self, key: Key) {
+        for class in Class::ALL {
+            self.keys.remove(&(class, key));
+        }
+        match key {
+            Key::Message(serial) => _ = self.messages.remove(&serial),
+            Key::Receipts(id, rung) => _ = self.receipts.remove(&(id, rung)),
+            _ => {}
+        }
+    }
+
+    pub fn is_pending(&self, key: Key) -> bool {
+        Class::ALL.iter().any(|&class| self.keys.contains_key(&(class, key)))
+    }
+
+    /// Drops every record. Adverts and messages belong to the session, and stay.
+    pub fn drop_records(&mut self) {
+        self.keys.retain(|(_, key), _| matches!(key, Key::Advert | Key::Message(_)));
+        self.receipts.clear();
+        self.criticals.clear();
+    }
+
+    fn of_class(&self, class: Class) -> impl Iterator<Item = (Key, Carried)> + '_ {
+        self.keys
+            .range((class, Key::Advert)..)
+            .map_while(move |(&(of, key), &carried)| (of == class).then_some((key, carried)))
+    }
+
+    pub fn waiting(&self, class: Class) -> impl Iterator<Item = Key> + '_ {
+        self.of_class(class).filter_map(|(key, carried)| carried.is_none().then_some(key))
+    }
+
+    /// The keys that are on their way, the longest gone first.
+    pub fn in_flight(&self, class: Class) -> Vec<Key> {
+        let mut keys: Vec<_> = self.of_class(class).filter_map(|(key, carried)| Some((carried?.1, key))).collect();
+        keys.sort_unstable();
+        keys.into_iter().map(|(_, key)| key).collect()
+    }
+
+    pub fn has_waiting(&self, class: Class) -> bool {
+        self.waiting(class).next().is_some() || self.criticals.keys().any(|(of, _)| *of == class)
+    }
+
+    pub fn has_any(&self, class: Class, that: impl Fn(Key) -> bool) -> bool {
+        self.of_class(class).any(|(key, _)| that(key))
+    }
+
+    pub fn next_waiting(&mut self, class: Class) -> Option<Key> {
+        if let Some(key) = self.waiting(class).next() {
+            return Some(key);
+        }
+        let (&(_, track), numbers) = self.criticals.iter_mut().find(|((of, _), _)| *of == class)?;
+        let newest = numbers.iter().next_back()?;
+        numbers.remove(newest);
+        if numbers.is_empty() {
+            self.criticals.remove(&(class, track));
+        }
+        self.mark(class, Key::Critical(track, newest));
+        Some(Key::Critical(track, newest))
+    }
+
+    pub fn carried(&mut self, class: Class, key: Key, frame: u64) {
+        if let Some(carried) = self.keys.get_mut(&(class, key)) {
+            *carried = Some((carried.map_or(frame, |(first, _)| first), frame));
+        }
+    }
+
+    /// Starts a class again from its first key.
+    pub fn rewind(&mut self, class: Class) {
+        self.in_flight(class).into_iter().for_each(|key| self.mark(class, key));
+    }
+
+    pub fn settle(&mut self, class: Class, key: Key, frame: u64, delivered: bool) {
+        match self.keys.get(&(class, key)) {
+            Some(&Some((first, _))) if delivered && first <= frame => self.forget(key),
+            Some(&Some((_, latest))) if !delivered && latest == frame => self.mark(class, key),
+            _ => {}
+        }
+    }
+
+    pub fn owe_receipts(&mut self, class: Class, id: CommandId, rung: u8, devices: &IdSet) {
+        if !devices.is_empty() && self.receipts.entry((id, rung)).or_default().join(devices) {
+            self.mark(class, Key::Receipts(id, rung));
+        }
+    }
+
+    pub fn owed_receipts(&self, id: CommandId, rung: u8) -> Option<&IdSet> {
+        self.receipts.get(&(id, rung))
+    }
+
+    pub fn receipts_delivered(&mut self, id: CommandId, rung: u8, devices: &IdSet) {
+        let Some(owed) = self.receipts.get_mut(&(id, rung)) else { return };
+        *owed = owed.minus(devices);
+        let key = Key::Receipts(id, rung);
+        if owed.is_empty() {
+            return self.forget(key);
+        }
+        // The rest may not have fitted that frame.
+        for class in Class::ALL {
+            self.keys.entry((class, key)).and_modify(|carried| *carried = None);
+        }
+    }
+
+    pub fn owe_criticals(&mut self, class: Class, track: TrackId, numbers: &IdSet) {
+        if !numbers.is_empty() {
+            self.criticals.entry((class, track)).or_default().join(numbers);
+        }
+    }
+
+    /// Returns its serial.
+    pub fn post(&mut self, now: Time, class: Class, message: Message) -> u32 {
+        let serial = self.next_serial;
+        self.next_serial += 1;
+        self.messages.insert(serial, (message, now));
+        self.mark(class, Key::Message(serial));
+        serial
+    }
+
+    pub fn message(&self, now: Time, serial: u32) -> Option<Message> {
+        let (mut message, posted_at) = self.messages.get(&serial)?.clone();
+        if let Message::Piece { held, .. } = &mut message {
+            *held = Age::at_least(now - posted_at);
+        }
+        Some(message)
+    }
+
+    /// Queues an item that is too long for a frame.
+    pub fn post_in_pieces(&mut self, now: Time, class: Class, item: &[u8], piece_bytes: usize) {
+        let piece_bytes = item.len().div_ceil(item.len().div_ceil(piece_bytes));
+        let count = u8::try_from(item.len().div_ceil(piece_bytes)).expect("no item takes 255 frames");
+        for (index, bytes) in (0..count).zip(item.chunks(piece_bytes)) {
+            self.post(now, class, Message::Piece { index, count, held: Age::at_most(0), bytes: bytes.to_vec() });
+        }
+    }
+
+    pub fn message_count(&self) -> usize {
+        self.messages.len()
+    }
+
+    pub fn has_pieces(&self) -> bool {
+        self.messages.values().any(|(message, _)| matches!(message, Message::Piece { .. }))
+    }
+}
+
+/// The pieces of long items that a neighbour is sending, by the serial of each.
+#[derive(Default)]
+pub struct Pieces(BTreeMap<u32, Vec<u8>>);
+
+impl Pieces {
+    /// Several times what an honest sender has in flight.
+    const HELD_MAX: usize = 512;
+
+    /// Returns the item once it is whole.
+    pub fn add(&mut self, serial: u32, index: u8, count: u8, bytes: Vec<u8>) -> Option<Vec<u8>> {
+        if self.0.len() >= Self::HELD_MAX {
+            self.0.pop_first();
+        }
+        self.0.insert(serial, bytes);
+        let first = serial - u32::from(index);
+        let serials = first..first.checked_add(count.into())?;
+        let is_whole = self.0.range(serials.clone()).count() == serials.len();
+        is_whole.then(|| serials.filter_map(|serial| self.0.remove(&serial)).flatten().collect())
+    }
+}

@@ -1,0 +1,164 @@
+//! The records that both ends of a link should hold, laid out on a line so that ranges of them can be compared.
+
+use std::ops::Range;
+
+use echelon_crdt::{CommandId, Entry, Track, TrackId, fingerprint};
+use echelon_incident::NodeId;
+use serde::{Deserialize, Serialize};
+
+use super::{Key, Part};
+use crate::replica::{Interest, Replica};
+
+/// Compared in this order.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Section {
+    /// Commands and receipts. For a device also its own card and tracks, which show whether its disk is old.
+    Orders,
+    Roster,
+    History,
+}
+
+impl Section {
+    pub const ALL: [Self; 3] = [Self::Orders, Self::Roster, Self::History];
+}
+
+#[derive(Debug, Clone, Copy)]
+pub struct Record {
+    /// Related records lie together. Two may share a place.
+    pub place: u64,
+    pub hash: u64,
+    pub key: Key,
+}
+
+const ISSUER_SHIFT: u32 = 42;
+/// Past every command.
+const OWN_RECORDS: u64 = 1 << 63;
+
+fn command_place(id: CommandId, part: u8) -> u64 {
+    let (epoch, number) = (u64::from(id.stream.epoch) & 0xfff, u64::from(id.number) & 0xff_ffff);
+    u64::from(id.issuer().0) << ISSUER_SHIFT | epoch << 30 | number << 6 | u64::from(part)
+}
+
+fn track_place(id: TrackId, is_holdings: bool) -> u64 {
+    u64::from(id.device.0) << 6 | u64::from(id.incarnation[0] & 0x3e) | u64::from(is_holdings)
+}
+
+impl Interest {
+    /// Whether that side needs this part, and we hold it.
+    pub fn wants_part(&self, replica: &Replica, id: CommandId, entry: &Entry, part: Part) -> bool {
+        match part {
+            Part::Header => self.wants_header(replica, id, entry),
+            Part::Release => entry.release.is_some() && self.wants_header(replica, id, entry),
+            Part::Body => entry.standing().is_some() && self.wants_body(replica, id, entry),
+            Part::Cancel => entry.cancel.is_some() && self.wants_cancel(replica, id, entry),
+        }
+    }
+}
+
+struct Listing<'a> {
+    replica: &'a Replica,
+    interest: &'a Interest,
+    places: Range<u64>,
+    records: Vec<Record>,
+}
+
+/// Sorted by place.
+pub fn shared(replica: &Replica, interest: &Interest, section: Section, places: Range<u64>) -> Vec<Record> {
+    let mut listing = Listing { replica, interest, places, records: Vec::new() };
+    match section {
+        Section::Orders if interest.is_device() => {
+            listing.commands();
+            listing.own_card();
+            listing.tracks(OWN_RECORDS);
+        }
+        Section::Orders => listing.commands(),
+        Section::Roster => listing.roster(),
+        Section::History if interest.is_device() => listing.holdings(),
+        Section::History => {
+            listing.tracks(0);
+            listing.holdings();
+        }
+    }
+    listing.records.sort_by_key(|record| record.place);
+    listing.records
+}
+
+impl<'a> Listing<'a> {
+    /// `hash` is `None` for a record that is not shared.
+    fn add(&mut self, place: u64, key: Key, hash: impl FnOnce() -> Option<u64>) {
+        if self.places.contains(&place) {
+            self.records.extend(hash().map(|hash| Record { place, hash, key }));
+        }
+    }
+
+    fn commands(&mut self) {
+        let Self { replica, interest, .. } = *self;
+        let issuer = |place: u64| CommandId::all_of(NodeId((place >> ISSUER_SHIFT) as u32));
+        let ids = *issuer(self.places.start).start()..=*issuer(self.places.end).end();
+        for (&id, entry) in replica.commands().range(ids.clone()) {
+            for part in [Part::Cancel, Part::Release, Part::Body, Part::Header] {
+                self.add(command_place(id, part as u8), Key::Command(id, part), || {
+                    // A node that has been off needs to hear how long each command has left.
+                    let is_dated = entry.header.expires_s.is_none() || entry.expired || entry.issued.known().is_some();
+                    let detail = (part == Part::Header).then_some((&entry.header, entry.expired, is_dated));
+                    interest.wants_part(replica, id, entry, part).then(|| fingerprint(&(id, part as u8, detail)))
+                });
+            }
+        }
+        for (&id, receipts) in replica.receipts.range(ids) {
+            for (rung, devices) in receipts.rungs() {
+                self.add(command_place(id, 4 + rung), Key::Receipts(id, rung), || {
+                    let share = interest.share_of_receipts(replica.tree(), id, devices);
+                    (!share.is_empty()).then(|| fingerprint(&(id, 4 + rung, share)))
+                });
+            }
+        }
+    }
+
+    fn own_card(&mut self) {
+        let Self { replica, interest, .. } = *self;
+        for device in interest.members().iter().map(NodeId) {
+            self.add(OWN_RECORDS, Key::Card(device), || replica.cards().get(&device).map(fingerprint));
+        }
+    }
+
+    fn roster(&mut self) {
+        let Self { replica, interest, .. } = *self;
+        let tree = replica.tree();
+        let id = |place: u64| NodeId(place.min(u32::MAX.into()) as u32);
+        let ids = id(self.places.start)..id(self.places.end);
+        for (&crew, heard) in replica.heard().range(ids.clone()) {
+            let wanted = interest.wants_roster_of(tree, crew);
+            self.add(crew.0.into(), Key::Heard(crew), || wanted.then(|| fingerprint(&(crew, heard))));
+        }
+        for (&device, card) in replica.cards().range(ids) {
+            let wanted = interest.wants_card(tree, device, card.crew.value);
+            self.add(device.0.into(), Key::Card(device), || wanted.then(|| fingerprint(&(device, card))));
+        }
+    }
+
+    fn member_tracks(&self) -> impl Iterator<Item = (TrackId, &'a Track)> + use<'a> {
+        let Self { replica, interest, .. } = *self;
+        let start = |device| *TrackId::all_of(NodeId(device)).start();
+        let runs =
+            interest.members().runs().flat_map(move |run| replica.tracks().range(start(run.start)..start(run.end)));
+        runs.map(|(&id, track)| (id, track))
+    }
+
+    fn tracks(&mut self, base: u64) {
+        let replica = self.replica;
+        for (id, track) in self.member_tracks() {
+            self.add(base + track_place(id, false), Key::Track(id), || {
+                // A device's latest track changes all the time, and reaches every ancestor by itself.
+                let is_latest = replica.latest_track(id.device).is_some_and(|(latest, _)| latest == id);
+                Some(fingerprint(&(id, track.rank, (!is_latest).then(|| track.snapshot.events()))))
+            });
+        }
+    }
+
+    fn holdings(&mut self) {
+        for (id, track) in self.member_tracks().filter(|(_, track)| !track.criticals.is_empty()) {
+            self.add(track_place(id, true), Key::Holdings(id, false), || Some(fingerprint(&(id, &track.criticals))));
+        }
+    }
+}

@@ -1,0 +1,214 @@
+//! Which neighbours a delta goes to. It is never sent back to the one that it came from.
+
+use echelon_crdt::{Action, CommandId, IdSet, SECOND, Time, TrackId, Values};
+use echelon_incident::{NodeId, Tier};
+
+use super::{Class, Key, Part};
+use crate::Node;
+use crate::net::Exchange;
+use crate::replica::Replica;
+
+/// The neighbour that a delta came from, or `None` for this node itself.
+pub type Source = Option<NodeId>;
+
+/// How long a command is worth sending over spare links as well. That rides out a fade or a dead relay.
+const FRESH_FOR: Time = 4 * SECOND;
+/// Summaries go down lazily: they are for a screen, and every device pays for them in air time.
+const SUMMARY_PERIOD_TO_UNIT: Time = 4 * SECOND;
+const SUMMARY_PERIOD_TO_DEVICE: Time = 12 * SECOND;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Way {
+    Up,
+    Down,
+    /// A link that is neither end's way up.
+    Spare,
+}
+
+impl Node {
+    /// Visits the links that a delta from `source` might take. All that does not come from above goes up, so `ic` has
+    /// everything. `visit` says whether it queued anything.
+    pub(super) fn each_onward(
+        &mut self,
+        source: Source,
+        mut visit: impl FnMut(&Replica, NodeId, Way, &mut Exchange) -> bool,
+    ) {
+        let from_above =
+            source.is_some_and(|id| self.is_device() || self.peers.get(&id).is_some_and(|peer| peer.is_upstream));
+        for (&id, peer) in self.peers.iter_mut().filter(|&(&id, _)| Some(id) != source) {
+            let way = match (peer.is_upstream, peer.is_attached()) {
+                (true, _) if from_above => continue,
+                (true, _) => Way::Up,
+                (false, true) => Way::Down,
+                (false, false) => Way::Spare,
+            };
+            if peer.exchange.as_mut().is_some_and(|exchange| visit(&self.replica, id, way, exchange)) {
+                peer.wake();
+            }
+        }
+    }
+
+    pub(super) fn spread_command(&mut self, id: CommandId, part: Part, source: Source) {
+        let (me, now) = (self.me, self.now);
+        let entry = self.replica.commands()[&id].clone();
+        // What came over a spare link is already on its way to our upstream, from above.
+        let is_ours = source.is_none_or(|id| self.peers.get(&id).is_some_and(|peer| peer.is_attached()))
+            || self.route.interest.has_over(self.replica.tree(), id.issuer());
+        let is_fresh = part == Part::Cancel || entry.issued.time() > now - FRESH_FOR;
+        let is_evacuation = entry.body.as_ref().is_some_and(|body| body.action == Action::Evacuate);
+        self.each_onward(source, |replica, peer, way, exchange| {
+            let tree = replica.tree();
+            let backs_up = || {
+                let crew = exchange.interest.tops().first().copied();
+                let spare_parent =
+                    if tree.is_device(peer) { crew.and_then(|crew| tree.ring_next(crew)) } else { tree.standby(peer) };
+                let parent = if tree.is_device(peer) { crew } else { tree.parent(peer) };
+                let across = is_evacuation && tree.tier(me) == Tier::Division && tree.tier(peer) == Tier::Division;
+                parent == Some(me) || spare_parent == Some(me) || across
+            };
+            let wanted = || exchange.interest.wants_part(replica, id, &entry, part);
+            let goes = match way {
+                Way::Up => is_ours,
+                Way::Down => wanted(),
+                Way::Spare => is_fresh && backs_up() && wanted(),
+            };
+            if !goes {
+                return false;
+            }
+            if way == Way::Spare {
+                exchange.spare_until = Some(now + FRESH_FOR);
+            }
+            exchange.queue_command(way == Way::Up, id, part);
+            true
+        });
+    }
+
+    pub(super) fn spread_receipts(&mut self, id: CommandId, rung: u8, devices: &IdSet, source: Source) {
+        let class_up = self.class_of_receipts_up(id);
+        self.each_onward(source, |replica, _, way, exchange| {
+            let (class, share) = match way {
+                Way::Up => (class_up, devices.clone()),
+                Way::Down => (Class::Roster, exchange.interest.share_of_receipts(replica.tree(), id, devices)),
+                Way::Spare => return false,
+            };
+            exchange.outbox.owe_receipts(class, id, rung, &share);
+            !share.is_empty()
+        });
+    }
+
+    /// Receipts are urgent until they have reached the issuer.
+    fn class_of_receipts_up(&self, id: CommandId) -> Class {
+        if self.route.interest.has_over(self.replica.tree(), id.issuer()) { Class::Roster } else { Class::Urgent }
+    }
+
+    /// For a card or a crew's list of who it hears. It goes to all that hold the roster of any of `about`.
+    pub(super) fn spread_roster(&mut self, key: Key, about: &[NodeId], source: Source) {
+        self.each_onward(source, |replica, _, way, exchange| {
+            let wanted = || about.iter().any(|&node| exchange.interest.wants_roster_of(replica.tree(), node));
+            let goes = way == Way::Up || (way == Way::Down && wanted());
+            if goes {
+                exchange.outbox.mark(Class::Roster, key);
+            }
+            goes
+        });
+    }
+
+    /// Visits the links towards a device's ancestors.
+    pub(super) fn spread_events(&mut self, device: NodeId, source: Source, mut queue: impl FnMut(&mut Exchange)) {
+        self.each_onward(source, |_, _, way, exchange| {
+            let goes = way == Way::Up || (way == Way::Down && exchange.interest.members().contains(device.0));
+            if goes {
+                queue(exchange);
+            }
+            goes
+        });
+    }
+
+    /// Gives a new upstream every device's newest state, and then the recent events behind it.
+    pub(crate) fn offer_telemetry(&mut self, id: NodeId) {
+        let Some(exchange) = self.peers.get_mut(&id).and_then(|peer| peer.exchange.as_mut()) else { return };
+        for (&id, track) in self.replica.tracks() {
+            exchange.telemetry.mark(self.now, id, &track.worst);
+            // No comparison covers a device that has left, whose last critical events may be only here.
+            if !track.criticals.is_empty() && !self.route.interest.members().contains(id.device.0) {
+                exchange.outbox.mark(Class::Roster, Key::Holdings(id, false));
+            }
+        }
+        self.recent.all().for_each(|(id, number)| exchange.telemetry.owe_whole(id, number..number + 1));
+    }
+
+    /// Queues a record that a comparison found the peer to lack.
+    pub(super) fn repair(&mut self, id: NodeId, key: Key) {
+        let is_device = self.is_device();
+        let class_up = if let Key::Receipts(id, _) = key { self.class_of_receipts_up(id) } else { Class::Roster };
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        peer.wake();
+        let Some(exchange) = &mut peer.exchange else { return };
+        self.counters.resync_records += 1;
+        match key {
+            Key::Command(_, Part::Header | Part::Release) if is_device => {}
+            Key::Command(id, part) => exchange.queue_command(peer.is_upstream, id, part),
+            Key::Receipts(id, rung) => {
+                let (class, interest) = if peer.is_upstream {
+                    (class_up, &self.route.interest)
+                } else {
+                    (Class::Roster, &exchange.interest)
+                };
+                let all = self.replica.receipts[&id].rung(rung).expect("a shared rung is held");
+                let share = interest.share_of_receipts(self.replica.tree(), id, all);
+                exchange.outbox.owe_receipts(class, id, rung, &share);
+            }
+            Key::Track(id) => exchange.telemetry.mark(self.now, id, &Values::default()),
+            key if exchange.outbox.is_pending(key) => {}
+            key => exchange.outbox.mark(Class::Roster, key),
+        }
+    }
+
+    /// A peer has said which of a track's critical events it holds.
+    pub(crate) fn receive_holdings(&mut self, from: NodeId, track: TrackId, theirs: &IdSet, is_answer: bool) {
+        let ours = self.replica.tracks().get(&track).map(|track| track.criticals.clone()).unwrap_or_default();
+        let Some(peer) = self.peers.get_mut(&from) else { return };
+        let Some(exchange) = &mut peer.exchange else { return };
+        if peer.is_upstream || exchange.interest.members().contains(track.device.0) {
+            exchange.outbox.owe_criticals(Class::Repair, track, &ours.minus(theirs));
+        }
+        if !is_answer && !theirs.minus(&ours).is_empty() {
+            exchange.outbox.mark(Class::Roster, Key::Holdings(track, true));
+        }
+    }
+
+    /// A division's summary goes up every second. The others' need not, as their ancestors hold the same rows.
+    pub(crate) fn publish_summaries(&mut self) {
+        let (me, now) = (self.me, self.now);
+        if self.progress.ready
+            && let Some(summary) = self.replica.summarise(me, now)
+        {
+            self.replica.summaries.insert(me, summary);
+        }
+        let tree = &self.incident.tree;
+        let divisions = self.route.below.intersection(&tree.ids_below(NodeId::IC, Tier::Division).into());
+        self.each_onward(None, |replica, _, way, exchange| {
+            let units: Vec<NodeId> = match way {
+                Way::Up => divisions.iter().map(NodeId).collect(),
+                Way::Down if exchange.summaries_due <= now => exchange.interest.units_above(replica.tree()).collect(),
+                _ => return false,
+            };
+            let held = units.iter().filter(|unit| replica.summaries.contains_key(unit));
+            let mut count = 0;
+            for &unit in held {
+                let at = replica.summaries[&unit].at;
+                if exchange.summaries_sent.insert(unit, at) != Some(at) {
+                    exchange.outbox.mark(Class::Roster, Key::Summary(unit));
+                }
+                count += 1;
+            }
+            // Until the peer has one of each, look again at every tick.
+            if count == units.len() {
+                let is_device = exchange.interest.is_device();
+                exchange.summaries_due =
+                    now + if is_device { SUMMARY_PERIOD_TO_DEVICE } else { SUMMARY_PERIOD_TO_UNIT };
+            }
+            count > 0
+        });
+    }
+}

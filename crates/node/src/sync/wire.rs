@@ -1,0 +1,219 @@
+//! The items that fill a frame, one after another in postcard's encoding.
+
+use std::sync::Arc;
+
+use echelon_api::TEXT_BYTES_MAX;
+use echelon_crdt::{
+    Action, Body, Cancel, Card, CommandId, Header, IdSet, MILLISECOND, Receipts, Register, Time, Totals, TrackId,
+};
+use echelon_incident::{Incident, NodeId, Tier};
+use ed25519_dalek::Signature;
+use serde::{Deserialize, Serialize};
+
+use super::Section;
+
+/// A span of time in eighths of a second.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Age(u32);
+
+impl Age {
+    const STEP: Time = 125 * MILLISECOND;
+
+    pub fn at_least(span: Time) -> Self {
+        Self::at_most(span + Self::STEP - 1)
+    }
+
+    pub fn at_most(span: Time) -> Self {
+        Self((span / Self::STEP).clamp(0, u32::MAX.into()) as u32)
+    }
+
+    pub fn span(self) -> Time {
+        Time::from(self.0) * Self::STEP
+    }
+}
+
+/// Where a node stands, as told to one neighbour. It lasts only as long as the session.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Advert {
+    /// From a unit: the chain from the top of what it reaches down to itself. A device is told only the top.
+    pub path: Vec<NodeId>,
+    /// From a device: its crew.
+    pub crew: Option<NodeId>,
+    /// To the neighbour that it has chosen as its upstream.
+    pub attachment: Option<Attachment>,
+    /// To a neighbour that has chosen it: the units that it reaches, within that neighbour's divisions.
+    pub reach: IdSet,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attachment {
+    /// The units on the sender's side of the link.
+    pub below: IdSet,
+    /// Whether the upstream now has that side's roster and commands.
+    pub has_given_all: bool,
+}
+
+/// What is sent once, rather than read from the replica.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Message {
+    /// The digests of adjoining ranges of a section, each given by its width. In a `leaf`, each range holds one of the
+    /// sender's records at most, and the receiver sends whatever else it holds there.
+    Probe { section: Section, leaf: bool, from: u64, ranges: Vec<(u64, [u8; 4])> },
+    /// Bit n is for the probe's range n: whether it `differs` (in a leaf: the sender lacks that record), and whether
+    /// the sender holds nothing there.
+    Verdict { probe: u32, differs: u16, empty: u16 },
+    /// Part of an item too long for a frame. `held` is how long ago that item was encoded.
+    Piece { index: u8, count: u8, held: Age, bytes: Vec<u8> },
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Signed {
+    Nothing,
+    Body(Arc<Body>),
+    Cancel(Arc<Cancel>),
+    Release(Arc<Signature>),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Item {
+    Advert {
+        version: u32,
+        advert: Advert,
+    },
+    Message {
+        serial: u32,
+        message: Message,
+    },
+    /// Unless `dated`, the command may be any amount older than `age`.
+    Command {
+        id: CommandId,
+        header: Header,
+        dated: bool,
+        age: Age,
+        signed: Signed,
+    },
+    Receipts {
+        id: CommandId,
+        rung: u8,
+        devices: IdSet,
+    },
+    Critical {
+        track: TrackId,
+        number: u32,
+        sample: Vec<u8>,
+    },
+    Card {
+        device: NodeId,
+        card: Card,
+    },
+    Heard {
+        crew: NodeId,
+        heard: Register<IdSet>,
+    },
+    Holdings {
+        track: TrackId,
+        criticals: IdSet,
+        is_answer: bool,
+    },
+    Summary {
+        unit: NodeId,
+        age: Option<Age>,
+        oldest: Option<Age>,
+        totals: Totals,
+    },
+    Readings(Vec<u8>),
+    Backfill {
+        track: TrackId,
+        first: u32,
+        samples: Vec<u8>,
+    },
+}
+
+impl Advert {
+    /// The longest chain of units: far round a ring, when every uplink on the way is dead.
+    pub const PATH_MAX: usize = 128;
+}
+
+impl Message {
+    pub const RANGES_MAX: usize = 16;
+}
+
+impl Item {
+    /// Whether it names only nodes and catalogue entries that exist, each in a role that it can have.
+    pub fn is_well_formed(&self, incident: &Incident) -> bool {
+        let (tree, catalogue) = (&incident.tree, &incident.settings.catalogue);
+        let are_units = |ids: &IdSet| ids.is_within(0..tree.unit_count());
+        let are_devices = |ids: &IdSet| ids.is_within(tree.ids_below(NodeId::IC, Tier::Device));
+        match self {
+            Self::Advert { advert: Advert { path, crew, attachment, reach }, .. } => {
+                path.len() <= Advert::PATH_MAX
+                    && path.iter().all(|&unit| tree.is_unit(unit))
+                    && crew.is_none_or(|crew| tree.is_crew(crew))
+                    && attachment.as_ref().is_none_or(|attachment| are_units(&attachment.below))
+                    && are_units(reach)
+            }
+            Self::Message { message: Message::Probe { ranges, .. }, .. } => ranges.len() <= Message::RANGES_MAX,
+            Self::Message { serial, message: Message::Piece { index, count, .. } } => {
+                index < count && u32::from(*index) <= *serial
+            }
+            Self::Message { .. } | Self::Readings(_) => true,
+            Self::Command { id, header, signed, .. } => {
+                let is_earlier =
+                    |other: &CommandId| other.issuer() == id.issuer() && other.stream.epoch < id.stream.epoch;
+                let is_sound = |body: &Body| {
+                    body.text.len() <= TEXT_BYTES_MAX
+                        && !matches!(body.action, Action::Reassign { to, .. } if !tree.is_crew(to))
+                };
+                tree.is_unit(id.issuer())
+                    && (1..u32::MAX).contains(&id.number)
+                    && tree.has(header.target)
+                    && header.after.iter().all(is_earlier)
+                    && (id.number == 1 || header.after.is_empty())
+                    && !matches!(signed, Signed::Body(body) if !is_sound(body))
+            }
+            Self::Receipts { id, rung, devices } => {
+                tree.is_unit(id.issuer()) && *rung < Receipts::RUNGS && are_devices(devices)
+            }
+            Self::Critical { track, number: first, .. } | Self::Backfill { track, first, .. } => {
+                tree.is_device(track.device) && (1..u32::MAX / 2).contains(first)
+            }
+            Self::Holdings { track, .. } => tree.is_device(track.device),
+            Self::Card { device, card } => {
+                tree.is_device(*device)
+                    && tree.is_crew(card.crew.value)
+                    && card.capabilities.value.fits(catalogue.capabilities.len())
+            }
+            Self::Heard { crew, heard } => tree.is_crew(*crew) && are_devices(&heard.value),
+            Self::Summary { unit, totals, .. } => {
+                tree.is_unit(*unit)
+                    && totals.capabilities.len() == catalogue.capabilities.len()
+                    && totals.readings.len() == catalogue.readings.len()
+            }
+        }
+    }
+
+    /// Whether the sender may say it. A device speaks only for itself, though it may hand back what a unit signed.
+    pub fn is_authorised(&self, incident: &Incident, sender: NodeId) -> bool {
+        let tree = &incident.tree;
+        let from_unit = tree.is_unit(sender);
+        match self {
+            Self::Command { id, header, signed, .. } => {
+                (tree.is_device(header.target) || tree.contains(id.issuer(), header.target))
+                    && (from_unit || matches!(signed, Signed::Body(_) | Signed::Cancel(_)))
+            }
+            _ if from_unit => true,
+            Self::Advert { advert, .. } => {
+                advert.path.is_empty()
+                    && advert.attachment.as_ref().is_none_or(|attachment| attachment.below.is_empty())
+            }
+            // The telemetry receiver checks each entry of the readings.
+            Self::Message { .. } | Self::Readings(_) => true,
+            Self::Receipts { devices, .. } => *devices == IdSet::of(sender.0),
+            Self::Critical { track, .. } | Self::Holdings { track, .. } | Self::Backfill { track, .. } => {
+                track.device == sender
+            }
+            Self::Card { device, .. } => *device == sender,
+            Self::Heard { .. } | Self::Summary { .. } => false,
+        }
+    }
+}

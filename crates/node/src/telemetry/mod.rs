@@ -1,0 +1,24 @@
+//! How readings cross a link: newest first, coded against what the peer has acknowledged, whole where there is room.
+
+mod bits;
+mod codec;
+mod receiver;
+mod recent;
+mod sender;
+
+pub use codec::{decode_samples, encode_samples};
+use echelon_crdt::Values;
+use echelon_incident::Catalogue;
+pub use receiver::{Receiver, Update};
+pub use recent::Recent;
+pub use sender::Sender;
+
+/// The bytes can't be what they claim to be.
+#[derive(Debug)]
+pub struct Malformed;
+
+/// The readings that have a bad direction, signed so that higher is worse. Applied twice, it gives the values back.
+pub fn badness(catalogue: &Catalogue, readings: &Values) -> Values {
+    let sign = |place: u8| catalogue.readings.get(usize::from(place))?.worst.sign();
+    readings.iter().filter_map(|(place, value)| Some((place, value.wrapping_mul(sign(place)?)))).collect()
+}
