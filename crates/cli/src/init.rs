@@ -43,7 +43,7 @@ fn reading_kind(text: &str) -> Result<ReadingKind, String> {
     if !text.contains('=') {
         return Ok(ReadingKind::new(text));
     }
-    parse::reading(text).map(|(name, resolution)| ReadingKind { name, resolution })
+    parse::reading(text).map(|(name, resolution)| ReadingKind { resolution, ..ReadingKind::new(&name) })
 }
 
 pub fn run(args: InitArgs) -> Result<()> {

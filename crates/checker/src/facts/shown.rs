@@ -233,7 +233,7 @@ fn compare(setup: &Setup, emissions: &Emissions, log: usize, read: Read, event: 
         let folded = (event.first..event.last).filter_map(|number| log.sample(number));
         let values = folded.filter_map(|index| emissions.reading(&emissions.samples[index], kind));
         let Some(worst) = values.max_by_key(|&steps| severity(steps)) else { continue };
-        let bound = event.extremes.get(name).map(|extremes| if highest { extremes.max } else { extremes.min });
+        let bound = event.worst.get(name).copied();
         let kind = &catalogue.readings[kind];
         let mut shown =
             bound.into_iter().chain(event.readings.get(name).copied()).filter_map(|value| kind.quantise(value));

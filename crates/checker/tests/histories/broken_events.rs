@@ -79,7 +79,7 @@ fn telemetry_that_no_one_saved() {
 fn a_gust_lost_in_coarsening() {
     let calm = |events: &mut Vec<Event>| {
         coarsen(events, HIDDEN, 21, 39);
-        events.last_mut().unwrap().extremes.get_mut("wind_kph").unwrap().max -= 1.0;
+        *events.last_mut().unwrap().worst.get_mut("wind_kph").unwrap() -= 1.0;
     };
     with_final_events("d1", calm).breaks(&[Telemetry], "the worst wind_kph");
 }

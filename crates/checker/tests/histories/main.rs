@@ -10,7 +10,7 @@ mod model;
 
 use std::ops::RangeBounds;
 
-use echelon_api::{Event, EventClass, Extremes, InboxEntry, Reply, Request, RollCall};
+use echelon_api::{Event, EventClass, InboxEntry, Reply, Request, RollCall};
 use echelon_checker::history::{Disk, Entry, Micros, Outcome, Record};
 use echelon_checker::{Checker, Promise, Report};
 
@@ -134,14 +134,8 @@ fn coarsen(events: &mut Vec<Event>, origin: &str, first: u64, last: u64) {
     };
     let folded: Vec<_> = events.extract_if(.., is_folded).collect();
     let winds = || folded.iter().map(|event| event.readings["wind_kph"]);
-    let extremes =
-        [("wind_kph".to_owned(), Extremes { min: winds().fold(f64::MAX, f64::min), max: winds().fold(0.0, f64::max) })];
-    events.extend(folded.last().map(|newest| Event {
-        first,
-        whole: false,
-        extremes: extremes.into(),
-        ..newest.clone()
-    }));
+    let worst = [("wind_kph".to_owned(), winds().fold(0.0, f64::max))];
+    events.extend(folded.last().map(|newest| Event { first, whole: false, worst: worst.into(), ..newest.clone() }));
 }
 
 /// Moves a device from those who applied a command to those who are pending.

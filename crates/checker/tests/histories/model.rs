@@ -177,7 +177,7 @@ impl Model {
         let id = format!("{origin}/{log}/{number}");
         let emitted = Emitted { id: id.clone(), log: log.clone(), number };
         self.write(at, &origin, Request::Emit { event, key: None }, Reply::Emitted(emitted));
-        let (first, last, extremes) = (number, number, BTreeMap::new());
+        let (first, last, worst) = (number, number, BTreeMap::new());
         let event = Event {
             id,
             origin,
@@ -189,7 +189,7 @@ impl Model {
             age_ms: None,
             position,
             readings,
-            extremes,
+            worst,
             kind: None,
             text,
         };

@@ -1,9 +1,7 @@
 //! The keys and values on disk. A key is a table's letter and a big-endian id; a value is in postcard's encoding.
 
-use std::ops::RangeInclusive;
-
 use echelon_api::EntryType;
-use echelon_crdt::{Action, CommandId, Incarnation, Sample, Time, Track, TrackId, Values};
+use echelon_crdt::{Action, CommandId, Incarnation, Sample, Snapshot, Time, Track, TrackId, Values};
 use echelon_incident::NodeId;
 use ed25519_dalek::Signature;
 use serde::de::DeserializeOwned;
@@ -173,18 +171,21 @@ impl Logged {
         Self { track, last: number, folded: None, sample }
     }
 
-    pub fn coarse(id: TrackId, numbers: RangeInclusive<u32>, track: &Track) -> Self {
+    /// The telemetry between two states of a track.
+    pub fn coarse(id: TrackId, before: &Snapshot, track: &Track) -> Self {
         let snapshot = &track.snapshot;
-        // The entry has one age, which must be true of its position too.
-        let at = snapshot.fix.map_or(snapshot.at, |fix| fix.at.min(snapshot.at));
+        // The entry has one age, which must be true of its last event and of its position. If the newest event may be
+        // a critical one, all that we know of the telemetry is that it came after `before`.
+        let at = if snapshot.criticals == before.criticals { snapshot.at } else { before.at };
+        let at = snapshot.fix.map_or(at, |fix| fix.at.min(at));
         let sample =
             Sample { at, point: snapshot.fix.map(|fix| fix.point), readings: snapshot.readings.clone(), note: None };
-        Self { track: id, last: *numbers.end(), folded: Some((*numbers.start(), track.worst.clone())), sample }
+        Self { track: id, last: snapshot.telemetry, folded: Some((before.telemetry + 1, track.worst.clone())), sample }
     }
 
     /// One range for all that a track has saved, to stand in for history that is gone.
     pub fn all_of(id: TrackId, track: &Track) -> Option<Self> {
-        (track.snapshot.telemetry > 0).then(|| Self::coarse(id, 1..=track.snapshot.telemetry, track))
+        (track.snapshot.telemetry > 0).then(|| Self::coarse(id, &Snapshot::default(), track))
     }
 }
 

@@ -15,12 +15,12 @@ impl Node {
         if id == self.own_track() && source.is_some() {
             return;
         }
-        let before = self.replica.tracks().get(&id).map(|known| (known.snapshot.telemetry, known.snapshot.events()));
-        let logged = before.map_or(0, |(telemetry, _)| telemetry);
+        let before = self.replica.tracks().get(&id).map(|known| known.snapshot.clone());
+        let logged = before.as_ref().map_or(0, |before| before.telemetry);
         let folded = track.snapshot.telemetry - samples.len() as u32;
         if folded > logged {
             self.counters.telemetry_coarsened += u64::from(folded - logged);
-            self.saver.log(self.now, Logged::coarse(id, logged + 1..=folded, &track));
+            self.saver.log(self.now, Logged::coarse(id, &before.clone().unwrap_or_default(), &track));
         }
         if self.replica.join_track(id, &track) {
             self.revisions.readings += 1;
@@ -31,7 +31,7 @@ impl Node {
             let now = self.now;
             self.spread_events(id.device, source, |exchange| exchange.telemetry.mark(now, id, &track.worst));
             if id.device == self.me && source.is_some() {
-                if before.is_none_or(|(_, events)| events < track.snapshot.events()) {
+                if before.is_none_or(|before| before.events() < track.snapshot.events()) {
                     self.doubt_own_disk();
                 }
                 self.outrank_earlier_starts();
