@@ -169,7 +169,7 @@ impl Node {
     fn tick(&mut self) {
         self.review_peers();
         self.reroute();
-        self.replica.reviewed_at = self.now;
+        self.revisions.roster += u64::from(self.replica.review_presence(self.now));
         self.recent.drop_old(self.now);
         self.expire_commands();
         self.release_lost_commands();

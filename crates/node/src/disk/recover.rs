@@ -82,7 +82,6 @@ pub fn recover(
             }
         }
     }
-    replica.reviewed_at = meta.clock;
     Ok(Found { clock: meta.clock, replica, recent, own, saver: Saver::new(disk, incarnation, meta, tier) })
 }
 
@@ -111,7 +110,7 @@ fn read_meta(disk: &dyn Disk, credentials: &Credentials) -> Result<Meta, StartEr
 
 fn read_replica(disk: &dyn Disk, incident: &Arc<Incident>, me: NodeId, clock: Time) -> Result<Replica, StartError> {
     let catalogue = &incident.settings.catalogue;
-    let mut replica = Replica::new(incident.clone(), me);
+    let mut replica = Replica::new(incident.clone(), me, clock);
     let mut fits = true;
     Table::Cards.each(disk, |(device, card): (NodeId, Card)| {
         fits &= card.capabilities.value.fits(catalogue.capabilities.len());

@@ -209,7 +209,11 @@ impl<'a> Composer<'a> {
                     sample: encode_samples(&replica.incident.settings.catalogue, now, &[&sample]),
                 }
             }
-            Key::Card(device) => Item::Card { device, card: replica.cards().get(&device)?.clone() },
+            Key::Card(device) => {
+                let card = replica.cards().get(&device)?.clone();
+                let is_needed = card.crew.version > 0 && self.exchange.is_pending(Key::Heard(card.crew.value));
+                Item::Card { device, heard: replica.heard().get(&card.crew.value).filter(|_| is_needed).cloned(), card }
+            }
             Key::Heard(crew) => Item::Heard { crew, heard: replica.heard().get(&crew)?.clone() },
             Key::Holdings(track, is_answer) => {
                 let held = replica

@@ -11,8 +11,8 @@ use crate::replica::Interest;
 use crate::sync::{Advert, Class, Key, Outbox, Part, Pieces, Resync};
 use crate::telemetry::{Receiver, Sender};
 
-/// A link is dead once nothing sent in this time has been acknowledged. By then some twenty probes have failed.
-const DEAD_AFTER: Time = 14 * SECOND;
+/// A link is dead once nothing sent in this time has been acknowledged. By then over a dozen probes have failed.
+const DEAD_AFTER: Time = 10 * SECOND;
 /// A neighbour that is not ours to keep is dropped after this much silence. If it comes back, it dials again.
 const FORGOTTEN_AFTER: Time = 300 * SECOND;
 
@@ -39,6 +39,10 @@ pub struct Exchange {
     /// Each with its version.
     pub theirs: Option<(u32, Advert)>,
     pub ours: (u32, Advert),
+    /// How often we have seen this link die.
+    pub outages: u8,
+    /// Whether our advert is held back until the upstream has acknowledged our crews' lists.
+    pub withholds: bool,
     /// What the peer's side needs from us.
     pub interest: Interest,
     pub outbox: Outbox,
@@ -75,6 +79,15 @@ impl Exchange {
         if let Key::Track(id) = key { self.telemetry.is_pending(id) } else { self.outbox.is_pending(key) }
     }
 
+    /// Empties a list once all of it is delivered, at a cost that doesn't grow with its length.
+    pub fn drop_delivered(&self, keys: &mut Vec<Key>) {
+        while keys.pop_if(|key| !self.is_pending(*key)).is_some() {}
+    }
+
+    pub fn has_heard_pending(&self) -> bool {
+        self.outbox.has_any_of(Class::Roster, Key::Heard(NodeId::IC)..Key::Card(NodeId::IC))
+    }
+
     /// Going up, a command is only a copy for the ancestors.
     pub fn queue_command(&mut self, upward: bool, id: CommandId, part: Part) {
         let is_pending = |part| self.outbox.is_pending(Key::Command(id, part));
@@ -109,10 +122,13 @@ impl Peer {
         self.advert().and_then(|advert| advert.attachment.as_ref()).is_some_and(|attachment| attachment.has_given_all)
     }
 
+    fn is_spare(&self) -> bool {
+        !self.is_upstream && !self.is_watched && !self.is_attached()
+    }
+
     /// For people. A spare link is confirmed only now and then, and counts as up in between.
     pub fn is_up(&self, silence: Option<Time>) -> bool {
-        let is_spare = !self.is_upstream && !self.is_watched && !self.is_attached();
-        self.is_alive || (is_spare && silence.is_some_and(|silence| silence < 3 * SPARE_QUIET))
+        self.is_alive || (self.is_spare() && silence.is_some_and(|silence| silence < 3 * SPARE_QUIET))
     }
 
     pub fn wake(&mut self) {
@@ -126,9 +142,9 @@ impl Peer {
     /// How long the link may go unconfirmed before it is probed, and how long between probes.
     pub fn vigilance(&self) -> Option<(Time, Time)> {
         if self.is_upstream || self.is_watched {
-            Some((3 * SECOND, 500 * MILLISECOND))
+            Some((3 * SECOND, 400 * MILLISECOND))
         } else if self.is_attached() {
-            Some((5 * SECOND, if self.is_alive { 500 * MILLISECOND } else { 2 * SECOND }))
+            Some((4 * SECOND, if self.is_alive { 300 * MILLISECOND } else { 2 * SECOND }))
         } else {
             self.is_dialled.then_some((SPARE_QUIET, 3 * SECOND))
         }
@@ -190,12 +206,20 @@ impl Node {
         if std::mem::replace(&mut peer.is_alive, is_alive) == is_alive {
             return;
         }
-        if peer.is_upstream || peer.is_watched || peer.is_attached() {
-            self.route.is_stale = true;
-            self.revisions.status += 1;
+        if peer.is_spare() {
+            return;
         }
-        if let Some(exchange) = peer.exchange.as_mut().filter(|_| is_alive) {
-            exchange.resync.again();
+        self.route.is_stale = true;
+        self.revisions.status += 1;
+        let carries_units = peer.is_attached() && self.incident.tree.is_unit(id);
+        match &mut peer.exchange {
+            Some(exchange) if is_alive => {
+                exchange.resync.again();
+                // What an outage held back must not hold up the picture, or the next mayday.
+                exchange.outbox.demote_criticals();
+            }
+            Some(exchange) => exchange.outages = exchange.outages.wrapping_add(carries_units.into()),
+            None => {}
         }
     }
 }

@@ -88,7 +88,7 @@ impl Node {
         (peer.hello, peer.exchange) = (None, Some(Box::new(exchange)));
         peer.wake();
         if peer.is_upstream {
-            self.offer_telemetry(id);
+            self.introduce_to(id);
         }
         self.route.is_stale = true;
         self.review_liveness(id);
@@ -129,7 +129,10 @@ impl Node {
                 self.receive_command(origin, id, header, dated, age, signed)
             }
             Item::Receipts { id, rung, devices } => self.merge_receipts(id, rung, &devices, source),
-            Item::Card { device, card } => self.merge_card(device, &card, source),
+            Item::Card { device, card, heard } => {
+                heard.into_iter().for_each(|heard| self.merge_heard(card.crew.value, &heard, source));
+                self.merge_card(device, &card, source);
+            }
             Item::Heard { crew, heard } => self.merge_heard(crew, &heard, source),
             Item::Holdings { track, criticals, is_answer } => self.receive_holdings(peer, track, &criticals, is_answer),
             Item::Summary { unit, age, oldest, totals } => {

@@ -5,7 +5,7 @@
 use echelon_crdt::{IdSet, Join, SECOND, Time};
 use echelon_incident::{NodeId, Tier};
 
-use super::Peer;
+use super::{Exchange, Peer};
 use crate::Node;
 use crate::replica::Interest;
 use crate::sync::{Advert, Attachment, Class, Key};
@@ -27,6 +27,8 @@ pub struct Route {
     /// The units on our side of the upstream link, and what they need.
     pub below: IdSet,
     pub interest: Interest,
+    /// Those of `below` whose crews' lists we hold as they are now.
+    vouched: IdSet,
     /// A crew that has beckoned a device that may not know where it is.
     pub guide: Option<NodeId>,
     detour_wanted_since: Option<Time>,
@@ -41,6 +43,23 @@ struct Offer {
     is_change: bool,
     hops: usize,
     via: NodeId,
+}
+
+impl Route {
+    /// A crew that returns must not count as in reach before its upstream knows whom it hears now.
+    fn attachment(&self, exchange: &mut Exchange, is_gathered: bool) -> Attachment {
+        let (below, has_given_all) = (self.below.clone(), is_gathered && exchange.resync.is_level);
+        let outages = exchange.advert().map_or(0, |advert| advert.outages);
+        let whole = Attachment { withheld: below.minus(&self.vouched), below, outages, has_given_all };
+        if !exchange.has_heard_pending() {
+            return whole;
+        }
+        let told = exchange.ours.1.attachment.clone().unwrap_or_default();
+        let vouched = told.below.minus(&told.withheld).intersection(&self.vouched);
+        let partial = Attachment { withheld: whole.below.minus(&vouched), outages: told.outages, ..whole.clone() };
+        exchange.withholds = partial != whole;
+        partial
+    }
 }
 
 impl Node {
@@ -59,7 +78,7 @@ impl Node {
             }
         }
         self.survey();
-        fresh.into_iter().for_each(|id| self.offer_telemetry(id));
+        fresh.into_iter().for_each(|id| self.introduce_to(id));
         self.advertise();
         self.review_progress();
     }
@@ -130,16 +149,21 @@ impl Node {
     fn survey(&mut self) {
         let (tree, me) = (&self.incident.tree, self.me);
         let mut below = if self.is_device() { IdSet::default() } else { IdSet::of(me.0) };
-        let (mut reach, mut devices) = (IdSet::default(), IdSet::default());
+        let (mut reach, mut devices, mut vouched) = (IdSet::default(), IdSet::default(), below.clone());
         for (&id, peer) in self.peers.iter().filter(|(_, peer)| peer.is_alive) {
             match peer.advert() {
                 Some(advert) if peer.is_upstream => reach.join(&advert.reach),
                 Some(Advert { attachment: Some(_), .. }) if tree.is_device(id) => devices.insert(id.0),
-                Some(Advert { attachment: Some(attachment), .. }) => below.join(&attachment.below),
+                Some(Advert { attachment: Some(attachment), .. }) => {
+                    if peer.exchange.as_ref().is_some_and(|exchange| exchange.outages == attachment.outages) {
+                        vouched.join(&attachment.below.minus(&attachment.withheld));
+                    }
+                    below.join(&attachment.below)
+                }
                 _ => false,
             };
         }
-        reach.join(&below);
+        reach.join(&vouched);
 
         let tops = if self.is_device() { vec![self.replica.crew_of(me)] } else { Interest::tops_of(tree, &below) };
         if tops != self.route.interest.tops() {
@@ -150,7 +174,7 @@ impl Node {
                 if is_device { exchange.resync.restart() } else { exchange.resync.again() }
             }
         }
-        self.route.below = below;
+        (self.route.below, self.route.vouched) = (below, vouched);
         if self.replica.set_reach(reach) {
             self.revisions.roster += 1;
         }
@@ -179,7 +203,8 @@ impl Node {
                 view.insert(NodeId::IC.0);
                 Tier::ALL[1..4].iter().for_each(|&tier| _ = view.insert_run(tree.ids_below(division, tier)));
             }
-            let has_given_all = self.progress.gathered && exchange.resync.is_level;
+            exchange.withholds = false;
+            let attachment = peer.is_upstream.then(|| self.route.attachment(exchange, self.progress.gathered));
             let advert = Advert {
                 path: path[..if is_device {
                     0
@@ -190,7 +215,8 @@ impl Node {
                 }]
                     .to_vec(),
                 crew: is_device.then(|| self.replica.crew_of(me)),
-                attachment: peer.is_upstream.then(|| Attachment { below: self.route.below.clone(), has_given_all }),
+                attachment,
+                outages: exchange.outages,
                 reach: self.replica.reach().intersection(&view),
             };
             if advert != exchange.ours.1 {

@@ -34,11 +34,12 @@ impl Exchange {
         let orders = outbox.has_any(Class::Orders, |_| true);
         let urgent =
             outbox.has_waiting(Class::Urgent) || outbox.has_any(Class::Urgent, |key| matches!(key, Key::Receipts(..)));
-        let roster = outbox.waiting(Class::Roster).next().map(|first| {
-            let is_lazy = !is_upstream
-                && first >= Key::Card(NodeId::IC)
-                && !self.resync.is_answering()
-                && outbox.waiting(Class::Roster).nth(FULL_FRAME_ITEMS).is_none();
+        let roster = outbox.waiting(Class::Roster).next().map(|_| {
+            let is_news = |(index, key)| {
+                index < FULL_FRAME_ITEMS && matches!(key, Key::Summary(_) | Key::Heard(_) | Key::Card(_))
+            };
+            let is_lazy =
+                !is_upstream && !self.resync.is_answering() && outbox.waiting(Class::Roster).enumerate().all(is_news);
             if is_lazy { self.lazy_since.unwrap_or(now) + LAZY_FOR } else { now }
         });
         self.lazy_since = roster.map(|_| self.lazy_since.unwrap_or(now));
@@ -130,6 +131,7 @@ impl Node {
                 }
             }
         }
+        self.route.is_stale |= exchange.withholds && !exchange.has_heard_pending();
         if !exchange.readings_in_pieces.is_empty() && !exchange.outbox.has_pieces() {
             exchange.readings_in_pieces.drain(..).for_each(|device| exchange.telemetry.settle(self.now, device, true));
         }

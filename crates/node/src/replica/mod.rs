@@ -18,6 +18,10 @@ pub use summary::Published;
 /// A device that shows as present was heard at most this long ago.
 const PRESENCE_LAG: Time = 60 * SECOND;
 
+/// How long a device stays present after the last sign of it. That bridges a move or a detour, and with the time
+/// to notice that links are dead it stays within `PRESENCE_LAG`.
+const LINGER: Time = 22 * SECOND;
+
 pub struct Replica {
     pub incident: Arc<Incident>,
     me: NodeId,
@@ -31,7 +35,10 @@ pub struct Replica {
     /// The units that this node has a path to, as far as its view goes.
     reach: IdSet,
     /// When the links were last checked. Presence is known as of then, even if the process has since been paused.
-    pub reviewed_at: Time,
+    reviewed_at: Time,
+    /// The devices that a crew in reach hears, and those that were until lately, with when they stop being present.
+    sighted: IdSet,
+    lingering: BTreeMap<NodeId, Time>,
     tracks: BTreeMap<TrackId, Track>,
     pub summaries: BTreeMap<NodeId, Published>,
     rollup: Rollup,
@@ -47,7 +54,7 @@ pub struct Replica {
 }
 
 impl Replica {
-    pub fn new(incident: Arc<Incident>, me: NodeId) -> Self {
+    pub fn new(incident: Arc<Incident>, me: NodeId, now: Time) -> Self {
         let mut replica = Self {
             rollup: Rollup::new(&incident, me),
             incident,
@@ -57,7 +64,9 @@ impl Replica {
             moves: 0,
             heard: BTreeMap::new(),
             reach: IdSet::default(),
-            reviewed_at: 0,
+            reviewed_at: now,
+            sighted: IdSet::default(),
+            lingering: BTreeMap::new(),
             tracks: BTreeMap::new(),
             summaries: BTreeMap::new(),
             commands: CommandLog::new(),
@@ -154,6 +163,7 @@ impl Replica {
             };
             self.moves += 1;
             self.recount_commands_for(device);
+            self.resight(device);
         }
         self.recount(device);
     }
@@ -169,7 +179,7 @@ impl Replica {
             None => self.heard.remove(&crew),
         };
         affected.join(&old.unwrap_or_default().value);
-        affected.iter().for_each(|device| self.recount(NodeId(device)));
+        affected.iter().for_each(|device| self.resight(NodeId(device)));
     }
 
     pub fn reach(&self) -> &IdSet {
@@ -183,15 +193,34 @@ impl Replica {
         self.reach = reach;
         let crews = changed.runs().flat_map(|units| self.heard.range(NodeId(units.start)..NodeId(units.end)));
         let affected: Vec<u32> = crews.flat_map(|(_, heard)| heard.value.iter()).collect();
-        affected.into_iter().for_each(|device| self.recount(NodeId(device)));
+        affected.into_iter().for_each(|device| self.resight(NodeId(device)));
         !changed.is_empty()
     }
 
-    /// Whether a crew that we have a path to hears the device. It has links to every crew of its strike team.
     pub fn is_present(&self, device: NodeId) -> bool {
+        device == self.me || self.sighted.contains(device.0) || self.lingering.contains_key(&device)
+    }
+
+    /// The links have just been checked. Returns whether anyone is no longer present.
+    pub fn review_presence(&mut self, now: Time) -> bool {
+        let gone: Vec<(NodeId, Time)> = self.lingering.extract_if(.., |_, until| *until <= now).collect();
+        gone.iter().for_each(|&(device, _)| self.recount(device));
+        self.reviewed_at = now;
+        !gone.is_empty()
+    }
+
+    /// Looks for a crew in reach that hears the device. It has links to every crew of its strike team.
+    fn resight(&mut self, device: NodeId) {
         let crews = self.tree().child_ids(self.tree().parent(self.crew_of(device)).expect("a crew has a parent"));
         let mut nearby = self.heard.range(NodeId(crews.start)..NodeId(crews.end));
-        device == self.me || nearby.any(|(crew, heard)| heard.value.contains(device.0) && self.reach.contains(crew.0))
+        let is_sighted = nearby.any(|(crew, heard)| heard.value.contains(device.0) && self.reach.contains(crew.0));
+        if is_sighted && self.sighted.insert(device.0) {
+            self.lingering.remove(&device);
+            self.recount(device);
+        } else if !is_sighted && self.sighted.contains(device.0) {
+            self.sighted.remove(device.0);
+            self.lingering.insert(device, self.reviewed_at + LINGER);
+        }
     }
 
     pub fn tracks(&self) -> &BTreeMap<TrackId, Track> {

@@ -18,16 +18,29 @@ pub enum Part {
 pub enum Key {
     Advert,
     Message(u32),
+    Summary(NodeId),
+    Heard(NodeId),
+    Card(NodeId),
     Command(CommandId, Part),
     /// One rung of a command's receipts.
     Receipts(CommandId, u8),
     Critical(TrackId, u32),
-    Card(NodeId),
-    Heard(NodeId),
     /// Which of a track's critical events we hold, and whether that is in answer to the peer's own list.
     Holdings(TrackId, bool),
-    Summary(NodeId),
     Track(TrackId),
+}
+
+impl Key {
+    /// The classes that it can be queued in.
+    pub fn classes(self) -> &'static [Class] {
+        match self {
+            Self::Message(_) => &Class::ALL,
+            Self::Command(..) => &[Class::Orders, Class::Roster],
+            Self::Receipts(..) => &[Class::Urgent, Class::Roster],
+            Self::Critical(..) => &[Class::Urgent, Class::Repair],
+            _ => &[Class::Roster],
+        }
+    }
 }
 
 /// In order of priority.

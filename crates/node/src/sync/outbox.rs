@@ -1,6 +1,7 @@
 //! What one neighbour has yet to acknowledge.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use echelon_crdt::{CommandId, IdSet, Join, Time, TrackId};
 
@@ -28,7 +29,7 @@ impl Outbox {
 
     /// The peer has it, or no longer needs it.
     pub fn forget(&mut self, key: Key) {
-        for class in Class::ALL {
+        for &class in key.classes() {
             self.keys.remove(&(class, key));
         }
         match key {
@@ -39,7 +40,7 @@ impl Outbox {
     }
 
     pub fn is_pending(&self, key: Key) -> bool {
-        Class::ALL.iter().any(|&class| self.keys.contains_key(&(class, key)))
+        key.classes().iter().any(|&class| self.keys.contains_key(&(class, key)))
     }
 
     /// Drops every record. Adverts and messages belong to the session, and stay.
@@ -72,6 +73,10 @@ impl Outbox {
 
     pub fn has_any(&self, class: Class, that: impl Fn(Key) -> bool) -> bool {
         self.of_class(class).any(|(key, _)| that(key))
+    }
+
+    pub fn has_any_of(&self, class: Class, keys: Range<Key>) -> bool {
+        self.keys.range((class, keys.start)..(class, keys.end)).next().is_some()
     }
 
     pub fn next_waiting(&mut self, class: Class) -> Option<Key> {
@@ -125,7 +130,7 @@ impl Outbox {
             return self.forget(key);
         }
         // The rest may not have fitted that frame.
-        for class in Class::ALL {
+        for &class in key.classes() {
             self.keys.entry((class, key)).and_modify(|carried| *carried = None);
         }
     }
@@ -133,6 +138,14 @@ impl Outbox {
     pub fn owe_criticals(&mut self, class: Class, track: TrackId, numbers: &IdSet) {
         if !numbers.is_empty() {
             self.criticals.entry((class, track)).or_default().join(numbers);
+        }
+    }
+
+    pub fn demote_criticals(&mut self) {
+        for ((_, track), numbers) in
+            self.criticals.extract_if(.., |(class, _), _| *class == Class::Urgent).collect::<Vec<_>>()
+        {
+            self.owe_criticals(Class::Repair, track, &numbers);
         }
     }
 

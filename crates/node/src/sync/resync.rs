@@ -114,7 +114,7 @@ impl Node {
         let is_asking = peer.is_upstream && peer.is_alive;
         let Some(exchange) = &mut peer.exchange else { return };
         let mut verdicts = std::mem::take(&mut exchange.resync.verdicts);
-        verdicts.iter_mut().for_each(|(_, owed)| owed.retain(|&key| exchange.is_pending(key)));
+        verdicts.iter_mut().for_each(|(_, owed)| exchange.drop_delivered(owed));
         let has_pieces = exchange.outbox.has_pieces();
         for (verdict, _) in verdicts.extract_if(.., |(_, owed)| owed.is_empty() && !has_pieces) {
             exchange.outbox.post(self.now, Class::Roster, verdict);
@@ -147,7 +147,7 @@ impl Node {
             round.asked.insert(exchange.outbox.post(self.now, Class::Roster, probe.to_wire()), probe);
         }
 
-        round.pushed.retain(|&key| exchange.is_pending(key));
+        exchange.drop_delivered(&mut round.pushed);
         let is_open = |section: &Section| {
             round.asked.values().any(|probe| probe.section == *section)
                 || round.unasked.iter().any(|range| range.0 == *section)

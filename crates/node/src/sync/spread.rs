@@ -124,9 +124,12 @@ impl Node {
         });
     }
 
-    /// Gives a new upstream every device's newest state, and then the recent events behind it.
-    pub(crate) fn offer_telemetry(&mut self, id: NodeId) {
+    /// Gives a new upstream whom our crews hear, every device's newest state, and then the recent events behind it.
+    pub(crate) fn introduce_to(&mut self, id: NodeId) {
         let Some(exchange) = self.peers.get_mut(&id).and_then(|peer| peer.exchange.as_mut()) else { return };
+        for &crew in self.replica.heard().keys().filter(|crew| self.route.below.contains(crew.0)) {
+            exchange.outbox.mark(Class::Roster, Key::Heard(crew));
+        }
         for (&id, track) in self.replica.tracks() {
             exchange.telemetry.mark(self.now, id, &track.worst);
             // No comparison covers a device that has left, whose last critical events may be only here.

@@ -43,12 +43,18 @@ pub struct Advert {
     pub attachment: Option<Attachment>,
     /// To a neighbour that has chosen it: the units that it reaches, within that neighbour's divisions.
     pub reach: IdSet,
+    /// How often the sender has seen this link die.
+    pub outages: u8,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attachment {
     /// The units on the sender's side of the link.
     pub below: IdSet,
+    /// Those of them that must not count as in reach yet. The upstream's lists of whom their crews hear may be old.
+    pub withheld: IdSet,
+    /// The last of the upstream's `outages` after which those lists were brought up to date.
+    pub outages: u8,
     /// Whether the upstream now has that side's roster and commands.
     pub has_given_all: bool,
 }
@@ -102,9 +108,11 @@ pub enum Item {
         number: u32,
         sample: Vec<u8>,
     },
+    /// With its crew's list, if the peer may lack that, so that a device that has moved is never seen without it.
     Card {
         device: NodeId,
         card: Card,
+        heard: Option<Register<IdSet>>,
     },
     Heard {
         crew: NodeId,
@@ -145,7 +153,7 @@ impl Item {
         let are_units = |ids: &IdSet| ids.is_within(0..tree.unit_count());
         let are_devices = |ids: &IdSet| ids.is_within(tree.ids_below(NodeId::IC, Tier::Device));
         match self {
-            Self::Advert { advert: Advert { path, crew, attachment, reach }, .. } => {
+            Self::Advert { advert: Advert { path, crew, attachment, reach, .. }, .. } => {
                 path.len() <= Advert::PATH_MAX
                     && path.iter().all(|&unit| tree.is_unit(unit))
                     && crew.is_none_or(|crew| tree.is_crew(crew))
@@ -178,8 +186,9 @@ impl Item {
                 tree.is_device(track.device) && (1..u32::MAX / 2).contains(first)
             }
             Self::Holdings { track, .. } => tree.is_device(track.device),
-            Self::Card { device, card } => {
+            Self::Card { device, card, heard } => {
                 tree.is_device(*device)
+                    && heard.as_ref().is_none_or(|heard| are_devices(&heard.value))
                     && tree.is_crew(card.crew.value)
                     && card.capabilities.value.fits(catalogue.capabilities.len())
             }
@@ -212,7 +221,7 @@ impl Item {
             Self::Critical { track, .. } | Self::Holdings { track, .. } | Self::Backfill { track, .. } => {
                 track.device == sender
             }
-            Self::Card { device, .. } => *device == sender,
+            Self::Card { device, heard, .. } => *device == sender && heard.is_none(),
             Self::Heard { .. } | Self::Summary { .. } => false,
         }
     }
