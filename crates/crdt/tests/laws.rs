@@ -1,0 +1,259 @@
+//! Every replicated type is a join-semilattice, and its `join` says truly whether it brought news.
+//!
+//! Values come from small ranges, so that ties, which are where joins go wrong, are common.
+
+use std::fmt::Debug;
+use std::sync::Arc;
+
+use echelon_crdt::{
+    Action, Body, Cancel, Card, Entry, Fix, Header, IdSet, IssuedAt, Join, Point, Receipts, Register, Snapshot,
+    StreamId, Time, Track, Values,
+};
+use echelon_incident::NodeId;
+use ed25519_dalek::Signature;
+use proptest::collection::vec;
+use proptest::option;
+use proptest::prelude::*;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+const ISSUER: NodeId = NodeId(1);
+
+fn joined<T: Join + Clone>(a: &T, b: &T) -> T {
+    let mut a = a.clone();
+    a.join(b);
+    a
+}
+
+fn stored<T: Serialize + DeserializeOwned>(value: &T) -> T {
+    postcard::from_bytes(&postcard::to_stdvec(value).unwrap()).unwrap()
+}
+
+/// Some deltas, and the same ones shuffled with duplicates, cut into the batches that relays would join on the way.
+fn deltas<T: Clone + Debug>(delta: impl Strategy<Value = T>) -> impl Strategy<Value = (Vec<T>, Vec<T>, usize)> {
+    (vec((delta, 1..4usize), 1..8), 1..4usize).prop_flat_map(|(counted, batch)| {
+        let copies: Vec<T> = counted.iter().flat_map(|(delta, count)| vec![delta.clone(); *count]).collect();
+        let once: Vec<T> = counted.into_iter().map(|(delta, _)| delta).collect();
+        (Just(once), Just(copies).prop_shuffle(), Just(batch))
+    })
+}
+
+fn join_all<T: Join + Clone>(deltas: &[T]) -> T {
+    deltas[1..].iter().fold(deltas[0].clone(), |all, delta| joined(&all, delta))
+}
+
+/// `$news` gives the part of a value that neighbours must hear of when it changes.
+macro_rules! laws {
+    ($name:ident, $news:expr) => {
+        mod $name {
+            use super::*;
+
+            proptest! {
+                #![proptest_config(ProptestConfig::with_cases(2_000))]
+
+                #[test]
+                fn join_is_idempotent(a in $name()) {
+                    prop_assert_eq!(joined(&a, &a), a);
+                }
+
+                #[test]
+                fn join_is_commutative(a in $name(), b in $name()) {
+                    prop_assert_eq!(joined(&a, &b), joined(&b, &a));
+                }
+
+                #[test]
+                fn join_is_associative(a in $name(), b in $name(), c in $name()) {
+                    prop_assert_eq!(joined(&joined(&a, &b), &c), joined(&a, &joined(&b, &c)));
+                }
+
+                #[test]
+                fn join_reports_news_and_only_once(a in $name(), b in $name()) {
+                    let mut both = a.clone();
+                    let reported = both.join(&b);
+                    prop_assert_eq!(reported, $news(&both) != $news(&a));
+                    prop_assert!(!both.join(&b) && !both.join(&a));
+                }
+
+                #[test]
+                fn deltas_converge_in_any_order_and_grouping((once, copies, batch) in deltas($name())) {
+                    let batches: Vec<_> = copies.chunks(batch).map(|batch| stored(&join_all(batch))).collect();
+                    prop_assert_eq!(join_all(&batches), join_all(&once));
+                }
+            }
+        }
+    };
+}
+
+laws!(id_set, Clone::clone);
+laws!(values, Clone::clone);
+laws!(register, Clone::clone);
+laws!(card, Clone::clone);
+laws!(snapshot, snapshot_news);
+laws!(track, track_news);
+laws!(issued_at, issued_at_news);
+laws!(entry, entry_news);
+laws!(receipts, Clone::clone);
+
+/// That a time is known is news. A better bound on it is not.
+fn snapshot_news(snapshot: &Snapshot) -> Snapshot {
+    let blur = |at: Option<Time>| at.map(|_| 0);
+    let fix = snapshot.fix.map(|fix| Fix { at: blur(fix.at), ..fix });
+    Snapshot { at: blur(snapshot.at), fix, ..snapshot.clone() }
+}
+
+fn track_news(track: &Track) -> Track {
+    Track { snapshot: snapshot_news(&track.snapshot), ..track.clone() }
+}
+
+fn issued_at_news(issued: &IssuedAt) -> bool {
+    issued.known().is_some()
+}
+
+/// That a part is held is news. Which of two cancellations is held is not.
+fn entry_news(entry: &Entry) -> (Header, [bool; 5]) {
+    let Entry { header, issued, expired, body, cancel, release } = entry;
+    (header.clone(), [issued_at_news(issued), *expired, body.is_some(), cancel.is_some(), release.is_some()])
+}
+
+fn id_set() -> impl Strategy<Value = IdSet> {
+    vec((0..24u32, 0..5u32), 0..5).prop_map(|runs| runs.into_iter().map(|(at, length)| at..at + length).collect())
+}
+
+fn values() -> impl Strategy<Value = Values> {
+    vec((0..3u8, -1..2i32), 0..4).prop_map(Values::from_iter)
+}
+
+fn register_of<T: Debug>(value: impl Strategy<Value = T>) -> impl Strategy<Value = Register<T>> {
+    (0..3u32, value).prop_map(|(version, value)| Register { version, value })
+}
+
+fn register() -> impl Strategy<Value = Register<IdSet>> {
+    register_of(id_set())
+}
+
+fn card() -> impl Strategy<Value = Card> {
+    (register_of((3..6u32).prop_map(NodeId)), register_of(values()))
+        .prop_map(|(crew, capabilities)| Card { crew, capabilities })
+}
+
+fn snapshot() -> impl Strategy<Value = Snapshot> {
+    let time = || option::of(-1..2 as Time);
+    let fix = option::of((0..2, time()).prop_map(|(lat, at)| Fix { point: Point { lat, lon: 0 }, at }));
+    let readings = prop_oneof![3 => Just(Values::default()), 1 => values()];
+    (0..2u32, 0..2u32, time(), fix, readings).prop_map(|(telemetry, criticals, at, fix, readings)| Snapshot {
+        telemetry,
+        criticals,
+        at,
+        fix,
+        readings,
+    })
+}
+
+fn track() -> impl Strategy<Value = Track> {
+    // With every part varying at once, one of them would nearly always be news and hide the others.
+    let ids = || prop_oneof![3 => Just(IdSet::default()), 1 => id_set()];
+    (0..2u32, snapshot(), values(), ids(), ids()).prop_map(|(rank, snapshot, worst, whole, criticals)| Track {
+        rank,
+        snapshot,
+        worst,
+        whole,
+        criticals,
+    })
+}
+
+fn issued_at() -> impl Strategy<Value = IssuedAt> {
+    prop_oneof![(-2..3 as Time).prop_map(IssuedAt::Known), (-2..3 as Time).prop_map(IssuedAt::Before)]
+}
+
+fn header() -> impl Strategy<Value = Header> {
+    let earlier = StreamId { issuer: ISSUER, epoch: 1, incarnation: [0; 4] }.command(1);
+    (ISSUER.0..ISSUER.0 + 2, option::of(Just(60)), vec(Just(earlier), 0..2))
+        .prop_map(|(target, expires_s, after)| Header { target: NodeId(target), expires_s, after: after.into() })
+}
+
+/// As with real signatures, parts that differ have signatures that differ.
+fn entry() -> impl Strategy<Value = Entry> {
+    let signature = |n: u8| Signature::from_bytes(&[n; 64]);
+    let part = || option::of(0..2u8);
+    (header(), issued_at(), any::<bool>(), part(), part(), part()).prop_map(
+        move |(header, issued, expired, body, cancel, release)| Entry {
+            expired,
+            body: body.map(|n| Arc::new(Body { action: Action::Notice, text: n.to_string(), signature: signature(n) })),
+            cancel: cancel.map(|n| Arc::new(Cancel { by: NodeId(n.into()), signature: signature(n) })),
+            release: release.map(|n| Arc::new(signature(n))),
+            ..Entry::new(header, issued)
+        },
+    )
+}
+
+fn receipts() -> impl Strategy<Value = Receipts> {
+    vec((prop_oneof![0..3u8, Just(Receipts::RUNGS - 1)], id_set()), 0..4).prop_map(|rungs| {
+        let mut receipts = Receipts::default();
+        rungs.iter().for_each(|(rung, devices)| _ = receipts.add(*rung, devices));
+        receipts
+    })
+}
+
+// The laws hold for joins that keep the wrong side too. These say which side each must keep.
+proptest! {
+    #[test]
+    fn values_keep_the_highest_in_each_place(a in values(), b in values()) {
+        for place in 0..3 {
+            prop_assert_eq!(joined(&a, &b).get(place), a.get(place).max(b.get(place)));
+        }
+    }
+
+    #[test]
+    fn a_write_beats_all_that_its_writer_has_seen(seen in register(), value in id_set()) {
+        let mut written = seen.clone();
+        prop_assert_eq!(written.write(value.clone()), value != seen.value);
+        prop_assert_eq!(joined(&seen, &written).value, value);
+    }
+
+    #[test]
+    fn the_snapshot_after_more_events_wins_whole(a in snapshot(), b in snapshot()) {
+        let later = Snapshot { telemetry: a.telemetry + 1, criticals: a.criticals, ..b };
+        prop_assert_eq!(joined(&a, &later), later);
+    }
+
+    #[test]
+    fn a_known_time_of_issue_beats_a_bound(known in -2..3 as Time, bound in -2..3 as Time) {
+        prop_assert_eq!(joined(&IssuedAt::Before(bound), &IssuedAt::Known(known)), IssuedAt::Known(known));
+    }
+
+    #[test]
+    fn a_dead_command_never_stands_again(a in entry(), b in entry()) {
+        let stands = !a.is_dead() && !b.is_dead() && (a.body.is_some() || b.body.is_some());
+        prop_assert_eq!(joined(&a, &b).standing().is_some(), stands);
+    }
+
+    #[test]
+    fn a_signed_header_is_not_replaced_by_a_bare_one(signed in entry(), bare in header()) {
+        if signed.body.is_some() || signed.cancel.is_some() {
+            prop_assert_eq!(joined(&signed, &Entry::new(bare, signed.issued)).header, signed.header);
+        }
+    }
+
+    #[test]
+    fn a_real_header_replaces_the_stand_in_for_a_lost_one(real in entry()) {
+        prop_assert_eq!(joined(&Entry::new(Header::lost(ISSUER), real.issued), &real).header, real.header);
+    }
+
+    #[test]
+    fn a_devices_highest_rung_counts(a in receipts(), b in receipts(), device in (0..28u32).prop_map(NodeId)) {
+        prop_assert_eq!(joined(&a, &b).highest(device), a.highest(device).max(b.highest(device)));
+    }
+
+    #[test]
+    fn adding_receipts_returns_just_the_new_ones(mut receipts in receipts(), rung in 0..4u8, devices in id_set()) {
+        let before = receipts.rung(rung).cloned().unwrap_or_default();
+        let expected: IdSet = devices.iter().filter(|&device| !before.contains(device)).collect();
+        prop_assert_eq!(receipts.add(rung, &devices), expected);
+    }
+
+    #[test]
+    fn stored_values_are_sorted_whatever_the_bytes_say(pairs in vec((0..4u8, any::<i32>()), 0..8)) {
+        let values: Values = postcard::from_bytes(&postcard::to_stdvec(&pairs).unwrap()).unwrap();
+        prop_assert!(values.iter().eq(std::collections::BTreeMap::from_iter(pairs)));
+    }
+}
