@@ -186,3 +186,11 @@ impl Node {
         TrackId { device: self.me, incarnation: self.incarnation }
     }
 }
+
+/// For tests that play a captured node. It changes with the wire format.
+#[doc(hidden)]
+pub mod wire {
+    pub use crate::signing::Statement;
+    pub use crate::sync::{Advert, Age, Attachment, Item, Message, Section, Signed};
+    pub use crate::telemetry::encode_samples;
+}
