@@ -12,6 +12,9 @@ const DEPARTURES_MAX: usize = 64;
 /// The quickest round trip is forgotten this often, in case the link's own delay has grown.
 const QUICKEST_LIFE: Time = 60 * SECOND;
 
+/// A longer trip has met a pause or a deep queue, at one end or the other.
+const SHARP_WITHIN: Time = 5 * SECOND;
+
 /// What became of a frame. One that is given up as lost stays lost, even if its acknowledgment comes after all.
 #[derive(Debug, PartialEq, Eq)]
 pub struct Fate<T> {
@@ -29,6 +32,7 @@ struct Departure {
 
 struct Awaited<T> {
     number: u64,
+    sent_at: Time,
     /// When its acknowledgment is due, the round trip aside.
     due: Time,
     token: T,
@@ -93,20 +97,31 @@ impl<T> Flight<T> {
         self.departures.push_back(Departure { number, at: now, air_time });
         if let Some(delay) = ask.delay() {
             self.unanswered_since.get_or_insert(now + delay);
-            self.awaited.push_back(Awaited { number, due: now + air_time + delay, token });
+            self.awaited.push_back(Awaited { number, sent_at: now, due: now + air_time + delay, token });
         }
     }
 
     /// Returns the earliest that the peer can have built the frame that carried `ack`, and whether that is sharp.
     pub fn acknowledged(&mut self, now: Time, ack: Ack, pacer: &mut Pacer) -> Option<(Time, bool)> {
         let highest = ack.highest().filter(|&highest| highest < self.next_number)?;
-        while let Some(Awaited { number, token, .. }) = self.awaited.pop_front_if(|frame| frame.number <= highest) {
-            self.fates.push_back(Fate { number, delivered: ack.covers(number), token });
-        }
         let known = self.departures.partition_point(|departure| departure.number <= highest);
+        // A frame that left just before the highest may only have been overtaken.
+        let overtaken_after =
+            known.checked_sub(1).map_or(Time::MIN, |index| self.departures[index].at - 2 * self.variation);
+        let mut index = 0;
+        while let Some(frame) = self.awaited.get(index).filter(|frame| frame.number <= highest) {
+            let delivered = ack.covers(frame.number);
+            if delivered || frame.sent_at < overtaken_after {
+                let Awaited { number, token, .. } = self.awaited.remove(index).expect("it was just read");
+                self.fates.push_back(Fate { number, delivered, token });
+            } else {
+                index += 1;
+            }
+        }
         let departure = self.departures[known.checked_sub(1)?];
         let sharp = departure.number == highest;
-        let built_at = Some(((departure.at + ack.held()).min(now), sharp));
+        let earliest = (departure.at + ack.held()).min(now);
+        let built_at = Some((earliest, sharp && now - earliest <= SHARP_WITHIN));
         if highest < self.confirmed {
             return built_at;
         }
@@ -133,7 +148,10 @@ impl<T> Flight<T> {
         self.variation += ((trip - usual).abs() - self.variation) / 4;
         self.round_trip = Some(usual + (trip - usual) / 8);
         let quickest = self.quickest.filter(|&(quickest, at)| quickest < trip && now - at < QUICKEST_LIFE);
-        trip - self.quickest.insert(quickest.unwrap_or((trip, now))).0
+        // With nothing to compare it with, a long trip is taken for a queue, so that the next shows whether it was.
+        let was_unknown = self.quickest.is_none();
+        let excess = trip - self.quickest.insert(quickest.unwrap_or((trip, now))).0;
+        if was_unknown && trip > 2 * SECOND { trip } else { excess }
     }
 
     /// The wait allowed for an acknowledgment once it is due. There is no backing off: loss is not congestion.

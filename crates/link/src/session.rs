@@ -16,7 +16,7 @@ pub struct Frame {
     /// The earliest that the peer can have built it, on our clock. It follows from the frame of ours that it
     /// acknowledges, so no queue or pause on the way can make it too late.
     pub built_at: Time,
-    /// Whether `built_at` is early by no more than one crossing of the link.
+    /// Whether `built_at` is early by a few seconds at most.
     pub sharp: bool,
     pub payload: Vec<u8>,
 }
@@ -40,6 +40,8 @@ pub struct Session<T> {
     seen: u64,
     accepted: u64,
     ack_due: Option<Time>,
+    /// What `expected` was in our last acknowledgment.
+    acknowledged: u64,
     heard_at: Time,
     loss_in: LossRate,
     sent_bytes: u64,
@@ -61,6 +63,7 @@ impl<T> Session<T> {
             seen: 0,
             accepted: 0,
             ack_due: None,
+            acknowledged: 0,
             heard_at: now,
             loss_in: LossRate::default(),
             sent_bytes: 0,
@@ -80,7 +83,7 @@ impl<T> Session<T> {
         self.flight.sent(now, self.pacer.air_time(bytes.len()), ask, token);
         self.pacer.sent(now, bytes.len());
         self.sent_bytes += (bytes.len() + HEADER_BYTES) as u64;
-        self.ack_due = None;
+        (self.ack_due, self.acknowledged) = (None, self.expected);
         bytes
     }
 
@@ -94,6 +97,10 @@ impl<T> Session<T> {
         self.received_bytes += (sealed.len() + 1 + HEADER_BYTES) as u64;
         if let Some(delay) = ack.ask().delay() {
             self.ack_due = Some(self.ack_due.map_or(now + delay, |due| due.min(now + delay)));
+        }
+        // An acknowledgment tells of only so many frames, and it too may be lost.
+        if self.ack_due.is_some() && self.expected - self.acknowledged >= Ack::EARLIER_BITS / 2 {
+            self.ack_due = Some(now);
         }
         let (built_at, sharp) = self.flight.acknowledged(now, ack, &mut self.pacer).unwrap_or((self.began, false));
         Ok(Frame { number, built_at, sharp, payload: payload.to_vec() })

@@ -101,7 +101,7 @@ impl Node {
             replica: found.replica,
             recent: found.recent,
             own: found.own,
-            progress: Progress::new(me),
+            progress: Progress::new(me, found.saver.meta.filled),
             saver: found.saver,
             endpoint: Endpoint::new(incident.clone(), &credentials, blake3::derive_key("echelon 1 links", &seed)),
             peers: BTreeMap::new(),

@@ -2,6 +2,7 @@
 
 use echelon_crdt::{SECOND, Time};
 use echelon_incident::NodeId;
+use serde::{Deserialize, Serialize};
 
 use crate::Node;
 use crate::sync::Section;
@@ -9,11 +10,25 @@ use crate::sync::Section;
 /// How long after a start a node waits for a neighbour that it has not heard, before it counts it as out of reach.
 const GRACE: Time = 15 * SECOND;
 
+/// How far those below a node can take its word.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    /// Whether it has the orders, and the roster, of the nodes above it, or none is in reach.
+    informed: [bool; 2],
+    /// Whether it would remember a device that had run before: it started on a disk with a past, or has caught up
+    /// with `ic` or with a node that did.
+    is_anchored: bool,
+}
+
+impl Standing {
+    pub fn can_answer(self, section: Section) -> bool {
+        self.informed.get(section as usize).is_none_or(|&informed| informed)
+    }
+}
+
 /// Each step, once reached, holds until the next start.
 pub struct Progress {
-    /// It has what the nodes above it hold of each section, or none is in reach. Only then does it answer the
-    /// comparisons of those below, which take its word that they are up to date.
-    pub informed: [bool; 2],
+    pub standing: Standing,
     /// It has what the nodes below it hold.
     pub gathered: bool,
     pub ready: bool,
@@ -24,25 +39,25 @@ pub struct Progress {
 }
 
 impl Progress {
-    pub fn new(me: NodeId) -> Self {
-        Self { informed: [me == NodeId::IC; 2], gathered: false, ready: false, met_anyone: false, may_apply: false }
-    }
-
-    pub fn can_answer(&self, section: Section) -> bool {
-        self.informed.get(section as usize).is_none_or(|&informed| informed)
+    pub fn new(me: NodeId, is_filled: bool) -> Self {
+        let standing = Standing { informed: [me == NodeId::IC; 2], is_anchored: me == NodeId::IC || is_filled };
+        Self { standing, gathered: false, ready: false, met_anyone: false, may_apply: false }
     }
 }
 
 impl Node {
-    /// A comparison of one section with an upstream has ended. `root` is the top of what that upstream reaches.
-    pub(crate) fn section_synced(&mut self, section: Section, root: Option<NodeId>) {
-        if let Some(informed) = self.progress.informed.get_mut(section as usize) {
+    /// A comparison of one section with an upstream has ended.
+    pub(crate) fn section_synced(&mut self, section: Section, upstream: Standing) {
+        let mut standing = self.progress.standing;
+        if let Some(informed) = standing.informed.get_mut(section as usize) {
             *informed = true;
             self.progress.met_anyone = true;
         }
+        standing.is_anchored |= section == Section::Orders && upstream.is_anchored;
+        self.set_standing(standing);
         if section == Section::Orders && self.is_device() && !self.progress.may_apply {
-            // Short of `ic`, those who would remember this device may be out of reach.
-            if !self.saver.meta.filled && root != Some(NodeId::IC) {
+            // An empty disk may be a first start, but those who would know better are out of reach.
+            if !standing.is_anchored {
                 self.doubt_own_disk();
             }
             self.progress.may_apply = true;
@@ -52,17 +67,17 @@ impl Node {
         self.review_progress();
     }
 
-    pub(crate) fn review_progress(&mut self) {
-        if !self.progress.ready {
-            self.advance_progress();
-        }
-        self.answer_held_probes();
+    fn set_standing(&mut self, standing: Standing) {
+        self.route.is_stale |= std::mem::replace(&mut self.progress.standing, standing) != standing;
     }
 
-    fn advance_progress(&mut self) {
+    pub(crate) fn review_progress(&mut self) {
+        if self.progress.ready {
+            return;
+        }
         let waited = self.now - self.started_at > GRACE;
         if waited && !self.peers.values().any(|peer| peer.is_upstream && peer.is_alive) {
-            self.progress.informed = [true; 2];
+            self.set_standing(Standing { informed: [true; 2], ..self.progress.standing });
         }
         let has_given = |id: NodeId| self.peers.get(&id).is_some_and(|peer| peer.has_given_all());
         self.progress.met_anyone |= self.peers.keys().any(|&id| has_given(id));
@@ -77,12 +92,16 @@ impl Node {
             self.route.is_stale = true;
         }
 
-        let Progress { informed, gathered, met_anyone, .. } = self.progress;
+        let Progress { standing, gathered, met_anyone, .. } = self.progress;
         let has_summaries = self
             .replica
             .units_above()
             .all(|unit| self.replica.summaries.contains_key(&unit) || !self.replica.reach().contains(unit.0));
-        if informed == [true; 2] && gathered && (has_summaries || waited) && (met_anyone || self.saver.meta.filled) {
+        if standing.informed == [true; 2]
+            && gathered
+            && (has_summaries || waited)
+            && (met_anyone || self.saver.meta.filled)
+        {
             self.progress.ready = true;
             self.revisions.status += 1;
             if !std::mem::replace(&mut self.saver.meta.filled, true) {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use echelon_crdt::{CommandId, IdSet, MILLISECOND, SECOND, Time};
+use echelon_crdt::{CommandId, IdSet, Incarnation, MILLISECOND, SECOND, Time};
 use echelon_incident::NodeId;
 use rand::Rng;
 
@@ -30,6 +30,8 @@ pub struct Peer {
     pub is_watched: bool,
     pub is_alive: bool,
     pub wake_at: Time,
+    /// The last two of its starts that we have heard, the latest first.
+    pub starts: [Option<Incarnation>; 2],
     pub exchange: Option<Box<Exchange>>,
 }
 

@@ -190,7 +190,7 @@ impl Node {
         exchange.messages_seen.fill_gaps_beyond(MESSAGE_RUNS_MAX);
         match message {
             Message::Probe { .. } => self.receive_probe(origin.peer, serial, message),
-            Message::Verdict { probe, differs, empty } => self.receive_verdict(origin.peer, probe, differs, empty),
+            Message::Verdict(verdict) => self.receive_verdict(origin.peer, verdict),
             Message::Piece { index, count, held, bytes } if origin.frame.is_some() => {
                 if let Some(item) = exchange.pieces.add(serial, index, count, bytes) {
                     self.receive_items(
@@ -207,15 +207,15 @@ impl Node {
         let Some(exchange) = self.peers.get_mut(&origin.peer).and_then(|peer| peer.exchange.as_mut()) else {
             return Ok(());
         };
-        if let Some(number) = origin.frame {
-            if number < exchange.readings.last_frame {
-                self.endpoint.session_mut(origin.peer).into_iter().for_each(|session| session.disown(number));
-                return Ok(());
-            }
-            exchange.readings.last_frame = number;
-        }
         let only = Some(origin.peer).filter(|&peer| self.incident.tree.is_device(peer));
-        for update in exchange.readings.decode(&self.incident, origin.built_at, bytes, only)? {
+        let (updates, is_overtaken) =
+            exchange.readings.decode(&self.incident, origin.built_at, origin.frame, bytes, only)?;
+        if let Some((number, session)) =
+            origin.frame.filter(|_| is_overtaken).zip(self.endpoint.session_mut(origin.peer))
+        {
+            session.disown(number);
+        }
+        for update in updates {
             self.merge_update(update, Some(origin.peer));
         }
         Ok(())

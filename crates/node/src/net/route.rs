@@ -7,6 +7,7 @@ use echelon_incident::{NodeId, Tier};
 
 use super::{Exchange, Peer};
 use crate::Node;
+use crate::progress::Standing;
 use crate::replica::Interest;
 use crate::sync::{Advert, Attachment, Class, Key};
 
@@ -203,9 +204,14 @@ impl Node {
                 view.insert(NodeId::IC.0);
                 Tier::ALL[1..4].iter().for_each(|&tier| _ = view.insert_run(tree.ids_below(division, tier)));
             }
+            // Its own word, echoed back, could outlast what it has seen since.
+            if let Some(attachment) = exchange.advert().and_then(|advert| advert.attachment.as_ref()) {
+                view = view.minus(&attachment.below);
+            }
             exchange.withholds = false;
             let attachment = peer.is_upstream.then(|| self.route.attachment(exchange, self.progress.gathered));
             let advert = Advert {
+                incarnation: self.incarnation,
                 path: path[..if is_device {
                     0
                 } else if tree.is_device(id) {
@@ -216,6 +222,7 @@ impl Node {
                     .to_vec(),
                 crew: is_device.then(|| self.replica.crew_of(me)),
                 attachment,
+                standing: if is_attached { self.progress.standing } else { Standing::default() },
                 outages: exchange.outages,
                 reach: self.replica.reach().intersection(&view),
             };
@@ -229,6 +236,12 @@ impl Node {
 
     pub(super) fn receive_advert(&mut self, id: NodeId, version: u32, advert: Advert) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
+        // No restart brings an earlier start back.
+        let [latest, earlier] = peer.starts;
+        if latest != Some(advert.incarnation) {
+            self.counters.identity_clashes += u64::from(earlier == Some(advert.incarnation));
+            peer.starts = [Some(advert.incarnation), latest];
+        }
         let (was_attached, is_upstream) = (peer.is_attached(), peer.is_upstream);
         let Some(exchange) = &mut peer.exchange else { return };
         if exchange.theirs.as_ref().is_some_and(|(known, _)| *known >= version) {

@@ -99,7 +99,7 @@ impl Node {
         }
         let (hello, air_time) = self.endpoint.dial(self.now, id)?;
         let period = match (peer.is_watched, sent) {
-            (true, ..40) => 300 * MILLISECOND,
+            (true, ..8) => 300 * MILLISECOND,
             (true, _) | (false, ..10) => SECOND,
             (false, _) => 4 * SECOND,
         };

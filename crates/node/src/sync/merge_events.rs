@@ -29,11 +29,12 @@ impl Node {
                 self.saver.mark(self.now, Row::Track(id));
             }
             let now = self.now;
-            self.spread_events(id.device, source, |exchange| exchange.telemetry.mark(now, id, &track.worst));
+            self.spread_events(id.device, source, |exchange| exchange.telemetry.advance(now, id, logged, &track));
             if id.device == self.me && source.is_some() {
                 if before.is_none_or(|before| before.events() < track.snapshot.events()) {
                     self.doubt_own_disk();
                 }
+                self.counters.identity_clashes += u64::from(track.snapshot.at > Some(self.started_at));
                 self.outrank_earlier_starts();
             }
         }
@@ -65,6 +66,7 @@ impl Node {
         if source.is_some() {
             if id.device == self.me {
                 self.doubt_own_disk();
+                self.count_lost_critical(id, number, &sample);
             }
             // If it can't be taken now, our holdings differ from the sender's until a resync brings it again.
             if !self.saver.keep_critical(self.now, id, number, sample) {
@@ -75,6 +77,16 @@ impl Node {
         self.replica.holdings_mut(id).1.insert(number);
         let numbers = IdSet::of(number);
         self.spread_events(id.device, source, |exchange| exchange.outbox.owe_criticals(Class::Urgent, id, &numbers));
+    }
+
+    /// A critical event travels ahead of its track, so a lost disk can leave it uncounted. Only its device may mend that.
+    fn count_lost_critical(&mut self, id: TrackId, number: u32, sample: &Sample) {
+        let mut track = self.replica.tracks().get(&id).cloned().unwrap_or_default();
+        if track.snapshot.criticals < number {
+            track.snapshot.observe(sample);
+            track.snapshot.criticals = number;
+            self.merge_update(Update { id, track, samples: Vec::new() }, None);
+        }
     }
 
     /// Keeps this start's track above every earlier one, also those that the disk has forgotten.

@@ -14,4 +14,4 @@ pub use outbox::{Outbox, Pieces};
 pub use resync::Resync;
 pub use shared::Section;
 pub use spread::Source;
-pub use wire::{Advert, Age, Attachment, Item, Message, Signed};
+pub use wire::{Advert, Age, Attachment, Item, Message, Signed, Verdict};

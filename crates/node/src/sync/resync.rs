@@ -11,7 +11,7 @@ use echelon_incident::NodeId;
 use rand::Rng;
 
 use super::shared::{Record, shared};
-use super::{Class, Key, Message, Section};
+use super::{Class, Key, Message, Section, Verdict};
 use crate::Node;
 
 const PERIOD: Range<Time> = 40 * SECOND..50 * SECOND;
@@ -45,7 +45,6 @@ pub struct Resync {
     pub is_level: bool,
 
     // On the upper node.
-    unanswered: BTreeMap<u32, Probe>,
     /// A leaf's verdict waits until the records that it calls for are delivered, and so vouches for them.
     verdicts: Vec<(Message, Vec<Key>)>,
 }
@@ -139,8 +138,10 @@ impl Node {
                 Round { unasked: unasked.into(), ..Round::default() }
             }
         };
+        let standing = exchange.advert().map(|advert| advert.standing).unwrap_or_default();
         while round.asked.len() < PROBES_MAX
-            && let Some((section, start, end, split)) = round.unasked.pop_first()
+            && let Some((section, start, end, split)) =
+                round.unasked.extract_if(.., |range| standing.can_answer(range.0)).next()
         {
             let records = shared(&self.replica, &self.route.interest, section, start..end);
             let probe = Probe::new(section, start..end, &records, split);
@@ -165,11 +166,11 @@ impl Node {
         } else {
             exchange.resync.round = Some(round);
         }
-        let root = exchange.root();
-        ended.into_iter().for_each(|section| self.section_synced(section, root));
+        ended.into_iter().for_each(|section| self.section_synced(section, standing));
     }
 
-    pub(crate) fn receive_verdict(&mut self, id: NodeId, serial: u32, differs: u16, empty: u16) {
+    pub(crate) fn receive_verdict(&mut self, id: NodeId, verdict: Verdict) {
+        let Verdict { probe: serial, differs, empty } = verdict;
         let is_device = self.is_device();
         let Some(exchange) = self.peers.get_mut(&id).and_then(|peer| peer.exchange.as_mut()) else { return };
         let reaches_ic = exchange.root() == Some(NodeId::IC);
@@ -206,51 +207,26 @@ impl Node {
     pub(crate) fn receive_probe(&mut self, id: NodeId, serial: u32, probe: Message) {
         let Message::Probe { section, leaf, from, ranges } = probe else { return };
         let Some(exchange) = self.peers.get_mut(&id).and_then(|peer| peer.exchange.as_mut()) else { return };
-        let resync = &mut exchange.resync;
-        resync.unanswered.insert(serial, Probe::from_wire(section, leaf, from, ranges));
-        // Only the probes of rounds that the peer has given up can take these past their bounds.
-        if resync.unanswered.len() > 2 * PROBES_MAX {
-            resync.unanswered.pop_first();
+        // A peer that asks far more than a round ever does, and acknowledges nothing, must not fill our memory.
+        if exchange.resync.verdicts.len() + exchange.outbox.message_count() > 32 * PROBES_MAX {
+            self.counters.items_unauthorised += 1;
+            return;
         }
-        if resync.verdicts.len() > 4 * PROBES_MAX {
-            resync.verdicts.remove(0);
-        }
-        self.answer_probes(id);
-    }
-
-    pub(crate) fn answer_held_probes(&mut self) {
-        let is_waiting = |resync: &Resync| !resync.unanswered.is_empty();
-        let waiting =
-            self.peers.iter().filter(|(_, peer)| peer.exchange.as_ref().is_some_and(|with| is_waiting(&with.resync)));
-        for id in waiting.map(|(&id, _)| id).collect::<Vec<_>>() {
-            self.answer_probes(id);
-        }
-    }
-
-    fn answer_probes(&mut self, id: NodeId) {
-        let Some(peer) = self.peers.get_mut(&id) else { return };
-        peer.wake();
-        let Some(exchange) = &mut peer.exchange else { return };
-        // A peer that never acknowledges must not make messages pile up.
-        let has_room = exchange.outbox.message_count() < 16 * PROBES_MAX;
-        let answerable = |_: &u32, probe: &mut Probe| has_room && self.progress.can_answer(probe.section);
-        let mut repairs = Vec::new();
-        for (serial, probe) in exchange.resync.unanswered.extract_if(.., answerable) {
-            let records = shared(&self.replica, &exchange.interest, probe.section, probe.span());
-            let (mut differs, mut empty, mut owed) = (0, 0, Vec::new());
-            for (index, (range, theirs)) in probe.ranges.iter().enumerate() {
-                let records = within(&records, range);
-                if digest(records, range) == *theirs {
-                    continue;
-                }
-                let is_theirs = |record: &Record| probe.leaf && digest(&[*record], range) == *theirs;
-                differs |= u16::from(!records.iter().any(is_theirs)) << index;
-                empty |= u16::from(records.is_empty()) << index;
-                owed.extend(records.iter().filter(|record| probe.leaf && !is_theirs(record)).map(|record| record.key));
+        let probe = Probe::from_wire(section, leaf, from, ranges);
+        let records = shared(&self.replica, &exchange.interest, section, probe.span());
+        let mut verdict = Verdict { probe: serial, differs: 0, empty: 0 };
+        let mut owed = Vec::new();
+        for (index, (range, theirs)) in probe.ranges.iter().enumerate() {
+            let records = within(&records, range);
+            if digest(records, range) == *theirs {
+                continue;
             }
-            repairs.extend(&owed);
-            exchange.resync.verdicts.push((Message::Verdict { probe: serial, differs, empty }, owed));
+            let is_theirs = |record: &Record| leaf && digest(&[*record], range) == *theirs;
+            verdict.differs |= u16::from(!records.iter().any(is_theirs)) << index;
+            verdict.empty |= u16::from(records.is_empty()) << index;
+            owed.extend(records.iter().filter(|record| leaf && !is_theirs(record)).map(|record| record.key));
         }
-        repairs.into_iter().for_each(|key| self.repair(id, key));
+        exchange.resync.verdicts.push((Message::Verdict(verdict), owed.clone()));
+        owed.into_iter().for_each(|key| self.repair(id, key));
     }
 }

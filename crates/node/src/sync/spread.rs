@@ -1,6 +1,6 @@
 //! Which neighbours a delta goes to. It is never sent back to the one that it came from.
 
-use echelon_crdt::{Action, CommandId, IdSet, SECOND, Time, TrackId, Values};
+use echelon_crdt::{Action, CommandId, IdSet, SECOND, Time, TrackId};
 use echelon_incident::{NodeId, Tier};
 
 use super::{Class, Key, Part};
@@ -131,7 +131,7 @@ impl Node {
             exchange.outbox.mark(Class::Roster, Key::Heard(crew));
         }
         for (&id, track) in self.replica.tracks() {
-            exchange.telemetry.mark(self.now, id, &track.worst);
+            exchange.telemetry.mark(self.now, id);
             // No comparison covers a device that has left, whose last critical events may be only here.
             if !track.criticals.is_empty() && !self.route.interest.members().contains(id.device.0) {
                 exchange.outbox.mark(Class::Roster, Key::Holdings(id, false));
@@ -161,7 +161,7 @@ impl Node {
                 let share = interest.share_of_receipts(self.replica.tree(), id, all);
                 exchange.outbox.owe_receipts(class, id, rung, &share);
             }
-            Key::Track(id) => exchange.telemetry.mark(self.now, id, &Values::default()),
+            Key::Track(id) => exchange.telemetry.mark(self.now, id),
             key if exchange.outbox.is_pending(key) => {}
             key => exchange.outbox.mark(Class::Roster, key),
         }

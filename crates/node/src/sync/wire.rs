@@ -4,13 +4,15 @@ use std::sync::Arc;
 
 use echelon_api::TEXT_BYTES_MAX;
 use echelon_crdt::{
-    Action, Body, Cancel, Card, CommandId, Header, IdSet, MILLISECOND, Receipts, Register, Time, Totals, TrackId,
+    Action, Body, Cancel, Card, CommandId, Header, IdSet, Incarnation, MILLISECOND, Receipts, Register, Time, Totals,
+    TrackId,
 };
 use echelon_incident::{Incident, NodeId, Tier};
 use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
 
 use super::Section;
+use crate::progress::Standing;
 
 /// A span of time in eighths of a second.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,14 +37,17 @@ impl Age {
 /// Where a node stands, as told to one neighbour. It lasts only as long as the session.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Advert {
+    pub incarnation: Incarnation,
     /// From a unit: the chain from the top of what it reaches down to itself. A device is told only the top.
     pub path: Vec<NodeId>,
     /// From a device: its crew.
     pub crew: Option<NodeId>,
     /// To the neighbour that it has chosen as its upstream.
     pub attachment: Option<Attachment>,
-    /// To a neighbour that has chosen it: the units that it reaches, within that neighbour's divisions.
+    /// To a neighbour that has chosen it: the other units that it reaches in that neighbour's divisions.
     pub reach: IdSet,
+    /// To such a neighbour too.
+    pub standing: Standing,
     /// How often the sender has seen this link die.
     pub outages: u8,
 }
@@ -59,17 +64,35 @@ pub struct Attachment {
     pub has_given_all: bool,
 }
 
+/// The answer to a probe. Bit n of each mask is for the probe's range n.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Verdict {
+    pub probe: u32,
+    /// In a leaf, this means that the sender lacks that record.
+    pub differs: u16,
+    /// The sender holds nothing there.
+    pub empty: u16,
+}
+
 /// What is sent once, rather than read from the replica.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Message {
     /// The digests of adjoining ranges of a section, each given by its width. In a `leaf`, each range holds one of the
     /// sender's records at most, and the receiver sends whatever else it holds there.
-    Probe { section: Section, leaf: bool, from: u64, ranges: Vec<(u64, [u8; 4])> },
-    /// Bit n is for the probe's range n: whether it `differs` (in a leaf: the sender lacks that record), and whether
-    /// the sender holds nothing there.
-    Verdict { probe: u32, differs: u16, empty: u16 },
+    Probe {
+        section: Section,
+        leaf: bool,
+        from: u64,
+        ranges: Vec<(u64, [u8; 4])>,
+    },
+    Verdict(Verdict),
     /// Part of an item too long for a frame. `held` is how long ago that item was encoded.
-    Piece { index: u8, count: u8, held: Age, bytes: Vec<u8> },
+    Piece {
+        index: u8,
+        count: u8,
+        held: Age,
+        bytes: Vec<u8>,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

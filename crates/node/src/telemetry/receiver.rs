@@ -20,6 +20,8 @@ pub struct Update {
 /// say that it has heard our acknowledgment of `latest`.
 #[derive(Default)]
 struct Known {
+    /// The last frame that carried this device. An earlier one can no longer be decoded.
+    frame: u64,
     parity: bool,
     base: Option<Base>,
     latest: Option<Base>,
@@ -28,19 +30,18 @@ struct Known {
 #[derive(Default)]
 pub struct Receiver {
     known: BTreeMap<NodeId, Known>,
-    /// The last frame that carried readings. An earlier one can no longer be decoded.
-    pub last_frame: u64,
 }
 
 impl Receiver {
-    /// `only` is the sender, if it is a device.
+    /// `only` is the sender, if it is a device. Also returns whether the frame was overtaken, and so not read to its end.
     pub fn decode(
         &mut self,
         incident: &Incident,
         built_at: Time,
+        frame: Option<u64>,
         bytes: &[u8],
         only: Option<NodeId>,
-    ) -> Result<Vec<Update>, Malformed> {
+    ) -> Result<(Vec<Update>, bool), Malformed> {
         let catalogue = &incident.settings.catalogue;
         let (mut reader, mut coder) = (Reader::new(bytes), Coder::new(catalogue, built_at));
         let (mut updates, mut device) = (Vec::new(), NodeId(incident.tree.unit_count()));
@@ -50,6 +51,10 @@ impl Receiver {
                 return Err(Malformed);
             }
             let known = self.known.entry(device).or_default();
+            if frame.is_some_and(|frame| frame < known.frame) {
+                return Ok((updates, true));
+            }
+            known.frame = frame.unwrap_or(known.frame);
             if reader.flag()? != known.parity {
                 (known.parity, known.base) = (!known.parity, known.latest.take());
             }
@@ -69,6 +74,6 @@ impl Receiver {
             updates.push(Update { id: TrackId { device, incarnation: state.incarnation }, track, samples });
             known.latest = Some(state);
         }
-        Ok(updates)
+        Ok((updates, false))
     }
 }

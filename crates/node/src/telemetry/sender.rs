@@ -28,6 +28,8 @@ struct Cursor {
     /// The state that the peer has acknowledged, and the worst readings since.
     base: Option<Base>,
     worst: Values,
+    /// The last event that `worst` covers. Events that came while the peer didn't need them leave it behind.
+    covered: u32,
     flight: Option<Box<Flight>>,
 }
 
@@ -60,16 +62,24 @@ fn owe(owed: &mut BTreeMap<TrackId, IdSet>, id: TrackId, numbers: &IdSet) {
 }
 
 impl Sender {
-    /// `worst` covers the events that are new.
-    pub fn mark(&mut self, now: Time, id: TrackId, worst: &Values) {
+    pub fn mark(&mut self, now: Time, id: TrackId) {
         self.news.entry(id).or_insert(now);
+    }
+
+    /// `delta` takes the track on from event `from`.
+    pub fn advance(&mut self, now: Time, id: TrackId, from: u32, delta: &Track) {
+        self.mark(now, id);
+        let worst = &delta.worst;
         if let Some(cursor) = self.cursors.get_mut(&id.device).filter(|cursor| cursor.incarnation == id.incarnation) {
+            if from <= cursor.covered {
+                cursor.covered = cursor.covered.max(delta.snapshot.telemetry);
+            }
             cursor.worst.join(worst);
             cursor.flight.iter_mut().for_each(|flight| _ = flight.worst_since.join(worst));
         }
     }
 
-    /// Call after any `mark` for the same events.
+    /// Call after any `advance` for the same events.
     pub fn owe_whole(&mut self, id: TrackId, numbers: Range<u32>) {
         let owed = if self.is_pending(id) { &mut self.ahead } else { &mut self.behind };
         owe(owed, id, &numbers.into());
@@ -118,6 +128,9 @@ impl Sender {
             }
             let track = &replica.tracks()[&id];
             let state = Base { incarnation: id.incarnation, rank: track.rank, snapshot: track.snapshot.clone() };
+            if std::mem::replace(&mut cursor.covered, state.snapshot.telemetry) < state.snapshot.telemetry {
+                cursor.worst.join(&track.worst);
+            }
             if cursor.base.as_ref() == Some(&state) {
                 self.pass(id, u32::MAX);
             } else {
