@@ -1,0 +1,7 @@
+//! The link's public API, over emulated radios in virtual time.
+
+mod frames;
+mod pacing;
+mod pair;
+mod sessions;
+mod times;

@@ -1,0 +1,74 @@
+//! A sender with endless data keeps the link full and the radio's queue short.
+
+use echelon_link::{Ask, HEADER_BYTES, Time};
+use echelon_radio::{LinkConditions, Loss};
+
+use crate::pair::*;
+
+#[derive(Debug)]
+struct Load {
+    /// The share of the link's true rate that went on the air.
+    used: f64,
+    median_wait: Time,
+    longest_wait: Time,
+    /// The share of frames that found the radio's queue full.
+    overflowed: f64,
+}
+
+fn saturated(seed: u8, conditions: LinkConditions, bytes: usize) -> Pair {
+    let mut pair = Pair::connected(seed, conditions);
+    pair.sides[DEVICE].talk = Some(Talk { every: 0, bytes, ask: Ask::Soon });
+    pair.sides[CREW].talk = None;
+    pair
+}
+
+fn measure(pair: &mut Pair, span: Time) -> Load {
+    let before = pair.sides[DEVICE].sent.len();
+    pair.run_for(span);
+    let sent = &pair.sides[DEVICE].sent[before..];
+    let aired = || sent.iter().filter(|sent| sent.waited != Err(Loss::QueueFull));
+    let air_bytes: usize = aired().map(|sent| sent.packet.len() + HEADER_BYTES).sum();
+    let mut waits: Vec<Time> = sent.iter().filter_map(|sent| sent.waited.ok()).collect();
+    waits.sort();
+    Load {
+        used: air_bytes as f64 * 8e3 / pair.conditions.kbps / span as f64,
+        median_wait: waits[waits.len() / 2],
+        longest_wait: waits[waits.len() - 1],
+        overflowed: 1.0 - aired().count() as f64 / sent.len() as f64,
+    }
+}
+
+#[test]
+fn at_the_configured_rate_the_link_is_full_and_the_queue_empty_despite_loss() {
+    for (seed, bytes) in (0..).zip([10, 200, 1_200]) {
+        for lateness in [0, 2 * MILLISECOND] {
+            let mut pair = saturated(seed, LinkConditions::default(), bytes);
+            pair.sides[DEVICE].lateness = lateness;
+            pair.run_for(SECOND);
+            let load = measure(&mut pair, 10 * MINUTE);
+            assert!(load.used > 0.97 && load.longest_wait <= lateness && load.overflowed == 0.0, "{bytes} B: {load:?}");
+        }
+    }
+}
+
+#[test]
+fn a_link_slower_than_configured_is_found_from_delay_and_so_is_its_recovery() {
+    for (seed, kbps) in (0..).zip([15.0, 10.0, 5.0, 2.4]) {
+        for slow_from_the_start in [true, false] {
+            let slow = LinkConditions { kbps, ..LinkConditions::default() };
+            let mut pair = saturated(seed, if slow_from_the_start { slow } else { LinkConditions::default() }, 200);
+            pair.run_for(MINUTE);
+            pair.conditions = slow;
+            pair.run_for(2 * MINUTE);
+            let load = measure(&mut pair, 30 * MINUTE);
+            // Unpaced, the queue would stay full: a wait of 1.6 s to 10 s, and a quarter or more of the frames dropped.
+            let is_short = load.median_wait < 400 * MILLISECOND && load.overflowed < 0.01;
+            assert!(load.used > 0.65 && is_short, "{kbps} kbps: {load:?}");
+
+            pair.conditions = LinkConditions::default();
+            pair.run_for(2 * MINUTE);
+            let load = measure(&mut pair, MINUTE);
+            assert!(load.used > 0.97, "back from {kbps} kbps: {load:?}");
+        }
+    }
+}
