@@ -101,6 +101,9 @@ pub enum IssuedAt {
 }
 
 impl IssuedAt {
+    /// How early either kind of time can be, from the links that it has crossed.
+    pub const ERROR_MAX: Time = 20 * SECOND;
+
     pub fn time(self) -> Time {
         match self {
             Self::Known(time) | Self::Before(time) => time,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use echelon_incident::NodeId;
 
-use crate::{CommandId, CommandLog, Entry, Header, StreamId, Time};
+use crate::{CommandId, CommandLog, Entry, Header, IssuedAt, StreamId, Time};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Delivery {
@@ -78,6 +78,7 @@ impl Inbox {
     ) -> Option<(CommandId, Delivery)> {
         // How far each stream holds nothing to wait for. A stream follows only lower epochs, so one pass will do.
         let mut clear: BTreeMap<StreamId, u32> = BTreeMap::new();
+        let mut due = Vec::new();
         for (&id, entry) in log.range(CommandId::all_of(issuer)) {
             let is_clear = |id: &CommandId| clear.get(&id.stream) >= Some(&id.number);
             let reached = match id.number {
@@ -89,13 +90,14 @@ impl Inbox {
             }
             let owed = !entry.is_dead() && binds(&entry.header) && !self.entered.contains_key(&id);
             if owed && entry.body.is_some() {
-                return Some((id, self.delivery(log, id, entry)));
-            }
-            if !owed || entry.release.is_some() {
+                due.push((id, entry));
+            } else if !owed || entry.release.is_some() {
                 clear.insert(id.stream, id.number);
             }
         }
-        None
+        // Several are due at once only if their issuer lost its disk between them.
+        let (id, entry) = due.into_iter().min_by_key(|(_, entry)| entry.issued.time())?;
+        Some((id, self.delivery(log, id, entry)))
     }
 
     fn delivery(&self, log: &CommandLog, id: CommandId, entry: &Entry) -> Delivery {
@@ -105,7 +107,10 @@ impl Inbox {
         before.insert(id.stream, id.number);
         // An issuer that lost its disk can't name all that came before, and then only time can tell.
         let in_order = stream_ends(&self.entered, id.issuer()).all(|(last, &entered)| {
-            before.get(&last.stream) >= Some(&last.number) || (last.stream != id.stream && issued > Some(entered))
+            let last_issued_by =
+                log.get(last).map_or(entered, |last| entered.min(last.issued.time() + IssuedAt::ERROR_MAX));
+            before.get(&last.stream) >= Some(&last.number)
+                || (last.stream != id.stream && issued > Some(last_issued_by))
         });
         if in_order && !in_doubt { Delivery::Applied } else { Delivery::Repeat }
     }

@@ -9,8 +9,6 @@ use crate::{MILLISECOND, SECOND, Time};
 /// Departures kept for timing. Past this the middle ones are thinned: after an outage, the peer's highest is nearly
 /// always one of the first or the last.
 const DEPARTURES_MAX: usize = 64;
-/// The quickest round trip is forgotten this often, in case the link's own delay has grown.
-const QUICKEST_LIFE: Time = 60 * SECOND;
 
 /// A longer trip has met a pause or a deep queue, at one end or the other.
 const SHARP_WITHIN: Time = 5 * SECOND;
@@ -60,7 +58,6 @@ pub struct Flight<T> {
     /// Smoothed, and without our frame's air time or the peer's holding.
     pub round_trip: Option<Time>,
     variation: Time,
-    quickest: Option<(Time, Time)>,
     departures: VecDeque<Departure>,
     awaited: VecDeque<Awaited<T>>,
     pub fates: VecDeque<Fate<T>>,
@@ -77,7 +74,6 @@ impl<T> Flight<T> {
             loss: LossRate::default(),
             round_trip: None,
             variation: 0,
-            quickest: None,
             departures: VecDeque::new(),
             awaited: VecDeque::new(),
             fates: VecDeque::new(),
@@ -135,23 +131,18 @@ impl<T> Flight<T> {
         // Over a long hold, as across an outage, the two clocks drift apart by more than a trip takes.
         if sharp && ack.held() < 30 * SECOND {
             let trip = (now - departure.at - departure.air_time - ack.held()).max(0);
-            pacer.observe(now, departure.at, self.time_trip(now, trip));
+            pacer.observe(now, departure.at, trip);
+            self.time_trip(trip);
         }
         built_at
     }
 
-    /// Returns how far the trip exceeded the quickest.
-    fn time_trip(&mut self, now: Time, trip: Time) -> Time {
+    fn time_trip(&mut self, trip: Time) {
         // A trip that spans a pause says nothing of the link.
         let trip = trip.min(self.round_trip.map_or(10 * SECOND, |usual| 2 * usual + SECOND));
         let usual = self.round_trip.unwrap_or(trip);
         self.variation += ((trip - usual).abs() - self.variation) / 4;
         self.round_trip = Some(usual + (trip - usual) / 8);
-        let quickest = self.quickest.filter(|&(quickest, at)| quickest < trip && now - at < QUICKEST_LIFE);
-        // With nothing to compare it with, a long trip is taken for a queue, so that the next shows whether it was.
-        let was_unknown = self.quickest.is_none();
-        let excess = trip - self.quickest.insert(quickest.unwrap_or((trip, now))).0;
-        if was_unknown && trip > 2 * SECOND { trip } else { excess }
     }
 
     /// The wait allowed for an acknowledgment once it is due. There is no backing off: loss is not congestion.

@@ -1,25 +1,46 @@
 //! Keeps the radio's own queue empty, so that an urgent frame waits for one frame at most.
+//!
+//! Loss says nothing of congestion; only delay does. But a long trip may also be a long link, so when trips grow the
+//! pacer stops for long enough to empty any queue. If the next trip is quick there was one, and it slows down.
 
 use echelon_incident::{Duplex, Radio};
 
 use crate::packet::HEADER_BYTES;
 use crate::{MILLISECOND, SECOND, Time};
 
-/// Waiting this much longer than the quickest round trip means a queue. A frame the other way explains less.
+/// Waiting this much longer than the quickest round trip may be a queue. A frame the other way explains less.
 const QUEUE_DELAY: Time = 400 * MILLISECOND;
-
-const DELAYED_TRIPS: u32 = 4;
+/// Jitter delays some trips, and a pause a burst of them. A queue delays all, for a while.
+const SUSPECT_TRIPS: u32 = 3;
+const SUSPECT_FOR: Time = 500 * MILLISECOND;
+const DRAIN_MAX: Time = 6 * SECOND;
 const SLOWDOWN_MAX: f64 = 16.0;
+/// Without a queue, the slowdown halves in this time.
+const RECOVERY_HALF_LIFE: Time = 5 * SECOND;
+
+#[derive(Clone, Copy)]
+enum Queue {
+    /// As of the last trip.
+    Empty(Time),
+    Suspected {
+        since: Time,
+        trips: u32,
+        least: Time,
+    },
+    Draining {
+        until: Time,
+        delay: Time,
+    },
+}
 
 pub struct Pacer {
     micros_per_byte: f64,
     /// The share of the configured rate that we may use: a half-duplex radio must also listen.
     share: f64,
-    /// Above 1 while the link is slower than configured. Loss says nothing of that; only delay does.
+    /// Above 1 while the link is slower than configured.
     slowdown: f64,
-    slowed_at: Time,
-    /// The trips in a row that have met a queue, and the least that any of them waited.
-    delayed: (u32, Time),
+    quickest: Time,
+    queue: Queue,
     pub free_at: Time,
 }
 
@@ -30,8 +51,8 @@ impl Pacer {
             micros_per_byte: 8_000.0 / radio.kbps,
             share,
             slowdown: 1.0,
-            slowed_at: Time::MIN,
-            delayed: (0, Time::MAX),
+            quickest: 0,
+            queue: Queue::Empty(0),
             free_at: Time::MIN,
         }
     }
@@ -46,19 +67,34 @@ impl Pacer {
         self.free_at = start + (self.air_time(payload_bytes) as f64 * self.slowdown / self.share) as Time;
     }
 
-    /// Takes a round trip's excess over the quickest, for a frame sent at `sent_at`.
-    pub fn observe(&mut self, now: Time, sent_at: Time, excess: Time) {
-        if excess < QUEUE_DELAY.max(2 * self.air_time(256)) {
-            (self.slowdown, self.delayed) = ((self.slowdown * 0.98).max(1.0), (0, Time::MAX));
-        } else if sent_at > self.slowed_at {
-            self.delayed = (self.delayed.0 + 1, self.delayed.1.min(excess));
-            // Jitter delays some trips; a queue delays them all.
-            if self.delayed.0 >= DELAYED_TRIPS || excess > 2 * SECOND {
-                let queue = std::mem::replace(&mut self.delayed, (0, Time::MAX)).1;
-                self.slowdown = (self.slowdown * (1.0 + queue as f64 / SECOND as f64).min(3.0)).min(SLOWDOWN_MAX);
-                self.free_at = self.free_at.max(now + (queue / 2).min(2 * SECOND));
-                self.slowed_at = now;
+    /// Takes the round trip of a frame sent at `sent_at`, without its air time or the peer's holding.
+    pub fn observe(&mut self, now: Time, sent_at: Time, trip: Time) {
+        self.quickest = self.quickest.min(trip);
+        let excess = trip - self.quickest;
+        let is_long = excess >= QUEUE_DELAY.max(2 * self.air_time(256));
+        self.queue = match self.queue {
+            Queue::Draining { until, .. } if sent_at < until => self.queue,
+            Queue::Draining { delay, .. } => {
+                if excess < delay * 2 / 3 {
+                    let factor = (1.0 + delay as f64 / SECOND as f64).min(4.0);
+                    self.slowdown = (self.slowdown * factor).min(SLOWDOWN_MAX);
+                }
+                self.quickest = trip;
+                Queue::Empty(now)
             }
-        }
+            Queue::Empty(since) if !is_long => {
+                self.slowdown = (self.slowdown / ((now - since) as f64 / RECOVERY_HALF_LIFE as f64).exp2()).max(1.0);
+                Queue::Empty(now)
+            }
+            Queue::Empty(_) => Queue::Suspected { since: now, trips: 1, least: excess },
+            Queue::Suspected { .. } if !is_long => Queue::Empty(now),
+            Queue::Suspected { since, trips, least } if trips + 1 < SUSPECT_TRIPS || now - since < SUSPECT_FOR => {
+                Queue::Suspected { since, trips: trips + 1, least: least.min(excess) }
+            }
+            Queue::Suspected { least, .. } => {
+                self.free_at = self.free_at.max(now + excess.min(DRAIN_MAX));
+                Queue::Draining { until: self.free_at, delay: least.min(excess) }
+            }
+        };
     }
 }

@@ -180,6 +180,11 @@ impl<T> Session<T> {
         (self.flight.loss.0, self.loss_in.0)
     }
 
+    /// Whether the link loses so much that any other way is better.
+    pub fn is_poor(&self) -> bool {
+        self.flight.loss.0.max(self.loss_in.0) > 0.75
+    }
+
     /// Air bytes sent and received.
     pub fn traffic(&self) -> (u64, u64) {
         (self.sent_bytes, self.received_bytes)

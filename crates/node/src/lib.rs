@@ -173,6 +173,9 @@ impl Node {
         self.recent.drop_old(self.now);
         self.expire_commands();
         self.release_lost_commands();
+        if self.progress.ready {
+            self.count_lost_criticals();
+        }
         self.review_progress();
         self.publish_summaries();
     }

@@ -52,7 +52,8 @@ impl Node {
         let mut draft = Draft { ledger, ..Draft::default() };
         if is_first && self.is_device() {
             // Even a start that reports nothing leaves a track, by which its neighbours can tell it of a lost disk.
-            let track = Track { rank: self.rank_of_this_start(), ..Track::default() };
+            let mut track = Track { rank: self.rank_of_this_start(), ..Track::default() };
+            track.snapshot.at = Some(self.now);
             draft.effects.push(Effect::Track(Update {
                 id: self.own_track(),
                 track: track.clone(),

@@ -85,10 +85,8 @@ impl Node {
     }
 
     /// A neighbour held a newer card of ours than the disk did.
-    pub(crate) fn own_card_was_overtaken(&mut self, moved: bool) {
+    pub(crate) fn own_card_was_overtaken(&mut self) {
         self.doubt_own_disk();
-        // What it has learned of cancellations was for the wrong place.
-        self.progress.may_apply &= !moved;
         self.stand_by_own_card();
     }
 

@@ -141,7 +141,7 @@ impl Node {
                 format!("no summary of {} has reached this node yet; try again", self.name(unit)),
             )
         };
-        let Published { at, oldest, totals } = summary.ok_or_else(missing)?;
+        let Published { at, oldest, totals, .. } = summary.ok_or_else(missing)?;
 
         let catalogue = &self.incident.settings.catalogue;
         let capabilities =

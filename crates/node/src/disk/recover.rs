@@ -141,7 +141,7 @@ fn read_replica(disk: &dyn Disk, incident: &Arc<Incident>, me: NodeId, clock: Ti
     Table::Summaries.each(disk, |(unit, mut totals): (NodeId, Totals)| {
         totals.capabilities.resize(catalogue.capabilities.len(), 0);
         totals.readings.resize(catalogue.readings.len(), Default::default());
-        replica.summaries.insert(unit, Published { at: None, oldest: None, totals });
+        replica.summaries.insert(unit, Published { at: None, oldest: None, totals, is_settled: false });
     })?;
     Ok(replica)
 }

@@ -229,6 +229,7 @@ impl<'a> Composer<'a> {
                     age: age(summary.at),
                     oldest: age(summary.oldest),
                     totals: summary.totals.clone(),
+                    is_settled: summary.is_settled,
                 }
             }
             Key::Track(_) => return None,

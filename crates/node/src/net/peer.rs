@@ -57,8 +57,8 @@ pub struct Exchange {
     pub messages_seen: IdSet,
     /// On a spare link, when to stop sending the commands that were offered to it.
     pub spare_until: Option<Time>,
-    pub summaries_due: Time,
-    pub summaries_sent: BTreeMap<NodeId, Option<Time>>,
+    /// When each unit's summary was last queued, and a hash of its totals then.
+    pub summaries_sent: BTreeMap<NodeId, (Time, u64)>,
     /// When a frame last asked for a prompt acknowledgment.
     pub asked_at: Time,
     /// Since when roster news has waited for a frame to ride on.
@@ -106,7 +106,6 @@ impl Exchange {
         self.outbox.drop_records();
         self.telemetry.clear();
         self.summaries_sent.clear();
-        self.summaries_due = Time::MIN;
     }
 }
 
@@ -124,7 +123,7 @@ impl Peer {
         self.advert().and_then(|advert| advert.attachment.as_ref()).is_some_and(|attachment| attachment.has_given_all)
     }
 
-    fn is_spare(&self) -> bool {
+    pub fn is_spare(&self) -> bool {
         !self.is_upstream && !self.is_watched && !self.is_attached()
     }
 

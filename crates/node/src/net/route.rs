@@ -16,8 +16,6 @@ use crate::sync::{Advert, Attachment, Class, Key};
 const DETOUR_AFTER: Time = 4 * SECOND;
 /// A start is given longer, as the parent may only be starting too.
 const DETOUR_AFTER_START: Time = 10 * SECOND;
-/// The share of frames lost at which a link is nearly useless.
-const POOR_LOSS: f64 = 0.75;
 
 #[derive(Default)]
 pub struct Route {
@@ -87,8 +85,7 @@ impl Node {
     fn offer(&self, id: NodeId, peer: &Peer) -> Option<Offer> {
         let path = &peer.advert()?.path;
         let parent = self.replica.parent();
-        let is_poor =
-            self.endpoint.session(id).is_some_and(|session| session.loss().0.max(session.loss().1) > POOR_LOSS);
+        let is_poor = self.endpoint.session(id).is_some_and(|session| session.is_poor());
         let offer = Offer {
             root: *path.first()?,
             is_poor,

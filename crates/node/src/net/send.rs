@@ -14,6 +14,10 @@ const SILENT_AFTER: Time = 1_500 * MILLISECOND;
 /// How often a waiting order probes a silent link, and so how soon it crosses once the link is back.
 const URGENT_PROBE_PERIOD: Time = 200 * MILLISECOND;
 const PROBE_PERIOD: Time = 500 * MILLISECOND;
+/// A link is faint while it goes unconfirmed for the first of these, yet has been heard within the second.
+const FAINT_AFTER: Time = 6 * SECOND;
+const FAINT_FOR: Time = 20 * SECOND;
+const FAINT_PROBE_PERIOD: Time = 150 * MILLISECOND;
 /// How long roster news going down waits for a frame to ride on, unless it would fill one.
 const LAZY_FOR: Time = 2 * SECOND;
 const FULL_FRAME_ITEMS: usize = 12;
@@ -142,7 +146,8 @@ impl Node {
         let now = self.now;
         let period = if self.is_device() { DEVICE_READINGS_PERIOD } else { UNIT_READINGS_PERIOD };
         let peer = self.peers.get_mut(&id)?;
-        let (vigilance, is_upstream, is_alive) = (peer.vigilance(), peer.is_upstream, peer.is_alive);
+        let (vigilance, is_upstream, is_alive, is_spare) =
+            (peer.vigilance(), peer.is_upstream, peer.is_alive, peer.is_spare());
         let (exchange, session) = (peer.exchange.as_mut()?, self.endpoint.session_mut(id)?);
         if session.free_at() > now {
             return Some(session.free_at());
@@ -153,6 +158,10 @@ impl Node {
 
         let mut agenda = exchange.agenda(now, is_upstream, period);
         let is_silent = session.overdue(now) > SILENT_AFTER && now - session.heard_at() > SILENT_AFTER;
+        // A link that passes only the odd packet is worth many tries, and they soon show when it has mended.
+        let is_faint = session.is_poor() || now - session.confirmed_at() > FAINT_AFTER;
+        let is_faint = is_faint && !is_spare && now - session.heard_at() < FAINT_FOR;
+        let vigilance = if is_faint { Some((0, FAINT_PROBE_PERIOD)) } else { vigilance };
         let unconfirmed_at = vigilance.map(|(quiet, _)| session.confirmed_at() + quiet);
         let mut probe_at = vigilance.zip(unconfirmed_at).map(|((_, period), at)| at.max(exchange.asked_at + period));
         let has_criticals = exchange.outbox.has_any(Class::Urgent, |_| true);

@@ -34,6 +34,7 @@ pub struct Replica {
     heard: BTreeMap<NodeId, Register<IdSet>>,
     /// The units that this node has a path to, as far as its view goes.
     reach: IdSet,
+    reach_grew_at: Time,
     /// When the links were last checked. Presence is known as of then, even if the process has since been paused.
     reviewed_at: Time,
     /// The devices that a crew in reach hears, and those that were until lately, with when they stop being present.
@@ -65,6 +66,7 @@ impl Replica {
             heard: BTreeMap::new(),
             reach: IdSet::default(),
             reviewed_at: now,
+            reach_grew_at: now,
             sighted: IdSet::default(),
             lingering: BTreeMap::new(),
             tracks: BTreeMap::new(),
@@ -189,6 +191,9 @@ impl Replica {
     /// Returns whether it differs. A whole team that goes behind a ridge is this one change.
     pub fn set_reach(&mut self, reach: IdSet) -> bool {
         let mut changed = reach.minus(&self.reach);
+        if !changed.is_empty() {
+            self.reach_grew_at = self.reviewed_at;
+        }
         changed.join(&self.reach.minus(&reach));
         self.reach = reach;
         let crews = changed.runs().flat_map(|units| self.heard.range(NodeId(units.start)..NodeId(units.end)));

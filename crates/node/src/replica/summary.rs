@@ -16,6 +16,8 @@ pub struct Published {
     /// Every member has been heard since.
     pub oldest: Option<Time>,
     pub totals: Totals,
+    /// Whether the totals are as they were a second before. If so they are worth passing on at once.
+    pub is_settled: bool,
 }
 
 impl Replica {
@@ -23,14 +25,17 @@ impl Replica {
     pub fn summarise(&mut self, unit: NodeId, now: Time) -> Option<Published> {
         let (totals, [absent, present]) = self.rollup.totals(&self.incident.tree, unit)?;
         let lately = Some(self.reviewed_at - PRESENCE_LAG);
+        // That a device is present says nothing of its events, until they have had time to come.
+        let events_known = if Some(self.reach_grew_at) < lately { present.max(lately) } else { present };
         let present = present.max(lately);
         let at = match totals {
             _ if unit == self.me => Some(now),
-            Totals { present: 1.., .. } => present,
+            Totals { present: 1.., .. } => events_known,
             Totals { devices: 1.., .. } => absent,
             _ => lately.filter(|_| self.reach.contains(unit.0)),
         };
-        let mut summary = Published { at, oldest: absent.min(present).min(Some(now)), totals: totals.clone() };
+        let mut summary =
+            Published { at, oldest: absent.min(present).min(Some(now)), totals: totals.clone(), is_settled: false };
 
         if unit == NodeId::IC {
             let divisions = self.incident.tree.children(unit);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use echelon_crdt::{Card, CommandId, Entry, Header, IdSet, IssuedAt, Join, Receipts, Register, SECOND, Time};
+use echelon_crdt::{Card, CommandId, Entry, Header, IdSet, IssuedAt, Join, Receipts, Register, SECOND, Time, TrackId};
 use echelon_incident::NodeId;
 
 use super::spread::Way;
@@ -40,14 +40,14 @@ impl Node {
         // The old crew's division must hear that the device has left.
         self.spread_roster(Key::Card(device), &[self.replica.crew_of(device), from, device], source);
         if moves {
-            self.follow_move(device, bound_before);
+            self.follow_move(device, from, bound_before);
         }
         if device == self.me && source.is_some() {
-            self.own_card_was_overtaken(moves);
+            self.own_card_was_overtaken();
         }
     }
 
-    fn follow_move(&mut self, device: NodeId, bound_before: Vec<CommandId>) {
+    fn follow_move(&mut self, device: NodeId, from: NodeId, bound_before: Vec<CommandId>) {
         let crew = self.replica.crew_of(device);
         let tree = &self.incident.tree;
         self.route.interest.follow_move(tree, device, crew);
@@ -68,8 +68,20 @@ impl Node {
         {
             self.send_after(device, id, part);
         }
+        // The device brings its own tracks, unless it has lost its disk.
+        if !self.is_device() {
+            let (now, tracks) =
+                (self.now, self.replica.tracks().range(TrackId::all_of(device)).map(|(&id, _)| id).collect::<Vec<_>>());
+            self.each_onward(None, |_, _, way, exchange| {
+                let goes = way == Way::Down && exchange.interest.members().contains(device.0);
+                tracks.iter().filter(|_| goes).for_each(|&id| exchange.telemetry.mark(now, id));
+                goes
+            });
+        }
         if device == self.me {
-            self.own.inbox_may_grow = true;
+            // It holds the cancellations of its old strike team, not yet those of the new.
+            self.progress.may_apply &= self.incident.tree.parent(from) == self.incident.tree.parent(crew);
+            (self.own.inbox_may_grow, self.route.guide) = (true, None);
             self.revisions.status += 1;
             self.choose_neighbours();
         }

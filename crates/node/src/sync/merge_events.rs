@@ -66,7 +66,6 @@ impl Node {
         if source.is_some() {
             if id.device == self.me {
                 self.doubt_own_disk();
-                self.count_lost_critical(id, number, &sample);
             }
             // If it can't be taken now, our holdings differ from the sender's until a resync brings it again.
             if !self.saver.keep_critical(self.now, id, number, sample) {
@@ -80,13 +79,16 @@ impl Node {
     }
 
     /// A critical event travels ahead of its track, so a lost disk can leave it uncounted. Only its device may mend that.
-    fn count_lost_critical(&mut self, id: TrackId, number: u32, sample: &Sample) {
-        let mut track = self.replica.tracks().get(&id).cloned().unwrap_or_default();
-        if track.snapshot.criticals < number {
-            track.snapshot.observe(sample);
-            track.snapshot.criticals = number;
-            self.merge_update(Update { id, track, samples: Vec::new() }, None);
-        }
+    pub(crate) fn count_lost_criticals(&mut self) {
+        let mend = |(&id, track): (&TrackId, &Track)| {
+            let last = track.criticals.iter().next_back().filter(|&last| last > track.snapshot.criticals)?;
+            let mut track = track.clone();
+            track.snapshot.observe(&self.saver.critical(id, last).ok()??);
+            track.snapshot.criticals = last;
+            Some(Update { id, track, samples: Vec::new() })
+        };
+        let mended: Vec<Update> = self.replica.tracks().range(TrackId::all_of(self.me)).filter_map(mend).collect();
+        mended.into_iter().for_each(|update| self.merge_update(update, None));
     }
 
     /// Keeps this start's track above every earlier one, also those that the disk has forgotten.

@@ -4,6 +4,7 @@ mod key;
 mod merge;
 mod merge_events;
 mod outbox;
+mod publish;
 mod resync;
 mod shared;
 mod spread;

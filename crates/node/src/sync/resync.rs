@@ -198,8 +198,10 @@ impl Node {
             }
         }
         if probe.section != Section::History {
-            round.pushed.extend(&lacked);
+            round.pushed.extend(lacked.iter().filter(|key| !matches!(key, Key::Track(_))));
         }
+        // The upstream may have got it since it looked.
+        exchange.resync.urgent |= !disowned.is_empty();
         lacked.into_iter().for_each(|key| self.repair(id, key));
         disowned.into_iter().for_each(|key| self.disown(key));
     }

@@ -12,9 +12,10 @@ use crate::replica::{Interest, Replica};
 /// Compared in this order.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Section {
-    /// Commands and receipts. For a device also its own card and tracks, which show whether its disk is old.
+    /// Commands and receipts, and what shows a device whether its disk is old: its tracks, and its own card.
     Orders,
     Roster,
+    /// Critical events.
     History,
 }
 
@@ -39,8 +40,8 @@ fn command_place(id: CommandId, part: u8) -> u64 {
     u64::from(id.issuer().0) << ISSUER_SHIFT | epoch << 30 | number << 6 | u64::from(part)
 }
 
-fn track_place(id: TrackId, is_holdings: bool) -> u64 {
-    u64::from(id.device.0) << 6 | u64::from(id.incarnation[0] & 0x3e) | u64::from(is_holdings)
+fn track_place(id: TrackId) -> u64 {
+    u64::from(id.device.0) << 6 | u64::from(id.incarnation[0] & 0x3f)
 }
 
 impl Interest {
@@ -66,18 +67,13 @@ struct Listing<'a> {
 pub fn shared(replica: &Replica, interest: &Interest, section: Section, places: Range<u64>) -> Vec<Record> {
     let mut listing = Listing { replica, interest, places, records: Vec::new() };
     match section {
-        Section::Orders if interest.is_device() => {
+        Section::Orders => {
             listing.commands();
             listing.own_card();
-            listing.tracks(OWN_RECORDS);
+            listing.tracks();
         }
-        Section::Orders => listing.commands(),
         Section::Roster => listing.roster(),
-        Section::History if interest.is_device() => listing.holdings(),
-        Section::History => {
-            listing.tracks(0);
-            listing.holdings();
-        }
+        Section::History => listing.holdings(),
     }
     listing.records.sort_by_key(|record| record.place);
     listing.records
@@ -117,7 +113,7 @@ impl<'a> Listing<'a> {
 
     fn own_card(&mut self) {
         let Self { replica, interest, .. } = *self;
-        for device in interest.members().iter().map(NodeId) {
+        for device in interest.members().iter().map(NodeId).filter(|_| interest.is_device()) {
             self.add(OWN_RECORDS, Key::Card(device), || replica.cards().get(&device).map(fingerprint));
         }
     }
@@ -145,10 +141,10 @@ impl<'a> Listing<'a> {
         runs.map(|(&id, track)| (id, track))
     }
 
-    fn tracks(&mut self, base: u64) {
+    fn tracks(&mut self) {
         let replica = self.replica;
         for (id, track) in self.member_tracks() {
-            self.add(base + track_place(id, false), Key::Track(id), || {
+            self.add(OWN_RECORDS + track_place(id), Key::Track(id), || {
                 // A device's latest track changes all the time, and reaches every ancestor by itself.
                 let is_latest = replica.latest_track(id.device).is_some_and(|(latest, _)| latest == id);
                 Some(fingerprint(&(id, track.rank, (!is_latest).then(|| track.snapshot.events()))))
@@ -158,7 +154,7 @@ impl<'a> Listing<'a> {
 
     fn holdings(&mut self) {
         for (id, track) in self.member_tracks().filter(|(_, track)| !track.criticals.is_empty()) {
-            self.add(track_place(id, true), Key::Holdings(id, false), || Some(fingerprint(&(id, &track.criticals))));
+            self.add(track_place(id), Key::Holdings(id, false), || Some(fingerprint(&(id, &track.criticals))));
         }
     }
 }

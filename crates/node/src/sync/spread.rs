@@ -13,9 +13,6 @@ pub type Source = Option<NodeId>;
 
 /// How long a command is worth sending over spare links as well. That rides out a fade or a dead relay.
 const FRESH_FOR: Time = 4 * SECOND;
-/// Summaries go down lazily: they are for a screen, and every device pays for them in air time.
-const SUMMARY_PERIOD_TO_UNIT: Time = 4 * SECOND;
-const SUMMARY_PERIOD_TO_DEVICE: Time = 12 * SECOND;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Way {
@@ -178,40 +175,5 @@ impl Node {
         if !is_answer && !theirs.minus(&ours).is_empty() {
             exchange.outbox.mark(Class::Roster, Key::Holdings(track, true));
         }
-    }
-
-    /// A division's summary goes up every second. The others' need not, as their ancestors hold the same rows.
-    pub(crate) fn publish_summaries(&mut self) {
-        let (me, now) = (self.me, self.now);
-        if self.progress.ready
-            && let Some(summary) = self.replica.summarise(me, now)
-        {
-            self.replica.summaries.insert(me, summary);
-        }
-        let tree = &self.incident.tree;
-        let divisions = self.route.below.intersection(&tree.ids_below(NodeId::IC, Tier::Division).into());
-        self.each_onward(None, |replica, _, way, exchange| {
-            let units: Vec<NodeId> = match way {
-                Way::Up => divisions.iter().map(NodeId).collect(),
-                Way::Down if exchange.summaries_due <= now => exchange.interest.units_above(replica.tree()).collect(),
-                _ => return false,
-            };
-            let held = units.iter().filter(|unit| replica.summaries.contains_key(unit));
-            let mut count = 0;
-            for &unit in held {
-                let at = replica.summaries[&unit].at;
-                if exchange.summaries_sent.insert(unit, at) != Some(at) {
-                    exchange.outbox.mark(Class::Roster, Key::Summary(unit));
-                }
-                count += 1;
-            }
-            // Until the peer has one of each, look again at every tick.
-            if count == units.len() {
-                let is_device = exchange.interest.is_device();
-                exchange.summaries_due =
-                    now + if is_device { SUMMARY_PERIOD_TO_DEVICE } else { SUMMARY_PERIOD_TO_UNIT };
-            }
-            count > 0
-        });
     }
 }

@@ -151,6 +151,7 @@ pub enum Item {
         age: Option<Age>,
         oldest: Option<Age>,
         totals: Totals,
+        is_settled: bool,
     },
     Readings(Vec<u8>),
     Backfill {
