@@ -1,0 +1,1 @@
+"""A black-box audit of the promises, on real `echelon node` processes."""

@@ -1,0 +1,44 @@
+"""Nothing looks fresher than it is."""
+
+from audit.checks.verdict import Verdict
+from audit.model.facts import Facts
+from audit.record import Call
+
+ROUNDING_S = 0.001
+SAME_PLACE_DEGREES = 0.0001
+
+
+def _expect_age(verdict: Verdict, call: Call, what: str, age_ms: int | None, since: float) -> None:
+    least_s = call.start - since
+    true = age_ms is None or age_ms / 1000 + ROUNDING_S >= least_s
+    verdict.expect(true, call, f"gives {what} as {age_ms} ms old, but it is at least {least_s * 1000:.0f}")
+
+
+def positions_show_their_age(facts: Facts, verdict: Verdict) -> None:
+    for call in facts.reads("positions"):
+        for feature in call.reply["features"]:
+            device, lat = feature["properties"]["device"], feature["geometry"]["coordinates"][1]
+            sources = [
+                event
+                for event in facts.writes.saved(device, "events")
+                if "position" in event.body and abs(event.body["position"]["lat"] - lat) <= SAME_PLACE_DEGREES
+            ]
+            if verdict.expect(sources, call, "shows", device, "where it never was"):
+                _expect_age(verdict, call, device, feature["properties"]["age_ms"], sources[-1].end)
+
+
+def summaries_show_their_age(facts: Facts, verdict: Verdict) -> None:
+    for call in facts.reads("summary"):
+        unit, span = call.reply["unit"], (call.start, call.end)
+        members = [device for device in facts.tree.devices if facts.stayed_in(device, unit, 0, call.end)]
+        silences = [facts.paths.unheard_since(device, call.node, span) for device in members]
+        _expect_age(
+            verdict, call, "its oldest member", call.reply["oldest_ms"], min(silences, default=call.start)
+        )
+        # A summary may be worked out from the members' own word, so it is as old as the freshest source.
+        sources = [
+            unit,
+            *(device for device in facts.tree.devices if facts.visited(device, unit, 0, call.end)),
+        ]
+        newest = max(facts.paths.unheard_since(source, call.node, span) for source in sources)
+        _expect_age(verdict, call, "the summary", call.reply["age_ms"], newest)

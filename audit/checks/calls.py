@@ -1,0 +1,96 @@
+"""What single calls, and the air, must look like."""
+
+import json
+from collections import Counter
+
+from audit.checks.verdict import Verdict
+from audit.model.facts import Facts
+from audit.record import Fault
+
+
+def _full_disks(facts: Facts, node: str) -> list[Fault]:
+    return [fault for fault in facts.record.faults if fault.kind == "full" and fault.nodes == [node]]
+
+
+def full_disk_refuses(facts: Facts, verdict: Verdict) -> None:
+    for call in facts.writes.answered:
+        during = any(f.start < call.start and call.end < f.end for f in _full_disks(facts, call.node))
+        if during and call.route in ("/v1/events", "/v1/commands"):
+            verdict.expect(not call.ok, call, "succeeded on a disk that takes no writes")
+
+
+def second_process_refused(facts: Facts, verdict: Verdict) -> None:
+    status = facts.record.notes["second process"].value
+    verdict.expect(status == 1, "a second process on one folder ended with status", status)
+
+
+def writes_succeed(facts: Facts, verdict: Verdict) -> None:
+    """A running node takes writes at once, even while it catches up, under ids that never collide."""
+    for call in facts.writes.answered:
+        if call.route.endswith(("/cancel", "/reply")) and call.status in (404, 409, 503):
+            # A node may not know the command yet, or any more, and an answer may contradict an earlier one.
+            command = facts.commands[call.route.split("/")[3]]
+            own = call.node == command.issuer and facts.disks.keeps(command.issue)
+            verdict.expect(not own or facts.expires_near_end(command), call, "was refused:", call.reply)
+        elif call.status == 403 and call.route == "/v1/commands" and call.body["target"] in facts.inboxes:
+            # The issuer rightly refuses to command a device that it believes to be elsewhere.
+            stayed = facts.stayed_in(call.body["target"], call.node, 0, call.end)
+            verdict.expect(not stayed, call, "was refused:", call.reply)
+        elif call.status == 507:
+            full = any(f.start < call.end and call.start < f.end for f in _full_disks(facts, call.node))
+            verdict.expect(full, call, "was refused with room on the disk:", call.reply)
+        else:
+            verdict.expect(call.ok, call, "was refused:", call.reply)
+    ids = Counter(call.reply["id"] for call in facts.writes.answered if call.status == 201)
+    for name, uses in ids.items():
+        verdict.expect(uses == 1, name, "was given to", uses, "writes")
+
+
+def retries_repeat(facts: Facts, verdict: Verdict) -> None:
+    first = {call.key: call for call in facts.writes.answered}
+    for call in facts.record.calls:
+        if call.purpose == "repeat":
+            was = first[call.key]
+            same = (call.status, call.reply) == (was.status, was.reply)
+            verdict.expect(same, call, "gave", call.reply, "after", was.reply)
+
+
+def refusals_match(facts: Facts, verdict: Verdict) -> None:
+    for call in facts.record.calls:
+        if call.purpose.startswith("refused"):
+            code = call.reply["error"]["code"] if call.status >= 400 else None
+            verdict.expect(call.purpose == f"refused {call.status} {code}", call, call.purpose, call.reply)
+
+
+def reads_succeed(facts: Facts, verdict: Verdict) -> None:
+    """Only a kill may leave a read unanswered, and only the documented errors may refuse one."""
+    kills = [fault for fault in facts.record.faults if fault.kind == "kill"]
+    for call in facts.record.calls:
+        if call.method != "GET" or call.purpose not in ("watch", "final"):
+            continue
+        if call.status == 0:
+            killed = any(k.nodes == [call.node] and call.start < k.end and k.start < call.end for k in kills)
+            verdict.expect(killed, call, "got no reply:", call.reply)
+        else:
+            # A cursor may be handed to a node that has just lost the disk which gave it out.
+            allowed = (200, 404, 503, 400) if call.query.get("after") else (200, 404, 503)
+            verdict.expect(call.status in allowed, call, "failed:", call.reply)
+
+
+def stream_matches_lists(facts: Facts, verdict: Verdict) -> None:
+    """A stream begins with what the node had just listed: a device's inbox, a unit's critical events."""
+    lists = {call.node: call for call in facts.record.calls if call.purpose == "before stream"}
+    for call in facts.record.calls:
+        if call.purpose == "stream" and verdict.expect(call.ok and lists[call.node].ok, call, "failed"):
+            name, part = ("inbox", "entries") if call.node in facts.inboxes else ("event", "events")
+            listed = [(entry["id"], entry["text"]) for entry in lists[call.node].reply[part]]
+            sent = [json.loads(event["data"]) for event in call.reply if event.get("event") == name]
+            same = [(entry["id"], entry["text"]) for entry in sent[: len(listed)]] == listed
+            verdict.expect(same, call, "sent", len(sent), "entries, which are not the", len(listed), "listed")
+
+
+def air_is_private(facts: Facts, verdict: Verdict) -> None:
+    air: Counter[str] = Counter(facts.record.notes["air"].value)
+    verdict.expect(air["delivered"] and air["replayed"] and air["garbage"], "the relay did too little:", air)
+    verdict.expect(not air["readable"], air["readable"], "packets held a client's text in the clear")
+    verdict.expect(not air["oversized"], air["oversized"], "packets were over the radios' MTU")

@@ -1,0 +1,85 @@
+"""Events: saved at their origin, true wherever shown, and critical ones at every ancestor."""
+
+from collections import Counter, defaultdict
+
+from audit.checks.verdict import Verdict
+from audit.model.facts import Facts
+from audit.model.paths import PATH_S
+from audit.record import Call, Json
+from audit.tree import chain
+
+Key = tuple[str, int]
+
+
+def keys(entry: Json) -> list[Key]:
+    return [(entry["log"], number) for number in range(entry["first"], entry["last"] + 1)]
+
+
+def held(facts: Facts, node: str) -> set[Key]:
+    """The events that a node covers at the end, whole or coarsened."""
+    return {key for entry in facts.final_events[node] for key in keys(entry)}
+
+
+def crews_around(facts: Facts, event: Call) -> set[str]:
+    """The crews whose ancestors may be the event's: an ancestor may be a minute behind a move."""
+    return facts.crews(event.node, event.start - PATH_S, facts.end)
+
+
+def origin_keeps(facts: Facts, verdict: Verdict) -> None:
+    holdings = {device: held(facts, device) for device in facts.tree.devices}
+    for key, event in facts.writes.events.items():
+        if facts.disks.keeps(event):
+            verdict.expect(key in holdings[event.node], event.node, "no longer has its event", key)
+
+
+def events_are_true(facts: Facts, verdict: Verdict) -> None:
+    """No node shows an event that was not saved, changes a whole one, or lists one twice."""
+    for call in facts.reads("events"):
+        for entry in call.reply["events"]:
+            known = all(key in facts.writes.events for key in keys(entry))
+            if verdict.expect(known, call, "shows what no one saved:", entry) and entry["whole"]:
+                event = facts.writes.events[entry["log"], entry["last"]]
+                saved = {"position": None, "readings": {}, "kind": None, "text": None, **event.body}
+                saved |= {"origin": event.node, "first": event.reply["number"], "id": event.reply["id"]}
+                verdict.expect(saved == {name: entry[name] for name in saved}, call, entry, "is not", saved)
+    for node, entries in facts.final_events.items():
+        for name, times in Counter(entry["id"] for entry in entries if entry["whole"]).items():
+            verdict.expect(times == 1, node, "lists", name, times, "times")
+
+
+def criticals_arrive(facts: Facts, verdict: Verdict) -> None:
+    sightings: dict[Key, list[Call]] = defaultdict(list)
+    for call in facts.reads("events"):
+        for entry in call.reply["events"]:
+            if entry["class"] == "critical" and verdict.expect(
+                entry["whole"], call, "coarsened", entry["id"]
+            ):
+                sightings[entry["log"], entry["last"]].append(call)
+    for key, event in facts.writes.events.items():
+        if event.body["class"] == "critical" and _must_survive(facts, event, sightings[key]):
+            _check_ancestors(facts, verdict, event, sightings[key])
+
+
+def _must_survive(facts: Facts, event: Call, sightings: list[Call]) -> bool:
+    at_ic = min((call.end for call in sightings if call.node == "ic"), default=None)
+    holders = {event.node, *facts.tree.units}
+    losses = [f for f in facts.disks.all_losses if f.nodes[0] in holders and f.end > event.start]
+    one_loss_after_ic = at_ic is not None and len(losses) == 1 and losses[0].start > at_ic
+    return facts.survives([event, *sightings]) or one_loss_after_ic
+
+
+def _check_ancestors(facts: Facts, verdict: Verdict, event: Call, sightings: list[Call]) -> None:
+    name = f"{event.reply['id']} (saved at {event.end:.1f})"
+    chains = [set(chain(crew)) for crew in crews_around(facts, event)]
+    at_end = {call.node for call in sightings if call.purpose == "final"}
+    # A former ancestor that lost its disk has no claim on a device that has left.
+    former = {call.node for call in sightings if not facts.disks.keeps(call)} - set(
+        facts.final_chain(event.node)
+    )
+    missing = min((ancestors - at_end - former for ancestors in chains), key=len)
+    verdict.expect(not missing, name, "is missing at the end from", sorted(missing))
+    for ancestor in set.intersection(*chains):
+        due = facts.paths.deadline(event.node, ancestor, event.end)
+        if due < facts.final_at and facts.disks.lost_at(event.node, event.end) > due:
+            first = min((call.end for call in sightings if call.node == ancestor), default=facts.end)
+            verdict.expect(first <= due, name, f"reached {ancestor} at {first:.1f}, not by {due:.1f}")

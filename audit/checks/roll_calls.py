@@ -1,0 +1,53 @@
+"""Acknowledgments: never false at any moment, and complete at the end."""
+
+from audit.checks.verdict import Verdict
+from audit.model.facts import Facts
+from audit.record import Call
+from audit.tree import tier
+
+
+def _answers(facts: Facts, device: str, command: str) -> list[Call]:
+    return [call for call in facts.writes.saved(device, "reply") if call.reply["id"] == command]
+
+
+def never_false(facts: Facts, verdict: Verdict) -> None:
+    for call in facts.reads("roll_call"):
+        roll, command = call.reply, call.reply["id"]
+        applied = roll["applied_names"]
+        names = applied + roll["pending"] + roll["left"]
+        counts = (roll["targets"], roll["applied"], roll["accepted"])
+        adds_up = counts == (len(names), len(applied), len(roll["accepted_names"]))
+        verdict.expect(adds_up and len(set(names)) == len(names), call, "does not add up:", roll)
+        for device in applied:
+            taken = facts.inboxes[device].taken(command)
+            verdict.expect(taken and taken[0].after < call.end, call, "falsely names", device, "as applied")
+        for word, devices in (("accepted", roll["accepted_names"]), ("unable", roll["unable"])):
+            for device in devices:
+                said = [a.body["reply"] for a in _answers(facts, device, command) if a.start < call.end]
+                verdict.expect(word in said, call, "falsely names", device, "as", word)
+
+
+def complete_at_end(facts: Facts, verdict: Verdict) -> None:
+    for command in filter(facts.must_stand, facts.commands.values()):
+        call = facts.final[command.issuer, f"/v1/commands/{command.id}?names=true"]
+        if not verdict.expect(call.ok, call, "has no roll call:", call.reply):
+            continue
+        roll = call.reply
+        verdict.expect(not roll["pending"], command, "is still pending for", roll["pending"])
+        for device, inbox in facts.inboxes.items():
+            if any(entry.id == command.id for entry in inbox.last):
+                verdict.expect(
+                    device in roll["applied_names"], command, "does not name", device, "as applied"
+                )
+            elif device in facts.members(command.target):
+                listed = (
+                    roll["applied_names"]
+                    + roll["pending"]
+                    + roll["left"] * (tier(command.target) == "device")
+                )
+                verdict.expect(device in listed, command, "does not list its target", device)
+            answers = _answers(facts, device, command.id)
+            if answers and all(map(facts.disks.keeps, answers)):
+                word = answers[-1].body["reply"]
+                names = roll["unable" if word == "unable" else "accepted_names"]
+                verdict.expect(device in names, command, "does not name", device, "as", word)

@@ -1,0 +1,1 @@
+"""What a record says happened, worked out once for all checks."""

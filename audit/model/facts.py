@@ -1,0 +1,117 @@
+"""One view of a record, shared by the checks."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import TypeVar
+
+from audit.model.disks import Disks
+from audit.model.inboxes import read_inbox
+from audit.model.paths import Paths
+from audit.model.registers import Change, possible
+from audit.model.writes import Command, Writes
+from audit.record import Call, Json, Record
+from audit.tree import Tree, chain, parent, tier, within
+
+T = TypeVar("T")
+EXPIRY_SLACK_S = 60
+
+
+class Facts:
+    def __init__(self, record: Record) -> None:
+        self.record = record
+        self.tree = Tree(record.notes["plan"].value["shape"])
+        self.final_at = record.notes["final"].at
+        self.end = record.calls[-1].end
+        self.disks = Disks(record.faults)
+        self.writes = Writes(record.calls)
+        self.commands = self.writes.commands
+        self._reads: dict[str, list[Call]] = defaultdict(list)
+        for call in record.calls:
+            if call.method == "GET" and call.ok and call.route.startswith("/v1/"):
+                part = "roll_call" if call.route.startswith("/v1/commands/") else call.route[4:]
+                self._reads[part].append(call)
+        self.final = {(call.node, call.path): call for call in record.calls if call.purpose == "final"}
+        self.final_events: dict[str, list[Json]] = defaultdict(list)
+        for call in self.final_reads("events"):
+            self.final_events[call.node] += call.reply["events"]
+        self.inboxes = {
+            device: read_inbox(device, [c for c in self.reads("inbox") if c.node == device], self.disks)
+            for device in self.tree.devices
+        }
+        self._note_sightings()
+        self.moves = {device: self._find_moves(device) for device in self.tree.devices}
+        self.final_crews = {call.node: call.reply["parent"] for call in self.final_reads("status")}
+        self.paths = Paths(self.tree, record.faults, (record.notes["load"].at, self.end), self.crews)
+
+    def reads(self, part: str) -> list[Call]:
+        """Successful reads of `status`, `events`, `roll_call` and so on, in the order of their replies."""
+        return self._reads[part]
+
+    def final_reads(self, part: str) -> list[Call]:
+        return [call for call in self.reads(part) if call.purpose == "final"]
+
+    def crews(self, device: str, start: float, end: float) -> set[str]:
+        """The crews that a device may have been in at some time in a span."""
+        return set(possible(self.moves[device], start, end))
+
+    def stayed_in(self, device: str, unit: str, start: float, end: float) -> bool:
+        return all(within(crew, unit) for crew in self.crews(device, start, end))
+
+    def visited(self, device: str, unit: str, start: float, end: float) -> bool:
+        return any(within(crew, unit) for crew in self.crews(device, start, end))
+
+    def final_chain(self, node: str) -> list[str]:
+        """A node and all above it at the end."""
+        return [node, *chain(self.final_crews[node])] if tier(node) == "device" else chain(node)
+
+    def members(self, unit: str) -> list[str]:
+        """The devices in a unit at the end; for a device, itself."""
+        return [device for device in self.tree.devices if unit in self.final_chain(device)]
+
+    def changes(self, initial: T, writes: list[tuple[T, Call]]) -> list[Change[T]]:
+        changes = [Change(value, call.start, call.end, self.disks.keeps(call)) for value, call in writes]
+        return [Change(initial, 0, 0, True), *changes]
+
+    def survives(self, calls: list[Call]) -> bool:
+        """Whether any of these writes or sightings was on a disk that was kept."""
+        return any(map(self.disks.keeps, calls))
+
+    def expires_near_end(self, command: Command) -> bool:
+        """Whether it has expired, or will within 60 s of the final reads."""
+        return command.issue.start + command.lifetime_s < self.end + EXPIRY_SLACK_S
+
+    def must_stand(self, command: Command) -> bool:
+        lasts = not self.expires_near_end(command) and not command.cancels
+        return lasts and self.survives([command.issue, *command.shown])
+
+    def must_not_stand(self, command: Command) -> bool:
+        expired = command.issue.end + command.lifetime_s < self.final_at - EXPIRY_SLACK_S
+        return expired or self.survives(command.cancels + command.shown_cancelled)
+
+    def command_sightings(self) -> Iterator[tuple[Call, Json]]:
+        """Every command in every list, roll call and inbox that was read."""
+        yield from ((call, item) for call in self.reads("commands") for item in call.reply["commands"])
+        yield from ((call, call.reply) for call in self.reads("roll_call"))
+        yield from ((call, item) for call in self.reads("inbox") for item in call.reply["entries"])
+
+    def _note_sightings(self) -> None:
+        for call, item in self.command_sightings():
+            if command := self.commands.get(item["id"]):
+                command.shown.append(call)
+                if "cancelled" in (item.get("state"), item.get("type")):
+                    command.shown_cancelled.append(call)
+
+    def _find_moves(self, device: str) -> list[Change[str]]:
+        asked = [(call.body["crew"], call) for call in self.writes.saved(device, "placement")]
+        moves = self.changes(parent(device), asked)
+        for entry in self.inboxes[device].ever:
+            command = self.commands.get(entry.id)
+            if not command or entry.type == "cancelled" or "to" not in command.issue.body:
+                continue
+            applied = entry.type == "applied"
+            since_issue = (m for m in moves if m.sure and command.issue.end < m.start and m.end < entry.after)
+            if applied or not any(since_issue):
+                start = max(entry.after, command.issue.start)
+                sure = applied and self.disks.keeps(entry.seen)
+                moves.append(Change(command.issue.body["to"], start, entry.seen.end, sure))
+        return moves

@@ -1,0 +1,94 @@
+"""Who could reach whom, and when, from the documented links and the recorded faults."""
+
+from collections.abc import Callable, Iterable
+from functools import cache
+from itertools import pairwise
+
+from audit.record import Fault
+from audit.tree import Tree, tier
+
+Span = tuple[float, float]
+PATH_S = 60.0
+
+
+class Paths:
+    def __init__(
+        self, tree: Tree, faults: list[Fault], whole: Span, crews: Callable[[str, float, float], set[str]]
+    ) -> None:
+        self._tree = tree
+        self._faults = faults
+        self._crews = crews
+        edges = {at for fault in faults for at in (fault.start, fault.end) if whole[0] < at < whole[1]}
+        seconds = range(int(whole[0]) + 1, int(whole[1]), 2)
+        self._slices = list(pairwise(sorted({*whole, *edges, *seconds})))
+        self._active = [[f for f in faults if f.start < end and start < f.end] for start, end in self._slices]
+        self._islands = [self._find_islands(active) for active in self._active]
+        self._reach = cache(self._find_reach)
+        self._spans = cache(self._find_spans)
+
+    def with_path(self, a: str, b: str) -> list[Span]:
+        """The spans in which there surely was a path."""
+        return self._spans(a, b, True)
+
+    def without_path(self, a: str, b: str) -> list[Span]:
+        """The spans in which there surely was none."""
+        return self._spans(a, b, False)
+
+    def deadline(self, a: str, b: str, since: float) -> float:
+        """When a path had first stayed up for 60 s after `since`; infinity if never."""
+        due = ((max(start, since) + PATH_S, end) for start, end in self.with_path(a, b))
+        return next((at for at, end in due if at <= end), float("inf"))
+
+    def link_stayed_up(self, a: str, b: str, span: Span) -> bool:
+        return _linked(a, b, [f for f in self._faults if f.start < span[1] and span[0] < f.end])
+
+    def unheard_since(self, source: str, reader: str, span: Span) -> float:
+        """Since when no new word of `source` can have reached `reader`, even by store and forward."""
+        cuts = [f for f in self._faults if f.kind == "cut" and f.blocks(source, reader)]
+        stops = [f for f in self._faults if f.kind in ("kill", "pause") and f.nodes == [source]]
+        return min((f.start for f in cuts + stops if f.start < span[0] and span[1] < f.end), default=span[0])
+
+    def _find_islands(self, active: list[Fault]) -> dict[str, frozenset[str]]:
+        stopped = {fault.nodes[0] for fault in active if fault.kind in ("kill", "pause")}
+        islands = {unit: frozenset({unit} - stopped) for unit in self._tree.units}
+        for a, b in self._tree.unit_links():
+            if b not in islands[a] and _linked(a, b, active):
+                joined = islands[a] | islands[b]
+                islands |= dict.fromkeys(joined, joined)
+        return islands
+
+    def _find_reach(self, node: str, index: int) -> list[frozenset[str]]:
+        """The units that a node reaches in one slice: one set for each crew that it may be in."""
+        islands, active = self._islands[index], self._active[index]
+        if tier(node) != "device":
+            return [islands[node]]
+        return [
+            frozenset().union(*(islands[c] for c in self._tree.siblings(crew) if _linked(node, c, active)))
+            for crew in self._crews(node, *self._slices[index])
+        ]
+
+    def _find_spans(self, node: str, unit: str, wanted: bool) -> list[Span]:
+        return _merge(
+            span
+            for index, span in enumerate(self._slices)
+            if all((unit in reach) == wanted for reach in self._reach(node, index))
+            # A node with a full disk may or may not carry traffic.
+            and (wanted or all(fault.kind != "full" for fault in self._active[index]))
+        )
+
+
+def covered(spans: list[Span], start: float, end: float) -> bool:
+    return any(first <= start and end <= last for first, last in spans)
+
+
+def _linked(a: str, b: str, faults: list[Fault]) -> bool:
+    return not any(fault.blocks(a, b) or fault.blocks(b, a) for fault in faults)
+
+
+def _merge(spans: Iterable[Span]) -> list[Span]:
+    merged: list[Span] = []
+    for start, end in spans:
+        if merged and merged[-1][1] == start:
+            start = merged.pop()[0]
+        merged.append((start, end))
+    return merged

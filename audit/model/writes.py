@@ -1,0 +1,61 @@
+"""The writes that nodes acknowledged."""
+
+from collections import defaultdict
+from dataclasses import dataclass, field, replace
+
+from audit.record import Call
+
+
+@dataclass
+class Command:
+    issue: Call
+    cancels: list[Call] = field(default_factory=list)
+    shown: list[Call] = field(default_factory=list)
+    """Every call whose reply had it, in any state."""
+    shown_cancelled: list[Call] = field(default_factory=list)
+
+    @property
+    def id(self) -> str:
+        return str(self.issue.reply["id"])
+
+    @property
+    def issuer(self) -> str:
+        return self.issue.node
+
+    @property
+    def target(self) -> str:
+        return str(self.issue.body["target"])
+
+    @property
+    def lifetime_s(self) -> float:
+        return float(self.issue.body.get("expires_s", "inf"))
+
+    def __str__(self) -> str:
+        return f"{self.id} ({self.issue.body['kind']} to {self.target} at {self.issue.start:.1f})"
+
+
+class Writes:
+    """A write that was repeated until answered counts from its first attempt to its answer."""
+
+    def __init__(self, calls: list[Call]) -> None:
+        self.answered: list[Call] = []
+        first_attempt: dict[str, float] = {}
+        for call in calls:
+            if call.purpose == "write":
+                first_attempt.setdefault(call.node, call.start)
+                if call.status:
+                    self.answered.append(replace(call, start=first_attempt.pop(call.node)))
+        self._saved: dict[tuple[str, str], list[Call]] = defaultdict(list)
+        for call in self.answered:
+            if call.ok:
+                self._saved[call.node, call.route.rpartition("/")[2]].append(call)
+        saved = [call for call in self.answered if call.ok]
+        self.events = {(c.reply["log"], c.reply["number"]): c for c in saved if c.route == "/v1/events"}
+        self.commands = {c.reply["id"]: Command(c) for c in saved if c.route == "/v1/commands"}
+        for call in saved:
+            if call.route.endswith("/cancel"):
+                self.commands[call.reply["id"]].cancels.append(call)
+
+    def saved(self, node: str, what: str) -> list[Call]:
+        """A node's successful writes in order, by the last word of their path."""
+        return self._saved[node, what]

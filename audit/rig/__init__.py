@@ -1,0 +1,1 @@
+"""Runs an incident and records it. Nothing here judges."""

@@ -1,0 +1,149 @@
+"""What goes wrong, on every tier. Each fault ends by the end of the load."""
+
+import asyncio
+import random
+import resource
+import signal
+from contextlib import ExitStack
+
+from audit.record import Fault
+from audit.rig.incident import Incident
+from audit.rig.load import Load
+from audit.rig.node import Node
+from audit.tree import TIERS, parent, tier
+
+SETTLE_S = 0.4
+"""Time for a node to act on the last packets that it was given."""
+
+
+class Faults:
+    def __init__(self, incident: Incident, load: Load) -> None:
+        self._incident = incident
+        self._load = load
+        self._turns = {name: asyncio.Lock() for name in incident.nodes}
+
+    async def run(self) -> None:
+        incident = self._incident
+        rng = incident.rng("faults")
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._interfere())
+            if incident.plan.ridge_s:
+                tasks.create_task(self._ridge(rng.choice(incident.tree.of_tier("strike")), rng.random()))
+            # There are far more devices than units, so they get several turns.
+            for of_tier in (*TIERS, "device", "device"):
+                losses = rng.sample([rng.choice(["empty", "empty", "damaged"]), "old"], 2)
+                others = rng.sample(["kept", "pause", "cut", "uplink", "full"], 5)
+                kinds = [losses[0], *others, losses[1], "kept"][: incident.plan.faults_per_tier]
+                for kind in kinds:
+                    node = incident.nodes[rng.choice(incident.tree.of_tier(of_tier))]
+                    tasks.create_task(self._strike(kind, node, random.Random(rng.random())))
+
+    async def _interfere(self) -> None:
+        while await self._incident.rest(0.02):
+            self._incident.relay.interfere()
+
+    async def _ridge(self, strike_team: str, when: float) -> None:
+        incident = self._incident
+        await incident.rest(when * (incident.plan.load_s - incident.plan.ridge_s))
+        with incident.relay.blocking("cut", incident.subtree(strike_team)):
+            await incident.rest(incident.plan.ridge_s)
+
+    async def _strike(self, kind: str, node: Node, rng: random.Random) -> None:
+        incident = self._incident
+        await incident.rest(rng.uniform(3, incident.plan.load_s - 5))
+        for_s = rng.uniform(1, 20)
+        if kind == "cut":
+            with incident.relay.blocking("cut", ["ic"] if node.name == "ic" else incident.subtree(node.name)):
+                await incident.rest(for_s)
+        elif kind == "uplink":
+            await self._cut_uplink(node.name, 4 * for_s, rng)
+        else:
+            async with self._turns[node.name]:
+                if kind == "pause":
+                    await self._pause(node, for_s)
+                elif kind == "full":
+                    await self._fill_disk(node, for_s, rng)
+                elif kind == "kept":
+                    await self._crash(node, for_s, rng)
+                else:
+                    await self._lose_disk(node, kind, for_s, rng)
+
+    async def _cut_uplink(self, name: str, for_s: float, rng: random.Random) -> None:
+        incident = self._incident
+        lower = rng.choice(incident.tree.of_tier("division")) if name == "ic" else name
+        up = [lower, incident.crew_of(lower) if tier(lower) == "device" else parent(lower)]
+        with ExitStack() as stack:
+            for direction in rng.choice([[up], [up[::-1]], [up, up[::-1]]]):
+                stack.enter_context(incident.relay.blocking("mute", direction))
+            await incident.rest(for_s)
+
+    async def _pause(self, node: Node, for_s: float) -> None:
+        recorder = self._incident.recorder
+        node.send_signal(signal.SIGSTOP)
+        start = recorder.now()
+        await self._incident.rest(for_s)
+        recorder.write(Fault("pause", [node.name], start, recorder.now()))
+        node.send_signal(signal.SIGCONT)
+
+    async def _fill_disk(self, node: Node, for_s: float, rng: random.Random) -> None:
+        recorder = self._incident.recorder
+        async with node.writing:
+            node.limit_files(0)
+            start = recorder.now()
+        await self._load.write_something(node, rng)
+        await self._incident.rest(for_s)
+        async with node.writing:
+            node.limit_files(resource.RLIM_INFINITY)
+            recorder.write(Fault("full", [node.name], start, recorder.now()))
+
+    async def _crash(self, node: Node, for_s: float, rng: random.Random) -> None:
+        """Kills a node in the middle of a write, which its client then repeats."""
+        write = asyncio.create_task(self._load.write_something(node, rng))
+        await asyncio.sleep(rng.uniform(0, 0.004))
+        fault = self._kill(node)
+        await self._incident.rest(for_s)
+        await self._restart(node, fault)
+        await write
+        await self._load.repeat_writes(node)
+
+    async def _lose_disk(self, node: Node, disk: str, for_s: float, rng: random.Random) -> None:
+        """No write or packet is in flight at the copy or the kill, so the record shows what was lost."""
+        incident = self._incident
+        copied = 0.0
+        if disk == "old":
+            async with node.writing:
+                with incident.relay.blocking("cut", [node.name]):
+                    await self._last_look(node)
+                    copied = incident.recorder.now()
+                    await node.copy_disk()
+            await incident.rest(rng.uniform(5, 30))
+        async with node.writing:
+            with incident.relay.blocking("cut", [node.name]):
+                await self._last_look(node)
+                fault = self._kill(node)
+        fault.disk, fault.copied = disk, copied
+        node.replace_disk(disk, rng)
+        self._load.forget_writes(node)
+        await incident.rest(for_s)
+        with ExitStack() as stack:
+            alone = rng.random() < 0.3
+            if alone:
+                stack.enter_context(incident.relay.blocking("cut", [node.name]))
+            await self._restart(node, fault)
+            await self._load.write_something(node, rng)
+            await incident.rest(12 * alone)
+
+    async def _last_look(self, node: Node) -> None:
+        await asyncio.sleep(SETTLE_S)
+        if tier(node.name) == "device":
+            await node.get("/v1/inbox")
+
+    def _kill(self, node: Node) -> Fault:
+        node.raise_if_exited()
+        node.kill()
+        return Fault("kill", [node.name], self._incident.recorder.now())
+
+    async def _restart(self, node: Node, fault: Fault) -> None:
+        fault.end = self._incident.recorder.now()
+        self._incident.recorder.write(fault)
+        await node.start()

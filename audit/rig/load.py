@@ -1,0 +1,153 @@
+"""What the people and sensors of the incident do."""
+
+import asyncio
+import random
+import string
+
+from audit.record import Call, Json
+from audit.rig.incident import Incident
+from audit.rig.node import Node
+from audit.rig.relay import CANARY
+from audit.tree import chain, tier, within
+
+URGENT_BYTES = 48_000
+"""All critical events, commands and cancellations of a run, priced as the promises price them, stay
+under 30 s of one link's goodput (52,500 B). So no deadline is ever extended."""
+
+SENSORS = (["battery_pct"], ["water_l"], ["humidity_pct", "wind_kph", "temperature_c"])
+CAPABILITIES = ("medic", "sawyer", "thermal_camera", "pump_lpm")
+LETTERS = string.ascii_letters + '   "\\\né火🔥'
+
+
+class Load:
+    def __init__(self, incident: Incident) -> None:
+        self._incident = incident
+        self._spent = 0
+        self._steps = dict.fromkeys(incident.tree.devices, 0)
+        self._saved: dict[str, list[Call]] = {name: [] for name in incident.nodes}
+
+    async def run(self) -> None:
+        """Returns when the load has ended and every write has been answered."""
+        incident = self._incident
+        devices = incident.rng("ranks").sample(incident.tree.devices, len(incident.tree.devices))
+        weights = [1 / rank**0.8 for rank in range(1, len(devices) + 1)]
+        async with asyncio.TaskGroup() as tasks:
+            for device, weight in zip(devices, weights, strict=True):
+                tasks.create_task(self._report(incident.nodes[device], weight / sum(weights) * len(devices)))
+            rng = incident.rng("actions")
+            actions = [self._command, self._critical, self._move, self._equip, self._answer]
+            mean_gap_s = incident.plan.load_s / 280
+            while await incident.rest(rng.expovariate(1 / mean_gap_s)):
+                (action,) = rng.choices(actions, [6, 7, 1.5, 3, 5])
+                tasks.create_task(action(random.Random(rng.random())))
+
+    async def write_something(self, node: Node, rng: random.Random) -> None:
+        """Saves an event or a command, whichever the node can."""
+        if tier(node.name) == "device":
+            await self._post(node, "/v1/events", self._telemetry(node.name, rng, every_reading=True))
+        else:
+            await self._issue(node, rng)
+
+    async def repeat_writes(self, node: Node) -> None:
+        """Sends the last few answered writes again under their keys, as a forgetful client would."""
+        async with node.writing:
+            for call in self._saved[node.name][-3:]:
+                await node.call(call.method, call.path, "repeat", call.body, call.key)
+
+    def forget_writes(self, node: Node) -> None:
+        """A lost disk takes its idempotency keys with it."""
+        self._saved[node.name].clear()
+
+    async def _post(self, node: Node, path: str, body: Json = None) -> Call:
+        call = await node.write("POST", path, body)
+        if call.ok:
+            self._saved[node.name].append(call)
+        return call
+
+    def _afford(self, size: int) -> bool:
+        affordable = self._spent + size <= URGENT_BYTES
+        self._spent += size * affordable
+        return affordable
+
+    def _text(self, rng: random.Random) -> str:
+        size = rng.choice([1000, rng.randint(200, 999)]) if rng.random() < 0.1 else 40
+        raw = (CANARY + "".join(rng.choices(LETTERS, k=size))).encode()[:size]
+        text = raw.decode(errors="ignore")
+        return text + "." * (size - len(text.encode()))
+
+    def _device(self, rng: random.Random) -> Node:
+        return self._incident.nodes[rng.choice(self._incident.tree.devices)]
+
+    def _telemetry(self, device: str, rng: random.Random, every_reading: bool = False) -> Json:
+        """Each position is over 20 m from the device's others, so that it names its event."""
+        index = self._incident.tree.devices.index(device)
+        self._steps[device] += 1
+        position = {
+            "lat": (3_900_000 + 25 * self._steps[device] + rng.randint(0, 3)) / 1e5,
+            "lon": (-12_000_000 + 500 * index + rng.randint(0, 5)) / 1e5,
+        }
+        names = [name for name in SENSORS[index % len(SENSORS)] if every_reading or rng.random() < 0.9]
+        readings = {name: rng.randint(200, 300) / 10 for name in names}
+        return {"class": "telemetry", "position": position, "readings": readings}
+
+    async def _report(self, node: Node, per_s: float) -> None:
+        rng = self._incident.rng(node.name)
+        while await self._incident.rest(rng.expovariate(per_s)):
+            for _ in range(20 if rng.random() < 0.003 else 1):
+                await self._post(node, "/v1/events", self._telemetry(node.name, rng))
+
+    async def _critical(self, rng: random.Random) -> None:
+        node, text = self._device(rng), self._text(rng)
+        body = self._telemetry(node.name, rng) if rng.random() < 0.3 else {}
+        if self._afford(60 + len(text.encode())):
+            await self._post(
+                node, "/v1/events", {**body, "class": "critical", "kind": "mayday", "text": text}
+            )
+
+    async def _equip(self, rng: random.Random) -> None:
+        names = rng.sample(CAPABILITIES, rng.randint(0, 3))
+        await self._device(rng).write(
+            "PUT", "/v1/capabilities", {name: rng.randint(1, 400) for name in names}
+        )
+
+    async def _move(self, rng: random.Random) -> None:
+        node = self._device(rng)
+        reach = rng.choice(chain(self._incident.crew_of(node.name))[1:])
+        crew = rng.choice([crew for crew in self._incident.tree.crews if within(crew, reach)])
+        await node.write("PUT", "/v1/placement", {"crew": crew})
+        self._incident.crews[node.name] = crew
+
+    async def _answer(self, rng: random.Random) -> None:
+        node = self._device(rng)
+        inbox = await node.get("/v1/inbox")
+        if inbox.ok and inbox.reply["entries"]:
+            command = rng.choice(inbox.reply["entries"])["id"]
+            await self._post(
+                node, f"/v1/commands/{command}/reply", {"reply": rng.choice(["accepted", "unable"])}
+            )
+
+    async def _command(self, rng: random.Random) -> None:
+        issuers = self._incident.tree.of_tier(rng.choice(["ic", "ic", "division", "strike", "crew"]))
+        await self._issue(self._incident.nodes[rng.choice(issuers)], rng)
+
+    async def _issue(self, node: Node, rng: random.Random) -> None:
+        incident = self._incident
+        below = incident.subtree(node.name)
+        units = [name for name in below if tier(name) != "device"]
+        target = rng.choice(rng.choice([[node.name], units, below, below]))
+        body: Json = {"kind": rng.choice(["evacuate", "notice"]), "target": target, "text": self._text(rng)}
+        if rng.random() < {"device": 0.35, "crew": 0.05}.get(tier(target), 0):
+            body |= {"kind": "reassign", "to": rng.choice([unit for unit in units if tier(unit) == "crew"])}
+        # What expires in the quiet minute would excuse the digests that cover it from the final check.
+        brief_s = min(rng.randint(3, 20), int(incident.left_s()) - 5)
+        body |= rng.choice([{}, {}, {"expires_s": 3600}, {"expires_s": brief_s} if brief_s > 0 else {}])
+        cancel = rng.random() < 0.25
+        if not self._afford(130 * (1 + cancel) + len(body["text"].encode())):
+            return
+        issued = await self._post(node, "/v1/commands", body)
+        if not issued.ok:
+            return
+        incident.commands.append((node.name, issued.reply["id"]))
+        if cancel and await incident.rest(rng.choice([0, 0.3, rng.uniform(1, 30)])):
+            canceller = rng.choice([node.name, rng.choice(chain(node.name))])
+            await self._post(incident.nodes[canceller], f"/v1/commands/{issued.reply['id']}/cancel")

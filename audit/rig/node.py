@@ -1,0 +1,144 @@
+"""One `echelon node` process, its disk, and recorded calls to it."""
+
+import asyncio
+import ctypes
+import random
+import resource
+import shutil
+import signal
+import subprocess
+import tomllib
+import uuid
+from pathlib import Path
+
+from audit.record import Call, Json, Recorder
+from audit.rig.http import Address, request
+from audit.rig.relay import Relay
+
+START_S = 30
+_PR_SET_PDEATHSIG = 1
+_LIBC = ctypes.CDLL(None)
+
+
+class NodeFailed(Exception):
+    """A node exited, or did not start, on its own."""
+
+
+def _die_with_parent() -> None:
+    _LIBC.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+
+
+def _address(text: str) -> Address:
+    host, port = text.split(":")
+    return host, int(port)
+
+
+class Node:
+    def __init__(self, binary: Path, folder: Path, units: list[str], relay: Relay, recorder: Recorder):
+        self.name = folder.name
+        self.boot = 0
+        self.running = asyncio.Event()
+        self.writing = asyncio.Lock()
+        """Held until a write is answered, so each node's writes have one order."""
+        self.token = (folder / "api.token").read_text().strip()
+        self._folder = folder
+        self._data = folder / "data"
+        self._relay = relay
+        self._recorder = recorder
+        self._process: subprocess.Popen[bytes] | None = None
+        self._api: Address = ("127.0.0.1", 0)
+        self._command = [str(binary), "node", str(folder), "--listen=127.0.0.1:0", "--api=127.0.0.1:0"]
+        self._command += [f"--peer={unit}={relay.address_of(unit)}" for unit in units if unit != self.name]
+
+    def spawn(self) -> subprocess.Popen[bytes]:
+        """Starts a process on this node's folder, which dies with the audit even after a SIGKILL."""
+        with (self._folder / "log").open("ab") as log:
+            return subprocess.Popen(
+                self._command,
+                stdout=log,
+                stderr=log,
+                process_group=0,
+                restore_signals=False,  # SIGXFSZ stays ignored, so `limit_files` gives write errors
+                preexec_fn=_die_with_parent,  # noqa: PLW1509 - the audit has one thread
+            )
+
+    async def start(self) -> None:
+        bound = self._data / "bound.toml"
+        bound.unlink(missing_ok=True)
+        self._process = self.spawn()
+        deadline = self._recorder.now() + START_S
+        while not (bound.exists() and "api" in (addresses := tomllib.loads(bound.read_text()))):
+            self.raise_if_exited()
+            if self._recorder.now() > deadline:
+                raise NodeFailed(f"{self.name} did not start in {START_S} s; see {self._folder}/log")
+            await asyncio.sleep(0.005)
+        self._api = _address(addresses["api"])
+        self._relay.attach(self.name, _address(addresses["listen"]))
+        self.boot += 1
+        self.running.set()
+
+    def raise_if_exited(self) -> None:
+        if self._process and (status := self._process.poll()) is not None:
+            raise NodeFailed(f"{self.name} exited with status {status}; see {self._folder}/log")
+
+    def kill(self) -> None:
+        self.running.clear()
+        self._relay.detach(self.name)
+        if self._process:
+            self._process.kill()
+            self._process.wait()
+            self._process = None
+
+    def send_signal(self, number: signal.Signals) -> None:
+        assert self._process
+        self._process.send_signal(number)
+
+    def limit_files(self, size: int) -> None:
+        """With a size of 0, every write to a file fails, as on a full disk."""
+        assert self._process
+        resource.prlimit(self._process.pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
+
+    async def copy_disk(self) -> None:
+        self.send_signal(signal.SIGSTOP)
+        await asyncio.sleep(0.1)
+        shutil.copytree(self._data, self._folder / "copy")
+        self.send_signal(signal.SIGCONT)
+
+    def replace_disk(self, disk: str, rng: random.Random) -> None:
+        """Leaves a `damaged` store, an `empty` disk, or the `old` one that `copy_disk` took."""
+        if disk == "damaged":
+            for file in sorted((self._data / "store").iterdir()):
+                file.write_bytes(rng.randbytes(file.stat().st_size))
+            return
+        shutil.rmtree(self._data)
+        if disk == "old":
+            (self._folder / "copy").rename(self._data)
+
+    async def call(
+        self, method: str, path: str, purpose: str, body: Json = None, key: str | None = None, token: str = ""
+    ) -> Call:
+        """Makes one call, as soon as the node runs."""
+        while not self.running.is_set():
+            await self.running.wait()
+        headers = {"Authorization": f"Bearer {token or self.token}"}
+        if key:
+            headers["Idempotency-Key"] = key
+        boot, start = self.boot, self._recorder.now()
+        status, reply = await request(self._api, method, path, headers, body)
+        call = Call(
+            self.name, boot, method, path, body, key, purpose, start, self._recorder.now(), status, reply
+        )
+        self._recorder.write(call)
+        return call
+
+    async def get(self, path: str, purpose: str = "watch") -> Call:
+        return await self.call("GET", path, purpose)
+
+    async def write(self, method: str, path: str, body: Json = None) -> Call:
+        """Repeats a write under one key until it is answered, across restarts."""
+        key = uuid.uuid4().hex if method == "POST" else None
+        async with self.writing:
+            while (call := await self.call(method, path, "write", body, key)).status == 0:
+                await asyncio.sleep(0.1)
+                self.raise_if_exited()
+            return call

@@ -1,0 +1,89 @@
+"""Clients that only read: all through the run, and once of everything at its end."""
+
+import asyncio
+
+from audit.rig.incident import Incident
+from audit.rig.node import Node
+from audit.tree import chain, tier
+
+RETRY_S = 0.2
+
+
+async def watch(incident: Incident, node: Node) -> None:
+    """Reads one node until cancelled."""
+    follow = _follow_inbox(incident, node) if tier(node.name) == "device" else _follow_criticals(node)
+    await asyncio.gather(follow, _follow_starts(node), _sample(incident, node))
+
+
+async def _follow_inbox(incident: Incident, node: Node) -> None:
+    """Reads the whole inbox after each change. The empty waits between show when it had none."""
+    while True:
+        whole = await node.get("/v1/inbox")
+        if not whole.ok:
+            await asyncio.sleep(RETRY_S)
+            continue
+        for entry in whole.reply["entries"][-1:]:
+            if entry["type"] == "applied" and entry["to"]:
+                incident.crews[node.name] = entry["to"]
+        while node.running.is_set() and node.boot == whole.boot:
+            news = await node.get(f"/v1/inbox?after={whole.reply['next']}&wait=2")
+            if not news.ok or news.reply["entries"]:
+                break
+
+
+async def _follow_criticals(node: Node) -> None:
+    after, boot = "", 0
+    while True:
+        await node.running.wait()
+        page = await node.get(f"/v1/events?class=critical&wait=5&after={after if boot == node.boot else ''}")
+        if page.ok:
+            after, boot = page.reply["next"], page.boot
+        else:
+            await asyncio.sleep(RETRY_S)
+
+
+async def _follow_starts(node: Node) -> None:
+    """Catches the first picture that a node gives as current after each start."""
+    seen = 0
+    while True:
+        if node.boot != seen and (commands := await node.get("/v1/commands")).ok:
+            seen = commands.boot
+            await node.get("/v1/roster")
+        await asyncio.sleep(RETRY_S)
+
+
+async def _sample(incident: Incident, node: Node) -> None:
+    rng = incident.rng(f"sample/{node.name}")
+    is_device = tier(node.name) == "device"
+    while True:
+        await asyncio.sleep(rng.uniform(0, 16 if is_device else 2 if node.name == "ic" else 6))
+        home = incident.crew_of(node.name) if is_device else node.name
+        unit = rng.choice(chain(home) + [name for name in incident.subtree(home) if tier(name) != "device"])
+        paths = ["roster", "summary", f"summary?unit={unit}", "positions", "commands?state=all"]
+        issued = [command for issuer, command in incident.commands if issuer == node.name]
+        paths += [f"commands/{command}?names=true" for command in issued[-3:]]
+        for path in paths:
+            await node.get(f"/v1/{path}")
+
+
+async def read_stream(node: Node) -> None:
+    """Lists the entries that the stream must hold, and then reads it from its start."""
+    listing = "/v1/inbox" if tier(node.name) == "device" else "/v1/events?class=critical"
+    await node.get(listing, "before stream")
+    await node.get("/v1/stream?class=critical", "stream")
+
+
+async def read_everything(incident: Incident, node: Node) -> None:
+    paths = ["status", "positions"]
+    paths += [
+        f"{part}?unit={unit}" for unit in incident.tree.units for part in ("roster", "summary", "commands")
+    ]
+    paths += [
+        f"commands/{command}?names=true" for issuer, command in incident.commands if issuer == node.name
+    ]
+    paths += ["inbox"] * (tier(node.name) == "device")
+    for path in paths:
+        await node.get(f"/v1/{path}", "final")
+    after = ""
+    while (page := await node.get(f"/v1/events?after={after}", "final")).ok and page.reply["more"]:
+        after = page.reply["next"]

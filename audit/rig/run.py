@@ -1,0 +1,84 @@
+"""A run from start to end: start-up, load and faults, the quiet minute, and the final reads."""
+
+import asyncio
+import random
+import signal
+import subprocess
+from pathlib import Path
+
+from audit.record import Recorder
+from audit.rig.faults import Faults
+from audit.rig.incident import Incident, Plan
+from audit.rig.load import Load
+from audit.rig.node import Node
+from audit.rig.observers import read_everything, read_stream, watch
+from audit.rig.refusals import try_refused_calls, try_second_process
+from audit.rig.relay import Relay
+from audit.tree import Tree
+
+START_UP_S = 120
+QUIET_S = 60
+HUNG_S = 45
+"""How long the last writes, or the final reads, may take before a node counts as hung."""
+
+
+def run(binary: Path, plan: Plan, seed: int, folder: Path, recorder: Recorder) -> None:
+    subprocess.run([binary, "init", folder, "--shape", plan.shape], check=True, stdout=subprocess.DEVNULL)
+    asyncio.run(_run(binary, plan, seed, folder, recorder))
+
+
+async def _run(binary: Path, plan: Plan, seed: int, folder: Path, recorder: Recorder) -> None:
+    task = asyncio.current_task()
+    assert task
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
+    recorder.note("plan", {**vars(plan), "seed": seed})
+    tree = Tree(plan.shape)
+    relay = Relay(tree.nodes, recorder, random.Random(seed))
+    nodes = {name: Node(binary, folder / "nodes" / name, tree.units, relay, recorder) for name in tree.nodes}
+    try:
+        await _play(Incident(plan, seed, tree, nodes, relay, recorder))
+        recorder.note("air", relay.tally)
+    finally:
+        for node in nodes.values():
+            node.kill()
+        relay.close()
+
+
+async def _play(incident: Incident) -> None:
+    nodes, recorder = incident.nodes.values(), incident.recorder
+    async with asyncio.TaskGroup() as tasks:
+        watchers = [tasks.create_task(_watch_for_exits(incident))]
+        async with asyncio.timeout(START_UP_S):
+            for node in nodes:
+                await node.start()
+            await asyncio.gather(*map(_until_ready, nodes))
+            await try_refused_calls(incident)
+            await try_second_process(incident)
+        watchers += [tasks.create_task(watch(incident, node)) for node in nodes]
+
+        recorder.note("load")
+        incident.load_ends = recorder.now() + incident.plan.load_s
+        load = Load(incident)
+        async with asyncio.timeout(incident.plan.load_s + HUNG_S):
+            await asyncio.gather(load.run(), Faults(incident, load).run())
+
+        recorder.note("healed")
+        await asyncio.gather(asyncio.sleep(QUIET_S), *map(read_stream, nodes))
+
+        recorder.note("final")
+        async with asyncio.timeout(HUNG_S):
+            await asyncio.gather(*(read_everything(incident, node) for node in nodes))
+        for watcher in watchers:
+            watcher.cancel()
+
+
+async def _until_ready(node: Node) -> None:
+    while not ((status := await node.get("/v1/status")).ok and status.reply["state"] == "ready"):
+        await asyncio.sleep(0.3)
+
+
+async def _watch_for_exits(incident: Incident) -> None:
+    while True:
+        await asyncio.sleep(0.2)
+        for node in incident.nodes.values():
+            node.raise_if_exited()

@@ -1,0 +1,161 @@
+"""Each check accepts a real record, and rejects it once one thing in it is doctored.
+
+`calm.jsonl.xz` is the record of `python3 -m audit --binary PATH --plan calm --keep`, packed with `xz`.
+"""
+
+import lzma
+import unittest
+from collections.abc import Iterator
+from dataclasses import replace
+from pathlib import Path
+
+from audit.checks import judge
+from audit.model.facts import Facts
+from audit.record import Call, Fault, Json, Record
+
+LINES = lzma.decompress(Path(__file__).with_name("calm.jsonl.xz").read_bytes()).decode().splitlines()
+DEVICE = "d1-s1-c1-u1"
+
+
+class DoctoredRecords(unittest.TestCase):
+    def setUp(self) -> None:
+        self.record = Record.parse(LINES)
+        self.facts = Facts(self.record)
+
+    def broken(self) -> set[str]:
+        return {check for (_, check), verdict in judge(self.record).items() if verdict.violations}
+
+    def final(self, node: str, path: str) -> Json:
+        return self.facts.final[node, f"/v1/{path}"].reply
+
+    def final_events(self, node: str, of_class: str) -> tuple[list[Json], Json]:
+        """A node's last list of events, and the first of one class in it."""
+        events = self.final(node, "events?after=")["events"]
+        return events, next(event for event in events if event["class"] == of_class)
+
+    def inboxes(self) -> Iterator[list[Json]]:
+        reads = (call for call in self.facts.reads("inbox") if call.node == DEVICE)
+        return (call.reply["entries"] for call in reads if "after" not in call.query)
+
+    def erase_from_inbox(self, entry: Json) -> None:
+        for entries in self.inboxes():
+            entries[:] = [other for other in entries if other != entry]
+
+    def standing_entry(self) -> Json:
+        """A standing command to the whole incident, as the device's inbox has it."""
+        commands = (c for c in self.facts.commands.values() if c.target == "ic" and self.facts.must_stand(c))
+        return self.facts.inboxes[DEVICE].taken(next(commands).id)[0].fields
+
+    def first_call(self, purpose: str) -> Call:
+        return next(call for call in self.record.calls if call.purpose.startswith(purpose))
+
+    def test_the_real_record_passes(self) -> None:
+        self.assertEqual(self.broken(), set())
+
+    def test_origin_loses_an_event(self) -> None:
+        events, event = self.final_events(DEVICE, "telemetry")
+        events.remove(event)
+        self.assertEqual(self.broken(), {"origin_keeps"})
+
+    def test_ic_lacks_a_critical_event(self) -> None:
+        events, event = self.final_events("ic", "critical")
+        events.remove(event)
+        self.assertEqual(self.broken(), {"criticals_arrive"})
+
+    def test_a_critical_event_comes_twice(self) -> None:
+        events, event = self.final_events("d1", "critical")
+        events.append(event)
+        self.assertEqual(self.broken(), {"events_are_true"})
+
+    def test_a_text_is_cut_short(self) -> None:
+        _, event = self.final_events("ic", "critical")
+        event["text"] = event["text"][:-1]
+        self.assertEqual(self.broken(), {"events_are_true"})
+
+    def test_telemetry_has_a_gap(self) -> None:
+        events, event = self.final_events("d1", "telemetry")
+        events.remove(event)
+        self.assertIn("ranges_cover", self.broken())
+
+    def test_a_gust_is_folded_away_on_a_link_with_room(self) -> None:
+        events, _ = self.final_events("ic", "telemetry")
+        events[:] = [event for event in events if event["whole"]]
+        gusty = next(e for e in events if e["class"] == "telemetry" and "wind_kph" in e["readings"])
+        gusty["whole"] = False
+        gusty["readings"]["wind_kph"] -= 0.1
+        self.assertEqual(self.broken(), {"short_outages_fill_in", "worst_values_survive"})
+
+    def test_a_command_never_arrives_but_is_confirmed(self) -> None:
+        self.erase_from_inbox(self.standing_entry())
+        self.assertLessEqual({"commands_arrive", "never_false"}, self.broken())
+
+    def test_a_command_is_applied_twice(self) -> None:
+        self.final(DEVICE, "inbox")["entries"].append(self.standing_entry())
+        self.assertEqual(self.broken(), {"once_and_in_order"})
+
+    def test_a_command_is_applied_after_later_ones(self) -> None:
+        entry = self.standing_entry()
+        self.erase_from_inbox(entry)
+        self.final(DEVICE, "inbox")["entries"].append(entry)
+        self.assertIn("once_and_in_order", self.broken())
+
+    def test_a_repeat_of_what_the_inbox_holds(self) -> None:
+        self.final(DEVICE, "inbox")["entries"].append({**self.standing_entry(), "type": "repeat"})
+        self.assertEqual(self.broken(), {"repeats_have_cause"})
+
+    def test_an_inbox_forgets(self) -> None:
+        self.final(DEVICE, "inbox")["entries"].pop()
+        self.assertEqual(self.broken(), {"inbox_is_durable"})
+
+    def test_a_cancelled_command_stands_again(self) -> None:
+        listed = [call for call in self.facts.reads("commands") if call.node == "ic"]
+        cancelled = (c for call in listed for c in call.reply["commands"] if c["state"] == "cancelled")
+        self.final("ic", "commands?unit=ic")["commands"].append({**next(cancelled), "state": "standing"})
+        self.assertEqual(self.broken(), {"cancel_wins", "command_lists_are_true"})
+
+    def test_an_answer_that_no_one_gave(self) -> None:
+        roll = next(call.reply for call in self.facts.final_reads("roll_call") if not call.reply["unable"])
+        roll["unable"].append(next(d for d in self.facts.tree.devices if d not in roll["accepted_names"]))
+        self.assertEqual(self.broken(), {"never_false"})
+
+    def test_a_device_is_listed_twice(self) -> None:
+        members = self.final("ic", "roster?unit=ic")["members"]
+        members.append(members[0])
+        self.assertEqual(self.broken(), {"counted_once", "rosters_are_true"})
+
+    def test_a_digest_differs(self) -> None:
+        self.final(DEVICE, "summary?unit=ic")["commands_digest"] = "0"
+        self.assertEqual(self.broken(), {"digests_agree"})
+
+    def test_all_nodes_agree_on_a_wrong_count(self) -> None:
+        for call in self.facts.final_reads("summary"):
+            call.reply["events"] += 1
+        self.assertEqual(self.broken(), {"summaries_are_exact"})
+
+    def test_a_position_looks_fresh(self) -> None:
+        self.final("ic", "positions")["features"][0]["properties"]["age_ms"] = 50_000
+        self.assertEqual(self.broken(), {"positions_show_their_age"})
+
+    def test_a_device_that_is_cut_off_looks_present_and_fresh(self) -> None:
+        self.record.faults.append(Fault("cut", [DEVICE], self.facts.final_at - 65))
+        self.final("ic", "summary?unit=ic")["oldest_ms"] = 1000
+        self.assertLessEqual({"presence_follows_paths", "summaries_show_their_age"}, self.broken())
+
+    def test_a_node_is_ready_alone_on_an_empty_disk(self) -> None:
+        at = self.record.notes["load"].at
+        self.record.faults += [Fault("kill", ["d1"], at - 2, at - 1, "empty"), Fault("cut", ["d1"], at - 1)]
+        self.assertIn("alone_stays_catching_up", self.broken())
+
+    def test_a_retry_makes_a_second_event(self) -> None:
+        first = self.first_call("write")
+        self.record.calls.insert(0, replace(first, purpose="repeat", reply={**first.reply, "number": 2}))
+        self.assertEqual(self.broken(), {"retries_repeat"})
+
+    def test_a_wrong_token_is_let_in(self) -> None:
+        call = self.first_call("refused 401")
+        call.status, call.reply = 200, {}
+        self.assertEqual(self.broken(), {"refusals_match"})
+
+    def test_text_is_on_the_air_in_the_clear(self) -> None:
+        self.record.notes["air"].value["readable"] = 1
+        self.assertEqual(self.broken(), {"air_is_private"})

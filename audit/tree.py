@@ -1,0 +1,55 @@
+"""The incident's names and links, as the manual describes them."""
+
+from itertools import product
+
+TIERS = ("ic", "division", "strike", "crew", "device")
+
+
+def tier(name: str) -> str:
+    return "ic" if name == "ic" else TIERS[name.count("-") + 1]
+
+
+def parent(name: str) -> str:
+    """The unit above; for a device, the crew that it started in."""
+    return name.rpartition("-")[0] or "ic"
+
+
+def chain(unit: str) -> list[str]:
+    """A unit and every unit above it, lowest first."""
+    return ["ic"] if unit == "ic" else [unit, *chain(parent(unit))]
+
+
+def within(unit: str, outer: str) -> bool:
+    return outer == "ic" or unit == outer or unit.startswith(outer + "-")
+
+
+class Tree:
+    def __init__(self, shape: str) -> None:
+        counts = [int(count) for count in shape.split("x")]
+        self.nodes = ["ic"]
+        for depth in range(1, 5):
+            for numbers in product(*(range(1, count + 1) for count in counts[:depth])):
+                self.nodes.append("-".join(f"{tag}{n}" for tag, n in zip("dscu", numbers, strict=False)))
+        self.devices = self.of_tier("device")
+        self.crews = self.of_tier("crew")
+        self.units = [name for name in self.nodes if tier(name) != "device"]
+
+    def of_tier(self, wanted: str) -> list[str]:
+        return [name for name in self.nodes if tier(name) == wanted]
+
+    def siblings(self, unit: str) -> list[str]:
+        """The units under the same parent, this one included."""
+        return [name for name in self.units[1:] if parent(name) == parent(unit)]
+
+    def next_in_ring(self, unit: str) -> str:
+        ring = self.siblings(unit)
+        return ring[(ring.index(unit) + 1) % len(ring)]
+
+    def unit_links(self) -> list[tuple[str, str]]:
+        """Every uplink, ring link and standby link between units."""
+        links = []
+        for unit in self.units[1:]:
+            links += [(unit, parent(unit)), (unit, self.next_in_ring(unit))]
+            if tier(unit) != "division":
+                links.append((unit, self.next_in_ring(parent(unit))))
+        return links
