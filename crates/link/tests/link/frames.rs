@@ -52,6 +52,19 @@ fn every_frame_that_asks_gets_one_fate_and_delivered_is_true() {
 }
 
 #[test]
+fn on_a_clear_link_nothing_is_reported_lost() {
+    for (every, ask) in [(0, Ask::Now), (0, Ask::Soon), (0, Ask::Later), (3 * SECOND, Ask::Later)] {
+        let mut pair = Pair::connected(0, clear());
+        pair.sides[DEVICE].talk = Some(Talk { every, bytes: 100, ask });
+        pair.sides[CREW].talk = None;
+        pair.run_for(MINUTE);
+        let fates = &pair.sides[DEVICE].fates;
+        let lost = fates.iter().filter(|fate| !fate.delivered).count();
+        assert!(fates.len() >= 19 && lost == 0, "{lost} of {} lost with {ask:?} every {every}", fates.len());
+    }
+}
+
+#[test]
 fn a_disowned_frame_is_reported_lost_and_still_cannot_be_replayed() {
     let mut pair = Pair::connected(0, clear());
     pair.sides.iter_mut().for_each(|side| side.talk = None);

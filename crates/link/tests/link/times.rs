@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::pair::*;
 
 /// Every frame received, with how much earlier than the truth its `built_at` is.
-pub fn earliness(pair: &Pair) -> impl Iterator<Item = (&Frame, Time)> {
+fn earliness(pair: &Pair) -> impl Iterator<Item = (&Frame, Time)> {
     [DEVICE, CREW].into_iter().flat_map(|side| {
         let (me, peer) = (&pair.sides[side], &pair.sides[1 - side]);
         me.received.iter().map(|frame| (frame, peer.sent[frame.number as usize].at + me.origin - frame.built_at))
@@ -22,7 +22,7 @@ pub fn assert_never_late(pair: &Pair) {
 }
 
 /// An hour of pauses, cuts and changes of pace.
-pub fn troubled(seed: u8, conditions: LinkConditions) -> Pair {
+fn troubled(seed: u8, conditions: LinkConditions) -> Pair {
     let (mut pair, mut rng) = (Pair::connected(seed, conditions), ChaCha8Rng::seed_from_u64(seed.into()));
     pair.heeds_resets = false;
     while pair.now < HOUR {
@@ -60,4 +60,14 @@ fn under_loss_alone_built_at_is_sharp_and_early_by_one_crossing() {
     assert!(sharp.len() > earliness(&pair).count() * 99 / 100);
     // 30 ms on the air, 20 ms of delay, and up to 16 ms lost in rounding the hold.
     assert!(sharp.iter().all(|&early| early <= 66 * MILLISECOND), "{:?}", sharp.iter().max());
+}
+
+/// Commands take their time of issue, and so their expiry, from sharp frames.
+#[test]
+fn a_frame_dated_across_a_pause_is_not_sharp() {
+    for seed in 0..10 {
+        let pair = troubled(seed, LinkConditions::default());
+        let worst = earliness(&pair).filter(|(frame, _)| frame.sharp).map(|(_, early)| early).max().unwrap();
+        assert!(worst < 5 * SECOND, "a sharp frame is dated {} s early with seed {seed}", worst / SECOND);
+    }
 }
