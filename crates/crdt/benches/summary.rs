@@ -33,7 +33,7 @@ const READINGS: [(i32, i32, i32); 7] = [
 #[derive(Clone, Copy, Debug)]
 enum Order {
     Random,
-    /// The worst case: the device that reports is always the one heard longest ago, so an extreme retreats.
+    /// The device that reports is always the one heard longest ago, so every update makes an extreme retreat.
     RoundRobin,
 }
 
@@ -61,7 +61,7 @@ impl<'a> Load<'a> {
                 capabilities: Values::from_iter([(rng.random_range(0..4), 1)]),
                 events: 0,
                 readings: (0..).zip(usual).collect(),
-                heard: Some(-1),
+                heard: Some(Time::from(device.0) - SECOND),
             };
             members.push((device, member));
             usual_readings.push(usual);
