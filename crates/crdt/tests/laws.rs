@@ -222,9 +222,15 @@ proptest! {
     }
 
     #[test]
-    fn a_dead_command_never_stands_again(a in entry(), b in entry()) {
-        let stands = !a.is_dead() && !b.is_dead() && (a.body.is_some() || b.body.is_some());
-        prop_assert_eq!(joined(&a, &b).standing().is_some(), stands);
+    fn a_cancelled_command_never_stands_again(a in entry(), b in entry()) {
+        prop_assert!(a.cancel.is_none() || joined(&a, &b).standing().is_none());
+    }
+
+    #[test]
+    fn of_two_copies_of_a_command_the_expired_one_wins(a in entry(), issued in issued_at()) {
+        let copy = |expired| Entry { issued, expired, ..a.clone() };
+        prop_assert_eq!(joined(&copy(false), &a).expired, a.expired);
+        prop_assert!(joined(&copy(true), &a).expired);
     }
 
     #[test]

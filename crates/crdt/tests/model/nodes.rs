@@ -55,12 +55,22 @@ impl Part {
     }
 }
 
+/// Under one header both ages count, whichever copy is the signed one.
+fn join_entry(known: &mut Entry, delta: &Entry) -> bool {
+    if known.header != delta.header {
+        return known.join(delta);
+    }
+    let aged = known.issued.join(&delta.issued) | (delta.expired && !known.expired);
+    known.expired |= delta.expired;
+    aged | known.join(&Entry { issued: known.issued, expired: known.expired, ..delta.clone() })
+}
+
 pub fn merge(log: &mut CommandLog, id: CommandId, delta: &Entry) {
-    log.entry(id).or_insert_with(|| delta.clone()).join(delta);
+    join_entry(log.entry(id).or_insert_with(|| delta.clone()), delta);
 }
 
 pub fn is_news(log: &CommandLog, id: CommandId, delta: &Entry) -> bool {
-    log.get(&id).is_none_or(|known| known.clone().join(delta))
+    log.get(&id).is_none_or(|known| join_entry(&mut known.clone(), delta))
 }
 
 fn forget_times(log: &mut CommandLog) {

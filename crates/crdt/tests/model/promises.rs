@@ -1,6 +1,6 @@
 //! The promises, checked against a history that no lost disk can touch.
 
-use echelon_crdt::{CommandId, Delivery, Time};
+use echelon_crdt::{CommandId, Delivery, Entry, Time};
 use serde::Serialize;
 
 use crate::nodes::{Device, Relay, answer_of};
@@ -20,6 +20,7 @@ pub enum Broken {
     // Cancel wins.
     EnteredAfterItsEnd,
     CancellationDidNotFollow,
+    StandsAfterItsEnd,
     // True acknowledgments.
     FalseReceipt,
     FalseAnswer,
@@ -143,15 +144,17 @@ impl World {
             // Otherwise it was lost with the issuer's disk before anyone else had it.
             let Some(entry) = relay.log.get(&id) else { continue };
             let is_in_inbox = device.inbox.entered.contains_key(&id);
-            let is_owed = entry.standing().is_some() && binds(&entry.header, device.reports.crew());
+            let is_bound = binds(&entry.header, device.reports.crew());
+            let is_owed = entry.standing().is_some() && is_bound;
             require(is_in_inbox || !is_owed, Broken::NeverEntered)?;
             let is_untold = is_in_inbox && entry.cancel.is_some() && device.log[&id].cancel.is_none();
             require(!is_untold, Broken::CancellationDidNotFollow)?;
+            let stands_there = device.log.get(&id).is_some_and(|held| held.standing().is_some());
+            require(!(entry.is_dead() && is_bound && stands_there), Broken::StandsAfterItsEnd)?;
             let rung = relay.reports.rung(id);
             require(!is_in_inbox || rung.is_some(), Broken::RollCallIsBehind)?;
             require(last_word.is_none() || last_word == rung.and_then(answer_of), Broken::RollCallIsBehind)?;
-            let is_recovered = issuer.log.get(&id).is_some_and(|own| own.standing() == entry.standing());
-            require(is_recovered, Broken::NotRecovered)?;
+            require(issuer.log.get(&id).and_then(Entry::standing) == entry.standing(), Broken::NotRecovered)?;
         }
         Ok(())
     }

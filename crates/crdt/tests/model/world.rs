@@ -126,7 +126,10 @@ impl World {
         let Self { issuer, relay, device, history, .. } = self;
         let mut steps = Vec::new();
         steps.extend(news(&issuer.log, &relay.log).map(|(id, part)| Step::IssuerToRelay(history.place_of(id), part)));
-        steps.extend(news(&relay.log, &issuer.log).map(|(id, part)| Step::RelayToIssuer(history.place_of(id), part)));
+        // An issuer takes no unsigned word of a command that it does not know.
+        let trusted =
+            news(&relay.log, &issuer.log).filter(|(id, part)| *part != Part::Header || issuer.log.contains_key(id));
+        steps.extend(trusted.map(|(id, part)| Step::RelayToIssuer(history.place_of(id), part)));
         let offers = relay.offers(device.reports.crew(), rules.bug);
         let offers = offers.filter(|(id, _, delta)| is_news(&device.log, *id, delta));
         steps.extend(offers.map(|(id, part, _)| Step::RelayToDevice(history.place_of(id), part)));
