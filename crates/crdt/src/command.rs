@@ -173,13 +173,16 @@ fn join_part<T, K: Ord>(mine: &mut Option<Arc<T>>, theirs: &Option<Arc<T>>, key:
 impl Join for Entry {
     fn join(&mut self, other: &Self) -> bool {
         let replaced = (other.header_is_signed(), &other.header) > (self.header_is_signed(), &self.header);
-        if replaced {
-            self.header.clone_from(&other.header);
-        }
-        replaced
-            | self.issued.join(&other.issued)
-            | raise(&mut self.expired, &other.expired)
-            | join_part(&mut self.body, &other.body, |body| body.signature.to_bytes())
+        // What was said of its age under another header was not said of this command.
+        let aged = if other.header == self.header && other.header_is_signed() == self.header_is_signed() {
+            self.issued.join(&other.issued) | raise(&mut self.expired, &other.expired)
+        } else if replaced {
+            (self.header, self.issued, self.expired) = (other.header.clone(), other.issued, other.expired);
+            true
+        } else {
+            false
+        };
+        aged | join_part(&mut self.body, &other.body, |body| body.signature.to_bytes())
             | join_part(&mut self.cancel, &other.cancel, |cancel| cancel.signature.to_bytes())
             | join_part(&mut self.release, &other.release, Signature::to_bytes)
     }

@@ -15,6 +15,9 @@ use crate::{MILLISECOND, Time};
 /// A session heard this recently is sound, whatever a damaged packet or a forged hint suggests.
 const SOUND_FOR: Time = 1_000 * MILLISECOND;
 
+/// This many unreadable packets in a row may just be damaged.
+const DAMAGED_MAX: u8 = 3;
+
 #[derive(Debug)]
 pub struct Transmit {
     pub peer: NodeId,
@@ -65,11 +68,13 @@ struct Link<T> {
     offered: Option<Box<Offered<T>>>,
     /// With when its hello first left.
     dial: Option<(Dial, Time)>,
+    /// How many packets in a row from its address could not be read.
+    unreadable: u8,
 }
 
 impl<T> Default for Link<T> {
     fn default() -> Self {
-        Self { address: None, session: None, offered: None, dial: None }
+        Self { address: None, session: None, offered: None, dial: None, unreadable: 0 }
     }
 }
 
@@ -158,12 +163,16 @@ impl<T> Endpoint<T> {
             for (&peer, link) in self.links.iter_mut().filter(|(_, link)| link.is_at(from) == at_address) {
                 match link.open(now, number, sealed) {
                     Ok((frame, opened)) => {
-                        link.address = Some(from);
+                        (link.address, link.unreadable) = (Some(from), 0);
                         return Incoming::Frame { peer, opened, frame };
                     }
                     Err(Unreadable::Replayed) => return Incoming::Refused(Refusal::Replayed, None),
                     Err(Unreadable::Malformed) => return Incoming::Refused(Refusal::Malformed, None),
-                    Err(Unreadable::Foreign) => sound |= at_address && link.is_sound(now),
+                    Err(Unreadable::Foreign) if at_address && link.session.is_some() => {
+                        link.unreadable = link.unreadable.saturating_add(1);
+                        sound |= link.unreadable <= DAMAGED_MAX || link.is_sound(now);
+                    }
+                    Err(Unreadable::Foreign) => {}
                 }
             }
         }

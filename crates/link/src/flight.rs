@@ -58,6 +58,8 @@ pub struct Flight<T> {
     /// Smoothed, and without our frame's air time or the peer's holding.
     pub round_trip: Option<Time>,
     variation: Time,
+    /// Whether frames have been seen out of order on this link.
+    pub reorders: bool,
     departures: VecDeque<Departure>,
     awaited: VecDeque<Awaited<T>>,
     pub fates: VecDeque<Fate<T>>,
@@ -74,6 +76,7 @@ impl<T> Flight<T> {
             loss: LossRate::default(),
             round_trip: None,
             variation: 0,
+            reorders: false,
             departures: VecDeque::new(),
             awaited: VecDeque::new(),
             fates: VecDeque::new(),
@@ -102,8 +105,8 @@ impl<T> Flight<T> {
         let highest = ack.highest().filter(|&highest| highest < self.next_number)?;
         let known = self.departures.partition_point(|departure| departure.number <= highest);
         // A frame that left just before the highest may only have been overtaken.
-        let overtaken_after =
-            known.checked_sub(1).map_or(Time::MIN, |index| self.departures[index].at - 2 * self.variation);
+        let last = known.checked_sub(1).filter(|_| self.reorders).map(|index| self.departures[index].at);
+        let overtaken_after = last.map_or(Time::MAX, |at| at - 2 * self.variation);
         let mut index = 0;
         while let Some(frame) = self.awaited.get(index).filter(|frame| frame.number <= highest) {
             let delivered = ack.covers(frame.number);

@@ -118,6 +118,7 @@ impl<T> Session<T> {
         if bit == 0 || self.seen & bit != 0 {
             return Err(Unreadable::Replayed);
         }
+        self.flight.reorders |= bit != 1;
         self.seen |= bit;
         self.accepted |= bit;
         Ok(())

@@ -6,6 +6,7 @@
 
 mod error;
 mod format;
+mod origin;
 mod rows;
 
 use std::fs;
@@ -15,6 +16,7 @@ use std::sync::{Arc, OnceLock};
 use echelon_node::{Disk, DiskError, Visit, Write};
 pub use error::StoreError;
 pub use format::Load;
+use origin::Origin;
 use rusqlite::{Connection, ffi};
 
 /// The folder inside a node's `data/`.
@@ -24,12 +26,15 @@ const FOLDER: &str = "store";
 pub struct Store {
     db: Connection,
     seal: i64,
+    /// To be noted once the node has saved what it makes of being a copy.
+    origin: Option<Origin>,
     damage: Arc<OnceLock<StoreError>>,
 }
 
 /// The reading half. It never waits for a commit.
 pub struct Reader {
     db: Connection,
+    is_copy: bool,
     damage: Arc<OnceLock<StoreError>>,
 }
 
@@ -43,8 +48,14 @@ impl Store {
         let mut db = format::connect(&path, load)?;
         format::create_or_check(&mut db, load)?;
         let seal = rows::verify(&db)?;
-        let reader = Reader { db: format::connect(&path, load)?, damage: Arc::default() };
-        Ok((Self { db, seal, damage: reader.damage.clone() }, reader))
+        let origin = Origin::of(&path)?;
+        let is_noted = origin.is_noted();
+        let reader =
+            Reader { db: format::connect(&path, load)?, is_copy: is_noted == Some(false), damage: Arc::default() };
+        Ok((
+            Self { db, seal, origin: (is_noted != Some(true)).then_some(origin), damage: reader.damage.clone() },
+            reader,
+        ))
     }
 
     /// Moves a closed store out of the way, so that the next `open` is empty, and says where it went.
@@ -68,11 +79,16 @@ impl Store {
                 let _ = format::stamp(&self.db);
             }
         })?;
+        self.origin.take_if(|origin| origin.note().is_ok());
         Ok(())
     }
 }
 
 impl Disk for Reader {
+    fn is_copy(&self) -> bool {
+        self.is_copy
+    }
+
     fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<(), DiskError> {
         rows::scan(&self.db, from, to, visit).map_err(|error| {
             if matches!(error, StoreError::Damaged(_)) {

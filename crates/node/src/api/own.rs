@@ -1,12 +1,13 @@
 //! What a node knows of its own writes, and how a device mends them after an old or empty disk.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use echelon_api::{ApiError, EntryType, ErrorCode, Request};
-use echelon_crdt::{Card, CommandId, Entry, Inbox, Time, Values};
+use echelon_api::{Answer, ApiError, EntryType, ErrorCode, Request};
+use echelon_crdt::{Card, CommandId, Entry, IdSet, Inbox, Time, Values};
 use echelon_incident::NodeId;
 
 use super::Outcome;
+use super::roll_call::{answer_of, rung_for};
 use crate::disk::{InboxLine, Row};
 use crate::{Node, RequestId};
 
@@ -25,6 +26,7 @@ pub struct Own {
     /// What this device has written that is newer than anything its neighbours hold, whatever the versions say.
     crew: Option<NodeId>,
     capabilities: Option<Values>,
+    answers: BTreeMap<CommandId, Answer>,
 
     /// The last command that this start has issued.
     pub(super) last_issued: Option<CommandId>,
@@ -88,6 +90,21 @@ impl Node {
     pub(crate) fn own_card_was_overtaken(&mut self) {
         self.doubt_own_disk();
         self.stand_by_own_card();
+    }
+
+    pub(crate) fn own_receipt_was_saved(&mut self, id: CommandId, rung: u8) {
+        self.own.answers.extend(answer_of(rung).map(|answer| (id, answer)));
+        self.merge_receipts(id, rung, &IdSet::of(self.me.0), None);
+        self.stand_by_own_answer(id);
+    }
+
+    /// A person's answer in this start comes after any that the disk has forgotten.
+    pub(crate) fn stand_by_own_answer(&mut self, id: CommandId) {
+        let rung = self.own.answers.get(&id).and_then(|&answer| rung_for(&self.replica.receipts[&id], self.me, answer));
+        if let Some(rung) = rung {
+            self.merge_receipts(id, rung, &IdSet::of(self.me.0), None);
+            self.saver.save_soon(self.now);
+        }
     }
 
     pub(crate) fn settle_own_card(&mut self) {

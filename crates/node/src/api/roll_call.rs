@@ -2,6 +2,7 @@
 
 use echelon_api::{Answer, RollCall, RollCallQuery};
 use echelon_crdt::{CommandId, Entry, IdSet, Join, Receipts, fingerprint};
+use echelon_incident::NodeId;
 use serde::Serialize;
 
 use super::Outcome;
@@ -9,6 +10,12 @@ use crate::Node;
 
 pub fn answer_of(rung: u8) -> Option<Answer> {
     (rung != Receipts::APPLIED).then_some(if rung % 2 == 1 { Answer::Accepted } else { Answer::Unable })
+}
+
+/// The rung that says `answer` over all that the device has said before. `None` if the ladder is used up.
+pub fn rung_for(receipts: &Receipts, device: NodeId, answer: Answer) -> Option<u8> {
+    (receipts.highest(device).unwrap_or(Receipts::APPLIED)..Receipts::RUNGS)
+        .find(|&rung| answer_of(rung) == Some(answer))
 }
 
 #[derive(Default, Serialize)]

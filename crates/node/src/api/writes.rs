@@ -7,11 +7,11 @@ use echelon_api::{
     NewEvent, Reply, Request, TEXT_BYTES_MAX,
 };
 use echelon_crdt::{
-    Action, Body, Cancel, Card, CommandId, Entry, Header, IdSet, IssuedAt, Join, Note, Receipts, Sample, StreamId,
-    Track,
+    Action, Body, Cancel, Card, CommandId, Entry, Header, IdSet, IssuedAt, Join, Note, Sample, StreamId, Track,
 };
 
 use super::names::{check_length, parse_position};
+use super::roll_call::rung_for;
 use super::{Draft, Outcome, bad_request};
 use crate::Node;
 use crate::disk::{Effect, Logged, Row, put};
@@ -164,8 +164,7 @@ impl Node {
             ApiError::new(ErrorCode::NotFound, format!("this device's inbox has no command {name:?}"))
         })?;
         let receipts = draft.receipts.entry(id).or_insert_with(|| self.replica.receipts[&id].clone());
-        let highest = receipts.highest(self.me).unwrap_or(Receipts::APPLIED);
-        let rung = (highest.max(1)..Receipts::RUNGS).find(|&rung| super::roll_call::answer_of(rung) == Some(reply));
+        let rung = rung_for(receipts, self.me, reply);
         let rung = rung.ok_or_else(|| {
             ApiError::new(ErrorCode::Conflict, "the answer to this command has been changed too often")
         })?;

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use echelon_api::{ApiError, ErrorCode, Reply};
-use echelon_crdt::{Card, CommandId, Entry, IdSet, Incarnation, SECOND, Sample, Time, TrackId};
+use echelon_crdt::{Card, CommandId, Entry, Incarnation, SECOND, Sample, Time, TrackId};
 
 use super::schema::{FORMAT_VERSION, InboxLine, Ledger, Logged, Row, Table, critical_key, put};
 use crate::api::Draft;
@@ -170,7 +170,7 @@ impl Node {
                 }
                 Effect::Card(card, written) => self.own_card_was_saved(&card, written),
                 Effect::Command(id, entry) => self.own_command_was_saved(id, &entry),
-                Effect::Receipt(id, rung) => self.merge_receipts(id, rung, &IdSet::of(self.me.0), None),
+                Effect::Receipt(id, rung) => self.own_receipt_was_saved(id, rung),
                 Effect::Inbox(line) => self.own.enter(&line),
             }
         }

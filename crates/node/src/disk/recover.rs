@@ -42,7 +42,7 @@ pub fn recover(
     let mut meta = read_meta(&*disk, credentials)?;
     let mut replica = read_replica(&*disk, incident, me, meta.clock)?;
 
-    let mut own = Own::new(meta.doubt_before);
+    let mut own = Own::new(meta.doubt_before.max(disk.is_copy().then_some(meta.clock)));
     Table::Inbox.each(&*disk, |line: InboxLine| {
         own.enter(&line);
         if line.entry_type != EntryType::Cancelled {

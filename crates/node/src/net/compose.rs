@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use echelon_crdt::{CommandId, IdSet, IssuedAt, Time, TrackId};
+use echelon_crdt::{Action, CommandId, Entry, IdSet, IssuedAt, Time, TrackId};
 use echelon_incident::NodeId;
 use echelon_link::{Ask, Session};
 
@@ -98,7 +98,10 @@ impl<'a> Composer<'a> {
             // These frames stay lean, as every byte in them is time.
             Some(Class::Orders) => {
                 self.capacity = self.capacity_within(ORDERS_FRAME_BYTES);
-                self.add_eagerly(Class::Orders, |_| true);
+                match self.evacuation() {
+                    Some(last) => self.add_up_to(last),
+                    None => self.add_eagerly(Class::Orders, |_| true),
+                }
             }
             Some(Class::Urgent)
                 if self.exchange.outbox.has_any(Class::Urgent, |key| matches!(key, Key::Receipts(..))) =>
@@ -106,8 +109,10 @@ impl<'a> Composer<'a> {
                 self.add_eagerly(Class::Urgent, |key| matches!(key, Key::Receipts(..)));
             }
             _ => {
-                if lead == Some(Class::Urgent) && !self.exchange.outbox.has_waiting(Class::Urgent) {
-                    self.add_eagerly(Class::Urgent, |_| true);
+                if let Some(class @ (Class::Urgent | Class::Roster)) =
+                    lead.filter(|&class| !self.exchange.outbox.has_waiting(class))
+                {
+                    self.add_eagerly(class, |_| true);
                 }
                 for class in lead.into_iter().chain(Class::ALL.into_iter().filter(|&class| Some(class) != lead)) {
                     self.add_waiting(class);
@@ -130,6 +135,35 @@ impl<'a> Composer<'a> {
             _ => Ask::Soon,
         };
         (self.payload, ask, self.sent)
+    }
+
+    /// The first evacuation that the peer lacks, unless a long command is on its way in pieces.
+    fn evacuation(&self) -> Option<CommandId> {
+        let is_evacuation = |id: &CommandId| {
+            self.replica
+                .commands()
+                .get(id)
+                .and_then(Entry::standing)
+                .is_some_and(|body| body.action == Action::Evacuate)
+        };
+        let bodies = self.exchange.outbox.queued(Class::Orders).map_while(|key| match key {
+            Key::Command(id, part) => Some((part == Part::Body).then_some(id)),
+            _ => None,
+        });
+        bodies.flatten().find(is_evacuation)
+    }
+
+    /// An evacuation waits for its issuer's earlier commands, so until it is across, they go before everyone else's.
+    fn add_up_to(&mut self, evacuation: CommandId) {
+        let outbox = &self.exchange.outbox;
+        let keys = outbox.waiting(Class::Orders).chain(outbox.in_flight(Class::Orders));
+        let needed = keys.filter(|key| matches!(key, Key::Command(id, _) if id.issuer() == evacuation.issuer()));
+        let is_whole =
+            needed.take(ORDERS_FRAME_BYTES).collect::<Vec<_>>().into_iter().all(|key| self.add_key(Class::Orders, key));
+        // Another issuer's evacuation must not wait for an acknowledgment of this one.
+        if is_whole || self.payload.is_empty() {
+            self.add_waiting(Class::Orders);
+        }
     }
 
     /// What has not gone yet, and with it again what is still unacknowledged.

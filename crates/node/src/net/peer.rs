@@ -63,6 +63,7 @@ pub struct Exchange {
     pub asked_at: Time,
     /// Since when roster news has waited for a frame to ride on.
     pub lazy_since: Option<Time>,
+    pub repeat_at: Option<Time>,
     /// For each class, how many frames in a row have gone without it although it had something due.
     pub passed_over: [u8; Class::ALL.len()],
 }
@@ -93,11 +94,13 @@ impl Exchange {
     /// Going up, a command is only a copy for the ancestors.
     pub fn queue_command(&mut self, upward: bool, id: CommandId, part: Part) {
         let is_pending = |part| self.outbox.is_pending(Key::Command(id, part));
-        if is_pending(part) || (part == Part::Header && is_pending(Part::Body)) {
+        if is_pending(part) || (part == Part::Header && (is_pending(Part::Body) || is_pending(Part::Cancel))) {
             return;
         }
-        if part == Part::Body {
-            self.outbox.forget(Key::Command(id, Part::Header));
+        // Each of these makes those after it needless.
+        let parts = [Part::Cancel, Part::Body, Part::Header];
+        for needless in parts.into_iter().skip_while(|&other| other != part).skip(1) {
+            self.outbox.forget(Key::Command(id, needless));
         }
         self.outbox.mark(if upward { Class::Roster } else { Class::Orders }, Key::Command(id, part));
     }

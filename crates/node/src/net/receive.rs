@@ -6,7 +6,7 @@ use echelon_crdt::{CommandId, Entry, Header, IssuedAt, Time};
 use echelon_incident::NodeId;
 use echelon_link::{Frame, Incoming, Refusal, Transmit};
 
-use super::Exchange;
+use super::{Exchange, Peer};
 use crate::replica::{Interest, Published};
 use crate::sync::{Age, Item, Message, Signed};
 use crate::telemetry::{Malformed, decode_samples};
@@ -162,6 +162,10 @@ impl Node {
         age: Age,
         signed: Signed,
     ) {
+        if signed == Signed::Nothing && !self.trusts_header(origin.peer, id) {
+            self.counters.items_unauthorised += 1;
+            return;
+        }
         let issued = match () {
             // A captured device must not be able to age a command.
             () if self.incident.tree.is_device(origin.peer) => IssuedAt::Before(self.now),
@@ -180,6 +184,20 @@ impl Node {
         } else {
             self.counters.signatures_refused += 1;
         }
+    }
+
+    /// A header alone has no signature, and a false one can hold up real commands. It is taken only from the issuer's
+    /// direction, so that a captured relay troubles no one but those who rely on it.
+    fn trusts_header(&self, from: NodeId, id: CommandId) -> bool {
+        let Some(peer @ Peer { exchange: Some(exchange), .. }) = self.peers.get(&from) else { return false };
+        if id.issuer() == self.me {
+            return self.replica.commands().contains_key(&id);
+        }
+        if !peer.is_attached() {
+            return peer.is_upstream || peer.is_dialled;
+        }
+        let is_above_us = self.incident.tree.contains(id.issuer(), self.me) && self.route.is_direct;
+        !is_above_us && exchange.interest.has_over(&self.incident.tree, id.issuer())
     }
 
     fn receive_message(&mut self, origin: Origin, serial: u32, message: Message) {

@@ -23,6 +23,8 @@ pub struct Route {
     pub is_stale: bool,
     /// Whether to look again at the next tick even so.
     pub is_unsettled: bool,
+    /// Whether the parent leads straight to `ic`, in which case no unit above us can be below us.
+    pub is_direct: bool,
     /// The units on our side of the upstream link, and what they need.
     pub below: IdSet,
     pub interest: Interest,
@@ -191,6 +193,7 @@ impl Node {
             path.clear();
         }
         path.push(me);
+        self.route.is_direct = path.iter().rev().copied().eq(tree.lineage(me));
 
         for (&id, peer) in &mut self.peers {
             let is_attached = peer.is_attached();

@@ -18,6 +18,8 @@ const PROBE_PERIOD: Time = 500 * MILLISECOND;
 const FAINT_AFTER: Time = 6 * SECOND;
 const FAINT_FOR: Time = 20 * SECOND;
 const FAINT_PROBE_PERIOD: Time = 150 * MILLISECOND;
+/// On a link with a longer round trip than this, roster frames go again this often instead of waiting for a timeout.
+const REPEAT_PERIOD: Time = 400 * MILLISECOND;
 /// How long roster news going down waits for a frame to ride on, unless it would fill one.
 const LAZY_FOR: Time = 2 * SECOND;
 const FULL_FRAME_ITEMS: usize = 12;
@@ -47,6 +49,8 @@ impl Exchange {
             if is_lazy { self.lazy_since.unwrap_or(now) + LAZY_FOR } else { now }
         });
         self.lazy_since = roster.map(|_| self.lazy_since.unwrap_or(now));
+        self.repeat_at = self.repeat_at.filter(|_| outbox.has_any(Class::Roster, |_| true));
+        let roster = roster.into_iter().chain(self.repeat_at).min();
         let is_free = self.readings_in_pieces.is_empty();
         let readings = match self.telemetry.ready(2 * FULL_FRAME_ITEMS) {
             _ if outbox.has_waiting(Class::Readings) => Some(now),
@@ -187,7 +191,11 @@ impl Node {
         }
 
         let lead = exchange.choose_lead(now, &agenda);
-        let is_bulk = agenda[Class::Roster as usize] == Some(now);
+        let is_bulk = agenda[Class::Roster as usize] == Some(now) || exchange.repeat_at.is_some();
+        if is_bulk {
+            let is_slow = session.round_trip().is_none_or(|trip| trip > REPEAT_PERIOD);
+            exchange.repeat_at = is_slow.then_some(now + REPEAT_PERIOD);
+        }
         let mut composer =
             Composer::new(&self.replica, &self.recent, &self.saver, exchange, now, session.next_number());
         composer.is_upstream = is_upstream;

@@ -1,6 +1,6 @@
 //! The replica's commands: whom each binds, when it expires, and its part in the digests.
 
-use echelon_crdt::{CommandId, CommandLog, Entry, Header, Join, Receipts, Time, fingerprint};
+use echelon_crdt::{CommandId, CommandLog, Entry, Header, IssuedAt, Join, Receipts, Time, fingerprint};
 use echelon_incident::NodeId;
 
 use super::Replica;
@@ -33,7 +33,19 @@ impl Replica {
         if let Some(at) = joined.expires_at() {
             self.expiries.remove(&(at, id));
         }
-        let mut changed = is_new | joined.join(entry);
+        let mut changed = is_new;
+        let mut entry = entry.clone();
+        // Under one header both ages count, whichever copy is the signed one.
+        if entry.header == joined.header {
+            changed |= joined.issued.join(&entry.issued) | (entry.expired && !joined.expired);
+            joined.expired |= entry.expired;
+            (entry.issued, entry.expired) = (joined.issued, joined.expired);
+        }
+        changed |= joined.join(&entry);
+        // Only a lie can have aged it by this much.
+        if joined.expired && joined.issued.known().is_some() && joined.expires_at() > Some(now + IssuedAt::ERROR_MAX) {
+            (joined.expired, changed) = (false, true);
+        }
         match joined.expires_at().filter(|_| !joined.expired) {
             Some(at) if at <= now => (joined.expired, changed) = (true, true),
             Some(at) => _ = self.expiries.insert((at, id)),

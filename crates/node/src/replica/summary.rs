@@ -1,7 +1,7 @@
 //! A unit's summary with its ages: folded here for this node's own units, and as published for the others.
 
-use echelon_crdt::{SECOND, Time, Totals};
-use echelon_incident::NodeId;
+use echelon_crdt::{IdSet, SECOND, Time, Totals};
+use echelon_incident::{NodeId, Tier};
 use serde::{Deserialize, Serialize};
 
 use super::{PRESENCE_LAG, Replica};
@@ -24,13 +24,16 @@ impl Replica {
     /// `None` unless the unit is this node or below it.
     pub fn summarise(&mut self, unit: NodeId, now: Time) -> Option<Published> {
         let (totals, [absent, present]) = self.rollup.totals(&self.incident.tree, unit)?;
+        let is_all_in_reach = IdSet::from(self.incident.tree.ids_below(unit, Tier::Crew)).minus(&self.reach).is_empty();
         let lately = Some(self.reviewed_at - PRESENCE_LAG);
         // That a device is present says nothing of its events, until they have had time to come.
         let events_known = if Some(self.reach_grew_at) < lately { present.max(lately) } else { present };
         let present = present.max(lately);
         let at = match totals {
             _ if unit == self.me => Some(now),
-            Totals { present: 1.., .. } => events_known,
+            Totals { present: 1.., .. } if is_all_in_reach => events_known,
+            // The unit itself may hear those that we can't.
+            Totals { present: 1.., .. } => events_known.min(absent),
             Totals { devices: 1.., .. } => absent,
             _ => lately.filter(|_| self.reach.contains(unit.0)),
         };

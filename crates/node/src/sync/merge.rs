@@ -237,8 +237,9 @@ impl Node {
         self.revisions.roll_calls += 1;
         self.saver.mark(self.now, Row::Receipts(id));
         self.spread_receipts(id, rung, &new, source);
-        if source.is_some() && new.contains(self.me.0) && !self.own.inbox.entered.contains_key(&id) {
+        if source.is_some() && new.contains(self.me.0) {
             self.doubt_own_disk();
+            self.stand_by_own_answer(id);
         }
         if let Some(entry) =
             self.replica.commands().get(&id).filter(|entry| entry.cancel.is_some() && rung == Receipts::APPLIED)

@@ -22,6 +22,14 @@ impl Node {
             self.counters.telemetry_coarsened += u64::from(folded - logged);
             self.saver.log(self.now, Logged::coarse(id, &before.clone().unwrap_or_default(), &track));
         }
+        // A sender that is behind on an earlier start has had a lost disk, or has heard from one that did.
+        if before.as_ref().is_some_and(|before| before.events() > track.snapshot.events())
+            && let Some(peer) = source.and_then(|id| self.peers.get_mut(&id))
+            && let Some(exchange) =
+                peer.exchange.as_mut().filter(|to| peer.is_upstream || to.interest.members().contains(id.device.0))
+        {
+            exchange.telemetry.mark(self.now, id);
+        }
         if self.replica.join_track(id, &track) {
             self.revisions.readings += 1;
             // A device's own events are saved, with their track, before they get here.

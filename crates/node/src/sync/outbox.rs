@@ -56,6 +56,10 @@ impl Outbox {
             .map_while(move |(&(of, key), &carried)| (of == class).then_some((key, carried)))
     }
 
+    pub fn queued(&self, class: Class) -> impl Iterator<Item = Key> + '_ {
+        self.of_class(class).map(|(key, _)| key)
+    }
+
     pub fn waiting(&self, class: Class) -> impl Iterator<Item = Key> + '_ {
         self.of_class(class).filter_map(|(key, carried)| carried.is_none().then_some(key))
     }

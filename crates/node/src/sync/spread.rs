@@ -49,8 +49,9 @@ impl Node {
         let (me, now) = (self.me, self.now);
         let entry = self.replica.commands()[&id].clone();
         // What came over a spare link is already on its way to our upstream, from above.
-        let is_ours = source.is_none_or(|id| self.peers.get(&id).is_some_and(|peer| peer.is_attached()))
-            || self.route.interest.has_over(self.replica.tree(), id.issuer());
+        let is_issuer_below = self.route.interest.has_over(self.replica.tree(), id.issuer());
+        let is_ours =
+            is_issuer_below || source.is_none_or(|id| self.peers.get(&id).is_some_and(|peer| peer.is_attached()));
         let is_fresh = part == Part::Cancel || entry.issued.time() > now - FRESH_FOR;
         let is_evacuation = entry.body.as_ref().is_some_and(|body| body.action == Action::Evacuate);
         self.each_onward(source, |replica, peer, way, exchange| {
@@ -65,6 +66,7 @@ impl Node {
             };
             let wanted = || exchange.interest.wants_part(replica, id, &entry, part);
             let goes = match way {
+                Way::Up if part == Part::Header => is_issuer_below,
                 Way::Up => is_ours,
                 Way::Down => wanted(),
                 Way::Spare => is_fresh && backs_up() && wanted(),
@@ -82,8 +84,15 @@ impl Node {
 
     pub(super) fn spread_receipts(&mut self, id: CommandId, rung: u8, devices: &IdSet, source: Source) {
         let class_up = self.class_of_receipts_up(id);
-        self.each_onward(source, |replica, _, way, exchange| {
+        let (now, is_own) = (self.now, self.is_device() && source.is_none());
+        let backup = self.replica.parent().and_then(|crew| self.incident.tree.ring_next(crew)).filter(|_| is_own);
+        self.each_onward(source, |replica, peer, way, exchange| {
             let (class, share) = match way {
+                // If its crew has just died, only this can tell a device, after a lost disk, what it had applied.
+                Way::Spare if backup == Some(peer) => {
+                    exchange.spare_until = Some(now + FRESH_FOR);
+                    (class_up, devices.clone())
+                }
                 Way::Up => (class_up, devices.clone()),
                 Way::Down => (Class::Roster, exchange.interest.share_of_receipts(replica.tree(), id, devices)),
                 Way::Spare => return false,
@@ -146,7 +155,9 @@ impl Node {
         let Some(exchange) = &mut peer.exchange else { return };
         self.counters.resync_records += 1;
         match key {
-            Key::Command(_, Part::Header | Part::Release) if is_device => {}
+            Key::Command(_, Part::Release) if is_device => {}
+            Key::Command(id, Part::Header)
+                if peer.is_upstream && !self.route.interest.has_over(self.replica.tree(), id.issuer()) => {}
             Key::Command(id, part) => exchange.queue_command(peer.is_upstream, id, part),
             Key::Receipts(id, rung) => {
                 let (class, interest) = if peer.is_upstream {

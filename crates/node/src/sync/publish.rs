@@ -1,0 +1,53 @@
+//! When summaries are sent.
+
+use echelon_crdt::{SECOND, Time, fingerprint};
+use echelon_incident::{NodeId, Tier};
+
+use super::spread::Way;
+use super::{Class, Key};
+use crate::Node;
+
+/// Summaries go down lazily: they are for a screen, and every device pays for them in air time.
+const PERIOD_TO_UNIT: Time = 4 * SECOND;
+const PERIOD_TO_DEVICE: Time = 12 * SECOND;
+/// Totals that have come to rest don't wait for the period, but for this.
+const PERIOD_ONCE_SETTLED: Time = 2 * SECOND;
+
+impl Node {
+    /// A division's summary goes up at every tick. The others' need not, as their ancestors hold the same rows.
+    pub(crate) fn publish_summaries(&mut self) {
+        let (me, now) = (self.me, self.now);
+        if self.progress.ready
+            && let Some(mut summary) = self.replica.summarise(me, now)
+        {
+            summary.is_settled = self.replica.summaries.get(&me).is_some_and(|last| last.totals == summary.totals);
+            self.replica.summaries.insert(me, summary);
+        }
+        let divisions = self.route.below.intersection(&self.incident.tree.ids_below(NodeId::IC, Tier::Division).into());
+        self.each_onward(None, |replica, _, way, exchange| {
+            let (units, period): (Vec<NodeId>, _) = match way {
+                Way::Up => (divisions.iter().map(NodeId).collect(), 0),
+                Way::Down => {
+                    let period = if exchange.interest.is_device() { PERIOD_TO_DEVICE } else { PERIOD_TO_UNIT };
+                    (exchange.interest.units_above(replica.tree()).collect(), period)
+                }
+                Way::Spare => return false,
+            };
+            let mut any = false;
+            for (unit, summary) in units.into_iter().filter_map(|unit| Some((unit, replica.summaries.get(&unit)?))) {
+                let is_due = exchange.summaries_sent.get(&unit).is_none_or(|&(at, sent)| {
+                    let is_current = summary.at > Some(at - 2 * PERIOD_TO_DEVICE);
+                    let is_news = || fingerprint(&summary.totals) != sent;
+                    (now - at >= period && (is_current || is_news()))
+                        || (now - at >= PERIOD_ONCE_SETTLED && summary.is_settled && is_news())
+                });
+                if is_due {
+                    exchange.summaries_sent.insert(unit, (now, fingerprint(&summary.totals)));
+                    exchange.outbox.mark(Class::Roster, Key::Summary(unit));
+                    any = true;
+                }
+            }
+            any
+        });
+    }
+}
