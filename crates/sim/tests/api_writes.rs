@@ -140,6 +140,23 @@ fn a_receipt_is_not_an_answer_and_a_persons_last_answer_counts() {
 }
 
 #[test]
+fn an_answer_from_a_restored_disk_beats_those_that_it_has_forgotten() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    let order = cluster.at("ic").evacuate("ic");
+    cluster.expect_delivery(DEVICE, &order);
+    let old = cluster.snapshot(DEVICE);
+    for reply in [Answer::Unable, Answer::Accepted] {
+        cluster.call(DEVICE, answer(&order, reply)).unwrap();
+    }
+    cluster.expect("accepted", |cluster| cluster.at("ic").roll_call(&order).accepted == 1);
+    cluster.cut(DEVICE);
+    cluster.restart(DEVICE, old);
+    cluster.call(DEVICE, answer(&order, Answer::Unable)).unwrap();
+    cluster.heal();
+    cluster.expect("unable", |cluster| cluster.at("ic").roll_call(&order).unable == [DEVICE]);
+}
+
+#[test]
 fn a_device_that_moved_before_an_order_came_has_left_and_one_that_moved_after_has_applied() {
     let mut cluster = Cluster::ready("1x2x1x2", 1);
     let cut = cluster.cut(DEVICE);
