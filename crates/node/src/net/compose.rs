@@ -1,5 +1,6 @@
 //! Fills one frame from the replica as it is at this moment.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use echelon_crdt::{Action, CommandId, Entry, IdSet, IssuedAt, Time, TrackId};
@@ -14,8 +15,8 @@ use crate::telemetry::{Recent, encode_samples};
 
 /// An order may have to wait behind one whole frame: 100 ms at 20 kbps.
 const FRAME_BYTES: usize = 256;
-/// Orders hold up only each other, and a backlog of them packs better.
-const ORDERS_FRAME_BYTES: usize = 480;
+/// Room for two orders of 40 characters. Longer frames were slower for a backlog, as each loss costs more.
+const ORDERS_FRAME_BYTES: usize = 320;
 /// The tag, serial, numbering, age and length around a piece's bytes.
 const PIECE_OVERHEAD_BYTES: usize = 18;
 /// The most messages queued before another long item is cut into pieces.
@@ -96,13 +97,7 @@ impl<'a> Composer<'a> {
     pub fn fill(&mut self, lead: Option<Class>) {
         match lead {
             // These frames stay lean, as every byte in them is time.
-            Some(Class::Orders) => {
-                self.capacity = self.capacity_within(ORDERS_FRAME_BYTES);
-                match self.evacuation() {
-                    Some(last) => self.add_up_to(last),
-                    None => self.add_eagerly(Class::Orders, |_| true),
-                }
-            }
+            Some(Class::Orders) => self.add_orders(),
             Some(Class::Urgent)
                 if self.exchange.outbox.has_any(Class::Urgent, |key| matches!(key, Key::Receipts(..))) =>
             {
@@ -137,32 +132,33 @@ impl<'a> Composer<'a> {
         (self.payload, ask, self.sent)
     }
 
-    /// The first evacuation that the peer lacks, unless a long command is on its way in pieces.
-    fn evacuation(&self) -> Option<CommandId> {
-        let is_evacuation = |id: &CommandId| {
-            self.replica
-                .commands()
-                .get(id)
-                .and_then(Entry::standing)
-                .is_some_and(|body| body.action == Action::Evacuate)
-        };
-        let bodies = self.exchange.outbox.queued(Class::Orders).map_while(|key| match key {
-            Key::Command(id, part) => Some((part == Part::Body).then_some(id)),
-            _ => None,
-        });
-        bodies.flatten().find(is_evacuation)
-    }
-
-    /// An evacuation waits for its issuer's earlier commands, so until it is across, they go before everyone else's.
-    fn add_up_to(&mut self, evacuation: CommandId) {
+    /// A command is of no use until its issuer's earlier ones have arrived too, so a backlog crosses one issuer at a
+    /// time: those with an evacuation waiting, or else the highest.
+    fn add_orders(&mut self) {
         let outbox = &self.exchange.outbox;
-        let keys = outbox.waiting(Class::Orders).chain(outbox.in_flight(Class::Orders));
-        let needed = keys.filter(|key| matches!(key, Key::Command(id, _) if id.issuer() == evacuation.issuer()));
-        let is_whole =
-            needed.take(ORDERS_FRAME_BYTES).collect::<Vec<_>>().into_iter().all(|key| self.add_key(Class::Orders, key));
-        // Another issuer's evacuation must not wait for an acknowledgment of this one.
-        if is_whole || self.payload.is_empty() {
-            self.add_waiting(Class::Orders);
+        let command = |key| if let Key::Command(id, part) = key { Some((id, part)) } else { None };
+        let is_evacuation = |&(id, part): &(CommandId, Part)| {
+            let body = self.replica.commands().get(&id).and_then(Entry::standing);
+            part == Part::Body && body.is_some_and(|body| body.action == Action::Evacuate)
+        };
+        let commands = || outbox.queued(Class::Orders).filter_map(command);
+        let mut issuers: BTreeSet<NodeId> = commands().filter(is_evacuation).map(|(id, _)| id.issuer()).collect();
+        if issuers.is_empty() {
+            issuers.extend(commands().next().map(|(id, _)| id.issuer()));
+        }
+        let is_next = |key: &Key| command(*key).is_none_or(|(id, _)| issuers.contains(&id.issuer()));
+        let waiting: Vec<Key> = outbox.waiting(Class::Orders).filter(is_next).take(ORDERS_FRAME_BYTES).collect();
+        let in_flight: Vec<Key> = outbox.in_flight(Class::Orders).into_iter().filter(is_next).collect();
+
+        // Padding a backlog with repeats would keep the radio busy when the next of it comes.
+        let repeats = if waiting.is_empty() || in_flight.len() == 1 { in_flight } else { Vec::new() };
+        self.capacity = self.capacity_within(ORDERS_FRAME_BYTES);
+        let messages = self.exchange.outbox.message_count();
+        for key in waiting.into_iter().chain(repeats) {
+            // Once a long command has been cut, its pieces go before another is.
+            if !self.add_key(Class::Orders, key) || self.exchange.outbox.message_count() > messages {
+                break;
+            }
         }
     }
 
