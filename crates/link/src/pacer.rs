@@ -13,10 +13,10 @@ const QUEUE_DELAY: Time = 400 * MILLISECOND;
 /// Jitter delays some trips, and a pause a burst of them. A queue delays all, for a while.
 const SUSPECT_TRIPS: u32 = 3;
 const SUSPECT_FOR: Time = 500 * MILLISECOND;
-const DRAIN_MAX: Time = 6 * SECOND;
+const DRAIN_MAX: Time = 12 * SECOND;
 const SLOWDOWN_MAX: f64 = 16.0;
 /// Without a queue, the slowdown halves in this time.
-const RECOVERY_HALF_LIFE: Time = 5 * SECOND;
+const RECOVERY_HALF_LIFE: Time = 20 * SECOND;
 
 #[derive(Clone, Copy)]
 enum Queue {
@@ -64,7 +64,9 @@ impl Pacer {
     pub fn sent(&mut self, now: Time, payload_bytes: usize) {
         // Timers fire a little late. Making up for that keeps a saturated link full.
         let start = if now <= self.free_at.saturating_add(3 * MILLISECOND) { self.free_at } else { now };
-        self.free_at = start + (self.air_time(payload_bytes) as f64 * self.slowdown / self.share) as Time;
+        // The trip that tells whether there was a queue must not meet a new one.
+        let slowdown = if matches!(self.queue, Queue::Draining { .. }) { SLOWDOWN_MAX } else { self.slowdown };
+        self.free_at = start + (self.air_time(payload_bytes) as f64 * slowdown / self.share) as Time;
     }
 
     /// Takes the round trip of a frame sent at `sent_at`, without its air time or the peer's holding.
@@ -78,12 +80,14 @@ impl Pacer {
                 if excess < delay * 2 / 3 {
                     let factor = (1.0 + delay as f64 / SECOND as f64).min(4.0);
                     self.slowdown = (self.slowdown * factor).min(SLOWDOWN_MAX);
+                } else {
+                    self.quickest = trip;
                 }
-                self.quickest = trip;
                 Queue::Empty(now)
             }
             Queue::Empty(since) if !is_long => {
-                self.slowdown = (self.slowdown / ((now - since) as f64 / RECOVERY_HALF_LIFE as f64).exp2()).max(1.0);
+                self.slowdown =
+                    (self.slowdown / ((now - since).max(0) as f64 / RECOVERY_HALF_LIFE as f64).exp2()).max(1.0);
                 Queue::Empty(now)
             }
             Queue::Empty(_) => Queue::Suspected { since: now, trips: 1, least: excess },
@@ -92,7 +96,7 @@ impl Pacer {
                 Queue::Suspected { since, trips: trips + 1, least: least.min(excess) }
             }
             Queue::Suspected { least, .. } => {
-                self.free_at = self.free_at.max(now + excess.min(DRAIN_MAX));
+                self.free_at = self.free_at.max(now + trip.min(DRAIN_MAX));
                 Queue::Draining { until: self.free_at, delay: least.min(excess) }
             }
         };
