@@ -36,18 +36,20 @@ pub struct Progress {
     met_anyone: bool,
     /// On a device: it has learned its own receipts and cancellations from a neighbour, and may apply commands.
     pub may_apply: bool,
+    /// Whether it has done so before in this start, in another place.
+    has_applied: bool,
 }
 
 impl Progress {
     pub fn new(me: NodeId, is_filled: bool) -> Self {
         let standing = Standing { informed: [me == NodeId::IC; 2], is_anchored: me == NodeId::IC || is_filled };
-        Self { standing, gathered: false, ready: false, met_anyone: false, may_apply: false }
+        Self { standing, gathered: false, ready: false, met_anyone: false, may_apply: false, has_applied: false }
     }
 }
 
 impl Node {
     /// A comparison of one section with an upstream has ended.
-    pub(crate) fn section_synced(&mut self, section: Section, upstream: Standing) {
+    pub(crate) fn section_synced(&mut self, section: Section, id: NodeId, upstream: Standing) {
         let mut standing = self.progress.standing;
         if let Some(informed) = standing.informed.get_mut(section as usize) {
             *informed = true;
@@ -56,11 +58,15 @@ impl Node {
         standing.is_anchored |= section == Section::Orders && upstream.is_anchored;
         self.set_standing(standing);
         if section == Section::Orders && self.is_device() && !self.progress.may_apply {
-            // An empty disk may be a first start, but those who would know better are out of reach.
-            if !standing.is_anchored {
+            // An empty disk may be a first start. Only its home crew is sure to have heard of an earlier one.
+            let is_at_home =
+                Some(id) == self.incident.tree.parent(self.me) && self.replica.card(self.me).crew.version == 0;
+            let is_vouched_for =
+                self.saver.meta.filled || self.progress.has_applied || (is_at_home && upstream.is_anchored);
+            if !is_vouched_for {
                 self.doubt_own_disk();
             }
-            self.progress.may_apply = true;
+            (self.progress.may_apply, self.progress.has_applied) = (true, true);
             self.settle_own_card();
             self.own.inbox_may_grow = true;
         }

@@ -97,7 +97,8 @@ impl Node {
         if origin.is_some_and(|origin| !self.incident.tree.is_device(origin)) {
             return Err(bad_request("origin must name a device, like d1-s2-c3-u4"));
         }
-        let is_wanted = |id: TrackId| origin.is_none_or(|origin| origin == id.device);
+        let is_wanted =
+            |id: TrackId| self.incident.tree.is_device(id.device) && origin.is_none_or(|origin| origin == id.device);
         let [mut critical, mut chunk] =
             self.parse_cursor(query.after.as_deref(), |counts| [counts.criticals, counts.chunks])?;
         let ledger = self.saver.meta.ledger;

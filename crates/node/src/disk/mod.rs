@@ -4,6 +4,7 @@ mod batch;
 mod recover;
 mod saver;
 mod schema;
+mod sound;
 
 pub use batch::Effect;
 pub use recover::recover;

@@ -8,8 +8,8 @@ use echelon_crdt::{
 };
 use echelon_incident::{Credentials, Incident, NodeId};
 
-use super::Saver;
 use super::schema::{FORMAT_VERSION, InboxLine, Ledger, Logged, Meta, Table, get};
+use super::{Saver, sound};
 use crate::api::Own;
 use crate::replica::{Published, Replica};
 use crate::telemetry::Recent;
@@ -43,12 +43,16 @@ pub fn recover(
     let mut replica = read_replica(&*disk, incident, me, meta.clock)?;
 
     let mut own = Own::new(meta.doubt_before.max(disk.is_copy().then_some(meta.clock)));
-    Table::Inbox.each(&*disk, |line: InboxLine| {
-        own.enter(&line);
-        if line.entry_type != EntryType::Cancelled {
-            replica.receipts.entry(line.id).or_default().add(Receipts::APPLIED, &IdSet::of(me.0));
-        }
-    })?;
+    Table::Inbox.each(
+        &*disk,
+        |line| sound::inbox_line(&incident.tree, line),
+        |line: InboxLine| {
+            own.enter(&line);
+            if line.entry_type != EntryType::Cancelled {
+                replica.receipts.entry(line.id).or_default().add(Receipts::APPLIED, &IdSet::of(me.0));
+            }
+        },
+    )?;
     if incident.tree.is_device(me) {
         own.reassert(&replica.card(me), meta.unsettled);
     }
@@ -73,7 +77,9 @@ pub fn recover(
         let from = Table::History.nth(meta.ledger.counts.chunks.saturating_sub(RESENT_CHUNKS));
         let mut newest = Vec::new();
         Table::History.scan(&*disk, &from, |(_, entries): (Incarnation, Vec<Logged>), _| {
-            newest.extend(entries.into_iter().filter(|entry| entry.folded.is_none()));
+            newest.extend(
+                entries.into_iter().filter(|entry| entry.folded.is_none() && sound::logged(&incident.tree, entry)),
+            );
             true
         })?;
         for Logged { track, last, sample, .. } in newest {
@@ -98,7 +104,9 @@ fn read_meta(disk: &dyn Disk, credentials: &Credentials) -> Result<Meta, StartEr
         }),
         Some(FORMAT_VERSION) => {
             let meta: Option<Meta> = get(disk, &Table::Meta.key(&[]))?;
-            let meta = meta.ok_or_else(|| StartError::Damaged("its meta record is missing".to_owned()))?;
+            let meta = meta
+                .filter(sound::meta)
+                .ok_or_else(|| StartError::Damaged("its meta record is missing or unsound".to_owned()))?;
             let foreign = "this data belongs to another node or incident; move the data folder away to start afresh";
             if meta.certificate == certificate { Ok(meta) } else { Err(StartError::Refused(foreign.to_owned())) }
         }
@@ -109,39 +117,66 @@ fn read_meta(disk: &dyn Disk, credentials: &Credentials) -> Result<Meta, StartEr
 }
 
 fn read_replica(disk: &dyn Disk, incident: &Arc<Incident>, me: NodeId, clock: Time) -> Result<Replica, StartError> {
-    let catalogue = &incident.settings.catalogue;
+    let (tree, catalogue) = (&incident.tree, &incident.settings.catalogue);
     let mut replica = Replica::new(incident.clone(), me, clock);
     let mut fits = true;
-    Table::Cards.each(disk, |(device, card): (NodeId, Card)| {
-        fits &= card.capabilities.value.fits(catalogue.capabilities.len());
-        if fits {
-            replica.join_card(device, &card);
-        }
-    })?;
-    Table::Tracks.each(disk, |(id, mut track): (TrackId, Track)| {
-        fits &= track.snapshot.readings.fits(catalogue.readings.len());
-        track.snapshot.forget_times();
-        if fits {
-            replica.join_track(id, &track);
-        }
-    })?;
+    Table::Cards.each(
+        disk,
+        |(device, card): &(NodeId, Card)| tree.is_device(*device) && tree.is_crew(card.crew.value),
+        |(device, card): (NodeId, Card)| {
+            fits &= card.capabilities.value.fits(catalogue.capabilities.len());
+            if fits {
+                replica.join_card(device, &card);
+            }
+        },
+    )?;
+    Table::Tracks.each(
+        disk,
+        |(id, _): &(TrackId, Track)| tree.is_device(id.device),
+        |(id, mut track): (TrackId, Track)| {
+            fits &= track.snapshot.readings.fits(catalogue.readings.len());
+            track.snapshot.forget_times();
+            if fits {
+                replica.join_track(id, &track);
+            }
+        },
+    )?;
     if !fits {
         let message =
             "this data has readings or capabilities that the catalogue lacks; add to a catalogue only at its end";
         return Err(StartError::Refused(message.to_owned()));
     }
-    Table::Heard.each(disk, |(crew, heard): (NodeId, Register<IdSet>)| replica.replace_heard(crew, Some(heard)))?;
-    Table::Commands.each(disk, |(id, entry): (CommandId, Entry)| {
-        replica.join_entry(id, &Entry { issued: IssuedAt::Before(entry.issued.time()), ..entry }, clock);
-    })?;
-    Table::Receipts.each(disk, |(id, receipts, leavers): (CommandId, Option<Receipts>, Option<IdSet>)| {
-        replica.receipts.extend(receipts.map(|receipts| (id, receipts)));
-        replica.leavers.extend(leavers.map(|leavers| (id, leavers)));
-    })?;
-    Table::Summaries.each(disk, |(unit, mut totals): (NodeId, Totals)| {
-        totals.capabilities.resize(catalogue.capabilities.len(), 0);
-        totals.readings.resize(catalogue.readings.len(), Default::default());
-        replica.summaries.insert(unit, Published { at: None, oldest: None, totals, is_settled: false });
-    })?;
+    Table::Heard.each(
+        disk,
+        |(crew, heard): &(NodeId, Register<IdSet>)| tree.is_crew(*crew) && sound::devices(tree, &heard.value),
+        |(crew, heard): (NodeId, Register<IdSet>)| replica.replace_heard(crew, Some(heard)),
+    )?;
+    Table::Commands.each(
+        disk,
+        |(id, entry)| sound::command(tree, *id, entry),
+        |(id, entry): (CommandId, Entry)| {
+            replica.join_entry(id, &Entry { issued: IssuedAt::Before(entry.issued.time()), ..entry }, clock);
+        },
+    )?;
+    Table::Receipts.each(
+        disk,
+        |(id, receipts, leavers): &(CommandId, Option<Receipts>, Option<IdSet>)| {
+            let rungs = receipts.iter().flat_map(Receipts::rungs).map(|(_, devices)| devices);
+            tree.is_unit(id.issuer()) && rungs.chain(leavers).all(|devices| sound::devices(tree, devices))
+        },
+        |(id, receipts, leavers): (CommandId, Option<Receipts>, Option<IdSet>)| {
+            replica.receipts.extend(receipts.map(|receipts| (id, receipts)));
+            replica.leavers.extend(leavers.map(|leavers| (id, leavers)));
+        },
+    )?;
+    Table::Summaries.each(
+        disk,
+        |(unit, _)| tree.is_unit(*unit),
+        |(unit, mut totals): (NodeId, Totals)| {
+            totals.capabilities.resize(catalogue.capabilities.len(), 0);
+            totals.readings.resize(catalogue.readings.len(), Default::default());
+            replica.summaries.insert(unit, Published { at: None, oldest: None, totals, is_settled: false });
+        },
+    )?;
     Ok(replica)
 }

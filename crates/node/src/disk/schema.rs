@@ -65,11 +65,26 @@ impl Table {
         outcome
     }
 
-    pub fn each<T: DeserializeOwned>(self, disk: &dyn Disk, mut visit: impl FnMut(T)) -> Result<(), DiskError> {
+    /// Fails at the first value that is not sound.
+    pub fn each<T: DeserializeOwned>(
+        self,
+        disk: &dyn Disk,
+        is_sound: impl Fn(&T) -> bool,
+        mut visit: impl FnMut(T),
+    ) -> Result<(), DiskError> {
+        let mut all_sound = true;
         self.scan(disk, &self.key(&[]), |value, _| {
-            visit(value);
-            true
-        })
+            all_sound = is_sound(&value);
+            if all_sound {
+                visit(value);
+            }
+            all_sound
+        })?;
+        if all_sound {
+            Ok(())
+        } else {
+            Err(DiskError(format!("a record of the table {self:?} doesn't fit this incident")))
+        }
     }
 }
 

@@ -87,17 +87,23 @@ impl Node {
         }
     }
 
-    /// Sends part of a command down towards where a device now is.
+    /// Sends part of a command towards where a device now is. No comparison may have covered it while it was elsewhere,
+    /// so a command to the device goes up too.
     fn send_after(&mut self, device: NodeId, id: CommandId, part: Part) {
+        let is_ours = !self.is_device() && self.route.interest.members().contains(device.0);
         self.each_onward(None, |replica, _, way, exchange| {
             let Some(entry) = replica.commands().get(&id) else { return false };
             let interest = &exchange.interest;
             let is_there = interest.members().contains(device.0)
                 || (replica.tree().parent(replica.crew_of(device)))
                     .is_some_and(|strike| entry.header.target == device && interest.touches(replica.tree(), strike));
-            let goes = way == Way::Down && is_there && interest.wants_part(replica, id, entry, part);
+            let goes = match way {
+                Way::Down => is_there && interest.wants_part(replica, id, entry, part),
+                Way::Up => part == Part::Body && is_ours,
+                Way::Spare => false,
+            };
             if goes {
-                exchange.queue_command(false, id, part);
+                exchange.queue_command(way == Way::Up, id, part);
             }
             goes
         });

@@ -166,7 +166,7 @@ impl Node {
         } else {
             exchange.resync.round = Some(round);
         }
-        ended.into_iter().for_each(|section| self.section_synced(section, standing));
+        ended.into_iter().for_each(|section| self.section_synced(section, id, standing));
     }
 
     pub(crate) fn receive_verdict(&mut self, id: NodeId, verdict: Verdict) {

@@ -174,7 +174,8 @@ impl Sender {
         let id = TrackId { device, incarnation: cursor.incarnation };
         if delivered {
             let Flight { state, whole, worst_since } = *flight;
-            let passed = state.snapshot.telemetry;
+            // With no more news to go, the peer has the rest of the state from elsewhere.
+            let passed = if self.news.contains_key(&id) { state.snapshot.telemetry } else { u32::MAX };
             (cursor.parity, cursor.base, cursor.worst) = (!cursor.parity, Some(state), worst_since);
             self.ahead.get_mut(&id).into_iter().for_each(|owed| owed.remove_run(whole.clone()));
             self.pass(id, passed);
