@@ -100,11 +100,15 @@ impl Unit {
         let totals = &mut self.totals;
         totals.devices += 1;
         totals.present += u32::from(member.present);
-        totals.events += member.events;
         totals.roster_digest = totals.roster_digest.wrapping_add(digest);
         for (place, amount) in member.capabilities.iter() {
             totals.capabilities[usize::from(place)] += i64::from(amount);
         }
+        self.add_readings(member);
+    }
+
+    fn add_readings(&mut self, member: &Member) {
+        self.totals.events += member.events;
         self.add_extremes(member);
     }
 
@@ -120,11 +124,16 @@ impl Unit {
         let totals = &mut self.totals;
         totals.devices -= 1;
         totals.present -= u32::from(member.present);
-        totals.events -= member.events;
         totals.roster_digest = totals.roster_digest.wrapping_sub(digest);
         for (place, amount) in member.capabilities.iter() {
             totals.capabilities[usize::from(place)] -= i64::from(amount);
         }
+        self.remove_readings(member);
+    }
+
+    fn remove_readings(&mut self, member: &Member) {
+        let totals = &mut self.totals;
+        totals.events -= member.events;
         for (place, value) in member.readings.iter() {
             let stat = &mut totals.readings[usize::from(place)];
             stat.count -= 1;
@@ -144,6 +153,17 @@ pub struct Rollup {
     members: FxHashMap<NodeId, (Member, u64)>,
 }
 
+fn index_in(tiers: &[Range<u32>], unit: NodeId) -> Option<usize> {
+    let mut skipped = 0;
+    for ids in tiers {
+        if ids.contains(&unit.0) {
+            return Some(skipped + (unit.0 - ids.start) as usize);
+        }
+        skipped += ids.len();
+    }
+    None
+}
+
 impl Rollup {
     pub fn new(incident: &Incident, root: NodeId) -> Self {
         let catalogue = &incident.settings.catalogue;
@@ -160,14 +180,7 @@ impl Rollup {
     }
 
     fn index(&self, unit: NodeId) -> Option<usize> {
-        let mut skipped = 0;
-        for ids in &self.tiers {
-            if ids.contains(&unit.0) {
-                return Some(skipped + (unit.0 - ids.start) as usize);
-            }
-            skipped += ids.len();
-        }
-        None
+        index_in(&self.tiers, unit)
     }
 
     pub fn holds(&self, unit: NodeId) -> bool {
@@ -189,6 +202,18 @@ impl Rollup {
 
     /// Replaces a device's part. A device whose crew is outside the root has none.
     pub fn set(&mut self, tree: &Tree, device: NodeId, member: Member) {
+        // Nearly every update is a reading, which leaves the roster as it is.
+        if let Some((old, _)) = self.members.get_mut(&device)
+            && (old.crew, old.present, &old.capabilities) == (member.crew, member.present, &member.capabilities)
+        {
+            for above in tree.lineage(member.crew) {
+                let Some(index) = index_in(&self.tiers, above) else { break };
+                self.units[index].remove_readings(old);
+                self.units[index].add_readings(&member);
+            }
+            *old = member;
+            return;
+        }
         let old = self.members.remove(&device);
         if let Some((old, digest)) = &old {
             self.update(tree, old.crew, |unit| unit.remove(old, *digest));
