@@ -1,12 +1,13 @@
 //! `echelon init`
 
 use std::path::PathBuf;
+use std::str::FromStr;
 
 use anyhow::Result;
-use echelon_daemon::folder::{BASE_PORT_DEFAULT, IncidentDir};
-use echelon_incident::{Duplex, NodeId, Radio, ReadingKind, Settings, Shape};
+use echelon_daemon::folder::{BASE_PORT_DEFAULT, DIR_DEFAULT, IncidentDir};
+use echelon_incident::{Catalogue, Duplex, NodeId, Radio, ReadingKind, Settings, Shape, Worst};
 
-use crate::{DIR_DEFAULT, output, parse};
+use crate::{output, parse};
 
 #[derive(clap::Args)]
 pub struct InitArgs {
@@ -28,9 +29,10 @@ pub struct InitArgs {
     /// Leave out the ring and standby links between units
     #[arg(long)]
     no_neighbours: bool,
-    /// Add a reading to the catalogue, or change its resolution from 0.1
-    #[arg(long = "reading", value_name = "NAME[=RESOLUTION]", value_parser = reading_kind)]
-    readings: Vec<ReadingKind>,
+    /// Add a reading to the catalogue, or change one. RESOLUTION is 0.1 for a new one. WORST is the extreme that
+    /// survives when events are coarsened: highest, lowest or neither
+    #[arg(long = "reading", value_name = "NAME[=RESOLUTION][:WORST]")]
+    readings: Vec<ReadingArg>,
     /// Add a capability to the catalogue
     #[arg(long = "capability", value_name = "NAME")]
     capabilities: Vec<String>,
@@ -39,11 +41,40 @@ pub struct InitArgs {
     base_port: u16,
 }
 
-fn reading_kind(text: &str) -> Result<ReadingKind, String> {
-    if !text.contains('=') {
-        return Ok(ReadingKind::new(text));
+/// What is left out stays as the catalogue has it.
+#[derive(Clone)]
+struct ReadingArg {
+    name: String,
+    resolution: Option<f64>,
+    worst: Option<Worst>,
+}
+
+impl FromStr for ReadingArg {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let split = |text, mark| str::split_once(text, mark).map_or((text, None), |(head, tail)| (head, Some(tail)));
+        let (rest, worst) = split(text, ':');
+        let (name, resolution) = split(rest, '=');
+        let worst = worst.map(|word| serde_json::from_value(word.into()).map_err(|error| error.to_string()));
+        Ok(Self {
+            name: name.to_owned(),
+            resolution: resolution.map(parse::finite).transpose()?,
+            worst: worst.transpose()?,
+        })
     }
-    parse::reading(text).map(|(name, resolution)| ReadingKind { resolution, ..ReadingKind::new(&name) })
+}
+
+impl ReadingArg {
+    fn apply(&self, Catalogue { readings, .. }: &mut Catalogue) {
+        let index = readings.iter().position(|known| known.name == self.name).unwrap_or_else(|| {
+            readings.push(ReadingKind::new(&self.name));
+            readings.len() - 1
+        });
+        let kind = &mut readings[index];
+        kind.resolution = self.resolution.unwrap_or(kind.resolution);
+        kind.worst = self.worst.unwrap_or(kind.worst);
+    }
 }
 
 pub fn run(args: InitArgs) -> Result<()> {
@@ -52,8 +83,7 @@ pub fn run(args: InitArgs) -> Result<()> {
     let catalogue = &mut settings.catalogue;
     catalogue.capabilities.retain(|known| !args.capabilities.contains(known));
     catalogue.capabilities.extend(args.capabilities);
-    catalogue.readings.retain(|known| args.readings.iter().all(|kind| kind.name != known.name));
-    catalogue.readings.extend(args.readings);
+    args.readings.iter().for_each(|reading| reading.apply(catalogue));
 
     let dir = IncidentDir::init(&args.dir, args.shape, settings, args.base_port)?;
     let (nodes, units) = (dir.incident().tree.node_count(), dir.incident().tree.unit_count());

@@ -16,9 +16,6 @@ use clap::{Parser, Subcommand};
 use crate::session::SessionArgs;
 use crate::verbs::{device, events, orders, picture};
 
-/// Where `init` and `up` put an incident, and where the other commands look for it.
-const DIR_DEFAULT: &str = "incident";
-
 macro_rules! examples {
     ($($line:literal),*) => { concat!("Examples:", $("\n  echelon ", $line),*) };
 }
@@ -42,7 +39,7 @@ enum Command {
     /// Make an incident: its keys, and a folder to copy to each node
     #[command(after_help = examples!(
         "init incident --shape 2x2x5x10",
-        "init ridge --shape 1x4x5x10 --kbps 9.6 --duplex half --reading smoke_ppm=1 --capability dozer"
+        "init ridge --shape 1x4x5x10 --kbps 9.6 --duplex half --reading smoke_ppm=1:highest --capability dozer"
     ))]
     Init(init::InitArgs),
     /// Run one node
@@ -70,7 +67,7 @@ enum Command {
     ))]
     Emit(events::EmitArgs),
     /// List the events that a node holds, oldest first
-    #[command(after_help = examples!("events --class critical --follow", "events --node d1 --origin d1-s1-c1-u1"))]
+    #[command(after_help = examples!("events --class critical --follow", "events --follow --after now", "events --node d1 --origin d1-s1-c1-u1"))]
     Events(events::EventsArgs),
     /// Issue an order from a unit
     #[command(after_help = examples!(

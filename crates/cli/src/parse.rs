@@ -21,7 +21,7 @@ pub fn named<T: FromStr<Err: Display>>(text: &str) -> Result<(String, T), String
 }
 
 /// JSON has no way to write the numbers that this refuses.
-fn finite(text: &str) -> Result<f64, String> {
+pub fn finite(text: &str) -> Result<f64, String> {
     text.trim()
         .parse()
         .ok()

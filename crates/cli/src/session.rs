@@ -6,12 +6,12 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use echelon_api::{ErrorCode, Reply, Request};
-use echelon_daemon::folder::{IncidentDir, NodeFolder};
+use echelon_daemon::folder::{DIR_DEFAULT, IncidentDir, NodeFolder};
 use echelon_daemon::{CallError, Client};
 use serde::Serialize;
 use tokio::runtime::Runtime;
 
-use crate::{DIR_DEFAULT, output};
+use crate::output;
 
 /// The longest that a verb has the node hold a read, in seconds.
 pub const HOLD_S: f64 = 10.0;

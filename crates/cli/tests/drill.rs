@@ -43,7 +43,7 @@ fn assert_left(home: &Incident, scratch_folders: usize) {
 }
 
 fn start_and_wait_for_the_pause(home: &Incident) -> Background {
-    let mut drill = Background::start(home, DRILL);
+    let mut drill = Background::start(home, &format!("{DRILL} --history history.jsonl"));
     drill.until("a node is paused", |_| processes(home).contains(&'T'));
     assert_eq!(processes(home).len(), 7);
     drill
@@ -67,12 +67,14 @@ fn every_promise_holds_through_a_cut_a_kill_a_pause_a_move_and_a_burst() {
 }
 
 #[test]
-fn ctrl_c_leaves_no_process_and_no_folder() {
+fn ctrl_c_leaves_the_history_but_no_process_and_no_folder() {
     let home = with_scenario(LONG_PAUSE);
     let mut drill = start_and_wait_for_the_pause(&home);
     assert_eq!(drill.stop(Signal::INT).code(), Some(1));
     assert!(drill.output().contains("interrupted"), "{}", drill.output());
     assert_left(&home, 0);
+    let history = fs::read_to_string(home.path("history.jsonl")).unwrap();
+    assert!(history.contains(r#""paused":{"#) && history.ends_with("}\n"), "{history}");
 }
 
 #[test]

@@ -6,19 +6,21 @@ use std::fs;
 use std::net::UdpSocket;
 
 use common::Incident;
-use echelon_incident::Duplex;
+use echelon_incident::{Duplex, Worst};
 
 #[test]
 fn init_writes_the_radios_and_catalogue_into_every_folder() {
     let incident = Incident::empty();
     incident.ok("init --shape 1x1x1x2 --kbps 9.6 --mtu 300 --duplex half --no-neighbours --base-port 20000 \
-         --reading smoke_ppm=1 --reading wind_deg=5 --capability dozer --capability medic");
+         --reading smoke_ppm=1:highest --reading wind_kph=5 --reading water_l:lowest --reading mood --capability dozer --capability medic");
     let folder = incident.folder("d1-s1-c1-u2");
     let settings = folder.identity().unwrap().0.settings;
     let (radio, catalogue) = (settings.radio, settings.catalogue);
     assert_eq!((radio.kbps, radio.mtu, radio.duplex, settings.neighbours), (9.6, 300, Duplex::Half, false));
-    let resolution = |name| catalogue.readings[usize::from(catalogue.reading(name).unwrap())].resolution;
-    assert_eq!(["smoke_ppm", "wind_deg", "wind_kph"].map(resolution), [1.0, 5.0, 0.1]);
+    let kinds = ["smoke_ppm", "wind_kph", "water_l", "mood"]
+        .map(|name| &catalogue.readings[usize::from(catalogue.reading(name).unwrap())]);
+    assert_eq!(kinds.map(|kind| kind.resolution), [1.0, 5.0, 0.1, 0.1]);
+    assert_eq!(kinds.map(|kind| kind.worst), [Worst::Highest, Worst::Highest, Worst::Lowest, Worst::Neither]);
     assert!(catalogue.capability("dozer").and(catalogue.capability("medic")).is_some());
     assert_eq!(folder.endpoints().unwrap().api.to_string(), "127.0.0.1:20005");
 }
@@ -30,6 +32,7 @@ fn a_refused_init_names_the_cause_and_leaves_nothing() {
     incident.refused("init --shape 1x1x1x1 --kbps 0", "kbps is 0");
     incident.refused("init --shape 1x1x1x1 --mtu 100", "at least 256");
     incident.refused("init --shape 1x1x1x1 --capability a-b", "letters, digits");
+    incident.refused("init --shape 1x1x1x1 --reading smoke:most", "`highest`");
     incident.refused("init --shape 1x1x1x1 --base-port 65534", "4 units need a port");
     assert!(!incident.path("incident").exists());
     incident.refused("status", "echelon up");

@@ -6,12 +6,13 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, bail};
 use echelon_daemon::folder::{AddressBook, Endpoints, IncidentDir, fresh_authority};
 use echelon_incident::{NodeId, Tree};
-use echelon_scenario::{Conductor, Deed, Draw, Fault, Micros, Nodes, Phase, Recording, RunArgs, Scenario, Usage};
+use echelon_scenario::{
+    Conductor, Deed, Draw, Fault, Micros, Nodes, Phase, ProgressView, Recording, RunArgs, Scenario, Usage,
+};
 use tempfile::TempDir;
 
 use crate::fleet::{FakeClock, LIBFAKETIME_DEFAULT};
 use crate::meter::Spent;
-use crate::progress::ProgressView;
 use crate::rig::{Rig, RigArgs, Site, Turn};
 
 #[derive(Debug, Clone, clap::Args)]
@@ -53,9 +54,13 @@ pub fn run(args: &DrillArgs) -> Result<ExitCode> {
         Ok(())
     })?;
 
-    play(&mut rig, &mut conductor, &tree)?;
+    let played = play(&mut rig, &mut conductor, &tree);
     let stats = rig.emulator().take_stats();
     drop(rig);
+    if let Err(error) = played {
+        conductor.abandon()?;
+        return Err(error);
+    }
     let report = conductor.finish()?;
     println!("{stats}\n");
     args.run.publish(&report)?;
@@ -113,7 +118,7 @@ impl Tally {
 
 /// Rates are taken over the load. Memory is watched to the end, as it may peak in the resync after the heal.
 fn play(rig: &mut Rig, conductor: &mut Conductor, tree: &Tree) -> Result<()> {
-    let mut view = ProgressView::new();
+    let mut view = ProgressView::default();
     let mut play_until = |rig: &mut Rig, goal| loop {
         let turn = rig.turn(conductor)?;
         view.show(conductor.progress());

@@ -9,7 +9,6 @@ pub mod drill;
 mod emulator;
 mod fleet;
 mod meter;
-mod progress;
 mod rig;
 pub mod up;
 

@@ -4,16 +4,13 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
-use echelon_daemon::folder::{AddressBook, BASE_PORT_DEFAULT, IncidentDir};
+use echelon_daemon::folder::{AddressBook, BASE_PORT_DEFAULT, DIR_DEFAULT, IncidentDir};
 use echelon_incident::{NodeId, Radio, Settings, Shape, Tier, Tree};
 use echelon_radio::LinkConditions;
-use echelon_scenario::{Conductor, Endless, Load, Stage};
+use echelon_scenario::{Conductor, Endless, Load, ProgressView, Stage};
 
-use crate::progress::ProgressView;
 use crate::rig::{RigArgs, Site, Turn};
 
-/// Where an incident is made and looked for, unless the user says otherwise.
-pub const DIR_DEFAULT: &str = "incident";
 const SHAPE_DEFAULT: &str = "2x2x5x10";
 const EMULATED_ADDRESSES: &str = "emulated-addresses.txt";
 
@@ -85,7 +82,7 @@ fn serve(args: &UpArgs, site: Site, dir: &IncidentDir, seed: u64) -> Result<()> 
         Ok(())
     })?;
 
-    let mut view = ProgressView::new();
+    let mut view = ProgressView::default();
     while conductor.progress().stage == Stage::StartUp {
         view.show(conductor.progress());
         if rig.turn(&mut conductor)? == Turn::Interrupted {

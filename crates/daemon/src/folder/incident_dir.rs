@@ -9,6 +9,8 @@ use echelon_incident::{Authority, Incident, NodeId, Settings, Shape, Tree};
 use super::files::{self, At, FolderError};
 use super::{AddressBook, Endpoints, NodeFolder};
 
+/// Where an incident is made and looked for, unless the user says otherwise.
+pub const DIR_DEFAULT: &str = "incident";
 pub const BASE_PORT_DEFAULT: u16 = 17_000;
 
 /// How many folders share one copy of a file. ext4 allows 65,000 links.

@@ -16,7 +16,7 @@ mod node_folder;
 pub use addresses::AddressBook;
 pub use files::FolderError;
 pub(crate) use files::{At, random_bytes};
-pub use incident_dir::{BASE_PORT_DEFAULT, IncidentDir, fresh_authority};
+pub use incident_dir::{BASE_PORT_DEFAULT, DIR_DEFAULT, IncidentDir, fresh_authority};
 pub use node_folder::{Bound, Endpoints, NodeFolder};
 
 #[cfg(test)]
