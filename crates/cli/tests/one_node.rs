@@ -143,3 +143,23 @@ fn the_stream_and_follow_carry_new_events_and_text_cannot_drive_the_terminal() {
     assert!(followed.find(|line| line.contains("first")).unwrap().ends_with(r"first\u{1b}[2J"));
     assert!(followed.next().unwrap().ends_with("second"));
 }
+
+#[test]
+fn a_reader_can_start_at_the_present_and_misses_nothing_by_reconnecting() {
+    let mut incident = Incident::lone_device();
+    incident.ok(&emit("past"));
+    let mut followed = incident.follow(&format!("events --node {DEVICE} --follow --after now"));
+    assert!(followed.next().unwrap().starts_with("AGE"));
+    let stream = |headers: &[(&str, &str)]| {
+        let body = incident.http(DEVICE, "GET /v1/stream?after=now", headers, "").into_body();
+        BufReader::new(body.into_reader()).lines().map(Result::unwrap)
+    };
+    let mut first = stream(&[]);
+    let id = first.find_map(|line| line.strip_prefix("id: ").map(str::to_owned)).unwrap();
+    incident.ok(&emit("present"));
+
+    for mut lines in [first, stream(&[("last-event-id", &id)])] {
+        assert!(lines.find(|line| line.contains("\"origin\"")).unwrap().contains("present"));
+    }
+    assert!(followed.next().unwrap().ends_with("present"));
+}

@@ -10,7 +10,7 @@ use crate::session::{HOLD_S, SessionArgs, call};
 
 #[derive(clap::Args)]
 pub struct InboxArgs {
-    /// Go on from the `next` of an earlier reply
+    /// Go on from the `next` of an earlier reply, or from `now`
     #[arg(long, value_name = "CURSOR")]
     after: Option<String>,
     /// Keep listing new entries as they come

@@ -52,7 +52,7 @@ pub struct EventsArgs {
     /// Only this device's
     #[arg(long, value_name = "DEVICE")]
     origin: Option<String>,
-    /// Go on from where an earlier listing ended
+    /// Go on from where an earlier listing ended, or from `now`
     #[arg(long, value_name = "CURSOR")]
     after: Option<String>,
     /// About the most to list
@@ -105,6 +105,7 @@ fn row(event: &Event) -> [String; 6] {
     let number = if event.whole { event.last.to_string() } else { format!("{}-{} coarsened", event.first, event.last) };
     let position = event.position.map(|Position { lat, lon }| format!("{lat:.5},{lon:.5}")).unwrap_or_default();
     let readings = (!event.readings.is_empty()).then(|| pairs(&event.readings));
-    let report: Vec<_> = [event.kind.clone(), event.text.clone(), readings].into_iter().flatten().collect();
+    let worst = (!event.worst.is_empty()).then(|| format!("worst {}", pairs(&event.worst)));
+    let report: Vec<_> = [event.kind.clone(), event.text.clone(), readings, worst].into_iter().flatten().collect();
     [age(event.age_ms), event.origin.clone(), word(event.class), number, position, report.join(": ")]
 }

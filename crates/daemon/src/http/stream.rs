@@ -27,6 +27,14 @@ const PAGE_EVENTS: u32 = 100;
 #[serde(deny_unknown_fields)]
 pub struct StreamQuery {
     class: Option<EventClass>,
+    after: Option<Start>,
+}
+
+/// Where a stream with no `Last-Event-ID` starts, if not at the oldest entries.
+#[derive(Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Start {
+    Now,
 }
 
 /// How far a reader has got. Spelled as a query string, it is the stream's event id.
@@ -56,7 +64,7 @@ pub fn open(node: Handle, query: StreamQuery, last_id: Option<String>) -> Body {
     let mut stream = Stream { node, class: query.class, cursors: Cursors::default(), out: out.clone() };
     tokio::spawn(async move {
         tokio::select! {
-            Err(error) = stream.run(last_id) => stream.send(message("error", &error, None)).await,
+            Err(error) = stream.run(last_id, query.after) => stream.send(message("error", &error, None)).await,
             () = out.closed() => {}
         }
     });
@@ -71,10 +79,12 @@ struct Stream {
 }
 
 impl Stream {
-    async fn run(&mut self, last_id: Option<String>) -> Result<Infallible, ApiError> {
-        match serde_urlencoded::from_str(&last_id.unwrap_or_default()) {
-            Ok(cursors) => self.cursors = cursors,
-            Err(_) => self.send(resync("unknown_id")).await,
+    async fn run(&mut self, last_id: Option<String>, start: Option<Start>) -> Result<Infallible, ApiError> {
+        match (last_id.map(|id| serde_urlencoded::from_str(&id)), start) {
+            (Some(Ok(cursors)), _) => self.cursors = cursors,
+            (Some(Err(_)), _) => self.send(resync("unknown_id")).await,
+            (None, Some(Start::Now)) => self.skip_to_now().await?,
+            (None, None) => {}
         }
         let (mut known, mut behind) = (None::<Revisions>, true);
         loop {
@@ -93,6 +103,19 @@ impl Stream {
             }
             sleep_until(round_end).await;
         }
+    }
+
+    /// Sends the id at once, so that a reader who reconnects before the first entry misses nothing.
+    async fn skip_to_now(&mut self) -> Result<(), ApiError> {
+        self.cursors = Cursors { events: Some("now".into()), inbox: Some("now".into()) };
+        self.send_inbox().await?;
+        self.send_events().await?;
+        self.send(format!("id: {}\n\n", self.id())).await;
+        Ok(())
+    }
+
+    fn id(&self) -> String {
+        serde_urlencoded::to_string(&self.cursors).expect("cursors are flat")
     }
 
     /// Sends one page, and says whether there may be another.
@@ -138,9 +161,8 @@ impl Stream {
     /// Cursors mark the ends of pages, so only the last entry carries an id.
     async fn send_page(&self, name: &str, entries: &[impl Serialize]) {
         let Some((last, others)) = entries.split_last() else { return };
-        let id = serde_urlencoded::to_string(&self.cursors).expect("cursors are flat");
         let others: String = others.iter().map(|entry| message(name, entry, None)).collect();
-        self.send(others + &message(name, last, Some(&id))).await;
+        self.send(others + &message(name, last, Some(&self.id()))).await;
     }
 
     /// Failures are left to `open`, which ends the stream once its reader has gone.
