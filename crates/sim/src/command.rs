@@ -3,13 +3,10 @@
 use std::num::NonZeroUsize;
 use std::ops::RangeInclusive;
 use std::process::ExitCode;
-use std::sync::Mutex;
-use std::{iter, thread};
 
 use echelon_scenario::RunArgs;
 use indicatif::ProgressBar;
 
-use crate::play::cores;
 use crate::{Error, Options, run, swarm};
 
 #[derive(Debug, Clone, clap::Args)]
@@ -45,7 +42,7 @@ pub fn command(args: &Args) -> Result<ExitCode, Error> {
             run_args.publish(&report)?;
             report.ok
         }
-        (_, Some(seeds), _) => run_swarm(seeds.clone(), args.threads.map_or_else(cores, NonZeroUsize::get)),
+        (_, Some(seeds), _) => run_swarm(seeds.clone(), args.threads),
         (.., seed) => {
             print!("{}", swarm::scenario_text(seed.expect("the command line requires one of the three")));
             true
@@ -54,26 +51,16 @@ pub fn command(args: &Args) -> Result<ExitCode, Error> {
     Ok(if held { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn run_swarm(seeds: RangeInclusive<u64>, threads: usize) -> bool {
+fn run_swarm(seeds: RangeInclusive<u64>, threads: Option<NonZeroUsize>) -> bool {
     let count = (seeds.end() - seeds.start()).saturating_add(1);
-    let (bar, seeds) = (ProgressBar::new(count), Mutex::new(seeds));
-    let fails = |&seed: &u64| {
-        let failure = swarm::try_seed(seed).err();
-        if let Some(failure) = &failure {
+    let bar = ProgressBar::new(count);
+    let failed = swarm::try_seeds(seeds, threads, |seed, result| {
+        if let Err(failure) = result {
             bar.suspend(|| println!("seed {seed} failed\n  {}", failure.replace('\n', "\n  ")));
         }
         bar.inc(1);
-        failure.is_some()
-    };
-    // Plain threads, as one of rayon's would take up further seeds while it waited for a run's own pool.
-    let work =
-        || iter::from_fn(|| seeds.lock().expect("counting can't panic").next()).filter(fails).collect::<Vec<_>>();
-    let mut failed: Vec<_> = thread::scope(|scope| {
-        let workers: Vec<_> = (0..threads).map(|_| scope.spawn(work)).collect();
-        workers.into_iter().flat_map(|worker| worker.join().expect("the test bench itself panicked")).collect()
     });
     bar.finish_and_clear();
-    failed.sort_unstable();
     println!("{} of {count} seeds passed", count - failed.len() as u64);
     if let Some(first) = failed.first() {
         println!("failed: {failed:?}\nto look into one: echelon sim --swarm-scenario {first} > {first}.toml");

@@ -3,12 +3,16 @@
 //! Each seed turns on only some kinds of trouble, as a fault that is always present can hide what others would show.
 
 use std::fmt::Write;
+use std::num::NonZeroUsize;
+use std::sync::Mutex;
+use std::{iter, thread};
 
 use echelon_incident::{NodeId, Tier, Tree};
 use echelon_scenario::{Generator, Scenario, generator};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use crate::play::cores;
 use crate::{Options, run};
 
 const DEVICES_MAX: u32 = 36;
@@ -86,6 +90,29 @@ pub fn try_seed(seed: u64) -> Result<(), String> {
         format!("{promise} ({}): {}", verdict.violations, verdict.examples.first().map_or("", String::as_str))
     });
     if report.ok { Ok(()) } else { Err(broken.collect::<Vec<_>>().join("\n")) }
+}
+
+/// Runs seeds side by side, by default one on each core, and tells of each as it ends. Gives those that failed, sorted.
+pub fn try_seeds(
+    seeds: impl Iterator<Item = u64> + Send,
+    threads: Option<NonZeroUsize>,
+    ended: impl Fn(u64, &Result<(), String>) + Sync,
+) -> Vec<u64> {
+    let seeds = Mutex::new(seeds);
+    let fails = |&seed: &u64| {
+        let result = try_seed(seed);
+        ended(seed, &result);
+        result.is_err()
+    };
+    // Plain threads, as one of rayon's would take up further seeds while it waited for a run's own pool.
+    let work =
+        || iter::from_fn(|| seeds.lock().expect("counting can't panic").next()).filter(fails).collect::<Vec<_>>();
+    let mut failed: Vec<_> = thread::scope(|scope| {
+        let workers: Vec<_> = (0..threads.map_or_else(cores, NonZeroUsize::get)).map(|_| scope.spawn(work)).collect();
+        workers.into_iter().flat_map(|worker| worker.join().expect("the test bench itself panicked")).collect()
+    });
+    failed.sort_unstable();
+    failed
 }
 
 struct Draft {

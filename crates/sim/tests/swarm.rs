@@ -1,0 +1,22 @@
+//! Every promise, in the scenarios that the swarm draws from fixed seeds. `echelon sim --swarm` searches further.
+
+use echelon_sim::swarm::try_seeds;
+
+/// Each of these once failed. A change to how scenarios are drawn gives them other scenarios.
+const ONCE_FAILED: [u64; 21] =
+    [31, 40, 42, 88, 105, 117, 118, 139, 154, 227, 239, 261, 271, 283, 295, 303, 338, 358, 413, 476, 494];
+
+fn assert_all_pass(seeds: impl Iterator<Item = u64> + Send) {
+    let failed = try_seeds(seeds, None, |seed, result| println!("seed {seed}: {result:?}"));
+    assert!(failed.is_empty(), "{failed:?} failed; to look into one: echelon sim --swarm-scenario SEED");
+}
+
+#[test]
+fn the_first_seeds_keep_every_promise() {
+    assert_all_pass(1..=28);
+}
+
+#[test]
+fn seeds_that_once_failed_keep_every_promise() {
+    assert_all_pass(ONCE_FAILED.into_iter());
+}
