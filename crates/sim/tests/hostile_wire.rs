@@ -224,7 +224,7 @@ fn nothing_that_a_captured_relay_says_brings_a_node_down() {
         items.extend(written_items(&cluster, &crew, DEVICE));
 
         Fuzzer::new(random, crew, items).attack(&mut cluster, &[STRIKE, MATE]);
-        // A relay is trusted for the roster, so it can misplace a device. A mayday gets through wherever that is.
+        // It may trouble those behind it, but no one in another division.
         let mayday = cluster.at(OTHER_DIVISIONS_DEVICE).mayday("help");
         cluster.expect("ic has the mayday", |cluster| cluster.at("ic").has_critical(&mayday));
         expect_survival(&mut cluster, CREW);
