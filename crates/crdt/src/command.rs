@@ -188,6 +188,27 @@ impl Join for Entry {
     }
 }
 
+/// The issuer's word that these numbers of one stream ended long ago. It takes their place, in one run or a few.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sweep {
+    pub numbers: IdSet,
+    pub signature: Signature,
+}
+
+/// Each sweep holds all of the last that its issuer knew, so the larger wins.
+impl Join for Arc<Sweep> {
+    fn join(&mut self, other: &Self) -> bool {
+        let size = |sweep: &Sweep| (sweep.numbers.len(), sweep.signature.to_bytes());
+        let is_larger = size(other) > size(self);
+        if is_larger {
+            self.clone_from(other);
+        }
+        is_larger
+    }
+}
+
+pub type Sweeps = BTreeMap<StreamId, Arc<Sweep>>;
+
 pub type CommandLog = BTreeMap<CommandId, Entry>;
 
 /// Who has applied a command, and what they answered, as a ladder of grow-only sets. Rung 0 is "applied"; above it

@@ -11,7 +11,9 @@ mod rollup;
 mod track;
 mod values;
 
-pub use command::{Action, Body, Cancel, CommandId, CommandLog, Entry, Header, IssuedAt, Receipts, StreamId};
+pub use command::{
+    Action, Body, Cancel, CommandId, CommandLog, Entry, Header, IssuedAt, Receipts, StreamId, Sweep, Sweeps,
+};
 pub use id_set::IdSet;
 pub use order::{Delivery, Inbox};
 pub use register::{Card, Register};

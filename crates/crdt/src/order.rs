@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use echelon_incident::NodeId;
 
-use crate::{CommandId, CommandLog, Entry, Header, IssuedAt, StreamId, Time};
+use crate::{CommandId, CommandLog, Entry, Header, IssuedAt, StreamId, Sweeps, Time};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Delivery {
@@ -73,6 +73,7 @@ impl Inbox {
     pub fn next(
         &self,
         log: &CommandLog,
+        sweeps: &Sweeps,
         issuer: NodeId,
         binds: impl Fn(&Header) -> bool,
     ) -> Option<(CommandId, Delivery)> {
@@ -80,7 +81,11 @@ impl Inbox {
         let mut clear: BTreeMap<StreamId, u32> = BTreeMap::new();
         let mut due = Vec::new();
         for (&id, entry) in log.range(CommandId::all_of(issuer)) {
-            let is_clear = |id: &CommandId| clear.get(&id.stream) >= Some(&id.number);
+            let is_clear = |id: &CommandId| {
+                let next = clear.get(&id.stream).map_or(1, |number| number + 1);
+                let swept = sweeps.get(&id.stream).and_then(|sweep| sweep.numbers.runs_meeting(next..next + 1).next());
+                id.number < swept.map_or(next, |run| run.end)
+            };
             let reached = match id.number {
                 0 | 1 => entry.header.after.iter().all(is_clear),
                 number => is_clear(&id.stream.command(number - 1)),
@@ -109,8 +114,10 @@ impl Inbox {
         let in_order = stream_ends(&self.entered, id.issuer()).all(|(last, &entered)| {
             let last_issued_by =
                 log.get(last).map_or(entered, |last| entered.min(last.issued.time() + IssuedAt::ERROR_MAX));
+            // What has been swept is an hour old, so any issuer of a higher epoch knew of it.
+            let is_long_past = !log.contains_key(last) && last.stream.epoch < id.stream.epoch;
             before.get(&last.stream) >= Some(&last.number)
-                || (last.stream != id.stream && issued > Some(last_issued_by))
+                || (last.stream != id.stream && (issued > Some(last_issued_by) || is_long_past))
         });
         if in_order && !in_doubt { Delivery::Applied } else { Delivery::Repeat }
     }

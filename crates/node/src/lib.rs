@@ -8,6 +8,7 @@
 //! - `api`: clients' reads and writes.
 
 mod api;
+mod compact;
 mod counters;
 mod disk;
 mod io;
@@ -55,6 +56,7 @@ pub struct Node {
     now: Time,
     started_at: Time,
     tick_at: Time,
+    compact_at: Time,
 
     replica: Replica,
     recent: Recent,
@@ -97,6 +99,7 @@ impl Node {
             now: started_at,
             started_at,
             tick_at: started_at + random.random_range(0..TICK),
+            compact_at: started_at + random.random_range(compact::PERIOD / 2..compact::PERIOD),
             random,
             replica: found.replica,
             recent: found.recent,
@@ -178,6 +181,9 @@ impl Node {
         }
         self.review_progress();
         self.publish_summaries();
+        if self.now >= self.compact_at {
+            self.compact();
+        }
     }
 
     fn is_device(&self) -> bool {

@@ -1,6 +1,6 @@
 //! What the signatures on commands cover.
 
-use echelon_crdt::{Action, CommandId, Entry, Header};
+use echelon_crdt::{Action, CommandId, Entry, Header, IdSet, StreamId};
 use echelon_incident::{Incident, NodeId};
 use ed25519_dalek::{Signature, Signer, SigningKey};
 use serde::Serialize;
@@ -10,6 +10,7 @@ pub enum Statement<'a> {
     Command(CommandId, &'a Header, Action, &'a str),
     Cancel(CommandId, &'a Header),
     Release(CommandId),
+    Sweep(StreamId, &'a IdSet),
 }
 
 impl Statement<'_> {
@@ -21,7 +22,7 @@ impl Statement<'_> {
         key.sign(&self.bytes())
     }
 
-    fn is_by(&self, incident: &Incident, unit: NodeId, signature: &Signature) -> bool {
+    pub fn is_by(&self, incident: &Incident, unit: NodeId, signature: &Signature) -> bool {
         incident.keys.unit(unit).is_some_and(|key| key.verify_strict(&self.bytes(), signature).is_ok())
     }
 }

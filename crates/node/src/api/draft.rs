@@ -127,6 +127,7 @@ impl Node {
                 self.draft_line(draft, EntryType::Cancelled, id, body);
             }
         }
+        self.own.ended_unseen.iter().for_each(|(&id, body)| self.draft_line(draft, EntryType::Cancelled, id, body));
         if !self.progress.may_apply {
             return;
         }
@@ -135,7 +136,7 @@ impl Node {
         let issuers: Vec<NodeId> = replica.units_above().collect();
         'issuers: for &issuer in issuers.iter().rev() {
             while let Some((id, delivery)) =
-                self.own.inbox.next(log, issuer, |header| replica.binds(issuer, header, me))
+                self.own.inbox.next(log, replica.sweeps(), issuer, |header| replica.binds(issuer, header, me))
             {
                 let body = log[&id].body.as_deref().expect("a command that is due has its body");
                 let entry_type = if delivery == Delivery::Applied { EntryType::Applied } else { EntryType::Repeat };

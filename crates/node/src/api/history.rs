@@ -126,12 +126,12 @@ impl Node {
         if query.class != Some(EventClass::Critical) && !more {
             if chunk < ledger.first_chunk {
                 chunk = ledger.first_chunk;
-                let tracks = self.replica.tracks().iter().filter(|&(&id, _)| is_wanted(id));
-                events.extend(
-                    tracks
-                        .filter_map(|(&id, track)| Logged::all_of(id, track))
-                        .map(|all| self.event(EventClass::Telemetry, all)),
-                );
+                self.saver.each_track(origin, |id, mut track| {
+                    // The track in memory has times that are known, if there is one.
+                    track.snapshot.forget_times();
+                    let all = Logged::all_of(id, self.replica.tracks().get(&id).unwrap_or(&track));
+                    events.extend(all.map(|all| self.event(EventClass::Telemetry, all)));
+                })?;
             }
             chunk = self.saver.scan(
                 Table::History,

@@ -1,14 +1,16 @@
 //! What a node knows of its own writes, and how a device mends them after an old or empty disk.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use echelon_api::{Answer, ApiError, EntryType, ErrorCode, Request};
-use echelon_crdt::{Card, CommandId, Entry, IdSet, Inbox, Time, Values};
+use echelon_crdt::{Body, Card, CommandId, Entry, IdSet, Inbox, Time, Values};
 use echelon_incident::NodeId;
 
 use super::Outcome;
 use super::roll_call::{answer_of, rung_for};
 use crate::disk::{InboxLine, Row};
+use crate::replica::Replica;
 use crate::{Node, RequestId};
 
 const REQUESTS_MAX: usize = 1_024;
@@ -21,6 +23,8 @@ pub struct Own {
     pub inbox: Inbox,
     /// The commands whose cancellation is in the inbox.
     pub(super) cancellations: BTreeSet<CommandId>,
+    /// Commands in the inbox that were swept before their cancellation came.
+    pub(super) ended_unseen: BTreeMap<CommandId, Arc<Body>>,
     /// Whether anything has changed that could let another command in.
     pub inbox_may_grow: bool,
     /// What this device has written that is newer than anything its neighbours hold, whatever the versions say.
@@ -55,9 +59,26 @@ impl Own {
 
     pub fn enter(&mut self, line: &InboxLine) {
         match line.entry_type {
+            EntryType::Cancelled if self.ended_unseen.remove(&line.id).is_some() => {}
             EntryType::Cancelled => _ = self.cancellations.insert(line.id),
             EntryType::Applied | EntryType::Repeat => _ = self.inbox.entered.insert(line.id, line.at),
         }
+    }
+
+    /// Of each issuer's swept commands the inbox remembers only the last, which is enough to keep the order.
+    pub fn command_was_swept(&mut self, id: CommandId, entry: Option<Entry>, replica: &Replica) {
+        self.answers.remove(&id);
+        let is_unannounced = !self.cancellations.remove(&id) && self.inbox.entered.contains_key(&id);
+        if let Some(entry) = entry.filter(|entry| is_unannounced && entry.header.expires_s.is_none()) {
+            self.ended_unseen.extend(entry.body.map(|body| (id, body)));
+        }
+        self.forget_swept(id.issuer(), replica);
+    }
+
+    pub fn forget_swept(&mut self, issuer: NodeId, replica: &Replica) {
+        let all = CommandId::all_of(issuer);
+        let gone = self.inbox.entered.extract_if(all, |id, _| !replica.commands().contains_key(id)).last();
+        self.inbox.entered.extend(gone);
     }
 
     /// Stands by the card's crew, its capabilities, or both.
@@ -100,7 +121,8 @@ impl Node {
 
     /// A person's answer in this start comes after any that the disk has forgotten.
     pub(crate) fn stand_by_own_answer(&mut self, id: CommandId) {
-        let rung = self.own.answers.get(&id).and_then(|&answer| rung_for(&self.replica.receipts[&id], self.me, answer));
+        let rung =
+            self.own.answers.get(&id).and_then(|&answer| rung_for(self.replica.receipts.get(&id)?, self.me, answer));
         if let Some(rung) = rung {
             self.merge_receipts(id, rung, &IdSet::of(self.me.0), None);
             self.saver.save_soon(self.now);

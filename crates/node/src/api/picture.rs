@@ -48,13 +48,19 @@ impl Node {
                 received_bytes,
             }
         };
+        let sizes = self.replica.sizes().into_iter().chain([("held_inbox_ids", self.own.inbox.entered.len())]);
         Status {
             node: self.name(self.me),
             tier: self.incident.tree.tier(self.me).name().to_owned(),
             parent: parent.map(|parent| self.name(parent)),
             state: if self.progress.ready { NodeState::Ready } else { NodeState::CatchingUp },
             links: self.peers.iter().map(link).collect(),
-            counters: self.counters.by_name(),
+            counters: self
+                .counters
+                .by_name()
+                .into_iter()
+                .chain(sizes.map(|(name, size)| (name.to_owned(), size as u64)))
+                .collect(),
         }
     }
 

@@ -136,7 +136,13 @@ impl Node {
         match draft.last_issued.or(self.own.last_issued.filter(|&last| heads == [last])) {
             Some(last) => (last.stream.command(last.number + 1), Vec::new()),
             None => {
-                let epoch = heads.iter().map(|head| head.stream.epoch).max().unwrap_or(0).saturating_add(1);
+                let epoch = heads
+                    .iter()
+                    .chain(&self.own.last_issued)
+                    .map(|head| head.stream.epoch)
+                    .max()
+                    .unwrap_or(0)
+                    .saturating_add(1);
                 (StreamId { issuer: self.me, epoch, incarnation: self.incarnation }.command(1), heads)
             }
         }
@@ -159,7 +165,9 @@ impl Node {
 
     fn draft_answer(&self, draft: &mut Draft, name: &str, reply: Answer) -> Outcome<Answered> {
         self.require_device("answers commands")?;
-        let id = self.parse_command_id(name).filter(|id| self.own.inbox.entered.contains_key(id));
+        let id = self
+            .parse_command_id(name)
+            .filter(|&id| self.own.inbox.entered.contains_key(&id) && self.replica.has_receipt(id, self.me));
         let id = id.ok_or_else(|| {
             ApiError::new(ErrorCode::NotFound, format!("this device's inbox has no command {name:?}"))
         })?;

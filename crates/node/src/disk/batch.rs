@@ -110,7 +110,11 @@ impl Node {
             Row::Command(id) => replica.commands().get(&id).map(|entry| put(key, &(id, entry))),
             Row::Summary(id) => replica.summaries.get(&id).map(|summary| put(key, &(id, &summary.totals))),
             Row::Track(id) => replica.tracks().get(&id).map(|track| put(key, &(id, track))),
-            Row::Receipts(id) => Some(put(key, &(id, replica.receipts.get(&id), replica.leavers.get(&id)))),
+            Row::Sweep(id) => replica.sweeps().get(&id).map(|sweep| put(key, &(id, sweep))),
+            Row::Receipts(id) => {
+                let (receipts, leavers) = (replica.receipts.get(&id), replica.leavers.get(&id));
+                (receipts.is_some() || leavers.is_some()).then(|| put(key, &(id, receipts, leavers)))
+            }
         };
         write.unwrap_or_else(|| Write::Delete { key: row.key() })
     }

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use echelon_api::EntryType;
 use echelon_crdt::{
-    Card, CommandId, Entry, IdSet, Incarnation, IssuedAt, Receipts, Register, Sample, Time, Totals, Track, TrackId,
+    Card, CommandId, Entry, IdSet, Incarnation, IssuedAt, Receipts, Register, Sample, StreamId, Sweep, Time, Totals,
+    Track, TrackId,
 };
 use echelon_incident::{Credentials, Incident, NodeId};
 
@@ -48,7 +49,9 @@ pub fn recover(
         |line| sound::inbox_line(&incident.tree, line),
         |line: InboxLine| {
             own.enter(&line);
-            if line.entry_type != EntryType::Cancelled {
+            if !replica.commands().contains_key(&line.id) {
+                own.command_was_swept(line.id, None, &replica);
+            } else if line.entry_type != EntryType::Cancelled {
                 replica.receipts.entry(line.id).or_default().add(Receipts::APPLIED, &IdSet::of(me.0));
             }
         },
@@ -119,7 +122,7 @@ fn read_meta(disk: &dyn Disk, credentials: &Credentials) -> Result<Meta, StartEr
 fn read_replica(disk: &dyn Disk, incident: &Arc<Incident>, me: NodeId, clock: Time) -> Result<Replica, StartError> {
     let (tree, catalogue) = (&incident.tree, &incident.settings.catalogue);
     let mut replica = Replica::new(incident.clone(), me, clock);
-    let mut fits = true;
+    let (mut fits, mut last_device) = (true, None);
     Table::Cards.each(
         disk,
         |(device, card): &(NodeId, Card)| tree.is_device(*device) && tree.is_crew(card.crew.value),
@@ -137,10 +140,16 @@ fn read_replica(disk: &dyn Disk, incident: &Arc<Incident>, me: NodeId, clock: Ti
             fits &= track.snapshot.readings.fits(catalogue.readings.len());
             track.snapshot.forget_times();
             if fits {
+                last_device
+                    .replace(id.device)
+                    .filter(|&last| last != id.device)
+                    .into_iter()
+                    .for_each(|last| replica.fold_past(last));
                 replica.join_track(id, &track);
             }
         },
     )?;
+    last_device.into_iter().for_each(|last| replica.fold_past(last));
     if !fits {
         let message =
             "this data has readings or capabilities that the catalogue lacks; add to a catalogue only at its end";
@@ -167,6 +176,15 @@ fn read_replica(disk: &dyn Disk, incident: &Arc<Incident>, me: NodeId, clock: Ti
         |(id, receipts, leavers): (CommandId, Option<Receipts>, Option<IdSet>)| {
             replica.receipts.extend(receipts.map(|receipts| (id, receipts)));
             replica.leavers.extend(leavers.map(|leavers| (id, leavers)));
+        },
+    )?;
+    Table::Sweeps.each(
+        disk,
+        |(stream, _): &(StreamId, Arc<Sweep>)| tree.is_unit(stream.issuer),
+        |(stream, sweep): (StreamId, Arc<Sweep>)| {
+            if replica.is_live(stream) {
+                replica.join_sweep(stream, sweep);
+            }
         },
     )?;
     Table::Summaries.each(

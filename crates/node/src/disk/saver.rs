@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use echelon_api::Reply;
-use echelon_crdt::{CommandId, Incarnation, SECOND, Sample, Time, TrackId};
-use echelon_incident::Tier;
+use echelon_crdt::{CommandId, Incarnation, SECOND, Sample, Time, Track, TrackId};
+use echelon_incident::{NodeId, Tier};
 use serde::de::DeserializeOwned;
 
 use super::batch::Batch;
@@ -64,6 +64,26 @@ impl Saver {
     pub fn mark(&mut self, now: Time, row: Row) {
         self.dirty.insert(row);
         self.due = self.due.min(now + self.lazy_for);
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.out.is_none()
+    }
+
+    pub fn is_dirty(&self, row: Row) -> bool {
+        self.dirty.contains(&row)
+    }
+
+    /// Visits the saved tracks of one device, or of all.
+    pub fn each_track(&self, device: Option<NodeId>, mut visit: impl FnMut(TrackId, Track)) -> Result<(), DiskError> {
+        let from = Table::Tracks.key(&device.unwrap_or_default().0.to_be_bytes());
+        Table::Tracks.scan(&*self.disk, &from, |(id, track): (TrackId, Track), _| {
+            let is_wanted = device.is_none_or(|device| device == id.device);
+            if is_wanted {
+                visit(id, track);
+            }
+            is_wanted
+        })
     }
 
     pub fn unmark(&mut self, row: Row) {

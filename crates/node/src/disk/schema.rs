@@ -1,7 +1,7 @@
 //! The keys and values on disk. A key is a table's letter and a big-endian id; a value is in postcard's encoding.
 
 use echelon_api::EntryType;
-use echelon_crdt::{Action, CommandId, Incarnation, Sample, Snapshot, Time, Track, TrackId, Values};
+use echelon_crdt::{Action, CommandId, Incarnation, Sample, Snapshot, StreamId, Time, Track, TrackId, Values};
 use echelon_incident::NodeId;
 use ed25519_dalek::Signature;
 use serde::de::DeserializeOwned;
@@ -24,6 +24,7 @@ pub enum Table {
     Commands = b'O',
     Receipts = b'R',
     Summaries = b'S',
+    Sweeps = b'W',
     Tracks = b'T',
     /// By track and number: the start that saved it, and the event.
     Criticals = b'K',
@@ -119,6 +120,7 @@ pub enum Row {
     Receipts(CommandId),
     Summary(NodeId),
     Track(TrackId),
+    Sweep(StreamId),
 }
 
 impl Row {
@@ -133,6 +135,7 @@ impl Row {
             Self::Summary(node) => Table::Summaries.key(&node.0.to_be_bytes()),
             Self::Command(id) => Table::Commands.key(&command(id)),
             Self::Receipts(id) => Table::Receipts.key(&command(id)),
+            Self::Sweep(stream) => Table::Sweeps.key(&command(stream.command(0))),
             Self::Track(id) => Table::Tracks.key(&track_bytes(id)),
         }
     }

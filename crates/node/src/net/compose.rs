@@ -262,7 +262,8 @@ impl<'a> Composer<'a> {
                     is_settled: summary.is_settled,
                 }
             }
-            Key::Track(_) => return None,
+            Key::Sweep(stream) => Item::Sweep { stream, sweep: replica.sweeps().get(&stream)?.clone() },
+            Key::Track(_) | Key::Past(..) => return None,
         })
     }
 

@@ -8,6 +8,7 @@ use echelon_link::{Frame, Incoming, Refusal, Transmit};
 
 use super::{Exchange, Peer};
 use crate::replica::{Interest, Published};
+use crate::signing::Statement;
 use crate::sync::{Age, Item, Message, Signed};
 use crate::telemetry::{Malformed, decode_samples};
 use crate::{Node, Output, signing};
@@ -148,6 +149,13 @@ impl Node {
                 self.merge_whole(track, first, samples, u32::MAX, source);
             }
             Item::Backfill { .. } => {}
+            Item::Sweep { stream, sweep } => {
+                if Statement::Sweep(stream, &sweep.numbers).is_by(&self.incident, stream.issuer, &sweep.signature) {
+                    self.merge_sweep(stream, sweep, source);
+                } else {
+                    self.counters.signatures_refused += 1;
+                }
+            }
             Item::Readings(bytes) => self.receive_readings(origin, &bytes)?,
         }
         Ok(())
@@ -162,6 +170,10 @@ impl Node {
         age: Age,
         signed: Signed,
     ) {
+        if self.refuses_as_swept(id, Some(origin.peer)) {
+            return;
+        }
+        header.after.iter().for_each(|last| self.recall_sweep(last.stream));
         if signed == Signed::Nothing && !self.trusts_header(origin.peer, id) {
             self.counters.items_unauthorised += 1;
             return;

@@ -1,6 +1,11 @@
 //! The replica's commands: whom each binds, when it expires, and its part in the digests.
 
-use echelon_crdt::{CommandId, CommandLog, Entry, Header, IssuedAt, Join, Receipts, Time, fingerprint};
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use echelon_crdt::{
+    CommandId, CommandLog, Entry, Header, IssuedAt, Join, Receipts, StreamId, Sweep, Sweeps, Time, fingerprint,
+};
 use echelon_incident::NodeId;
 
 use super::Replica;
@@ -52,10 +57,64 @@ impl Replica {
             None => {}
         }
         if joined.cancel.is_some() {
-            self.cancelled.insert(id);
+            self.cancelled.entry(id).or_insert(now);
         }
         self.recount_command(id);
         changed
+    }
+
+    pub fn cancelled_at(&self, id: CommandId) -> Option<Time> {
+        self.cancelled.get(&id).copied()
+    }
+
+    /// Forgets a command and its receipts.
+    pub fn remove_command(&mut self, id: CommandId) -> Option<Entry> {
+        self.receipts.remove(&id);
+        self.leavers.remove(&id);
+        self.cancelled.remove(&id);
+        // Ending it takes it out of the digests.
+        let entry = self.commands.get_mut(&id)?;
+        let before = entry.clone();
+        entry.expired = true;
+        self.recount_command(id);
+        before.expires_at().into_iter().for_each(|at| _ = self.expiries.remove(&(at, id)));
+        self.commands.remove(&id);
+        Some(before)
+    }
+
+    pub fn sweeps(&self) -> &Sweeps {
+        &self.sweeps
+    }
+
+    pub fn is_swept(&self, id: CommandId) -> bool {
+        self.sweeps.get(&id.stream).is_some_and(|sweep| sweep.numbers.contains(id.number))
+    }
+
+    /// Returns the commands that it removes, or `None` if it is not news.
+    pub fn join_sweep(&mut self, stream: StreamId, sweep: Arc<Sweep>) -> Option<Vec<(CommandId, Option<Entry>)>> {
+        let is_new = !self.sweeps.contains_key(&stream);
+        if !(is_new | self.sweeps.entry(stream).or_insert_with(|| sweep.clone()).join(&sweep)) {
+            return None;
+        }
+        let held = self
+            .commands
+            .range(stream.commands())
+            .map(|(&id, _)| id)
+            .chain(self.receipts.range(stream.commands()).map(|(&id, _)| id));
+        let ended: BTreeSet<CommandId> = held.filter(|id| sweep.numbers.contains(id.number)).collect();
+        Some(ended.into_iter().map(|id| (id, self.remove_command(id))).collect())
+    }
+
+    /// Whether a command that we hold may have to wait for one of this stream.
+    pub fn is_live(&self, stream: StreamId) -> bool {
+        let later = self.commands.range(stream.command(0)..=*CommandId::all_of(stream.issuer).end());
+        later
+            .into_iter()
+            .any(|(id, entry)| id.stream == stream || entry.header.after.iter().any(|last| last.stream == stream))
+    }
+
+    pub fn drop_sweep(&mut self, stream: StreamId) {
+        self.sweeps.remove(&stream);
     }
 
     /// Marks the next command whose time is up.
@@ -87,7 +146,7 @@ impl Replica {
     /// The cancellations that must follow a device wherever it goes.
     pub fn cancelled_for(&self, device: NodeId) -> impl Iterator<Item = CommandId> + '_ {
         let concerns = move |id: &CommandId| self.has_receipt(*id, device) || self.commands[id].header.target == device;
-        self.cancelled.iter().copied().filter(concerns)
+        self.cancelled.keys().copied().filter(concerns)
     }
 
     pub(super) fn recount_commands_for(&mut self, device: NodeId) {

@@ -2,17 +2,19 @@
 
 mod commands;
 mod interest;
+mod past;
 mod summary;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use echelon_crdt::{
-    Card, CommandId, CommandLog, IdSet, Join, Member, Receipts, Register, Rollup, SECOND, Snapshot, Time, Track,
-    TrackId, Values,
+    Card, CommandId, CommandLog, IdSet, Join, Member, Receipts, Register, Rollup, SECOND, Snapshot, Sweeps, Time,
+    Track, TrackId, Values,
 };
 use echelon_incident::{Incident, NodeId, Tier, Tree};
 pub use interest::Interest;
+use past::Past;
 pub use summary::Published;
 
 /// A device that shows as present was heard at most this long ago.
@@ -41,16 +43,19 @@ pub struct Replica {
     sighted: IdSet,
     lingering: BTreeMap<NodeId, Time>,
     tracks: BTreeMap<TrackId, Track>,
+    pasts: BTreeMap<NodeId, Past>,
     pub summaries: BTreeMap<NodeId, Published>,
     rollup: Rollup,
 
     commands: CommandLog,
+    sweeps: Sweeps,
     pub receipts: BTreeMap<CommandId, Receipts>,
     /// The devices that this node saw leave each command's target. It is not replicated.
     pub leavers: BTreeMap<CommandId, IdSet>,
     /// The standing commands by target, each with the unit in whose digest it counts.
     standing: BTreeMap<(NodeId, CommandId), Option<NodeId>>,
-    cancelled: BTreeSet<CommandId>,
+    /// With when this start learned of each cancellation.
+    cancelled: BTreeMap<CommandId, Time>,
     expiries: BTreeSet<(Time, CommandId)>,
 }
 
@@ -71,11 +76,13 @@ impl Replica {
             lingering: BTreeMap::new(),
             tracks: BTreeMap::new(),
             summaries: BTreeMap::new(),
+            pasts: BTreeMap::new(),
+            sweeps: Sweeps::new(),
             commands: CommandLog::new(),
             receipts: BTreeMap::new(),
             leavers: BTreeMap::new(),
             standing: BTreeMap::new(),
-            cancelled: BTreeSet::new(),
+            cancelled: BTreeMap::new(),
             expiries: BTreeSet::new(),
         };
         replica.tree().below(me, Tier::Device).for_each(|device| replica.recount(device));
@@ -246,23 +253,22 @@ impl Replica {
         changed
     }
 
-    /// The track of the device's latest start.
-    pub fn latest_track(&self, device: NodeId) -> Option<(TrackId, &Track)> {
-        self.tracks.range(TrackId::all_of(device)).max_by_key(|(_, track)| track.rank).map(|(&id, track)| (id, track))
-    }
-
     /// A device's tally of events and its newest values, over all its starts.
     pub fn latest(&self, device: NodeId) -> (u64, Snapshot) {
-        let mut tracks: Vec<&Track> = self.tracks.range(TrackId::all_of(device)).map(|(_, track)| track).collect();
-        tracks.sort_by_key(|track| track.rank);
-        let (mut events, mut latest) = (0, Snapshot::default());
-        for Track { snapshot, .. } in tracks {
-            events += snapshot.events();
-            latest.at = latest.at.max(snapshot.at);
-            latest.fix = snapshot.fix.or(latest.fix);
-            latest.readings.overlay(&snapshot.readings);
-        }
-        (events, latest)
+        let mut all = self.pasts.get(&device).cloned().unwrap_or_default();
+        self.tracks_in_order(device).into_iter().for_each(|(_, track)| all.add(&track.snapshot));
+        (all.events, all.latest)
+    }
+
+    /// How many records of each kind are in memory.
+    pub fn sizes(&self) -> [(&'static str, usize); 5] {
+        [
+            ("held_cards", self.cards.len()),
+            ("held_tracks", self.tracks.len()),
+            ("held_commands", self.commands.len()),
+            ("held_receipts", self.receipts.len()),
+            ("held_sweeps", self.sweeps.len()),
+        ]
     }
 
     pub fn capabilities(&self, device: NodeId) -> Values {

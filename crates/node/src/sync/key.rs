@@ -1,7 +1,7 @@
 //! Links queue the names of records, never their bytes. A record is read when the radio is free, so a value that
 //! changed while it waited costs nothing, and no outage makes a queue longer than the node's view.
 
-use echelon_crdt::{CommandId, TrackId};
+use echelon_crdt::{CommandId, StreamId, TrackId};
 use echelon_incident::NodeId;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -21,6 +21,7 @@ pub enum Key {
     Summary(NodeId),
     Heard(NodeId),
     Card(NodeId),
+    Sweep(StreamId),
     Command(CommandId, Part),
     /// One rung of a command's receipts.
     Receipts(CommandId, u8),
@@ -28,6 +29,8 @@ pub enum Key {
     /// Which of a track's critical events we hold, and whether that is in answer to the peer's own list.
     Holdings(TrackId, bool),
     Track(TrackId),
+    /// All of a device's earlier tracks, or with `true` their holdings. It is never queued as such.
+    Past(NodeId, bool),
 }
 
 impl Key {

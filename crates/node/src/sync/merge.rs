@@ -19,7 +19,7 @@ const RELEASES_MAX: usize = 64;
 
 impl Node {
     /// Keeps the link to `source` from sending a record that it has just brought, or has it answer an older copy.
-    fn answer_source(&mut self, source: Source, key: Key, ours_is_newer: bool) {
+    pub(super) fn answer_source(&mut self, source: Source, key: Key, ours_is_newer: bool) {
         let Some(exchange) = source.and_then(|id| self.peers.get_mut(&id)?.exchange.as_mut()) else { return };
         if ours_is_newer { exchange.outbox.mark(Class::Roster, key) } else { exchange.outbox.forget(key) }
     }
@@ -55,6 +55,10 @@ impl Node {
             exchange.interest.follow_move(tree, device, crew);
         }
         self.revisions.roll_calls += 1;
+        if self.route.interest.members().contains(device.0) && self.replica.tracks_in_order(device).is_empty() {
+            self.unfold_tracks(device);
+        }
+        let tree = &self.incident.tree;
         for id in bound_before {
             let has_left = !self.replica.binds(id.issuer(), &self.replica.commands()[&id].header, device);
             if has_left && !self.replica.has_receipt(id, device) && tree.contains(self.me, id.issuer()) {
@@ -123,8 +127,8 @@ impl Node {
         }
     }
 
-    /// On a device, drops a roster record that its crew does not hold.
-    pub(super) fn disown(&mut self, key: Key) {
+    /// Drops a roster record that does not belong here.
+    pub(crate) fn disown(&mut self, key: Key) {
         match key {
             Key::Card(device) => {
                 self.replica.replace_card(device, None);
@@ -215,7 +219,8 @@ impl Node {
             }
         }
         let is_lost = |id: &CommandId| {
-            log.get(id).is_none_or(|entry| entry.body.is_none() && entry.release.is_none() && !entry.is_dead())
+            !self.replica.is_swept(*id)
+                && log.get(id).is_none_or(|entry| entry.body.is_none() && entry.release.is_none() && !entry.is_dead())
         };
         let all = ends.into_iter().flat_map(|(stream, end)| (1..=end).map(move |number| stream.command(number)));
         let lost: Vec<CommandId> = all.filter(is_lost).take(RELEASES_MAX).collect();
@@ -235,6 +240,9 @@ impl Node {
     pub(crate) fn merge_receipts(&mut self, id: CommandId, rung: u8, devices: &IdSet, source: Source) {
         if let Some(exchange) = source.and_then(|id| self.peers.get_mut(&id)?.exchange.as_mut()) {
             exchange.outbox.receipts_delivered(id, rung, devices);
+        }
+        if self.refuses_as_swept(id, source) {
+            return;
         }
         let new = self.replica.receipts.entry(id).or_default().add(rung, devices);
         if new.is_empty() {

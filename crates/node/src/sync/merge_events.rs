@@ -15,6 +15,7 @@ impl Node {
         if id == self.own_track() && source.is_some() {
             return;
         }
+        self.recall_track(id);
         let before = self.replica.tracks().get(&id).map(|known| known.snapshot.clone());
         let logged = before.as_ref().map_or(0, |before| before.telemetry);
         let folded = track.snapshot.telemetry - samples.len() as u32;
@@ -51,6 +52,7 @@ impl Node {
 
     /// Takes whole telemetry events numbered from `first`. Those up to `logged` were counted as coarsened before.
     pub(crate) fn merge_whole(&mut self, id: TrackId, first: u32, samples: Vec<Sample>, logged: u32, source: Source) {
+        self.recall_track(id);
         for (number, sample) in (first..u32::MAX).zip(samples) {
             if self.recent.insert(self.now, id, number, &sample) {
                 self.spread_events(id.device, source, |exchange| exchange.telemetry.owe_whole(id, number..number + 1));
@@ -67,6 +69,7 @@ impl Node {
     }
 
     pub(crate) fn merge_critical(&mut self, id: TrackId, number: u32, sample: Sample, source: Source) {
+        self.recall_track(id);
         let known = self.replica.tracks().get(&id);
         if known.is_some_and(|track| track.criticals.contains(number)) {
             return;

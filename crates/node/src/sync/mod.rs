@@ -8,6 +8,7 @@ mod publish;
 mod resync;
 mod shared;
 mod spread;
+mod sweep;
 mod wire;
 
 pub use key::{Class, Key, Part};

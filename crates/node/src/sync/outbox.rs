@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use echelon_crdt::{CommandId, IdSet, Join, Time, TrackId};
 
-use super::{Age, Class, Key, Message};
+use super::{Age, Class, Key, Message, Part};
 
 /// The first and the latest frame to carry a key's present value.
 type Carried = Option<(u64, u64)>;
@@ -37,6 +37,12 @@ impl Outbox {
             Key::Receipts(id, rung) => _ = self.receipts.remove(&(id, rung)),
             _ => {}
         }
+    }
+
+    pub fn forget_command(&mut self, id: CommandId) {
+        let rungs = self.receipts.range((id, 0)..=(id, u8::MAX)).map(|(&(_, rung), _)| Key::Receipts(id, rung));
+        let parts = [Part::Cancel, Part::Release, Part::Body, Part::Header].map(|part| Key::Command(id, part));
+        rungs.chain(parts).collect::<Vec<_>>().into_iter().for_each(|key| self.forget(key));
     }
 
     pub fn is_pending(&self, key: Key) -> bool {

@@ -202,7 +202,9 @@ impl Node {
         }
         // The upstream may have got it since it looked.
         exchange.resync.urgent |= !disowned.is_empty();
-        lacked.into_iter().for_each(|key| self.repair(id, key));
+        for key in lacked {
+            self.spell_out(key).into_iter().for_each(|key| self.repair(id, key));
+        }
         disowned.into_iter().for_each(|key| self.disown(key));
     }
 
@@ -228,7 +230,10 @@ impl Node {
             verdict.empty |= u16::from(records.is_empty()) << index;
             owed.extend(records.iter().filter(|record| leaf && !is_theirs(record)).map(|record| record.key));
         }
-        exchange.resync.verdicts.push((Message::Verdict(verdict), owed.clone()));
-        owed.into_iter().for_each(|key| self.repair(id, key));
+        let owed: Vec<Key> = owed.into_iter().flat_map(|key| self.spell_out(key)).collect();
+        owed.iter().for_each(|&key| self.repair(id, key));
+        if let Some(exchange) = self.peers.get_mut(&id).and_then(|peer| peer.exchange.as_mut()) {
+            exchange.resync.verdicts.push((Message::Verdict(verdict), owed));
+        }
     }
 }

@@ -2,8 +2,8 @@
 
 use std::ops::Range;
 
-use echelon_crdt::{CommandId, Entry, Track, TrackId, fingerprint};
-use echelon_incident::NodeId;
+use echelon_crdt::{CommandId, Entry, fingerprint};
+use echelon_incident::{NodeId, Tier};
 use serde::{Deserialize, Serialize};
 
 use super::{Key, Part};
@@ -40,10 +40,6 @@ fn command_place(id: CommandId, part: u8) -> u64 {
     u64::from(id.issuer().0) << ISSUER_SHIFT | epoch << 30 | number << 6 | u64::from(part)
 }
 
-fn track_place(id: TrackId) -> u64 {
-    u64::from(id.device.0) << 6 | u64::from(id.incarnation[0] & 0x3f)
-}
-
 impl Interest {
     /// Whether that side needs this part, and we hold it.
     pub fn wants_part(&self, replica: &Replica, id: CommandId, entry: &Entry, part: Part) -> bool {
@@ -70,16 +66,16 @@ pub fn shared(replica: &Replica, interest: &Interest, section: Section, places: 
         Section::Orders => {
             listing.commands();
             listing.own_card();
-            listing.tracks();
+            listing.tracks(false);
         }
         Section::Roster => listing.roster(),
-        Section::History => listing.holdings(),
+        Section::History => listing.tracks(true),
     }
     listing.records.sort_by_key(|record| record.place);
     listing.records
 }
 
-impl<'a> Listing<'a> {
+impl Listing<'_> {
     /// `hash` is `None` for a record that is not shared.
     fn add(&mut self, place: u64, key: Key, hash: impl FnOnce() -> Option<u64>) {
         if self.places.contains(&place) {
@@ -100,6 +96,13 @@ impl<'a> Listing<'a> {
                     interest.wants_part(replica, id, entry, part).then(|| fingerprint(&(id, part as u8, detail)))
                 });
             }
+        }
+        for (&stream, sweep) in replica.sweeps().range(ids.start().stream..=ids.end().stream) {
+            self.add(command_place(stream.command(0), 0), Key::Sweep(stream), || {
+                let holders = replica.tree().ancestor(stream.issuer, Tier::Strike).unwrap_or(stream.issuer);
+                (interest.touches(replica.tree(), holders) && replica.is_live(stream))
+                    .then(|| fingerprint(&(stream, &sweep.numbers)))
+            });
         }
         for (&id, receipts) in replica.receipts.range(ids) {
             for (rung, devices) in receipts.rungs() {
@@ -133,28 +136,23 @@ impl<'a> Listing<'a> {
         }
     }
 
-    fn member_tracks(&self) -> impl Iterator<Item = (TrackId, &'a Track)> + use<'a> {
+    /// For each member, its latest track and the digest of its earlier ones; or with `is_holdings`, their critical events.
+    fn tracks(&mut self, is_holdings: bool) {
         let Self { replica, interest, .. } = *self;
-        let start = |device| *TrackId::all_of(NodeId(device)).start();
-        let runs =
-            interest.members().runs().flat_map(move |run| replica.tracks().range(start(run.start)..start(run.end)));
-        runs.map(|(&id, track)| (id, track))
-    }
-
-    fn tracks(&mut self) {
-        let replica = self.replica;
-        for (id, track) in self.member_tracks() {
-            self.add(OWN_RECORDS + track_place(id), Key::Track(id), || {
-                // A device's latest track changes all the time, and reaches every ancestor by itself.
-                let is_latest = replica.latest_track(id.device).is_some_and(|(latest, _)| latest == id);
-                Some(fingerprint(&(id, track.rank, (!is_latest).then(|| track.snapshot.events()))))
-            });
-        }
-    }
-
-    fn holdings(&mut self) {
-        for (id, track) in self.member_tracks().filter(|(_, track)| !track.criticals.is_empty()) {
-            self.add(track_place(id), Key::Holdings(id, false), || Some(fingerprint(&(id, &track.criticals))));
+        for device in interest.members().iter().map(NodeId) {
+            let place = OWN_RECORDS + 2 * u64::from(device.0);
+            let past = || Some(replica.past(device).digests[usize::from(is_holdings)]).filter(|&digest| digest != 0);
+            self.add(place, Key::Past(device, is_holdings), past);
+            if self.places.contains(&(place + 1))
+                && let Some((id, track)) = replica.tracks_in_order(device).pop()
+            {
+                if !is_holdings {
+                    // The latest changes all the time, and reaches every ancestor by itself.
+                    self.add(place + 1, Key::Track(id), || Some(fingerprint(&(id, track.rank))));
+                } else if !track.criticals.is_empty() {
+                    self.add(place + 1, Key::Holdings(id, false), || Some(fingerprint(&(id, &track.criticals))));
+                }
+            }
         }
     }
 }

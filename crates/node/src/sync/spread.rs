@@ -146,6 +146,15 @@ impl Node {
         self.recent.all().for_each(|(id, number)| exchange.telemetry.owe_whole(id, number..number + 1));
     }
 
+    /// The keys that a comparison's record stands for.
+    pub(super) fn spell_out(&mut self, key: Key) -> Vec<Key> {
+        let Key::Past(device, is_holdings) = key else { return vec![key] };
+        self.unfold_tracks(device);
+        let tracks = self.replica.tracks_in_order(device).into_iter();
+        let wanted = tracks.filter(|(_, track)| !is_holdings || !track.criticals.is_empty());
+        wanted.map(|(id, _)| if is_holdings { Key::Holdings(id, false) } else { Key::Track(id) }).collect()
+    }
+
     /// Queues a record that a comparison found the peer to lack.
     pub(super) fn repair(&mut self, id: NodeId, key: Key) {
         let is_device = self.is_device();
@@ -177,6 +186,7 @@ impl Node {
 
     /// A peer has said which of a track's critical events it holds.
     pub(crate) fn receive_holdings(&mut self, from: NodeId, track: TrackId, theirs: &IdSet, is_answer: bool) {
+        self.recall_track(track);
         let ours = self.replica.tracks().get(&track).map(|track| track.criticals.clone()).unwrap_or_default();
         let Some(peer) = self.peers.get_mut(&from) else { return };
         let Some(exchange) = &mut peer.exchange else { return };

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use echelon_api::TEXT_BYTES_MAX;
 use echelon_crdt::{
-    Action, Body, Cancel, Card, CommandId, Header, IdSet, Incarnation, MILLISECOND, Receipts, Register, Time, Totals,
-    TrackId,
+    Action, Body, Cancel, Card, CommandId, Header, IdSet, Incarnation, MILLISECOND, Receipts, Register, StreamId,
+    Sweep, Time, Totals, TrackId,
 };
 use echelon_incident::{Incident, NodeId, Tier};
 use ed25519_dalek::Signature;
@@ -159,6 +159,10 @@ pub enum Item {
         first: u32,
         samples: Vec<u8>,
     },
+    Sweep {
+        stream: StreamId,
+        sweep: Arc<Sweep>,
+    },
 }
 
 impl Advert {
@@ -209,6 +213,7 @@ impl Item {
             Self::Critical { track, number: first, .. } | Self::Backfill { track, first, .. } => {
                 tree.is_device(track.device) && (1..u32::MAX / 2).contains(first)
             }
+            Self::Sweep { stream, .. } => tree.is_unit(stream.issuer),
             Self::Holdings { track, .. } => tree.is_device(track.device),
             Self::Card { device, card, heard } => {
                 tree.is_device(*device)
@@ -235,6 +240,7 @@ impl Item {
                     && (from_unit || matches!(signed, Signed::Body(_) | Signed::Cancel(_)))
             }
             _ if from_unit => true,
+            Self::Sweep { .. } => true,
             Self::Advert { advert, .. } => {
                 advert.path.is_empty()
                     && advert.attachment.as_ref().is_none_or(|attachment| attachment.below.is_empty())

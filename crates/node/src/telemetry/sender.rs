@@ -90,6 +90,10 @@ impl Sender {
         self.news.contains_key(&id) || self.cursors.get(&id.device).is_some_and(in_flight)
     }
 
+    pub fn cursor_count(&self) -> usize {
+        self.cursors.len()
+    }
+
     /// Drops all that is owed. The cursors stay, as the receiver's do.
     pub fn clear(&mut self) {
         *self = Self { cursors: std::mem::take(&mut self.cursors), ..Self::default() };

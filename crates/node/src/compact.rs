@@ -1,0 +1,122 @@
+//! Keeps memory to the size of the node's view: what has ended, and what belongs elsewhere now, leaves it.
+
+use std::collections::BTreeSet;
+
+use echelon_crdt::{CommandId, SECOND, Time, Track, TrackId};
+use echelon_incident::NodeId;
+
+use crate::Node;
+use crate::disk::Row;
+use crate::sync::{Key, Part};
+
+pub const PERIOD: Time = 600 * SECOND;
+
+impl Node {
+    pub(crate) fn compact(&mut self) {
+        // Only what is saved, and has been passed on, may go.
+        if !self.progress.ready || !self.saver.is_idle() {
+            return;
+        }
+        self.compact_at = self.now + PERIOD;
+        let is_level = self.me == NodeId::IC
+            || self.peers.values().any(|peer| {
+                peer.is_upstream && peer.is_alive && peer.exchange.as_ref().is_some_and(|with| with.resync.is_level)
+            });
+        self.fold_tracks(is_level);
+        if is_level {
+            self.drop_foreign_roster();
+            self.drop_foreign_commands();
+        }
+        let idle = self.replica.sweeps().keys().copied().filter(|&stream| !self.replica.is_live(stream));
+        for stream in idle.filter(|&stream| self.is_at_rest(Row::Sweep(stream), Key::Sweep(stream))).collect::<Vec<_>>()
+        {
+            self.replica.drop_sweep(stream);
+        }
+        self.sweep_own_commands();
+        self.renew_worn_sessions();
+    }
+
+    fn is_at_rest(&self, row: Row, key: Key) -> bool {
+        let mut exchanges = self.peers.values().filter_map(|peer| peer.exchange.as_ref());
+        !self.saver.is_dirty(row) && !exchanges.any(|exchange| exchange.is_pending(key))
+    }
+
+    fn fold_tracks(&mut self, may_drop: bool) {
+        let devices: BTreeSet<NodeId> = self.replica.tracks().keys().map(|id| id.device).collect();
+        for device in devices {
+            let mut tracks: Vec<TrackId> = self.replica.tracks_in_order(device).into_iter().map(|(id, _)| id).collect();
+            let is_foreign = may_drop && !self.route.interest.members().contains(device.0);
+            let is_ours =
+                tracks.pop_if(|_| !is_foreign).is_none_or(|latest| device != self.me || latest == self.own_track());
+            if is_ours && tracks.iter().all(|&id| self.is_at_rest(Row::Track(id), Key::Track(id))) {
+                if is_foreign { self.replica.drop_tracks(device) } else { self.replica.fold_past(device) }
+            }
+        }
+    }
+
+    /// Brings back a device's tracks that are on disk alone.
+    pub(crate) fn unfold_tracks(&mut self, device: NodeId) {
+        let mut saved: Vec<(TrackId, Track)> = Vec::new();
+        match self.saver.each_track(Some(device), |id, track| saved.push((id, track))) {
+            Ok(()) => self.replica.unfold(device, saved),
+            Err(_) => self.counters.disk_errors += 1,
+        }
+    }
+
+    pub(crate) fn recall_track(&mut self, id: TrackId) {
+        if !self.replica.tracks().contains_key(&id) {
+            self.unfold_tracks(id.device);
+        }
+    }
+
+    /// The rows of visitors who have left, and of units that we carried on a detour.
+    fn drop_foreign_roster(&mut self) {
+        let (tree, interest) = (&self.incident.tree, &self.route.interest);
+        let cards =
+            self.replica.cards().iter().filter(|&(&device, card)| !interest.wants_card(tree, device, card.crew.value));
+        let heard = self.replica.heard().keys().filter(|&&crew| !interest.wants_roster_of(tree, crew));
+        let foreign = cards
+            .map(|(&id, _)| (Row::Card(id), Key::Card(id)))
+            .chain(heard.map(|&id| (Row::Heard(id), Key::Heard(id))));
+        for (_, key) in foreign.filter(|&(row, key)| self.is_at_rest(row, key)).collect::<Vec<_>>() {
+            self.disown(key);
+        }
+        let (me, tree, interest) = (self.me, &self.incident.tree, &self.route.interest);
+        self.replica.summaries.retain(|&unit, _| unit == me || interest.touches(tree, unit));
+    }
+
+    /// A command stays while anyone here has applied it, as its cancellation may yet come.
+    fn drop_foreign_commands(&mut self) {
+        let (replica, interest) = (&self.replica, &self.route.interest);
+        let has_share = |id: CommandId| {
+            let mut rungs = replica.receipts.get(&id).into_iter().flat_map(|receipts| receipts.rungs());
+            rungs.any(|(_, devices)| !interest.share_of_receipts(replica.tree(), id, devices).is_empty())
+        };
+        let is_foreign = |&id: &CommandId| {
+            !replica.commands().get(&id).is_some_and(|entry| interest.wants_header(replica, id, entry))
+                && !has_share(id)
+                && [Part::Body, Part::Cancel]
+                    .iter()
+                    .all(|&part| self.is_at_rest(Row::Command(id), Key::Command(id, part)))
+                && self.is_at_rest(Row::Receipts(id), Key::Receipts(id, 0))
+        };
+        let foreign: BTreeSet<CommandId> =
+            replica.commands().keys().chain(replica.receipts.keys()).copied().filter(is_foreign).collect();
+        for id in foreign {
+            self.replica.remove_command(id);
+            self.saver.mark(self.now, Row::Command(id));
+            self.saver.mark(self.now, Row::Receipts(id));
+        }
+    }
+
+    /// Both ends of a session keep a cursor for every device that has crossed it. A new one starts without them.
+    fn renew_worn_sessions(&mut self) {
+        let cursors_max = 2 * self.route.interest.members().len() as usize + 16;
+        for peer in self.peers.values_mut().filter(|peer| peer.is_dialled && peer.is_alive) {
+            if peer.exchange.as_ref().is_some_and(|exchange| exchange.telemetry.cursor_count() > cursors_max) {
+                peer.hello = Some((self.now, 0));
+                peer.wake();
+            }
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! A device's earlier starts, folded into one record. Their tracks stay on disk, and come back when they are needed.
+
+use echelon_crdt::{Snapshot, Track, TrackId, fingerprint};
+use echelon_incident::NodeId;
+
+use super::Replica;
+
+#[derive(Debug, Clone, Default)]
+pub struct Past {
+    pub events: u64,
+    /// The newest values, over the starts in order.
+    pub latest: Snapshot,
+    /// Of the tracks, and of the critical events held.
+    pub digests: [u64; 2],
+}
+
+impl Past {
+    pub(super) fn add(&mut self, snapshot: &Snapshot) {
+        self.events += snapshot.events();
+        self.latest.at = self.latest.at.max(snapshot.at);
+        self.latest.fix = snapshot.fix.or(self.latest.fix);
+        self.latest.readings.overlay(&snapshot.readings);
+    }
+}
+
+impl Replica {
+    /// A device's tracks in memory, from its earliest start to its latest.
+    pub fn tracks_in_order(&self, device: NodeId) -> Vec<(TrackId, &Track)> {
+        let mut tracks: Vec<_> = self.tracks.range(TrackId::all_of(device)).map(|(&id, track)| (id, track)).collect();
+        tracks.sort_by_key(|(_, track)| track.rank);
+        tracks
+    }
+
+    /// All but the device's latest start. It is the same whether they are in memory or not.
+    pub fn past(&self, device: NodeId) -> Past {
+        let mut past = self.pasts.get(&device).cloned().unwrap_or_default();
+        let mut tracks = self.tracks_in_order(device);
+        tracks.pop();
+        for (id, track) in tracks {
+            past.add(&track.snapshot);
+            let holdings = if track.criticals.is_empty() { 0 } else { fingerprint(&(id, &track.criticals)) };
+            let hashes = [fingerprint(&(id, track.rank, track.snapshot.events())), holdings];
+            past.digests = [0, 1].map(|part| past.digests[part].wrapping_add(hashes[part]));
+        }
+        past
+    }
+
+    /// The tracks must have been saved.
+    pub fn fold_past(&mut self, device: NodeId) {
+        let mut earlier: Vec<TrackId> = self.tracks_in_order(device).into_iter().map(|(id, _)| id).collect();
+        earlier.pop();
+        if !earlier.is_empty() {
+            self.pasts.insert(device, self.past(device));
+            earlier.iter().for_each(|id| _ = self.tracks.remove(id));
+        }
+    }
+
+    /// For a device that is no longer below this node. The tracks must have been saved.
+    pub fn drop_tracks(&mut self, device: NodeId) {
+        self.pasts.remove(&device);
+        self.tracks.extract_if(TrackId::all_of(device), |_, _| true).for_each(drop);
+    }
+
+    /// Takes back all of a device's tracks from the disk.
+    pub fn unfold(&mut self, device: NodeId, saved: Vec<(TrackId, Track)>) {
+        self.pasts.remove(&device);
+        for (id, mut track) in saved {
+            track.snapshot.forget_times();
+            self.tracks.entry(id).or_insert(track);
+        }
+        self.recount(device);
+    }
+}

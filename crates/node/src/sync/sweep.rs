@@ -1,0 +1,93 @@
+//! How ended commands leave every node: their issuer signs a list of them, which stands in for them from then on.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use echelon_crdt::{CommandId, IdSet, Join, SECOND, StreamId, Sweep, Time};
+use echelon_incident::Tier;
+
+use super::spread::Way;
+use super::{Class, Key, Source};
+use crate::Node;
+use crate::disk::Row;
+use crate::signing::Statement;
+
+/// How long an ended command and its roll call can still be read.
+const KEPT_FOR: Time = 3_600 * SECOND;
+
+impl Node {
+    pub(crate) fn sweep_own_commands(&mut self) {
+        let mut swept: BTreeMap<StreamId, IdSet> = BTreeMap::new();
+        let mut first_kept = None;
+        for (&id, entry) in self.replica.commands().range(CommandId::all_of(self.me)) {
+            // A command with an expiry stays until then, even if cancelled. So a device that finds one swept without
+            // having seen it end knows what to show: if it had no expiry, it was cancelled.
+            let ended_at = entry.expires_at().or(self.replica.cancelled_at(id));
+            // A stream's first command is what puts it after the earlier streams.
+            let is_needed = id.number == 1 && first_kept.is_some_and(|stream| stream != id.stream);
+            if ended_at.is_some_and(|at| self.now - at > KEPT_FOR) && !is_needed {
+                swept.entry(id.stream).or_default().insert(id.number);
+            } else {
+                first_kept.get_or_insert(id.stream);
+            }
+        }
+        for (stream, mut numbers) in swept {
+            self.recall_sweep(stream);
+            self.replica.sweeps().get(&stream).into_iter().for_each(|last| _ = numbers.join(&last.numbers));
+            let signature = Statement::Sweep(stream, &numbers).sign(&self.signing_key);
+            self.merge_sweep(stream, Arc::new(Sweep { numbers, signature }), None);
+        }
+    }
+
+    /// The sweep of a stream that has nothing left is kept on disk alone.
+    pub(crate) fn recall_sweep(&mut self, stream: StreamId) {
+        if self.replica.sweeps().contains_key(&stream) {
+            return;
+        }
+        match self.saver.get::<(StreamId, Arc<Sweep>)>(&Row::Sweep(stream).key()) {
+            Ok(saved) => saved.into_iter().for_each(|(_, sweep)| _ = self.replica.join_sweep(stream, sweep)),
+            Err(_) => self.counters.disk_errors += 1,
+        }
+    }
+
+    /// If the command is swept, says so to the neighbour that still speaks of it.
+    pub(crate) fn refuses_as_swept(&mut self, id: CommandId, source: Source) -> bool {
+        if !self.replica.commands().contains_key(&id) && !self.replica.receipts.contains_key(&id) {
+            self.recall_sweep(id.stream);
+        }
+        let is_swept = self.replica.is_swept(id);
+        if is_swept {
+            self.answer_source(source, Key::Sweep(id.stream), true);
+        }
+        is_swept
+    }
+
+    /// The signature has been checked.
+    pub(crate) fn merge_sweep(&mut self, stream: StreamId, sweep: Arc<Sweep>, source: Source) {
+        self.recall_sweep(stream);
+        let ended = self.replica.join_sweep(stream, sweep.clone());
+        self.answer_source(source, Key::Sweep(stream), self.replica.sweeps()[&stream] != sweep);
+        let Some(ended) = ended else { return };
+        for (id, entry) in ended {
+            self.saver.mark(self.now, Row::Command(id));
+            self.saver.mark(self.now, Row::Receipts(id));
+            for exchange in self.peers.values_mut().filter_map(|peer| peer.exchange.as_mut()) {
+                exchange.outbox.forget_command(id);
+            }
+            self.own.command_was_swept(id, entry, &self.replica);
+        }
+        self.saver.mark(self.now, Row::Sweep(stream));
+        self.revisions.commands += 1;
+        self.revisions.roll_calls += 1;
+        self.own.inbox_may_grow = true;
+        self.each_onward(source, |replica, _, way, exchange| {
+            let tree = replica.tree();
+            let holders = tree.ancestor(stream.issuer, Tier::Strike).unwrap_or(stream.issuer);
+            let goes = way == Way::Up || (way == Way::Down && exchange.interest.touches(tree, holders));
+            if goes {
+                exchange.outbox.mark(Class::Roster, Key::Sweep(stream));
+            }
+            goes
+        });
+    }
+}
