@@ -36,7 +36,7 @@ BUGS = [
         "node/src/disk/batch.rs",
         "self.saver.out = Some(batch);",
         "for effect in &batch.effects { if let &Effect::Receipt(id, rung) = effect {"
-        " self.merge_receipts(id, rung, &IdSet::of(self.me.0), None) } }"
+        " self.merge_receipts(id, rung, &echelon_crdt::IdSet::of(self.me.0), None) } }"
         " self.saver.out = Some(batch);",
     ),
     Bug(
