@@ -1,0 +1,32 @@
+# Counting once, and presence
+
+## Counting once
+
+A sum that arrives from a child can't be corrected for a mover afterwards. So every ancestor keeps a row for each device,
+the card's version says which crew it is in, and totals come from the rows. That is 40,000 rows at `ic`.
+
+The rows' readings at `ic` lag by 12 s or more, as the uplink takes that long to sweep a division. `ic` therefore uses the
+division's own summary for readings, but only while its roster digest equals the one from `ic`'s rows. We expected that to
+hold nearly always. In `division.toml` the summary's age has a median of 1.2 to 1.5 s but a p99 of 17 to 18 s, so it falls
+back on the rows more than 1% of the time. Correcting the summary by the differing rows is the next thing to try.
+
+## Presence
+
+A flag for each device would make a team behind a ridge 50 changes. Instead each crew lists whom it hears, and each node
+knows the set of units in reach. A device is present if a crew in reach lists it.
+
+That was exact and broke promise 10: 89 violations in `faults.toml`, and 6 in `division.toml`. At a move the old crew drops
+the device before the new one lists it, and at a detour the reach has a hole for several seconds. The device had a path
+throughout. The promise allows 60 s to show absence, so presence now lingers for 22 s, and links are declared dead after
+10 s instead of 14 to leave room for failures in a row.
+
+Lingering made every brief false sighting last, which exposed three races.
+
+| race | cure |
+| --- | --- |
+| a team returns, and its crews count as in reach before their lists are current | a child withholds units until those lists are acknowledged, and echoes its upstream's count of outages |
+| a mover's card arrives before its new crew's list | the card carries the list while that is unacknowledged |
+| after a pause, a node believes its parent's old echo of its own subtree | a parent leaves the child's side out of what it tells it |
+
+One remains. When links fail and return in turn, each hop can be alive by its own last test while no whole path ever was.
+Random scenario 212 shows it. A timestamp carried up with each attachment would bound it, at the price of steady traffic.
