@@ -50,6 +50,35 @@ pub fn columns<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> R
     Ok(writer.flush()?)
 }
 
+/// A table that is printed in parts, as its rows come. Its columns never narrow, so the parts line up.
+pub struct Feed<const N: usize> {
+    head: Option<[&'static str; N]>,
+    widths: [usize; N],
+}
+
+impl<const N: usize> Feed<N> {
+    /// Each column's title, and the width that its usual cells need.
+    pub fn new(columns: [(&'static str, usize); N]) -> Self {
+        Self { head: Some(columns.map(|(title, _)| title)), widths: columns.map(|(_, width)| width) }
+    }
+
+    pub fn print(&mut self, rows: impl IntoIterator<Item = [String; N]>) -> Result<()> {
+        self.lay_out(rows).iter().try_for_each(line)
+    }
+
+    fn lay_out(&mut self, rows: impl IntoIterator<Item = [String; N]>) -> Vec<String> {
+        let rows: Vec<_> = self.head.take().map(|head| head.map(str::to_owned)).into_iter().chain(rows).collect();
+        for row in &rows {
+            self.widths = std::array::from_fn(|column| self.widths[column].max(row[column].chars().count()));
+        }
+        let pad = |row: &[String; N]| {
+            let cells: Vec<_> = row.iter().zip(self.widths).map(|(cell, width)| format!("{cell:width$}")).collect();
+            cells.join("  ").trim_end_matches(' ').to_owned()
+        };
+        rows.iter().map(pad).collect()
+    }
+}
+
 /// An enum's variant as the API spells it.
 pub fn word(value: impl Serialize) -> String {
     serde_json::to_string(&value).unwrap_or_default().trim_matches('"').to_owned()
@@ -94,6 +123,14 @@ mod tests {
         let json = harmless_json(&HOSTILE).unwrap();
         assert_eq!(harmless(&json), json);
         assert_eq!(serde_json::from_str::<String>(&json).unwrap(), HOSTILE);
+    }
+
+    #[test]
+    fn the_parts_of_a_feed_line_up() {
+        let mut feed = Feed::new([("A", 2), ("B", 0)]);
+        let mut part = |cells: [&str; 2]| feed.lay_out([cells.map(str::to_owned)]);
+        assert_eq!(part(["a", "one"]), ["A   B", "a   one"]);
+        assert_eq!([part(["long", "two"]), part(["a", "3"])], [["long  two"], ["a     3"]]);
     }
 
     #[test]

@@ -18,7 +18,7 @@ const FILES_PER_NODE: u64 = 5;
 const FILES_BESIDES: u64 = 256;
 /// The longest that one turn lasts.
 const TURN_US: Micros = 100_000;
-const LOGS: &str = "logs";
+pub const LOGS: &str = "logs";
 
 /// What `drill` and `up` share on the command line.
 #[derive(Debug, Clone, Default, clap::Args)]

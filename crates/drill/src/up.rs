@@ -9,7 +9,7 @@ use echelon_incident::{NodeId, Radio, Settings, Shape, Tier, Tree};
 use echelon_radio::LinkConditions;
 use echelon_scenario::{Conductor, Endless, Load, ProgressView, Stage};
 
-use crate::rig::{RigArgs, Site, Turn};
+use crate::rig::{LOGS, RigArgs, Site, Turn};
 
 const SHAPE_DEFAULT: &str = "2x2x5x10";
 const EMULATED_ADDRESSES: &str = "emulated-addresses.txt";
@@ -94,10 +94,10 @@ fn serve(args: &UpArgs, site: Site, dir: &IncidentDir, seed: u64) -> Result<()> 
     let loss_pct = LinkConditions::default().loss * 100.0;
     println!("{nodes} nodes are up, {devices} of them devices, on {kbps} kbps radios with {loss_pct}% loss.");
     if let late @ 1.. = conductor.progress().late_nodes {
-        println!("{late} of them are still catching up; see their logs in {}.", dir.path().display());
+        println!("{late} of them are still catching up; see their logs in {}.", dir.path().join(LOGS).display());
     }
-    println!("Incident command: http://{}", addresses.own(NodeId::IC));
-    println!("Its API token:    {}\n", dir.node(NodeId::IC).path().join("api.token").display());
+    println!("Incident command's API: http://{}", addresses.own(NodeId::IC));
+    println!("Its token is in:        {}\n", dir.node(NodeId::IC).path().join("api.token").display());
     println!("In another terminal, try:\n\n    {}\n\nCtrl-C stops every node.", example_order(&args.dir)?);
     while rig.turn(&mut conductor)? != Turn::Interrupted {}
     Ok(())

@@ -4,7 +4,7 @@ use anyhow::Result;
 use echelon_api::{Answer, CursorQuery, InboxEntry, NewAnswer, Placement, Request};
 
 use super::{KeyArg, order_text};
-use crate::output::{columns, line, pairs, table, word};
+use crate::output::{Feed, line, pairs, word};
 use crate::parse;
 use crate::session::{HOLD_S, SessionArgs, call};
 
@@ -32,14 +32,15 @@ pub fn inbox(args: InboxArgs) -> Result<()> {
         }
         inbox.entries.extend(page.entries);
     }
-    session.show(&inbox, |inbox| table(["ENTRY", "ID", "FROM", "KIND", "TEXT"], inbox.entries.iter().map(row)))?;
+    let mut feed = Feed::new([("ENTRY", 9), ("ID", 22), ("FROM", 8), ("KIND", 8), ("TEXT", 0)]);
+    session.show(&inbox, |inbox| feed.print(inbox.entries.iter().map(row)))?;
     if !args.follow {
         return Ok(());
     }
     loop {
         inbox = read(Some(inbox.next), Some(HOLD_S))?;
         if !inbox.entries.is_empty() {
-            session.show(&inbox, |inbox| columns(inbox.entries.iter().map(row)))?;
+            session.show(&inbox, |inbox| feed.print(inbox.entries.iter().map(row)))?;
         }
     }
 }

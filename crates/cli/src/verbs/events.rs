@@ -4,7 +4,7 @@ use anyhow::Result;
 use echelon_api::{Event, EventClass, Events, EventsQuery, NewEvent, Position, Request};
 
 use super::KeyArg;
-use crate::output::{age, columns, line, pairs, table, word};
+use crate::output::{Feed, age, line, pairs, word};
 use crate::parse;
 use crate::session::{HOLD_S, Session, SessionArgs, call};
 
@@ -70,8 +70,10 @@ pub fn events(args: EventsArgs) -> Result<()> {
     let mut query =
         EventsQuery { class: args.class, origin: args.origin, after: args.after, wait: None, limit: Some(args.limit) };
     let mut page = gather(&session, &query)?;
+    let mut feed =
+        Feed::new([("AGE", 5), ("ORIGIN", 12), ("CLASS", 9), ("NUMBER", 6), ("POSITION", 19), ("REPORT", 0)]);
     session.show(&page, |page| {
-        table(["AGE", "ORIGIN", "CLASS", "NUMBER", "POSITION", "REPORT"], page.events.iter().map(row))?;
+        feed.print(page.events.iter().map(row))?;
         if page.more && !args.follow { line(format_args!("There is more: add --after {}", page.next)) } else { Ok(()) }
     })?;
     if !args.follow {
@@ -82,7 +84,7 @@ pub fn events(args: EventsArgs) -> Result<()> {
         query.after = Some(page.next);
         page = call!(session, Request::Events(query.clone()) => Events)?;
         if !page.events.is_empty() {
-            session.show(&page, |page| columns(page.events.iter().map(row)))?;
+            session.show(&page, |page| feed.print(page.events.iter().map(row)))?;
         }
     }
 }
