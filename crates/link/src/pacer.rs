@@ -42,6 +42,9 @@ pub struct Pacer {
     quickest: Time,
     queue: Queue,
     pub free_at: Time,
+    /// When the radio is free if a drain is disregarded.
+    pub urgent_free_at: Time,
+    pub drains: u64,
 }
 
 impl Pacer {
@@ -54,6 +57,8 @@ impl Pacer {
             quickest: 0,
             queue: Queue::Empty(0),
             free_at: Time::MIN,
+            urgent_free_at: Time::MIN,
+            drains: 0,
         }
     }
 
@@ -66,7 +71,13 @@ impl Pacer {
         let start = if now <= self.free_at.saturating_add(3 * MILLISECOND) { self.free_at } else { now };
         // The trip that tells whether there was a queue must not meet a new one.
         let slowdown = if matches!(self.queue, Queue::Draining { .. }) { SLOWDOWN_MAX } else { self.slowdown };
-        self.free_at = start + (self.air_time(payload_bytes) as f64 * slowdown / self.share) as Time;
+        let span = |slowdown: f64| (self.air_time(payload_bytes) as f64 * slowdown / self.share) as Time;
+        if now < self.free_at && matches!(self.queue, Queue::Draining { .. }) {
+            self.urgent_free_at = now + span(self.slowdown);
+            self.free_at = self.free_at.max(self.urgent_free_at);
+        } else {
+            (self.free_at, self.urgent_free_at) = (start + span(slowdown), start + span(self.slowdown));
+        }
     }
 
     /// Takes the round trip of a frame sent at `sent_at`, without its air time or the peer's holding.
@@ -96,6 +107,7 @@ impl Pacer {
                 Queue::Suspected { since, trips: trips + 1, least: least.min(excess) }
             }
             Queue::Suspected { least, .. } => {
+                self.drains += 1;
                 self.free_at = self.free_at.max(now + trip.min(DRAIN_MAX));
                 Queue::Draining { until: self.free_at, delay: least.min(excess) }
             }

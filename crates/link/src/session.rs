@@ -154,6 +154,16 @@ impl<T> Session<T> {
         self.pacer.free_at
     }
 
+    /// Earlier than [`Self::free_at`] while the pacer is testing for a queue, which is no reason to hold up an order.
+    pub fn urgent_free_at(&self) -> Time {
+        self.pacer.urgent_free_at
+    }
+
+    /// How often the pacer has stopped to test for a queue.
+    pub fn drains(&self) -> u64 {
+        self.pacer.drains
+    }
+
     pub fn next_number(&self) -> u64 {
         self.flight.next_number
     }
@@ -184,6 +194,11 @@ impl<T> Session<T> {
     /// Whether the link loses so much that any other way is better.
     pub fn is_poor(&self) -> bool {
         self.flight.loss.0.max(self.loss_in.0) > 0.75
+    }
+
+    /// For a link on which an acknowledgment needs many tries to get back.
+    pub fn wait_longer(&mut self, grace: Time) {
+        self.flight.grace = grace;
     }
 
     /// Air bytes sent and received.

@@ -6,6 +6,7 @@ use echelon_api::{
 };
 use echelon_crdt::{CommandId, MILLISECOND, Member};
 use echelon_incident::{NodeId, Tier};
+use echelon_link::Session;
 
 use super::names::position;
 use super::{Outcome, bad_request};
@@ -48,7 +49,12 @@ impl Node {
                 received_bytes,
             }
         };
-        let sizes = self.replica.sizes().into_iter().chain([("held_inbox_ids", self.own.inbox.entered.len())]);
+        let drains: u64 = self.peers.keys().filter_map(|&id| self.endpoint.session(id)).map(Session::drains).sum();
+        let sizes = self
+            .replica
+            .sizes()
+            .into_iter()
+            .chain([("held_inbox_ids", self.own.inbox.entered.len()), ("link_drains", drains as usize)]);
         Status {
             node: self.name(self.me),
             tier: self.incident.tree.tier(self.me).name().to_owned(),

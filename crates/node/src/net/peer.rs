@@ -64,6 +64,8 @@ pub struct Exchange {
     /// Since when roster news has waited for a frame to ride on.
     pub lazy_since: Option<Time>,
     pub repeat_at: Option<Time>,
+    /// Since when there have been orders to send.
+    pub orders_since: Option<Time>,
     /// For each class, how many frames in a row have gone without it although it had something due.
     pub passed_over: [u8; Class::ALL.len()],
 }
@@ -206,7 +208,9 @@ impl Node {
 
     pub(super) fn review_liveness(&mut self, id: NodeId) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
-        let is_alive = self.endpoint.session(id).is_some_and(|session| self.now - session.confirmed_at() < DEAD_AFTER);
+        let is_alive = self.endpoint.session(id).is_some_and(|session| {
+            self.now - session.confirmed_at() < if session.is_poor() { 2 * DEAD_AFTER } else { DEAD_AFTER }
+        });
         if std::mem::replace(&mut peer.is_alive, is_alive) == is_alive {
             return;
         }

@@ -121,7 +121,9 @@ impl Node {
 
         let chosen = if best.is_some_and(|best| best.is_detour && best.is_change) {
             let since = *self.route.detour_wanted_since.get_or_insert(self.now);
-            if self.now >= (since + DETOUR_AFTER).max(self.started_at + DETOUR_AFTER_START) { best } else { kept }
+            // A device relays for no one, so a wrong turn costs it little.
+            let wait = if is_device { 0 } else { DETOUR_AFTER };
+            if self.now >= (since + wait).max(self.started_at + DETOUR_AFTER_START) { best } else { kept }
         } else {
             self.route.detour_wanted_since = None;
             best

@@ -2,7 +2,7 @@
 
 use echelon_crdt::{MILLISECOND, SECOND, Time};
 use echelon_incident::NodeId;
-use echelon_link::{Ask, Fate};
+use echelon_link::{Ask, Fate, Session};
 
 use super::compose::{Composer, Sent};
 use super::{Exchange, Peer};
@@ -20,6 +20,7 @@ const FAINT_FOR: Time = 20 * SECOND;
 const FAINT_PROBE_PERIOD: Time = 150 * MILLISECOND;
 /// On a link with a longer round trip than this, roster frames go again this often instead of waiting for a timeout.
 const REPEAT_PERIOD: Time = 400 * MILLISECOND;
+const PRESSING_FOR: Time = 1_500 * MILLISECOND;
 /// How long roster news going down waits for a frame to ride on, unless it would fill one.
 const LAZY_FOR: Time = 2 * SECOND;
 const FULL_FRAME_ITEMS: usize = 12;
@@ -153,18 +154,27 @@ impl Node {
         let (vigilance, is_upstream, is_alive, is_spare) =
             (peer.vigilance(), peer.is_upstream, peer.is_alive, peer.is_spare());
         let (exchange, session) = (peer.exchange.as_mut()?, self.endpoint.session_mut(id)?);
-        if session.free_at() > now {
-            return Some(session.free_at());
+        // A long backlog of orders must wait, or the link would never drain.
+        let has_orders = exchange.outbox.has_any(Class::Orders, |_| true);
+        exchange.orders_since = has_orders.then(|| exchange.orders_since.unwrap_or(now));
+        let is_pressing = exchange.orders_since.is_some_and(|since| now - since < PRESSING_FOR);
+        let free_at = |session: &Session<_>| if is_pressing { session.urgent_free_at() } else { session.free_at() };
+        if free_at(session) > now {
+            return Some(free_at(session));
         }
         if exchange.spare_until.take_if(|until| *until <= now).is_some() && !is_upstream {
             exchange.outbox.drop_records();
         }
 
         let mut agenda = exchange.agenda(now, is_upstream, period);
-        let is_silent = session.overdue(now) > SILENT_AFTER && now - session.heard_at() > SILENT_AFTER;
         // A link that passes only the odd packet is worth many tries, and they soon show when it has mended.
         let is_faint = session.is_poor() || now - session.confirmed_at() > FAINT_AFTER;
         let is_faint = is_faint && !is_spare && now - session.heard_at() < FAINT_FOR;
+        // Unlike a dead one, such a link is heard although nothing is confirmed, and must carry all that it can.
+        let is_straining =
+            is_faint && (session.is_poor() || session.heard_at() - session.confirmed_at() > FAINT_AFTER / 2);
+        session.wait_longer(if is_straining { FAINT_AFTER } else { 0 });
+        let is_silent = !is_straining && session.overdue(now) > SILENT_AFTER && now - session.heard_at() > SILENT_AFTER;
         let vigilance = if is_faint { Some((0, FAINT_PROBE_PERIOD)) } else { vigilance };
         let unconfirmed_at = vigilance.map(|(quiet, _)| session.confirmed_at() + quiet);
         let mut probe_at = vigilance.zip(unconfirmed_at).map(|((_, period), at)| at.max(exchange.asked_at + period));
@@ -194,7 +204,8 @@ impl Node {
         let is_bulk = agenda[Class::Roster as usize] == Some(now) || exchange.repeat_at.is_some();
         if is_bulk {
             let is_slow = session.round_trip().is_none_or(|trip| trip > REPEAT_PERIOD);
-            exchange.repeat_at = is_slow.then_some(now + REPEAT_PERIOD);
+            exchange.repeat_at =
+                if is_straining { Some(now + FAINT_PROBE_PERIOD / 2) } else { is_slow.then_some(now + REPEAT_PERIOD) };
         }
         let mut composer =
             Composer::new(&self.replica, &self.recent, &self.saver, exchange, now, session.next_number());
@@ -216,7 +227,7 @@ impl Node {
             exchange.asked_at = now;
         }
         let bytes = session.seal(now, &payload, ask, token);
-        let free_at = session.free_at();
+        let free_at = free_at(session);
         self.counters.frames_sent += 1;
         self.transmit(self.endpoint.transmit(id, bytes));
         Some(free_at)
