@@ -60,8 +60,6 @@ pub struct Flight<T> {
     variation: Time,
     /// Whether frames have been seen out of order on this link.
     pub reorders: bool,
-    /// An extra wait for the frames sent from now on.
-    pub grace: Time,
     departures: VecDeque<Departure>,
     awaited: VecDeque<Awaited<T>>,
     pub fates: VecDeque<Fate<T>>,
@@ -79,7 +77,7 @@ impl<T> Flight<T> {
             round_trip: None,
             variation: 0,
             reorders: false,
-            grace: 0,
+
             departures: VecDeque::new(),
             awaited: VecDeque::new(),
             fates: VecDeque::new(),
@@ -99,7 +97,7 @@ impl<T> Flight<T> {
         self.departures.push_back(Departure { number, at: now, air_time });
         if let Some(delay) = ask.delay() {
             self.unanswered_since.get_or_insert(now + delay);
-            self.awaited.push_back(Awaited { number, sent_at: now, due: now + air_time + delay + self.grace, token });
+            self.awaited.push_back(Awaited { number, sent_at: now, due: now + air_time + delay, token });
         }
     }
 

@@ -196,11 +196,6 @@ impl<T> Session<T> {
         self.flight.loss.0.max(self.loss_in.0) > 0.75
     }
 
-    /// For a link on which an acknowledgment needs many tries to get back.
-    pub fn wait_longer(&mut self, grace: Time) {
-        self.flight.grace = grace;
-    }
-
     /// Air bytes sent and received.
     pub fn traffic(&self) -> (u64, u64) {
         (self.sent_bytes, self.received_bytes)

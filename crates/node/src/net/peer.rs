@@ -208,9 +208,7 @@ impl Node {
 
     pub(super) fn review_liveness(&mut self, id: NodeId) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
-        let is_alive = self.endpoint.session(id).is_some_and(|session| {
-            self.now - session.confirmed_at() < if session.is_poor() { 2 * DEAD_AFTER } else { DEAD_AFTER }
-        });
+        let is_alive = self.endpoint.session(id).is_some_and(|session| self.now - session.confirmed_at() < DEAD_AFTER);
         if std::mem::replace(&mut peer.is_alive, is_alive) == is_alive {
             return;
         }

@@ -167,14 +167,10 @@ impl Node {
         }
 
         let mut agenda = exchange.agenda(now, is_upstream, period);
+        let is_silent = session.overdue(now) > SILENT_AFTER && now - session.heard_at() > SILENT_AFTER;
         // A link that passes only the odd packet is worth many tries, and they soon show when it has mended.
         let is_faint = session.is_poor() || now - session.confirmed_at() > FAINT_AFTER;
         let is_faint = is_faint && !is_spare && now - session.heard_at() < FAINT_FOR;
-        // Unlike a dead one, such a link is heard although nothing is confirmed, and must carry all that it can.
-        let is_straining =
-            is_faint && (session.is_poor() || session.heard_at() - session.confirmed_at() > FAINT_AFTER / 2);
-        session.wait_longer(if is_straining { FAINT_AFTER } else { 0 });
-        let is_silent = !is_straining && session.overdue(now) > SILENT_AFTER && now - session.heard_at() > SILENT_AFTER;
         let vigilance = if is_faint { Some((0, FAINT_PROBE_PERIOD)) } else { vigilance };
         let unconfirmed_at = vigilance.map(|(quiet, _)| session.confirmed_at() + quiet);
         let mut probe_at = vigilance.zip(unconfirmed_at).map(|((_, period), at)| at.max(exchange.asked_at + period));
@@ -204,8 +200,7 @@ impl Node {
         let is_bulk = agenda[Class::Roster as usize] == Some(now) || exchange.repeat_at.is_some();
         if is_bulk {
             let is_slow = session.round_trip().is_none_or(|trip| trip > REPEAT_PERIOD);
-            exchange.repeat_at =
-                if is_straining { Some(now + FAINT_PROBE_PERIOD / 2) } else { is_slow.then_some(now + REPEAT_PERIOD) };
+            exchange.repeat_at = is_slow.then_some(now + REPEAT_PERIOD);
         }
         let mut composer =
             Composer::new(&self.replica, &self.recent, &self.saver, exchange, now, session.next_number());
