@@ -107,6 +107,20 @@ impl Node {
         }
     }
 
+    /// Cards are not signed. A device that has caught up and hears its crew knows where it is, whatever a relay says.
+    pub(crate) fn refute_false_move(&mut self, device: NodeId, theirs: &Card) {
+        if device != self.me || !self.progress.may_apply {
+            return;
+        }
+        let mut card = self.replica.card(device);
+        let is_with_crew = self.peers.get(&card.crew.value).is_some_and(|crew| crew.is_alive);
+        if is_with_crew && theirs.crew > card.crew && theirs.crew.value != card.crew.value {
+            card.crew.version = theirs.crew.version.saturating_add(1);
+            self.merge_card(device, &card, None);
+            self.saver.save_soon(self.now);
+        }
+    }
+
     /// A neighbour held a newer card of ours than the disk did.
     pub(crate) fn own_card_was_overtaken(&mut self) {
         self.doubt_own_disk();

@@ -132,6 +132,7 @@ impl Node {
             Item::Receipts { id, rung, devices } => self.merge_receipts(id, rung, &devices, source),
             Item::Card { device, card, heard } => {
                 heard.into_iter().for_each(|heard| self.merge_heard(card.crew.value, &heard, source));
+                self.refute_false_move(device, &card);
                 self.merge_card(device, &card, source);
             }
             Item::Heard { crew, heard } => self.merge_heard(crew, &heard, source),
