@@ -203,7 +203,8 @@ impl Node {
         }
         // Rounds of resync start from `poll_peers`.
         self.peers.values_mut().filter(|peer| peer.is_upstream).for_each(Peer::wake);
-        self.route.is_stale |= self.route.is_unsettled;
+        self.route.is_stale |=
+            self.route.is_unsettled || self.replica.parent().is_some_and(|crew| self.is_losing_crew(crew));
     }
 
     pub(super) fn review_liveness(&mut self, id: NodeId) {

@@ -4,6 +4,7 @@
 
 use echelon_crdt::{IdSet, Join, SECOND, Time};
 use echelon_incident::{NodeId, Tier};
+use echelon_link::Session;
 
 use super::{Exchange, Peer};
 use crate::Node;
@@ -16,6 +17,8 @@ use crate::sync::{Advert, Attachment, Class, Key};
 const DETOUR_AFTER: Time = 4 * SECOND;
 /// A start is given longer, as the parent may only be starting too.
 const DETOUR_AFTER_START: Time = 10 * SECOND;
+
+const LOSING_AFTER: Time = 6 * SECOND;
 
 #[derive(Default)]
 pub struct Route {
@@ -84,10 +87,16 @@ impl Node {
         self.review_progress();
     }
 
+    /// A device looks for another crew before its own gives it up, so that it is never unheard in between.
+    pub(super) fn is_losing_crew(&self, id: NodeId) -> bool {
+        let is_in_doubt = |session: &Session<_>| self.now - session.confirmed_at() > LOSING_AFTER;
+        self.is_device() && self.replica.parent() == Some(id) && self.endpoint.session(id).is_some_and(is_in_doubt)
+    }
+
     fn offer(&self, id: NodeId, peer: &Peer) -> Option<Offer> {
         let path = &peer.advert()?.path;
         let parent = self.replica.parent();
-        let is_poor = self.endpoint.session(id).is_some_and(|session| session.is_poor());
+        let is_poor = self.endpoint.session(id).is_some_and(|session| session.is_poor()) || self.is_losing_crew(id);
         let offer = Offer {
             root: *path.first()?,
             is_poor,
