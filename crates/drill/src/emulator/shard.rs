@@ -18,6 +18,9 @@ use super::port::Buffers;
 
 /// How soon an idle shard sees that it must stop.
 const SLEEP_MAX: Duration = Duration::from_millis(50);
+/// How many packets one proxy gives before the next has its turn. A unit's gets many times a device's, so at one for
+/// each turn a shard that is short of time would make the units' links one-way.
+const TURN_PACKETS_MAX: usize = 64;
 
 struct InFlight {
     from: NodeId,
@@ -54,9 +57,13 @@ impl Shard {
                 ready => ready?,
             };
             for event in &events[..ready] {
-                // A packet that waits to be read loses no time, and one that is due does.
-                self.hand_over_due();
-                self.take_in(NodeId(event.data() as u32))?;
+                for _ in 0..TURN_PACKETS_MAX {
+                    // A packet that waits to be read loses no time, and one that is due does.
+                    self.hand_over_due();
+                    if !self.take_in(NodeId(event.data() as u32))? {
+                        break;
+                    }
+                }
             }
         }
         Ok(())
@@ -69,22 +76,23 @@ impl Shard {
         ppoll(&mut [PollFd::new(self.epoll.0.as_fd(), PollFlags::POLLIN)], Some(timeout.into()), None).map(drop)
     }
 
-    fn take_in(&mut self, to: NodeId) -> io::Result<()> {
+    /// Says whether there was a packet.
+    fn take_in(&mut self, to: NodeId) -> io::Result<bool> {
         let air = &*self.air;
-        let Some(packet) = air.ports[to.0 as usize].receive(air.clock, &mut self.buffers)? else { return Ok(()) };
+        let Some(packet) = air.ports[to.0 as usize].receive(air.clock, &mut self.buffers)? else { return Ok(false) };
         let sender = air.addresses.owner(packet.source);
         let carried = sender.and_then(|from| Some((from, air.links.carry(from, to, packet.at, packet.bytes)?)));
         let mut stats = air.stats[self.index].lock();
         stats.mislaid += u64::from(packet.overflowed);
         let Some((from, arrivals)) = carried else {
             stats.lost += 1;
-            return Ok(());
+            return Ok(true);
         };
         for Arrival { at, bytes } in arrivals {
             self.sequence += 1;
             self.in_flight.insert((at, self.sequence), InFlight { from, to, bytes });
         }
-        Ok(())
+        Ok(true)
     }
 
     fn hand_over_due(&mut self) {

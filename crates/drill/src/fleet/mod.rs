@@ -31,6 +31,10 @@ use crate::meter::Meter;
 const WORKERS_MAX: usize = 8;
 /// Threads that copy disks and wait for processes.
 const BLOCKING_THREADS_MAX: usize = 16;
+/// Past this, the emulator's fair share of a core is too little in a burst. It would delay packets, the nodes would
+/// send more, and its share would fall further. So the nodes then give way to it.
+const CROWDED_NODES_PER_CORE: usize = 100;
+const CROWDED_NICER: i32 = 10;
 
 /// How to run one node.
 pub struct NodePlan {
@@ -103,12 +107,14 @@ impl Fleet {
         clock: Stopwatch,
         events: mpsc::Sender<Event>,
     ) -> Result<Self> {
+        let cores = std::thread::available_parallelism()?.get();
         let runtime = runtime::Builder::new_multi_thread()
-            .worker_threads(std::thread::available_parallelism()?.get().min(WORKERS_MAX))
+            .worker_threads(cores.min(WORKERS_MAX))
             .max_blocking_threads(BLOCKING_THREADS_MAX)
             .enable_all()
             .build()?;
-        let (spawner, meter) = (Spawner::start()?, Meter::new(plans.len() as u32));
+        let nicer = if plans.len() > CROWDED_NODES_PER_CORE * cores { CROWDED_NICER } else { 0 };
+        let (spawner, meter) = (Spawner::start(nicer)?, Meter::new(plans.len() as u32));
         let common = Arc::new(Common { executable, spawner: spawner.handle(), meter: meter.clone(), clock, events });
         let keep = |(plan, id)| {
             let (sender, orders) = unbounded_channel();

@@ -23,11 +23,15 @@ pub(super) struct Spawner {
 pub(super) struct SpawnHandle(mpsc::Sender<Job>);
 
 impl Spawner {
-    pub fn start() -> io::Result<Self> {
+    /// Its processes are `nicer` by this much than the rest of the drill, as they inherit from its thread.
+    pub fn start(nicer: i32) -> io::Result<Self> {
         let (sender, jobs) = mpsc::channel::<Job>();
         let stopping = Arc::new(AtomicBool::new(false));
         let stop = stopping.clone();
-        let work = move || jobs.iter().take_while(|_| !stop.load(Ordering::Relaxed)).for_each(|job| job());
+        let work = move || {
+            rustix::process::nice(nicer).expect("a thread may always lower its own priority");
+            jobs.iter().take_while(|_| !stop.load(Ordering::Relaxed)).for_each(|job| job());
+        };
         let thread = thread::Builder::new().name("spawner".to_owned()).spawn(work)?;
         Ok(Self { handle: SpawnHandle(sender), stopping, thread: Some(thread) })
     }
