@@ -186,12 +186,13 @@ impl Node {
             }
         }
         (self.route.below, self.route.vouched) = (below, vouched);
-        if self.replica.set_reach(reach) {
-            self.revisions.roster += 1;
-        }
         let mut heard = self.replica.heard().get(&me).cloned().unwrap_or_default();
         if tree.is_crew(me) && heard.write(devices) {
             self.merge_heard(me, &heard, None);
+        }
+        // Only now, or at a start the list from the disk would count for a moment, and linger.
+        if self.replica.set_reach(reach) {
+            self.revisions.roster += 1;
         }
     }
 

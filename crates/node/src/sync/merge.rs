@@ -115,6 +115,10 @@ impl Node {
 
     pub(crate) fn merge_heard(&mut self, crew: NodeId, heard: &Register<IdSet>, source: Source) {
         let mut joined = self.replica.heard().get(&crew).cloned().unwrap_or_default();
+        if crew == self.me && source.is_some() && *heard > joined {
+            // Our own list from before a restart. What we hear now goes above it.
+            return self.merge_heard(crew, &Register { version: heard.version.saturating_add(1), ..joined }, None);
+        }
         let changed = joined.join(heard);
         self.answer_source(source, Key::Heard(crew), !self.is_device() && joined != *heard);
         if changed {
@@ -122,8 +126,6 @@ impl Node {
             self.revisions.roster += 1;
             self.saver.mark(self.now, Row::Heard(crew));
             self.spread_roster(Key::Heard(crew), &[crew], source);
-            // Our own list, from before a restart: it is written again above that version.
-            self.route.is_stale |= crew == self.me && source.is_some();
         }
     }
 
