@@ -55,6 +55,13 @@ Those runs have no processes to wake. With the real daemon and store round a sta
 packet for each, and flooded each order five times), p99 was 1.4 ms for 2,242 processes. For 450 processes pinned to two
 cores it was 9.7 ms, so a small machine can check promises, but its waits come out too long.
 
+The real node is far harder on two cores. Of two drills of 451 nodes, one never recovered: four minutes after the load
+had ended, both cores were full and the links that I looked at were down. I first took it for a storm of handshakes. In
+fact the emulator had 18% of a core and read one packet from each proxy in turn, so megabytes waited at a crew's proxy.
+That made its links one-way, and nodes probe such links several times a second, which kept the emulator behind. It now
+takes up to 64 packets in a turn, and on a crowded machine the nodes run at a lower priority. Two runs of two then
+finished. I did not try the changes apart, and p99 was still 5 to 7 s, with other work on the machine.
+
 ## Starting processes
 
 Every node must die with the drill, even if that is killed, which takes `PR_SET_PDEATHSIG` in the child. The obvious

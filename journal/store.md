@@ -78,9 +78,10 @@ time in proportion to the store; a season's store at `ic` has not been measured.
 
 ## What I had wrong
 
-- **Back-to-back commits flatter the CPU figure.** At one commit a second in the daemon, the store's thread took
-  504 µs for each, not 115, with the machine's load average near 12. That is a quarter of a device's budget. A trace
-  shows three reads, four writes and one sync for a commit, so I put it down to cold caches and waking up.
+- **Back-to-back commits flatter the CPU figure.** At one commit a second in the daemon, round a stand-in node, the
+  store's thread took 504 µs for each, not 115, with the machine's load average near 12. That is a quarter of a
+  device's budget. A trace shows three reads, four writes and one sync for a commit, so I put it down to cold caches and
+  waking up.
 - **A failed commit can come back.** When the sync fails, the batch is already whole in the log, and a restart finds
   it, although the client was told that nothing was saved. The store now writes an empty commit over it. The test in
   `tests/failing_disk.rs` fails without that. A power cut while the disk is still failing its syncs could yet keep the
