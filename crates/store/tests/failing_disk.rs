@@ -35,9 +35,12 @@ fn a_failed_write_or_sync_leaves_nothing_and_later_commits_work() {
     for fault in faults {
         let data = TempDir::new().unwrap();
         let (mut store, reader) = open(data.path());
-        let syncs = SYNCS.load(SeqCst);
-        store.commit(&[put(1)]).unwrap();
-        assert_eq!(SYNCS.load(SeqCst), syncs + 1);
+        // A store's first commit also syncs the note of its origin.
+        for (row, syncs) in [(0, 2), (1, 1)] {
+            let before = SYNCS.load(SeqCst);
+            store.commit(&[put(row)]).unwrap();
+            assert_eq!(SYNCS.load(SeqCst), before + syncs);
+        }
         let saved = all(&reader);
 
         fault(true);
@@ -53,6 +56,6 @@ fn a_failed_write_or_sync_leaves_nothing_and_later_commits_work() {
         assert_eq!(all(&restarted.unwrap().1), saved);
 
         store.commit(&[put(4)]).unwrap();
-        assert_eq!(all(&open(snapshot(data.path()).path()).1).len(), 2);
+        assert_eq!(all(&open(snapshot(data.path()).path()).1).len(), 3);
     }
 }
