@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use echelon_crdt::{
     Action, Body, Cancel, Card, Entry, Fix, Header, IdSet, IssuedAt, Join, Point, Receipts, Register, Snapshot,
-    StreamId, Time, Track, Values,
+    StreamId, Sweep, Time, Track, Values,
 };
 use echelon_incident::NodeId;
 use ed25519_dalek::Signature;
@@ -93,6 +93,7 @@ laws!(track, track_news);
 laws!(issued_at, issued_at_news);
 laws!(entry, entry_news);
 laws!(receipts, Clone::clone);
+laws!(sweep, Clone::clone);
 
 /// That a time is known is news. A better bound on it is not.
 fn snapshot_news(snapshot: &Snapshot) -> Snapshot {
@@ -184,6 +185,15 @@ fn entry() -> impl Strategy<Value = Entry> {
             ..Entry::new(header, issued)
         },
     )
+}
+
+fn sweep() -> impl Strategy<Value = Arc<Sweep>> {
+    // A signature belongs to one set of numbers.
+    id_set().prop_map(|numbers| {
+        let mut signature = [0; 64];
+        signature[..8].copy_from_slice(&echelon_crdt::fingerprint(&numbers).to_le_bytes());
+        Arc::new(Sweep { numbers, signature: Signature::from_bytes(&signature) })
+    })
 }
 
 fn receipts() -> impl Strategy<Value = Receipts> {
