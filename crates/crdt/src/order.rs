@@ -16,7 +16,7 @@ pub enum Delivery {
 /// What a device's inbox holds.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Inbox {
-    /// When each command entered.
+    /// For each command in it, a time by which it had been issued: when it entered, or earlier.
     pub entered: BTreeMap<CommandId, Time>,
     /// The start of the last run that found its disk to be old or empty. Anything issued before then may have been
     /// applied already.

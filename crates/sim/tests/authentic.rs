@@ -264,8 +264,14 @@ fn a_captured_device_cannot_command_cancel_or_expire() {
         (UNAUTHORISED, command_item(next, header.clone(), release)),
     ];
     lies.into_iter().for_each(|(counter, lie)| assert_refused(&mut cluster, &mut device, CREW, counter, lie));
-    let aged =
-        Item::Command { id, header, dated: true, age: Age::at_most(1 << 40), signed: Signed::Body(Arc::new(body)) };
+    let aged = Item::Command {
+        id,
+        header,
+        dated: true,
+        age: Age::at_most(1 << 40),
+        slack: Age::at_most(0),
+        signed: Signed::Body(Arc::new(body)),
+    };
     device.say(&mut cluster, CREW, &[aged]);
 
     cluster.run_for(10 * SECOND);

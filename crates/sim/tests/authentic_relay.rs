@@ -63,7 +63,14 @@ fn an_unsigned_header_cannot_expire_an_order_on_its_way() {
     relay.peers.clear();
     relay.link(&mut cluster, STRIKE);
     let header = Header { expires_s: Some(1), ..Header::lost(NodeId::IC) };
-    let lie = Item::Command { id, header, dated: true, age: Age::at_most(60_000_000), signed: Signed::Nothing };
+    let lie = Item::Command {
+        id,
+        header,
+        dated: true,
+        age: Age::at_most(60_000_000),
+        slack: Age::at_most(0),
+        signed: Signed::Nothing,
+    };
     relay.say(&mut cluster, STRIKE, &[lie]);
     cluster.heal();
     cluster.run_for(MINUTE);

@@ -131,11 +131,11 @@ impl<'a> Fuzzer<'a> {
             }
         }
         match item {
-            Item::Command { id, header, dated, age, signed: Signed::Body(body) }
+            Item::Command { id, header, dated, age, slack, signed: Signed::Body(body) }
                 if id.issuer() == self.captured.id() =>
             {
                 let signed = self.captured.body(id, &header, body.action, &body.text);
-                Item::Command { id, header, dated, age, signed }
+                Item::Command { id, header, dated, age, slack, signed }
             }
             other => other,
         }

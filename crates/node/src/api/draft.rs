@@ -142,7 +142,7 @@ impl Node {
                 let entry_type = if delivery == Delivery::Applied { EntryType::Applied } else { EntryType::Repeat };
                 self.draft_line(draft, entry_type, id, body);
                 draft.effects.push(Effect::Receipt(id, Receipts::APPLIED));
-                self.own.inbox.entered.insert(id, self.now);
+                self.own.inbox.entered.insert(id, replica.issued_by(id, self.now));
                 drafted.push(id);
 
                 let mut card = replica.card(me);
@@ -166,7 +166,13 @@ impl Node {
     }
 
     fn draft_line(&self, draft: &mut Draft, entry_type: EntryType, id: CommandId, body: &Body) {
-        let line = InboxLine { entry_type, id, at: self.now, action: body.action, text: body.text.clone() };
+        let line = InboxLine {
+            entry_type,
+            id,
+            at: self.replica.issued_by(id, self.now),
+            action: body.action,
+            text: body.text.clone(),
+        };
         draft.writes.push(put(Table::Inbox.nth(draft.ledger.counts.inbox), &line));
         draft.effects.push(Effect::Inbox(line));
         draft.ledger.counts.inbox += 1;

@@ -160,6 +160,7 @@ impl Node {
     pub(crate) fn own_command_was_saved(&mut self, id: CommandId, entry: &Entry) {
         if entry.cancel.is_none() {
             self.own.last_issued = Some(id);
+            self.replica.issued_by.insert(id, self.now);
         }
         self.merge_entry(id, entry, None);
         if self.replica.commands().get(&id) == Some(entry) {

@@ -211,6 +211,7 @@ impl Logged {
 pub struct InboxLine {
     pub entry_type: EntryType,
     pub id: CommandId,
+    /// The command had been issued by then.
     pub at: Time,
     pub action: Action,
     pub text: String,

@@ -285,7 +285,15 @@ impl<'a> Composer<'a> {
             IssuedAt::Known(_) => (true, Age::at_least(span)),
             IssuedAt::Before(_) => (false, Age::at_most(span)),
         };
-        Some(Item::Command { id, header: entry.header.clone(), dated, age, signed })
+        let least = self.now - self.replica.issued_by(id, self.now);
+        Some(Item::Command {
+            id,
+            header: entry.header.clone(),
+            dated,
+            age,
+            slack: Age::at_least(age.span() - least),
+            signed,
+        })
     }
 
     /// Going up, what is owed is widened to the whole runs that we hold, which join up as a roll call fills.

@@ -63,6 +63,7 @@ pub struct Exchange {
     pub asked_at: Time,
     /// Since when roster news has waited for a frame to ride on.
     pub lazy_since: Option<Time>,
+    /// When the roster class goes next, or again, without waiting for a ride or a timeout.
     pub repeat_at: Option<Time>,
     /// Since when there have been orders to send.
     pub orders_since: Option<Time>,

@@ -126,8 +126,13 @@ impl Node {
         match item {
             Item::Advert { version, advert } => self.receive_advert(peer, version, advert),
             Item::Message { serial, message } => self.receive_message(origin, serial, message),
-            Item::Command { id, header, dated, age, signed } => {
-                self.receive_command(origin, id, header, dated, age, signed)
+            Item::Command { id, header, dated, age, slack, signed } => {
+                self.receive_command(origin, id, header, dated, age, signed);
+                if self.replica.commands().contains_key(&id) && self.incident.tree.is_unit(peer) {
+                    let by = self.now - (age.span() - slack.span()).max(0);
+                    self.replica.issued_by.entry(id).and_modify(|known| *known = by.min(*known)).or_insert(by);
+                    self.own.inbox.entered.entry(id).and_modify(|known| *known = by.min(*known));
+                }
             }
             Item::Receipts { id, rung, devices } => self.merge_receipts(id, rung, &devices, source),
             Item::Card { device, card, heard } => {

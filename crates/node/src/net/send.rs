@@ -17,6 +17,8 @@ const PROBE_PERIOD: Time = 500 * MILLISECOND;
 /// A link is faint while it goes unconfirmed for the first of these, yet has been heard within the second.
 const FAINT_AFTER: Time = 6 * SECOND;
 const FAINT_FOR: Time = 20 * SECOND;
+/// By then it is one-way, or its ends are overloaded, and more probes would only add to that.
+const FAINT_AT_MOST: Time = 60 * SECOND;
 const FAINT_PROBE_PERIOD: Time = 150 * MILLISECOND;
 /// On a link with a longer round trip than this, roster frames go again this often instead of waiting for a timeout.
 const REPEAT_PERIOD: Time = 400 * MILLISECOND;
@@ -169,7 +171,8 @@ impl Node {
         let mut agenda = exchange.agenda(now, is_upstream, period);
         let is_silent = session.overdue(now) > SILENT_AFTER && now - session.heard_at() > SILENT_AFTER;
         // A link that passes only the odd packet is worth many tries, and they soon show when it has mended.
-        let is_faint = session.is_poor() || now - session.confirmed_at() > FAINT_AFTER;
+        let unconfirmed = now - session.confirmed_at();
+        let is_faint = (session.is_poor() || unconfirmed > FAINT_AFTER) && unconfirmed < FAINT_AT_MOST;
         let is_faint = is_faint && !is_spare && now - session.heard_at() < FAINT_FOR;
         let vigilance = if is_faint { Some((0, FAINT_PROBE_PERIOD)) } else { vigilance };
         let unconfirmed_at = vigilance.map(|(quiet, _)| session.confirmed_at() + quiet);

@@ -63,6 +63,10 @@ impl Replica {
         changed
     }
 
+    pub fn issued_by(&self, id: CommandId, now: Time) -> Time {
+        self.issued_by.get(&id).copied().unwrap_or(now)
+    }
+
     pub fn cancelled_at(&self, id: CommandId) -> Option<Time> {
         self.cancelled.get(&id).copied()
     }
@@ -71,6 +75,7 @@ impl Replica {
     pub fn remove_command(&mut self, id: CommandId) -> Option<Entry> {
         self.receipts.remove(&id);
         self.leavers.remove(&id);
+        self.issued_by.remove(&id);
         self.cancelled.remove(&id);
         // Ending it takes it out of the digests.
         let entry = self.commands.get_mut(&id)?;

@@ -22,7 +22,11 @@ const PRESENCE_LAG: Time = 60 * SECOND;
 
 /// How long a device stays present after the last sign of it. That bridges a move or a detour, and with the time
 /// to notice that links are dead it stays within `PRESENCE_LAG`.
-const LINGER: Time = 22 * SECOND;
+const LINGER: Time = 32 * SECOND;
+
+/// When a unit returns, a device that it lists may have died a moment before. So the device counts as present once an
+/// event shows it alive since, or once its crew has had this long to notice and say so.
+const PROBATION: Time = 14 * SECOND;
 
 pub struct Replica {
     pub incident: Arc<Incident>,
@@ -42,6 +46,9 @@ pub struct Replica {
     /// The devices that a crew in reach hears, and those that were until lately, with when they stop being present.
     sighted: IdSet,
     lingering: BTreeMap<NodeId, Time>,
+    /// The devices that have stopped being present, and those of them whose unit has returned, with when.
+    lapsed: IdSet,
+    on_probation: BTreeMap<NodeId, Time>,
     tracks: BTreeMap<TrackId, Track>,
     pasts: BTreeMap<NodeId, Past>,
     pub summaries: BTreeMap<NodeId, Published>,
@@ -54,6 +61,8 @@ pub struct Replica {
     pub leavers: BTreeMap<CommandId, IdSet>,
     /// The standing commands by target, each with the unit in whose digest it counts.
     standing: BTreeMap<(NodeId, CommandId), Option<NodeId>>,
+    /// The latest that each command can have been issued, where this start knows.
+    pub issued_by: BTreeMap<CommandId, Time>,
     /// With when this start learned of each cancellation.
     cancelled: BTreeMap<CommandId, Time>,
     expiries: BTreeSet<(Time, CommandId)>,
@@ -74,6 +83,8 @@ impl Replica {
             reach_grew_at: now,
             sighted: IdSet::default(),
             lingering: BTreeMap::new(),
+            lapsed: IdSet::default(),
+            on_probation: BTreeMap::new(),
             tracks: BTreeMap::new(),
             summaries: BTreeMap::new(),
             pasts: BTreeMap::new(),
@@ -83,6 +94,7 @@ impl Replica {
             leavers: BTreeMap::new(),
             standing: BTreeMap::new(),
             cancelled: BTreeMap::new(),
+            issued_by: BTreeMap::new(),
             expiries: BTreeSet::new(),
         };
         replica.tree().below(me, Tier::Device).for_each(|device| replica.recount(device));
@@ -205,20 +217,31 @@ impl Replica {
         self.reach = reach;
         let crews = changed.runs().flat_map(|units| self.heard.range(NodeId(units.start)..NodeId(units.end)));
         let affected: Vec<u32> = crews.flat_map(|(_, heard)| heard.value.iter()).collect();
-        affected.into_iter().for_each(|device| self.resight(NodeId(device)));
+        for device in affected.into_iter().map(NodeId) {
+            if self.lapsed.contains(device.0) && !self.sighted.contains(device.0) {
+                // Links are reviewed every second.
+                self.on_probation.insert(device, self.reviewed_at + SECOND);
+            }
+            self.resight(device);
+        }
         !changed.is_empty()
     }
 
     pub fn is_present(&self, device: NodeId) -> bool {
-        device == self.me || self.sighted.contains(device.0) || self.lingering.contains_key(&device)
+        let is_seen = self.sighted.contains(device.0) && !self.on_probation.contains_key(&device);
+        device == self.me || is_seen || self.lingering.contains_key(&device)
     }
 
-    /// The links have just been checked. Returns whether anyone is no longer present.
+    /// The links have just been checked. Returns whether anyone has become present or absent.
     pub fn review_presence(&mut self, now: Time) -> bool {
         let gone: Vec<(NodeId, Time)> = self.lingering.extract_if(.., |_, until| *until <= now).collect();
-        gone.iter().for_each(|&(device, _)| self.recount(device));
+        let back: Vec<(NodeId, Time)> =
+            self.on_probation.extract_if(.., |_, since| now - *since >= PROBATION).collect();
+        gone.iter().for_each(|(device, _)| _ = self.lapsed.insert(device.0));
+        back.iter().for_each(|(device, _)| self.lapsed.remove(device.0));
+        gone.iter().chain(&back).for_each(|&(device, _)| self.recount(device));
         self.reviewed_at = now;
-        !gone.is_empty()
+        !(gone.is_empty() && back.is_empty())
     }
 
     /// Looks for a crew in reach that hears the device. It has links to every crew of its strike team.
@@ -228,10 +251,15 @@ impl Replica {
         let is_sighted = nearby.any(|(crew, heard)| heard.value.contains(device.0) && self.reach.contains(crew.0));
         if is_sighted && self.sighted.insert(device.0) {
             self.lingering.remove(&device);
+            if !self.on_probation.contains_key(&device) {
+                self.lapsed.remove(device.0);
+            }
             self.recount(device);
-        } else if !is_sighted && self.sighted.contains(device.0) {
+        } else if !is_sighted {
+            if self.on_probation.remove(&device).is_none() && self.sighted.contains(device.0) {
+                self.lingering.insert(device, self.reviewed_at + LINGER);
+            }
             self.sighted.remove(device.0);
-            self.lingering.insert(device, self.reviewed_at + LINGER);
         }
     }
 
@@ -248,6 +276,10 @@ impl Replica {
     pub fn join_track(&mut self, id: TrackId, track: &Track) -> bool {
         let changed = !self.tracks.contains_key(&id) | self.tracks.entry(id).or_default().join(track);
         if changed {
+            if self.on_probation.get(&id.device).is_some_and(|&since| track.snapshot.at >= Some(since)) {
+                self.on_probation.remove(&id.device);
+                self.lapsed.remove(id.device.0);
+            }
             self.recount(id.device);
         }
         changed

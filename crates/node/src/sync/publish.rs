@@ -42,7 +42,12 @@ impl Node {
                         || (now - at >= PERIOD_ONCE_SETTLED && summary.is_settled && is_news())
                 });
                 if is_due {
-                    exchange.summaries_sent.insert(unit, (now, fingerprint(&summary.totals)));
+                    let hash = fingerprint(&summary.totals);
+                    let last = exchange.summaries_sent.insert(unit, (now, hash));
+                    if summary.is_settled && last.is_some_and(|(_, sent)| sent != hash) {
+                        // Nor for a frame to ride on.
+                        exchange.repeat_at = Some(now);
+                    }
                     exchange.outbox.mark(Class::Roster, Key::Summary(unit));
                     any = true;
                 }

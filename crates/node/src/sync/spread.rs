@@ -136,6 +136,13 @@ impl Node {
         for &crew in self.replica.heard().keys().filter(|crew| self.route.below.contains(crew.0)) {
             exchange.outbox.mark(Class::Roster, Key::Heard(crew));
         }
+        // A move must not wait for a comparison, or the device would seem to have vanished from its old crew.
+        if self.incident.tree.tier(self.me) > Tier::Division {
+            let members = self.route.interest.members().iter().map(NodeId);
+            let moved =
+                members.filter(|device| self.replica.cards().get(device).is_some_and(|card| card.crew.version > 0));
+            moved.for_each(|device| exchange.outbox.mark(Class::Roster, Key::Card(device)));
+        }
         for (&id, track) in self.replica.tracks() {
             exchange.telemetry.mark(self.now, id);
             // No comparison covers a device that has left, whose last critical events may be only here.

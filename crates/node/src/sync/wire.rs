@@ -113,12 +113,13 @@ pub enum Item {
         serial: u32,
         message: Message,
     },
-    /// Unless `dated`, the command may be any amount older than `age`.
+    /// Unless `dated`, the command may be any amount older than `age`. It is younger by `slack` at most.
     Command {
         id: CommandId,
         header: Header,
         dated: bool,
         age: Age,
+        slack: Age,
         signed: Signed,
     },
     Receipts {

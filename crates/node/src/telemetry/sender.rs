@@ -3,7 +3,7 @@
 //! One message for a device is in flight at a time. A lost one is never sent again; the device's newest state is.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
+use std::ops::{Bound, Range};
 
 use echelon_crdt::{IdSet, Incarnation, Join, MILLISECOND, Sample, Time, Track, TrackId, Values};
 use echelon_incident::NodeId;
@@ -50,6 +50,7 @@ pub struct Sender {
     /// Whole events that the peer lacks: those that may yet go with the news, and those that the news has passed.
     ahead: BTreeMap<TrackId, IdSet>,
     behind: BTreeMap<TrackId, IdSet>,
+    filled: Option<TrackId>,
     pub sent_at: Time,
 }
 
@@ -204,17 +205,21 @@ impl Sender {
     /// Takes some consecutive events to fill in, and the number of the first. Give back what is not sent.
     pub fn take_backfill<'a>(&mut self, recent: &'a Recent) -> Option<(TrackId, u32, Vec<&'a Sample>)> {
         loop {
-            let mut owed = self.behind.first_entry()?;
-            let (id, run) = (*owed.key(), owed.get().runs().next_back()?);
+            // Each track in turn, newest first, so that the last outage is filled in before older history.
+            let after = self.filled.map_or(Bound::Unbounded, Bound::Excluded);
+            let id = *self.behind.range((after, Bound::Unbounded)).chain(&self.behind).next()?.0;
+            self.filled = Some(id);
+            let owed = self.behind.get_mut(&id)?;
+            let run = owed.runs().next_back()?;
             let mut newest_first = recent.range(id, run.clone()).rev().take(RUN_EVENTS_MAX as usize).peekable();
             let end = newest_first.peek().map_or(run.start, |(number, _)| number + 1);
             let unbroken = newest_first.zip((0..end).rev()).take_while(|((number, _), next)| number == next);
             let mut samples: Vec<&Sample> = unbroken.map(|((_, sample), _)| sample).collect();
             samples.reverse();
             let first = end - samples.len() as u32;
-            owed.get_mut().remove_run(first..run.end);
-            if owed.get().is_empty() {
-                owed.remove();
+            owed.remove_run(first..run.end);
+            if owed.is_empty() {
+                self.behind.remove(&id);
             }
             if !samples.is_empty() {
                 return Some((id, first, samples));

@@ -138,7 +138,7 @@ pub fn encode(item: &Item) -> Vec<u8> {
 }
 
 pub fn command_item(id: CommandId, header: Header, signed: Signed) -> Item {
-    Item::Command { id, header, dated: true, age: Age::at_most(0), signed }
+    Item::Command { id, header, dated: true, age: Age::at_most(0), slack: Age::at_most(0), signed }
 }
 
 /// An event with this text, as the wire carries it.
