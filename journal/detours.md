@@ -16,7 +16,7 @@ division, so events must sometimes flow *down* to an ancestor.
 
 Routes are path vectors. A detour waits 4 s: when a parent dies, its other children still advertise paths through it.
 
-Failing over takes about 15 s, far too long for an order. So fresh commands don't wait for routing: they go over the
+Failing over takes a unit about 15 s, far too long for an order. So fresh commands don't wait for routing: they go over the
 standby links as well, every time.
 
 ## Finding a slow link
@@ -30,6 +30,7 @@ With 10% of packets corrupted, each damaged one asked its sender to start a new 
 
 ## What is still open
 
-Of the first 600 random scenarios, 33 broke a promise. Twenty-one of those had a link that loses 95% or runs at 2.4 kbps. An
-acknowledgment there comes after the frame has been given up, and is ignored, so little gets settled. Honouring late
-acknowledgments, and repeating a handshake's answer unasked, are the next things to try.
+Most of the random scenarios that break a promise have a link that loses 95% or runs at 2.4 kbps. We guessed that
+acknowledgments there come after their frames have been given up. Commit 3130911 waits 6 s longer on such links and repeats
+more. It passed 568 of 600 scenarios against 565, which is within what any change does to them, so it was taken out.
+Repeating a handshake's answer unasked, and fewer round trips before a device may apply, are the next things to try.

@@ -32,10 +32,16 @@ The outside audit broke this twice.
 2. An emptied device was moved at once to a crew that had never heard of it, and took that for proof of a first start. An
    empty disk is now believed only by way of the home crew.
 
+## Ordering streams that don't name each other
+
+An issuer that lost its disk and issues at once can't name all that came before. Devices fall back on time. The first rule
+was "issued after the other entered my inbox", which fails for any device that gets both late. The second allowed 20 s for
+the error in an age, which is longer than a restart: 3 of 13 seeds of `faults.toml` gave needless repeats. Each command now
+carries the error of its age, one byte, and typically a second.
+
 ## What is still open
 
 - A disk restored block by block, whose first crew holds nothing newer, is not noticed. The crew would have to fetch the
   device's records from above before it answers. The simulator's old disks are of this kind.
-- An issuer that lost its disk and issues at once makes a stream that can't be ordered against the lost one. Devices fall
-  back on the commands' ages, with 20 s of slack, and otherwise mark the later arrival a repeat. Promise 5 allows a repeat
-  only when a gap was released, so the checker counts these as violations: 4 of the first 600 random scenarios.
+- A node that restarts, or gets a command by way of one that did, may not know its age. If that command's stream can't be
+  ordered by name, it is marked a repeat. Promise 5 allows that only when a gap was released, so the checker counts it.
