@@ -57,6 +57,13 @@ second, a division's summaries take 0.07% of a core, and `ic`'s 3 to 6%.
   read after each update it is, up to a division. At `ic` random order is worse. A first guess blamed the benchmark's
   equal starting times; making them differ changed nothing.
 
+## Updating in place
+
+Nearly every update changes only readings, so it no longer takes the row out, or touches capabilities and digests. On a
+quiet machine the first column is now 91, 146 and 793 ns in random order, and 85, 124 and 345 ns round robin. The table above
+was taken on a busy one, so the two don't measure the gain. Small units are cheap enough that the step to 40,000 is now the
+larger in proportion. Rows and totals in flat arrays would be the next thing to try.
+
 ## How it is checked
 
 `crates/crdt/tests/rollup.rs` compares every unit with a summary from scratch, on 1,000 random uneven trees with random
