@@ -15,7 +15,7 @@ Every run exited 0. Figures are p99s, for the label `everyone`.
 | `aa50379` | 1 | compilers alongside | 984 | 3,762 | 26,673 |
 | `332f50e` | 1 | compilers alongside | 1,304 | 3,939 | 27,243 |
 | `3968192` | 1 | compilers alongside | 2,578 | 8,812 | 46,945 |
-| `3130911` | 1 | compilers alongside | 4,645 | 5,089 | not kept |
+| `3130911` | 1 | compilers alongside | 4,645 | 5,089 | 22,968 |
 | `ccf84f2` | 1 | compilers alongside | 5,204 | 6,134 | 28,836 |
 
 The last two miss the 3 s that this version was to meet. We first blamed the pacer's pause to test for a queue, and let
@@ -32,7 +32,9 @@ by 7 s more with the probation in [presence.md](presence.md), which was the pric
 
 | commit | seed | `during-resync` applied p99 | exit |
 | --- | ---: | ---: | ---: |
-| `aa50379` | 1 | 4,020 | every promise held |
+| **`60639a5`** | 1, 15 | **2,454, 2,198** | 0 |
+| `2b4d871` | 1 | 1,977 | 0 |
+| `aa50379` | 1 | 4,020 | not noted; every promise held |
 | `332f50e` | 1, 11 | 1,997, 1,668 | 0 |
 
 ## Where the time goes next
