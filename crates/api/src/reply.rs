@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use schemars::{JsonSchema, Schema, json_schema};
 use serde::{Deserialize, Serialize};
 
 use crate::{Answer, Capabilities, CommandKind, EventClass, Placement, Position, Readings};
@@ -31,14 +32,22 @@ fn is_false(flag: &bool) -> bool {
     !flag
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+/// Adds the `type` that serde writes into a tagged struct, which schemars leaves out.
+fn tagged(name: &'static str) -> impl FnMut(&mut Schema) {
+    move |schema| {
+        let tag = json_schema!({"properties": {"type": {"const": name}}, "required": ["type"]});
+        schema.insert("allOf".into(), vec![tag].into());
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum NodeState {
     CatchingUp,
     Ready,
 }
 
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Status {
     pub node: String,
     pub tier: String,
@@ -48,7 +57,7 @@ pub struct Status {
     pub counters: BTreeMap<String, u64>,
 }
 
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct LinkStatus {
     pub peer: String,
     pub up: bool,
@@ -67,14 +76,14 @@ pub struct LinkStatus {
 }
 
 /// Each start of a device opens one log for each class. Numbers count from 1 in each log.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Emitted {
     pub id: String,
     pub log: String,
     pub number: u64,
 }
 
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Event {
     pub id: String,
     pub origin: String,
@@ -96,7 +105,7 @@ pub struct Event {
     pub text: Option<String>,
 }
 
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Events {
     pub events: Vec<Event>,
     pub next: String,
@@ -104,7 +113,7 @@ pub struct Events {
     pub more: bool,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Member {
     pub device: String,
     pub crew: String,
@@ -112,7 +121,7 @@ pub struct Member {
     pub capabilities: Capabilities,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Roster {
     pub unit: String,
     /// Covers the members, their crews, presence and capabilities.
@@ -123,29 +132,32 @@ pub struct Roster {
 }
 
 /// A GeoJSON feature collection.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(tag = "type", rename = "FeatureCollection")]
+#[schemars(transform = tagged("FeatureCollection"))]
 pub struct Positions {
     pub features: Vec<Feature>,
     #[serde(default, skip_serializing_if = "is_false")]
     pub stale: bool,
 }
 
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(tag = "type")]
+#[schemars(transform = tagged("Feature"))]
 pub struct Feature {
     pub geometry: Point,
     pub properties: Sighting,
 }
 
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(tag = "type")]
+#[schemars(transform = tagged("Point"))]
 pub struct Point {
     /// Longitude, then latitude.
     pub coordinates: [f64; 2],
 }
 
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Sighting {
     pub device: String,
     /// Of the position; null if this node can't know.
@@ -153,7 +165,7 @@ pub struct Sighting {
     pub readings: Readings,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct ReadingSummary {
     pub count: u64,
     pub sum: f64,
@@ -162,7 +174,7 @@ pub struct ReadingSummary {
 }
 
 /// Totals of zero, and readings that no member has, are left out.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Summary {
     pub unit: String,
     pub age_ms: Option<u64>,
@@ -180,13 +192,13 @@ pub struct Summary {
     pub stale: bool,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Issued {
     pub id: String,
     pub issuer: String,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum CommandState {
     Standing,
@@ -194,7 +206,7 @@ pub enum CommandState {
     Expired,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Command {
     pub id: String,
     pub issuer: String,
@@ -205,7 +217,7 @@ pub struct Command {
     pub state: CommandState,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Commands {
     pub commands: Vec<Command>,
     #[serde(default, skip_serializing_if = "is_false")]
@@ -213,7 +225,7 @@ pub struct Commands {
 }
 
 /// `targets` is `applied` plus `pending` plus `left`. Those who answered count as applied too.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct RollCall {
     #[serde(flatten)]
     pub command: Command,
@@ -232,7 +244,7 @@ pub struct RollCall {
     pub stale: bool,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum EntryType {
     Applied,
@@ -240,7 +252,7 @@ pub enum EntryType {
     Cancelled,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct InboxEntry {
     #[serde(rename = "type")]
     pub entry_type: EntryType,
@@ -252,20 +264,20 @@ pub struct InboxEntry {
 }
 
 /// A cursor that this disk never gave out (it was replaced or restored) reads from the last entry that both share.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Inbox {
     pub entries: Vec<InboxEntry>,
     pub next: String,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Answered {
     pub id: String,
     pub reply: Answer,
 }
 
 /// Each number grows when that part of the picture changes. They start again when `boot` changes.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Revisions {
     pub boot: String,
     pub status: u64,

@@ -2,7 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
+
+use crate::{KIND_BYTES_MAX, TEXT_BYTES_MAX, WAIT_S_MAX};
 
 /// One call. `key` is the `Idempotency-Key` header.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -43,7 +46,7 @@ pub enum Request {
 pub type Capabilities = BTreeMap<String, i64>;
 pub type Readings = BTreeMap<String, f64>;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum EventClass {
     Telemetry,
@@ -51,31 +54,35 @@ pub enum EventClass {
 }
 
 /// Degrees, kept to 0.00001.
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Position {
+    #[schemars(range(min = -90, max = 90))]
     pub lat: f64,
+    #[schemars(range(min = -180, max = 180))]
     pub lon: f64,
 }
 
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewEvent {
     pub class: EventClass,
     pub position: Option<Position>,
     #[serde(default)]
     pub readings: Readings,
+    #[schemars(length(max = KIND_BYTES_MAX))]
     pub kind: Option<String>,
+    #[schemars(length(max = TEXT_BYTES_MAX))]
     pub text: Option<String>,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Placement {
     pub crew: String,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum CommandKind {
     Evacuate,
@@ -83,40 +90,42 @@ pub enum CommandKind {
     Notice,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewCommand {
     pub kind: CommandKind,
     pub target: String,
     #[serde(default)]
+    #[schemars(length(max = TEXT_BYTES_MAX))]
     pub text: String,
     /// The crew to join, for `reassign`.
     pub to: Option<String>,
     /// Without it, the command stands until cancelled.
+    #[schemars(range(min = 1, max = u32::MAX))]
     pub expires_s: Option<u32>,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Answer {
     Accepted,
     Unable,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct NewAnswer {
     pub reply: Answer,
 }
 
 /// `stale=ok`: answer with what the node has, even while it is catching up.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Stale {
     Ok,
 }
 
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct UnitQuery {
     /// By default the node itself, or a device's crew.
@@ -124,7 +133,7 @@ pub struct UnitQuery {
     pub stale: Option<Stale>,
 }
 
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum StateFilter {
     #[default]
@@ -132,7 +141,7 @@ pub enum StateFilter {
     All,
 }
 
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CommandsQuery {
     pub unit: Option<String>,
@@ -141,7 +150,7 @@ pub struct CommandsQuery {
 }
 
 /// Entries come in the order in which this node learned them.
-#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct EventsQuery {
     pub class: Option<EventClass>,
@@ -149,23 +158,27 @@ pub struct EventsQuery {
     /// The `next` of an earlier reply to the same query.
     pub after: Option<String>,
     /// Seconds to hold the read while there is nothing to return.
+    #[schemars(range(min = 0, max = WAIT_S_MAX))]
     pub wait: Option<f64>,
     /// About the most entries to return; 1,000 by default, and 10,000 at most.
+    #[schemars(range(min = 1, max = 10_000))]
     pub limit: Option<u32>,
 }
 
-#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CursorQuery {
     pub after: Option<String>,
+    #[schemars(range(min = 0, max = WAIT_S_MAX))]
     pub wait: Option<f64>,
 }
 
-#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct RollCallQuery {
     /// Seconds to hold the read until the roll call differs from that of `after`. Without `after`, until
     /// it next changes, unless no one is pending.
+    #[schemars(range(min = 0, max = WAIT_S_MAX))]
     pub wait: Option<f64>,
     pub after: Option<String>,
     /// Also list those who applied and accepted.

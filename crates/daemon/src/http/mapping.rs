@@ -1,19 +1,24 @@
-//! How requests and replies are spelled in HTTP. The client and the server both go by the one table here.
+//! How requests and replies are spelled in HTTP. The client, the server and the OpenAPI document all go by
+//! the one table here.
 
 use echelon_api::{ApiError, ErrorCode, Reply, Request};
 use hyper::{Method, StatusCode};
 use percent_encoding::{NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
+use schemars::JsonSchema;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+
+use super::openapi::Document;
 
 pub const IDEMPOTENCY_KEY: &str = "idempotency-key";
 
 /// The paths that the server answers itself, from several calls to the node or in another format.
 pub const STREAM: &str = "/v1/stream";
 pub const METRICS: &str = "/metrics";
+pub const OPENAPI: &str = "/openapi.json";
 
 /// The body of a refusal.
-#[derive(Serialize, Deserialize)]
+#[derive(Serialize, Deserialize, JsonSchema)]
 pub struct ErrorBody {
     pub error: ApiError,
 }
@@ -31,10 +36,13 @@ pub struct Call {
 type ReadRequest = fn(&Call) -> Result<Request, ApiError>;
 pub type ReadReply = fn(&[u8]) -> serde_json::Result<Reply>;
 
-/// Each row is a route, its request with the place where each field travels, and its reply with its status. A place
-/// is a pair of functions in `put` and `take`.
+/// Each row is a summary, a route, its request with the place where each field travels, and its reply with its status.
+/// A place is a function in each of `put`, `take` and `openapi::Operation`.
 macro_rules! routes {
-    ($($method:ident $path:literal: $request:ident { $($field:tt: $place:ident),* } => $status:ident $reply:ident;)*) => {
+    ($(
+        #[doc = $summary:literal]
+        $method:ident $path:literal: $request:ident { $($field:tt: $place:ident),* } => $status:ident $reply:ident;
+    )*) => {
         const ROUTES: &[(Method, &str, ReadRequest)] = &[$(
             (Method::$method, $path, |_call| Ok(Request::$request { $($field: take::$place(_call)?),* })),
         )*];
@@ -55,24 +63,49 @@ macro_rules! routes {
                 Reply::$reply(body) => (StatusCode::$status, to_json(body)),
             )*}
         }
+
+        /// The closures are never called. They carry the type of each field.
+        pub fn describe(document: &mut Document) {$(
+            document.operation(Method::$method, $path, stringify!($request), $summary)
+                $(.$place(|request| match request {
+                    Request::$request { $field: value, .. } => Some(value),
+                    _ => None,
+                }))*
+                .reply(StatusCode::$status, Reply::$reply);
+        )*}
     };
 }
 
 routes! {
+    /// The node's state, links and counters
     GET "/v1/status": Status {} => OK Status;
+    /// Save an event on a device
     POST "/v1/events": Emit { event: body, key: key } => CREATED Emitted;
+    /// Critical events, then telemetry, in the order in which this node learned them
     GET "/v1/events": Events { 0: query } => OK Events;
+    /// Replace what a device can do
     PUT "/v1/capabilities": SetCapabilities { 0: body } => OK Capabilities;
+    /// Move a device to a crew
     PUT "/v1/placement": Place { 0: body } => OK Placed;
+    /// A unit's devices, their presence and capabilities
     GET "/v1/roster": Roster { 0: query } => OK Roster;
+    /// Where a unit's devices last were, as GeoJSON
     GET "/v1/positions": Positions { 0: query } => OK Positions;
+    /// A unit's totals and readings, and their age
     GET "/v1/summary": Summary { 0: query } => OK Summary;
+    /// Issue a command from a unit
     POST "/v1/commands": Issue { command: body, key: key } => CREATED Issued;
+    /// Cancel a command, on its issuer or a unit above it
     POST "/v1/commands/{id}/cancel": Cancel { id: id, key: key } => OK Cancelled;
+    /// The commands that bind a unit or anything in it
     GET "/v1/commands": Commands { 0: query } => OK Commands;
+    /// A command and its roll call
     GET "/v1/commands/{id}": RollCall { id: id, query: query } => OK RollCall;
+    /// The commands that a device has applied, and their cancellations
     GET "/v1/inbox": Inbox { 0: query } => OK Inbox;
+    /// Record a person's answer to a command, on a device
     POST "/v1/commands/{id}/reply": Answer { id: id, answer: body, key: key } => OK Answered;
+    /// How often each part of the node's picture has changed
     GET "/v1/revisions": Revisions { 0: query } => OK Revisions;
 }
 
@@ -87,7 +120,7 @@ fn matches(pattern: &str, path: &str) -> bool {
 
 /// The methods that a path takes.
 pub fn methods(path: &str) -> Vec<&'static str> {
-    if [STREAM, METRICS].contains(&path) {
+    if [STREAM, METRICS, OPENAPI].contains(&path) {
         return vec!["GET"];
     }
     ROUTES.iter().filter(|route| matches(route.1, path)).map(|route| route.0.as_str()).collect()

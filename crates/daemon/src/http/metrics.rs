@@ -1,36 +1,84 @@
-//! A node's status in Prometheus's text format.
+//! A node's status and its unit's summary, in Prometheus's text format.
 
-use echelon_api::{LinkStatus, NodeState, Status};
+use echelon_api::{ApiError, LinkStatus, NodeState, Reply, Request, Status, Summary, UnitQuery};
+
+use crate::handle::Handle;
 
 pub const CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
 
-type LinkValue = fn(&LinkStatus) -> Option<f64>;
+/// Its name, type and help, and how to read it. A value that the node can't know has no sample.
+type Metric<T> = (&'static str, &'static str, &'static str, fn(&T) -> Option<f64>);
 
-const LINK_METRICS: [(&str, &str, LinkValue); 7] = [
-    ("up", "gauge", |link| Some(link.up.into())),
-    ("silent_seconds", "gauge", |link| Some(link.silent_ms? as f64 / 1000.0)),
-    ("rtt_seconds", "gauge", |link| Some(link.rtt_ms? as f64 / 1000.0)),
-    ("loss_out_ratio", "gauge", |link| Some(link.loss_out)),
-    ("loss_in_ratio", "gauge", |link| Some(link.loss_in)),
-    ("sent_bytes_total", "counter", |link| Some(link.sent_bytes as f64)),
-    ("received_bytes_total", "counter", |link| Some(link.received_bytes as f64)),
+const LINK_METRICS: [Metric<LinkStatus>; 7] = [
+    ("link_up", "gauge", "Whether the link carries traffic.", |link| Some(link.up.into())),
+    ("link_silent_seconds", "gauge", "Time since the peer was heard.", |link| seconds(link.silent_ms)),
+    ("link_rtt_seconds", "gauge", "The link's round trip.", |link| seconds(link.rtt_ms)),
+    ("link_loss_out_ratio", "gauge", "Recent frames lost towards the peer.", |link| Some(link.loss_out)),
+    ("link_loss_in_ratio", "gauge", "Recent frames lost from the peer.", |link| Some(link.loss_in)),
+    ("link_sent_bytes_total", "counter", "Air bytes sent.", |link| Some(link.sent_bytes as f64)),
+    ("link_received_bytes_total", "counter", "Air bytes received.", |link| Some(link.received_bytes as f64)),
 ];
 
-pub fn render(status: &Status) -> String {
-    let ready = u8::from(status.state == NodeState::Ready);
-    let mut text = format!("# TYPE echelon_ready gauge\nechelon_ready {ready}\n");
-    for (name, count) in &status.counters {
-        text += &format!("echelon_{} {count}\n", name.replace(|c: char| !c.is_ascii_alphanumeric(), "_"));
-    }
-    for (name, kind, value) in LINK_METRICS {
-        text += &format!("# TYPE echelon_link_{name} {kind}\n");
-        for (link, value) in status.links.iter().filter_map(|link| Some((link, value(link)?))) {
-            text += &format!("echelon_link_{name}{{peer={},role={}}} {value}\n", label(&link.peer), label(&link.role));
-        }
-    }
-    text
+const UNIT_METRICS: [Metric<Summary>; 4] = [
+    ("unit_devices", "gauge", "Devices on the unit's roster.", |unit| Some(unit.devices as f64)),
+    ("unit_present_devices", "gauge", "Devices of the unit that are in reach.", |unit| Some(unit.present as f64)),
+    ("unit_summary_age_seconds", "gauge", "The age of the unit's summary.", |unit| seconds(unit.age_ms)),
+    ("unit_oldest_seconds", "gauge", "The longest that a member has gone unheard.", |unit| seconds(unit.oldest_ms)),
+];
+
+fn seconds(ms: Option<u64>) -> Option<f64> {
+    Some(ms? as f64 / 1000.0)
 }
 
-fn label(value: &str) -> String {
-    format!("\"{}\"", value.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n"))
+pub async fn scrape(node: &Handle) -> Result<String, ApiError> {
+    let Reply::Status(status) = node.call(Request::Status).await? else { unreachable!() };
+    let mut page = Page::default();
+    page.status(&status);
+    // A node that is catching up has no summary to give.
+    if let Ok(Reply::Summary(summary)) = node.call(Request::Summary(UnitQuery::default())).await {
+        page.table(&UNIT_METRICS, &[summary], |summary| vec![("unit", &summary.unit)]);
+    }
+    Ok(page.0)
+}
+
+type Labels<'a> = Vec<(&'static str, &'a str)>;
+
+#[derive(Default)]
+struct Page(String);
+
+impl Page {
+    fn status(&mut self, status: &Status) {
+        self.head("info", "gauge", "Who this node is.");
+        let who = [("node", status.node.as_str()), ("tier", &status.tier), ("version", env!("CARGO_PKG_VERSION"))];
+        self.sample("info", &who, 1.0);
+        self.head("ready", "gauge", "Whether the node has caught up.");
+        self.sample("ready", &[], (status.state == NodeState::Ready).into());
+        for (name, &count) in &status.counters {
+            // Some are sizes, and the status does not say which.
+            let metric = name.replace(|c: char| !c.is_ascii_alphanumeric(), "_");
+            self.head(&metric, "untyped", &format!("{name} among the counters of /v1/status."));
+            self.sample(&metric, &[], count as f64);
+        }
+        self.table(&LINK_METRICS, &status.links, |link| vec![("peer", &link.peer), ("role", &link.role)]);
+    }
+
+    fn table<T>(&mut self, metrics: &[Metric<T>], rows: &[T], labels: fn(&T) -> Labels) {
+        for (name, kind, help, value) in metrics {
+            self.head(name, kind, help);
+            for (row, value) in rows.iter().filter_map(|row| Some((row, value(row)?))) {
+                self.sample(name, &labels(row), value);
+            }
+        }
+    }
+
+    fn head(&mut self, name: &str, kind: &str, help: &str) {
+        self.0 += &format!("# HELP echelon_{name} {help}\n# TYPE echelon_{name} {kind}\n");
+    }
+
+    fn sample(&mut self, name: &str, labels: &[(&str, &str)], value: f64) {
+        let escape = |text: &str| text.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
+        let labels: Vec<_> = labels.iter().map(|(key, text)| format!("{key}=\"{}\"", escape(text))).collect();
+        let labels = if labels.is_empty() { String::new() } else { format!("{{{}}}", labels.join(",")) };
+        self.0 += &format!("echelon_{name}{labels} {value}\n");
+    }
 }

@@ -3,6 +3,7 @@
 pub mod client;
 mod mapping;
 mod metrics;
+mod openapi;
 pub mod server;
 mod stream;
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use echelon_api::{ApiError, ErrorCode, Reply, Request};
+use echelon_api::{ApiError, ErrorCode, Reply};
 use http_body_util::{BodyExt, Either, Full};
 use hyper::body::{Body as _, Incoming};
 use hyper::header::{self, HeaderMap, HeaderValue};
@@ -20,7 +20,7 @@ use tokio::time::{sleep, timeout};
 use tracing::{debug, warn};
 
 use super::mapping::{self, Call, ErrorBody};
-use super::{metrics, stream};
+use super::{metrics, openapi, stream};
 use crate::handle::Handle;
 
 /// Well under the usual limit of 1,024 open files.
@@ -84,6 +84,10 @@ impl Api {
 
     async fn answer(&self, request: hyper::Request<Incoming>) -> Result<Response, ApiError> {
         let (head, body) = request.into_parts();
+        // It is the same on every node, and tools fetch it before they know how to authenticate.
+        if (&head.method, head.uri.path()) == (&Method::GET, mapping::OPENAPI) {
+            return Ok(response(StatusCode::OK, "application/json", Either::Left(openapi::JSON.as_slice().into())));
+        }
         self.authorize(&head.headers)?;
         let call = Call {
             method: head.method,
@@ -100,10 +104,11 @@ impl Api {
                 let body = stream::open(self.node.clone(), mapping::take::query(&call)?, last_id);
                 Ok(response(StatusCode::OK, "text/event-stream", Either::Right(body)))
             }
-            (&Method::GET, mapping::METRICS) => {
-                let Reply::Status(status) = self.node.call(Request::Status).await? else { unreachable!() };
-                Ok(response(StatusCode::OK, metrics::CONTENT_TYPE, Either::Left(metrics::render(&status).into())))
-            }
+            (&Method::GET, mapping::METRICS) => Ok(response(
+                StatusCode::OK,
+                metrics::CONTENT_TYPE,
+                Either::Left(metrics::scrape(&self.node).await?.into()),
+            )),
             _ => Ok(success(self.node.call(mapping::decode_request(&call)?).await?).await),
         }
     }

@@ -8,6 +8,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use echelon_api::{ApiError, CursorQuery, ErrorCode, EventClass, EventsQuery, Reply, Request, Revisions};
 use hyper::body::Frame;
+use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::sync::mpsc;
@@ -23,7 +24,7 @@ const QUIET_S: f64 = 15.0;
 const STALL: Duration = Duration::from_secs(5);
 const PAGE_EVENTS: u32 = 100;
 
-#[derive(Deserialize)]
+#[derive(Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct StreamQuery {
     class: Option<EventClass>,
@@ -31,7 +32,7 @@ pub struct StreamQuery {
 }
 
 /// Where a stream with no `Last-Event-ID` starts, if not at the oldest entries.
-#[derive(Deserialize)]
+#[derive(Deserialize, JsonSchema)]
 #[serde(rename_all = "lowercase")]
 enum Start {
     Now,
