@@ -1,0 +1,105 @@
+//! Today's code on the folders and disks of a release. `scripts/record_release.py` makes the archive.
+
+mod common;
+
+use std::fs;
+
+use common::{DEVICE, Incident};
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+const ARCHIVE: &[u8] = include_bytes!("releases/0.1.0.tar.gz");
+const UNITS: [&str; 5] = ["ic", "d1", "d1-s1", "d1-s1-c1", "d1-s1-c2"];
+const OLD_DEVICES: [&str; 3] = [DEVICE, "d1-s1-c1-u2", "d1-s1-c2-u1"];
+/// The release never ran it.
+const NEWCOMER: &str = "d1-s1-c2-u2";
+/// These follow the clock or the links, or are opaque.
+const FLEETING: [&str; 7] = ["age_ms", "oldest_ms", "present", "digest", "roster_digest", "commands_digest", "next"];
+
+/// The incident, with nothing running, and what the release answered just before its nodes were killed.
+fn released() -> (Incident, Value) {
+    let incident = Incident::empty();
+    tar::Archive::new(flate2::read::GzDecoder::new(ARCHIVE)).unpack(incident.path(".")).unwrap();
+    fs::write(incident.path("incident/addresses.txt"), "").unwrap();
+    let answers = serde_json::from_slice(&fs::read(incident.path("answers.json")).unwrap()).unwrap();
+    (incident, answers)
+}
+
+/// A reply may gain fields, but loses and changes none.
+#[track_caller]
+fn assert_keeps(now: &Value, before: &Value, path: &str) {
+    match (now, before) {
+        (_, Value::Object(fields)) => {
+            for (name, value) in fields.iter().filter(|(name, _)| !FLEETING.contains(&name.as_str())) {
+                assert_keeps(&now[name], value, &format!("{path}.{name}"));
+            }
+        }
+        (Value::Array(now), Value::Array(before)) if now.len() == before.len() => {
+            now.iter().zip(before).for_each(|(now, before)| assert_keeps(now, before, &format!("{path}[]")));
+        }
+        _ => assert_eq!(now, before, "{path}"),
+    }
+}
+
+fn texts(list: &Value) -> Vec<&str> {
+    list.as_array().unwrap().iter().map(|entry| entry["text"].as_str().unwrap()).collect()
+}
+
+#[test]
+fn each_node_alone_answers_as_the_release_did() {
+    let (mut incident, answers) = released();
+    for (node, reads) in answers["reads"].as_object().unwrap() {
+        // The second start reads whatever the first one migrated.
+        for _ in 0..2 {
+            incident.start(node);
+            for (line, before) in reads.as_object().unwrap() {
+                let stale = if ["events", "inbox"].contains(&line.as_str()) { "" } else { " --stale" };
+                let line = format!("{line}{stale} --node {node}");
+                assert_keeps(&incident.json(&line), before, &line);
+            }
+            incident.stop(node, Signal::TERM);
+        }
+    }
+}
+
+#[test]
+fn the_incident_carries_on_and_old_signatures_still_spread() {
+    let (mut incident, answers) = released();
+    fs::remove_dir_all(incident.folder("d1-s1-c2").data()).unwrap();
+    UNITS.iter().chain(&OLD_DEVICES).chain([&NEWCOMER]).for_each(|name| incident.start(name));
+    incident.until("summary", |summary| summary["present"] == 4);
+
+    for (line, first_reply) in answers["keyed"].as_object().unwrap() {
+        assert_keeps(&incident.json(line), first_reply, line);
+    }
+    let evacuation = answers["keyed"]["order evacuate ic south --key first-order"]["id"].as_str().unwrap();
+    let roll_call = incident.until(&format!("orders {evacuation}"), |roll_call| roll_call["applied"] == 4);
+    assert_eq!((&roll_call["accepted"], &roll_call["unable"]), (&json!(1), &json!(["d1-s1-c2-u1"])));
+
+    incident.ok("order notice ic upgraded --wait --timeout 120");
+    // The month's notice waits for an earlier one, so the old cancellation of that has been believed too.
+    let inbox = incident.until(&format!("inbox --node {NEWCOMER}"), |inbox| texts(&inbox["entries"]).len() == 4);
+    let from_command = texts(&inbox["entries"]).into_iter().filter(|&text| text != "for-a-month");
+    assert_eq!(from_command.collect::<Vec<_>>(), ["south", "after-restarts", "upgraded"]);
+    for device in OLD_DEVICES {
+        let before = texts(&answers["reads"][device]["inbox"]["entries"]);
+        let now = incident.json(&format!("inbox --node {device}"));
+        assert_eq!(texts(&now["entries"]), [before, vec!["upgraded"]].concat(), "{device}");
+    }
+
+    incident.ok(&format!("cancel {evacuation}"));
+    incident.until(&format!("inbox --node {DEVICE}"), |inbox| {
+        inbox["entries"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .any(|entry| entry["id"] == evacuation && entry["type"] == "cancelled")
+    });
+    incident.ok(&format!("emit --node {DEVICE} --critical --text again"));
+    incident.until("events --class critical", |page| texts(&page["events"]) == ["trapped", "über", "again"]);
+    let events = answers["reads"]["ic"]["summary"]["events"].as_u64().unwrap();
+    incident.until("summary", |summary| summary["events"] == events + 1);
+    for node in ["d1-s1-c2", NEWCOMER] {
+        assert_eq!(incident.json(&format!("status --node {node}"))["counters"]["signatures_refused"], 0, "{node}");
+    }
+}

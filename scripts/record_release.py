@@ -1,0 +1,154 @@
+#!/usr/bin/env python3
+"""Runs a small incident on a released binary, and archives its folders with what each node answered.
+
+`crates/cli/tests/upgrade.rs` opens the archive with today's code.
+"""
+
+import argparse
+import json
+import subprocess
+import tarfile
+import tempfile
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+UNITS = ["ic", "d1", "d1-s1", "d1-s1-c1", "d1-s1-c2"]
+# The incident's fourth device is never started, so every order is news to it.
+FIRST, MOVER, THIRD = DEVICES = ["d1-s1-c1-u1", "d1-s1-c1-u2", "d1-s1-c2-u1"]
+KEYED = [
+    "order evacuate ic south --key first-order",
+    f"emit --node {FIRST} --critical --kind mayday --text trapped --position=-33.5,150.25 --key first-mayday",
+]
+# A command is swept an hour after it ends, at a compaction, which comes every ten minutes.
+SWEEP_S = 71 * 60
+
+
+class Incident:
+    def __init__(self, binary: Path, home: Path) -> None:
+        self.binary, self.home = binary, home
+        self.running: dict[str, subprocess.Popen[bytes]] = {}
+
+    def run(self, line: str) -> subprocess.CompletedProcess[bytes]:
+        return subprocess.run(
+            [self.binary, *line.split()],
+            cwd=self.home,
+            capture_output=True,
+            check=False,
+        )
+
+    def until(self, line: str, holds: Callable[[Any], bool] = lambda _: True) -> Any:
+        for _ in range(600):
+            ran = self.run(f"{line} --json")
+            if ran.returncode == 0 and holds(reply := json.loads(ran.stdout)):
+                return reply
+            time.sleep(0.2)
+        raise SystemExit(f"{line}: {ran.stdout!r} {ran.stderr!r}")
+
+    def start(self, *names: str) -> None:
+        for name in names:
+            command = [str(self.binary), "node", f"incident/nodes/{name}", "--log=warn"]
+            self.running[name] = subprocess.Popen(command, cwd=self.home)
+        for name in names:
+            self.until(
+                f"status --node {name}", lambda status: status["state"] == "ready"
+            )
+
+    def kill(self, *names: str) -> None:
+        for name in names:
+            process = self.running.pop(name)
+            process.kill()
+            process.wait()
+
+    def order(self, line: str, applied: int) -> str:
+        command: str = self.until(line)["id"]
+        self.until(
+            f"orders {command}", lambda roll_call: roll_call["applied"] == applied
+        )
+        return command
+
+
+def play(incident: Incident, sweep: bool) -> dict[str, Any]:
+    incident.start(*UNITS, *DEVICES)
+    if sweep:
+        incident.until(f"cancel {incident.order('order notice ic swept', 3)}")
+        time.sleep(SWEEP_S)
+    evacuation = incident.order(KEYED[0], 3)
+    incident.until(f"reply {evacuation} accepted --node {FIRST}")
+    incident.until(f"reply {evacuation} unable --node {THIRD}")
+    incident.until(
+        f"cancel {incident.order('order notice d1-s1 withdrawn --node d1', 3)}"
+    )
+    incident.until(KEYED[1])
+    incident.until(f"capabilities medic=1 dozer=2 --node {FIRST}")
+    for start in range(2):
+        for number in range(3):
+            for device in DEVICES:
+                reading = f"--reading wind_kph={10 * start + number}.5 --reading smoke_ppm={number}"
+                incident.until(
+                    f"emit --node {device} --position=-33.{number},150.{start} {reading}"
+                )
+        time.sleep(3)
+        incident.kill("ic", "d1-s1-c1", FIRST)
+        incident.start("ic", "d1-s1-c1", FIRST)
+    incident.order(f"order reassign {MOVER} --to d1-s1-c2 --node d1-s1", 1)
+    incident.until(f"move d1-s1-c1 --node {THIRD}")
+    incident.until(f"emit --node {THIRD} --critical --kind spot_fire --text über")
+    incident.order("order notice ic after-restarts", 3)
+    incident.order("order notice d1 for-a-month --expires 3000000 --node d1", 3)
+    # Devices save others' records every 30 s.
+    time.sleep(40)
+
+    orders = [
+        f"orders {command['id']}" for command in incident.until("orders")["commands"]
+    ]
+    reads = {
+        name: ["events", "roster d1", "orders", "positions d1-s1-c1"]
+        for name in UNITS[:4]
+    }
+    reads["ic"] += [*orders, "summary"]
+    reads |= {name: ["events", "inbox", "roster d1", "orders"] for name in DEVICES}
+    return {
+        "reads": {
+            name: {line: incident.until(f"{line} --node {name}") for line in lines}
+            for name, lines in reads.items()
+        },
+        "keyed": {line: incident.until(line) for line in KEYED},
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("binary", type=Path)
+    parser.add_argument("archive", type=Path, help="the .tar.gz to write")
+    parser.add_argument("--base-port", type=int, default=17000)
+    parser.add_argument(
+        "--no-sweep",
+        action="store_true",
+        help="don't wait 71 minutes for a command to be swept",
+    )
+    args = parser.parse_args()
+    with tempfile.TemporaryDirectory() as folder:
+        home = Path(folder)
+        incident = Incident(args.binary.resolve(), home)
+        options = "--no-neighbours --kbps 1000 --capability dozer --reading smoke_ppm=1:highest"
+        incident.run(
+            f"init --shape 1x1x2x2 {options} --base-port {args.base_port}"
+        ).check_returncode()
+        try:
+            (home / "answers.json").write_text(
+                json.dumps(play(incident, not args.no_sweep))
+            )
+        finally:
+            incident.kill(*incident.running)
+        # Without its origin note an unpacked store counts as upgraded in place, and not as restored from a copy.
+        for note in [*home.rglob("*.origin"), *home.rglob("bound.toml")]:
+            note.unlink()
+        with tarfile.open(args.archive, "w:gz") as archive:
+            for entry in sorted(home.iterdir()):
+                archive.add(entry, entry.name)
+
+
+if __name__ == "__main__":
+    main()
