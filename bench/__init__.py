@@ -1,0 +1,1 @@
+"""Benchmarks: what the links allow, what other systems reach, and the plot of both beside Echelon."""
