@@ -6,6 +6,7 @@
 mod command;
 mod id_set;
 mod order;
+mod packed;
 mod register;
 mod rollup;
 mod track;
@@ -16,6 +17,7 @@ pub use command::{
 };
 pub use id_set::IdSet;
 pub use order::{Delivery, Inbox};
+pub use packed::{Packed, PackedMap};
 pub use register::{Card, Register};
 pub use rollup::{Member, Rollup, Stat, Totals};
 use serde::Serialize;

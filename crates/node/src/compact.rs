@@ -73,10 +73,10 @@ impl Node {
     fn drop_foreign_roster(&mut self) {
         let (tree, interest) = (&self.incident.tree, &self.route.interest);
         let cards =
-            self.replica.cards().iter().filter(|&(&device, card)| !interest.wants_card(tree, device, card.crew.value));
+            self.replica.cards().iter().filter(|(device, card)| !interest.wants_card(tree, *device, card.crew.value));
         let heard = self.replica.heard().keys().filter(|&&crew| !interest.wants_roster_of(tree, crew));
         let foreign = cards
-            .map(|(&id, _)| (Row::Card(id), Key::Card(id)))
+            .map(|(id, _)| (Row::Card(id), Key::Card(id)))
             .chain(heard.map(|&id| (Row::Heard(id), Key::Heard(id))));
         for (_, key) in foreign.filter(|&(row, key)| self.is_at_rest(row, key)).collect::<Vec<_>>() {
             self.disown(key);

@@ -9,8 +9,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use echelon_crdt::{
-    Card, CommandId, CommandLog, IdSet, Join, Member, Receipts, Register, Rollup, SECOND, Snapshot, Sweeps, Time,
-    Track, TrackId, Values,
+    Card, CommandId, CommandLog, IdSet, Join, Member, PackedMap, Receipts, Register, Rollup, SECOND, Snapshot, Sweeps,
+    Time, Track, TrackId, Values,
 };
 use echelon_incident::{Incident, NodeId, Tier, Tree};
 pub use interest::Interest;
@@ -31,7 +31,7 @@ const PROBATION: Time = 14 * SECOND;
 pub struct Replica {
     pub incident: Arc<Incident>,
     me: NodeId,
-    cards: BTreeMap<NodeId, Card>,
+    cards: PackedMap<Card>,
     /// The crews of the devices that are not in their home crew.
     away: BTreeMap<NodeId, NodeId>,
     /// Counts changes of crew.
@@ -74,7 +74,7 @@ impl Replica {
             rollup: Rollup::new(&incident, me),
             incident,
             me,
-            cards: BTreeMap::new(),
+            cards: PackedMap::default(),
             away: BTreeMap::new(),
             moves: 0,
             heard: BTreeMap::new(),
@@ -105,12 +105,12 @@ impl Replica {
         &self.incident.tree
     }
 
-    pub fn cards(&self) -> &BTreeMap<NodeId, Card> {
+    pub fn cards(&self) -> &PackedMap<Card> {
         &self.cards
     }
 
     pub fn card(&self, device: NodeId) -> Card {
-        self.cards.get(&device).cloned().unwrap_or_else(|| Card::at_home(self.home_crew(device)))
+        self.cards.get(&device).unwrap_or_else(|| Card::at_home(self.home_crew(device)))
     }
 
     fn home_crew(&self, device: NodeId) -> NodeId {
@@ -172,10 +172,7 @@ impl Replica {
     pub fn replace_card(&mut self, device: NodeId, card: Option<Card>) {
         let (from, home) = (self.crew_of(device), self.home_crew(device));
         let to = card.as_ref().map_or(home, |card| card.crew.value);
-        match card {
-            Some(card) => self.cards.insert(device, card),
-            None => self.cards.remove(&device),
-        };
+        self.cards.set(device, card.as_ref());
         if to != from {
             if to == home {
                 self.away.remove(&device)
@@ -304,7 +301,7 @@ impl Replica {
     }
 
     pub fn capabilities(&self, device: NodeId) -> Values {
-        self.cards.get(&device).map(|card| card.capabilities.value.clone()).unwrap_or_default()
+        self.cards.get(&device).map(|card| card.capabilities.value).unwrap_or_default()
     }
 
     /// Brings one device's part in the totals up to date.

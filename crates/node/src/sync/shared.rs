@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use echelon_crdt::{CommandId, Entry, fingerprint};
+use echelon_crdt::{CommandId, Entry, IdSet, fingerprint};
 use echelon_incident::{NodeId, Tier};
 use serde::{Deserialize, Serialize};
 
@@ -117,7 +117,7 @@ impl Listing<'_> {
     fn own_card(&mut self) {
         let Self { replica, interest, .. } = *self;
         for device in interest.members().iter().map(NodeId).filter(|_| interest.is_device()) {
-            self.add(OWN_RECORDS, Key::Card(device), || replica.cards().get(&device).map(fingerprint));
+            self.add(OWN_RECORDS, Key::Card(device), || replica.cards().get(&device).as_ref().map(fingerprint));
         }
     }
 
@@ -130,9 +130,12 @@ impl Listing<'_> {
             let wanted = interest.wants_roster_of(tree, crew);
             self.add(crew.0.into(), Key::Heard(crew), || wanted.then(|| fingerprint(&(crew, heard))));
         }
-        for (&device, card) in replica.cards().range(ids) {
-            let wanted = interest.wants_card(tree, device, card.crew.value);
-            self.add(device.0.into(), Key::Card(device), || wanted.then(|| fingerprint(&(device, card))));
+        // Nearly every card is of a device whose home division is wanted, and need not be looked into.
+        let divisions = tree.children(NodeId::IC).filter(|&division| interest.wants_roster_of(tree, division));
+        let at_home: IdSet = divisions.map(|division| tree.ids_below(division, Tier::Device)).collect();
+        for card in replica.cards().range(ids) {
+            let wanted = at_home.contains(card.id.0) || interest.wants_card(tree, card.id, card.unpack().crew.value);
+            self.add(card.id.0.into(), Key::Card(card.id), || wanted.then(|| card.fingerprint()));
         }
     }
 
