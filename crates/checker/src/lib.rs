@@ -21,6 +21,7 @@ pub use file::{Writer, check_file};
 use findings::Findings;
 use history::{Entry, Micros, Record};
 pub use report::{Promise, Report, Spread};
+pub use roll_log::RollLog;
 use truth::Truth;
 
 /// The history itself is unusable. A broken promise is not an error: it is in the [`Report`].

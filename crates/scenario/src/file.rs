@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 use std::path::Path;
 use std::str::FromStr;
 
+use echelon_checker::history::{self, Header};
 use echelon_incident::{Settings, Shape, Tree};
 use echelon_radio::LinkConditions;
 use serde::Deserialize;
@@ -106,6 +107,13 @@ impl Scenario {
         Settings { neighbours: self.neighbours, radio: self.link.radio(), ..Settings::default() }
     }
 
+    /// The first record of a history, for nodes with this setting.
+    pub fn header(&self, telemetry_cap_kib: u32) -> Header {
+        let &Self { shape, neighbours, seed, .. } = self;
+        let (link, catalogue) = (goodput_terms(&self.link), self.settings().catalogue);
+        Header { shape, neighbours, link, catalogue, telemetry_cap_kib, seed }
+    }
+
     /// Parsing does this already. It is for a scenario that was built or changed in code.
     pub fn validate(&self) -> Result<(), Error> {
         within("duration_s", self.duration_s, SECONDS).map_err(Error::Scenario)?;
@@ -116,6 +124,11 @@ impl Scenario {
         let mut steps = self.steps.iter().enumerate();
         steps.try_for_each(|(index, step)| step.validate(&tree, self.duration_s).map_err(in_step(index)))
     }
+}
+
+pub(crate) fn goodput_terms(link: &LinkConditions) -> history::LinkConditions {
+    let &LinkConditions { kbps, loss, corrupt, duplex, .. } = link;
+    history::LinkConditions { kbps, loss, corrupt, duplex }
 }
 
 fn in_step(index: usize) -> impl FnOnce(String) -> Error {

@@ -1,9 +1,11 @@
 //! Which pairs of nodes have a link right now, and in what state.
 
-use echelon_incident::{NodeId, Tree};
+use std::collections::BTreeSet;
+
+use echelon_incident::{NodeId, Tier, Tree};
 use echelon_radio::LinkConditions;
 
-use crate::{CutDirection, Fault, LinkEnds, LinkState, Whereabouts};
+use crate::{CutDirection, Fault, HostId, LinkEnds, LinkState, Share, Whereabouts};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct FaultId(pub u64);
@@ -13,7 +15,14 @@ pub type LinkChange = (LinkEnds, Option<LinkState>);
 
 #[derive(Debug, Clone)]
 pub struct LinkGraph {
+    /// Only the links whose lower end is in this share are given out.
+    share: Share,
+    /// True for the share's own devices.
     whereabouts: Whereabouts,
+    /// Where devices would be if every move succeeded. All hosts agree on that without a word. One host needs none.
+    planned: Option<Whereabouts>,
+    /// The hosts that can't be reached.
+    silent: BTreeSet<HostId>,
     neighbours: bool,
     conditions: LinkConditions,
     /// For each node, in the order in which they began.
@@ -25,9 +34,43 @@ pub struct LinkGraph {
 impl LinkGraph {
     /// The first [`changes`](Self::changes) are all the links.
     pub fn new(tree: Tree, neighbours: bool, conditions: LinkConditions) -> Self {
+        Self::shared(Share::whole(&tree), tree, neighbours, conditions)
+    }
+
+    pub(crate) fn shared(share: Share, tree: Tree, neighbours: bool, conditions: LinkConditions) -> Self {
         let nodes = tree.node_count() as usize;
         let (faults, given) = (vec![Vec::new(); nodes], vec![Vec::new(); nodes]);
-        Self { whereabouts: Whereabouts::new(tree), neighbours, conditions, faults, given }
+        let whereabouts = Whereabouts::new(tree);
+        let planned = (!share.is_whole()).then(|| whereabouts.clone());
+        Self { share, whereabouts, planned, silent: BTreeSet::new(), neighbours, conditions, faults, given }
+    }
+
+    pub(crate) fn share(&self) -> &Share {
+        &self.share
+    }
+
+    /// What random choices go by.
+    pub(crate) fn planned(&self) -> &Whereabouts {
+        self.planned.as_ref().unwrap_or(&self.whereabouts)
+    }
+
+    /// Notes that the devices at or below `node` are about to be asked to join a crew.
+    pub(crate) fn plan_move(&mut self, node: NodeId, crew: NodeId) {
+        if let Some(planned) = &mut self.planned {
+            planned.below(node, Tier::Device).into_iter().for_each(|device| planned.relocate(device, crew));
+        }
+    }
+
+    pub(crate) fn set_silent(&mut self, host: HostId, silent: bool) {
+        if silent {
+            self.silent.insert(host)
+        } else {
+            self.silent.remove(&host)
+        };
+    }
+
+    pub(crate) fn end_silences(&mut self) {
+        self.silent.clear();
     }
 
     pub fn whereabouts(&self) -> &Whereabouts {
@@ -55,13 +98,13 @@ impl LinkGraph {
 
     /// What faults have done to the links since the last call.
     pub fn changes(&mut self) -> Vec<LinkChange> {
-        self.whereabouts.tree().nodes().flat_map(|node| self.changes_at(node)).collect()
+        self.share.nodes().flat_map(|node| self.changes_at(node)).collect()
     }
 
     /// Whether a `cut` lies between two nodes. Cuts nest, so it is enough to compare the innermost around each.
-    pub fn is_ridge_between(&self, one: NodeId, other: NodeId) -> bool {
+    pub(crate) fn is_ridge_between(&self, whereabouts: &Whereabouts, one: NodeId, other: NodeId) -> bool {
         let innermost =
-            |node| self.whereabouts.lineage(node).find(|&above| self.faults(above).any(|fault| fault == Fault::Cut {}));
+            |node| whereabouts.lineage(node).find(|&above| self.faults(above).any(|fault| fault == Fault::Cut {}));
         innermost(one) != innermost(other)
     }
 
@@ -90,8 +133,9 @@ impl LinkGraph {
     }
 
     fn state(&self, lower: NodeId, upper: NodeId) -> LinkState {
-        let ridge = self.is_ridge_between(lower, upper);
-        let mut state = LinkState { conditions: self.conditions, cut_up: ridge, cut_down: ridge };
+        let cut =
+            self.is_ridge_between(&self.whereabouts, lower, upper) || self.silent.contains(&self.share.owner(upper));
+        let mut state = LinkState { conditions: self.conditions, cut_up: cut, cut_down: cut };
         for fault in self.faults(lower).filter(|_| self.whereabouts.parent(lower) == Some(upper)) {
             match fault {
                 Fault::CutUplink { direction } => {

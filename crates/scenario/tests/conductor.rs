@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 use echelon_api::{
     ApiError, CommandKind, Emitted, EntryType, ErrorCode, Inbox, InboxEntry, Issued, NodeState, Reply, Request, Status,
 };
+use echelon_checker::history::{Disk, Entry};
 use echelon_incident::{NodeId, Tree};
 use echelon_scenario::{
     Action, CallId, Conductor, Endless, LinkState, Load, Micros, Outcome, Phase, Recording, Report, SECOND, Scenario,
-    StartDisk,
+    Share, StartDisk,
 };
 
 /// They pass nothing to each other, except that a `reassign` goes straight to its target's inbox.
@@ -288,4 +289,68 @@ fn an_endless_run_without_a_load_only_follows_devices_that_others_move() {
     assert_eq!(nodes.link(DEVICE, "d1-s2-c1"), [(1002, Some(true))]);
     assert!(nodes.calls(|request| (*request != Request::Status).then_some(())).is_empty());
     assert!(!conductor.is_done());
+}
+
+const BUSY: &str = r#"
+    shape = "2x2x2x3"
+    duration_s = 100
+    load = { moves_per_h = 60, capability_changes_per_h = 60, commands_per_min = 3, cancel_share = 0 }
+    step = [
+        { at_s = 1, every_s = 9, times = 9, do = "burst", nodes = { tier = "crew" }, count = 3, over_s = 20 },
+        { at_s = 2, every_s = 9, times = 9, do = "kill", nodes = { tier = "device", under = "d1" }, for_s = 1 },
+        { at_s = 4, every_s = 9, times = 9, do = "move", nodes = { tier = "device", under = "d2" }, to = "any" },
+        { at_s = 5, every_s = 9, times = 9, do = "command", nodes = { tier = "device", under = "d1" } },
+        { at_s = 30, do = "cut", nodes = { tier = "strike" }, for_s = 40 },
+    ]"#;
+const LOAD_AT: Micros = 10 * SECOND;
+
+/// What one host's clients do during the load, apart from events and reads. With `rejoin`, it is away until then.
+fn deeds(hosts: u16, host: u16, rejoin: Option<Micros>) -> (Vec<(Micros, String)>, usize) {
+    let scenario: Scenario = BUSY.parse().unwrap();
+    let (share, mut nodes) = (Share::deal(&scenario.tree(), hosts, host), StandIns::new(scenario.tree()));
+    let mut conductor = Conductor::shared(&scenario, share.clone(), rejoin.unwrap_or(0), 61 * SECOND).unwrap();
+    match rejoin {
+        Some(now) => conductor.rejoin_at(LOAD_AT, now, Disk::Kept),
+        None => conductor.load_at(LOAD_AT),
+    }
+    nodes.drive(&mut conductor, Micros::MAX);
+    let (mut deeds, mut events) = (Vec::new(), 0);
+    for record in conductor.take_records().into_iter().filter(|record| record.at_us > LOAD_AT) {
+        let (node, deed) = match record.entry {
+            Entry::Call { request: Request::Emit { .. }, .. } => {
+                events += 1;
+                continue;
+            }
+            Entry::Call { node, request, .. } => (node, format!("{request:?}")),
+            Entry::Killed { node } => (node, "killed".to_owned()),
+            _ => continue,
+        };
+        assert!(share.has(nodes.id(&node)), "host {host} acted on {node}");
+        deeds.push((record.at_us, format!("{node}: {deed}")));
+    }
+    (deeds, events)
+}
+
+#[test]
+fn hosts_play_one_script_between_them_however_many_they_are() {
+    let together = |hosts| {
+        let (lists, events): (Vec<_>, Vec<_>) = (0..hosts).map(|host| deeds(hosts, host, None)).unzip();
+        // 24 devices for 100 s, and nine bursts of about nine.
+        let events: usize = events.iter().sum();
+        assert!((2300..2700).contains(&events), "{events} events on {hosts} hosts");
+        lists.concat().into_iter().collect::<std::collections::BTreeSet<_>>()
+    };
+    let script = together(2);
+    assert_eq!(script.iter().filter(|deed| deed.1.ends_with("killed")).count(), 9);
+    assert!(script.iter().filter(|deed| deed.1.contains("Place")).count() > 30);
+    assert_eq!(together(5), script);
+}
+
+#[test]
+fn a_host_that_rejoins_takes_up_the_script_where_it_now_is() {
+    let back_at = LOAD_AT + 50 * SECOND + 1;
+    let (mut steady, _) = deeds(3, 1, None);
+    steady.retain(|deed| deed.0 > back_at);
+    assert!(steady.len() > 20);
+    assert_eq!(deeds(3, 1, Some(back_at)).0, steady);
 }

@@ -32,7 +32,7 @@ pub(super) struct Health {
     offset_s: i64,
     paused_writes: u32,
     /// What it will start from, if not its own disk. Of overlapping kills, the last that loses the disk decides.
-    next_disk: Option<(StartDisk, Disk)>,
+    pub(super) next_disk: Option<(StartDisk, Disk)>,
 }
 
 impl Health {
@@ -43,6 +43,17 @@ impl Health {
 }
 
 impl Conductor {
+    /// Sends a unit behind a ridge, or brings it back. For an endless run, which has no steps to do that.
+    pub fn set_ridge(&mut self, unit: NodeId, behind: bool) {
+        let is_ridge = |outage: &Outage| outage.fault == Fault::Cut {} && outage.nodes == [unit];
+        let ridges: Vec<_> = self.outages.iter().filter(|(_, outage)| is_ridge(outage)).map(|(&id, _)| id).collect();
+        if !behind {
+            self.end_faults(ridges);
+        } else if ridges.is_empty() {
+            self.begin_fault(Fault::Cut {}, &[(unit, None)], None);
+        }
+    }
+
     /// For a kill with an old disk, each node comes with its snapshot.
     pub(super) fn begin_fault(&mut self, fault: Fault, victims: &[(NodeId, Option<Snapshot>)], ends: Option<Micros>) {
         let id = FaultId(self.next_id());
@@ -78,14 +89,15 @@ impl Conductor {
         self.settle(&relieved);
     }
 
-    fn settle(&mut self, nodes: &[NodeId]) {
+    pub(super) fn settle(&mut self, nodes: &[NodeId]) {
         let changes = self.graph.changes();
         self.change_links(self.now, changes);
-        nodes.iter().for_each(|&node| self.settle_health(node));
+        let share = self.share().clone();
+        nodes.iter().filter(|&&node| share.has(node)).for_each(|&node| self.settle_health(node));
     }
 
     fn settle_health(&mut self, node: NodeId) {
-        let (mut killed, mut paused, mut full, mut offset_s) = (false, false, false, 0);
+        let (mut killed, mut paused, mut full, mut offset_s) = (self.is_away, false, false, 0);
         for fault in self.graph.faults(node) {
             match fault {
                 Fault::Kill { .. } => killed = true,

@@ -10,6 +10,8 @@ use crate::{Micros, Outcome, SECOND, Stage};
 
 /// With no answer from any node for this long, the check ends, and the checker finds the missing reads.
 const PATIENCE: Micros = 120 * SECOND;
+/// Few, so that a small machine still has time for the radios while its nodes are read.
+const SHARE_NODES_AT_ONCE: u32 = 2;
 
 #[derive(Default)]
 pub(super) struct Finals {
@@ -17,14 +19,19 @@ pub(super) struct Finals {
     issued: BTreeMap<NodeId, Vec<String>>,
     /// What is left to ask of each node that is being read. A node has one read out at a time.
     reading: BTreeMap<NodeId, VecDeque<Request>>,
-    /// Nodes are taken in the order of their ids.
+    /// The nodes whose turn is still to come.
+    waiting: VecDeque<NodeId>,
     nodes_begun: u32,
     last_outcome: Micros,
 }
 
 impl Finals {
-    pub(super) fn note_issued(&mut self, issuer: NodeId, id: &str) {
-        self.issued.entry(issuer).or_default().push(id.to_owned());
+    /// Says whether the command is new here.
+    pub(super) fn note_issued(&mut self, issuer: NodeId, id: &str) -> bool {
+        let issued = self.issued.entry(issuer).or_default();
+        let is_new = issued.iter().all(|known| known != id);
+        issued.extend(is_new.then(|| id.to_owned()));
+        is_new
     }
 
     pub(super) fn note_cancelled(&mut self, issuer: NodeId, id: &str) {
@@ -40,14 +47,15 @@ impl Conductor {
     /// A larger incident is read more nodes at a time, so that the check takes under a minute or so. More would
     /// hold gigabytes of replies at once.
     pub(super) fn begin_finals(&mut self) {
-        (0..(self.tree().node_count() / 256).max(32)).for_each(|_| self.begin_next_node());
+        self.finals.waiting = self.share().nodes().collect();
+        let least = if self.share().is_whole() { 32 } else { SHARE_NODES_AT_ONCE };
+        (0..(self.own_nodes / 256).max(least)).for_each(|_| self.begin_next_node());
         self.finals.last_outcome = self.now;
         self.give_up_finals();
     }
 
     fn begin_next_node(&mut self) {
-        let node = NodeId(self.finals.nodes_begun);
-        if self.tree().has(node) {
+        if let Some(node) = self.finals.waiting.pop_front() {
             self.finals.nodes_begun += 1;
             let reads = self.final_reads(node);
             self.finals.reading.insert(node, reads);

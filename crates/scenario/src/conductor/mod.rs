@@ -7,6 +7,7 @@ mod judge;
 mod moves;
 mod observers;
 mod recorder;
+mod shared;
 mod stages;
 mod steps;
 mod writes;
@@ -20,8 +21,8 @@ use echelon_radio::LinkConditions;
 
 use crate::load::{Stream, Traffic};
 use crate::{
-    Action, CallId, Error, FaultId, Generator, LinkChange, LinkGraph, Load, Micros, Outcome, Report, Scenario, Stage,
-    Usage, Whereabouts, generator, micros,
+    Action, CallId, Error, FaultId, Generator, LinkChange, LinkGraph, Load, Micros, Outcome, Report, Scenario, Share,
+    Stage, Usage, Whereabouts, generator, micros,
 };
 use faults::{Health, Outage};
 use finals::Finals;
@@ -29,6 +30,7 @@ use moves::Trail;
 use observers::{Poll, Sample};
 use recorder::Recorder;
 pub use recorder::Recording;
+pub use stages::START_UP_MAX;
 use steps::{Burst, Round, Script};
 use writes::Write;
 
@@ -47,6 +49,7 @@ pub struct Endless {
 enum Task {
     Greet(NodeId),
     Equip(NodeId),
+    StartUpOver,
     BeginLoad,
     Arrival(Stream),
     Draw { step: usize, round: u32 },
@@ -58,6 +61,7 @@ enum Task {
     Sample(Sample),
     Locate { device: NodeId, turn: u64 },
     Rejoin(NodeId),
+    Adopt(NodeId),
     Heal,
     EndQuiet,
     ReadFinal(NodeId),
@@ -70,6 +74,7 @@ enum Purpose {
     Poll(Box<Poll>),
     Sample,
     Locate { turn: u64 },
+    Adopt,
     Final,
 }
 
@@ -102,7 +107,10 @@ pub struct Conductor {
     stage_began: Micros,
     /// For the quiet part, as far as is known. An endless load has none.
     stage_ends: Option<Micros>,
+    own_nodes: u32,
     ready_nodes: u32,
+    /// It is going through a part of the script that its host missed.
+    is_away: bool,
     /// Tasks that are due at the same time keep the order in which they were put here.
     agenda: BTreeMap<(Micros, u64), Task>,
     actions: VecDeque<Action>,
@@ -123,32 +131,49 @@ pub struct Conductor {
 
 impl Conductor {
     pub fn new(scenario: &Scenario, recording: Recording<'_>) -> Result<Self, Error> {
+        let mut conductor = Self::scripted(scenario, Share::whole(&scenario.tree()), 0, recording.telemetry_cap_kib)?;
+        conductor.recorder = Some(Recorder::new(scenario, recording)?);
+        Ok(conductor)
+    }
+
+    fn scripted(scenario: &Scenario, share: Share, now: Micros, telemetry_cap_kib: u32) -> Result<Self, Error> {
         scenario.validate()?;
         let &Scenario { neighbours, link, load, seed, .. } = scenario;
-        let mut conductor = Self::endless(Endless { tree: scenario.tree(), neighbours, link, load: Some(load), seed });
-        conductor.recorder = Some(Recorder::new(scenario, recording)?);
+        let endless = Endless { tree: scenario.tree(), neighbours, link, load: Some(load), seed };
+        let mut conductor = Self::endless_share(endless, share, now);
         conductor.script = Some(Script {
+            seed,
+            fixed_quiet: None,
             duration: micros(scenario.duration_s),
             steps: scenario.steps.iter().zip(0..).map(|(step, n)| (step.clone(), generator(seed, "step", n))).collect(),
-            polls_telemetry: observers::may_reach_cap(scenario, recording.telemetry_cap_kib),
+            polls_telemetry: observers::may_reach_cap(scenario, telemetry_cap_kib),
         });
         Ok(conductor)
     }
 
-    pub fn endless(Endless { tree, neighbours, link, load, seed }: Endless) -> Self {
+    pub fn endless(endless: Endless) -> Self {
+        let share = Share::whole(&endless.tree);
+        Self::endless_share(endless, share, 0)
+    }
+
+    /// For some of the nodes, with start-up beginning at `now`.
+    pub fn endless_share(Endless { tree, neighbours, link, load, seed }: Endless, share: Share, now: Micros) -> Self {
         let mut conductor = Self {
-            now: 0,
+            now,
             stage: Stage::StartUp,
-            stage_began: 0,
+            stage_began: now,
             stage_ends: None,
+            own_nodes: share.nodes().count() as u32,
             ready_nodes: 0,
+            is_away: false,
             agenda: BTreeMap::new(),
             actions: VecDeque::new(),
             errands: HashMap::new(),
-            serial: 0,
+            // Ids differ between hosts, and from those of a host's earlier conductors.
+            serial: (u64::from(share.host()) << 52) + (now << 4),
             contacts: tree.nodes().map(|node| Contact { name: tree.name(node), ..Contact::default() }).collect(),
-            traffic: load.map(|load| Traffic::new(&tree, load, seed)),
-            graph: LinkGraph::new(tree, neighbours, link),
+            traffic: load.map(|load| Traffic::new(&tree, &share, load, seed)),
+            graph: LinkGraph::shared(share, tree, neighbours, link),
             script: None,
             recorder: None,
             outages: BTreeMap::new(),
@@ -163,11 +188,10 @@ impl Conductor {
     pub fn poll_action(&mut self, now: Micros) -> Option<Action> {
         self.now = now;
         while self.actions.is_empty() && !self.is_done() {
-            let Some(entry) = self.agenda.first_entry().filter(|entry| entry.key().0 <= now) else {
+            let Some((due, task)) = self.next_due(now) else {
                 self.release_records();
                 break;
             };
-            let ((due, _), task) = entry.remove_entry();
             self.perform(due, task);
         }
         self.actions.pop_front()
@@ -196,6 +220,7 @@ impl Conductor {
                     Purpose::Poll(poll) => self.follow_poll(at, poll, &outcome),
                     Purpose::Locate { turn } => self.follow_location(at, node, turn, &outcome),
                     Purpose::Final => self.follow_final(at, node, &request, &outcome),
+                    Purpose::Adopt => self.follow_adoption(at, node, &outcome),
                     Purpose::Sample => true,
                 };
                 if is_news && matches!(outcome, Outcome::Reply(_) | Outcome::Refused(_)) {
@@ -224,11 +249,18 @@ impl Conductor {
         self.recorder.map_or(Ok(()), |recorder| recorder.close().map(drop))
     }
 
+    fn next_due(&mut self, now: Micros) -> Option<(Micros, Task)> {
+        let ((due, _), task) = self.agenda.first_entry().filter(|entry| entry.key().0 <= now)?.remove_entry();
+        Some((due, task))
+    }
+
     fn perform(&mut self, due: Micros, task: Task) {
         match task {
             Task::Greet(node) => self.greet(node),
             Task::Equip(device) => self.equip(due, device),
-            Task::BeginLoad => self.begin_load(),
+            Task::StartUpOver if self.awaits_other_hosts() => {}
+            Task::StartUpOver => self.begin_load(self.now),
+            Task::BeginLoad => self.begin_load(due),
             Task::Arrival(_) | Task::Draw { .. } | Task::Play(_) | Task::Burst(_) | Task::Cancel { .. }
                 if self.stage != Stage::Load => {}
             Task::Arrival(stream) => self.arrive(due, stream),
@@ -237,12 +269,14 @@ impl Conductor {
             Task::Burst(burst) => self.burst(due, burst),
             Task::Cancel { issuer, id } => self.cancel(due, issuer, id),
             Task::EndFault(id) => self.end_faults(vec![id]),
-            Task::Poll(_) | Task::Sample(_) | Task::Locate { .. } | Task::Rejoin(_) if self.stage > Stage::Quiet => {}
+            Task::Poll(_) | Task::Sample(_) | Task::Locate { .. } | Task::Rejoin(_) | Task::Adopt(_)
+                if self.stage > Stage::Quiet => {}
             Task::Poll(poll) => self.poll(poll),
             Task::Sample(sample) => self.sample(sample),
             Task::Locate { device, turn } => self.ask_location(device, turn),
             Task::Rejoin(device) => self.rejoin(due, device),
-            Task::Heal => self.heal(),
+            Task::Adopt(unit) => self.adopt(unit),
+            Task::Heal => self.heal(due),
             Task::EndQuiet => self.end_quiet(),
             Task::ReadFinal(node) => self.read_final(node),
             Task::GiveUpFinals => self.give_up_finals(),
@@ -288,6 +322,10 @@ impl Conductor {
             Some(recorder) => recorder.release_until(self.now),
             None => {}
         }
+    }
+
+    fn share(&self) -> &Share {
+        self.graph.share()
     }
 
     fn whereabouts(&self) -> &Whereabouts {

@@ -77,7 +77,7 @@ pub(super) fn may_reach_cap(scenario: &Scenario, telemetry_cap_kib: u32) -> bool
 
 impl Conductor {
     pub(super) fn begin_observing(&mut self) {
-        for device in self.tree().below(NodeId::IC, Tier::Device) {
+        for device in self.own_devices() {
             self.watch(self.now, device, Subject::Inbox);
         }
         self.watch(self.now, NodeId::IC, Subject::Events(EventClass::Critical));
@@ -97,14 +97,16 @@ impl Conductor {
     }
 
     pub(super) fn watch_return(&mut self, node: NodeId) {
-        if node != NodeId::IC {
-            let unit = self.whereabouts().unit(node);
+        if node != NodeId::IC && self.script.is_some() {
+            let unit = self.graph.planned().unit(node);
             self.schedule_sample(Sample::Return { unit, until: self.now + RETURN_WATCHED_FOR });
         }
     }
 
     fn watch(&mut self, due: Micros, node: NodeId, subject: Subject) {
-        self.schedule(due, Task::Poll(Box::new(Poll { node, subject, after: None, boot: 0 })));
+        if self.share().has(node) {
+            self.schedule(due, Task::Poll(Box::new(Poll { node, subject, after: None, boot: 0 })));
+        }
     }
 
     pub(super) fn poll(&mut self, mut poll: Box<Poll>) {
@@ -185,8 +187,8 @@ impl Conductor {
     }
 
     fn look(&mut self, node: NodeId, unit: Option<NodeId>, reads: &[fn(UnitQuery) -> Request]) {
-        let health = &self.contact(node).health;
-        if !health.killed && !health.paused {
+        let health = &self.contacts[node.0 as usize].health;
+        if self.share().has(node) && !health.killed && !health.paused {
             let query = UnitQuery { unit: unit.map(|unit| self.name(unit)), stale: None };
             reads.iter().for_each(|request| self.read(node, request(query.clone()), Purpose::Sample));
         }

@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::path::Path;
 
 use echelon_checker::Checker;
-use echelon_checker::history::{self, Entry, Header, Record};
+use echelon_checker::history::{Entry, Record};
 use echelon_incident::Tree;
-use echelon_radio::LinkConditions;
 
 use super::judge::{Batch, Judge};
+use crate::file::goodput_terms;
 use crate::{Error, LinkEnds, LinkState, MILLISECOND, Micros, SECOND, Scenario};
 
 /// How long a record is held, so that one stamped earlier can still go before it.
@@ -25,7 +25,8 @@ pub struct Recording<'a> {
 }
 
 pub(super) struct Recorder {
-    judge: Judge,
+    /// Without one, records wait here until they are taken.
+    judge: Option<Judge>,
     /// In time order. Boxes keep an insertion from moving whole records.
     held: VecDeque<(Micros, Box<Record>)>,
     released_until: Micros,
@@ -39,24 +40,24 @@ pub(super) struct Recorder {
 
 impl Recorder {
     pub(super) fn new(scenario: &Scenario, recording: Recording<'_>) -> Result<Self, Error> {
-        let header = Header {
-            shape: scenario.shape,
-            neighbours: scenario.neighbours,
-            link: goodput_terms(&scenario.link),
-            catalogue: scenario.settings().catalogue,
-            telemetry_cap_kib: recording.telemetry_cap_kib,
-            seed: scenario.seed,
-        };
-        let header = Record { at_us: 0, entry: Entry::Header(header) };
-        Ok(Self {
-            judge: Judge::start(&header, recording.history)?,
+        let header = Record { at_us: 0, entry: Entry::Header(scenario.header(recording.telemetry_cap_kib)) };
+        Ok(Self { judge: Some(Judge::start(&header, recording.history)?), ..Self::unjudged(scenario) })
+    }
+
+    pub(super) fn unjudged(scenario: &Scenario) -> Self {
+        Self {
+            judge: None,
             held: VecDeque::new(),
             released_until: 0,
             failed: false,
             whole_link: LinkState::whole(scenario.link),
             faulty_links: BTreeMap::new(),
             last_link_at: 0,
-        })
+        }
+    }
+
+    pub(super) fn take(&mut self) -> Vec<Record> {
+        self.held.drain(..).map(|(_, record)| *record).collect()
     }
 
     /// Records with the same time keep the order in which they were given.
@@ -109,11 +110,12 @@ impl Recorder {
     }
 
     pub(super) fn release_until(&mut self, until: Micros) {
+        let Some(judge) = &self.judge else { return };
         let count = self.held.partition_point(|&(at, _)| at <= until);
         let batch: Batch = self.held.drain(..count).collect();
         if let Some(&(last, _)) = batch.last() {
             self.released_until = last;
-            self.failed |= self.judge.feed(batch).is_none();
+            self.failed |= judge.feed(batch).is_none();
         }
     }
 
@@ -124,7 +126,8 @@ impl Recorder {
     /// The heal must be at least [`HOLD`] ago.
     pub(super) fn quiet_until(&mut self, now: Micros) -> Micros {
         self.release_until(now - HOLD);
-        let until = self.judge.quiet_until();
+        let Some(judge) = &self.judge else { return now };
+        let until = judge.quiet_until();
         self.failed |= until.is_none();
         until.unwrap_or(now)
     }
@@ -132,10 +135,6 @@ impl Recorder {
     /// Gives the checker once it has every record and the file is complete.
     pub(super) fn close(mut self) -> Result<Checker, Error> {
         self.release_until(Micros::MAX);
-        self.judge.close()
+        self.judge.expect("a share is judged with the others").close()
     }
-}
-
-fn goodput_terms(&LinkConditions { kbps, loss, corrupt, duplex, .. }: &LinkConditions) -> history::LinkConditions {
-    history::LinkConditions { kbps, loss, corrupt, duplex }
 }

@@ -2,7 +2,7 @@
 
 use echelon_api::{NodeState, Reply, Request};
 use echelon_checker::history::Entry;
-use echelon_incident::{NodeId, Tier};
+use echelon_incident::NodeId;
 
 use super::recorder::HOLD;
 use super::writes::Write;
@@ -10,14 +10,14 @@ use super::{Conductor, Purpose, Task};
 use crate::load::Stream;
 use crate::{Action, MILLISECOND, Micros, Outcome, Phase, Progress, SECOND, Stage};
 
-const START_UP_MAX: Micros = 120 * SECOND;
+pub const START_UP_MAX: Micros = 120 * SECOND;
 const GREET_EVERY: Micros = 500 * MILLISECOND;
 const QUIET_MIN: Micros = 60 * SECOND;
 
 impl Conductor {
     pub fn progress(&self) -> Progress {
-        let nodes = u64::from(self.tree().node_count());
-        let seconds_until = |end: Micros| (end - self.stage_began) / SECOND;
+        let nodes = u64::from(self.own_nodes);
+        let seconds_until = |end: Micros| end.saturating_sub(self.stage_began) / SECOND;
         let (done, total) = match self.stage {
             Stage::StartUp => (self.ready_nodes.into(), nodes),
             Stage::Load | Stage::Quiet => (seconds_until(self.now), self.stage_ends.map_or(0, seconds_until)),
@@ -29,12 +29,16 @@ impl Conductor {
 
     pub(super) fn begin_start_up(&mut self) {
         let links = self.graph.changes();
-        self.change_links(0, links);
-        for node in self.tree().nodes() {
+        self.change_links(self.now, links);
+        for node in self.share().nodes() {
             self.contact(node).equipped = self.traffic.is_none() || self.tree().is_unit(node);
-            self.schedule(0, Task::Greet(node));
+            self.schedule(self.now, Task::Greet(node));
         }
-        self.schedule(START_UP_MAX, Task::BeginLoad);
+        self.schedule(self.now + if self.is_ready() { 0 } else { START_UP_MAX }, Task::StartUpOver);
+    }
+
+    pub(super) fn awaits_other_hosts(&self) -> bool {
+        self.script.as_ref().is_some_and(|script| script.fixed_quiet.is_some())
     }
 
     pub(super) fn greet(&mut self, node: NodeId) {
@@ -57,8 +61,8 @@ impl Conductor {
             self.schedule(at + GREET_EVERY, Task::Greet(node));
         } else if self.stage == Stage::StartUp {
             self.ready_nodes += 1;
-            if self.ready_nodes == self.tree().node_count() {
-                self.schedule(at, Task::BeginLoad);
+            if self.is_ready() {
+                self.schedule(at, Task::StartUpOver);
             }
         }
         false
@@ -74,35 +78,42 @@ impl Conductor {
         self.schedule(at + GREET_EVERY, Task::Greet(device));
     }
 
-    pub(super) fn begin_load(&mut self) {
+    pub(super) fn begin_load(&mut self, began: Micros) {
         if self.stage != Stage::StartUp {
             return;
         }
-        let ends = self.script.as_ref().map(|script| self.now + script.duration);
+        let ends = self.script.as_ref().map(|script| began + script.duration);
         self.enter(Stage::Load, Phase::Load, ends);
+        self.stage_began = began;
         if let Some(ends) = ends {
             self.begin_observing();
             self.begin_steps();
             // Just after the end, so that a step at `duration_s` still happens.
             self.schedule(ends + 1, Task::Heal);
         } else {
-            self.tree().below(NodeId::IC, Tier::Device).for_each(|device| self.locate(self.now, device));
+            self.own_devices().into_iter().for_each(|device| self.locate(self.now, device));
         }
         if self.traffic.is_some() {
-            Stream::ALL.into_iter().for_each(|stream| self.schedule_arrival(self.now, stream));
+            Stream::ALL.into_iter().for_each(|stream| self.schedule_arrival(began, stream));
         }
     }
 
-    pub(super) fn heal(&mut self) {
+    pub(super) fn own_devices(&self) -> Vec<NodeId> {
+        self.share().nodes().filter(|&node| self.tree().is_device(node)).collect()
+    }
+
+    pub(super) fn heal(&mut self, due: Micros) {
+        self.graph.end_silences();
         self.end_faults(self.outages.keys().copied().collect());
         if let Some(recorder) = &mut self.recorder {
             recorder.record_all_links_whole(self.now, self.graph.whereabouts().tree());
         }
-        self.enter(Stage::Quiet, Phase::Heal, Some(self.now + QUIET_MIN));
-        self.schedule(self.now + 2 * HOLD, Task::EndQuiet);
+        let fixed_end = self.script().fixed_quiet.map(|quiet| due + quiet);
+        self.enter(Stage::Quiet, Phase::Heal, fixed_end.or(Some(self.now + QUIET_MIN)));
+        self.schedule(fixed_end.unwrap_or(self.now + 2 * HOLD), Task::EndQuiet);
     }
 
-    /// The checker says how long the quiet lasts, and may put its end off.
+    /// The checker says how long the quiet lasts, and may put its end off. A share has none to ask.
     pub(super) fn end_quiet(&mut self) {
         let ends = self.recorder.as_mut().expect("only a scenario heals").quiet_until(self.now);
         if ends > self.now {

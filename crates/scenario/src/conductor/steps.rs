@@ -9,11 +9,15 @@ use super::faults::Snapshot;
 use super::{Conductor, Task};
 use crate::load::Wish;
 use crate::{
-    ANY_CREW, Action, BurstStep, CommandStep, Deed, DiskFate, Fault, Generator, Micros, Nodes, SnapshotId, Step, micros,
+    ANY_CREW, Action, BurstStep, CommandStep, Deed, DiskFate, Fault, Generator, Micros, Nodes, SnapshotId, Step,
+    generator, micros,
 };
 
 pub(super) struct Script {
+    pub(super) seed: u64,
     pub(super) duration: Micros,
+    /// Set if other hosts play the script too.
+    pub(super) fixed_quiet: Option<Micros>,
     /// Each has its own random numbers, so that adding a step changes no other's.
     pub(super) steps: Vec<(Step, Generator)>,
     pub(super) polls_telemetry: bool,
@@ -53,7 +57,7 @@ fn find(tree: &Tree, name: &str) -> NodeId {
 }
 
 impl Conductor {
-    fn script(&mut self) -> &mut Script {
+    pub(super) fn script(&mut self) -> &mut Script {
         self.script.as_mut().expect("only a scenario has steps")
     }
 
@@ -80,6 +84,10 @@ impl Conductor {
 
     pub(super) fn draw(&mut self, index: usize, round: u32) {
         self.with_step(index, |this, step, rng| {
+            // Each host draws a burst's events for its own devices alone, which would put the hosts out of step.
+            if !this.share().is_whole() {
+                *rng = generator(this.script().seed, "round", (index as u64) << 32 | u64::from(round));
+            }
             let nodes = this.choose(step, rng).into_iter();
             let nodes = nodes.map(|node| (node, step.snapshot_lead().map(|_| this.snapshot(node)))).collect();
             this.schedule(this.stage_began + step.round_at(round), Task::Play(Round { step: index, nodes }));
@@ -96,12 +104,14 @@ impl Conductor {
             (Some(name), _) | (None, Deed::Command(CommandStep { issuer: name, .. })) => find(self.tree(), name),
             (None, _) => NodeId::IC,
         };
-        self.whereabouts().below(under, draw.tier).choose_multiple(rng, draw.count).copied().collect()
+        self.graph.planned().below(under, draw.tier).choose_multiple(rng, draw.count).copied().collect()
     }
 
     fn snapshot(&mut self, node: NodeId) -> Snapshot {
         let id = SnapshotId(self.next_id());
-        self.actions.push_back(Action::Snapshot { node, snapshot: id });
+        if self.share().has(node) {
+            self.actions.push_back(Action::Snapshot { node, snapshot: id });
+        }
         Snapshot { id, as_of_us: self.now }
     }
 
@@ -112,10 +122,12 @@ impl Conductor {
             Deed::Command(command) => nodes.for_each(|target| this.command(due, command, target, rng)),
             Deed::Move(step) => nodes.for_each(|device| {
                 let crew = this.destination(&step.to, NodeId::IC, device, rng);
+                this.graph.plan_move(device, crew);
                 this.grant(due, device, Wish::Move { crew }, None);
             }),
             Deed::Burst(step) => {
                 let mut devices: Vec<_> = nodes.flat_map(|node| this.whereabouts().below(node, Tier::Device)).collect();
+                devices.retain(|&device| this.share().has(device));
                 devices.sort_unstable();
                 devices.dedup();
                 for device in devices {
@@ -127,11 +139,16 @@ impl Conductor {
 
     fn command(&mut self, due: Micros, step: &CommandStep, target: NodeId, rng: &mut Generator) {
         let issuer = find(self.tree(), &step.issuer);
+        let text = self.traffic().command_text(rng, step.text_bytes);
+        let to = step.to.as_ref().map(|to| self.destination(to, issuer, target, rng));
+        if let Some(crew) = to {
+            self.graph.plan_move(target, crew);
+        }
         let command = NewCommand {
             kind: step.kind,
             target: self.name(target),
-            text: self.traffic().command_text(rng, step.text_bytes),
-            to: step.to.as_ref().map(|to| self.name(self.destination(to, issuer, target, rng))),
+            text,
+            to: to.map(|crew| self.name(crew)),
             expires_s: Some(step.expires_s),
         };
         let cancel_after = step.cancel_after_s.map(micros);
@@ -143,7 +160,7 @@ impl Conductor {
         if to != ANY_CREW {
             return find(self.tree(), to);
         }
-        let own = self.whereabouts().unit(mover);
+        let own = self.graph.planned().unit(mover);
         let others: Vec<_> = self.tree().below(under, Tier::Crew).filter(|&crew| crew != own).collect();
         others.choose(rng).copied().unwrap_or(own)
     }

@@ -31,6 +31,9 @@ impl Conductor {
         // The load's own time starts with the load, so that it is the same however long start-up took.
         let at = due - self.stage_began;
         if let Some((node, wish)) = self.traffic.as_mut().and_then(|traffic| traffic.arrival(stream, at, &self.graph)) {
+            if let Wish::Move { crew } = wish {
+                self.graph.plan_move(node, crew);
+            }
             self.grant(due, node, wish, None);
         }
         self.schedule_arrival(due, stream);
@@ -53,6 +56,9 @@ impl Conductor {
     }
 
     pub(super) fn write(&mut self, due: Micros, node: NodeId, request: Request, label: Option<String>, write: Write) {
+        if self.is_away || !self.share().has(node) {
+            return;
+        }
         let id = CallId(self.next_id());
         let call = Entry::Call { id: id.0, node: self.name(node), due_us: due, label, request: request.clone() };
         self.record(self.now, call);
@@ -70,8 +76,7 @@ impl Conductor {
             (Write::Equip, _) => self.follow_equip(at, node, saved),
             (Write::Move { crew }, _) => self.follow_move(at, node, crew, outcome),
             (Write::Issue { cancel_at }, Outcome::Reply(Reply::Issued(issued))) => {
-                if self.script.is_some() {
-                    self.finals.note_issued(node, &issued.id);
+                if self.script.is_some() && self.finals.note_issued(node, &issued.id) {
                     self.watch_roll_call(at, node, &issued.id);
                 }
                 if let Some(cancel_at) = cancel_at {

@@ -1,4 +1,5 @@
-//! The load: who does what next. Each stream is one Poisson process over the whole incident, drawn as it goes.
+//! The load: who does what next. Each stream is one Poisson process over the whole incident, drawn as it goes. Events
+//! are too many for every host to draw them all, so each has a stream for its own devices.
 
 mod device;
 mod text;
@@ -13,7 +14,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand_distr::{Exp1, Zipf};
 
 use crate::step::TEXT_BYTES;
-use crate::{Generator, LinkGraph, Load, Micros, SECOND, Whereabouts, generator, micros};
+use crate::{Generator, LinkGraph, Load, Micros, SECOND, Share, Whereabouts, generator, micros};
 use device::{Device, Kind, near};
 
 const RATE_CAP_IN_MEANS: f64 = 20.0;
@@ -50,7 +51,10 @@ pub(crate) struct Traffic {
     /// Strike teams, divisions and `ic`, which come first in the tree's order.
     issuer_count: u32,
     devices: Vec<Device>,
-    event_rates: WeightedIndex<f64>,
+    /// `None` if the share has no devices.
+    event_rates: Option<WeightedIndex<f64>>,
+    /// The share's part of all events.
+    event_share: f64,
     /// For each node, its shuffled rank as a target of commands.
     ranks: Vec<u32>,
     /// For each stream.
@@ -59,7 +63,7 @@ pub(crate) struct Traffic {
 }
 
 impl Traffic {
-    pub(crate) fn new(tree: &Tree, load: Load, seed: u64) -> Self {
+    pub(crate) fn new(tree: &Tree, share: &Share, load: Load, seed: u64) -> Self {
         let rng = &mut generator(seed, "devices", 0);
         let count = tree.ids_below(NodeId::IC, Tier::Device).len();
         let mut kinds: Vec<_> = (0..count).map(|n| Kind::at_quantile((n as f64 + 0.5) / count as f64)).collect();
@@ -79,15 +83,20 @@ impl Traffic {
         rates.shuffle(rng);
         let mut ranks: Vec<_> = (0..tree.node_count()).collect();
         ranks.shuffle(rng);
+        // Weights only share out the total rate, which scales them back to the mean.
+        let capped = rates.iter().map(|rate| rate.min(cap));
+        let own = capped.clone().zip(tree.below(NodeId::IC, Tier::Device));
+        let own: Vec<_> = own.map(|(rate, device)| if share.has(device) { rate } else { 0.0 }).collect();
+        let host = |stream| if stream == Stream::Events { u64::from(share.host()) << 32 } else { 0 };
         Self {
             load,
             first_device: tree.unit_count(),
             issuer_count: tree.ids_below(NodeId::IC, Tier::Strike).end,
             devices,
-            // Weights only share out the total rate, which scales them back to the mean.
-            event_rates: WeightedIndex::new(rates.iter().map(|rate| rate.min(cap))).expect("rates are positive"),
+            event_share: own.iter().sum::<f64>() / capped.sum::<f64>(),
+            event_rates: WeightedIndex::new(own).ok(),
             ranks,
-            rngs: Stream::ALL.map(|stream| generator(seed, "load", stream as u64)),
+            rngs: Stream::ALL.map(|stream| generator(seed, "load", host(stream) + stream as u64)),
             texts: BTreeSet::new(),
         }
     }
@@ -96,7 +105,7 @@ impl Traffic {
     pub(crate) fn gap(&mut self, stream: Stream) -> Option<Micros> {
         let devices = self.devices.len() as f64;
         let per_s = match stream {
-            Stream::Events => devices * self.load.events_per_s,
+            Stream::Events => devices * self.load.events_per_s * self.event_share,
             Stream::Capabilities => devices * self.load.capability_changes_per_h / 3600.0,
             Stream::Moves => devices * self.load.moves_per_h / 3600.0,
             Stream::Commands => f64::from(self.issuer_count) * self.load.commands_per_min / 60.0,
@@ -109,7 +118,7 @@ impl Traffic {
         let mut rng = self.rngs[stream as usize].clone();
         let arrival = match stream {
             Stream::Events => {
-                let device = NodeId(self.first_device + rng.sample(&self.event_rates) as u32);
+                let device = NodeId(self.first_device + rng.sample(self.event_rates.as_ref()?) as u32);
                 let (class, text_bytes) = match rng.random_bool(self.load.critical_share) {
                     true => (EventClass::Critical, TEXT_BYTES),
                     false => (EventClass::Telemetry, 0),
@@ -125,7 +134,7 @@ impl Traffic {
                 let device = self.any_device(&mut rng);
                 destination(&mut rng, device, graph).map(|crew| (device, Wish::Move { crew }))
             }
-            Stream::Commands => self.notice(&mut rng, graph.whereabouts()),
+            Stream::Commands => self.notice(&mut rng, graph.planned()),
         };
         self.rngs[stream as usize] = rng;
         arrival
@@ -191,14 +200,14 @@ impl Traffic {
 
 /// Another crew, on the device's own side of every cut.
 fn destination(rng: &mut Generator, device: NodeId, graph: &LinkGraph) -> Option<NodeId> {
-    let whereabouts = graph.whereabouts();
+    let whereabouts = graph.planned();
     let reach = match rng.random::<f64>() {
         ..0.6 => Tier::Strike,
         ..0.9 => Tier::Division,
         _ => Tier::Ic,
     };
     let mut crews = whereabouts.below(whereabouts.ancestor(device, reach)?, Tier::Crew);
-    crews.retain(|&crew| crew != whereabouts.unit(device) && !graph.is_ridge_between(device, crew));
+    crews.retain(|&crew| crew != whereabouts.unit(device) && !graph.is_ridge_between(whereabouts, device, crew));
     crews.choose(rng).copied()
 }
 

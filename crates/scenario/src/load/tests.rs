@@ -8,7 +8,7 @@ use crate::{Fault, FaultId};
 
 fn setup(shape: &str, load: Load) -> (Traffic, LinkGraph) {
     let tree = Tree::from_shape(shape.parse().unwrap());
-    (Traffic::new(&tree, load, 1), LinkGraph::new(tree, true, LinkConditions::default()))
+    (Traffic::new(&tree, &Share::whole(&tree), load, 1), LinkGraph::new(tree, true, LinkConditions::default()))
 }
 
 fn play(traffic: &mut Traffic, graph: &LinkGraph, stream: Stream, seconds: u64) -> Vec<(NodeId, Wish)> {
