@@ -80,6 +80,24 @@ impl Totals {
             self.readings.iter_mut().zip(&part.readings).for_each(|(sum, &stat)| sum.add(stat));
         }
     }
+
+    /// Counts one more member in the tally and readings.
+    pub fn add_readings_of(&mut self, member: &Member) {
+        self.events = self.events.wrapping_add(member.events);
+        for (place, value) in member.readings.iter() {
+            self.readings[usize::from(place)].add(Stat::of(value));
+        }
+    }
+
+    /// The reverse, but that extremes stay as wide as they were. `None` if the totals can't have held that member.
+    pub fn remove_readings_of(&mut self, member: &Member) -> Option<()> {
+        self.events = self.events.checked_sub(member.events)?;
+        for (place, value) in member.readings.iter() {
+            let stat = &mut self.readings[usize::from(place)];
+            (stat.count, stat.sum) = (stat.count.checked_sub(1)?, stat.sum.wrapping_sub(value.into()));
+        }
+        Some(())
+    }
 }
 
 const NO_MEMBER: Option<Time> = Some(Time::MAX);

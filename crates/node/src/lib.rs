@@ -177,7 +177,7 @@ impl Node {
         self.expire_commands();
         self.release_lost_commands();
         if self.progress.ready {
-            self.count_lost_criticals();
+            self.mend_own_tracks();
         }
         self.review_progress();
         self.publish_summaries();

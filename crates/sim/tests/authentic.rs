@@ -187,7 +187,14 @@ fn a_captured_device_speaks_for_no_one_else() {
         Item::Card { device: mate, card: card(other_crew), heard: None },
         Item::Card { device: me, card: card(crew), heard: Some(no_one.clone()) },
         Item::Heard { crew, heard: no_one },
-        Item::Summary { unit: NodeId::IC, age: Some(Age::at_most(0)), oldest: None, is_settled: true, totals },
+        Item::Summary {
+            unit: NodeId::IC,
+            age: Some(Age::at_most(0)),
+            oldest: None,
+            is_settled: true,
+            totals,
+            members: 0,
+        },
         Item::Advert { version: 1, advert: Advert { path: vec![NodeId::IC], ..Advert::default() } },
         Item::Advert { version: 2, advert: Advert { attachment: carrying_a_crew, ..Advert::default() } },
     ];

@@ -193,7 +193,7 @@ fn read_replica(disk: &dyn Disk, incident: &Arc<Incident>, me: NodeId, clock: Ti
         |(unit, mut totals): (NodeId, Totals)| {
             totals.capabilities.resize(catalogue.capabilities.len(), 0);
             totals.readings.resize(catalogue.readings.len(), Default::default());
-            replica.summaries.insert(unit, Published { at: None, oldest: None, totals, is_settled: false });
+            replica.summaries.insert(unit, Published { at: None, oldest: None, totals, members: 0, is_settled: false });
         },
     )?;
     Ok(replica)

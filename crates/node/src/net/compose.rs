@@ -259,6 +259,7 @@ impl<'a> Composer<'a> {
                     age: age(summary.at),
                     oldest: age(summary.oldest),
                     totals: summary.totals.clone(),
+                    members: summary.members,
                     is_settled: summary.is_settled,
                 }
             }

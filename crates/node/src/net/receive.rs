@@ -142,9 +142,12 @@ impl Node {
             }
             Item::Heard { crew, heard } => self.merge_heard(crew, &heard, source),
             Item::Holdings { track, criticals, is_answer } => self.receive_holdings(peer, track, &criticals, is_answer),
-            Item::Summary { unit, age, oldest, totals, is_settled } => {
+            Item::Summary { unit, age, oldest, totals, members, is_settled } => {
                 let time = |age: Option<Age>| age.map(|age| built_at - age.span());
-                self.merge_summary(unit, Published { at: time(age), oldest: time(oldest), totals, is_settled });
+                self.merge_summary(
+                    unit,
+                    Published { at: time(age), oldest: time(oldest), totals, members, is_settled },
+                );
             }
             Item::Critical { track, number, sample } => {
                 let sample = decode_samples(catalogue, built_at, &sample)?.pop().ok_or(Malformed)?;

@@ -1,5 +1,6 @@
 //! What a node knows, and what follows from it: who is where and present, and the totals of its units.
 
+mod borders;
 mod commands;
 mod interest;
 mod past;
@@ -8,6 +9,7 @@ mod summary;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use borders::Borders;
 use echelon_crdt::{
     Card, CommandId, CommandLog, IdSet, Join, Member, PackedMap, Receipts, Register, Rollup, SECOND, Snapshot, Sweeps,
     Time, Track, TrackId, Values,
@@ -36,11 +38,13 @@ pub struct Replica {
     away: BTreeMap<NodeId, NodeId>,
     /// Counts changes of crew.
     pub moves: u64,
+    borders: Borders,
     /// Which devices each crew hears.
     heard: BTreeMap<NodeId, Register<IdSet>>,
     /// The units that this node has a path to, as far as its view goes.
     reach: IdSet,
-    reach_grew_at: Time,
+    /// Those of them that came in reach within `PRESENCE_LAG`, and when.
+    returned_at: BTreeMap<NodeId, Time>,
     /// When the links were last checked. Presence is known as of then, even if the process has since been paused.
     reviewed_at: Time,
     /// The devices that a crew in reach hears, and those that were until lately, with when they stop being present.
@@ -77,10 +81,11 @@ impl Replica {
             cards: PackedMap::default(),
             away: BTreeMap::new(),
             moves: 0,
+            borders: Borders::default(),
             heard: BTreeMap::new(),
             reach: IdSet::default(),
             reviewed_at: now,
-            reach_grew_at: now,
+            returned_at: BTreeMap::new(),
             sighted: IdSet::default(),
             lingering: BTreeMap::new(),
             lapsed: IdSet::default(),
@@ -180,6 +185,7 @@ impl Replica {
                 self.away.insert(device, to)
             };
             self.moves += 1;
+            self.borders.follow_move(&self.incident.tree, device, [from, to]);
             self.recount_commands_for(device);
             self.resight(device);
         }
@@ -207,9 +213,8 @@ impl Replica {
     /// Returns whether it differs. A whole team that goes behind a ridge is this one change.
     pub fn set_reach(&mut self, reach: IdSet) -> bool {
         let mut changed = reach.minus(&self.reach);
-        if !changed.is_empty() {
-            self.reach_grew_at = self.reviewed_at;
-        }
+        let returned = changed.iter().map(NodeId).filter(|&unit| self.rollup.holds(unit));
+        self.returned_at.extend(returned.map(|unit| (unit, self.reviewed_at)));
         changed.join(&self.reach.minus(&reach));
         self.reach = reach;
         let crews = changed.runs().flat_map(|units| self.heard.range(NodeId(units.start)..NodeId(units.end)));
@@ -237,6 +242,7 @@ impl Replica {
         gone.iter().for_each(|(device, _)| _ = self.lapsed.insert(device.0));
         back.iter().for_each(|(device, _)| self.lapsed.remove(device.0));
         gone.iter().chain(&back).for_each(|&(device, _)| self.recount(device));
+        self.returned_at.retain(|_, at| now - *at <= PRESENCE_LAG);
         self.reviewed_at = now;
         !(gone.is_empty() && back.is_empty())
     }

@@ -16,6 +16,8 @@ pub struct Published {
     /// Every member has been heard since.
     pub oldest: Option<Time>,
     pub totals: Totals,
+    /// For a division, which devices it counts: see [`super::borders::Borders::digest`].
+    pub members: u32,
     /// Whether the totals are as they were a second before. If so they are worth passing on at once.
     pub is_settled: bool,
 }
@@ -23,37 +25,52 @@ pub struct Published {
 impl Replica {
     /// `None` unless the unit is this node or below it.
     pub fn summarise(&mut self, unit: NodeId, now: Time) -> Option<Published> {
-        let (totals, [absent, present]) = self.rollup.totals(&self.incident.tree, unit)?;
-        let is_all_in_reach = IdSet::from(self.incident.tree.ids_below(unit, Tier::Crew)).minus(&self.reach).is_empty();
-        let lately = Some(self.reviewed_at - PRESENCE_LAG);
-        // That a device is present says nothing of its events, until they have had time to come.
-        let events_known = if Some(self.reach_grew_at) < lately { present.max(lately) } else { present };
-        let present = present.max(lately);
-        let at = match totals {
-            _ if unit == self.me => Some(now),
-            Totals { present: 1.., .. } if is_all_in_reach => events_known,
-            // The unit itself may hear those that we can't.
-            Totals { present: 1.., .. } => events_known.min(absent),
-            Totals { devices: 1.., .. } => absent,
-            _ => lately.filter(|_| self.reach.contains(unit.0)),
-        };
-        let mut summary =
-            Published { at, oldest: absent.min(present).min(Some(now)), totals: totals.clone(), is_settled: false };
-
+        let mut summary = self.summarise_rows(unit, now)?;
         if unit == NodeId::IC {
             let divisions = self.incident.tree.children(unit);
             let parts: Vec<Published> = divisions.filter_map(|division| self.summarise(division, now)).collect();
             summary.totals.take_readings(parts.iter().map(|part| &part.totals));
             summary.oldest = parts.iter().map(|part| part.oldest).min().flatten();
-        } else if let Some(own) = self.summaries.get(&unit).filter(|_| unit != self.me) {
-            // A division's readings are fresher than the rows that have crossed its uplink. While its roster is
-            // the one that our rows give, no device can count in two divisions.
-            let fits = own.totals.roster_digest == summary.totals.roster_digest;
-            if fits && own.totals.events >= summary.totals.events && own.at > Some(now - STANDS_IN_FOR) {
-                summary.totals.take_readings([&own.totals].into_iter());
-                (summary.at, summary.oldest) = (own.at, summary.oldest.max(own.oldest));
-            }
+        } else if let Some(own) = self.stand_in(unit, now).filter(|own| own.totals.events >= summary.totals.events) {
+            summary.totals.take_readings([&own.totals].into_iter());
+            (summary.at, summary.oldest) = (own.at, summary.oldest.max(own.oldest));
         }
         Some(summary)
+    }
+
+    fn summarise_rows(&mut self, unit: NodeId, now: Time) -> Option<Published> {
+        let (totals, [absent, present]) = self.rollup.totals(&self.incident.tree, unit)?;
+        let crews = self.incident.tree.ids_below(unit, Tier::Crew);
+        let has_returned = self.returned_at.range(NodeId(crews.start)..NodeId(crews.end)).next().is_some();
+        let is_all_in_reach = IdSet::from(crews).minus(&self.reach).is_empty();
+        let lately = Some(self.reviewed_at - PRESENCE_LAG);
+        let at = match totals {
+            _ if unit == self.me => Some(now),
+            // Until events have had time to come, the unit may have some that we lack, even from devices now absent.
+            Totals { devices: 1.., .. } if has_returned => present.min(absent),
+            Totals { present: 1.., .. } if is_all_in_reach => present.max(lately),
+            // The unit itself may hear those that we can't.
+            Totals { devices: 1.., .. } => present.max(lately).min(absent),
+            _ => lately.filter(|_| self.reach.contains(unit.0)),
+        };
+        let oldest = absent.min(present.max(lately)).min(Some(now));
+        Some(Published { at, oldest, totals: totals.clone(), members: self.borders.digest(unit), is_settled: false })
+    }
+
+    /// A division's own summary, whose readings are fresher than the rows that have crossed its uplink. It is corrected
+    /// by the rows of the movers that it has not caught up with, so that no device counts in two divisions.
+    fn stand_in(&self, division: NodeId, now: Time) -> Option<Published> {
+        let is_usable = |own: &&Published| division != self.me && own.at > Some(now - STANDS_IN_FOR);
+        let mut own = self.summaries.get(&division).filter(is_usable)?.clone();
+        for device in self.borders.disputed(division, own.members)? {
+            let row = self.rollup.member(device)?;
+            if self.tree().contains(division, row.crew) {
+                own.totals.add_readings_of(row);
+                own.oldest = own.oldest.min(row.heard);
+            } else {
+                own.totals.remove_readings_of(row)?;
+            }
+        }
+        Some(own)
     }
 }

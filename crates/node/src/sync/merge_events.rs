@@ -4,7 +4,7 @@ use echelon_crdt::{IdSet, Sample, Track, TrackId};
 
 use super::{Class, Source};
 use crate::Node;
-use crate::disk::{Logged, Row};
+use crate::disk::{Counts, Logged, Row, Table};
 use crate::telemetry::Update;
 
 /// Past this many gaps in a track's whole events, the oldest are no longer filled in.
@@ -89,8 +89,14 @@ impl Node {
         self.spread_events(id.device, source, |exchange| exchange.outbox.owe_criticals(Class::Urgent, id, &numbers));
     }
 
-    /// A critical event travels ahead of its track, so a lost disk can leave it uncounted. Only its device may mend that.
-    pub(crate) fn count_lost_criticals(&mut self) {
+    /// What only a device itself may put right after a lost disk, once it has caught up.
+    pub(crate) fn mend_own_tracks(&mut self) {
+        self.count_lost_criticals();
+        self.outrank_lost_starts();
+    }
+
+    /// A critical event travels ahead of its track, so a lost disk can leave it uncounted.
+    fn count_lost_criticals(&mut self) {
         let mend = |(&id, track): (&TrackId, &Track)| {
             let last = track.criticals.iter().next_back().filter(|&last| last > track.snapshot.criticals)?;
             let mut track = track.clone();
@@ -102,12 +108,36 @@ impl Node {
         mended.into_iter().for_each(|update| self.merge_update(update, None));
     }
 
+    /// Two starts share a rank if the device lost its disk between them, and stopped again before a neighbour had told it
+    /// so. The one on the present disk is the later, so it and those after it are raised above all that were lost.
+    fn outrank_lost_starts(&mut self) {
+        let starts: Vec<(TrackId, u32)> =
+            self.replica.tracks_in_order(self.me).into_iter().map(|(id, track)| (id, track.rank)).collect();
+        if starts.is_sorted_by(|earlier, later| earlier.1 < later.1) {
+            return;
+        }
+        let ran_here =
+            |id: TrackId| matches!(self.saver.get::<Counts>(&Table::Starts.key(&id.incarnation)), Ok(Some(_)));
+        let (mut kept, lost): (Vec<_>, Vec<_>) =
+            starts.into_iter().partition(|&(id, _)| id == self.own_track() || ran_here(id));
+        let Some(fork) = kept.iter().position(|kept| lost.iter().any(|lost| lost.1 == kept.1)) else { return };
+        let above = self.rank_of_this_start();
+        for (step, (id, _)) in (0..).zip(kept.drain(fork..)) {
+            self.raise_rank(id, above.saturating_add(step));
+        }
+        self.outrank_earlier_starts();
+    }
+
+    fn raise_rank(&mut self, id: TrackId, rank: u32) {
+        self.merge_update(Update { id, track: Track { rank, ..Track::default() }, samples: Vec::new() }, None);
+    }
+
     /// Keeps this start's track above every earlier one, also those that the disk has forgotten.
     fn outrank_earlier_starts(&mut self) {
         let id = self.own_track();
         let rank = self.rank_of_this_start();
         if self.replica.tracks().get(&id).is_some_and(|own| own.rank < rank) {
-            self.merge_update(Update { id, track: Track { rank, ..Track::default() }, samples: Vec::new() }, None);
+            self.raise_rank(id, rank);
         }
     }
 

@@ -152,6 +152,7 @@ pub enum Item {
         age: Option<Age>,
         oldest: Option<Age>,
         totals: Totals,
+        members: u32,
         is_settled: bool,
     },
     Readings(Vec<u8>),
