@@ -8,11 +8,12 @@ upward either, so half duplex has the floor of full duplex.
 
 import argparse
 import heapq
-import math
 import random
 import tomllib
 from dataclasses import dataclass, fields
 from pathlib import Path
+
+from bench.stats import quantile
 
 Graph = dict[str, list[str]]
 
@@ -85,11 +86,6 @@ def wait_ms(graph: Graph, link: Link, pieces: int, rng: random.Random) -> float:
                 return now
             if node != "device" and held[node] == 1:
                 heapq.heappush(agenda, (now, False, node, 0))
-
-
-def quantile(values: list[float], share: float) -> float:
-    """By nearest rank, as in a scenario's report."""
-    return sorted(values)[math.ceil(share * len(values)) - 1]
 
 
 def floor(graph: Graph, link: Link, samples: int = 10_000) -> tuple[int, list[float]]:

@@ -1,0 +1,1 @@
+"""Quick checks of the models that the benchmarks rest on."""
