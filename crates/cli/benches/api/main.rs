@@ -1,0 +1,160 @@
+//! Times reads at a real `ic` that holds every device's records, and orders while clients repeat those reads.
+
+mod fill;
+mod nodes;
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use clap::Parser;
+use echelon_daemon::folder::IncidentDir;
+use echelon_incident::{Shape, Tree};
+use serde_json::{Value, json};
+
+use crate::nodes::{CHAIN, Running, start_chain};
+
+const READS: usize = 30;
+const ORDERS: usize = 100;
+/// Clients that each repeat a read without rest.
+const READERS: usize = 4;
+
+#[derive(Parser)]
+struct Args {
+    #[arg(long, default_value = "20x40x5x10")]
+    shape: Shape,
+    /// Keep the filled incident in this folder, or use the one that is there, which must be of this shape
+    #[arg(long, value_name = "DIR")]
+    keep: Option<PathBuf>,
+    /// The program to time
+    #[arg(long, default_value = env!("CARGO_BIN_EXE_echelon"))]
+    binary: PathBuf,
+    /// Passed by `cargo bench`
+    #[arg(long, hide = true)]
+    bench: bool,
+}
+
+/// The same question over HTTP and as a verb.
+struct Read {
+    name: &'static str,
+    path: String,
+    verb: String,
+    /// Counts the devices in a reply.
+    count: fn(&Value) -> Option<u64>,
+}
+
+fn reads(order: &str) -> [Read; 4] {
+    fn length(list: &Value) -> Option<u64> {
+        list.as_array().map(|list| list.len() as u64)
+    }
+    let plain = |name, count| Read { name, path: format!("/v1/{name}"), verb: name.to_owned(), count };
+    [
+        plain("summary", |reply| reply["capabilities"]["medic"].as_u64()),
+        Read {
+            name: "roll call",
+            path: format!("/v1/commands/{order}?names=true"),
+            verb: format!("orders {order}"),
+            count: |reply| Some(length(&reply["pending"])? + length(&reply["applied_names"])?),
+        },
+        plain("roster", |reply| length(&reply["members"])),
+        plain("positions", |reply| length(&reply["features"])),
+    ]
+}
+
+/// The median and the longest, in ms. `work` says when its clock starts.
+fn time(times: usize, mut work: impl FnMut() -> Result<Instant>) -> Result<String> {
+    let mut waits = (0..times).map(|_| Ok(work()?.elapsed().as_secs_f64() * 1e3)).collect::<Result<Vec<_>>>()?;
+    waits.sort_by(f64::total_cmp);
+    Ok(format!("{:.1} / {:.1}", waits[times / 2], waits[times - 1]))
+}
+
+fn time_get(node: &Running, path: &str, times: usize, rest: Duration) -> Result<String> {
+    time(times, || {
+        std::thread::sleep(rest);
+        let began = Instant::now();
+        node.get(path).map(|_| began)
+    })
+}
+
+fn time_verb(binary: &Path, dir: &Path, verb: &str) -> Result<String> {
+    time(READS, || {
+        let began = Instant::now();
+        let output = Command::new(binary).args(verb.split(' ')).arg("--dir").arg(dir).output()?;
+        ensure!(output.status.success(), "{verb}: {}", String::from_utf8_lossy(&output.stderr));
+        Ok(began)
+    })
+}
+
+fn issue(ic: &Running, target: &str) -> Result<String> {
+    let order = json!({"kind": "evacuate", "target": target, "text": "Leave by the south road"});
+    Ok(ic.post("/v1/commands", &order)?["id"].as_str().context("an order has no id")?.to_owned())
+}
+
+/// From the call at `ic` until the device's inbox shows it.
+fn time_orders(ic: &Running, device: &Running) -> Result<String> {
+    let mut page = device.json("/v1/inbox?after=now")?;
+    time(ORDERS, || {
+        std::thread::sleep(Duration::from_millis(37));
+        let (began, id) = (Instant::now(), issue(ic, CHAIN[4])?);
+        loop {
+            let after = page["next"].as_str().context("a page has no cursor")?;
+            page = device.json(&format!("/v1/inbox?wait=60&after={after}"))?;
+            let entries = page["entries"].as_array().filter(|entries| !entries.is_empty());
+            if entries.context("an order never came")?.iter().any(|entry| entry["id"] == id) {
+                return Ok(began);
+            }
+        }
+    })
+}
+
+/// An order's wait has two fsyncs in it. That of a status call shows how long the node's thread alone is held up.
+fn time_delays(ic: &Running, device: &Running) -> Result<String> {
+    let status = time_get(ic, "/v1/status", 3 * ORDERS, Duration::from_millis(7))?;
+    Ok(format!("{} | {status}", time_orders(ic, device)?))
+}
+
+fn while_reading<T>(ic: &Running, path: &str, work: impl FnOnce() -> Result<T>) -> Result<T> {
+    let done = AtomicBool::new(false);
+    let read = || {
+        while !done.load(Ordering::Relaxed) {
+            ic.get(path)?;
+        }
+        anyhow::Ok(())
+    };
+    std::thread::scope(|scope| {
+        let readers: Vec<_> = (0..READERS).map(|_| scope.spawn(read)).collect();
+        let result = work();
+        done.store(true, Ordering::Relaxed);
+        readers.into_iter().try_for_each(|reader| reader.join().expect("a reader panicked")).and(result)
+    })
+}
+
+fn main() -> Result<()> {
+    let (args, scratch) = (Args::parse(), tempfile::tempdir()?);
+    let (filled, dir) = (args.keep.unwrap_or_else(|| scratch.path().join("filled")), scratch.path().join("incident"));
+    if !IncidentDir::exists(&filled) {
+        fill::fill(&filled, args.shape)?;
+    }
+    ensure!(Command::new("cp").arg("-r").args([&filled, &dir]).status()?.success(), "can't copy the incident");
+    let tree = Tree::from_shape(args.shape);
+    let devices = u64::from(tree.node_count() - tree.unit_count());
+
+    let chain = start_chain(&args.binary, &dir)?;
+    let (ic, device) = (&chain[0], &chain[4]);
+    println!("{devices} devices; median / longest, in ms; ic's peak memory at the start is {}\n", ic.peak_memory()?);
+    println!("| read | HTTP | verb | verb with --json | order meanwhile | status meanwhile |");
+    println!("| --- | ---: | ---: | ---: | ---: | ---: |");
+    println!("| none | | | | {} |", time_delays(ic, device)?);
+    for Read { name, path, verb, count } in reads(&issue(ic, "ic")?) {
+        ensure!(count(&ic.json(&path)?) == Some(devices), "{path} does not cover {devices} devices");
+        let http = time_get(ic, &path, READS, Duration::ZERO)?;
+        let table = time_verb(&args.binary, &dir, &verb)?;
+        let json = time_verb(&args.binary, &dir, &format!("{verb} --json"))?;
+        let delays = while_reading(ic, &path, || time_delays(ic, device))?;
+        println!("| {name} | {http} | {table} | {json} | {delays} |");
+    }
+    println!("\nic's peak memory is {}", ic.peak_memory()?);
+    Ok(())
+}

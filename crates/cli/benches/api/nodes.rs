@@ -1,0 +1,78 @@
+//! One real process for each tier, from `ic` down to a device.
+
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
+use std::path::Path;
+use std::process::{Child, Command};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use echelon_daemon::folder::NodeFolder;
+use serde_json::Value;
+
+pub const CHAIN: [&str; 5] = ["ic", "d1", "d1-s1", "d1-s1-c1", "d1-s1-c1-u1"];
+pub const ANY_PORT: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 0);
+const READY_WITHIN: Duration = Duration::from_secs(120);
+
+/// Ends the process when dropped.
+pub struct Running {
+    process: Child,
+    agent: ureq::Agent,
+    api: SocketAddr,
+    bearer: String,
+}
+
+/// Returns once all are ready.
+pub fn start_chain(binary: &Path, dir: &Path) -> Result<Vec<Running>> {
+    let (mut chain, mut parent, began) = (Vec::new(), None, Instant::now());
+    let pause = |name| {
+        ensure!(began.elapsed() < READY_WITHIN, "{name} is not ready");
+        std::thread::sleep(Duration::from_millis(50));
+        Ok(())
+    };
+    for name in CHAIN {
+        let folder = NodeFolder::in_incident(dir, name);
+        let process = Command::new(binary).arg("node").arg(folder.path()).arg("--log=error").args(&parent).spawn()?;
+        let agent = ureq::Agent::config_builder().proxy(None).build().new_agent();
+        let mut node = Running { process, agent, api: ANY_PORT, bearer: format!("Bearer {}", folder.token()?) };
+        let bound = loop {
+            match folder.bound().filter(|bound| bound.pid == node.process.id()) {
+                Some(bound) => break bound,
+                None => pause(name)?,
+            }
+        };
+        (node.api, parent) = (bound.api, Some(format!("--peer={name}={}", bound.listen)));
+        while node.json("/v1/status")?["state"] != "ready" {
+            pause(name)?;
+        }
+        chain.push(node);
+    }
+    Ok(chain)
+}
+
+impl Running {
+    pub fn get(&self, path: &str) -> Result<Vec<u8>> {
+        let request = self.agent.get(format!("http://{}{path}", self.api)).header("authorization", &self.bearer);
+        Ok(request.call()?.body_mut().with_config().read_to_vec()?)
+    }
+
+    pub fn json(&self, path: &str) -> Result<Value> {
+        Ok(serde_json::from_slice(&self.get(path)?)?)
+    }
+
+    pub fn post(&self, path: &str, body: &Value) -> Result<Value> {
+        let request = self.agent.post(format!("http://{}{path}", self.api)).header("authorization", &self.bearer);
+        Ok(serde_json::from_slice(&request.send(body.to_string())?.body_mut().read_to_vec()?)?)
+    }
+
+    pub fn peak_memory(&self) -> Result<String> {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", self.process.id()))?;
+        Ok(status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap_or_default().trim().to_owned())
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        // It may have ended already.
+        let _ = self.process.kill().and_then(|()| self.process.wait());
+    }
+}
