@@ -1,13 +1,17 @@
 //! `echelon init`
 
-use std::path::PathBuf;
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
-use anyhow::Result;
+use anyhow::{Context, Result, anyhow};
 use echelon_daemon::folder::{BASE_PORT_DEFAULT, DIR_DEFAULT, IncidentDir};
-use echelon_incident::{Catalogue, Duplex, NodeId, Radio, ReadingKind, Settings, Shape, Worst};
+use echelon_incident::{Catalogue, Duplex, NodeId, Radio, ReadingKind, Roster, Settings, Shape, Tree, Worst};
 
 use crate::{output, parse};
+
+const NAMES_SHOWN: usize = 12;
 
 #[derive(clap::Args)]
 pub struct InitArgs {
@@ -15,8 +19,12 @@ pub struct InitArgs {
     #[arg(default_value = DIR_DEFAULT)]
     dir: PathBuf,
     /// Divisions, strike teams in each, crews in each, devices in each, such as 2x2x5x10
-    #[arg(long)]
-    shape: Shape,
+    #[arg(long, required_unless_present = "roster", conflicts_with = "roster")]
+    shape: Option<Shape>,
+    /// A CSV file with a row for each device. Columns: division, strike_team, crew, device, and optionally kind,
+    /// address and one for each capability
+    #[arg(long, value_name = "FILE")]
+    roster: Option<PathBuf>,
     /// The radios' rate, counting 28 bytes of headers on each packet
     #[arg(long, default_value_t = Radio::default().kbps)]
     kbps: f64,
@@ -77,6 +85,28 @@ impl ReadingArg {
     }
 }
 
+/// Says what was made of the file wherever that is not plain from the file itself.
+fn read_roster(file: &Path, catalogue: &Catalogue, port: u16) -> Result<Roster> {
+    let bytes = fs::read(file).with_context(|| format!("can't read the roster {}", file.display()))?;
+    let roster = Roster::read(&bytes, catalogue.clone(), port)
+        .map_err(|problems| anyhow!("{} can't be used, and nothing was made:\n{problems}", file.display()))?;
+    let Roster { tree, addresses, .. } = &roster;
+    let is_local = addresses.values().all(|address| address.ip().is_loopback());
+    let unplaced = tree.units().filter(|unit| !is_local && !addresses.contains_key(unit)).map(|unit| tree.name(unit));
+    let notes: [(&str, &[String]); 4] = [
+        ("New capabilities", &roster.catalogue.capabilities[catalogue.capabilities.len()..]),
+        ("Columns left out (to count one, give --capability NAME)", &roster.unused_columns),
+        ("Units that share a name, and so take their parent's first", &roster.qualified),
+        ("Units on loopback (to place one, give it a row of kind `relay`)", &unplaced.collect::<Vec<_>>()),
+    ];
+    for (title, names) in notes.into_iter().filter(|(_, names)| !names.is_empty()) {
+        let (shown, rest) = names.split_at(names.len().min(NAMES_SHOWN));
+        let more = if rest.is_empty() { String::new() } else { format!(" and {} more", rest.len()) };
+        output::line(format_args!("{title}: {}{more}", shown.join(", ")))?;
+    }
+    Ok(roster)
+}
+
 pub fn run(args: InitArgs) -> Result<()> {
     let radio = Radio { kbps: args.kbps, mtu: args.mtu, duplex: args.duplex };
     let mut settings = Settings { neighbours: !args.no_neighbours, radio, ..Settings::default() };
@@ -85,7 +115,15 @@ pub fn run(args: InitArgs) -> Result<()> {
     catalogue.capabilities.extend(args.capabilities);
     args.readings.iter().for_each(|reading| reading.apply(catalogue));
 
-    let dir = IncidentDir::init(&args.dir, args.shape, settings, args.base_port)?;
+    let (tree, addresses) = match (args.shape, &args.roster) {
+        (Some(shape), _) => (Tree::from_shape(shape), BTreeMap::new()),
+        (None, file) => {
+            let roster = read_roster(file.as_ref().expect("one of the two is required"), catalogue, args.base_port)?;
+            *catalogue = roster.catalogue;
+            (roster.tree, roster.addresses)
+        }
+    };
+    let dir = IncidentDir::init_at(&args.dir, tree, &addresses, settings, args.base_port)?;
     let (nodes, units) = (dir.incident().tree.node_count(), dir.incident().tree.unit_count());
     let path = args.dir.display();
     output::line(format_args!("Made {path} with {units} units and {} devices.", nodes - units))?;

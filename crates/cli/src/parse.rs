@@ -16,7 +16,7 @@ where
 }
 
 pub fn named<T: FromStr<Err: Display>>(text: &str) -> Result<(String, T), String> {
-    let (name, value) = text.split_once('=').ok_or("give a name, `=` and a value")?;
+    let (name, value) = text.rsplit_once('=').ok_or("give a name, `=` and a value")?;
     Ok((name.to_owned(), value.parse().map_err(|error| format!("{value:?}: {error}"))?))
 }
 

@@ -2,12 +2,17 @@
 
 mod catalogue;
 mod keys;
+mod listings;
+pub mod name;
+mod roster;
 mod tree;
 
 use serde::{Deserialize, Serialize};
 
 pub use catalogue::{Catalogue, ReadingKind, Worst};
 pub use keys::{Authority, Credentials, PublicKeys};
+pub use listings::{Amounts, Listing, Listings};
+pub use roster::Roster;
 pub use tree::{NodeId, Shape, Tier, Tree};
 
 /// A setting that can't be used. The message names it and says what would do.

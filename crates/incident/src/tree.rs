@@ -3,10 +3,11 @@
 use std::fmt;
 use std::ops::Range;
 use std::str::FromStr;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::SettingError;
+use crate::{Listing, Listings, SettingError};
 
 /// A node's place in a breadth-first walk of the tree, so all that is below a unit in one tier is a range.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Default, Serialize, Deserialize)]
@@ -88,7 +89,7 @@ impl From<Shape> for String {
     }
 }
 
-/// The letter that starts each tier's part of a name, from divisions down.
+/// The letter that starts each tier's part of a code, from divisions down.
 const LETTERS: [char; 4] = ['d', 's', 'c', 'u'];
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,6 +100,9 @@ pub struct Tree {
     first_child: Vec<u32>,
     /// Each unit's parent; `ic` is its own.
     parents: Vec<u32>,
+    /// Without a roster, nodes are named by their codes.
+    #[serde(skip)]
+    listings: Option<Arc<Listings>>,
 }
 
 impl Tree {
@@ -108,7 +112,8 @@ impl Tree {
 
     /// An uneven tree: `fan_out` is asked for each unit's number of children, breadth first.
     pub fn from_fan_outs(mut fan_out: impl FnMut(Tier) -> u32) -> Self {
-        let mut tree = Self { tier_starts: [0, 1, 0, 0, 0, 0], first_child: Vec::new(), parents: vec![0] };
+        let mut tree =
+            Self { tier_starts: [0, 1, 0, 0, 0, 0], first_child: Vec::new(), parents: vec![0], listings: None };
         let mut next = 1;
         for tier in &Tier::ALL[..4] {
             let depth = *tier as usize;
@@ -123,6 +128,18 @@ impl Tree {
         }
         tree.first_child.push(next);
         tree
+    }
+
+    pub fn with_listings(self, listings: Listings) -> Self {
+        Self { listings: Some(Arc::new(listings)), ..self }
+    }
+
+    pub fn listings(&self) -> Option<&Listings> {
+        self.listings.as_deref()
+    }
+
+    pub fn listing(&self, node: NodeId) -> Option<Listing<'_>> {
+        self.listings()?.get(node)
     }
 
     pub fn node_count(&self) -> u32 {
@@ -222,20 +239,30 @@ impl Tree {
     }
 
     pub fn name(&self, node: NodeId) -> String {
+        self.listing(node).map_or_else(|| self.code(node), |listing| listing.name.to_owned())
+    }
+
+    /// A roster's names are found whatever their case and spacing. Its codes are not: `d2` could be another's name.
+    pub fn find(&self, name: &str) -> Option<NodeId> {
+        self.listings().map_or_else(|| self.find_code(name), |listings| listings.find(name))
+    }
+
+    /// A node's place, such as `d1-s2-c3`. Ids are made from it, as it needs no escaping in a URL or a shell.
+    pub fn code(&self, node: NodeId) -> String {
         let Some(parent) = self.parent(node) else { return "ic".to_owned() };
         let (letter, number) = (LETTERS[self.tier(parent) as usize], node.0 - self.child_ids(parent).start + 1);
         if parent == NodeId::IC {
             format!("{letter}{number}")
         } else {
-            format!("{}-{letter}{number}", self.name(parent))
+            format!("{}-{letter}{number}", self.code(parent))
         }
     }
 
-    pub fn find(&self, name: &str) -> Option<NodeId> {
-        if name == "ic" {
+    pub fn find_code(&self, code: &str) -> Option<NodeId> {
+        if code == "ic" {
             return Some(NodeId::IC);
         }
-        name.split('-').try_fold(NodeId::IC, |unit, part| {
+        code.split('-').try_fold(NodeId::IC, |unit, part| {
             let digits = part.strip_prefix(*LETTERS.get(self.tier(unit) as usize)?)?;
             let number: usize = digits.parse().ok().filter(|_| !digits.starts_with(['0', '+']))?;
             self.child_ids(unit).nth(number - 1).map(NodeId)

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::Path;
 
 use echelon_incident::{NodeId, SettingError, Tree};
@@ -22,16 +22,24 @@ impl AddressBook {
         self.0.get(unit.0 as usize).copied().flatten().map(SocketAddr::from)
     }
 
+    /// Where a device with no address of its own must listen, if some unit can't be reached from loopback.
+    pub fn roaming_address(&self) -> Option<SocketAddr> {
+        let (remote, _) = self.0.iter().flatten().find(|(ip, _)| !ip.is_loopback())?;
+        Some(if remote.is_ipv4() { (Ipv4Addr::UNSPECIFIED, 0).into() } else { (Ipv6Addr::UNSPECIFIED, 0).into() })
+    }
+
     /// Sets where the unit of this name is dialled.
     pub fn set(&mut self, tree: &Tree, name: &str, address: SocketAddr) -> Result<(), SettingError> {
-        let entry = tree.find(name).and_then(|unit| self.0.get_mut(unit.0 as usize)).ok_or_else(|| {
-            SettingError(format!("{name:?} is not a unit of this incident; only units, such as d1-s1, are dialled"))
-        })?;
+        let entry = tree
+            .find(name)
+            .and_then(|unit| self.0.get_mut(unit.0 as usize))
+            .ok_or_else(|| SettingError(format!("{name:?} is not a unit of this incident; only units are dialled")))?;
         *entry = Some((address.ip(), address.port()));
         Ok(())
     }
 
-    /// Reads lines of `NAME ADDRESS`. A unit that is left out is never dialled.
+    /// Reads lines of `NAME ADDRESS`. A name may have spaces, and may be in quotation marks. A unit that is left out is
+    /// never dialled.
     pub fn read(path: &Path, tree: &Tree) -> Result<Self, FolderError> {
         let mut book = Self(vec![None; tree.unit_count() as usize]);
         for (line, number) in BufReader::new(File::open(path).at(path)?).lines().zip(1..) {
@@ -42,17 +50,21 @@ impl AddressBook {
 
     fn read_line(&mut self, tree: &Tree, line: &str) -> Result<(), SettingError> {
         let malformed = || SettingError(format!("{line:?} must be a name and an address, such as `d1 10.0.0.2:17001`"));
-        let mut words = line.split_whitespace().take_while(|word| !word.starts_with('#'));
-        match (words.next(), words.next(), words.next()) {
-            (None, ..) => Ok(()),
-            (Some(name), Some(address), None) => self.set(tree, name, address.parse().map_err(|_| malformed())?),
-            _ => Err(malformed()),
+        let words: Vec<&str> = line.split_whitespace().collect();
+        let is_over = |at: usize| words.get(at).is_none_or(|word| word.starts_with('#'));
+        if is_over(0) {
+            return Ok(());
         }
+        let address_at = |at: usize| Some((at, words[at].parse().ok().filter(|_| is_over(at + 1))?));
+        let (at, address) = (1..words.len()).find_map(address_at).ok_or_else(malformed)?;
+        let name = words[..at].join(" ");
+        self.set(tree, name.strip_prefix('"').and_then(|name| name.strip_suffix('"')).unwrap_or(&name), address)
     }
 
     /// Overwrites in place, so every folder that links to the file sees the change.
     pub fn write(&self, path: &Path, tree: &Tree) -> Result<(), FolderError> {
-        let lines = tree.units().filter_map(|unit| Some(format!("{} {}\n", tree.name(unit), self.get(unit)?)));
+        let quoted = |name: String| if name.starts_with(['#', '"']) { format!("\"{name}\"") } else { name };
+        let lines = tree.units().filter_map(|unit| Some(format!("{} {}\n", quoted(tree.name(unit)), self.get(unit)?)));
         let text: String = lines.collect();
         fs::write(path, format!("# Where each unit is dialled. A node reads this when it starts.\n{text}")).at(path)
     }

@@ -6,7 +6,7 @@ use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use echelon_incident::{Incident, Settings};
+use echelon_incident::{Incident, Settings, Tree};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -25,7 +25,9 @@ pub const PUBLIC: u32 = 0o644;
 
 /// A binary file is this, a version byte, a BLAKE3 hash of the rest, and the value in postcard's encoding.
 const MAGIC: &[u8] = b"echelon";
-const VERSION: u8 = 1;
+pub const PLAIN: u8 = 1;
+/// A directory that ends in a roster's listings.
+const LISTED: u8 = 2;
 
 /// A file or folder that can't be read, written or used.
 #[derive(Debug, thiserror::Error)]
@@ -66,29 +68,46 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T, FolderError> {
     toml::from_str(&fs::read_to_string(path).at(path)?).at(path)
 }
 
-pub fn write_binary(path: &Path, mode: u32, value: &impl Serialize) -> Result<(), FolderError> {
+pub fn write_binary(path: &Path, mode: u32, version: u8, value: &impl Serialize) -> Result<(), FolderError> {
     let body = postcard::to_stdvec(value).at(path)?;
-    write_new(path, mode, [MAGIC, &[VERSION], blake3::hash(&body).as_bytes(), &body].concat())
+    write_new(path, mode, [MAGIC, &[version], blake3::hash(&body).as_bytes(), &body].concat())
 }
 
-pub fn read_binary<T: DeserializeOwned>(path: &Path) -> Result<T, FolderError> {
+/// `decode` is given the version and the body of a file that is whole.
+fn read_versioned<T>(path: &Path, decode: impl FnOnce(u8, &[u8]) -> postcard::Result<T>) -> Result<T, FolderError> {
     let damaged = || FolderError::new(path, "the file is damaged; copy it again from where `echelon init` ran");
     let bytes = fs::read(path).at(path)?;
     let (&version, rest) = bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first).ok_or_else(damaged)?;
-    if version != VERSION {
-        let problem =
-            format!("the file has format {version} and this program reads {VERSION}; use the release that made it");
+    if !(PLAIN..=LISTED).contains(&version) {
+        let problem = format!(
+            "the file has format {version} and this program reads up to {LISTED}; use the release that made it"
+        );
         return Err(FolderError::new(path, problem));
     }
     match rest.split_first_chunk() {
-        Some((hash, body)) if blake3::hash(body) == *hash => postcard::from_bytes(body).map_err(|_| damaged()),
+        Some((hash, body)) if blake3::hash(body) == *hash => decode(version, body).map_err(|_| damaged()),
         _ => Err(damaged()),
+    }
+}
+
+pub fn read_binary<T: DeserializeOwned>(path: &Path) -> Result<T, FolderError> {
+    read_versioned(path, |_, body| postcard::from_bytes(body))
+}
+
+pub fn write_directory(folder: &Path, Incident { tree, keys, .. }: &Incident) -> Result<(), FolderError> {
+    let path = folder.join(DIRECTORY);
+    match tree.listings() {
+        Some(listings) => write_binary(&path, PUBLIC, LISTED, &(tree, keys, listings)),
+        None => write_binary(&path, PUBLIC, PLAIN, &(tree, keys)),
     }
 }
 
 /// Reads the shared files, from an incident's directory or a node's folder alike.
 pub fn read_incident(folder: &Path) -> Result<Incident, FolderError> {
-    let (tree, keys) = read_binary(&folder.join(DIRECTORY))?;
+    let (tree, keys) = read_versioned(&folder.join(DIRECTORY), |version, body| {
+        let ((tree, keys), rest): ((Tree, _), _) = postcard::take_from_bytes(body)?;
+        Ok((if version == LISTED { tree.with_listings(postcard::from_bytes(rest)?) } else { tree }, keys))
+    })?;
     let path = folder.join(SETTINGS);
     let settings: Settings = read_toml(&path)?;
     settings.validate().at(&path)?;

@@ -1,5 +1,6 @@
 //! Makes an incident and its nodes' folders.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
@@ -35,17 +36,32 @@ impl IncidentDir {
     /// Makes a whole incident that runs on this machine's loopback. Each node has one port number, counted from
     /// `base_port`, for both its radio and its API. Devices beyond the last port take any free one.
     pub fn init(path: &Path, shape: Shape, settings: Settings, base_port: u16) -> Result<Self, FolderError> {
-        let tree = Tree::from_shape(shape);
+        Self::init_at(path, Tree::from_shape(shape), &BTreeMap::new(), settings, base_port)
+    }
+
+    /// Like `init`, but the radios of the nodes in `given` are at those addresses. Every API stays on loopback.
+    pub fn init_at(
+        path: &Path,
+        tree: Tree,
+        given: &BTreeMap<NodeId, SocketAddr>,
+        settings: Settings,
+        base_port: u16,
+    ) -> Result<Self, FolderError> {
         let port = |node: NodeId| u16::try_from(u32::from(base_port) + node.0).ok();
         if base_port == 0 || port(NodeId(tree.unit_count() - 1)).is_none() {
             let units = tree.unit_count();
             let problem = format!("{units} units need a port each, from 1 to 65535; {base_port} can't be the first");
             return Err(FolderError::new(path, problem));
         }
-        let address = |node| SocketAddr::from((Ipv4Addr::LOCALHOST, port(node).unwrap_or(0)));
-        let book = AddressBook::from_fn(&tree, address);
+        let local = |node| SocketAddr::from((Ipv4Addr::LOCALHOST, port(node).unwrap_or(0)));
+        let book = AddressBook::from_fn(&tree, |unit| given.get(&unit).copied().unwrap_or_else(|| local(unit)));
         let dir = Self::create(path, tree, settings, fresh_authority(), &book)?;
-        dir.add_nodes(dir.incident.tree.nodes(), |node| Endpoints { listen: address(node), api: address(node) })?;
+        let (tree, roaming) = (&dir.incident.tree, book.roaming_address());
+        let listen = |node| given.get(&node).copied().or(roaming.filter(|_| tree.is_device(node)));
+        dir.add_nodes(tree.nodes(), |node| Endpoints {
+            listen: listen(node).unwrap_or(local(node)),
+            api: local(node),
+        })?;
         Ok(dir)
     }
 
@@ -64,8 +80,8 @@ impl IncidentDir {
         let incident = Incident::new(tree, settings, &authority).at(path)?;
         fs::create_dir_all(path.join(files::NODES)).at(path)?;
         files::write_toml(&path.join(files::SETTINGS), SETTINGS_COMMENT, &incident.settings)?;
-        files::write_binary(&path.join(files::DIRECTORY), files::PUBLIC, &(&incident.tree, &incident.keys))?;
-        files::write_binary(&path.join(files::AUTHORITY), files::SECRET, &authority)?;
+        files::write_directory(path, &incident)?;
+        files::write_binary(&path.join(files::AUTHORITY), files::SECRET, files::PLAIN, &authority)?;
         addresses.write(&path.join(files::ADDRESSES), &incident.tree)?;
         Ok(Self { path: path.to_owned(), incident, authority })
     }

@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
-use echelon_incident::{Credentials, Incident};
+use echelon_incident::{Credentials, Incident, name};
 use serde::{Deserialize, Serialize};
 
 use super::files::{self, At, FolderError};
@@ -32,6 +32,15 @@ pub struct Bound {
     pub api: SocketAddr,
 }
 
+/// The name itself, with `%XX` for what a path, a command line or a FAT memory card would take for something else.
+fn folder_name(name: &str) -> String {
+    let spell = |(at, c): (usize, char)| {
+        let is_special = "/\\:*?\"<>|%".contains(c) || (at == 0 && ".-".contains(c)) || &name[at..] == ".";
+        if is_special { format!("%{:02X}", u32::from(c)) } else { c.to_string() }
+    };
+    name.char_indices().map(spell).collect()
+}
+
 /// The path of a node's folder. Each method reads only the files that it needs.
 #[derive(Debug, Clone)]
 pub struct NodeFolder(PathBuf);
@@ -48,13 +57,22 @@ impl NodeFolder {
 
     /// The folder that a node of this name has in an incident's directory, whether or not it exists.
     pub fn in_incident(dir: &Path, name: &str) -> Self {
-        Self(dir.join(files::NODES).join(name))
+        Self(dir.join(files::NODES).join(folder_name(name)))
+    }
+
+    /// The folder of the node that a person means by this name, whatever its case and spacing.
+    pub fn named(dir: &Path, name: &str) -> Option<Self> {
+        Self::open(Self::in_incident(dir, name).path()).ok().or_else(|| {
+            let wanted = name::fold(&folder_name(&name::tidy(name)));
+            let mut folders = fs::read_dir(dir.join(files::NODES)).ok()?.flatten();
+            Self::open(&folders.find(|folder| name::fold(&folder.file_name().to_string_lossy()) == wanted)?.path()).ok()
+        })
     }
 
     pub(super) fn create(&self, name: &str, credentials: &Credentials, at: Endpoints) -> Result<(), FolderError> {
         fs::create_dir(&self.0).at(&self.0)?;
         files::write_toml(&self.0.join(files::CONFIG), &format!("# {name}\n{CONFIG_COMMENT}"), &at)?;
-        files::write_binary(&self.0.join(files::KEY), files::SECRET, credentials)?;
+        files::write_binary(&self.0.join(files::KEY), files::SECRET, files::PLAIN, credentials)?;
         let token = blake3::Hash::from_bytes(files::random_bytes()).to_hex();
         files::write_new(&self.0.join(files::TOKEN), files::SECRET, token.as_bytes())
     }

@@ -1,0 +1,99 @@
+//! Which column is which, and what its cells mean.
+
+use std::net::{IpAddr, SocketAddr};
+
+use super::sheet::{Row, Sheet};
+use crate::{Catalogue, SettingError};
+
+pub const TIERS: [&str; 4] = ["division", "strike_team", "crew", "device"];
+/// For each of those, what else it may be called where nothing has that name.
+const OTHER_TITLES: [&[&str]; 4] = [&["div"], &["strike"], &["resource"], &["callsign"]];
+
+pub struct Columns {
+    pub tiers: [usize; 4],
+    pub kind: Option<usize>,
+    pub address: Option<usize>,
+    /// Each with its place in the catalogue.
+    pub capabilities: Vec<(usize, u8)>,
+    /// The titles of the others.
+    pub unused: Vec<String>,
+}
+
+/// `Strike Team`, `strike-team` and `StrikeTeam` are one title.
+fn key(title: &str) -> String {
+    title.chars().filter(|c| c.is_alphanumeric()).flat_map(char::to_lowercase).collect()
+}
+
+fn position(header: &Row, title: &str) -> Option<usize> {
+    header.cells.iter().position(|cell| key(cell) == key(title))
+}
+
+fn tier_position(header: &Row, tier: usize) -> Option<usize> {
+    [TIERS[tier]].iter().chain(OTHER_TITLES[tier]).find_map(|title| position(header, title))
+}
+
+pub fn missing_tiers(row: &Row) -> Vec<&'static str> {
+    (0..TIERS.len()).filter(|&tier| tier_position(row, tier).is_none()).map(|tier| TIERS[tier]).collect()
+}
+
+impl Columns {
+    /// A column of nothing but ticks is added to the catalogue. One of other numbers may as well be telephones.
+    pub fn find(Sheet { header, rows }: &Sheet, catalogue: &mut Catalogue) -> Result<Self, SettingError> {
+        let tiers = [0, 1, 2, 3].map(|tier| tier_position(header, tier).expect("the header has every tier"));
+        let (kind, address) = (position(header, "kind"), position(header, "address"));
+        let mut columns = Self { tiers, kind, address, capabilities: Vec::new(), unused: Vec::new() };
+        let mut used = Vec::new();
+        for (index, title) in header.cells.iter().enumerate().filter(|(_, title)| !title.is_empty()) {
+            if used.contains(&key(title)) {
+                let number = header.number;
+                return Err(SettingError(format!("row {number}: two columns are named {title:?}; remove one")));
+            }
+            if !tiers.contains(&index) && ![kind, address].contains(&Some(index)) {
+                let known = catalogue.capabilities.iter().position(|name| key(name) == key(title));
+                let Some(place) = known.or_else(|| add_ticked(catalogue, title, rows, index)) else {
+                    columns.unused.push(title.clone());
+                    continue;
+                };
+                catalogue.validate()?;
+                columns.capabilities.push((index, place as u8));
+            }
+            used.push(key(title));
+        }
+        columns.capabilities.sort_by_key(|&(_, place)| place);
+        Ok(columns)
+    }
+}
+
+fn add_ticked(catalogue: &mut Catalogue, title: &str, rows: &[Row], index: usize) -> Option<usize> {
+    let words: Vec<_> = title.split(|c: char| !c.is_alphanumeric()).filter(|word| !word.is_empty()).collect();
+    let name = words.join("_").to_lowercase();
+    // On an assignment list, `type` is a class: a type 1 engine.
+    if name.is_empty() || !name.is_ascii() || name == "type" {
+        return None;
+    }
+    let most = rows.iter().try_fold(0, |most, row| Some(amount(row.cell(index)).ok()?.max(most)))?;
+    (most == 1).then(|| {
+        catalogue.capabilities.push(name);
+        catalogue.capabilities.len() - 1
+    })
+}
+
+pub fn amount(cell: &str) -> Result<i32, String> {
+    match cell.to_lowercase().as_str() {
+        "" | "-" | "no" | "n" | "false" | "n/a" => Ok(0),
+        "yes" | "y" | "true" | "x" | "✓" | "✔" => Ok(1),
+        number => {
+            // Three zeros could as well be thousands.
+            let whole = [".0", ",0", ".00", ",00"].iter().find_map(|zeros| number.strip_suffix(zeros));
+            let amount = whole.unwrap_or(number).parse().ok().filter(|&amount| amount >= 0);
+            amount.ok_or_else(|| format!("give yes, no, or a whole number from 0 to {} in plain digits", i32::MAX))
+        }
+    }
+}
+
+/// Where a node listens. Without a port, at `port`.
+pub fn address(cell: &str, port: u16) -> Result<SocketAddr, String> {
+    let address = cell.parse().or_else(|_| cell.parse::<IpAddr>().map(|ip| SocketAddr::new(ip, port)));
+    let address = address.ok().filter(|address| address.port() != 0 && !address.ip().is_unspecified());
+    address.ok_or_else(|| "give an IP address, with or without a port, such as 192.0.2.7:17000".to_owned())
+}

@@ -1,0 +1,136 @@
+//! Reads the roster that a spreadsheet saves: a row for each device, with the units that it is in.
+
+mod columns;
+mod outline;
+mod sheet;
+
+use std::collections::{BTreeMap, HashMap};
+use std::net::SocketAddr;
+
+use columns::{Columns, TIERS};
+use outline::Outline;
+use sheet::{Row, Sheet};
+
+use crate::{Catalogue, Listing, Listings, NodeId, SettingError, Shape, Tree, name};
+
+/// The `kind` of a row that gives the address of a unit's own node.
+const RELAY: &str = "relay";
+const PROBLEMS_SHOWN: usize = 20;
+
+#[derive(Debug, PartialEq)]
+pub struct Roster {
+    pub tree: Tree,
+    /// The catalogue that was given, with any capabilities that the columns add.
+    pub catalogue: Catalogue,
+    pub addresses: BTreeMap<NodeId, SocketAddr>,
+    /// The titles of the columns that were left out.
+    pub unused_columns: Vec<String>,
+    /// The units whose names had to take their parents' before them.
+    pub qualified: Vec<String>,
+}
+
+/// All that is wrong, by row, so that one round of edits can mend it.
+#[derive(Default)]
+struct Problems(BTreeMap<usize, String>);
+
+impl Problems {
+    fn add(&mut self, row: usize, problem: String) {
+        self.0.entry(row).or_insert(problem);
+    }
+
+    fn refuse_any(&self) -> Result<(), SettingError> {
+        let shown = self.0.iter().take(PROBLEMS_SHOWN).map(|(row, problem)| format!("row {row}: {problem}"));
+        let rest = (self.0.len() > PROBLEMS_SHOWN).then(|| format!("and {} more rows", self.0.len() - PROBLEMS_SHOWN));
+        if self.0.is_empty() { Ok(()) } else { Err(SettingError(shown.chain(rest).collect::<Vec<_>>().join("\n"))) }
+    }
+}
+
+impl Roster {
+    /// An address that has no port gets `port`.
+    pub fn read(bytes: &[u8], mut catalogue: Catalogue, port: u16) -> Result<Self, SettingError> {
+        let sheet = Sheet::read(bytes)?;
+        if !(1..=Shape::DEVICES_MAX).contains(&(sheet.rows.len() as u64)) {
+            let (count, most) = (sheet.rows.len(), Shape::DEVICES_MAX);
+            return Err(SettingError(format!("there are {count} rows under the header; list 1 to {most} devices")));
+        }
+        let columns = Columns::find(&sheet, &mut catalogue)?;
+        let mut reader =
+            Reader { header: &sheet.header, columns, port, outline: Outline::new(), addressed: HashMap::new() };
+        let mut problems = Problems::default();
+        for row in &sheet.rows {
+            reader.take(row).unwrap_or_else(|problem| problems.add(row.number, problem));
+        }
+        problems.refuse_any()?;
+        let Reader { mut outline, columns, .. } = reader;
+        let qualified = outline.qualify(&mut problems);
+        if outline.entries.len() == 1 {
+            problems.add(sheet.header.number, "no device is listed below it; add a row for each".to_owned());
+        }
+        problems.refuse_any()?;
+
+        let entries: Vec<_> = outline.breadth_first().into_iter().map(|index| &outline.entries[index]).collect();
+        let mut fan_outs = entries.iter().map(|entry| entry.children.len() as u32);
+        let tree = Tree::from_fan_outs(|_| fan_outs.next().expect("every unit has an entry"));
+        let listings = entries.iter().map(|entry| Listing {
+            name: &entry.name,
+            kind: &entry.kind,
+            capabilities: entry.capabilities.clone(),
+        });
+        let addresses = tree.nodes().zip(&entries).filter_map(|(node, entry)| Some((node, entry.address?))).collect();
+        let tree = tree.with_listings(Listings::new(&listings.collect::<Vec<_>>()));
+        Ok(Self { tree, catalogue, addresses, unused_columns: columns.unused, qualified })
+    }
+}
+
+struct Reader<'a> {
+    header: &'a Row,
+    columns: Columns,
+    port: u16,
+    outline: Outline,
+    /// The row that gave each address.
+    addressed: HashMap<SocketAddr, usize>,
+}
+
+impl Reader<'_> {
+    fn take(&mut self, row: &Row) -> Result<(), String> {
+        let Self { header, columns, .. } = &*self;
+        let about = |index: usize, advice: String| format!("{} is {:?}; {advice}", header.cell(index), row.cell(index));
+        if let Some(stray) = row.cells.iter().skip(header.cells.len()).find(|cell| !cell.is_empty()) {
+            return Err(format!("{stray:?} is past the last column; put quotation marks around a cell with a comma"));
+        }
+        let kind = columns.kind.map_or("", |index| row.cell(index));
+        name::check(kind).map_err(|problem| format!("the kind {problem}"))?;
+        let address = columns
+            .address
+            .filter(|&index| !row.cell(index).is_empty())
+            .map(|index| columns::address(row.cell(index), self.port).map_err(|advice| about(index, advice)));
+        let address = address.transpose()?;
+        let amounts = columns.capabilities.iter().map(|&(index, place)| {
+            columns::amount(row.cell(index)).map(|amount| (place, amount)).map_err(|advice| about(index, advice))
+        });
+        let capabilities = amounts.filter(|pair| !matches!(pair, Ok((_, 0)))).collect::<Result<_, _>>()?;
+
+        let cells = columns.tiers.map(|index| row.cell(index));
+        let (path, rest) = cells.split_at(cells.iter().take_while(|cell| !cell.is_empty()).count());
+        let is_relay = kind.eq_ignore_ascii_case(RELAY) && address.is_some() && rest.iter().all(|cell| cell.is_empty());
+        if !rest.is_empty() && !is_relay {
+            return Err(format!("{} is empty; fill it in on every row, even under a merged cell", TIERS[path.len()]));
+        }
+        let entry = self.outline.reach(row.number, path)?;
+        if let Some(address) = address {
+            if let Some(other) = self.addressed.insert(address, row.number) {
+                return Err(format!("the address {address} is a duplicate: row {other} has it; give each its own"));
+            }
+            if let Some(first) = entry.address.replace(address) {
+                let other = self.addressed[&first];
+                return Err(format!("the relay of {:?} is a duplicate: row {other} has it; remove one", entry.name));
+            }
+        }
+        if rest.is_empty() {
+            (entry.kind, entry.capabilities) = (kind.to_owned(), capabilities);
+        } else if !capabilities.is_empty() {
+            return Err("only a device has capabilities; name the device, or clear them".to_owned());
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,155 @@
+//! Rosters as spreadsheets save them and people type them.
+
+use echelon_incident::{Catalogue, Listing, NodeId, Roster};
+
+const CLEAN: &str = include_str!("roster.csv");
+const HEADER: &str = "division,strike_team,crew,device";
+
+fn read(bytes: impl AsRef<[u8]>) -> Result<Roster, String> {
+    Roster::read(bytes.as_ref(), Catalogue::default(), 17_000).map_err(|error| error.0)
+}
+
+/// The clean roster with each row's cells changed, and written with another delimiter.
+fn resaved(delimiter: u8, change: impl Fn(&mut Vec<String>)) -> String {
+    let mut writer = csv::WriterBuilder::new().delimiter(delimiter).from_writer(Vec::new());
+    for record in csv::ReaderBuilder::new().has_headers(false).from_reader(CLEAN.as_bytes()).records() {
+        let mut cells = record.unwrap().iter().map(str::to_owned).collect();
+        change(&mut cells);
+        writer.write_record(cells).unwrap();
+    }
+    String::from_utf8(writer.into_inner().unwrap()).unwrap()
+}
+
+#[test]
+fn each_device_is_where_its_row_puts_it_with_what_it_can_do() {
+    let Roster { tree, catalogue, qualified, .. } = read(CLEAN).unwrap();
+    let lineage = |name| tree.lineage(tree.find(name).unwrap()).skip(1).map(|unit| tree.name(unit)).collect::<Vec<_>>();
+    assert_eq!(lineage("Squad Boss"), ["ST 2101C-Crew 1", "ST 2101C", "Alpha", "ic"]);
+    assert_eq!(lineage("TNF/E-31 = 50%"), ["#2 Task Force-Crew 1", "#2 Task Force", "Alpha", "ic"]);
+    assert_eq!(lineage("Engine 12")[0], "ST 2101C-Engine 12");
+    assert_eq!(lineage(".."), ["Hotshots", "Équipe Nord", "Zulu", "ic"]);
+    assert_eq!((tree.node_count() - tree.unit_count(), qualified.len()), (7, 3));
+
+    let listing = |name| tree.listing(tree.find(name).unwrap()).unwrap();
+    let amounts =
+        |pairs: &[(&str, i32)]| pairs.iter().map(|&(name, n)| (catalogue.capability(name).unwrap(), n)).collect();
+    let capabilities = amounts(&[("medic", 1), ("pump_lpm", 1900)]);
+    assert_eq!(listing("Engine 12"), Listing { name: "Engine 12", kind: "engine", capabilities });
+    assert_eq!(listing("Dozer 4").capabilities, amounts(&[("dozer", 1)]));
+    assert_eq!(listing(" PEN\u{303}A,  josé").name, "Peña, José");
+    assert_eq!([tree.find("Crew 1"), tree.find("d1")], [None, None]);
+}
+
+#[test]
+fn untidy_files_give_the_same_incident() {
+    let utf_16 = format!("\u{feff}{}", resaved(b'\t', |_| {})).encode_utf16().flat_map(u16::to_le_bytes).collect();
+    let texts = [
+        ("a byte-order mark", format!("\u{feff}{CLEAN}")),
+        ("semicolons", resaved(b';', |_| {})),
+        ("a hint of the separator", format!("sep=;\n{}", resaved(b';', |_| {}))),
+        ("CRLF", CLEAN.replace('\n', "\r\n")),
+        ("CR", CLEAN.replace('\n', "\r")),
+        ("no last newline", CLEAN.trim_end().to_owned()),
+        ("accents as separate marks", CLEAN.replace('ñ', "n\u{303}").replacen('É', "E\u{301}", 1)),
+        ("blank rows", CLEAN.replace('\n', "\n\n,,,,,,,\n  \n")),
+        ("stray spaces", resaved(b',', |cells| cells.iter_mut().for_each(|cell| *cell = format!(" {cell}\u{a0}")))),
+        ("doubled spaces", CLEAN.replacen("Crew 1", "Crew  1\u{200b}", 1)),
+        ("a title", format!("Ridge Fire; day shift, crew list\n\nDivision,all\n{CLEAN}")),
+        ("columns in another order", resaved(b',', |cells| cells.reverse())),
+        ("empty columns", resaved(b',', |cells| cells.insert(0, String::new()))),
+        (
+            "other titles",
+            CLEAN.replacen("strike_team,crew,device,kind,medic", "Strike Team,CREW,Call sign,Kind,Medic", 1),
+        ),
+        ("the header again", format!("{CLEAN}{}", CLEAN.lines().next().unwrap())),
+        ("numbers with decimals", CLEAN.replace(",1900,", ",1900.00,")),
+    ];
+    let clean = read(CLEAN);
+    for (what, bytes) in texts.map(|(what, text)| (what, text.into_bytes())).into_iter().chain([("UTF-16", utf_16)]) {
+        assert!(read(&bytes) == clean, "{what}: {:?}", read(&bytes).map(|_| "another incident"));
+    }
+}
+
+#[test]
+fn a_refusal_names_the_row_and_the_cause() {
+    let long = "x".repeat(81);
+    for (more_columns, rows, expected) in [
+        ("", "A,S,C,E1\n\n\nB,T,D,E1", "row 6: device \"E1\" is a duplicate: row 3 has it"),
+        ("", "A,S,C,Medic 1\nA,S,C,MEDIC 1", "row 4: device \"MEDIC 1\" is a duplicate: row 3 has it as \"Medic 1\""),
+        ("", "A,S,Crew,E1\nA,S,crew,E2", "row 4: crew \"crew\" is \"Crew\" in row 3"),
+        ("", "A,S,C,\"E\n1\"\n,S,C,E2", "row 4: division is empty"),
+        (
+            "",
+            "A,S,C,E1\nA,S,,E2\nA,S,C",
+            "row 4: crew is empty; fill it in on every row, even under a merged cell\nrow 5: device is empty",
+        ),
+        ("", "A,S,C,Peña, José", "row 3: \"José\" is past the last column"),
+        ("", "A,S,C,IC", "row 3: \"IC\" is the name of incident command"),
+        ("", "A,S,C,E1\nA,T,C,S-C", "row 4: \"S-C\" also names a unit of row 3"),
+        ("", &format!("A,S,C,{long}"), "is 81 bytes long"),
+        ("", "A,S,C,E\u{1b}[2J", "control code U+001B"),
+        ("", "", "there are 0 rows"),
+        (",notes", "A,S,C,E1,\"tall\nA,S,C,E2,", "row 3: a quotation mark is never closed"),
+        (",medic", "A,S,C,E1,maybe", "row 3: medic is \"maybe\"; give yes, no"),
+        (",pump_lpm", "A,S,C,E1,1.000", "row 3: pump_lpm is \"1.000\""),
+        (",pump_lpm", "A,S,C,E1,-5", "row 3: pump_lpm is \"-5\""),
+        (",Crew", "A,S,C,E1,D", "row 2: two columns are named \"Crew\""),
+        (",address", "A,S,C,E1,radio.local", "row 3: address is \"radio.local\"; give an IP address"),
+        (
+            ",address",
+            "A,S,C,E1,192.0.2.1\nA,S,C,E2,192.0.2.1:17000",
+            "row 4: the address 192.0.2.1:17000 is a duplicate: row 3",
+        ),
+        (",address", "A,S,C,,192.0.2.1", "row 3: device is empty"),
+        (",kind,address", "A,S,C,E1\nA,T,,,relay,192.0.2.1", "row 4: no device is in \"T\""),
+        (
+            ",kind,address",
+            "A,S,C,E1\nA,,,,relay,192.0.2.1\nA,,,,relay,192.0.2.2",
+            "row 5: the relay of \"A\" is a duplicate",
+        ),
+        (",kind,address", ",,,,relay,192.0.2.1", "row 2: no device is listed"),
+    ] {
+        for newline in ["\n", "\r\n"] {
+            let problem = read(format!("Title\n{HEADER}{more_columns}\n{rows}\n").replace('\n', newline)).unwrap_err();
+            assert!(problem.contains(expected), "{rows:?}: {problem}");
+        }
+    }
+}
+
+#[test]
+fn a_file_that_is_no_roster_is_told_apart() {
+    let windows_1252 = [format!("{HEADER}\nA,S,C,Pe").as_bytes(), b"\xf1a"].concat();
+    for (bytes, expected) in [
+        (b"".as_slice(), "no row names the columns"),
+        (b"Title\ndivision;team;crew;device\nA;S;C;E", "row 2: no column is named strike_team"),
+        (b"PK\x03\x04", "a workbook"),
+        (&windows_1252, "row 2: the text is not valid UTF-8; save the sheet as \"CSV UTF-8\""),
+    ] {
+        let problem = read(bytes).unwrap_err();
+        assert!(problem.contains(expected), "{problem}");
+    }
+}
+
+#[test]
+fn numbers_that_may_not_be_amounts_are_left_out_and_named() {
+    let roster = read(format!("{HEADER},type,Phone,Night Vision,notes\nA,S,C,E1,1,5550100,x,tall")).unwrap();
+    assert_eq!(roster.unused_columns, ["type", "Phone", "notes"]);
+    assert_eq!(roster.catalogue.capabilities[Catalogue::default().capabilities.len()..], ["night_vision"]);
+}
+
+#[test]
+fn relay_rows_place_units() {
+    let rows = ",,,,Relay,192.0.2.1\nA,S,C,,relay,[2001:db8::1]:9\nA,S,C,E1,,192.0.2.3\nA,S,C,E2,,";
+    let Roster { tree, addresses, .. } = read(format!("{HEADER},kind,address\n{rows}")).unwrap();
+    let named: Vec<_> = addresses.iter().map(|(&node, address)| format!("{} {address}", tree.name(node))).collect();
+    assert_eq!(named, ["ic 192.0.2.1:17000", "C [2001:db8::1]:9", "E1 192.0.2.3:17000"]);
+}
+
+#[test]
+fn each_of_40000_devices_is_found_by_its_name_in_a_small_directory() {
+    let row = |n: u32| format!("Division {},Team {},Crew {},Firefighter {n}\n", n / 2_100, n / 105, n / 21 % 5);
+    let tree = read(format!("{HEADER}\n{}", (0..40_000).map(row).collect::<String>())).unwrap().tree;
+    assert_eq!(tree.name(NodeId(tree.node_count() - 1)), "Firefighter 39999");
+    assert!(tree.nodes().step_by(7).all(|node| tree.find(&tree.name(node)) == Some(node)));
+    assert!(postcard::to_stdvec(tree.listings().unwrap()).unwrap().len() < 256 << 10);
+}
