@@ -45,8 +45,8 @@ pub struct Card {
 
 impl Card {
     /// The card of a device that has never written one. It is never stored or sent.
-    pub fn at_home(crew: NodeId) -> Self {
-        Self { crew: Register { version: 0, value: crew }, capabilities: Register::default() }
+    pub fn at_home(crew: NodeId, listed: Values) -> Self {
+        Self { crew: Register { version: 0, value: crew }, capabilities: Register { version: 0, value: listed } }
     }
 }
 

@@ -12,9 +12,16 @@ pub fn tidy(text: &str) -> String {
     visible.split_whitespace().collect::<Vec<_>>().join(" ")
 }
 
-/// Equal for two spellings of the same name.
+/// Equal for two spellings of the same name, such as a spreadsheet's curled apostrophe and a keyboard's straight one.
+/// A directory holds hashes of this, so a change here is a change of its format.
 pub fn fold(text: &str) -> String {
-    tidy(text).to_lowercase()
+    let straighten = |c| match c {
+        '‘' | '’' => '\'',
+        '“' | '”' => '"',
+        '\u{2010}'..='\u{2015}' => '-',
+        c => c,
+    };
+    tidy(text).nfkc().map(straighten).flat_map(char::to_lowercase).collect()
 }
 
 /// Says what is wrong with a tidy name or kind, as the rest of a sentence about it.

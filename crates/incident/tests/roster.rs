@@ -37,6 +37,7 @@ fn each_device_is_where_its_row_puts_it_with_what_it_can_do() {
     assert_eq!(listing("Engine 12"), Listing { name: "Engine 12", kind: "engine", capabilities });
     assert_eq!(listing("Dozer 4").capabilities, amounts(&[("dozer", 1)]));
     assert_eq!(listing(" PEN\u{303}A,  josé").name, "Peña, José");
+    assert_eq!(listing("Ｏ’brien & <b>sons</b>").name, "O'Brien & <b>Sons</b>");
     assert_eq!([tree.find("Crew 1"), tree.find("d1")], [None, None]);
 }
 

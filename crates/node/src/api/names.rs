@@ -55,8 +55,11 @@ impl Node {
     }
 
     pub(super) fn find(&self, name: &str) -> Outcome<NodeId> {
-        let message =
-            || format!("this incident has no unit or device named {name:?}; names are like d1-s2 or d1-s2-c3-u4");
+        let message = || {
+            format!(
+                "this incident has no unit or device named {name:?}; the roster has each device's name and its crew's"
+            )
+        };
         self.incident.tree.find(name).ok_or_else(|| ApiError::new(ErrorCode::NotFound, message()))
     }
 
@@ -65,18 +68,18 @@ impl Node {
         if self.incident.tree.is_crew(crew) {
             Ok(crew)
         } else {
-            Err(bad_request(format!("{name} is not a crew; name one like d1-s2-c3")))
+            Err(bad_request(format!("{name} is not a crew; the roster has the name of each device's crew")))
         }
     }
 
     pub(super) fn command_name(&self, CommandId { stream, number }: CommandId) -> String {
-        format!("{}.{}.{}.{number}", self.name(stream.issuer), stream.epoch, hex(stream.incarnation))
+        format!("{}.{}.{}.{number}", self.incident.tree.code(stream.issuer), stream.epoch, hex(stream.incarnation))
     }
 
     pub(super) fn parse_command_id(&self, text: &str) -> Option<CommandId> {
         let mut parts = text.rsplitn(4, '.');
         let (number, incarnation) = (parts.next()?.parse().ok()?, parse_hex(parts.next()?)?);
-        let (epoch, issuer) = (parts.next()?.parse().ok()?, self.incident.tree.find(parts.next()?)?);
+        let (epoch, issuer) = (parts.next()?.parse().ok()?, self.incident.tree.find_code(parts.next()?)?);
         Some(StreamId { issuer, epoch, incarnation }.command(number))
     }
 

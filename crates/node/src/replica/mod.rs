@@ -115,7 +115,13 @@ impl Replica {
     }
 
     pub fn card(&self, device: NodeId) -> Card {
-        self.cards.get(&device).unwrap_or_else(|| Card::at_home(self.home_crew(device)))
+        self.cards
+            .get(&device)
+            .unwrap_or_else(|| Card::at_home(self.home_crew(device), self.listed_capabilities(device)))
+    }
+
+    fn listed_capabilities(&self, device: NodeId) -> Values {
+        self.tree().listing(device).map(|listing| listing.capabilities.into()).unwrap_or_default()
     }
 
     fn home_crew(&self, device: NodeId) -> NodeId {
@@ -307,7 +313,7 @@ impl Replica {
     }
 
     pub fn capabilities(&self, device: NodeId) -> Values {
-        self.cards.get(&device).map(|card| card.capabilities.value).unwrap_or_default()
+        self.cards.get(&device).map_or_else(|| self.listed_capabilities(device), |card| card.capabilities.value)
     }
 
     /// Brings one device's part in the totals up to date.
