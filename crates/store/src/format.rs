@@ -1,5 +1,7 @@
 //! The file's version, tables and tuning. `journal/store.md` has the measurements behind the numbers.
 
+use std::fs::File;
+use std::io::{self, ErrorKind};
 use std::path::Path;
 
 use rusqlite::{Connection, MAIN_DB, OpenFlags};
@@ -40,6 +42,15 @@ impl Load {
 /// The log is folded into the main file at this many pages.
 const CHECKPOINT_PAGES: u32 = 256;
 
+/// A process that was killed may have written a commit and not synced it. SQLite would read that as saved, and a power
+/// cut could still take it back.
+pub fn sync_log(path: &Path) -> io::Result<()> {
+    match File::open(path.with_extension("sqlite-wal")) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        log => log?.sync_all(),
+    }
+}
+
 pub fn connect(path: &Path, load: Load) -> Result<Connection, StoreError> {
     let flags = OpenFlags::SQLITE_OPEN_READ_WRITE | OpenFlags::SQLITE_OPEN_CREATE | OpenFlags::SQLITE_OPEN_NO_MUTEX;
     // This VFS locks the file once for the whole process and keeps the log's index on the heap, off the flash.
@@ -71,6 +82,10 @@ pub fn create_or_check(db: &mut Connection, load: Load) -> Result<(), StoreError
 
 fn create(db: &mut Connection, load: Load) -> Result<(), StoreError> {
     db.execute_batch(&format!("PRAGMA page_size = {}; PRAGMA journal_mode = WAL;", load.page_bytes()))?;
+    // That gives no error when it fails, and the other mode's commits are not durable without one more sync.
+    if db.pragma_query_value(None, "journal_mode", |row| row.get::<_, String>(0))? != "wal" {
+        return Err(StoreError::Disk("the store's log can't be made".into()));
+    }
     let transaction = db.transaction()?;
     transaction.execute_batch(
         "CREATE TABLE rows (key BLOB PRIMARY KEY, hash INTEGER, value BLOB) WITHOUT ROWID;

@@ -45,6 +45,7 @@ impl Store {
         fs::create_dir_all(&folder)?;
         fs::File::open(data)?.sync_all()?;
         let path = folder.join("node.sqlite");
+        format::sync_log(&path)?;
         let mut db = format::connect(&path, load)?;
         format::create_or_check(&mut db, load)?;
         let seal = rows::verify(&db)?;

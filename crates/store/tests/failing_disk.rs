@@ -4,7 +4,7 @@ mod common;
 
 use std::ffi::c_int;
 use std::os::fd::BorrowedFd;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst};
 
 use common::*;
 use echelon_store::{Load, Store, StoreError};
@@ -12,6 +12,7 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tempfile::TempDir;
 
 static SYNCS: AtomicU32 = AtomicU32::new(0);
+static LAST_SYNCED_INODE: AtomicU64 = AtomicU64::new(0);
 static SYNCS_FAIL: AtomicBool = AtomicBool::new(false);
 
 /// Takes the place of libc's for SQLite.
@@ -20,6 +21,7 @@ extern "C" fn fsync(fd: c_int) -> c_int {
     SYNCS.fetch_add(1, SeqCst);
     // SAFETY: the caller keeps the descriptor open for the call.
     let file = unsafe { BorrowedFd::borrow_raw(fd) };
+    LAST_SYNCED_INODE.store(rustix::fs::fstat(file).unwrap().st_ino, SeqCst);
     if SYNCS_FAIL.load(SeqCst) || rustix::fs::fdatasync(file).is_err() { -1 } else { 0 }
 }
 
@@ -53,6 +55,12 @@ fn a_failed_write_or_sync_leaves_nothing_and_later_commits_work() {
         fail_writes(true);
         let restarted = Store::open(killed.path(), Load::Device);
         fail_writes(false);
+        let log = rustix::fs::stat(killed.path().join("store/node.sqlite-wal")).unwrap();
+        assert_eq!(
+            LAST_SYNCED_INODE.load(SeqCst),
+            log.st_ino,
+            "what a killed process left is synced before it is read"
+        );
         assert_eq!(all(&restarted.unwrap().1), saved);
 
         store.commit(&[put(4)]).unwrap();
