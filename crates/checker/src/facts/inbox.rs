@@ -24,6 +24,8 @@ pub struct Appearance {
     pub seen: Micros,
     /// When it went with a lost disk, or [`NEVER`].
     pub lost: Micros,
+    /// When the inbox, as it stood then, had first shown the same command as applied or repeated.
+    pub already_there: Option<Micros>,
 }
 
 #[derive(Debug, Clone, Default)]
@@ -77,8 +79,11 @@ impl Inbox {
                 Some(known) if (known.id, known.kind) == (id, *kind) => known.lost = NEVER,
                 _ => {
                     self.drop_rest(setup, commands, read, findings);
+                    let mut held = self.held.iter().map(|&index| &self.appearances[index]);
+                    let taken = held.find(|held| held.id == id && held.kind != EntryType::Cancelled);
+                    let (already_there, seen) = (taken.map(|taken| taken.seen), read.at);
                     self.held.push(self.appearances.len());
-                    self.appearances.push(Appearance { id, kind: *kind, earliest, seen: read.at, lost: NEVER });
+                    self.appearances.push(Appearance { id, kind: *kind, earliest, seen, lost: NEVER, already_there });
                 }
             }
             self.cursor += 1;

@@ -79,9 +79,11 @@ impl<'a> Replay<'a> {
         });
 
         let before = self.taken.insert(entry.id, entry);
-        let twice = before.filter(|before| entry.kind == EntryType::Applied || before.lost > entry.seen);
+        // A repeat may follow an entry that went with a lost disk, even if a later restore brings that entry back.
+        let twice =
+            if entry.kind == EntryType::Applied { before.map(|before| before.seen) } else { entry.already_there };
         findings.check(Promise::OnceInOrder, twice.is_none(), || {
-            format!("{}, which was in its inbox at {}", what(), Secs(twice.map_or(0, |before| before.seen)))
+            format!("{}, which was in its inbox at {}", what(), Secs(twice.unwrap_or_default()))
         });
         if entry.kind == EntryType::Repeat {
             findings.check(Promise::OnceInOrder, self.may_repeat(entry, order), || {

@@ -87,6 +87,22 @@ fn a_device_that_lost_its_disk_may_repeat_commands_and_lack_its_events() {
 }
 
 #[test]
+fn a_repeat_doubles_no_entry_that_only_a_later_restore_brings_back() {
+    let mut history = History::new();
+    history.restart(WITNESS, s(251), s(252), Disk::Empty);
+    history.add([inbox_page(s(253), WITNESS, true, vec![entry(EntryType::Repeat, "o1")])]);
+    history.restart(WITNESS, s(254), s(255), Disk::Old { as_of_us: s(250) });
+    history.passes();
+
+    // On the restored disk, which holds the entry, the same repeat is a double.
+    let mut restored: Vec<_> = History::new().inbox(WITNESS).into_iter().map(|(_, entry)| entry).collect();
+    restored.push(entry(EntryType::Repeat, "o1"));
+    history.add([inbox_page(s(256), WITNESS, true, restored.clone())]);
+    alter!(history, WITNESS, CHECK.., Inbox(inbox) => inbox.entries = restored.clone());
+    history.breaks(&[Promise::OnceInOrder], "was in its inbox at 20.300 s");
+}
+
+#[test]
 fn a_newcomer_may_get_an_earlier_command_as_a_repeat() {
     let mut history = History::new();
     let Request::Issue { command, .. } = history.write_at(s(50)).0 else { unreachable!() };
