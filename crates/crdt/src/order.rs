@@ -1,16 +1,18 @@
 //! Which commands a device puts in its inbox next: each at most once, and each issuer's in the order of issue.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use echelon_incident::NodeId;
 
-use crate::{CommandId, CommandLog, Entry, Header, IssuedAt, StreamId, Sweeps, Time};
+use crate::{CommandId, CommandLog, Entry, Header, Incarnation, IssuedAt, StreamId, Sweeps, Time};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Delivery {
     Applied,
-    /// It can't be shown to be both new and in order, but it stands, so it must be seen.
+    /// It may have been applied before, or a later one has been. But it stands, so it must be seen.
     Repeat,
+    /// A repeat, unless word that may still be on its way shows it to be new and in order.
+    Unproven,
 }
 
 /// What a device's inbox holds.
@@ -23,20 +25,35 @@ pub struct Inbox {
     pub doubt_before: Option<Time>,
 }
 
-/// For each stream, the highest number that comes before `stream`, as far as the log shows.
-fn ancestry(log: &CommandLog, stream: StreamId) -> BTreeMap<StreamId, u32> {
-    let mut before = BTreeMap::new();
-    let mut unexplored = vec![stream];
-    while let Some(stream) = unexplored.pop() {
-        for earlier in follows(log, stream) {
-            let highest = before.entry(earlier.stream).or_insert_with(|| {
-                unexplored.push(earlier.stream);
-                0
-            });
-            *highest = earlier.number.max(*highest);
+/// What a log shows of the order of one issuer's starts. One that names a command of another began after that ended.
+struct Succession(BTreeMap<Incarnation, BTreeSet<Incarnation>>);
+
+impl Succession {
+    fn of(log: &CommandLog, issuer: NodeId) -> Self {
+        let mut named: BTreeMap<Incarnation, BTreeSet<Incarnation>> = BTreeMap::new();
+        for (end, _) in stream_ends(log, issuer) {
+            let earlier = follows(log, end.stream).iter().map(|earlier| earlier.stream.incarnation);
+            named.entry(end.stream.incarnation).or_default().extend(earlier);
+        }
+        Self(named)
+    }
+
+    /// A start, and all that are known to have come before it.
+    fn up_to(&self, start: Incarnation) -> BTreeSet<Incarnation> {
+        let (mut found, mut unexplored) = (BTreeSet::from([start]), vec![start]);
+        while let Some(start) = unexplored.pop() {
+            unexplored.extend(self.0.get(&start).into_iter().flatten().filter(|&&earlier| found.insert(earlier)));
+        }
+        found
+    }
+
+    /// Tells the commands that are known to have been issued before `id`.
+    fn before(&self, id: CommandId) -> impl Fn(CommandId) -> bool {
+        let (start, starts) = (id.stream.incarnation, self.up_to(id.stream.incarnation));
+        move |other| {
+            if other.stream.incarnation == start { other < id } else { starts.contains(&other.stream.incarnation) }
         }
     }
-    before
 }
 
 fn follows(log: &CommandLog, stream: StreamId) -> &[CommandId] {
@@ -65,6 +82,23 @@ impl CommandId {
             }
         }
         heads
+    }
+
+    /// Whether the log shows this command's start to have come after every other start of its issuer in it.
+    pub fn is_of_last_start(self, log: &CommandLog) -> bool {
+        let succession = Succession::of(log, self.issuer());
+        let known = succession.up_to(self.stream.incarnation);
+        succession.0.keys().all(|start| known.contains(start))
+    }
+
+    /// Whether it is known to have been issued at `time` or later: by its own age, or that of an earlier command.
+    pub fn is_issued_since(self, log: &CommandLog, time: Time) -> bool {
+        let is_late = |entry: &Entry| entry.issued.known() >= Some(time);
+        log.get(&self).is_some_and(is_late) || {
+            let succession = Succession::of(log, self.issuer());
+            let is_earlier = succession.before(self);
+            log.range(Self::all_of(self.issuer())).any(|(&other, entry)| is_late(entry) && is_earlier(other))
+        }
     }
 }
 
@@ -100,25 +134,32 @@ impl Inbox {
                 clear.insert(id.stream, id.number);
             }
         }
+        if due.is_empty() {
+            return None;
+        }
         // Several are due at once only if their issuer lost its disk between them.
-        let (id, entry) = due.into_iter().min_by_key(|(_, entry)| entry.issued.time())?;
-        Some((id, self.delivery(log, id, entry)))
+        let succession = Succession::of(log, issuer);
+        let is_behind = |id| due.iter().map(|&(other, _)| other).any(succession.before(id));
+        let &(id, entry) = due.iter().min_by_key(|&&(id, entry)| (is_behind(id), entry.issued.time()))?;
+        Some((id, self.delivery(log, &succession, id, entry)))
     }
 
-    fn delivery(&self, log: &CommandLog, id: CommandId, entry: &Entry) -> Delivery {
-        let issued = entry.issued.known();
-        let in_doubt = self.doubt_before.is_some() && issued < self.doubt_before;
-        let mut before = ancestry(log, id.stream);
-        before.insert(id.stream, id.number);
-        // An issuer that lost its disk can't name all that came before, and then only time can tell.
-        let in_order = stream_ends(&self.entered, id.issuer()).all(|(last, &entered)| {
-            let last_issued_by =
-                log.get(last).map_or(entered, |last| entered.min(last.issued.time() + IssuedAt::ERROR_MAX));
+    fn delivery(&self, log: &CommandLog, succession: &Succession, id: CommandId, entry: &Entry) -> Delivery {
+        let doubt = self.doubt_before.filter(|&start| !id.is_issued_since(log, start));
+        let lasts = || stream_ends(&self.entered, id.issuer());
+        let is_overtaken = lasts().any(|(&last, _)| succession.before(last)(id));
+        if is_overtaken || doubt.is_some_and(|start| entry.issued.time() < start) {
+            return Delivery::Repeat;
+        }
+        // An issuer that lost its disk can't name all that came before. Until it has, only time can tell.
+        let is_earlier = succession.before(id);
+        let is_in_order = lasts().all(|(&last, &entered)| {
+            let issued_by =
+                log.get(&last).map_or(entered, |last| entered.min(last.issued.time() + IssuedAt::ERROR_MAX));
             // What has been swept is an hour old, so any issuer of a higher epoch knew of it.
-            let is_long_past = !log.contains_key(last) && last.stream.epoch < id.stream.epoch;
-            before.get(&last.stream) >= Some(&last.number)
-                || (last.stream != id.stream && (issued > Some(last_issued_by) || is_long_past))
+            let is_long_past = !log.contains_key(&last) && last.stream.epoch < id.stream.epoch;
+            is_earlier(last) || is_long_past || id.is_issued_since(log, issued_by + 1)
         });
-        if in_order && !in_doubt { Delivery::Applied } else { Delivery::Repeat }
+        if is_in_order && doubt.is_none() { Delivery::Applied } else { Delivery::Unproven }
     }
 }

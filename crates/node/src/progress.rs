@@ -36,14 +36,12 @@ pub struct Progress {
     met_anyone: bool,
     /// On a device: it has learned its own receipts and cancellations from a neighbour, and may apply commands.
     pub may_apply: bool,
-    /// Whether it has done so before in this start, in another place.
-    has_applied: bool,
 }
 
 impl Progress {
     pub fn new(me: NodeId, is_filled: bool) -> Self {
         let standing = Standing { informed: [me == NodeId::IC; 2], is_anchored: me == NodeId::IC || is_filled };
-        Self { standing, gathered: false, ready: false, met_anyone: false, may_apply: false, has_applied: false }
+        Self { standing, gathered: false, ready: false, met_anyone: false, may_apply: false }
     }
 }
 
@@ -58,15 +56,16 @@ impl Node {
         standing.is_anchored |= section == Section::Orders && upstream.is_anchored;
         self.set_standing(standing);
         if section == Section::Orders && self.is_device() && !self.progress.may_apply {
-            // An empty disk may be a first start. Only its home crew is sure to have heard of an earlier one.
-            let is_at_home =
-                Some(id) == self.incident.tree.parent(self.me) && self.replica.card(self.me).crew.version == 0;
+            // Only the crew that the disk names is sure to have heard of a later past. For an empty disk that is home.
             let is_vouched_for =
-                self.saver.meta.filled || self.progress.has_applied || (is_at_home && upstream.is_anchored);
-            if !is_vouched_for {
-                self.doubt_own_disk();
+                self.replica.parent() == Some(id) && !self.saver.meta.unsettled[0] && upstream.is_anchored;
+            if let Some(inquiry) = &mut self.own.inquiry {
+                inquiry.set_terms(self.now, !is_vouched_for);
             }
-            (self.progress.may_apply, self.progress.has_applied) = (true, true);
+            self.progress.may_apply = true;
+            if !is_vouched_for {
+                self.saver.save_soon(self.now);
+            }
             self.settle_own_card();
             self.own.inbox_may_grow = true;
         }
@@ -78,6 +77,7 @@ impl Node {
     }
 
     pub(crate) fn review_progress(&mut self) {
+        self.drive_inquiry();
         if self.progress.ready {
             return;
         }

@@ -228,9 +228,8 @@ impl Device {
 
     pub fn due(&self, bug: Option<Bug>) -> Option<(CommandId, Delivery)> {
         let may_apply = self.is_caught_up || bug == Some(Bug::AppliesBeforeCatchingUp);
-        may_apply.then(|| {
-            self.inbox.next(&self.log, &Default::default(), ISSUER, |header| binds(header, self.reports.crew()))
-        })?
+        let binds = |header: &Header| binds(header, self.reports.crew());
+        self.inbox.next(&self.log, &Default::default(), ISSUER, binds).filter(|_| may_apply)
     }
 
     pub fn enter(&mut self, id: CommandId, delivery: Delivery, now: Time, bug: Option<Bug>) {

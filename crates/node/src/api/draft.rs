@@ -2,17 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use echelon_api::{ApiError, EntryType, ErrorCode, Reply, Request};
-use echelon_crdt::{Action, Body, Card, CommandId, Delivery, Receipts, Track, fingerprint};
-use echelon_incident::NodeId;
+use echelon_api::{ApiError, ErrorCode, Reply, Request};
+use echelon_crdt::{Card, CommandId, Receipts, Track, fingerprint};
 
 use super::Outcome;
 use super::names::check_length;
-use crate::disk::{Effect, InboxLine, Ledger, Row, Table, put};
+use crate::disk::{Effect, Ledger, Row, Table, put};
 use crate::telemetry::Update;
 use crate::{Node, RequestId, Write};
 
-const BATCH_WRITES_MAX: usize = 256;
+pub(super) const BATCH_WRITES_MAX: usize = 256;
 const KEY_BYTES_MAX: usize = 256;
 /// How many idempotency keys a node remembers.
 const KEYS_KEPT: u64 = 100_000;
@@ -61,8 +60,8 @@ impl Node {
             }));
             draft.track = Some(track);
         }
-        if std::mem::take(&mut self.own.inbox_may_grow) && self.is_device() {
-            self.draft_inbox(&mut draft);
+        if std::mem::take(&mut self.own.inbox_may_grow) {
+            if self.is_device() { self.draft_inbox(&mut draft) } else { self.draft_succession(&mut draft) }
         }
         let hash = |request: &Request| key_of(request).map(|key| KeyHash::from(blake3::hash(key.as_bytes())));
         // A retry waits for the batch that has its first try.
@@ -115,67 +114,5 @@ impl Node {
         draft.ledger.counts.replies += 1;
         draft.keys.insert(key);
         Ok(reply)
-    }
-
-    fn draft_inbox(&mut self, draft: &mut Draft) {
-        let (replica, me) = (&self.replica, self.me);
-        let log = replica.commands();
-        let is_unannounced =
-            |id: &CommandId| self.own.inbox.entered.contains_key(id) && !self.own.cancellations.contains(id);
-        for id in replica.cancelled_for(me).filter(is_unannounced) {
-            if let Some(body) = &log[&id].body {
-                self.draft_line(draft, EntryType::Cancelled, id, body);
-            }
-        }
-        self.own.ended_unseen.iter().for_each(|(&id, body)| self.draft_line(draft, EntryType::Cancelled, id, body));
-        if !self.progress.may_apply {
-            return;
-        }
-
-        let mut drafted = Vec::new();
-        let issuers: Vec<NodeId> = replica.units_above().collect();
-        'issuers: for &issuer in issuers.iter().rev() {
-            while let Some((id, delivery)) =
-                self.own.inbox.next(log, replica.sweeps(), issuer, |header| replica.binds(issuer, header, me))
-            {
-                let body = log[&id].body.as_deref().expect("a command that is due has its body");
-                let entry_type = if delivery == Delivery::Applied { EntryType::Applied } else { EntryType::Repeat };
-                self.draft_line(draft, entry_type, id, body);
-                draft.effects.push(Effect::Receipt(id, Receipts::APPLIED));
-                self.own.inbox.entered.insert(id, replica.issued_by(id, self.now));
-                drafted.push(id);
-
-                let mut card = replica.card(me);
-                let to = match body.action {
-                    Action::Reassign { to, moves } if delivery == Delivery::Applied || card.crew.version <= moves => {
-                        Some(to)
-                    }
-                    _ => None,
-                };
-                if to.is_some_and(|to| card.crew.write(to)) {
-                    (draft.card, draft.card_written[0]) = (Some(card), true);
-                }
-                // After a move, other commands bind it.
-                if draft.card.is_some() || drafted.len() == BATCH_WRITES_MAX {
-                    self.own.inbox_may_grow = true;
-                    break 'issuers;
-                }
-            }
-        }
-        drafted.iter().for_each(|id| _ = self.own.inbox.entered.remove(id));
-    }
-
-    fn draft_line(&self, draft: &mut Draft, entry_type: EntryType, id: CommandId, body: &Body) {
-        let line = InboxLine {
-            entry_type,
-            id,
-            at: self.replica.issued_by(id, self.now),
-            action: body.action,
-            text: body.text.clone(),
-        };
-        draft.writes.push(put(Table::Inbox.nth(draft.ledger.counts.inbox), &line));
-        draft.effects.push(Effect::Inbox(line));
-        draft.ledger.counts.inbox += 1;
-        draft.needs_meta = true;
     }
 }

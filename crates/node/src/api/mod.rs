@@ -3,6 +3,7 @@
 mod draft;
 mod held;
 mod history;
+mod inbox;
 mod names;
 mod own;
 mod picture;

@@ -11,6 +11,7 @@ use super::Outcome;
 use super::roll_call::{answer_of, rung_for};
 use crate::disk::{InboxLine, Row};
 use crate::replica::Replica;
+use crate::sync::Inquiry;
 use crate::{Node, RequestId};
 
 const REQUESTS_MAX: usize = 1_024;
@@ -27,6 +28,9 @@ pub struct Own {
     pub(super) ended_unseen: BTreeMap<CommandId, Arc<Body>>,
     /// Whether anything has changed that could let another command in.
     pub inbox_may_grow: bool,
+    /// For each issuer whose next command waits for proof, since when.
+    pub held_since: BTreeMap<NodeId, Time>,
+    pub inquiry: Option<Inquiry>,
     /// What this device has written that is newer than anything its neighbours hold, whatever the versions say.
     crew: Option<NodeId>,
     capabilities: Option<Values>,
@@ -40,7 +44,8 @@ pub struct Own {
 
 impl Own {
     pub fn new(doubt_before: Option<Time>) -> Self {
-        Self { inbox: Inbox { doubt_before, ..Inbox::default() }, ..Self::default() }
+        let inbox = Inbox { doubt_before, ..Inbox::default() };
+        Self { inbox, inquiry: Some(Inquiry::default()), ..Self::default() }
     }
 
     pub(super) fn queue(&mut self, id: RequestId, request: Request) -> Outcome<()> {
@@ -151,10 +156,17 @@ impl Node {
 
     /// A neighbour remembers something of this device that its disk does not.
     pub(crate) fn doubt_own_disk(&mut self) {
+        (self.own.inquiry, self.own.inbox_may_grow) = (None, true);
         if self.own.inbox.doubt_before.replace(self.started_at) != Some(self.started_at) {
             self.counters.rollbacks_found += 1;
             self.saver.save_soon(self.now);
         }
+    }
+
+    /// A suspicion is saved as a doubt until it is cleared, as the next start would not have it again.
+    pub(crate) fn doubt_to_save(&self) -> Option<Time> {
+        let is_suspect = self.own.inquiry.as_ref().is_some_and(|inquiry| inquiry.suspects(NodeId::IC));
+        if is_suspect { Some(self.started_at) } else { self.own.inbox.doubt_before }
     }
 
     pub(crate) fn own_command_was_saved(&mut self, id: CommandId, entry: &Entry) {

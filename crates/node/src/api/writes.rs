@@ -130,6 +130,18 @@ impl Node {
         Ok(Issued { id: self.command_name(id), issuer: self.name(me) })
     }
 
+    /// An issuer that lost its disk may learn of an earlier start after it has issued. It then says which came first, by
+    /// opening a stream with a number that stands for no command, so that devices need not mark its orders as repeats.
+    pub(super) fn draft_succession(&self, draft: &mut Draft) {
+        if self.own.last_issued.is_some_and(|last| !last.is_of_last_start(self.replica.commands())) {
+            let (id, after) = self.next_command(draft);
+            draft.last_issued = Some(id);
+            let header = Header { target: self.me, expires_s: Some(1), after: after.into() };
+            let release = Some(Arc::new(Statement::Release(id).sign(&self.signing_key)));
+            draft.add_entry(id, Entry { release, ..Entry::new(header, IssuedAt::Known(self.now)) });
+        }
+    }
+
     /// The stream goes on while it follows every command of ours that we know of. Otherwise a new one does.
     fn next_command(&self, draft: &Draft) -> (CommandId, Vec<CommandId>) {
         let heads = CommandId::heads(self.replica.commands(), self.me);

@@ -68,7 +68,7 @@ impl Node {
         }
         if is_full {
             let mut meta = self.saver.meta.clone();
-            (meta.clock, meta.ledger, meta.doubt_before) = (self.now, *ledger, self.own.inbox.doubt_before);
+            (meta.clock, meta.ledger, meta.doubt_before) = (self.now, *ledger, self.doubt_to_save());
             meta.unsettled =
                 [0, 1].map(|part| meta.unsettled[part] || (card_written[part] && !self.progress.may_apply));
             writes.push(put(Table::Meta.key(&[]), &meta));

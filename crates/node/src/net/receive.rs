@@ -229,6 +229,7 @@ impl Node {
         exchange.messages_seen.fill_gaps_beyond(MESSAGE_RUNS_MAX);
         match message {
             Message::Probe { .. } => self.receive_probe(origin.peer, serial, message),
+            Message::Hearing(hearing) => self.receive_hearing(hearing),
             Message::Verdict(verdict) => self.receive_verdict(origin.peer, verdict),
             Message::Piece { index, count, held, bytes } if origin.frame.is_some() => {
                 if let Some(item) = exchange.pieces.add(serial, index, count, bytes) {

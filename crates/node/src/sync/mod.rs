@@ -1,5 +1,6 @@
 //! What each neighbour lacks, and the items that bring it.
 
+mod inquiry;
 mod key;
 mod merge;
 mod merge_events;
@@ -11,6 +12,7 @@ mod spread;
 mod sweep;
 mod wire;
 
+pub use inquiry::{Hearing, Inquiry};
 pub use key::{Class, Key, Part};
 pub use outbox::{Outbox, Pieces};
 pub use resync::Resync;

@@ -11,7 +11,7 @@ use echelon_incident::{Incident, NodeId, Tier};
 use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
 
-use super::Section;
+use super::{Hearing, Section};
 use crate::progress::Standing;
 
 /// A span of time in eighths of a second.
@@ -93,6 +93,7 @@ pub enum Message {
         held: Age,
         bytes: Vec<u8>,
     },
+    Hearing(Hearing),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -194,6 +195,7 @@ impl Item {
             Self::Message { serial, message: Message::Piece { index, count, .. } } => {
                 index < count && u32::from(*index) <= *serial
             }
+            Self::Message { message: Message::Hearing(hearing), .. } => hearing.is_well_formed(tree),
             Self::Message { .. } | Self::Readings(_) => true,
             Self::Command { id, header, signed, .. } => {
                 let is_earlier =
@@ -247,6 +249,7 @@ impl Item {
                 advert.path.is_empty()
                     && advert.attachment.as_ref().is_none_or(|attachment| attachment.below.is_empty())
             }
+            Self::Message { message: Message::Hearing(hearing), .. } => hearing.is_question_of(sender),
             // The telemetry receiver checks each entry of the readings.
             Self::Message { .. } | Self::Readings(_) => true,
             Self::Receipts { devices, .. } => *devices == IdSet::of(sender.0),
