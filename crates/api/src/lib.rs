@@ -1,10 +1,14 @@
 //! The requests and replies of a node's public interface. The JSON of the HTTP API is these types.
 
 mod error;
+mod mayday;
+mod overview;
 mod reply;
 mod request;
 
 pub use error::{ApiError, ErrorCode};
+pub use mayday::*;
+pub use overview::*;
 pub use reply::*;
 pub use request::*;
 

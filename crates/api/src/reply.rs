@@ -5,7 +5,10 @@ use std::collections::BTreeMap;
 use schemars::{JsonSchema, Schema, json_schema};
 use serde::{Deserialize, Serialize};
 
-use crate::{Answer, Capabilities, CommandKind, EventClass, Placement, Position, Readings};
+use crate::{
+    Answer, Capabilities, Cleared, CommandKind, EventClass, Maydays, Placement, Position, Readings, Summaries, Tallies,
+    Whereabouts,
+};
 
 /// The answer to a [`Request`](crate::Request). Over HTTP, the body is the value inside.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -26,6 +29,11 @@ pub enum Reply {
     Inbox(Inbox),
     Answered(Answered),
     Revisions(Revisions),
+    Maydays(Maydays),
+    Cleared(Cleared),
+    Summaries(Summaries),
+    Whereabouts(Whereabouts),
+    Tallies(Tallies),
 }
 
 fn is_false(flag: &bool) -> bool {
@@ -53,8 +61,18 @@ pub struct Status {
     pub tier: String,
     pub parent: Option<String>,
     pub state: NodeState,
+    /// The units above this node, from its parent to `ic`.
+    #[serde(default)]
+    pub chain: Vec<Superior>,
     pub links: Vec<LinkStatus>,
     pub counters: BTreeMap<String, u64>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Superior {
+    pub unit: String,
+    /// Whether this node has a path to it now.
+    pub in_reach: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, JsonSchema)]
@@ -70,6 +88,12 @@ pub struct LinkStatus {
     pub loss_out: f64,
     /// The share of recent frames lost from the peer.
     pub loss_in: f64,
+    /// What was sent over the last 10 s or so, headers included.
+    #[serde(default)]
+    pub kbps_out: f64,
+    /// What arrived in that time.
+    #[serde(default)]
+    pub kbps_in: f64,
     /// Air bytes, headers included.
     pub sent_bytes: u64,
     pub received_bytes: u64,

@@ -5,9 +5,11 @@ use std::collections::BTreeMap;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+use crate::{Clearing, MaydaysQuery};
+
 use crate::{KIND_BYTES_MAX, TEXT_BYTES_MAX, WAIT_S_MAX};
 
-/// One call. `key` is the `Idempotency-Key` header.
+/// One call. `key` is the `Idempotency-Key` header. Disks keep hashes of keyed calls, so a new variant goes last.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Request {
@@ -41,6 +43,16 @@ pub enum Request {
     Answer { id: String, answer: NewAnswer, key: Option<String> },
     /// What drives `GET /v1/stream`: how often each part of the node's picture has changed.
     Revisions(CursorQuery),
+    /// `GET /v1/maydays`
+    Maydays(MaydaysQuery),
+    /// `POST /v1/maydays/{id}/clear`
+    ClearMayday { id: String, clearing: Clearing, key: Option<String> },
+    /// `GET /v1/summaries`
+    Summaries(UnitQuery),
+    /// `GET /v1/whereabouts`
+    Whereabouts(UnitQuery),
+    /// `GET /v1/tallies`
+    Tallies(CommandsQuery),
 }
 
 pub type Capabilities = BTreeMap<String, i64>;

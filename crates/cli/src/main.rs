@@ -14,7 +14,7 @@ use anyhow::Result;
 use clap::{Parser, Subcommand};
 
 use crate::session::SessionArgs;
-use crate::verbs::{device, events, orders, picture};
+use crate::verbs::{device, events, maydays, orders, picture};
 
 macro_rules! examples {
     ($($line:literal),*) => { concat!("Examples:", $("\n  echelon ", $line),*) };
@@ -48,6 +48,9 @@ enum Command {
         "node d1-s1 --listen 0.0.0.0:17000 --peer d1=192.0.2.7:17000"
     ))]
     Node(node::NodeArgs),
+    /// Print the link that opens a node's web console. It holds the node's token, so keep it private
+    #[command(after_help = examples!("console", "console --node d1-s1-c1-u1"))]
+    Console(SessionArgs),
     /// Show a node's state, links and counters
     #[command(after_help = examples!("status", "status --node d1-s2"))]
     Status(SessionArgs),
@@ -69,6 +72,12 @@ enum Command {
     /// List the events that a node holds, oldest first
     #[command(after_help = examples!("events --class critical --follow", "events --follow --after now", "events --node d1 --origin d1-s1-c1-u1"))]
     Events(events::EventsArgs),
+    /// List the maydays that no one has cleared
+    #[command(after_help = examples!("maydays", "maydays --node d1-s1"))]
+    Maydays(maydays::MaydaysArgs),
+    /// Clear a mayday, on its device or a unit above it
+    #[command(after_help = examples!("clear ID \"Found safe at the drop point\"", "clear ID --node d1-s1-c1-u1"))]
+    Clear(maydays::ClearArgs),
     /// Issue an order from a unit
     #[command(after_help = examples!(
         "order evacuate ic \"Leave by the south road\" --wait",
@@ -112,6 +121,9 @@ impl Command {
             Self::Orders(args) => return orders::orders(args),
             Self::Init(args) => init::run(args),
             Self::Node(args) => node::run(args),
+            Self::Console(args) => picture::console(args),
+            Self::Maydays(args) => maydays::maydays(args),
+            Self::Clear(args) => maydays::clear(args),
             Self::Status(args) => picture::status(args),
             Self::Roster(args) => picture::roster(args),
             Self::Summary(args) => picture::summary(args),

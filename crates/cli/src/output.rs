@@ -5,6 +5,7 @@ use std::fmt::Display;
 use std::io::{self, Write};
 
 use anyhow::Result;
+use echelon_api::Position;
 use serde::Serialize;
 use tabwriter::TabWriter;
 
@@ -86,6 +87,10 @@ pub fn word(value: impl Serialize) -> String {
 
 pub fn pairs(map: &BTreeMap<String, impl Display>) -> String {
     map.iter().map(|(name, value)| format!("{name}={value}")).collect::<Vec<_>>().join(" ")
+}
+
+pub fn place(position: Option<Position>) -> String {
+    position.map(|Position { lat, lon }| format!("{lat:.5},{lon:.5}")).unwrap_or_default()
 }
 
 pub fn yes_or_no(flag: bool) -> String {

@@ -38,7 +38,8 @@ pub struct SessionArgs {
 }
 
 impl SessionArgs {
-    pub fn open(&self) -> Result<Session> {
+    /// The node's API, and its token.
+    pub fn access(&self) -> Result<(SocketAddr, String)> {
         let api = match self.api {
             Some(api) => api,
             None => self.folder()?.api()?,
@@ -47,6 +48,11 @@ impl SessionArgs {
             Some(token) => token.trim().to_owned(),
             None => self.folder()?.token()?,
         };
+        Ok((api, token))
+    }
+
+    pub fn open(&self) -> Result<Session> {
+        let (api, token) = self.access()?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         Ok(Session { client: Client::new(api, &token), runtime, json: self.json })
     }

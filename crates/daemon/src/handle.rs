@@ -32,7 +32,11 @@ impl Handle {
         let id = self.next_id.fetch_add(1, Ordering::Relaxed);
         let may_be_held = matches!(
             request,
-            Request::Events(_) | Request::RollCall { .. } | Request::Inbox(_) | Request::Revisions(_)
+            Request::Events(_)
+                | Request::RollCall { .. }
+                | Request::Inbox(_)
+                | Request::Revisions(_)
+                | Request::Maydays(_)
         );
         let mut guard = ForgetOnDrop { handle: self, id: may_be_held.then_some(id) };
         let (responder, response) = oneshot::channel();

@@ -32,7 +32,7 @@ pub use io::*;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::api::{HeldReads, Own};
+use crate::api::{HeldReads, LinkRates, MaydayIndex, Own};
 use crate::counters::Counters;
 use crate::disk::Saver;
 use crate::net::{Peer, Route, Sent};
@@ -69,6 +69,8 @@ pub struct Node {
     route: Route,
 
     held_reads: HeldReads,
+    mayday_index: MaydayIndex,
+    link_rates: LinkRates,
     revisions: Revisions,
     counters: Counters,
     outputs: VecDeque<Output>,
@@ -110,6 +112,8 @@ impl Node {
             peers: BTreeMap::new(),
             route: Route::default(),
             held_reads: HeldReads::default(),
+            mayday_index: MaydayIndex::default(),
+            link_rates: LinkRates::default(),
             revisions: Revisions::default(),
             counters: Counters::default(),
             outputs: VecDeque::new(),
@@ -181,6 +185,7 @@ impl Node {
         }
         self.review_progress();
         self.publish_summaries();
+        self.measure_links();
         if self.now >= self.compact_at {
             self.compact();
         }

@@ -58,6 +58,7 @@ impl StandIns {
                 tier: self.tree.tier(node).name().to_owned(),
                 parent: self.crews.get(&node).cloned().or(self.tree.parent(node).map(|home| self.tree.name(home))),
                 state: if self.never_ready == Some(node) { NodeState::CatchingUp } else { NodeState::Ready },
+                chain: Vec::new(),
                 links: Vec::new(),
                 counters: BTreeMap::new(),
             }),

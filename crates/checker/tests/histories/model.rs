@@ -352,6 +352,7 @@ impl Model {
             tier: tier.name().into(),
             parent: parent.map(|parent| self.tree.name(parent)),
             state: NodeState::Ready,
+            chain: Vec::new(),
             links: Vec::new(),
             counters: BTreeMap::new(),
         };

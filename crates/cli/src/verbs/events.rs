@@ -1,10 +1,10 @@
 //! `emit` and `events`
 
 use anyhow::Result;
-use echelon_api::{Event, EventClass, Events, EventsQuery, NewEvent, Position, Request};
+use echelon_api::{Event, EventClass, Events, EventsQuery, MAYDAY_KIND, NewEvent, Position, Request};
 
 use super::KeyArg;
-use crate::output::{Feed, age, line, pairs, word};
+use crate::output::{Feed, age, line, pairs, place, word};
 use crate::parse;
 use crate::session::{HOLD_S, Session, SessionArgs, call};
 
@@ -19,7 +19,7 @@ pub struct EmitArgs {
     /// A reading from the incident's catalogue
     #[arg(long = "reading", value_name = "NAME=NUMBER", value_parser = parse::reading)]
     readings: Vec<(String, f64)>,
-    /// A short label, such as mayday
+    /// A short label, such as spot_fire. A mayday is always critical
     #[arg(long)]
     kind: Option<String>,
     /// Up to 1,000 bytes
@@ -33,8 +33,9 @@ pub struct EmitArgs {
 
 pub fn emit(args: EmitArgs) -> Result<()> {
     let session = args.session.open()?;
+    let is_mayday = args.kind.as_ref().is_some_and(|kind| kind.eq_ignore_ascii_case(MAYDAY_KIND));
     let event = NewEvent {
-        class: if args.critical { EventClass::Critical } else { EventClass::Telemetry },
+        class: if args.critical || is_mayday { EventClass::Critical } else { EventClass::Telemetry },
         position: args.position,
         readings: args.readings.into_iter().collect(),
         kind: args.kind,
@@ -52,7 +53,7 @@ pub struct EventsArgs {
     /// Only this device's
     #[arg(long, value_name = "DEVICE")]
     origin: Option<String>,
-    /// Go on from where an earlier listing ended, or from `now`
+    /// Go on from where an earlier listing ended, from `now`, or from the `recent` ones
     #[arg(long, value_name = "CURSOR")]
     after: Option<String>,
     /// About the most to list
@@ -105,9 +106,8 @@ fn gather(session: &Session, query: &EventsQuery) -> Result<Events> {
 
 fn row(event: &Event) -> [String; 6] {
     let number = if event.whole { event.last.to_string() } else { format!("{}-{} coarsened", event.first, event.last) };
-    let position = event.position.map(|Position { lat, lon }| format!("{lat:.5},{lon:.5}")).unwrap_or_default();
     let readings = (!event.readings.is_empty()).then(|| pairs(&event.readings));
     let worst = (!event.worst.is_empty()).then(|| format!("worst {}", pairs(&event.worst)));
     let report: Vec<_> = [event.kind.clone(), event.text.clone(), readings, worst].into_iter().flatten().collect();
-    [age(event.age_ms), event.origin.clone(), word(event.class), number, position, report.join(": ")]
+    [age(event.age_ms), event.origin.clone(), word(event.class), number, place(event.position), report.join(": ")]
 }

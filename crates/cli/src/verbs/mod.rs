@@ -2,6 +2,7 @@
 
 pub mod device;
 pub mod events;
+pub mod maydays;
 pub mod orders;
 pub mod picture;
 mod roll_call;

@@ -1,4 +1,4 @@
-//! `status`, `roster`, `summary` and `positions`
+//! `status`, `console`, `roster`, `summary` and `positions`
 
 use anyhow::Result;
 use echelon_api::{Feature, LinkStatus, Request, UnitQuery};
@@ -28,12 +28,25 @@ pub fn status(args: SessionArgs) -> Result<()> {
     session.show(&call!(session, Request::Status => Status)?, |status| {
         let under = status.parent.as_ref().map(|parent| format!(", under {parent}")).unwrap_or_default();
         line(format_args!("{} ({}{under}): {}", status.node, status.tier, word(status.state).replace('_', " ")))?;
+        let unreached: Vec<&str> =
+            status.chain.iter().filter(|above| !above.in_reach).map(|above| &*above.unit).collect();
+        if !unreached.is_empty() {
+            line(format_args!("CUT OFF from {}", unreached.join(", ")))?;
+        }
         line("")?;
-        let head = ["PEER", "ROLE", "UP", "SILENT", "ROUND TRIP", "LOSS OUT", "LOSS IN", "BYTES OUT", "BYTES IN"];
+        let head = ["PEER", "ROLE", "UP", "SILENT", "ROUND TRIP", "LOSS OUT", "LOSS IN", "KBPS OUT", "KBPS IN"];
         table(head, status.links.iter().map(link_row))?;
         line("")?;
         table(["COUNTER", "VALUE"], status.counters.iter().map(|(name, count)| [name.clone(), count.to_string()]))
     })
+}
+
+/// The node is called first, so that a link that is printed works.
+pub fn console(args: SessionArgs) -> Result<()> {
+    let ((api, token), session) = (args.access()?, args.open()?);
+    session.call(Request::Status)?;
+    let link = echelon_console::link(api, &token);
+    session.show(&serde_json::json!({ "link": link }), |_| line(&link))
 }
 
 fn link_row(link: &LinkStatus) -> [String; 9] {
@@ -46,8 +59,8 @@ fn link_row(link: &LinkStatus) -> [String; 9] {
         link.rtt_ms.map_or_else(|| "unknown".to_owned(), |ms| format!("{ms} ms")),
         percent(link.loss_out),
         percent(link.loss_in),
-        link.sent_bytes.to_string(),
-        link.received_bytes.to_string(),
+        format!("{:.1}", link.kbps_out),
+        format!("{:.1}", link.kbps_in),
     ]
 }
 

@@ -107,6 +107,16 @@ routes! {
     POST "/v1/commands/{id}/reply": Answer { id: id, answer: body, key: key } => OK Answered;
     /// How often each part of the node's picture has changed
     GET "/v1/revisions": Revisions { 0: query } => OK Revisions;
+    /// The maydays that no one has cleared
+    GET "/v1/maydays": Maydays { 0: query } => OK Maydays;
+    /// Clear a mayday, on its device or a unit above it
+    POST "/v1/maydays/{id}/clear": ClearMayday { id: id, clearing: body, key: key } => OK Cleared;
+    /// The summaries of a unit and of those directly below it
+    GET "/v1/summaries": Summaries { 0: query } => OK Summaries;
+    /// A unit's tree, roster and positions, in columns
+    GET "/v1/whereabouts": Whereabouts { 0: query } => OK Whereabouts;
+    /// The most pressing commands, each with its age and the counts of its roll call
+    GET "/v1/tallies": Tallies { 0: query } => OK Tallies;
 }
 
 pub fn to_json(value: &impl Serialize) -> Vec<u8> {
@@ -164,7 +174,7 @@ pub mod take {
         ApiError::new(ErrorCode::BadRequest, message)
     }
 
-    /// Every route with an id has it after `/v1/commands/`.
+    /// Every route with an id has it third, as in `/v1/commands/{id}`.
     pub fn id(call: &Call) -> Result<String, ApiError> {
         Ok(percent_decode_str(call.path.split('/').nth(3).unwrap_or_default()).decode_utf8_lossy().into_owned())
     }
@@ -184,7 +194,7 @@ pub mod take {
     pub fn body<T: DeserializeOwned>(call: &Call) -> Result<T, ApiError> {
         let invalid =
             |error: &dyn std::fmt::Display| bad(format!("the body is not the JSON that this call takes: {error}"));
-        let mut json = serde_json::Deserializer::from_slice(&call.body);
+        let mut json = serde_json::Deserializer::from_slice(if call.body.is_empty() { b"{}" } else { &call.body });
         let value = serde_path_to_error::deserialize(&mut json).map_err(|error| invalid(&error))?;
         json.end().map_err(|error| invalid(&error))?;
         Ok(value)
@@ -220,6 +230,11 @@ mod tests {
             {"inbox": {"after": "7"}},
             {"answer": {"id": id, "answer": {"reply": "unable"}}},
             {"revisions": {}},
+            {"maydays": {"unit": "d1", "after": "7", "wait": 2.0}},
+            {"clear_mayday": {"id": id, "clearing": {"text": "safe"}, "key": "k"}},
+            {"summaries": {"unit": "ic"}},
+            {"whereabouts": {"stale": "ok"}},
+            {"tallies": {"state": "all"}},
         ]);
         let requests: Vec<Request> = serde_json::from_value(requests).unwrap();
         assert_eq!(requests.len(), ROUTES.len());

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use echelon_api::{ApiError, ErrorCode, Reply};
+use echelon_console::Site;
 use http_body_util::{BodyExt, Either, Full};
 use hyper::body::{Body as _, Incoming};
 use hyper::header::{self, HeaderMap, HeaderValue};
@@ -88,6 +89,9 @@ impl Api {
         if (&head.method, head.uri.path()) == (&Method::GET, mapping::OPENAPI) {
             return Ok(response(StatusCode::OK, "application/json", Either::Left(openapi::JSON.as_slice().into())));
         }
+        if let (&Method::GET, Some(file)) = (&head.method, Site::Console.get(head.uri.path())) {
+            return Ok(file.map(|text| Either::Left(text.into())));
+        }
         self.authorize(&head.headers)?;
         let call = Call {
             method: head.method,
@@ -160,6 +164,7 @@ async fn success(reply: Reply) -> Response {
         Reply::Commands(list) => list.commands.len(),
         Reply::RollCall(call) => call.pending.len() + call.left.len() + call.applied_names.as_ref().map_or(0, Vec::len),
         Reply::Inbox(inbox) => inbox.entries.len(),
+        Reply::Whereabouts(all) => all.devices.name.len(),
         _ => 0,
     };
     // The closure owns the reply, so its rows are freed on the same thread as well.

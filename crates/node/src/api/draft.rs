@@ -40,6 +40,7 @@ fn key_of(request: &Request) -> Option<&str> {
         Request::Emit { key, .. }
         | Request::Issue { key, .. }
         | Request::Cancel { key, .. }
+        | Request::ClearMayday { key, .. }
         | Request::Answer { key, .. } => key.as_deref(),
         _ => None,
     }

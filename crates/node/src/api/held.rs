@@ -43,6 +43,7 @@ fn wait_of(request: &Request) -> Option<f64> {
         Request::Events(query) => query.wait,
         Request::Inbox(query) | Request::Revisions(query) => query.wait,
         Request::RollCall { query, .. } => query.wait,
+        Request::Maydays(query) => query.wait,
         _ => None,
     }
 }
@@ -107,12 +108,15 @@ impl Node {
             Request::Events(_) => self.revisions.events,
             Request::Inbox(_) => self.revisions.inbox,
             Request::RollCall { id, .. } => self.roll_call_trigger(id),
+            Request::Maydays(_) => {
+                self.saver.meta.ledger.counts.criticals + self.revisions.commands + self.replica.moves
+            }
             _ => self.revision(),
         }
     }
 
     /// With `may_wait`, gives `None` while there is nothing new, and moves the request's cursor up to the present.
-    fn try_read(&self, request: &mut Request, may_wait: bool) -> Outcome<Option<Reply>> {
+    fn try_read(&mut self, request: &mut Request, may_wait: bool) -> Outcome<Option<Reply>> {
         Ok(match request {
             Request::Events(query) => {
                 let page = self.events(query)?;
@@ -125,6 +129,7 @@ impl Node {
                 (!may_wait || !page.entries.is_empty()).then_some(Reply::Inbox(page))
             }
             Request::RollCall { id, query } => self.roll_call(id, query, may_wait)?.map(Reply::RollCall),
+            Request::Maydays(query) => self.maydays(query, may_wait)?.map(Reply::Maydays),
             Request::Revisions(query) => {
                 let boot = hex(self.incarnation);
                 let next = format!("{boot}.{}", self.revision());

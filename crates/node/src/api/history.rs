@@ -13,6 +13,8 @@ const PAGE_DEFAULT: u32 = 1_000;
 const PAGE_MAX: u32 = 10_000;
 /// A read that filters looks through no more entries than this, so that it can't hold up an order for long.
 const LOOKED_AT_MAX: usize = 20_000;
+/// How many entries of each table `after=recent` goes back.
+const RECENT: u64 = 100;
 
 impl Node {
     /// A cursor is the start that gave it, and a place in each of the tables that `places` picks.
@@ -25,13 +27,16 @@ impl Node {
         if cursor == "now" {
             return Ok(places(self.saver.meta.ledger.counts));
         }
+        if cursor == "recent" {
+            return Ok(places(self.saver.meta.ledger.counts).map(|count| count.saturating_sub(RECENT)));
+        }
         let parsed = cursor.split_once('.').and_then(|(start, numbers)| {
             let numbers: Vec<u64> = numbers.split('.').map(|number| number.parse().ok()).collect::<Option<_>>()?;
             Some((parse_hex(start)?, <[u64; N]>::try_from(numbers).ok()?))
         });
         let unknown = || {
             bad_request(format!(
-                "after={cursor:?} is not a cursor of this call; pass an earlier reply's `next`, or `now`"
+                "after={cursor:?} is not a cursor of this call; pass an earlier reply's `next`, `now` or `recent`"
             ))
         };
         let (start, numbers) = parsed.ok_or_else(unknown)?;

@@ -4,7 +4,10 @@ mod draft;
 mod held;
 mod history;
 mod inbox;
+mod link_rates;
+mod maydays;
 mod names;
+mod overview;
 mod own;
 mod picture;
 mod roll_call;
@@ -13,6 +16,8 @@ mod writes;
 pub use draft::Draft;
 use echelon_api::{ApiError, ErrorCode, Reply, Request};
 pub use held::HeldReads;
+pub use link_rates::LinkRates;
+pub use maydays::MaydayIndex;
 pub use own::Own;
 
 use crate::{DiskError, Node, Output, RequestId};
@@ -38,7 +43,14 @@ impl Node {
             Request::Positions(query) => self.positions(query).map(Reply::Positions),
             Request::Summary(query) => self.summary(query).map(Reply::Summary),
             Request::Commands(query) => self.list_commands(query).map(Reply::Commands),
-            Request::Events(_) | Request::Inbox(_) | Request::RollCall { .. } | Request::Revisions(_) => {
+            Request::Summaries(query) => self.summaries(query).map(Reply::Summaries),
+            Request::Whereabouts(query) => self.whereabouts(query).map(Reply::Whereabouts),
+            Request::Tallies(query) => self.tallies(query).map(Reply::Tallies),
+            Request::Maydays(_)
+            | Request::Events(_)
+            | Request::Inbox(_)
+            | Request::RollCall { .. }
+            | Request::Revisions(_) => {
                 return self.serve_or_hold(id, request);
             }
             Request::Emit { .. }
@@ -46,6 +58,7 @@ impl Node {
             | Request::Place(_)
             | Request::Issue { .. }
             | Request::Cancel { .. }
+            | Request::ClearMayday { .. }
             | Request::Answer { .. } => match self.own.queue(id, request) {
                 Ok(()) => return,
                 Err(busy) => Err(busy),
@@ -56,7 +69,9 @@ impl Node {
 
     fn reply(&mut self, id: RequestId, outcome: Outcome<Reply>) {
         let outcome = match outcome {
-            Ok(reply @ Reply::Commands(_)) => self.saver.hold_until_saved(self.now, id, reply, None).map(Ok),
+            Ok(reply @ (Reply::Commands(_) | Reply::Tallies(_))) => {
+                self.saver.hold_until_saved(self.now, id, reply, None).map(Ok)
+            }
             Ok(Reply::RollCall(roll_call)) => {
                 let command = self.parse_command_id(&roll_call.command.id);
                 self.saver.hold_until_saved(self.now, id, Reply::RollCall(roll_call), command).map(Ok)

@@ -2,9 +2,9 @@
 
 use echelon_api::{
     self as api, ApiError, Commands, CommandsQuery, ErrorCode, Feature, LinkStatus, NodeState, Positions,
-    ReadingSummary, Roster, Sighting, Stale, StateFilter, Status, Summary, UnitQuery,
+    ReadingSummary, Roster, Sighting, Stale, StateFilter, Status, Summary, Superior, UnitQuery,
 };
-use echelon_crdt::{CommandId, MILLISECOND, Member};
+use echelon_crdt::{Body, CommandId, Entry, MILLISECOND, Member};
 use echelon_incident::{NodeId, Tier};
 use echelon_link::Session;
 
@@ -30,6 +30,7 @@ impl Node {
             let silence = session.map(|session| self.now - session.heard_at());
             let ((loss_out, loss_in), (sent_bytes, received_bytes)) =
                 session.map(|session| (session.loss(), session.traffic())).unwrap_or_default();
+            let [kbps_out, kbps_in] = self.link_rates.kbps(id);
             LinkStatus {
                 peer: self.name(id),
                 up: peer.is_up(silence),
@@ -45,6 +46,8 @@ impl Node {
                 rtt_ms: session.and_then(|session| session.round_trip()).map(|trip| (trip / MILLISECOND) as u64),
                 loss_out,
                 loss_in,
+                kbps_out,
+                kbps_in,
                 sent_bytes,
                 received_bytes,
             }
@@ -55,11 +58,14 @@ impl Node {
             .sizes()
             .into_iter()
             .chain([("held_inbox_ids", self.own.inbox.entered.len()), ("link_drains", drains as usize)]);
+        let superior =
+            |unit: NodeId| Superior { unit: self.name(unit), in_reach: self.replica.reach().contains(unit.0) };
         Status {
             node: self.name(self.me),
             tier: self.incident.tree.tier(self.me).name().to_owned(),
             parent: parent.map(|parent| self.name(parent)),
             state: if self.progress.ready { NodeState::Ready } else { NodeState::CatchingUp },
+            chain: self.replica.units_above().map(superior).collect(),
             links: self.peers.iter().map(link).collect(),
             counters: self
                 .counters
@@ -88,6 +94,16 @@ impl Node {
         }
         let message = || format!("{} holds {what}; ask {} or a unit above it", self.name(self.me), self.name(unit));
         if is_in_view(unit) { Ok(unit) } else { Err(ApiError::new(ErrorCode::OutOfView, message())) }
+    }
+
+    /// This node itself, or the unit below it that a query names. `what` is the kind of record that is asked for.
+    pub(super) fn own_or_below(&self, name: Option<&str>, what: &str) -> Outcome<NodeId> {
+        match name.filter(|&name| name != self.name(self.me)) {
+            None => Ok(self.me),
+            name => self.unit_in_view(name, &format!("only its own and its descendants' {what}"), |unit| {
+                self.incident.tree.contains(self.me, unit)
+            }),
+        }
     }
 
     /// What this node needs by its place in the tree, whoever it carries.
@@ -121,12 +137,7 @@ impl Node {
 
     pub(super) fn positions(&self, query: &UnitQuery) -> Outcome<Positions> {
         let stale = self.require_ready(query.stale)?;
-        let node = match query.unit.as_deref().filter(|&name| name != self.name(self.me)) {
-            None => self.me,
-            name => self.unit_in_view(name, "only its own and its descendants' positions", |unit| {
-                self.incident.tree.contains(self.me, unit)
-            })?,
-        };
+        let node = self.own_or_below(query.unit.as_deref(), "positions")?;
         let feature = |device| {
             let (_, latest) = self.replica.latest(device);
             let fix = latest.fix?;
@@ -180,6 +191,15 @@ impl Node {
 
     pub(super) fn list_commands(&self, query: &CommandsQuery) -> Outcome<Commands> {
         let stale = self.require_ready(query.stale)?;
+        let mut commands = self.commands_listed(query)?;
+        commands.sort_unstable_by_key(|&(id, ..)| id);
+        Ok(Commands {
+            commands: commands.into_iter().map(|(id, entry, body)| self.describe(id, entry, body)).collect(),
+            stale,
+        })
+    }
+
+    pub(super) fn commands_listed(&self, query: &CommandsQuery) -> Outcome<Vec<(CommandId, &Entry, &Body)>> {
         let (replica, tree, view) = (&self.replica, &self.incident.tree, self.own_interest());
         let is_in_view = |unit| view.touches(tree, tree.ancestor(unit, Tier::Strike).unwrap_or(unit));
         let unit = self.unit_in_view(
@@ -204,10 +224,6 @@ impl Node {
             past.sort_by_key(|(_, entry, _)| std::cmp::Reverse(entry.issued.time()));
             commands.extend(past.into_iter().take(PAST_COMMANDS_MAX));
         }
-        commands.sort_unstable_by_key(|&(id, ..)| id);
-        Ok(Commands {
-            commands: commands.into_iter().map(|(id, entry, body)| self.describe(id, entry, body)).collect(),
-            stale,
-        })
+        Ok(commands)
     }
 }

@@ -19,17 +19,17 @@ pub fn rung_for(receipts: &Receipts, device: NodeId, answer: Answer) -> Option<u
 }
 
 #[derive(Default, Serialize)]
-struct Roll {
-    applied: IdSet,
-    accepted: IdSet,
-    unable: IdSet,
-    pending: IdSet,
-    left: IdSet,
+pub(super) struct Roll {
+    pub applied: IdSet,
+    pub accepted: IdSet,
+    pub unable: IdSet,
+    pub pending: IdSet,
+    pub left: IdSet,
 }
 
 impl Node {
     /// Below the issuer, a node answers for its own devices only.
-    fn roll(&self, id: CommandId, entry: &Entry) -> Roll {
+    pub(super) fn roll(&self, id: CommandId, entry: &Entry) -> Roll {
         let (replica, tree, target) = (&self.replica, &self.incident.tree, entry.header.target);
         let mut roll = Roll::default();
         for (rung, devices) in replica.receipts.get(&id).into_iter().flat_map(Receipts::rungs) {

@@ -37,6 +37,9 @@ impl Node {
             Request::Issue { command, .. } => self.draft_command(draft, command).map(Reply::Issued),
             Request::Cancel { id, .. } => self.draft_cancel(draft, id),
             Request::Answer { id, answer, .. } => self.draft_answer(draft, id, answer.reply).map(Reply::Answered),
+            Request::ClearMayday { id, clearing, .. } => {
+                self.draft_clearing(draft, id, &clearing.text).map(Reply::Cleared)
+            }
             _ => unreachable!("only writes are queued"),
         }
     }
@@ -46,7 +49,7 @@ impl Node {
         draft.card.get_or_insert_with(|| self.replica.card(self.me))
     }
 
-    fn draft_event(&self, draft: &mut Draft, event: &NewEvent) -> Outcome<Emitted> {
+    pub(super) fn draft_event(&self, draft: &mut Draft, event: &NewEvent) -> Outcome<Emitted> {
         self.require_device("reports events")?;
         check_length("text", event.text.as_deref().unwrap_or_default(), TEXT_BYTES_MAX)?;
         check_length("kind", event.kind.as_deref().unwrap_or_default(), KIND_BYTES_MAX)?;
@@ -90,7 +93,7 @@ impl Node {
         Ok(Emitted { id: format!("{log}.{number}"), log, number: number.into() })
     }
 
-    fn draft_command(&self, draft: &mut Draft, command: &NewCommand) -> Outcome<Issued> {
+    pub(super) fn draft_command(&self, draft: &mut Draft, command: &NewCommand) -> Outcome<Issued> {
         let (tree, me) = (&self.incident.tree, self.me);
         if self.is_device() {
             return Err(ApiError::new(

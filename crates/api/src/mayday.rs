@@ -1,0 +1,62 @@
+//! Maydays, which stay open until someone clears them.
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use crate::Position;
+
+/// A mayday is a critical event of this `kind`, in any letter case.
+pub const MAYDAY_KIND: &str = "mayday";
+/// The `kind` of the critical event with which a device clears a mayday of its own.
+pub const CLEAR_KIND: &str = "clear";
+
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct MaydaysQuery {
+    /// By default the node itself.
+    pub unit: Option<String>,
+    /// The `next` of an earlier reply.
+    pub after: Option<String>,
+    /// Seconds to hold the read until the list differs from that of `after`.
+    pub wait: Option<f64>,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct Mayday {
+    /// The id of its event.
+    pub id: String,
+    pub device: String,
+    /// Where the device is now.
+    pub crew: String,
+    pub text: String,
+    /// Null if this node can't know.
+    pub age_ms: Option<u64>,
+    /// As the event gave it.
+    pub position: Option<Position>,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct Maydays {
+    /// The open ones that this node learned last, newest first: 1,000 at most.
+    pub maydays: Vec<Mayday>,
+    /// How many are open.
+    pub total: u64,
+    pub next: String,
+    /// Whether the list may be incomplete, as the node is catching up or still looking through its disk.
+    pub stale: bool,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Clearing {
+    /// Why it is over.
+    #[serde(default)]
+    pub text: String,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Cleared {
+    pub id: String,
+    /// If a unit cleared it, the id of its notice to the device. Cancelling that opens the mayday again.
+    pub notice: Option<String>,
+}

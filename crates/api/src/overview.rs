@@ -1,0 +1,68 @@
+//! Reads that give a display all that it shows of a large unit in a few calls.
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use crate::{Command, Summary};
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct Summaries {
+    /// The unit's, then those of the units directly below it.
+    pub summaries: Vec<Summary>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct UnitRow {
+    pub name: String,
+    pub tier: String,
+    /// Its parent's place in the list, which comes before its own. Null for the first.
+    pub parent: Option<u32>,
+}
+
+/// The same place in each list belongs to one device.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct DeviceColumns {
+    pub name: Vec<String>,
+    /// Its crew's place in `units`.
+    pub crew: Vec<u32>,
+    pub present: Vec<bool>,
+    /// Null if it has never reported a position.
+    pub lat: Vec<Option<f64>>,
+    pub lon: Vec<Option<f64>>,
+    /// Of the position; null if there is none, or this node can't know.
+    pub age_ms: Vec<Option<u64>>,
+}
+
+/// A unit's tree, its roster and its positions, as of one moment.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct Whereabouts {
+    /// The unit, and all units below it.
+    pub units: Vec<UnitRow>,
+    pub devices: DeviceColumns,
+    pub stale: bool,
+}
+
+/// A command with the counts of its roll call.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Tally {
+    #[serde(flatten)]
+    pub command: Command,
+    /// Since it was issued; null if this node can't know.
+    pub age_ms: Option<u64>,
+    /// If it is a notice that clears a mayday, that mayday's id.
+    pub clears: Option<String>,
+    pub applied: u64,
+    pub accepted: u64,
+    pub unable: u64,
+    pub pending: u64,
+    pub left: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Tallies {
+    /// 200 at most: standing evacuations, standing reassignments, then all others, each newest first.
+    pub tallies: Vec<Tally>,
+    /// How many there are without that limit.
+    pub total: u64,
+    pub stale: bool,
+}

@@ -1,0 +1,91 @@
+//! The files in `web/`, as HTTP responses. They hold no secret and are the same on every node, so they need no token.
+
+use http::header::{CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS};
+use http::{HeaderValue, Response};
+
+/// The browser runs only these files, calls only their server, and refuses to turn any string into markup.
+const POLICY: &str = "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; \
+                      require-trusted-types-for 'script'";
+
+macro_rules! files {
+    ($($name:literal),* $(,)?) => { &[$(($name, include_str!(concat!("../web/", $name)))),*] };
+}
+
+const FILES: &[(&str, &str)] = files![
+    "alarm.js",
+    "api.js",
+    "base.css",
+    "clearing.js",
+    "contact.js",
+    "device/orders.js",
+    "device/page.css",
+    "device/page.js",
+    "dialog.js",
+    "dom.js",
+    "feed.js",
+    "field/index.html",
+    "field/page.css",
+    "field/page.js",
+    "icon.svg",
+    "index.html",
+    "main.js",
+    "sign-in.js",
+    "unit/camera.js",
+    "unit/compose.js",
+    "unit/desk.js",
+    "unit/lists.css",
+    "unit/long-list.js",
+    "unit/map.js",
+    "unit/maydays.js",
+    "unit/orders.js",
+    "unit/page.css",
+    "unit/page.js",
+    "unit/paint.js",
+    "unit/people.js",
+    "unit/picture.js",
+    "unit/side.js",
+    "unit/tree.js",
+    "words.js",
+];
+
+/// What a server shows at `/`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Site {
+    Console,
+    /// The page on which `echelon up` plays the terrain.
+    Field,
+}
+
+impl Site {
+    /// The answer to a GET of `path`, if it is one of this site's files.
+    pub fn get(self, path: &str) -> Option<Response<&'static str>> {
+        let wanted = match (self, path.strip_prefix('/')?) {
+            (Self::Console, "") => "index.html",
+            (Self::Console, name) if name.starts_with("field/") => return None,
+            (Self::Field, "") => "field/index.html",
+            (_, name) => name,
+        };
+        let &(name, text) = FILES.iter().find(|(name, _)| *name == wanted)?;
+        let content_type = match name.rsplit('.').next() {
+            Some("html") => "text/html; charset=utf-8",
+            Some("css") => "text/css; charset=utf-8",
+            Some("svg") => "image/svg+xml",
+            _ => "text/javascript; charset=utf-8",
+        };
+        let headers = [
+            (CONTENT_TYPE, content_type),
+            (CONTENT_SECURITY_POLICY, POLICY),
+            (X_CONTENT_TYPE_OPTIONS, "nosniff"),
+            (CACHE_CONTROL, "no-cache"),
+        ];
+        let mut response = Response::new(text);
+        response.headers_mut().extend(headers.map(|(name, value)| (name, HeaderValue::from_static(value))));
+        Some(response)
+    }
+}
+
+/// A link that signs its reader in. Browsers send nothing after the `#`, so the token reaches no server's log.
+pub fn link(address: std::net::SocketAddr, token: &str) -> String {
+    let token: String = form_urlencoded::byte_serialize(token.as_bytes()).collect();
+    format!("http://{address}/#token={token}")
+}

@@ -1,0 +1,86 @@
+// Calls to the server that this page came from, and the token that they need.
+
+const TOKEN = "echelon token";
+const PATIENCE_MS = 10_000;
+
+/** The server answered, and said no. Any other error leaves the outcome unknown. */
+export class Refusal extends Error {
+  /** @param {{code: string, message: string}} error */
+  constructor({ code, message }) {
+    super(message);
+    this.code = code;
+  }
+}
+
+/** A link carries the token after `#`, which browsers never send. It is taken out of the address bar at once. */
+export function takeTokenFromLink() {
+  const token = new URLSearchParams(location.hash.slice(1)).get("token");
+  if (!token) return false;
+  keepToken(token);
+  history.replaceState(null, "", location.pathname);
+  return true;
+}
+
+/**
+ * Drops what no token has, such as a line break that was copied with it.
+ * @param {string} token
+ */
+export const keepToken = (token) => localStorage.setItem(TOKEN, token.replace(/[^!-~]/g, ""));
+
+export const hasToken = () => localStorage.getItem(TOKEN) !== null;
+
+export function signOut() {
+  localStorage.removeItem(TOKEN);
+  location.reload();
+}
+
+/**
+ * @param {string} path
+ * @param {RequestInit} request
+ * @param {Record<string, string>} headers
+ */
+async function call(path, request, headers = {}) {
+  const authorization = `Bearer ${localStorage.getItem(TOKEN)}`;
+  const signal = AbortSignal.timeout(PATIENCE_MS);
+  const response = await fetch(path, { ...request, signal, headers: { ...headers, authorization } });
+  const body = await response.json();
+  if (!response.ok) throw new Refusal(body.error);
+  return body;
+}
+
+/**
+ * @template T
+ * @param {string} path
+ * @param {Record<string, string>} query
+ * @returns {Promise<T>}
+ */
+export const get = (path, query = {}) => call(`${path}?${new URLSearchParams(query)}`, { priority: "low" });
+
+/** Sends writes. One that it has sent before goes with the same idempotency key, so trying again is safe. */
+export class Writer {
+  /** @type {Map<string, string>} */
+  #keys = new Map();
+
+  /**
+   * @template T
+   * @param {string} path
+   * @param {object} fields
+   * @returns {Promise<T>}
+   */
+  post(path, fields = {}) {
+    const body = JSON.stringify(fields);
+    const key = this.#keys.get(path + body) ?? crypto.getRandomValues(new Uint32Array(4)).join("-");
+    this.#keys.set(path + body, key);
+    return call(path, { method: "POST", body, priority: "high" }, { "idempotency-key": key });
+  }
+}
+
+/** @param {string} id */
+export const commandPath = (id) => `/v1/commands/${encodeURIComponent(id)}`;
+
+/** @param {unknown} error */
+export function explain(error) {
+  return error instanceof Refusal
+    ? `Refused: ${error.message}`
+    : "The node did not answer, so this may not have been saved. It is safe to try again.";
+}

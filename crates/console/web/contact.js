@@ -1,0 +1,116 @@
+// Whether this page has its node, and whether the node has the units above it.
+
+import { get, signOut } from "./api.js";
+import { button, h, quoted } from "./dom.js";
+import { Feed, Moment } from "./feed.js";
+import { age, number } from "./words.js";
+
+/** @import { Child } from "./dom.js" */
+/** @import { Link, Status } from "./types.js" */
+
+const LOST_AFTER_MS = 4000;
+
+export class Contact {
+  #feed = new Feed(
+    () => this.#read(),
+    () => 1000,
+  );
+  /** @type {Moment | undefined} When the node was last seen to have incident command in reach. */
+  #hadCommand;
+
+  /** @param {Status} status */
+  constructor(status) {
+    this.status = status;
+  }
+
+  async #read() {
+    this.status = await get("/v1/status");
+    if (!this.isCutOff) this.#hadCommand = new Moment();
+    return this.status;
+  }
+
+  get isLost() {
+    return this.#feed.at.elapsed > LOST_AFTER_MS;
+  }
+
+  get isCutOff() {
+    return this.status.chain.at(-1)?.in_reach === false;
+  }
+
+  /**
+   * All that the reader must know before trusting the rest of the page.
+   * @param {string} whileCutOff What still works.
+   */
+  warnings(whileCutOff) {
+    const { chain, state, counters } = this.status;
+    const refusal = Feed.refusal();
+    const highest = chain.findLast((above) => above.in_reach);
+    const since = this.#hadCommand ? ` for ${age(this.#hadCommand.elapsed)}` : "";
+    if (refusal?.code === "unauthorized") {
+      const again = button("small", "Sign in again", signOut);
+      return [banner("grave", "Not updating", "The node no longer takes this page's token. ", again)];
+    }
+    if (this.isLost) {
+      const last = `All that you see is ${age(this.#feed.at.elapsed)} old, and nothing can be sent. Still trying.`;
+      return [banner("grave", "This page has lost its node", last)];
+    }
+    return [
+      refusal && banner("grave", "Part of this page is not updating", refusal.message),
+      this.isCutOff &&
+        banner(
+          "cut",
+          `Cut off from command${since}`,
+          ...(highest ? ["You reach as far as ", quoted(highest.unit), ". "] : ["No unit above is in reach. "]),
+          whileCutOff,
+        ),
+      state === "catching_up" && banner("warn", "Catching up", "What you see may be old or incomplete."),
+      Boolean(counters.identity_clashes) &&
+        banner("warn", "Two radios share one identity", "A node's folder was copied. Tell the radio technician."),
+    ];
+  }
+
+  /** The quiet sign that all is well. */
+  badge() {
+    if (this.isLost || this.isCutOff) return null;
+    return h("span.badge", { role: "status" }, "✓ ", this.status.parent ? "In contact with command" : "Live");
+  }
+
+  links() {
+    const rank = (/** @type {Link} */ link) => ["parent", "child", "spare"].indexOf(link.role);
+    const links = this.status.links.toSorted((a, b) => rank(a) - rank(b));
+    const head = ["Link", "State", "Out", "In", "Round trip"].map((title) => h("th", { scope: "col" }, title));
+    const rows = links.map((link) => linkRow(link, this.#feed.at));
+    return h("table.links", {}, h("thead", {}, h("tr", {}, head)), h("tbody", {}, rows));
+  }
+}
+
+/**
+ * @param {string} tone
+ * @param {string} title
+ * @param {Child[]} words
+ */
+function banner(tone, title, ...words) {
+  return h("div.banner", { key: tone, class: tone, role: "alert" }, h("strong", {}, "⚠ ", title), h("span", {}, words));
+}
+
+/**
+ * @param {Link} link
+ * @param {Moment} at
+ */
+function linkRow(link, at) {
+  /** @type {(top: Child, below: string) => Child} */
+  const cell = (top, below) => h("td", {}, top, h("small", {}, below));
+  /** @type {(loss: number, kbps: number) => Child} */
+  const way = (loss, kbps) =>
+    link.up ? cell(`${Math.round(loss * 100)}% lost`, `${number(kbps)} kbps`) : cell("–", "");
+  const state = link.up ? h("span.good", {}, "✓ Up") : h("strong.bad", {}, "✕ Down");
+  return h(
+    "tr",
+    { key: link.peer },
+    h("th", { scope: "row" }, quoted(link.peer), h("small", {}, link.role)),
+    cell(state, link.silent_ms === null ? "never heard" : `heard ${age(at.aged(link.silent_ms))} ago`),
+    way(link.loss_out, link.kbps_out),
+    way(link.loss_in, link.kbps_in),
+    h("td", {}, link.up && link.rtt_ms !== null ? `${number(link.rtt_ms)} ms` : "–"),
+  );
+}

@@ -1,0 +1,85 @@
+// Asks before a write, and stays open until the write is saved or given up.
+
+import { explain, Writer } from "./api.js";
+import { button, h, redraw } from "./dom.js";
+import { Feed } from "./feed.js";
+
+/** @import { Child } from "./dom.js" */
+
+/**
+ * @typedef {object} Question
+ * @property {() => Child[]} body Its heading and fields. It is drawn again as figures change.
+ * @property {() => string} yes
+ * @property {boolean} [isGrave]
+ * @property {(writer: Writer, field: (name: string) => string) => Promise<unknown>} act
+ */
+
+/** @type {{question: Question, writer: Writer, isBusy: boolean, problem: string} | undefined} */
+let open;
+
+/** @param {Question} question */
+export function ask(question) {
+  open = { question, writer: new Writer(), isBusy: false, problem: "" };
+  redraw();
+  requestAnimationFrame(() => document.querySelector("dialog")?.showModal());
+}
+
+/** @param {SubmitEvent} event */
+async function submit(event) {
+  event.preventDefault();
+  const asked = open;
+  if (!asked || asked.isBusy) return;
+  const form = new FormData(/** @type {HTMLFormElement} */ (event.target));
+  Object.assign(asked, { isBusy: true, problem: "" });
+  redraw();
+  try {
+    await asked.question.act(asked.writer, (name) => String(form.get(name) ?? "").trim());
+    close();
+  } catch (error) {
+    Object.assign(asked, { isBusy: false, problem: explain(error) });
+  }
+  Feed.refreshAll();
+  redraw();
+}
+
+const close = () => document.querySelector("dialog")?.close();
+
+export function dialog() {
+  if (!open) return null;
+  const { question, isBusy, problem } = open;
+  const onclose = () => {
+    open = undefined;
+    redraw();
+  };
+  // Leaving while a write is out would hide whether it was saved.
+  const oncancel = (/** @type {Event} */ event) => {
+    if (isBusy) event.preventDefault();
+  };
+  return h(
+    "dialog",
+    { onclose, oncancel, "aria-labelledby": "question" },
+    h(
+      "form",
+      { onsubmit: submit },
+      question.body(),
+      problem && h("p.problem", { key: "problem", role: "alert" }, "⚠ ", problem),
+      h(
+        "footer",
+        {},
+        button("", "Go back", close, { disabled: isBusy }),
+        h("button", { class: question.isGrave ? "danger" : "primary" }, isBusy ? "Saving…" : question.yes()),
+      ),
+    ),
+  );
+}
+
+/** @param {Child[]} words */
+export const heading = (...words) => h("h2", { id: "question" }, words);
+
+/**
+ * In a text area Enter starts a line, so a key that is held down sends nothing.
+ * @param {string} label
+ * @param {import("./dom.js").Props} props
+ */
+export const textField = (label, props = {}) =>
+  h("label", { key: "text" }, label, h("textarea", { name: "text", rows: 2, maxlength: 1000, ...props }));

@@ -1,0 +1,129 @@
+// Keeps the page in step with a description of it. Strings only ever become text nodes, so no one's text is markup.
+
+/**
+ * Attributes, and `on...` listeners. `key` keeps an element, and so its focus, as its siblings come and go.
+ * @typedef {Record<string, string | number | boolean | null | undefined | ((event: never) => unknown)>} Props
+ * @typedef {{tag: string, props: Props, children: Part[]}} Tag
+ * @typedef {Tag | string | Element} Part An Element is put in place as it is, and its owner looks after it.
+ * @typedef {Part | number | false | null | undefined} Child
+ */
+
+/** @type {WeakMap<Node, Tag>} */
+const drawnFrom = new WeakMap();
+
+/**
+ * @param {string} selector A tag's name, then any classes: `button.danger`.
+ * @param {Props} props
+ * @param {(Child | Child[])[]} children
+ * @returns {Tag}
+ */
+export function h(selector, props = {}, ...children) {
+  const [tag = "div", ...classes] = selector.split(".");
+  const names = [...classes, props.class].filter(Boolean).join(" ");
+  return { tag, props: { ...props, class: names || null }, children: parts(children.flat()) };
+}
+
+/**
+ * @param {Child[]} children
+ * @returns {Part[]}
+ */
+function parts(children) {
+  return children.flatMap((child) => (typeof child === "number" ? String(child) : child || []));
+}
+
+/** @param {Tag | undefined} tag */
+const identity = (tag) => (tag ? `${tag.tag} ${tag.props.key ?? ""}` : "text");
+
+/**
+ * @param {Element} parent
+ * @param {Child[]} children
+ */
+export function render(parent, children) {
+  /** @type {Map<string, Node[]>} */
+  const spare = new Map();
+  for (const node of parent.childNodes) {
+    if (node instanceof Text || drawnFrom.has(node)) {
+      const id = identity(drawnFrom.get(node));
+      spare.set(id, [...(spare.get(id) ?? []), node]);
+    }
+  }
+  const nodes = parts(children).map((part) => {
+    if (part instanceof Element) return part;
+    if (typeof part === "string") {
+      const text = spare.get("text")?.shift() ?? new Text();
+      if (text.nodeValue !== part) text.nodeValue = part;
+      return text;
+    }
+    const found = spare.get(identity(part))?.shift();
+    return update(found instanceof HTMLElement ? found : document.createElement(part.tag), part);
+  });
+  const kept = new Set(nodes);
+  for (const node of [...parent.childNodes]) if (!kept.has(node)) node.remove();
+  nodes.forEach((node, place) => {
+    const occupant = parent.childNodes[place] ?? null;
+    if (occupant !== node) parent.insertBefore(node, occupant);
+  });
+}
+
+/**
+ * @param {HTMLElement} element
+ * @param {Tag} tag
+ */
+function update(element, tag) {
+  const before = drawnFrom.get(element)?.props ?? {};
+  for (const name of Object.keys({ ...before, ...tag.props })) {
+    const value = tag.props[name];
+    if (name === "key" || value === before[name]) continue;
+    if (name.startsWith("on")) Reflect.set(element, name, value ?? null);
+    else if (name === "style") element.style.cssText = String(value ?? "");
+    else if (value == null || (value === false && !name.startsWith("aria-"))) element.removeAttribute(name);
+    else element.setAttribute(name, String(value));
+  }
+  drawnFrom.set(element, tag);
+  render(element, tag.children);
+  return element;
+}
+
+/** @type {() => Child[]} */
+let view = () => [];
+let isDue = false;
+
+/** Draws the page before the next frame. */
+export function redraw() {
+  if (isDue) return;
+  isDue = true;
+  requestAnimationFrame(() => {
+    isDue = false;
+    render(/** @type {Element} */ (document.getElementById("page")), view());
+  });
+}
+
+/** @param {() => Child[]} page */
+export function show(page) {
+  view = page;
+  redraw();
+}
+
+/**
+ * A button that draws the page again after its action.
+ * @param {string} classes
+ * @param {Child | Child[]} label
+ * @param {() => unknown} action
+ * @param {Props} props
+ */
+export function button(classes, label, action, props = {}) {
+  const onclick = () => {
+    action();
+    redraw();
+  };
+  return h("button", { type: "button", class: classes, onclick, ...props }, label);
+}
+
+/**
+ * Someone's own words or name, set apart so that right-to-left marks in it can't reorder what is around it.
+ * @param {string} text
+ */
+export const quoted = (text) => h("bdi", {}, text);
+
+// Ages grow even while nothing is heard.
+setInterval(redraw, 1000);

@@ -1,0 +1,56 @@
+// Gets a token that the server takes, from the link or from the reader.
+
+import { get, hasToken, keepToken, Refusal, takeTokenFromLink } from "./api.js";
+import { h, show } from "./dom.js";
+
+/** @import { Child } from "./dom.js" */
+
+/**
+ * @template T
+ * @param {string} path A read that needs the token.
+ * @param {Child[]} advice Where to find the token.
+ * @returns {Promise<T>} Its reply.
+ */
+export async function signIn(path, advice) {
+  takeTokenFromLink();
+  addEventListener("hashchange", () => takeTokenFromLink() && location.reload());
+  for (;;) {
+    if (!hasToken()) await askForToken(advice, "");
+    try {
+      return await get(path);
+    } catch (error) {
+      if (error instanceof Refusal && error.code === "unauthorized") {
+        await askForToken(advice, "That token is not the one for this address.");
+      } else {
+        show(() => [h("main.card.sign-in", { role: "alert" }, "The node does not answer. Still trying.")]);
+        await new Promise((resolve) => setTimeout(resolve, 1000));
+      }
+    }
+  }
+}
+
+/**
+ * @param {Child[]} advice
+ * @param {string} problem
+ * @returns {Promise<void>}
+ */
+function askForToken(advice, problem) {
+  return new Promise((resolve) => {
+    const onsubmit = (/** @type {SubmitEvent} */ event) => {
+      event.preventDefault();
+      keepToken(String(new FormData(/** @type {HTMLFormElement} */ (event.target)).get("token")));
+      resolve();
+    };
+    const token = h("input", { name: "token", type: "password", required: true, autofocus: true });
+    const form = h(
+      "form",
+      { onsubmit },
+      h("h1", {}, "Sign in to Echelon"),
+      h("p", {}, advice),
+      h("label", {}, "Token", token),
+      problem && h("p.problem", { key: "problem", role: "alert" }, "⚠ ", problem),
+      h("footer", {}, h("button.primary", {}, "Sign in")),
+    );
+    show(() => [h("main.card.sign-in", {}, form)]);
+  });
+}

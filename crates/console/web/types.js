@@ -1,0 +1,84 @@
+// The replies that the console reads. crates/api has the originals.
+
+/**
+ * @typedef {{lat: number, lon: number}} Position
+ * @typedef {"evacuate" | "reassign" | "notice"} Kind
+ *
+ * @typedef {object} Link
+ * @property {string} peer
+ * @property {boolean} up
+ * @property {"parent" | "child" | "spare"} role
+ * @property {number | null} silent_ms
+ * @property {number | null} rtt_ms
+ * @property {number} loss_out
+ * @property {number} loss_in
+ * @property {number} kbps_out
+ * @property {number} kbps_in
+ *
+ * @typedef {object} Status
+ * @property {string} node
+ * @property {string} tier
+ * @property {string | null} parent
+ * @property {"catching_up" | "ready"} state
+ * @property {{unit: string, in_reach: boolean}[]} chain
+ * @property {Link[]} links
+ * @property {Record<string, number>} counters
+ *
+ * @typedef {object} Summary
+ * @property {string} unit
+ * @property {number | null} age_ms
+ * @property {number | null} oldest_ms
+ * @property {number} devices
+ * @property {number} present
+ * @property {Record<string, number>} capabilities
+ * @property {Record<string, {count: number, sum: number, min: number, max: number}>} readings
+ *
+ * @typedef {{name: string, tier: string, parent: number | null}} Unit
+ *
+ * @typedef {object} Columns
+ * @property {string[]} name
+ * @property {number[]} crew
+ * @property {boolean[]} present
+ * @property {(number | null)[]} lat
+ * @property {(number | null)[]} lon
+ * @property {(number | null)[]} age_ms
+ *
+ * @typedef {{units: Unit[], devices: Columns}} Whereabouts
+ *
+ * @typedef {object} Command
+ * @property {string} id
+ * @property {string} issuer
+ * @property {Kind} kind
+ * @property {string} target
+ * @property {string} text
+ * @property {string | null} to
+ * @property {"standing" | "cancelled" | "expired"} state
+ * @property {number} applied
+ * @property {number} accepted
+ *
+ * @typedef {Command & {age_ms: number | null, clears: string | null, unable: number, pending: number, left: number}} Tally
+ * @typedef {{tallies: Tally[], total: number}} Tallies
+ *
+ * @typedef {object} Names
+ * @property {number} targets
+ * @property {string[]} pending
+ * @property {string[]} unable
+ * @property {string[]} left
+ * @property {string[]} [applied_names]
+ * @property {string[]} [accepted_names]
+ * @typedef {Command & Names} RollCall
+ *
+ * @typedef {object} Mayday
+ * @property {string} id
+ * @property {string} device
+ * @property {string} crew
+ * @property {string} text
+ * @property {number | null} age_ms
+ * @property {Position | null} position
+ * @typedef {{maydays: Mayday[], total: number, next: string, stale: boolean}} Maydays
+ *
+ * @typedef {{id: string, origin: string, age_ms: number | null, kind: string | null, text: string | null}} Report
+ * @typedef {{events: Report[], next: string}} Events
+ */
+
+export {};

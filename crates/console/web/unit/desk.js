@@ -1,0 +1,148 @@
+// All that a unit's page knows, and what its reader has chosen.
+
+import { Alarm } from "../alarm.js";
+import { commandPath, get, Refusal } from "../api.js";
+import { Feed, HOLD_S, Moment } from "../feed.js";
+import { Picture } from "./picture.js";
+
+/** @import { Contact } from "../contact.js" */
+/** @import { Events, Maydays, Report, RollCall, Summary, Tallies } from "../types.js" */
+
+const REPORTS_KEPT = 200;
+const EVEN_IF_STALE = { stale: "ok" };
+
+/** @typedef {"orders" | "missing" | "reports" | "links"} Tab */
+/** @typedef {"pending" | "unable" | "silent" | "left"} Part Of a roll call. The silent have the order and have not answered. */
+
+export class Desk {
+  /** @type {string | undefined} The device that the reader is looking at. */
+  device;
+  /** @type {string | undefined} The order whose roll call is open. */
+  order;
+  /** @type {Part} */
+  part = "pending";
+  /** @type {Tab} */
+  tab = "orders";
+  search = "";
+  /** Counts the times that the reader has asked the map to go somewhere. */
+  journeys = 0;
+
+  #alarm = new Alarm();
+  #reportsCursor = "recent";
+
+  /** @type {Feed<Picture>} The larger it is, the less often the node is made to list it. */
+  picture = new Feed(
+    async (last) => (last && document.hidden ? last : new Picture(await get("/v1/whereabouts", EVEN_IF_STALE), last)),
+    (picture) => Math.max(1000, (picture?.size ?? 0) / 8),
+  );
+  /** @type {Feed<Map<string, Summary>>} Of the units on show. */
+  summaries = new Feed(
+    () => this.#readSummaries(),
+    () => 1000,
+  );
+  /** @type {Feed<Tallies>} */
+  orders = new Feed(
+    () => get("/v1/tallies", { state: "all", ...EVEN_IF_STALE }),
+    () => 1000,
+  );
+  /** @type {Feed<RollCall>} */
+  #rollCall = new Feed(
+    () => this.#readRollCall(),
+    (call) => (call && call.pending.length > 0 ? 250 + call.pending.length / 50 : 1000),
+  );
+  /** @type {Feed<Maydays>} */
+  maydays = new Feed(
+    (last) => this.#readMaydays(last),
+    () => 0,
+  );
+  /** @type {Feed<(Report & {at: Moment})[]>} Newest first. */
+  reports = new Feed(
+    (last) => this.#readReports(last ?? []),
+    () => 1000,
+  );
+
+  /** @param {Contact} contact */
+  constructor(contact) {
+    this.contact = contact;
+    this.me = contact.status.node;
+    /** The unit that the reader has chosen, and that orders go to. */
+    this.unit = this.me;
+    this.expanded = new Set([this.me]);
+  }
+
+  get rollCall() {
+    return this.#rollCall.value?.id === this.order ? this.#rollCall.value : undefined;
+  }
+
+  /** @param {string} name A unit or a device, which the tree opens to. */
+  choose(name) {
+    const picture = this.picture.value;
+    const isUnit = picture?.unit(name) !== undefined;
+    if (isUnit) {
+      for (const above of picture.lineage(name).slice(1)) this.expanded.add(above.name);
+      [this.unit, this.device] = [name, undefined];
+      this.summaries.refresh();
+    } else {
+      this.device = name;
+    }
+    this.journeys += 1;
+  }
+
+  /**
+   * @param {string | undefined} id
+   * @param {Part} part
+   */
+  openOrder(id, part = "pending") {
+    Object.assign(this, { order: id, part, tab: "orders" });
+    this.#rollCall.refresh();
+  }
+
+  async #readSummaries() {
+    const picture = this.picture.value;
+    const isOnShow = (/** @type {string} */ unit) =>
+      (picture?.lineage(unit) ?? []).every(({ name, tier }) => this.expanded.has(name) && tier !== "crew");
+    const units = new Set([this.me, this.unit, ...[...this.expanded].filter(isOnShow)]);
+    /** @type {Map<string, Summary>} */
+    const all = new Map();
+    for (const unit of units) {
+      /** @type {{summaries: Summary[]}} */
+      const { summaries } = await get("/v1/summaries", { unit, ...EVEN_IF_STALE });
+      for (const summary of summaries) all.set(summary.unit, summary);
+    }
+    return all;
+  }
+
+  /** @returns {Promise<RollCall | undefined>} */
+  async #readRollCall() {
+    const { order, part, tab } = this;
+    if (!order || tab !== "orders" || document.hidden) return this.#rollCall.value;
+    try {
+      return await get(commandPath(order), { names: String(part === "silent"), ...EVEN_IF_STALE });
+    } catch (error) {
+      // An order is forgotten an hour after it ends.
+      if (!(error instanceof Refusal && error.code === "not_found")) throw error;
+      if (this.order === order) this.order = undefined;
+      return undefined;
+    }
+  }
+
+  /** @param {Maydays | undefined} last */
+  async #readMaydays(last) {
+    /** @type {Maydays} */
+    const list = await get("/v1/maydays", { after: last?.next ?? "", wait: HOLD_S });
+    this.#alarm.check(list.maydays.map(({ id }) => id));
+    document.title = `${list.total > 0 ? `MAYDAY (${list.total}) · ` : ""}${this.me} · Echelon`;
+    return list;
+  }
+
+  /** @param {(Report & {at: Moment})[]} last */
+  async #readReports(last) {
+    /** @type {Events} */
+    const page = await get("/v1/events", { class: "critical", after: this.#reportsCursor });
+    this.#reportsCursor = page.next;
+    const at = new Moment();
+    const known = new Set(last.map(({ id }) => id));
+    const news = page.events.filter(({ id }) => !known.has(id)).map((report) => ({ ...report, at }));
+    return [...news.reverse(), ...last].slice(0, REPORTS_KEPT);
+  }
+}

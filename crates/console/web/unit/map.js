@@ -1,0 +1,236 @@
+// The map: what is on it, and how the reader moves about it.
+
+import { button, h, redraw } from "../dom.js";
+import { age, count } from "../words.js";
+import { Camera } from "./camera.js";
+import { MARKS, Painter, sprite } from "./paint.js";
+import { remembered, STALE_AFTER_MS } from "./picture.js";
+
+/** @import { Child } from "../dom.js" */
+/** @import { Desk } from "./desk.js" */
+/** @import { MarkName, Scene } from "./paint.js" */
+/** @import { Picture } from "./picture.js" */
+
+const PICK_WITHIN = 14;
+const KEY_STEP = 80;
+const dark = matchMedia("(prefers-color-scheme: dark)");
+
+/**
+ * The box around those of the devices that have a position.
+ * @param {Picture} picture
+ * @param {number[]} places
+ */
+function boxAround({ devices }, places) {
+  const box = { south: Infinity, north: -Infinity, west: Infinity, east: -Infinity };
+  for (const place of places) {
+    const [lat, lon] = [devices.lat[place], devices.lon[place]];
+    if (lat == null || lon == null) continue;
+    box.south = Math.min(box.south, lat);
+    box.north = Math.max(box.north, lat);
+    box.west = Math.min(box.west, lon);
+    box.east = Math.max(box.east, lon);
+  }
+  return box.south <= box.north ? box : undefined;
+}
+
+const survey = remembered((/** @type {Picture} */ picture, /** @type {string} */ unit) => {
+  const places = picture.within(unit);
+  const isChosen = new Uint8Array(picture.size);
+  for (const place of places) isChosen[place] = 1;
+  const labels = (picture.children[picture.unitPlaces.get(unit) ?? -1] ?? []).flatMap((child) => {
+    const name = picture.units[child]?.name ?? "";
+    const box = boxAround(picture, picture.within(name));
+    return box ? { name, position: { lat: box.north, lon: (box.west + box.east) / 2 } } : [];
+  });
+  const unplaced = places.filter((place) => picture.devices.lat[place] == null).length;
+  return { isChosen, labels, unplaced, box: boxAround(picture, places) };
+});
+
+const placesOf = remembered((/** @type {Picture} */ picture, /** @type {string[] | undefined} */ names) =>
+  (names ?? []).map((name) => picture.devicePlaces.get(name) ?? -1),
+);
+
+const legend = remembered((/** @type {boolean} */ _isDark) => {
+  /** @type {[MarkName, string][]} */
+  const entries = [
+    ["current", "Current"],
+    ["stale", `Over ${age(STALE_AFTER_MS)} old`],
+    ["absent", "No contact"],
+    ["waiting", "Missing the order"],
+    ["mayday", "Mayday"],
+  ];
+  return entries.map(([mark, words]) => h("li", {}, sprite(MARKS[mark]), words));
+});
+
+export class MapView {
+  #canvas = document.createElement("canvas");
+  #camera = new Camera();
+  #painter = new Painter(this.#canvas, this.#camera);
+  /** Until the reader moves the map, it keeps the chosen unit in view. */
+  #isFollowing = true;
+  #journeys = 0;
+  /** @type {unknown[]} All that the last painting depended on. */
+  #painted = [];
+
+  /** @param {Desk} desk */
+  constructor(desk) {
+    this.desk = desk;
+    const canvas = this.#canvas;
+    Object.assign(canvas, {
+      tabIndex: 0,
+      role: "application",
+      ariaLabel: "Map. Arrow keys move it, plus and minus zoom.",
+    });
+    new ResizeObserver(() => {
+      Object.assign(this.#camera, { width: canvas.clientWidth, height: canvas.clientHeight });
+      canvas.width = Math.round(canvas.clientWidth * devicePixelRatio);
+      canvas.height = Math.round(canvas.clientHeight * devicePixelRatio);
+      this.#painted = [];
+      if (desk.picture.value) this.#paint(desk.picture.value);
+    }).observe(canvas);
+    canvas.onwheel = (event) => {
+      event.preventDefault();
+      this.#steer((camera) => camera.zoom(event.deltaY < 0 ? 1.25 : 0.8, event.offsetX, event.offsetY));
+    };
+    canvas.onkeydown = (event) => this.#press(event);
+    canvas.onpointerdown = (event) => this.#drag(event);
+  }
+
+  /**
+   * @param {Picture} picture
+   * @param {Child} card
+   */
+  view(picture, card) {
+    this.#paint(picture);
+    const { unplaced, box } = survey(picture, this.desk.unit);
+    const zoom = (/** @type {number} */ factor) => () => this.#steer((camera) => camera.zoom(factor));
+    const fit = () => {
+      this.#isFollowing = true;
+    };
+    return h(
+      "section.panel.map",
+      { "aria-label": "Map" },
+      h(
+        "div.ground",
+        {},
+        this.#canvas,
+        !box && h("p.empty", {}, "No positions reported yet"),
+        h(
+          "div.zoom",
+          {},
+          button("small", "+", zoom(2), { "aria-label": "Zoom in" }),
+          button("small", "−", zoom(0.5), { "aria-label": "Zoom out" }),
+          button("small", "Fit", fit, { "aria-label": "Fit the chosen unit" }),
+        ),
+        card,
+      ),
+      h(
+        "ul.legend",
+        {},
+        legend(dark.matches),
+        unplaced > 0 && h("li", {}, `${count(unplaced, "device")} with no position`),
+      ),
+    );
+  }
+
+  /** @param {Picture} picture */
+  #paint(picture) {
+    const { desk } = this;
+    const camera = this.#camera;
+    if (camera.width === 0 || camera.height === 0) return;
+    const { isChosen, labels, box } = survey(picture, desk.unit);
+    const maydays = desk.maydays.value?.maydays ?? [];
+    /** @type {(name: string | undefined, mark: MarkName) => Scene["labels"]} */
+    const marked = (name = "", mark) => {
+      const position = picture.device(name)?.position ?? maydays.find(({ device }) => device === name)?.position;
+      return position ? [{ name, position, mark }] : [];
+    };
+    const chosen = marked(desk.device, "chosen");
+    if (this.#journeys !== desk.journeys) {
+      [this.#journeys, this.#isFollowing] = [desk.journeys, !desk.device];
+      Object.assign(camera, chosen[0]?.position);
+    }
+    if (this.#isFollowing && box) this.#keepInView(box);
+
+    const call = desk.tab === "orders" && desk.rollCall?.state === "standing" ? desk.rollCall : undefined;
+    const second = Math.floor(picture.at.elapsed / 1000);
+    const state = [isChosen, call, maydays, desk.device, camera.lat, camera.lon, camera.scale, second, dark.matches];
+    if (state.every((part, place) => part === this.#painted[place])) return;
+    this.#painted = state;
+    const callers = [...new Set(maydays.map(({ device }) => device))].flatMap((name) => marked(name, "mayday"));
+    const waiting = placesOf(picture, call?.pending);
+    this.#painter.paint({ picture, isChosen, waiting, labels: [...chosen, ...callers, ...labels] });
+  }
+
+  /**
+   * The map stays still while the box fits it fairly well, so that devices are seen to move.
+   * @param {NonNullable<ReturnType<typeof boxAround>>} box
+   */
+  #keepInView(box) {
+    const camera = this.#camera;
+    const ideal = Object.assign(new Camera(), camera);
+    ideal.fit(box);
+    const { x, y } = camera.toScreen(ideal);
+    const isOff = Math.hypot(x - camera.width / 2, y - camera.height / 2) > 25;
+    if (isOff || Math.abs(Math.log(ideal.scale / camera.scale)) > 0.1) camera.fit(box);
+  }
+
+  /** @param {(camera: Camera) => void} move */
+  #steer(move) {
+    this.#isFollowing = false;
+    move(this.#camera);
+    redraw();
+  }
+
+  /** @param {KeyboardEvent} event */
+  #press(event) {
+    /** @type {Record<string, (camera: Camera) => void>} */
+    const moves = {
+      ArrowLeft: (camera) => camera.pan(-KEY_STEP, 0),
+      ArrowRight: (camera) => camera.pan(KEY_STEP, 0),
+      ArrowUp: (camera) => camera.pan(0, -KEY_STEP),
+      ArrowDown: (camera) => camera.pan(0, KEY_STEP),
+      "+": (camera) => camera.zoom(1.5),
+      "=": (camera) => camera.zoom(1.5),
+      "-": (camera) => camera.zoom(1 / 1.5),
+    };
+    const move = moves[event.key];
+    if (!move || event.ctrlKey || event.metaKey || event.altKey) return;
+    event.preventDefault();
+    this.#steer(move);
+  }
+
+  /** @param {PointerEvent} down */
+  #drag(down) {
+    const canvas = this.#canvas;
+    let last = down;
+    canvas.setPointerCapture(down.pointerId);
+    canvas.onpointermove = (event) => {
+      if (last === down && Math.hypot(event.x - down.x, event.y - down.y) < 4) return;
+      this.#steer((camera) => camera.pan(last.x - event.x, last.y - event.y));
+      last = event;
+    };
+    canvas.onlostpointercapture = () => {
+      canvas.onpointermove = null;
+      if (last === down) this.#pick(down.offsetX, down.offsetY);
+    };
+  }
+
+  /**
+   * @param {number} x
+   * @param {number} y
+   */
+  #pick(x, y) {
+    const devices = this.desk.picture.value?.devices;
+    let nearest = PICK_WITHIN;
+    this.desk.device = undefined;
+    devices?.name.forEach((name, place) => {
+      const [lat, lon] = [devices.lat[place], devices.lon[place]];
+      if (lat == null || lon == null) return;
+      const at = this.#camera.toScreen({ lat, lon });
+      const distance = Math.hypot(at.x - x, at.y - y);
+      if (distance < nearest) [nearest, this.desk.device] = [distance, name];
+    });
+    redraw();
+  }
+}

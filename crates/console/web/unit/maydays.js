@@ -1,0 +1,94 @@
+// Open maydays. They are always on show, whatever the reader has chosen.
+
+import { clear } from "../clearing.js";
+import { ask, heading, textField } from "../dialog.js";
+import { button, h, quoted } from "../dom.js";
+import { ago, count, number, place } from "../words.js";
+import { compose } from "./compose.js";
+import { lastSeen } from "./people.js";
+
+/** @import { Mayday } from "../types.js" */
+/** @import { Desk } from "./desk.js" */
+
+/** A page of cards stays quick to draw, however many are open. */
+const PAGE = 30;
+let shown = PAGE;
+
+/** @param {Desk} desk */
+export function maydays(desk) {
+  const list = desk.maydays.value;
+  if (!list?.total) {
+    const words = !list || list.stale ? "Looking for maydays…" : "No open maydays";
+    return h("p.no-maydays", { key: "none" }, words);
+  }
+  /** @type {Map<string, Mayday[]>} */
+  const byDevice = new Map();
+  for (const mayday of list.maydays) byDevice.set(mayday.device, [...(byDevice.get(mayday.device) ?? []), mayday]);
+  const cards = [...byDevice].slice(0, shown).map(([device, calls]) => card(desk, device, calls));
+  const showMore = () => {
+    shown += PAGE;
+  };
+  const unlisted = list.total - list.maydays.length;
+  return h(
+    "section.maydays",
+    { key: "maydays", "aria-label": "Open maydays" },
+    h("h2", { role: "alert" }, `▲ ${count(list.total, "open mayday")}`, list.stale && ", and there may be more"),
+    h(
+      "div.scroll",
+      {},
+      cards,
+      byDevice.size > shown && button("small", `Show more (${number(byDevice.size - shown)} devices)`, showMore),
+      unlisted > 0 && h("p", {}, `${number(unlisted)} older ones are listed as these are cleared.`),
+    ),
+  );
+}
+
+/**
+ * @param {Desk} desk
+ * @param {string} name
+ * @param {Mayday[]} calls Newest first.
+ */
+function card(desk, name, calls) {
+  const device = desk.picture.value?.device(name);
+  const from = calls[0]?.position;
+  const said = (/** @type {Mayday} */ { text, age_ms }) =>
+    h("p", {}, h("b", {}, ago(desk.maydays.at.aged(age_ms))), text && [" · ", quoted(text)]);
+  return h(
+    "article",
+    { key: name, "aria-label": `Mayday from ${name}` },
+    h(
+      "div",
+      {},
+      h(
+        "h3",
+        {},
+        quoted(name),
+        h("small", {}, quoted(calls[0]?.crew ?? "")),
+        device?.present === false && h("b.pill", {}, "✕ no contact"),
+      ),
+      calls.map(said),
+      h("small", {}, device?.position || !from ? ["Last position: ", lastSeen(device)] : `Called from ${place(from)}`),
+    ),
+    button("small", "Locate", () => desk.choose(name)),
+    button("small", "Reply…", () => compose(desk, name, "notice")),
+    button("small", "Clear…", () => askToClear(name, calls)),
+  );
+}
+
+/**
+ * @param {string} name
+ * @param {Mayday[]} calls
+ */
+function askToClear(name, calls) {
+  ask({
+    body: () => [
+      heading(`Clear ${calls.length > 1 ? `${calls.length} maydays` : "the mayday"} of `, quoted(name), "?"),
+      h("p", {}, "Do this only when you know that they are safe. It clears at every unit, and their device is told."),
+      h("p.note", {}, "To undo it, cancel the notice that this sends."),
+      textField("How you know", { required: true, maxlength: 200 }),
+    ],
+    yes: () => "Clear mayday",
+    isGrave: true,
+    act: (writer, field) => clear(writer, calls, field("text")),
+  });
+}

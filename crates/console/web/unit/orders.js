@@ -1,0 +1,155 @@
+// The list of orders, and one order's roll call.
+
+import { commandPath } from "../api.js";
+import { ask, heading } from "../dialog.js";
+import { button, h, quoted } from "../dom.js";
+import { ago, count, deed, number } from "../words.js";
+import { People } from "./people.js";
+import { remembered } from "./picture.js";
+
+/** @import { Command, RollCall, Tally } from "../types.js" */
+/** @import { Desk, Part } from "./desk.js" */
+/** @import { Picture } from "./picture.js" */
+
+const people = new People("roll-call");
+
+/** @type {Record<Part, {title: string, none: string}>} */
+const PARTS = {
+  pending: { title: "Missing it", none: "✓ No one is missing this order." },
+  unable: { title: "Unable", none: "No one has answered “unable”." },
+  silent: { title: "No answer", none: "No one has the order without having answered." },
+  left: { title: "Moved away", none: "No one moved away before it came." },
+};
+
+const silent = remembered((/** @type {RollCall} */ call) => {
+  const answered = new Set(call.unable.concat(call.accepted_names ?? []));
+  return call.applied_names?.filter((name) => !answered.has(name));
+});
+
+/** @param {Command} order */
+function title(order) {
+  const ended = order.state !== "standing" && h("span.tag", {}, order.state);
+  return [h("b.kind", { class: order.kind }, deed(order)), " ", quoted(order.target), " ", ended];
+}
+
+/**
+ * @param {number} done
+ * @param {number} all
+ */
+function meter(done, all) {
+  // However few are missing, the gap shows.
+  const share = done === all ? 100 : Math.min(98, (100 * done) / all);
+  return h("span.meter", { "aria-hidden": true }, h("span", { style: `width: ${share}%` }));
+}
+
+/** @param {Desk} desk */
+export function orderList(desk) {
+  const { value, at } = desk.orders;
+  if (!value) return [];
+  if (value.total === 0) return [h("p.empty", { key: "none" }, "No orders")];
+  const card = (/** @type {Tally} */ order) => {
+    const { id, text, issuer, applied, pending, unable, state } = order;
+    const progress = h(
+      "span.progress",
+      {},
+      h("span", {}, `${number(applied)} of ${number(applied + pending)} have it`),
+      unable > 0 && h("b.bad", {}, `${number(unable)} unable`),
+      pending > 0 && h("b.bad", {}, `✕ ${number(pending)} missing it`),
+    );
+    const label = [
+      h("span", {}, title(order)),
+      h("span.words", {}, quoted(text)),
+      h("small", {}, "From ", quoted(issuer), ` · ${ago(at.aged(order.age_ms))}`),
+      ...(state === "standing" ? [meter(applied, applied + pending), progress] : []),
+    ];
+    return button(`order ${state === "standing" ? order.kind : "ended"}`, label, () => open(desk, id), { key: id });
+  };
+  const isStanding = (/** @type {Tally} */ order) => order.state === "standing";
+  const orders = value.tallies.toSorted((a, b) => Number(isStanding(b)) - Number(isStanding(a)));
+  const older = value.total - orders.length;
+  const more =
+    older > 0 && h("p.note", {}, `${count(older, "older order")} not shown. Choose a smaller unit to see them.`);
+  return [h("div.scroll", { key: "orders" }, orders.map(card), more)];
+}
+
+/**
+ * The button that was pressed goes away, so the focus goes to the panel.
+ * @param {Desk} desk
+ * @param {string | undefined} id
+ */
+function open(desk, id) {
+  desk.openOrder(id);
+  document.getElementById("tab-panel")?.focus();
+}
+
+/**
+ * @param {Desk} desk
+ * @param {Picture} picture
+ */
+export function rollCall(desk, picture) {
+  const call = desk.rollCall;
+  const back = button("small", "← All orders", () => open(desk, undefined));
+  if (!call) return [h("div.roll-call", { key: "call" }, h("nav", {}, back))];
+  const { applied, accepted, pending, unable, left } = call;
+  const tally = desk.orders.value?.tallies.find(({ id }) => id === call.id);
+  const isOurs = picture.unit(call.issuer) !== undefined;
+  const sizes = {
+    pending: pending.length,
+    unable: unable.length,
+    silent: applied - accepted - unable.length,
+    left: left.length,
+  };
+  const parts = /** @type {Part[]} */ (Object.keys(PARTS)).map((part) =>
+    button(
+      sizes[part] > 0 && (part === "pending" || part === "unable") ? "part bad" : "part",
+      [h("b", {}, number(sizes[part])), " ", PARTS[part].title],
+      () => desk.openOrder(call.id, part),
+      { "aria-pressed": desk.part === part },
+    ),
+  );
+  const names = desk.part === "silent" ? silent(call) : call[desk.part];
+  const cancel = () => askToCancel(call, Boolean(tally?.clears));
+  return [
+    h(
+      "div.roll-call",
+      { key: "call" },
+      h("nav", {}, back, isOurs && call.state === "standing" && button("small", "Cancel order…", cancel)),
+      h("h2", {}, title(call)),
+      h("p.words", {}, quoted(call.text)),
+      h("p.note", {}, "From ", quoted(call.issuer), tally && ` · ${ago(desk.orders.at.aged(tally.age_ms))}`),
+      h(
+        "p.figure",
+        {},
+        [h("b", {}, number(applied)), ` of ${count(applied + pending.length, "device")} have it`],
+        !isOurs && [" in ", quoted(desk.me)],
+      ),
+      meter(applied, applied + pending.length),
+      h("p.note", {}, `${number(accepted)} accepted. A device's receipt is not a person's answer.`),
+      h("div.parts", { role: "group", "aria-label": "Whom to list" }, parts),
+    ),
+    names?.length === 0 && h("p.empty", { key: "none" }, PARTS[desk.part].none),
+    names && names.length > 0 && people.view(desk, picture, PARTS[desk.part].title, names),
+  ];
+}
+
+/**
+ * @param {RollCall} call
+ * @param {boolean} clearsMayday
+ */
+function askToCancel(call, clearsMayday) {
+  ask({
+    body: () => [
+      heading("Cancel this order?"),
+      h("div.reach", {}, h("p", {}, title(call)), h("p.words", {}, quoted(call.text))),
+      h(
+        "p",
+        {},
+        "Those who have it are told that it is cancelled. Any who are out of contact go on obeying it until then.",
+      ),
+      clearsMayday && h("p", {}, h("b", {}, "The mayday that it cleared opens again.")),
+    ],
+    yes: () => "Cancel the order",
+    isGrave: true,
+    act: (writer) => writer.post(`${commandPath(call.id)}/cancel`),
+  });
+}

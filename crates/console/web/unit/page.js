@@ -1,0 +1,104 @@
+// A unit's page: its tree, its map, and its orders.
+
+import { get, signOut } from "../api.js";
+import { dialog } from "../dialog.js";
+import { button, h, quoted } from "../dom.js";
+import { Feed } from "../feed.js";
+import { label, number, tier } from "../words.js";
+import { compose } from "./compose.js";
+import { Desk } from "./desk.js";
+import { MapView } from "./map.js";
+import { maydays } from "./maydays.js";
+import { lastSeen } from "./people.js";
+import { side } from "./side.js";
+import { tree } from "./tree.js";
+
+/** @import { Contact } from "../contact.js" */
+/** @import { Picture } from "./picture.js" */
+
+/** @param {Contact} contact */
+export function unitPage(contact) {
+  const desk = new Desk(contact);
+  const map = new MapView(desk);
+  const card = deviceCard(desk);
+  return () => {
+    const picture = desk.picture.value;
+    const whom = desk.unit === desk.me ? ["all of ", quoted(desk.me)] : [quoted(desk.unit)];
+    return [
+      h(
+        "div.unit",
+        { class: contact.isLost && "lost" },
+        h(
+          "header.bar",
+          {},
+          h("img", { src: "icon.svg", alt: "" }),
+          h("div.who", {}, h("h1", {}, quoted(desk.me)), h("small", {}, tier(contact.status.tier))),
+          contact.badge(),
+          h(
+            "div.actions",
+            {},
+            button("danger", ["Evacuate ", ...whom, "…"], () => compose(desk, desk.unit, "evacuate")),
+            button("", "Other order…", () => compose(desk, desk.unit, "notice")),
+            button("quiet", "Sign out", signOut),
+          ),
+        ),
+        contact.warnings("You can still order and count those who are in reach."),
+        h(
+          "main",
+          {},
+          picture && tree(desk, picture),
+          h("div.middle", {}, maydays(desk), picture && map.view(picture, card(picture))),
+          picture && side(desk, picture),
+        ),
+      ),
+      dialog(),
+    ];
+  };
+}
+
+/**
+ * @typedef {{device: string, capabilities?: Record<string, number>, readings?: Record<string, number>}} Facts
+ * @param {Desk} desk
+ */
+function deviceCard(desk) {
+  /** @type {Feed<Facts>} */
+  const facts = new Feed(
+    async () => {
+      const device = desk.picture.value?.device(desk.device ?? "");
+      if (!device) return undefined;
+      const query = { unit: device.crew, stale: "ok" };
+      /** @type {[{members: Facts[]}, {features: {properties: Facts}[]}]} */
+      const [{ members }, { features }] = [await get("/v1/roster", query), await get("/v1/positions", query)];
+      const own = [...members, ...features.map(({ properties }) => properties)].filter(
+        (it) => it.device === device.name,
+      );
+      return Object.assign({}, ...own);
+    },
+    () => 1000,
+  );
+  return (/** @type {Picture} */ picture) => {
+    const device = picture.device(desk.device ?? "");
+    if (!device) return null;
+    const known = facts.value?.device === device.name ? { ...facts.value.capabilities, ...facts.value.readings } : {};
+    const chips = Object.entries(known).map(([name, value]) =>
+      h("li", {}, label(name), " ", h("b", {}, number(value))),
+    );
+    const close = () => {
+      desk.device = undefined;
+    };
+    return h(
+      "section.card.chosen",
+      { "aria-label": "Chosen device" },
+      h("h2", {}, quoted(device.name), h("small", {}, "Crew ", quoted(device.crew))),
+      device.present ? h("p.good", {}, "✓ In contact") : h("p", {}, h("b.bad", {}, "✕ No contact")),
+      h("p", {}, lastSeen(device), device.position && device.isStale && h("span.tag", {}, "stale")),
+      h("ul.chips", {}, chips),
+      h(
+        "footer",
+        {},
+        button("small", "Send an order…", () => compose(desk, device.name, "notice")),
+        button("small", "Close", close),
+      ),
+    );
+  };
+}

@@ -1,0 +1,73 @@
+// Lists of devices by name, each with where it last was and how long ago.
+
+import { h, quoted } from "../dom.js";
+import { ago, count, place } from "../words.js";
+import { LongList } from "./long-list.js";
+import { remembered } from "./picture.js";
+
+/** @import { Desk } from "./desk.js" */
+/** @import { Device, Picture } from "./picture.js" */
+
+/** @param {Device | undefined} device */
+export function lastSeen(device) {
+  if (!device?.position) return "No position reported";
+  return `${place(device.position)} · ${ago(device.age)}`;
+}
+
+/** Puts each strike team's devices together, under its name. Those who are not in the picture go last. */
+function byTeam(/** @type {Picture} */ picture, /** @type {string[]} */ devices) {
+  /** @type {string[][]} */
+  const crews = picture.units.map(() => []);
+  /** @type {string[]} */
+  const strangers = [];
+  for (const name of devices)
+    (crews[picture.devices.crew[picture.devicePlaces.get(name) ?? -1] ?? -1] ?? strangers).push(name);
+  /** @type {Map<string, number>} */
+  const teams = new Map();
+  /** @type {string[]} */
+  const names = [];
+  crews.forEach((members, crew) => {
+    if (members.length === 0) return;
+    const team = picture.unitAt(picture.units[crew]?.parent ?? crew)?.name ?? "";
+    if (!teams.has(team)) names.push(team);
+    teams.set(team, (teams.get(team) ?? 0) + members.length);
+    names.push(...members);
+  });
+  return { names: names.concat(strangers), teams };
+}
+
+export class People {
+  #arrange = remembered(byTeam);
+  /** @type {string | undefined} */
+  #chosen;
+
+  /** @param {string} id */
+  constructor(id) {
+    this.list = new LongList(id, "listbox", 46);
+  }
+
+  /**
+   * @param {Desk} desk
+   * @param {Picture} picture
+   * @param {string} label
+   * @param {string[]} devices
+   */
+  view(desk, picture, label, devices) {
+    const { names, teams } = this.#arrange(picture, devices);
+    const row = (/** @type {string} */ name) => {
+      const size = teams.get(name);
+      if (size) return { props: { class: "team" }, cells: [quoted(name), h("span", {}, count(size, "device"))] };
+      const device = picture.device(name);
+      const contact = device?.present ? h("span.faint", {}, "in contact") : h("b.bad", {}, "✕ no contact");
+      const cells = [h("b", { title: name }, quoted(name)), device ? contact : h("span.faint", {}, "in another unit")];
+      if (device) cells.push(h("small", {}, lastSeen(device)), h("small", {}, quoted(device.crew)));
+      return { props: { class: "person" }, cells };
+    };
+    const choose = (/** @type {string} */ name) => {
+      this.#chosen = name;
+      // Looking at a team must not change whom the next order goes to.
+      if (!teams.has(name)) desk.choose(name);
+    };
+    return this.list.view(label, { names, chosen: this.#chosen, choose, row });
+  }
+}

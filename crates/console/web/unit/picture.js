@@ -1,0 +1,128 @@
+// A unit's tree, roster and positions, arranged so that nothing on the page has to search them.
+
+import { Moment } from "../feed.js";
+
+/** @import { Position, Unit, Whereabouts } from "../types.js" */
+
+/** A position older than this is shown as stale. */
+export const STALE_AFTER_MS = 60_000;
+
+/**
+ * @typedef {object} Device
+ * @property {string} name
+ * @property {string} crew
+ * @property {boolean} present
+ * @property {Position | null} position
+ * @property {number | null} age Of the position, as of now.
+ * @property {boolean} isStale
+ */
+
+export class Picture {
+  at = new Moment();
+
+  /**
+   * @param {Whereabouts} whereabouts
+   * @param {Picture} [last] Its indexes are used again if they still fit.
+   */
+  constructor({ units, devices }, last) {
+    this.units = units;
+    this.devices = devices;
+    /** @type {Map<string, number>} */
+    this.unitPlaces = new Map(units.map(({ name }, place) => [name, place]));
+    /** @type {Map<string, number>} */
+    this.devicePlaces =
+      last?.size === this.size && devices.name.every((name, place) => name === last.devices.name[place])
+        ? last.devicePlaces
+        : new Map(devices.name.map((name, place) => [name, place]));
+    /** @type {number[][]} For each unit, the places of its units. */
+    this.children = units.map(() => []);
+    units.forEach(({ parent }, place) => {
+      if (parent !== null) this.children[parent]?.push(place);
+    });
+    /** @type {number[][]} For each crew, the places of its devices. */
+    this.members = units.map(() => []);
+    devices.crew.forEach((crew, place) => {
+      this.members[crew]?.push(place);
+    });
+  }
+
+  get size() {
+    return this.devices.name.length;
+  }
+
+  /** @param {number | null | undefined} place */
+  unitAt(place) {
+    return place == null ? undefined : this.units[place];
+  }
+
+  /** @param {string} name */
+  unit(name) {
+    return this.unitAt(this.unitPlaces.get(name));
+  }
+
+  /**
+   * @param {string} name
+   * @returns {Device | undefined}
+   */
+  device(name) {
+    const place = this.devicePlaces.get(name);
+    if (place === undefined) return undefined;
+    const { crew, present, lat, lon, age_ms } = this.devices;
+    const [north, east, age] = [lat[place], lon[place], this.at.aged(age_ms[place])];
+    return {
+      name,
+      crew: this.unitAt(crew[place])?.name ?? "",
+      present: present[place] === true,
+      position: north == null || east == null ? null : { lat: north, lon: east },
+      age,
+      isStale: age === null || age > STALE_AFTER_MS,
+    };
+  }
+
+  /**
+   * The unit, or the device's crew, and then each unit above it.
+   * @param {string} name
+   */
+  lineage(name) {
+    /** @type {Unit[]} */
+    const units = [];
+    for (let unit = this.unit(this.device(name)?.crew ?? name); unit; unit = this.unitAt(unit.parent)) units.push(unit);
+    return units;
+  }
+
+  /**
+   * The places of a unit's devices, crew by crew.
+   * @param {string} name
+   */
+  within(name) {
+    /** @type {number[]} */
+    const found = [];
+    const visit = (/** @type {number} */ unit) => {
+      for (const device of this.members[unit] ?? []) found.push(device);
+      this.children[unit]?.forEach(visit);
+    };
+    visit(this.unitPlaces.get(name) ?? -1);
+    return found;
+  }
+
+  /** @param {number[]} places */
+  names(places) {
+    return places.map((place) => this.devices.name[place] ?? "");
+  }
+}
+
+/**
+ * Does the work again only when an argument differs from the last call's.
+ * @template {unknown[]} A
+ * @template R
+ * @param {(...args: A) => R} work
+ * @returns {(...args: A) => R}
+ */
+export function remembered(work) {
+  /** @type {{args: A, result: R} | undefined} */
+  let last;
+  return (...args) => {
+    if (!last?.args.every((arg, place) => arg === args[place])) last = { args, result: work(...args) };
+    return last.result;
+  };
+}

@@ -1,0 +1,102 @@
+// The tabs beside the map.
+
+import { button, h, quoted, redraw } from "../dom.js";
+import { ago, label, number } from "../words.js";
+import { orderList, rollCall } from "./orders.js";
+import { People } from "./people.js";
+import { remembered } from "./picture.js";
+
+/** @import { Desk, Tab } from "./desk.js" */
+/** @import { Picture } from "./picture.js" */
+
+const people = new People("missing");
+
+const absentees = remembered((/** @type {Picture} */ picture, /** @type {string} */ unit) =>
+  picture.names(picture.within(unit).filter((place) => !picture.devices.present[place])),
+);
+
+/**
+ * @param {Desk} desk
+ * @param {Picture} picture
+ */
+export function side(desk, picture) {
+  const absent = absentees(picture, desk.unit);
+  const down = desk.contact.status.links.filter((link) => !link.up).length;
+  /** @type {[Tab, string, number, () => import("../dom.js").Child[]][]} With how many are wrong. */
+  const tabs = [
+    ["orders", "Orders", 0, () => (desk.order ? rollCall(desk, picture) : orderList(desk))],
+    ["missing", "Missing", absent.length, () => missing(desk, picture, absent)],
+    ["reports", "Reports", 0, () => reports(desk)],
+    ["links", "Links", down, () => [h("div.scroll", { key: "links", tabindex: 0 }, desk.contact.links())]],
+  ];
+  const current = tabs.findIndex(([tab]) => tab === desk.tab);
+  const onkeydown = (/** @type {KeyboardEvent} */ event) => {
+    const step = { ArrowRight: 1, ArrowLeft: tabs.length - 1 }[event.key];
+    const [tab] = step ? (tabs[(tabs.findIndex(([tab]) => tab === desk.tab) + step) % tabs.length] ?? []) : [];
+    if (!tab) return;
+    desk.tab = tab;
+    document.getElementById(`tab-${tab}`)?.focus();
+    redraw();
+  };
+  const heads = tabs.map(([tab, title, wrong], place) => {
+    const props = {
+      id: `tab-${tab}`,
+      role: "tab",
+      "aria-selected": place === current,
+      tabindex: place === current ? 0 : -1,
+    };
+    const choose = () => {
+      desk.tab = tab;
+    };
+    return button("", [title, wrong > 0 && h("b.pill", {}, "✕ ", number(wrong))], choose, props);
+  });
+  return h(
+    "section.panel.side",
+    { "aria-label": "Orders and reports" },
+    h("div", { role: "tablist", onkeydown }, heads),
+    h(
+      "div",
+      { id: "tab-panel", role: "tabpanel", tabindex: -1, "aria-labelledby": `tab-${desk.tab}` },
+      tabs[current]?.[3](),
+    ),
+  );
+}
+
+/**
+ * @param {Desk} desk
+ * @param {Picture} picture
+ * @param {string[]} absent
+ */
+function missing(desk, picture, absent) {
+  if (absent.length === 0)
+    return [h("p.empty", { key: "all" }, "✓ Everyone in ", quoted(desk.unit), " is in contact.")];
+  return [
+    h(
+      "p.note.lead",
+      { key: "lead" },
+      "Out of contact in ",
+      quoted(desk.unit),
+      ", with each one's last position and its age.",
+    ),
+    people.view(desk, picture, "Out of contact", absent),
+  ];
+}
+
+/** @param {Desk} desk */
+function reports(desk) {
+  const all = desk.reports.value ?? [];
+  if (all.length === 0) return [h("p.empty", { key: "quiet" }, "No critical reports")];
+  const cards = all.map(({ id, origin, kind, text, age_ms, at }) =>
+    button(
+      "order",
+      [
+        h("span", {}, h("b.kind", {}, quoted(label(kind ?? "report"))), " ", quoted(origin)),
+        h("span.words", {}, quoted(text ?? "")),
+        h("small", {}, ago(at.aged(age_ms))),
+      ],
+      () => desk.choose(origin),
+      { key: id },
+    ),
+  );
+  return [h("div.scroll", { key: "reports" }, cards)];
+}

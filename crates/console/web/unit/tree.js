@@ -1,0 +1,161 @@
+// The chain of command, with who is present in each unit, and the chosen unit's totals.
+
+import { h, quoted, redraw } from "../dom.js";
+import { age, ago, label, number, tier } from "../words.js";
+import { LongList } from "./long-list.js";
+import { remembered } from "./picture.js";
+
+/** @import { Desk } from "./desk.js" */
+/** @import { Picture } from "./picture.js" */
+
+const list = new LongList("tree", "tree", 34);
+
+/** @param {string} text */
+const plain = (text) => text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase();
+
+const plainNames = remembered((/** @type {Map<string, number>} */ places) => [...places.keys()].map(plain));
+
+const matches = remembered((/** @type {Picture} */ picture, /** @type {string} */ search) => {
+  const [wanted, devices] = [plain(search), plainNames(picture.devicePlaces)];
+  const units = picture.units.map(({ name }) => name).filter((name) => plain(name).includes(wanted));
+  return units.concat(picture.devices.name.filter((_, place) => devices[place]?.includes(wanted)));
+});
+
+/**
+ * @param {Desk} desk
+ * @param {Picture} picture
+ */
+function unfolded(desk, picture) {
+  /** @type {(place: number) => string[]} */
+  const from = (place) => {
+    const name = picture.units[place]?.name ?? "";
+    if (!desk.expanded.has(name)) return [name];
+    return [name, ...(picture.children[place] ?? []).flatMap(from), ...picture.names(picture.members[place] ?? [])];
+  };
+  return from(0);
+}
+
+/**
+ * @param {Desk} desk
+ * @param {Picture} picture
+ */
+export function tree(desk, picture) {
+  const search = desk.search.trim();
+  const names = search ? matches(picture, search) : unfolded(desk, picture);
+  const oninput = (/** @type {Event} */ event) => {
+    desk.search = /** @type {HTMLInputElement} */ (event.target).value;
+    redraw();
+  };
+  const onkeydown = (/** @type {KeyboardEvent} */ event) => {
+    const [first] = desk.search.trim() ? matches(picture, desk.search.trim()) : [];
+    if (event.key === "Enter" && first) desk.choose(first);
+    redraw();
+  };
+  const find = "Find a unit or device";
+  return h(
+    "section.panel.units",
+    { "aria-label": "Units" },
+    h("input", { type: "search", placeholder: find, "aria-label": find, oninput, onkeydown }),
+    h(
+      "div.columns",
+      { "aria-hidden": true },
+      ["Unit", "Present", "Missing", "Age"].map((title) => h("span", {}, title)),
+    ),
+    names.length === 0 && h("p.empty", { key: "none" }, "No name has that in it"),
+    list.view("Units", {
+      names,
+      chosen: desk.device && names.includes(desk.device) ? desk.device : desk.unit,
+      choose: (name) => desk.choose(name),
+      row: (name) => row(desk, picture, name, search !== ""),
+      key: (event, name) => fold(desk, picture, name, event.key),
+    }),
+    totals(desk, picture),
+  );
+}
+
+/**
+ * @param {Desk} desk
+ * @param {Picture} picture
+ * @param {string} name
+ * @param {string} key
+ */
+function fold(desk, picture, name, key) {
+  if (key === "ArrowRight") {
+    desk.expanded.add(name);
+    desk.summaries.refresh();
+  } else if (key === "ArrowLeft" && !desk.expanded.delete(name)) {
+    desk.choose(picture.lineage(name).find((unit) => unit.name !== name)?.name ?? name);
+  }
+  return key === "ArrowRight" || key === "ArrowLeft";
+}
+
+/**
+ * @param {Desk} desk
+ * @param {Picture} picture
+ * @param {string} name
+ * @param {boolean} isFlat
+ */
+function row(desk, picture, name, isFlat) {
+  const device = picture.device(name);
+  const level = isFlat ? 1 : picture.lineage(name).length + (device ? 1 : 0);
+  const isOpen = device || isFlat ? null : desk.expanded.has(name);
+  const onclick = (/** @type {Event} */ event) => {
+    event.stopPropagation();
+    fold(desk, picture, name, isOpen ? "ArrowLeft" : "ArrowRight");
+    redraw();
+  };
+  const twisty = h("span.twisty", { "aria-hidden": true, onclick: isOpen === null ? null : onclick });
+  const title = h("span.name", { title: name, style: `--level: ${level}` }, twisty, quoted(name));
+  const summary = desk.summaries.value?.get(name);
+  const figures = device
+    ? { present: device.present ? "✓" : "", missing: device.present ? 0 : 1, age: device.age }
+    : summary && {
+        present: number(summary.present),
+        missing: summary.devices - summary.present,
+        age: desk.summaries.at.aged(summary.age_ms),
+      };
+  const cells = figures && [
+    h("span", {}, figures.present),
+    figures.missing > 0 ? h("span", {}, h("b.pill", {}, "✕ ", number(figures.missing))) : h("span.faint", {}, "0"),
+    h("span.faint", {}, figures.age === null ? "?" : age(figures.age)),
+  ];
+  const said = figures && `${name}, ${figures.missing} missing, as of ${ago(figures.age)}`;
+  return {
+    props: { "aria-level": level, "aria-expanded": isOpen, "aria-label": said },
+    cells: [title, ...(cells ?? [])],
+  };
+}
+
+/**
+ * @param {Desk} desk
+ * @param {Picture} picture
+ */
+function totals(desk, picture) {
+  const { value, at } = desk.summaries;
+  const summary = value?.get(desk.unit);
+  const title = h("h2", {}, quoted(desk.unit), h("small", {}, tier(picture.unit(desk.unit)?.tier ?? "")));
+  const props = { tabindex: 0, role: "region", "aria-label": "Totals of the chosen unit" };
+  if (!summary) return h("div.totals", props, title);
+  const capabilities = Object.entries(summary.capabilities).map(([name, total]) =>
+    h("li", {}, h("b", {}, number(total)), " ", label(name)),
+  );
+  const readings = Object.entries(summary.readings).map(([name, { min, max, sum, count }]) =>
+    h(
+      "tr",
+      {},
+      h("th", { scope: "row" }, label(name)),
+      [min, sum / count, max].map((it) => h("td", {}, number(it))),
+    ),
+  );
+  const head = ["Readings", "Low", "Mean", "High"].map((name) => h("th", { scope: "col" }, name));
+  return h(
+    "div.totals",
+    props,
+    title,
+    h("p.figure", {}, h("b", {}, number(summary.present)), ` of ${number(summary.devices)} present`),
+    h("p.note", {}, `As of ${ago(at.aged(summary.age_ms))}. Longest unheard: ${age(at.aged(summary.oldest_ms))}.`),
+    h("h3", {}, "Capabilities, present or not"),
+    capabilities.length > 0 ? h("ul.chips", {}, capabilities) : h("p.note", {}, "None reported"),
+    readings.length > 0 && h("table", {}, h("thead", {}, h("tr", {}, head)), h("tbody", {}, readings)),
+  );
+}

@@ -1,0 +1,93 @@
+//! Reads that give a display all that it shows of a large unit in a few calls.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use echelon_api::{
+    CommandsQuery, DeviceColumns, StateFilter, Summaries, Tallies, Tally, UnitQuery, UnitRow, Whereabouts,
+};
+use echelon_crdt::{Action, Body, CommandId, Entry};
+use echelon_incident::{NodeId, Tier};
+
+use super::Outcome;
+use super::maydays::cleared_by;
+use super::names::position;
+use crate::Node;
+
+const TALLIES_MAX: usize = 200;
+
+impl Node {
+    pub(super) fn summaries(&mut self, query: &UnitQuery) -> Outcome<Summaries> {
+        let mut summaries = vec![self.summary(query)?];
+        let unit = self.find(&summaries[0].unit)?;
+        let tree = &self.incident.tree;
+        let is_held = |&child: &NodeId| tree.is_unit(child) && tree.contains(self.me, child);
+        for child in tree.children(unit).filter(is_held).collect::<Vec<_>>() {
+            summaries.push(self.summary(&UnitQuery { unit: Some(self.name(child)), stale: query.stale })?);
+        }
+        Ok(Summaries { summaries })
+    }
+
+    pub(super) fn whereabouts(&self, query: &UnitQuery) -> Outcome<Whereabouts> {
+        let stale = self.require_ready(query.stale)?;
+        let (tree, node) = (&self.incident.tree, self.own_or_below(query.unit.as_deref(), "positions")?);
+        let top = self.replica.unit_of(node);
+        let units = Tier::ALL[..Tier::Device as usize].iter().flat_map(|&tier| tree.below(top, tier));
+        let places: BTreeMap<NodeId, u32> = units.zip(0..).collect();
+        let row = |&unit: &NodeId| UnitRow {
+            name: self.name(unit),
+            tier: tree.tier(unit).name().to_owned(),
+            parent: tree.parent(unit).and_then(|parent| places.get(&parent).copied()),
+        };
+        let mut devices = DeviceColumns::default();
+        for device in self.replica.members(node).iter().map(NodeId) {
+            let fix = self.replica.latest(device).1.fix;
+            let point = fix.map(|fix| position(fix.point));
+            devices.name.push(self.name(device));
+            devices.crew.push(places[&self.replica.crew_of(device)]);
+            devices.present.push(self.replica.is_present(device));
+            devices.lat.push(point.map(|point| point.lat));
+            devices.lon.push(point.map(|point| point.lon));
+            devices.age_ms.push(self.age_ms(fix.and_then(|fix| fix.at)));
+        }
+        Ok(Whereabouts { units: places.keys().map(row).collect(), devices, stale })
+    }
+
+    /// Those in a device's inbox that have not been swept.
+    fn commands_entered(&self, query: &CommandsQuery) -> Vec<(CommandId, &Entry, &Body)> {
+        let held = |&id: &CommandId| {
+            let entry = self.replica.commands().get(&id)?;
+            Some((id, entry, entry.body.as_deref()?))
+                .filter(|_| query.state == Some(StateFilter::All) || !entry.is_dead())
+        };
+        self.own.inbox.entered.keys().filter_map(held).collect()
+    }
+
+    pub(super) fn tallies(&self, query: &CommandsQuery) -> Outcome<Tallies> {
+        let stale = self.require_ready(query.stale)?;
+        let mut commands = if self.is_device() { self.commands_entered(query) } else { self.commands_listed(query)? };
+        commands.sort_by_key(|&(id, entry, body)| {
+            let urgency = match body.action {
+                Action::Evacuate if !entry.is_dead() => 2,
+                Action::Reassign { .. } if !entry.is_dead() => 1,
+                _ => 0,
+            };
+            Reverse((urgency, entry.issued.time(), id))
+        });
+        let tally = |&(id, entry, body): &(CommandId, &Entry, &Body)| {
+            let roll = self.roll(id, entry);
+            Tally {
+                command: self.describe(id, entry, body),
+                age_ms: self.age_ms(entry.issued.known()),
+                clears: cleared_by(entry).map(|mayday| self.mayday_name(mayday)),
+                applied: roll.applied.len(),
+                accepted: roll.accepted.len(),
+                unable: roll.unable.len(),
+                pending: roll.pending.len(),
+                left: roll.left.len(),
+            }
+        };
+        let tallies = commands.iter().take(TALLIES_MAX).map(tally).collect();
+        Ok(Tallies { tallies, total: commands.len() as u64, stale })
+    }
+}

@@ -1,0 +1,85 @@
+//! The reads that the console draws from agree with the plain ones.
+
+mod support;
+
+use echelon_api::*;
+use echelon_sim::{Cluster, SECOND};
+use support::*;
+
+fn tallies(cluster: &mut Cluster, node: &str) -> Vec<Tally> {
+    let query = CommandsQuery { state: Some(StateFilter::All), ..CommandsQuery::default() };
+    let Ok(Reply::Tallies(list)) = cluster.call(node, Request::Tallies(query)) else { panic!("no tallies") };
+    list.tallies
+}
+
+#[test]
+fn whereabouts_and_summaries_follow_a_move_and_a_cut() {
+    let mut cluster = Cluster::ready("2x2x2x2", 1);
+    cluster.at(DEVICE).emit(fix(34.5));
+    cluster.call(DEVICE, place("d1-s2-c1")).unwrap();
+    cluster.run_for(MINUTE);
+    cluster.cut("d1-s2");
+    cluster.run_for(MINUTE);
+
+    let Ok(Reply::Whereabouts(all)) = cluster.call("ic", Request::Whereabouts(unit("d1"))) else { panic!() };
+    let parent_of = |unit: &UnitRow| unit.parent.map(|place| &*all.units[place as usize].name);
+    assert_eq!(all.units.iter().map(parent_of).collect::<Vec<_>>()[..4], [None, Some("d1"), Some("d1"), Some(STRIKE)]);
+    let (devices, members) = (&all.devices, cluster.at("ic").roster("d1").members);
+    assert_eq!(devices.name.len(), members.len());
+    for (place, name) in devices.name.iter().enumerate() {
+        let member = members.iter().find(|member| member.device == *name).unwrap();
+        assert_eq!(
+            (&all.units[devices.crew[place] as usize].name, devices.present[place]),
+            (&member.crew, member.present)
+        );
+        assert_eq!(devices.lat[place], (name == DEVICE).then_some(34.5));
+        assert_eq!(devices.age_ms[place] >= Some(120_000), name == DEVICE);
+    }
+
+    let Ok(Reply::Summaries(list)) = cluster.call("ic", Request::Summaries(unit("d1"))) else { panic!() };
+    let counts: Vec<_> = list.summaries.iter().map(|it| (&*it.unit, it.present, it.devices)).collect();
+    assert_eq!(counts, [("d1", 3, 8), (STRIKE, 3, 3), ("d1-s2", 0, 5)]);
+    assert_eq!(cluster.at("d2").refusal(Request::Whereabouts(unit("d1"))), ErrorCode::OutOfView);
+}
+
+#[test]
+fn tallies_put_standing_evacuations_first_and_give_a_device_only_its_own() {
+    let mut cluster = Cluster::ready("1x1x1x2", 2);
+    let everyone = cluster.at("ic").evacuate("ic");
+    let cancelled = cluster.at("ic").evacuate(DEVICE);
+    cluster.expect_delivery(DEVICE, &cancelled);
+    cluster.call("ic", cancel(&cancelled)).unwrap();
+    cluster.call(DEVICE, answer(&everyone, Answer::Unable)).unwrap();
+    let notice = cluster.at("ic").issue(NewCommand { kind: CommandKind::Notice, ..evacuation(MATE) });
+    cluster.run_for(MINUTE);
+
+    let mut brief = |node| {
+        let all = tallies(&mut cluster, node);
+        assert!(all.iter().all(|tally| tally.age_ms >= Some(60_000)), "{all:?}");
+        all.into_iter().map(|tally| (tally.command.id, tally.applied, tally.unable)).collect::<Vec<_>>()
+    };
+    assert_eq!(brief("ic"), [(everyone.clone(), 2, 1), (notice, 1, 0), (cancelled.clone(), 1, 0)]);
+    assert_eq!(brief(DEVICE), [(everyone, 1, 1), (cancelled, 1, 0)]);
+}
+
+#[test]
+fn a_status_says_how_far_up_the_node_reaches_and_what_its_links_carry() {
+    let mut cluster = Cluster::ready("1x1x1x1", 3);
+    let reach = |cluster: &mut Cluster| {
+        cluster.at(DEVICE).status().chain.into_iter().filter(|it| it.in_reach).map(|it| it.unit).collect::<Vec<_>>()
+    };
+    assert_eq!(reach(&mut cluster), [CREW, STRIKE, "d1", "ic"]);
+    let ridge = cluster.cut(STRIKE);
+    cluster.expect("it is cut off", |cluster| reach(cluster) == [CREW, STRIKE]);
+    cluster.run_for(30 * SECOND);
+    let uplink =
+        |cluster: &mut Cluster| cluster.at(STRIKE).status().links.into_iter().find(|it| it.peer == "d1").unwrap();
+    assert_eq!(uplink(&mut cluster).kbps_in, 0.0);
+
+    cluster.mend(ridge);
+    cluster.expect("it is back", |cluster| reach(cluster).len() == 4);
+    (0..60).for_each(|_| _ = cluster.at(DEVICE).mayday(&"x".repeat(1_000)));
+    cluster.run_for(22 * SECOND);
+    let link = uplink(&mut cluster);
+    assert!((10.0..=20.5).contains(&link.kbps_out) && link.kbps_in > 0.0 && link.kbps_in < 5.0, "{link:?}");
+}
