@@ -1,11 +1,12 @@
-//! The radio links of one shard. Both directions of a link are in one place, as they may share its air time.
+//! The radio links within one shard, or those between shards. Both directions of a link are in one place, as they may share its air time.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use echelon_incident::NodeId;
 use echelon_radio::{Arrival, Direction, Link};
 use echelon_scenario::{LinkEnds, LinkState, Micros, generator};
 use rand::Rng;
+use rustc_hash::FxHashMap;
 
 pub(crate) struct Packet {
     /// When it was sent, and once it has crossed its link, when it arrives.
@@ -17,8 +18,8 @@ pub(crate) struct Packet {
     pub(crate) bytes: Vec<u8>,
 }
 
-/// The same for both directions. The first of the two names the shard that holds the link.
-pub(crate) fn pair(one: NodeId, other: NodeId) -> (NodeId, NodeId) {
+/// The same for both directions.
+fn pair(one: NodeId, other: NodeId) -> (NodeId, NodeId) {
     (one.max(other), one.min(other))
 }
 
@@ -31,20 +32,20 @@ struct Channel {
 
 pub(crate) struct Air {
     seed: u64,
-    channels: BTreeMap<(NodeId, NodeId), Channel>,
+    channels: FxHashMap<(NodeId, NodeId), Channel>,
     /// In time order.
     pub(crate) changes: VecDeque<(Micros, LinkEnds, Option<LinkState>)>,
-    /// In the last window, in any order.
+    /// In this window, in any order.
     pub(crate) sent: Vec<Packet>,
     pub(crate) arrivals: Vec<Packet>,
 }
 
 impl Air {
     pub(crate) fn new(seed: u64) -> Self {
-        Self { seed, channels: BTreeMap::new(), changes: VecDeque::new(), sent: Vec::new(), arrivals: Vec::new() }
+        Self { seed, channels: FxHashMap::default(), changes: VecDeque::new(), sent: Vec::new(), arrivals: Vec::new() }
     }
 
-    /// Turns `sent` into `arrivals`, and makes the changes up to `now`, the end of the last window.
+    /// Turns `sent` into `arrivals`, and makes the changes up to `now`, the end of the window.
     pub(crate) fn carry(&mut self, now: Micros) {
         let mut sent = std::mem::take(&mut self.sent);
         sent.sort_by_key(|packet| packet.at);

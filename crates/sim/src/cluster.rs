@@ -45,7 +45,8 @@ impl Cluster {
     pub fn new(tree: Tree, settings: Settings, link: LinkConditions, seed: u64) -> Self {
         link.validate().expect("bad link conditions");
         let graph = LinkGraph::new(tree.clone(), settings.neighbours, link);
-        let world = World::new(tree, settings, seed).expect("bad settings");
+        let cap_kib = settings.telemetry_cap_kib;
+        let world = World::new(tree, settings, cap_kib, seed).expect("bad settings");
         let mut cluster = Self { world, graph, faults: BTreeMap::new(), outcomes: BTreeMap::new(), serial: 0 };
         cluster.refresh_links();
         cluster

@@ -1,19 +1,53 @@
 //! A disk in memory. Entries are packed into small pages, as 45,000 disks must fit one process.
+//!
+//! Neighbours save much the same records. So pages begin at keys that don't depend on the order of the writes, and
+//! disks whose pages come out the same share one copy.
 
 use std::collections::BTreeMap;
 use std::ops::{Bound, Range};
 use std::sync::{Arc, RwLock};
 
 use echelon_node::{Disk, DiskError, Visit, Write};
+use rustc_hash::FxHashMap;
 
 /// A page is searched from its start and copied when it changes, so it is kept small.
 const PAGE_BYTES: usize = 1024;
+/// Keys that differ only in these bits of their last byte belong in one page.
+const RUN_BITS: u8 = 31;
 /// An entry is its key's length in two bytes, its value's in four, the key and the value.
 const LENGTHS_BYTES: usize = 6;
 
 /// Each page is filed under a key that is at or before all of its own, and after all of the page before.
 #[derive(Debug, Clone, Default)]
-pub(crate) struct Pages(BTreeMap<Box<[u8]>, Vec<u8>>);
+pub(crate) struct Pages(BTreeMap<Box<[u8]>, Page>);
+
+type Page = Arc<[u8]>;
+
+/// Under each key, the page that any of a group of disks last wrote.
+#[derive(Default)]
+pub(crate) struct Twins(FxHashMap<Box<[u8]>, Page>);
+
+impl Twins {
+    /// A smaller page is not worth the search.
+    const PAGE_BYTES_MIN: usize = 256;
+    const PAGES_MAX: usize = 2048;
+
+    fn share(&mut self, filed_under: &[u8], page: &mut Page) {
+        if page.len() < Self::PAGE_BYTES_MIN {
+            return;
+        }
+        match self.0.get_mut(filed_under) {
+            Some(twin) if twin == page => *page = twin.clone(),
+            Some(other) => *other = page.clone(),
+            None => {
+                if self.0.len() == Self::PAGES_MAX {
+                    self.0.clear();
+                }
+                self.0.insert(filed_under.into(), page.clone());
+            }
+        }
+    }
+}
 
 struct Entry<'a> {
     span: Range<usize>,
@@ -47,44 +81,68 @@ fn up_to(key: &[u8]) -> (Bound<&[u8]>, Bound<&[u8]>) {
     (Bound::Unbounded, Bound::Included(key))
 }
 
+fn first_of_run(key: &[u8]) -> Box<[u8]> {
+    let mut first: Box<[u8]> = key.into();
+    first.last_mut().into_iter().for_each(|last| *last &= !RUN_BITS);
+    first
+}
+
 impl Pages {
-    pub(crate) fn apply(&mut self, batch: &[Write]) {
+    fn apply(&mut self, batch: &[Write], twins: &mut Twins) {
         for write in batch {
             match write {
                 Write::Put { key, value } => self.put(key, value),
                 Write::Delete { key } => self.delete(key),
             }
         }
+        for Write::Put { key, .. } | Write::Delete { key } in batch {
+            if let Some((filed_under, page)) = self.page_of(key) {
+                twins.share(filed_under, page);
+            }
+        }
+    }
+
+    fn page_of(&mut self, key: &[u8]) -> Option<(&[u8], &mut Page)> {
+        self.0.range_mut::<[u8], _>(up_to(key)).next_back().map(|(filed_under, page)| (&**filed_under, page))
+    }
+
+    /// Starts a page at `key`, where none starts yet.
+    fn split_at(&mut self, key: Box<[u8]>) {
+        let rest = self.page_of(&key).map_or_else(Page::default, |(_, page)| {
+            let (kept, rest) = page.split_at(place(page, &key).start);
+            let rest = Page::from(rest);
+            if !rest.is_empty() {
+                *page = kept.into();
+            }
+            rest
+        });
+        self.0.insert(key, rest);
     }
 
     fn put(&mut self, key: &[u8], value: &[u8]) {
         let key_bytes = u16::try_from(key.len()).expect("a key is under 64 KiB").to_le_bytes();
         let value_bytes = u32::try_from(value.len()).expect("a value is under 4 GiB").to_le_bytes();
-        let entry = [&key_bytes[..], &value_bytes, key, value].concat();
-        let Some((_, page)) = self.0.range_mut::<[u8], _>(up_to(key)).next_back() else {
-            self.0.insert(Box::default(), entry);
-            return;
-        };
-        let span = place(page, key);
-        page.reserve_exact(entry.len().saturating_sub(span.len()));
-        page.splice(span, entry);
-        if page.len() <= PAGE_BYTES {
-            return;
+        let first = first_of_run(key);
+        if self.page_of(key).is_none_or(|(filed_under, _)| *filed_under < *first) {
+            self.split_at(first);
         }
-        let middle = entries(page).skip(1).find(|entry| entry.span.end > page.len() / 2);
-        if let Some((first_key, start)) = middle.map(|entry| (entry.key.into(), entry.span.start)) {
-            let second_half = page.split_off(start);
-            page.shrink_to_fit();
-            self.0.insert(first_key, second_half);
+        let (_, page) = self.page_of(key).expect("the key's run has a page");
+        let span = place(page, key);
+        *page = [&page[..span.start], &key_bytes, &value_bytes, key, value, &page[span.end..]].concat().into();
+        if page.len() > PAGE_BYTES {
+            let middle = entries(page).skip(1).find(|entry| entry.span.end > page.len() / 2);
+            middle.map(|entry| entry.key.into()).into_iter().for_each(|key| self.split_at(key));
         }
     }
 
     fn delete(&mut self, key: &[u8]) {
-        let Some((filed_under, page)) = self.0.range_mut::<[u8], _>(up_to(key)).next_back() else { return };
-        page.drain(place(page, key));
-        if page.is_empty() {
-            let filed_under = filed_under.clone();
-            self.0.remove(&filed_under);
+        let Some((filed_under, page)) = self.page_of(key) else { return };
+        let span = place(page, key);
+        if span.len() == page.len() {
+            let filed_under = filed_under.to_vec();
+            self.0.remove(&*filed_under);
+        } else {
+            *page = [&page[..span.start], &page[span.end..]].concat().into();
         }
     }
 
@@ -106,8 +164,8 @@ impl SharedDisk {
         Self(Arc::new(RwLock::new(pages)))
     }
 
-    pub(crate) fn apply(&self, batch: &[Write]) {
-        self.0.write().expect("a panic ends the run").apply(batch);
+    pub(crate) fn apply(&self, batch: &[Write], twins: &mut Twins) {
+        self.0.write().expect("a panic ends the run").apply(batch, twins);
     }
 
     pub(crate) fn copy(&self) -> Pages {
@@ -134,7 +192,7 @@ mod tests {
     use super::*;
 
     fn key() -> impl Strategy<Value = Vec<u8>> {
-        vec(0..5u8, 0..4)
+        vec(prop::sample::select(&[0, 1, 31, 32, 70][..]), 0..4)
     }
 
     fn write() -> impl Strategy<Value = Write> {
@@ -143,11 +201,26 @@ mod tests {
         prop_oneof![4 => put(100), 1 => put(2 * PAGE_BYTES), 4 => key().prop_map(|key| Write::Delete { key })]
     }
 
+    #[test]
+    fn disks_share_what_they_saved_in_any_order() {
+        let puts: Vec<_> = (0..=255).map(|id| Write::Put { key: vec![b'C', id], value: vec![id; 12] }).collect();
+        let (mut one, mut other, twins) = (Pages::default(), Pages::default(), &mut Twins::default());
+        one.apply(&puts, twins);
+        other.apply(&puts.into_iter().rev().collect::<Vec<_>>(), twins);
+        assert_eq!(one.0.values().zip(other.0.values()).filter(|(one, other)| Arc::ptr_eq(one, other)).count(), 8);
+    }
+
     proptest! {
         #[test]
         fn scans_match_an_ordered_map(batch in vec(write(), 0..400), from in key(), to in key(), limit in 1..200usize) {
             let disk = SharedDisk::default();
-            disk.apply(&batch);
+            // Another disk is a step ahead, and then goes its own way.
+            let (other, twins) = (SharedDisk::default(), &mut Twins::default());
+            for writes in batch.chunks(7) {
+                other.apply(writes, twins);
+                disk.apply(writes, twins);
+            }
+            other.apply(&batch[..batch.len() / 2], twins);
             let mut model = BTreeMap::new();
             for write in batch {
                 match write {

@@ -8,6 +8,7 @@ mod cluster;
 mod command;
 mod disk;
 mod play;
+mod seating;
 mod shard;
 mod station;
 pub mod swarm;

@@ -9,8 +9,11 @@ use echelon_scenario::{Action, Conductor, Micros, Phase, ProgressView, Recording
 use crate::Error;
 use crate::world::World;
 
-/// What the telemetry of all nodes together may take. It lowers their cap only in large incidents.
-const TELEMETRY_BUDGET_KIB: u32 = 8 << 20;
+/// What the telemetry of all nodes together may take. A load that could overrun it runs with the two caps below.
+const TELEMETRY_BUDGET_KIB: f64 = (2 << 20) as f64;
+const SMALL_CAP_KIB: u32 = 16;
+/// Divisions and `ic` keep enough for their observers to count each event before it goes.
+const SMALL_UPPER_CAP_KIB: u32 = 1024;
 /// With fewer nodes each, threads spend longer being woken for a window than working in it.
 const NODES_PER_THREAD: u32 = 500;
 
@@ -18,7 +21,7 @@ const NODES_PER_THREAD: u32 = 500;
 pub struct Options {
     /// A JSON Lines file to write.
     pub history: Option<PathBuf>,
-    /// By default the nodes' own, unless the load could then take more than 8 GiB on all disks together.
+    /// By default the nodes' own, unless the load could then take more than 2 GiB on all disks together.
     pub telemetry_cap_kib: Option<u32>,
     /// By default as many as the incident can keep busy, up to one for each core.
     pub threads: Option<NonZeroUsize>,
@@ -39,8 +42,9 @@ pub(crate) fn cores() -> usize {
 
 fn play(scenario: &Scenario, tree: Tree, options: &Options) -> Result<Report, Error> {
     let settings = scenario.settings();
-    let telemetry_cap_kib = options.telemetry_cap_kib.unwrap_or_else(|| default_cap_kib(scenario, &tree, &settings));
-    let mut world = World::new(tree, Settings { telemetry_cap_kib, ..settings }, scenario.seed)?;
+    let [telemetry_cap_kib, upper_cap_kib] =
+        options.telemetry_cap_kib.map_or_else(|| default_caps_kib(scenario, &tree, &settings), |cap| [cap; 2]);
+    let mut world = World::new(tree, Settings { telemetry_cap_kib, ..settings }, upper_cap_kib, scenario.seed)?;
     let mut conductor = Conductor::new(scenario, Recording { telemetry_cap_kib, history: options.history.as_deref() })?;
     let mut meter = AirMeter::default();
     let (mut view, mut shown) = (options.show_progress.then(ProgressView::default), None);
@@ -71,18 +75,21 @@ fn play(scenario: &Scenario, tree: Tree, options: &Options) -> Result<Report, Er
             view.show(conductor.progress());
         }
     }
+    // The judge needs the room.
+    world.dismantle();
     Ok(conductor.finish()?)
 }
 
-/// A cap matters only if a node could reach it, so it is lowered only if the load could overrun the budget.
-fn default_cap_kib(scenario: &Scenario, tree: &Tree, settings: &Settings) -> u32 {
+/// A cap matters only if a node could reach it, so it is lowered only if the load could overrun the budget. The second
+/// is for divisions and `ic`.
+fn default_caps_kib(scenario: &Scenario, tree: &Tree, settings: &Settings) -> [u32; 2] {
     /// An event as five tiers keep it, generously.
     const EVENT_KIB: f64 = 0.25;
     let events = f64::from(tree.node_count() - tree.unit_count()) * scenario.load.events_per_s * scenario.duration_s;
-    if events * EVENT_KIB <= f64::from(TELEMETRY_BUDGET_KIB) {
-        return settings.telemetry_cap_kib;
+    if events * EVENT_KIB <= TELEMETRY_BUDGET_KIB {
+        return [settings.telemetry_cap_kib; 2];
     }
-    (TELEMETRY_BUDGET_KIB / tree.node_count()).clamp(16, settings.telemetry_cap_kib)
+    [SMALL_CAP_KIB, SMALL_UPPER_CAP_KIB]
 }
 
 /// The air bytes as they stood when the load began.

@@ -8,14 +8,15 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use echelon_scenario::Micros;
 
 use crate::Error;
-use crate::air::Air;
+use crate::air::{Air, Packet};
+use crate::seating::Seating;
 use crate::station::{Effects, Event, Provision, Station};
 
 struct Due {
     at: Micros,
     /// Events at the same time keep the order in which they were scheduled.
     order: u64,
-    station: usize,
+    station: u32,
     event: Event,
 }
 
@@ -47,7 +48,7 @@ struct Agenda {
 }
 
 impl Agenda {
-    fn push(&mut self, at: Micros, station: usize, event: Event) {
+    fn push(&mut self, at: Micros, station: u32, event: Event) {
         self.scheduled += 1;
         self.heap.push(Due { at, order: self.scheduled, station, event });
     }
@@ -59,13 +60,15 @@ impl Agenda {
 
 pub(crate) struct Shard {
     pub(crate) stations: Vec<Station>,
+    /// The links with both ends here.
     pub(crate) air: Air,
+    /// Between windows, its `sent` holds the packets for other shards.
     pub(crate) effects: Effects,
     /// The first. It ends the run.
     pub(crate) failure: Option<Error>,
     agenda: Agenda,
     /// Events from outside, which the shard's own thread puts on the agenda.
-    inbound: Vec<(Micros, usize, Event)>,
+    inbound: Vec<(Micros, u32, Event)>,
     next_event: Micros,
 }
 
@@ -82,22 +85,20 @@ impl Shard {
         }
     }
 
-    pub(crate) fn schedule(&mut self, at: Micros, station: usize, event: Event) {
+    pub(crate) fn schedule(&mut self, at: Micros, station: u32, event: Event) {
         self.inbound.push((at, station, event));
         self.next_event = self.next_event.min(at);
     }
 
-    /// Packets that wait to be carried are due at once.
     pub(crate) fn next_event(&self) -> Micros {
-        if self.air.sent.is_empty() { self.next_event } else { 0 }
+        self.next_event
     }
 
-    /// Carries the packets of the window that ended at `now`, and runs the events of the one that ends at `end`.
-    pub(crate) fn run(&mut self, now: Micros, end: Micros, provision: &Provision) {
-        self.air.carry(now);
+    /// Runs the events of the window that ends at `end`.
+    pub(crate) fn run(&mut self, end: Micros, provision: &Provision) {
         self.inbound.drain(..).for_each(|(at, station, event)| self.agenda.push(at, station, event));
         while let Some(Due { at, station: index, event, .. }) = self.agenda.pop_before(end) {
-            let station = &mut self.stations[index];
+            let station = &mut self.stations[index as usize];
             // Nothing looks at a station again once it has panicked.
             let handle = AssertUnwindSafe(|| station.handle(at, event, provision, &mut self.effects));
             if let Err(panic) = catch_unwind(handle) {
@@ -107,6 +108,16 @@ impl Shard {
                 return;
             }
             self.effects.later.drain(..).for_each(|(at, event)| self.agenda.push(at, index, event));
+        }
+    }
+
+    /// Takes the packets that stay within the shard over their links.
+    pub(crate) fn carry(&mut self, end: Micros, seating: &Seating) {
+        let stays = |packet: &mut Packet| seating.common_shard(packet.from, packet.to).is_some();
+        self.air.sent.extend(self.effects.sent.extract_if(.., stays));
+        self.air.carry(end);
+        for Packet { at, from, to, bytes, .. } in self.air.arrivals.drain(..) {
+            self.agenda.push(at.max(end), seating.seat(to).place, Event::Datagram { from, bytes });
         }
         self.next_event = self.agenda.heap.peek().map_or(Micros::MAX, |due| due.at);
     }

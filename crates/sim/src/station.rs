@@ -6,13 +6,13 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use echelon_api::Request;
-use echelon_incident::{Authority, Incident, NodeId};
+use echelon_incident::{Authority, Incident, NodeId, Tier};
 use echelon_node::{DiskError, Node, Output, Write};
 use echelon_scenario::{CallId, Generator, Micros, Outcome, SnapshotId, StartDisk, generator};
 use rand::Rng;
 
 use crate::air::Packet;
-use crate::disk::{Pages, SharedDisk};
+use crate::disk::{Pages, SharedDisk, Twins};
 
 const FSYNC: Range<Micros> = 500..1500;
 /// About what Linux's default receive buffer holds of small datagrams.
@@ -58,6 +58,7 @@ pub(crate) struct Effects {
     pub(crate) later: Vec<(Micros, Event)>,
     pub(crate) sent: Vec<Packet>,
     pub(crate) outcomes: Vec<(Micros, CallId, Outcome)>,
+    pub(crate) twins: Twins,
 }
 
 /// All that a kill takes away.
@@ -68,6 +69,8 @@ struct Process {
     clock_at_start: Micros,
     /// The earliest timer event that is on its way. Others are stale.
     timer: Micros,
+    /// When the node last asked to be woken.
+    due: Micros,
     /// Events in a row after which the node's timeout was still in the past.
     spins: u32,
     calls: BTreeSet<CallId>,
@@ -96,6 +99,8 @@ pub(crate) struct Station {
 /// What every station of a world is set up from.
 pub(crate) struct Provision {
     pub(crate) incident: Arc<Incident>,
+    /// The same for divisions and `ic`, whose cap on telemetry may differ.
+    pub(crate) upper_incident: Arc<Incident>,
     pub(crate) authority: Authority,
 }
 
@@ -150,7 +155,7 @@ impl Station {
                 let result = if self.disk_full {
                     Err(DiskError("no space left on the disk".to_owned()))
                 } else {
-                    self.disk.apply(&batch);
+                    self.disk.apply(&batch, &mut effects.twins);
                     Ok(())
                 };
                 process.node.handle_persisted(process.clock(now), result);
@@ -158,10 +163,10 @@ impl Station {
             }
             (Event::Timer, Some(process)) if process.timer <= now => {
                 process.timer = Micros::MAX;
-                if process.node.poll_timeout() <= process.clock(now) {
+                if process.due <= now {
                     self.drain(now, effects);
                 } else {
-                    process.set_timer(now, effects);
+                    process.send_timer(effects);
                 }
             }
             (Event::Timer, Some(_)) => {}
@@ -177,13 +182,16 @@ impl Station {
         // A clock that counts from the machine's boot may read almost nothing, or years.
         let bits = self.rng.random_range(0..48);
         let clock_at_start = self.rng.random_range(0..1 << bits);
-        let (incident, credentials) = (provision.incident.clone(), provision.authority.credentials(self.id));
+        let is_upper = provision.incident.tree.tier(self.id) <= Tier::Division;
+        let incident = if is_upper { &provision.upper_incident } else { &provision.incident }.clone();
+        let credentials = provision.authority.credentials(self.id);
         let node = Node::new(incident, credentials, Box::new(self.disk.clone()), self.rng.random(), clock_at_start);
         self.process = Some(Process {
             node: node.unwrap_or_else(|error| panic!("it refused a disk that it wrote itself: {error}")),
             started: now,
             clock_at_start,
             timer: Micros::MAX,
+            due: Micros::MAX,
             spins: 0,
             calls: BTreeSet::new(),
             batch: None,
@@ -195,7 +203,7 @@ impl Station {
     fn kill(&mut self, now: Micros, effects: &mut Effects) {
         let Some(process) = self.process.take() else { return };
         if let Some(batch) = process.batch.filter(|_| !self.disk_full && self.rng.random()) {
-            self.disk.apply(&batch);
+            self.disk.apply(&batch, &mut effects.twins);
         }
         effects.outcomes.extend(process.calls.into_iter().map(|id| (now, id, Outcome::Unknown)));
     }
@@ -232,15 +240,19 @@ impl Process {
         self.clock_at_start + (now - self.started)
     }
 
-    /// A timer that is on its way is left to fire early, which is cheaper than moving it.
     fn set_timer(&mut self, now: Micros, effects: &mut Effects) {
         let wait = self.node.poll_timeout().saturating_sub(self.clock(now));
         self.spins = if wait == 0 { self.spins + 1 } else { 0 };
         assert!(self.spins < SPINS_MAX, "poll_timeout stays in the past though poll_output has nothing to give");
-        let due = now.saturating_add(wait.max(1));
-        if due < self.timer {
-            self.timer = due;
-            effects.later.push((due, Event::Timer));
+        self.due = now.saturating_add(wait.max(1));
+        self.send_timer(effects);
+    }
+
+    /// A timer that is on its way is left to fire early, which is cheaper than moving it.
+    fn send_timer(&mut self, effects: &mut Effects) {
+        if self.due < self.timer {
+            self.timer = self.due;
+            effects.later.push((self.due, Event::Timer));
         }
     }
 }

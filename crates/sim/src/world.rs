@@ -1,9 +1,8 @@
 //! All the stations and links of an incident, stepped through time in windows.
 //!
-//! In each window the shards, side by side, run their nodes and carry the packets of the window before over their
-//! links. The quickest packet takes at least two windows to cross a link, so it is never late for that. Between windows
-//! one thread hands packets on, in the order of the shards. The number of shards depends on the tree alone, so the
-//! number of threads changes nothing.
+//! In each window the shards, side by side, run their nodes and carry the packets that stay within them. One thread
+//! then carries the rest, in the order of the shards. No window is longer than the quickest packet takes to cross a
+//! link, so none arrives late. The shards depend on the tree alone, so the number of threads changes nothing.
 
 use std::sync::Arc;
 
@@ -14,19 +13,18 @@ use rand::Rng;
 use rayon::prelude::*;
 
 use crate::Error;
-use crate::air::{Packet, pair};
+use crate::air::{Air, Packet};
 use crate::disk::Pages;
+use crate::seating::{Seat, Seating};
 use crate::shard::Shard;
 use crate::station::{Event, Provision, Station};
 
 /// Clients act on a reply only once its window is over, so this bounds how long a poll is off the line.
 const WINDOW_MAX: Micros = 10 * MILLISECOND;
-/// A packet on a link that is quicker than two of these may arrive late, at the end of the second.
+/// With many shards, a longer window spares the threads two meetings in three.
+const SHARED_WINDOW_MAX: Micros = 30 * MILLISECOND;
+/// A packet on a link that is quicker than this may arrive late, at the end of the window.
 const WINDOW_MIN: Micros = MILLISECOND / 2;
-/// Below this, a window holds less work than it costs to share out.
-const PARALLEL_NODES_MIN: u32 = 500;
-const NODES_PER_SHARD_MIN: u32 = 32;
-const SHARDS_MAX: u32 = 256;
 
 /// A datagram as its node sent it, whatever then became of it.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -37,31 +35,40 @@ pub struct Datagram {
     pub bytes: Vec<u8>,
 }
 
+impl From<&Packet> for Datagram {
+    fn from(&Packet { at, from, to, ref bytes, .. }: &Packet) -> Self {
+        Self { at, from, to, bytes: bytes.clone() }
+    }
+}
+
 pub(crate) struct World {
     provision: Provision,
-    /// Nodes are dealt out in turn, which spreads the busy upper tiers.
+    seating: Seating,
     shards: Vec<Shard>,
+    /// The links between shards.
+    air: Air,
     now: Micros,
     window: Micros,
-    /// Packets on their way from one shard to another.
-    in_hand: Vec<Packet>,
     pub(crate) captured: Option<Vec<Datagram>>,
 }
 
 impl World {
-    /// Every node starts at time 0, on an empty disk and with no links.
-    pub(crate) fn new(tree: Tree, settings: Settings, seed: u64) -> Result<Self, Error> {
+    /// Every node starts at time 0, on an empty disk and with no links. Divisions and `ic` have `upper_cap_kib` as
+    /// their cap on telemetry.
+    pub(crate) fn new(tree: Tree, settings: Settings, upper_cap_kib: u32, seed: u64) -> Result<Self, Error> {
         let authority = Authority::from_seed(generator(seed, "authority", 0).random());
-        let nodes = tree.node_count();
-        let count = if nodes < PARALLEL_NODES_MIN { 1 } else { (nodes / NODES_PER_SHARD_MIN).min(SHARDS_MAX) };
-        let stations =
-            |first| (first..nodes).step_by(count as usize).map(|id| Station::new(NodeId(id), seed)).collect();
+        let seating = Seating::new(&tree);
+        let incident = Incident::new(tree, settings, &authority)?;
+        let mut upper_incident = incident.clone();
+        upper_incident.settings.telemetry_cap_kib = upper_cap_kib;
+        let shard = |nodes: &Vec<NodeId>| Shard::new(nodes.iter().map(|&id| Station::new(id, seed)).collect(), seed);
         let mut world = Self {
-            provision: Provision { incident: Arc::new(Incident::new(tree, settings, &authority)?), authority },
-            shards: (0..count).map(|first| Shard::new(stations(first), seed)).collect(),
+            provision: Provision { incident: incident.into(), upper_incident: upper_incident.into(), authority },
+            shards: seating.shards.iter().map(shard).collect(),
+            air: Air::new(seed),
             now: 0,
-            window: WINDOW_MAX,
-            in_hand: Vec::new(),
+            window: if seating.shards.len() == 1 { WINDOW_MAX } else { SHARED_WINDOW_MAX },
+            seating,
             captured: None,
         };
         world.incident().tree.nodes().for_each(|node| world.schedule(0, node, Event::Start(StartDisk::Empty)));
@@ -100,10 +107,13 @@ impl World {
             Action::Link { ends, state } => {
                 if let Some(state) = state {
                     let quickest_ms = state.conditions.delay_ms + (HEADER_BYTES * 8) as f64 / state.conditions.kbps;
-                    self.window = self.window.min((quickest_ms * 1e3) as Micros / 2).max(WINDOW_MIN);
+                    self.window = self.window.min((quickest_ms * 1e3) as Micros).max(WINDOW_MIN);
                 }
-                let (shard, _) = self.seat(pair(ends.lower, ends.upper).0);
-                return self.shards[shard].air.changes.push_back((at, ends, state));
+                let air = match self.seating.common_shard(ends.lower, ends.upper) {
+                    Some(shard) => &mut self.shards[shard].air,
+                    None => &mut self.air,
+                };
+                return air.changes.push_back((at, ends, state));
             }
             // A node is never told the wall clock, so there is none to set.
             Action::Clock { .. } | Action::Phase(_) => return,
@@ -112,37 +122,33 @@ impl World {
     }
 
     pub(crate) fn schedule(&mut self, at: Micros, node: NodeId, event: Event) {
-        let (shard, station) = self.seat(node);
-        self.shards[shard].schedule(at, station, event);
+        let Seat { shard, place } = self.seating.seat(node);
+        self.shards[shard as usize].schedule(at, place, event);
     }
 
     /// Runs the next window, up to `end` at most as [`window_end`](Self::window_end) gave it.
     pub(crate) fn step(&mut self, end: Micros) -> Result<(), Error> {
-        self.shards.par_iter_mut().with_max_len(1).for_each(|shard| shard.run(self.now, end, &self.provision));
+        let is_capturing = self.captured.is_some();
+        let run = |shard: &mut Shard| {
+            shard.run(end, &self.provision);
+            let captured = shard.effects.sent.iter().take_while(|_| is_capturing).map(Datagram::from).collect();
+            shard.carry(end, &self.seating);
+            captured
+        };
+        let captured: Vec<Vec<Datagram>> = self.shards.par_iter_mut().with_max_len(1).map(run).collect();
         if let Some(failure) = self.shards.iter_mut().find_map(|shard| shard.failure.take()) {
             return Err(failure);
         }
+        if let Some(all) = &mut self.captured {
+            all.extend(captured.into_iter().flatten());
+        }
         self.now = end;
 
-        let mut in_hand = std::mem::take(&mut self.in_hand);
-        self.shards.iter_mut().for_each(|shard| in_hand.append(&mut shard.effects.sent));
-        for packet in in_hand.drain(..) {
-            if let Some(captured) = &mut self.captured {
-                captured.push(Datagram {
-                    at: packet.at,
-                    from: packet.from,
-                    to: packet.to,
-                    bytes: packet.bytes.clone(),
-                });
-            }
-            let (shard, _) = self.seat(pair(packet.from, packet.to).0);
-            self.shards[shard].air.sent.push(packet);
-        }
-        self.shards.iter_mut().for_each(|shard| in_hand.append(&mut shard.air.arrivals));
-        for Packet { at, from, to, bytes, .. } in in_hand.drain(..) {
+        self.shards.iter_mut().for_each(|shard| self.air.sent.append(&mut shard.effects.sent));
+        self.air.carry(end);
+        for Packet { at, from, to, bytes, .. } in std::mem::take(&mut self.air.arrivals) {
             self.schedule(at.max(end), to, Event::Datagram { from, bytes });
         }
-        self.in_hand = in_hand;
         Ok(())
     }
 
@@ -156,20 +162,21 @@ impl World {
     /// For each node, the air bytes so far up and down the links of which it is the lower end.
     pub(crate) fn air_bytes(&self) -> Vec<[u64; 2]> {
         let mut totals = vec![[0; 2]; self.incident().tree.node_count() as usize];
-        for (lower, [up, down]) in self.shards.iter().flat_map(|shard| shard.air.air_bytes()) {
+        let airs = self.shards.iter().map(|shard| &shard.air).chain([&self.air]);
+        for (lower, [up, down]) in airs.flat_map(Air::air_bytes) {
             let total = &mut totals[lower.0 as usize];
             *total = [total[0] + up, total[1] + down];
         }
         totals
     }
 
-    pub(crate) fn disk(&self, node: NodeId) -> Pages {
-        let (shard, station) = self.seat(node);
-        self.shards[shard].stations[station].disk.copy()
+    /// Frees the shards side by side: one thread would take a minute over a large incident.
+    pub(crate) fn dismantle(self) {
+        self.shards.into_par_iter().for_each(drop);
     }
 
-    /// A node's shard, and its place there.
-    fn seat(&self, node: NodeId) -> (usize, usize) {
-        (node.0 as usize % self.shards.len(), node.0 as usize / self.shards.len())
+    pub(crate) fn disk(&self, node: NodeId) -> Pages {
+        let Seat { shard, place } = self.seating.seat(node);
+        self.shards[shard as usize].stations[place as usize].disk.copy()
     }
 }
