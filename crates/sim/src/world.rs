@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use echelon_incident::{Authority, Incident, NodeId, Settings, Tree};
 use echelon_radio::HEADER_BYTES;
-use echelon_scenario::{Action, CallId, MILLISECOND, Micros, Outcome, StartDisk, generator};
+use echelon_scenario::{Action, CallId, MILLISECOND, Micros, Outcome, Phase, StartDisk, generator};
 use rand::Rng;
 use rayon::prelude::*;
 
@@ -23,6 +23,8 @@ use crate::station::{Event, Provision, Station};
 const WINDOW_MAX: Micros = 10 * MILLISECOND;
 /// With many shards, a longer window spares the threads two meetings in three.
 const SHARED_WINDOW_MAX: Micros = 30 * MILLISECOND;
+/// The check makes one read of a node in each window, and every node runs on until it is over.
+const CHECK_WINDOW_MAX: Micros = 2 * MILLISECOND;
 /// A packet on a link that is quicker than this may arrive late, at the end of the window.
 const WINDOW_MIN: Micros = MILLISECOND / 2;
 
@@ -115,6 +117,7 @@ impl World {
                 };
                 return air.changes.push_back((at, ends, state));
             }
+            Action::Phase(Phase::Check) => return self.window = self.window.min(CHECK_WINDOW_MAX),
             // A node is never told the wall clock, so there is none to set.
             Action::Clock { .. } | Action::Phase(_) => return,
         };
