@@ -1,6 +1,7 @@
 //! The frames that have gone out: which arrived, which were lost, and what that says of the link.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use crate::pacer::Pacer;
 use crate::packet::{Ack, Ask};
@@ -52,6 +53,8 @@ pub struct Flight<T> {
     pub confirmed: u64,
     /// When that frame left, or earlier. The link worked both ways at some time since.
     pub confirmed_at: Time,
+    /// When the last confirmation came, and the first after a gap.
+    confirmations: Range<Time>,
     /// Since when a frame has waited for an acknowledgment with none at all coming.
     pub unanswered_since: Option<Time>,
     pub loss: LossRate,
@@ -72,6 +75,7 @@ impl<T> Flight<T> {
             next_number: 0,
             confirmed: 0,
             confirmed_at: began,
+            confirmations: began..began,
             unanswered_since: None,
             loss: LossRate::default(),
             round_trip: None,
@@ -129,6 +133,7 @@ impl<T> Flight<T> {
             self.loss.record(!ack.covers(number));
         }
         (self.confirmed, self.confirmed_at) = (highest + 1, departure.at);
+        self.confirmations = self.steady_since(now).unwrap_or(now)..now;
         self.unanswered_since = self.awaited.front().map(|frame| frame.due);
         // A few stay for acknowledgments that come out of order.
         self.departures.drain(..known.saturating_sub(4));
@@ -139,6 +144,11 @@ impl<T> Flight<T> {
             self.time_trip(trip);
         }
         built_at
+    }
+
+    pub fn steady_since(&self, now: Time) -> Option<Time> {
+        let usual_gap = if self.loss.0 > 0.75 { 30 * SECOND } else { 7 * SECOND } + 2 * self.round_trip.unwrap_or(0);
+        (now - self.confirmations.end < usual_gap).then_some(self.confirmations.start)
     }
 
     fn time_trip(&mut self, trip: Time) {

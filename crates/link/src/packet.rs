@@ -9,7 +9,7 @@ use crate::{MILLISECOND, Time};
 pub const HEADER_BYTES: usize = 28;
 pub const TAG_BYTES: usize = 16;
 /// Goes into every handshake, so that nodes of different wire formats can't misread each other.
-pub const WIRE_VERSION: u8 = 1;
+pub const WIRE_VERSION: u8 = 2;
 
 const LONG: u8 = 0x80;
 const HELLO: u8 = 0xc0;

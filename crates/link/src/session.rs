@@ -177,6 +177,11 @@ impl<T> Session<T> {
         self.flight.confirmed_at
     }
 
+    /// Since when the link has worked both ways with no gap that could hide an outage of more than a few seconds.
+    pub fn steady_since(&self, now: Time) -> Option<Time> {
+        self.flight.steady_since(now)
+    }
+
     /// How long past its usual wait the peer has left our frames unanswered.
     pub fn overdue(&self, now: Time) -> Time {
         self.flight.unanswered_since.map_or(0, |since| now - since - self.flight.patience())

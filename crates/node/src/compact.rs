@@ -74,13 +74,8 @@ impl Node {
         let (tree, interest) = (&self.incident.tree, &self.route.interest);
         let cards =
             self.replica.cards().iter().filter(|(device, card)| !interest.wants_card(tree, *device, card.crew.value));
-        let heard = self.replica.heard().keys().filter(|&&crew| !interest.wants_roster_of(tree, crew));
-        let foreign = cards
-            .map(|(id, _)| (Row::Card(id), Key::Card(id)))
-            .chain(heard.map(|&id| (Row::Heard(id), Key::Heard(id))));
-        for (_, key) in foreign.filter(|&(row, key)| self.is_at_rest(row, key)).collect::<Vec<_>>() {
-            self.disown(key);
-        }
+        let foreign = cards.map(|(id, _)| id).filter(|&id| self.is_at_rest(Row::Card(id), Key::Card(id)));
+        foreign.collect::<Vec<_>>().into_iter().for_each(|device| self.disown(device));
         let (me, tree, interest) = (self.me, &self.incident.tree, &self.route.interest);
         self.replica.summaries.retain(|&unit, _| unit == me || interest.touches(tree, unit));
     }

@@ -3,6 +3,7 @@
 //! - `replica`: what the node knows, and what follows from it.
 //! - `sync`: what each neighbour lacks, and the items that bring it.
 //! - `telemetry`: the compact, newest-first way in which readings cross a link.
+//! - `presence`: which devices have lately had a path to it.
 //! - `net`: neighbours, the choice of an upstream, and frames in and out.
 //! - `disk`: what is saved, and how it is read back.
 //! - `api`: clients' reads and writes.
@@ -13,6 +14,7 @@ mod counters;
 mod disk;
 mod io;
 mod net;
+mod presence;
 mod progress;
 mod replica;
 mod signing;
@@ -36,6 +38,7 @@ use crate::api::{HeldReads, LinkRates, MaydayIndex, Own};
 use crate::counters::Counters;
 use crate::disk::Saver;
 use crate::net::{Peer, Route, Sent};
+use crate::presence::Presence;
 use crate::progress::Progress;
 use crate::replica::Replica;
 use crate::telemetry::Recent;
@@ -59,6 +62,7 @@ pub struct Node {
     compact_at: Time,
 
     replica: Replica,
+    presence: Presence,
     recent: Recent,
     own: Own,
     progress: Progress,
@@ -104,6 +108,7 @@ impl Node {
             compact_at: started_at + random.random_range(compact::PERIOD / 2..compact::PERIOD),
             random,
             replica: found.replica,
+            presence: Presence::default(),
             recent: found.recent,
             own: found.own,
             progress: Progress::new(me, found.saver.meta.filled),
@@ -176,7 +181,7 @@ impl Node {
     fn tick(&mut self) {
         self.review_peers();
         self.reroute();
-        self.revisions.roster += u64::from(self.replica.review_presence(self.now));
+        self.review_presence();
         self.recent.drop_old(self.now);
         self.expire_commands();
         self.release_lost_commands();
@@ -204,6 +209,7 @@ impl Node {
 /// For tests that play a captured node. It changes with the wire format.
 #[doc(hidden)]
 pub mod wire {
+    pub use crate::presence::{Ago, Report};
     pub use crate::signing::Statement;
     pub use crate::sync::{Advert, Age, Attachment, Item, Message, Section, Signed};
     pub use crate::telemetry::encode_samples;

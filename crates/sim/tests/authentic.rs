@@ -7,7 +7,7 @@ use std::sync::Arc;
 use echelon_api::{EntryType, NewCommand};
 use echelon_crdt::{Action, Body, Card, CommandId, Header, IdSet, Receipts, Register, Totals};
 use echelon_incident::{Authority, Credentials, NodeId};
-use echelon_node::wire::{Advert, Age, Attachment, Item, Signed, Statement};
+use echelon_node::wire::{Advert, Age, Ago, Attachment, Item, Report, Signed, Statement};
 use echelon_sim::{Cluster, Datagram, SECOND, StartDisk};
 use support::*;
 
@@ -170,9 +170,8 @@ fn a_captured_device_speaks_for_no_one_else() {
     let mut cluster = cluster();
     let mut device = Captured::take(&mut cluster, DEVICE);
     device.link(&mut cluster, CREW);
-    let [me, mate, crew, other_crew] = [DEVICE, MATE, CREW, OTHER_CREW].map(|name| cluster.id(name));
+    let [mate, other_crew] = [MATE, OTHER_CREW].map(|name| cluster.id(name));
     let card = |crew| Card { crew: Register { version: 9, value: crew }, capabilities: Register::default() };
-    let no_one = Register { version: 99, value: IdSet::default() };
     let catalogue = &cluster.incident().settings.catalogue;
     let totals = Totals {
         capabilities: vec![0; catalogue.capabilities.len()],
@@ -184,9 +183,8 @@ fn a_captured_device_speaks_for_no_one_else() {
         critical_item(&cluster, MATE, 1, "forged"),
         Item::Backfill { track: track_of(mate), first: 1, samples: sample_bytes(&cluster, "forged") },
         Item::Holdings { track: track_of(mate), criticals: IdSet::of(1), is_answer: false },
-        Item::Card { device: mate, card: card(other_crew), heard: None },
-        Item::Card { device: me, card: card(crew), heard: Some(no_one.clone()) },
-        Item::Heard { crew, heard: no_one },
+        Item::Card { device: mate, card: card(other_crew) },
+        Item::Presence(Report { version: 1, toggled: IdSet::of(mate.0), listed: Ago(0), others: Vec::new() }),
         Item::Summary {
             unit: NodeId::IC,
             age: Some(Age::at_most(0)),

@@ -16,7 +16,7 @@ fn a_relay_cannot_move_a_device_of_another_division_out_of_its_reach() {
     let attachment = Some(Attachment { below: IdSet::of(relay.id().0), ..Attachment::default() });
     let advert = Item::Advert { version: 1, advert: Advert { attachment, ..Advert::default() } };
     let card = Card { crew: Register { version: 9, value: relay.id() }, capabilities: Register::default() };
-    let lie = Item::Card { device: cluster.id(victim), card, heard: None };
+    let lie = Item::Card { device: cluster.id(victim), card };
     relay.say(&mut cluster, STRIKE, &[advert, lie]);
     cluster.run_for(MINUTE);
     assert_eq!(cluster.at(victim).status().parent.unwrap(), "d2-s1-c1");

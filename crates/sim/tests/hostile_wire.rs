@@ -9,7 +9,7 @@ use std::sync::Arc;
 use echelon_api::{Answer, EventClass, NewCommand, NewEvent, Request};
 use echelon_crdt::{Action, Card, Header, IdSet, Register, StreamId};
 use echelon_incident::NodeId;
-use echelon_node::wire::{Advert, Age, Attachment, Item, Message, Signed, Statement};
+use echelon_node::wire::{Advert, Age, Ago, Attachment, Item, Message, Report, Signed, Statement};
 use echelon_sim::{Cluster, MILLISECOND, SECOND, StartDisk};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -82,8 +82,8 @@ fn written_items(cluster: &Cluster, captured: &Captured, device: &str) -> Vec<It
         command_item(StreamId { epoch: 2, ..id.stream }.command(1), later, Signed::Nothing),
         captured.cancellation(id, &header, captured.id()),
         Item::Receipts { id, rung: 1, devices: IdSet::of(track.device.0) },
-        Item::Card { device: track.device, card, heard: None },
-        Item::Heard { crew, heard: Register { version: 1, value: IdSet::of(track.device.0) } },
+        Item::Card { device: track.device, card },
+        Item::Presence(Report { version: 1, toggled: IdSet::of(track.device.0), listed: Ago(0), others: Vec::new() }),
         Item::Backfill { track, first: 1, samples: sample_bytes(cluster, "old") },
         Item::Holdings { track, criticals: (1..4).into(), is_answer: false },
         Item::Message { serial: 0, message: piece },

@@ -106,7 +106,6 @@ impl Node {
         let (replica, key) = (&self.replica, row.key());
         let write = match row {
             Row::Card(id) => replica.cards().get(&id).map(|card| put(key, &(id, card))),
-            Row::Heard(id) => replica.heard().get(&id).map(|heard| put(key, &(id, heard))),
             Row::Command(id) => replica.commands().get(&id).map(|entry| put(key, &(id, entry))),
             Row::Summary(id) => replica.summaries.get(&id).map(|summary| put(key, &(id, &summary.totals))),
             Row::Track(id) => replica.tracks().get(&id).map(|track| put(key, &(id, track))),

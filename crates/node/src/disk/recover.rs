@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use echelon_api::EntryType;
 use echelon_crdt::{
-    Card, CommandId, Entry, IdSet, Incarnation, IssuedAt, Receipts, Register, Sample, StreamId, Sweep, Time, Totals,
-    Track, TrackId,
+    Card, CommandId, Entry, IdSet, Incarnation, IssuedAt, Receipts, Sample, StreamId, Sweep, Time, Totals, Track,
+    TrackId,
 };
 use echelon_incident::{Credentials, Incident, NodeId};
 
@@ -155,11 +155,6 @@ fn read_replica(disk: &dyn Disk, incident: &Arc<Incident>, me: NodeId, clock: Ti
             "this data has readings or capabilities that the catalogue lacks; add to a catalogue only at its end";
         return Err(StartError::Refused(message.to_owned()));
     }
-    Table::Heard.each(
-        disk,
-        |(crew, heard): &(NodeId, Register<IdSet>)| tree.is_crew(*crew) && sound::devices(tree, &heard.value),
-        |(crew, heard): (NodeId, Register<IdSet>)| replica.replace_heard(crew, Some(heard)),
-    )?;
     Table::Commands.each(
         disk,
         |(id, entry)| sound::command(tree, *id, entry),

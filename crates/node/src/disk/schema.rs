@@ -11,6 +11,7 @@ use crate::{Disk, DiskError, Write};
 
 pub const FORMAT_VERSION: u32 = 1;
 
+/// `H` is taken: older disks have rows there that nothing reads.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 #[repr(u8)]
 pub enum Table {
@@ -20,7 +21,6 @@ pub enum Table {
     /// For each earlier start, the [`Counts`] that it left.
     Starts = b'B',
     Cards = b'C',
-    Heard = b'H',
     Commands = b'O',
     Receipts = b'R',
     Summaries = b'S',
@@ -114,7 +114,6 @@ pub fn critical_key(id: TrackId, number: u32) -> Vec<u8> {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Row {
     Card(NodeId),
-    Heard(NodeId),
     Command(CommandId),
     /// With the devices seen to leave.
     Receipts(CommandId),
@@ -131,7 +130,6 @@ impl Row {
         };
         match self {
             Self::Card(node) => Table::Cards.key(&node.0.to_be_bytes()),
-            Self::Heard(node) => Table::Heard.key(&node.0.to_be_bytes()),
             Self::Summary(node) => Table::Summaries.key(&node.0.to_be_bytes()),
             Self::Command(id) => Table::Commands.key(&command(id)),
             Self::Receipts(id) => Table::Receipts.key(&command(id)),

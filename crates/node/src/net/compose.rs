@@ -9,6 +9,7 @@ use echelon_link::{Ask, Session};
 
 use super::Exchange;
 use crate::disk::Saver;
+use crate::presence::Report;
 use crate::replica::Replica;
 use crate::sync::{Age, Class, Item, Key, Part, Signed};
 use crate::telemetry::{Recent, encode_samples};
@@ -30,6 +31,7 @@ pub enum Sent {
     Receipts(Class, CommandId, u8, IdSet),
     Readings(Vec<NodeId>),
     Backfill(TrackId, Range<u32>),
+    Presence(Time, Report),
 }
 
 #[derive(PartialEq, Eq)]
@@ -84,6 +86,18 @@ impl<'a> Composer<'a> {
 
     fn capacity_within(&self, frame_bytes: usize) -> usize {
         frame_bytes.min(self.replica.incident.settings.radio.mtu.into()) - Session::<()>::OVERHEAD_BYTES
+    }
+
+    /// It goes first, and fits any frame. Without news it asks for no acknowledgment.
+    pub fn add_presence(&mut self, report: Report) {
+        self.exchange.roll.sent(self.now, self.is_upstream, &report);
+        let item = Item::Presence(report.clone());
+        if report.has_news() {
+            self.place(Class::Roster, &item);
+            self.sent.push(Sent::Presence(self.now, report));
+        } else {
+            self.payload = postcard::to_stdvec(&item).expect("an item serialises");
+        }
     }
 
     /// For a silent link: the first of what is urgent, so that the first frame across is of use by itself.
@@ -239,12 +253,7 @@ impl<'a> Composer<'a> {
                     sample: encode_samples(&replica.incident.settings.catalogue, now, &[&sample]),
                 }
             }
-            Key::Card(device) => {
-                let card = replica.cards().get(&device)?.clone();
-                let is_needed = card.crew.version > 0 && self.exchange.is_pending(Key::Heard(card.crew.value));
-                Item::Card { device, heard: replica.heard().get(&card.crew.value).filter(|_| is_needed).cloned(), card }
-            }
-            Key::Heard(crew) => Item::Heard { crew, heard: replica.heard().get(&crew)?.clone() },
+            Key::Card(device) => Item::Card { device, card: replica.cards().get(&device)?.clone() },
             Key::Holdings(track, is_answer) => {
                 let held = replica
                     .tracks()

@@ -7,6 +7,7 @@ use echelon_incident::NodeId;
 use rand::Rng;
 
 use crate::Node;
+use crate::presence::Roll;
 use crate::replica::Interest;
 use crate::sync::{Advert, Class, Key, Outbox, Part, Pieces, Resync};
 use crate::telemetry::{Receiver, Sender};
@@ -41,14 +42,11 @@ pub struct Exchange {
     /// Each with its version.
     pub theirs: Option<(u32, Advert)>,
     pub ours: (u32, Advert),
-    /// How often we have seen this link die.
-    pub outages: u8,
-    /// Whether our advert is held back until the upstream has acknowledged our crews' lists.
-    pub withholds: bool,
     /// What the peer's side needs from us.
     pub interest: Interest,
     pub outbox: Outbox,
     pub resync: Resync,
+    pub roll: Roll,
     pub telemetry: Sender,
     pub readings: Receiver,
     /// The devices of a readings item that went in pieces.
@@ -90,10 +88,6 @@ impl Exchange {
         while keys.pop_if(|key| !self.is_pending(*key)).is_some() {}
     }
 
-    pub fn has_heard_pending(&self) -> bool {
-        self.outbox.has_any_of(Class::Roster, Key::Heard(NodeId::IC)..Key::Card(NodeId::IC))
-    }
-
     /// Going up, a command is only a copy for the ancestors.
     pub fn queue_command(&mut self, upward: bool, id: CommandId, part: Part) {
         let is_pending = |part| self.outbox.is_pending(Key::Command(id, part));
@@ -126,7 +120,9 @@ impl Peer {
     }
 
     pub fn has_given_all(&self) -> bool {
-        self.advert().and_then(|advert| advert.attachment.as_ref()).is_some_and(|attachment| attachment.has_given_all)
+        let Some(exchange) = &self.exchange else { return false };
+        let attachment = exchange.advert().and_then(|advert| advert.attachment.as_ref());
+        attachment.is_some_and(|side| side.has_given_all && (exchange.roll.is_called || side.below.is_empty()))
     }
 
     pub fn is_spare(&self) -> bool {
@@ -219,15 +215,10 @@ impl Node {
         }
         self.route.is_stale = true;
         self.revisions.status += 1;
-        let carries_units = peer.is_attached() && self.incident.tree.is_unit(id);
-        match &mut peer.exchange {
-            Some(exchange) if is_alive => {
-                exchange.resync.again();
-                // What an outage held back must not hold up the picture, or the next mayday.
-                exchange.outbox.demote_criticals();
-            }
-            Some(exchange) => exchange.outages = exchange.outages.wrapping_add(carries_units.into()),
-            None => {}
+        if let Some(exchange) = peer.exchange.as_mut().filter(|_| is_alive) {
+            exchange.resync.again();
+            // What an outage held back must not hold up the picture, or the next mayday.
+            exchange.outbox.demote_criticals();
         }
     }
 }

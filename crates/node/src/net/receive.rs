@@ -135,12 +135,11 @@ impl Node {
                 }
             }
             Item::Receipts { id, rung, devices } => self.merge_receipts(id, rung, &devices, source),
-            Item::Card { device, card, heard } => {
-                heard.into_iter().for_each(|heard| self.merge_heard(card.crew.value, &heard, source));
+            Item::Card { device, card } => {
                 self.refute_false_move(device, &card);
                 self.merge_card(device, &card, source);
             }
-            Item::Heard { crew, heard } => self.merge_heard(crew, &heard, source),
+            Item::Presence(report) => self.receive_presence(peer, built_at, report),
             Item::Holdings { track, criticals, is_answer } => self.receive_holdings(peer, track, &criticals, is_answer),
             Item::Summary { unit, age, oldest, totals, members, is_settled } => {
                 let time = |age: Option<Age>| age.map(|age| built_at - age.span());

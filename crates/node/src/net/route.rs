@@ -6,7 +6,7 @@ use echelon_crdt::{IdSet, Join, SECOND, Time};
 use echelon_incident::{NodeId, Tier};
 use echelon_link::Session;
 
-use super::{Exchange, Peer};
+use super::Peer;
 use crate::Node;
 use crate::progress::Standing;
 use crate::replica::Interest;
@@ -31,8 +31,6 @@ pub struct Route {
     /// The units on our side of the upstream link, and what they need.
     pub below: IdSet,
     pub interest: Interest,
-    /// Those of `below` whose crews' lists we hold as they are now.
-    vouched: IdSet,
     /// A crew that has beckoned a device that may not know where it is.
     pub guide: Option<NodeId>,
     detour_wanted_since: Option<Time>,
@@ -47,23 +45,6 @@ struct Offer {
     is_change: bool,
     hops: usize,
     via: NodeId,
-}
-
-impl Route {
-    /// A crew that returns must not count as in reach before its upstream knows whom it hears now.
-    fn attachment(&self, exchange: &mut Exchange, is_gathered: bool) -> Attachment {
-        let (below, has_given_all) = (self.below.clone(), is_gathered && exchange.resync.is_level);
-        let outages = exchange.advert().map_or(0, |advert| advert.outages);
-        let whole = Attachment { withheld: below.minus(&self.vouched), below, outages, has_given_all };
-        if !exchange.has_heard_pending() {
-            return whole;
-        }
-        let told = exchange.ours.1.attachment.clone().unwrap_or_default();
-        let vouched = told.below.minus(&told.withheld).intersection(&self.vouched);
-        let partial = Attachment { withheld: whole.below.minus(&vouched), outages: told.outages, ..whole.clone() };
-        exchange.withholds = partial != whole;
-        partial
-    }
 }
 
 impl Node {
@@ -156,25 +137,19 @@ impl Node {
         upstreams
     }
 
-    /// Works out who is below, who is in reach, and on a crew whom it hears.
+    /// Works out which units are below, and which are in reach.
     fn survey(&mut self) {
         let (tree, me) = (&self.incident.tree, self.me);
         let mut below = if self.is_device() { IdSet::default() } else { IdSet::of(me.0) };
-        let (mut reach, mut devices, mut vouched) = (IdSet::default(), IdSet::default(), below.clone());
-        for (&id, peer) in self.peers.iter().filter(|(_, peer)| peer.is_alive) {
+        let mut reach = IdSet::default();
+        for peer in self.peers.values().filter(|peer| peer.is_alive) {
             match peer.advert() {
                 Some(advert) if peer.is_upstream => reach.join(&advert.reach),
-                Some(Advert { attachment: Some(_), .. }) if tree.is_device(id) => devices.insert(id.0),
-                Some(Advert { attachment: Some(attachment), .. }) => {
-                    if peer.exchange.as_ref().is_some_and(|exchange| exchange.outages == attachment.outages) {
-                        vouched.join(&attachment.below.minus(&attachment.withheld));
-                    }
-                    below.join(&attachment.below)
-                }
+                Some(Advert { attachment: Some(attachment), .. }) => below.join(&attachment.below),
                 _ => false,
             };
         }
-        reach.join(&vouched);
+        reach.join(&below);
 
         let tops = if self.is_device() { vec![self.replica.crew_of(me)] } else { Interest::tops_of(tree, &below) };
         if tops != self.route.interest.tops() {
@@ -185,15 +160,8 @@ impl Node {
                 if is_device { exchange.resync.restart() } else { exchange.resync.again() }
             }
         }
-        (self.route.below, self.route.vouched) = (below, vouched);
-        let mut heard = self.replica.heard().get(&me).cloned().unwrap_or_default();
-        if tree.is_crew(me) && heard.write(devices) {
-            self.merge_heard(me, &heard, None);
-        }
-        // Only now, or at a start the list from the disk would count for a moment, and linger.
-        if self.replica.set_reach(reach) {
-            self.revisions.roster += 1;
-        }
+        self.route.below = below;
+        self.replica.set_reach(reach);
     }
 
     fn advertise(&mut self) {
@@ -220,8 +188,8 @@ impl Node {
             if let Some(attachment) = exchange.advert().and_then(|advert| advert.attachment.as_ref()) {
                 view = view.minus(&attachment.below);
             }
-            exchange.withholds = false;
-            let attachment = peer.is_upstream.then(|| self.route.attachment(exchange, self.progress.gathered));
+            let has_given_all = self.progress.gathered && exchange.resync.is_level;
+            let attachment = peer.is_upstream.then(|| Attachment { below: self.route.below.clone(), has_given_all });
             let advert = Advert {
                 incarnation: self.incarnation,
                 path: path[..if is_device {
@@ -235,7 +203,6 @@ impl Node {
                 crew: is_device.then(|| self.replica.crew_of(me)),
                 attachment,
                 standing: if is_attached { self.progress.standing } else { Standing::default() },
-                outages: exchange.outages,
                 reach: self.replica.reach().intersection(&view),
             };
             if advert != exchange.ours.1 {

@@ -44,9 +44,7 @@ impl Exchange {
         let urgent =
             outbox.has_waiting(Class::Urgent) || outbox.has_any(Class::Urgent, |key| matches!(key, Key::Receipts(..)));
         let roster = outbox.waiting(Class::Roster).next().map(|_| {
-            let is_news = |(index, key)| {
-                index < FULL_FRAME_ITEMS && matches!(key, Key::Summary(_) | Key::Heard(_) | Key::Card(_))
-            };
+            let is_news = |(index, key)| index < FULL_FRAME_ITEMS && matches!(key, Key::Summary(_) | Key::Card(_));
             let is_lazy =
                 !is_upstream && !self.resync.is_answering() && outbox.waiting(Class::Roster).enumerate().all(is_news);
             if is_lazy { self.lazy_since.unwrap_or(now) + LAZY_FOR } else { now }
@@ -137,12 +135,13 @@ impl Node {
                     Sent::Readings(devices) => {
                         devices.into_iter().for_each(|device| exchange.telemetry.settle(self.now, device, delivered));
                     }
+                    Sent::Presence(at, report) if delivered => exchange.roll.delivered(at, &report),
+                    Sent::Presence(..) => {}
                     Sent::Backfill(..) if delivered => {}
                     Sent::Backfill(track, numbers) => exchange.telemetry.give_back(track, numbers),
                 }
             }
         }
-        self.route.is_stale |= exchange.withholds && !exchange.has_heard_pending();
         if !exchange.readings_in_pieces.is_empty() && !exchange.outbox.has_pieces() {
             exchange.readings_in_pieces.drain(..).for_each(|device| exchange.telemetry.settle(self.now, device, true));
         }
@@ -155,6 +154,7 @@ impl Node {
         let peer = self.peers.get_mut(&id)?;
         let (vigilance, is_upstream, is_alive, is_spare) =
             (peer.vigilance(), peer.is_upstream, peer.is_alive, peer.is_spare());
+        let tells_presence = (is_upstream || peer.is_attached()) && self.incident.tree.is_unit(self.me);
         let (exchange, session) = (peer.exchange.as_mut()?, self.endpoint.session_mut(id)?);
         // A long backlog of orders must wait, or the link would never drain.
         let has_orders = exchange.outbox.has_any(Class::Orders, |_| true);
@@ -194,7 +194,8 @@ impl Node {
             // With the link otherwise idle, critical events too are repeated without a timeout.
             agenda[Class::Urgent as usize] = Some(now);
         }
-        let due = agenda.into_iter().chain([probe_at, session.ack_due()]).flatten().min()?;
+        let presence_at = (tells_presence && !is_silent).then_some(exchange.roll.due_at);
+        let due = agenda.into_iter().chain([probe_at, presence_at, session.ack_due()]).flatten().min()?;
         if due > now {
             return Some(due);
         }
@@ -205,9 +206,14 @@ impl Node {
             let is_slow = session.round_trip().is_none_or(|trip| trip > REPEAT_PERIOD);
             exchange.repeat_at = is_slow.then_some(now + REPEAT_PERIOD);
         }
+        let has_room = lead.is_none_or(|lead| lead > Class::Urgent) || exchange.roll.due_at + 2 * SECOND < now;
+        let report = (tells_presence && has_room && (!is_silent || is_faint))
+            .then(|| self.presence.report(&self.replica, now, exchange, is_upstream, is_faint))
+            .flatten();
         let mut composer =
             Composer::new(&self.replica, &self.recent, &self.saver, exchange, now, session.next_number());
         composer.is_upstream = is_upstream;
+        report.into_iter().for_each(|report| composer.add_presence(report));
         if is_silent {
             composer.probe();
         } else {

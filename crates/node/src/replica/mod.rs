@@ -11,8 +11,8 @@ use std::sync::Arc;
 
 use borders::Borders;
 use echelon_crdt::{
-    Card, CommandId, CommandLog, IdSet, Join, Member, PackedMap, Receipts, Register, Rollup, SECOND, Snapshot, Sweeps,
-    Time, Track, TrackId, Values,
+    Card, CommandId, CommandLog, IdSet, Join, Member, PackedMap, Receipts, Rollup, SECOND, Snapshot, Sweeps, Time,
+    Track, TrackId, Values,
 };
 use echelon_incident::{Incident, NodeId, Tier, Tree};
 pub use interest::Interest;
@@ -21,14 +21,6 @@ pub use summary::Published;
 
 /// A device that shows as present was heard at most this long ago.
 const PRESENCE_LAG: Time = 60 * SECOND;
-
-/// How long a device stays present after the last sign of it. That bridges a move or a detour, and with the time
-/// to notice that links are dead it stays within `PRESENCE_LAG`.
-const LINGER: Time = 32 * SECOND;
-
-/// When a unit returns, a device that it lists may have died a moment before. So the device counts as present once an
-/// event shows it alive since, or once its crew has had this long to notice and say so.
-const PROBATION: Time = 14 * SECOND;
 
 pub struct Replica {
     pub incident: Arc<Incident>,
@@ -39,20 +31,13 @@ pub struct Replica {
     /// Counts changes of crew.
     pub moves: u64,
     borders: Borders,
-    /// Which devices each crew hears.
-    heard: BTreeMap<NodeId, Register<IdSet>>,
     /// The units that this node has a path to, as far as its view goes.
     reach: IdSet,
     /// Those of them that came in reach within `PRESENCE_LAG`, and when.
     returned_at: BTreeMap<NodeId, Time>,
     /// When the links were last checked. Presence is known as of then, even if the process has since been paused.
     reviewed_at: Time,
-    /// The devices that a crew in reach hears, and those that were until lately, with when they stop being present.
-    sighted: IdSet,
-    lingering: BTreeMap<NodeId, Time>,
-    /// The devices that have stopped being present, and those of them whose unit has returned, with when.
-    lapsed: IdSet,
-    on_probation: BTreeMap<NodeId, Time>,
+    present: IdSet,
     tracks: BTreeMap<TrackId, Track>,
     pasts: BTreeMap<NodeId, Past>,
     pub summaries: BTreeMap<NodeId, Published>,
@@ -82,14 +67,10 @@ impl Replica {
             away: BTreeMap::new(),
             moves: 0,
             borders: Borders::default(),
-            heard: BTreeMap::new(),
             reach: IdSet::default(),
             reviewed_at: now,
             returned_at: BTreeMap::new(),
-            sighted: IdSet::default(),
-            lingering: BTreeMap::new(),
-            lapsed: IdSet::default(),
-            on_probation: BTreeMap::new(),
+            present: IdSet::default(),
             tracks: BTreeMap::new(),
             summaries: BTreeMap::new(),
             pasts: BTreeMap::new(),
@@ -193,83 +174,40 @@ impl Replica {
             self.moves += 1;
             self.borders.follow_move(&self.incident.tree, device, [from, to]);
             self.recount_commands_for(device);
-            self.resight(device);
         }
         self.recount(device);
-    }
-
-    pub fn heard(&self) -> &BTreeMap<NodeId, Register<IdSet>> {
-        &self.heard
-    }
-
-    pub fn replace_heard(&mut self, crew: NodeId, heard: Option<Register<IdSet>>) {
-        let mut affected = heard.as_ref().map(|heard| heard.value.clone()).unwrap_or_default();
-        let old = match heard {
-            Some(heard) => self.heard.insert(crew, heard),
-            None => self.heard.remove(&crew),
-        };
-        affected.join(&old.unwrap_or_default().value);
-        affected.iter().for_each(|device| self.resight(NodeId(device)));
     }
 
     pub fn reach(&self) -> &IdSet {
         &self.reach
     }
 
-    /// Returns whether it differs. A whole team that goes behind a ridge is this one change.
-    pub fn set_reach(&mut self, reach: IdSet) -> bool {
-        let mut changed = reach.minus(&self.reach);
-        let returned = changed.iter().map(NodeId).filter(|&unit| self.rollup.holds(unit));
+    pub fn set_reach(&mut self, reach: IdSet) {
+        let new = reach.minus(&self.reach);
+        let returned = new.iter().map(NodeId).filter(|&unit| self.rollup.holds(unit));
         self.returned_at.extend(returned.map(|unit| (unit, self.reviewed_at)));
-        changed.join(&self.reach.minus(&reach));
         self.reach = reach;
-        let crews = changed.runs().flat_map(|units| self.heard.range(NodeId(units.start)..NodeId(units.end)));
-        let affected: Vec<u32> = crews.flat_map(|(_, heard)| heard.value.iter()).collect();
-        for device in affected.into_iter().map(NodeId) {
-            if self.lapsed.contains(device.0) && !self.sighted.contains(device.0) {
-                // Links are reviewed every second.
-                self.on_probation.insert(device, self.reviewed_at + SECOND);
-            }
-            self.resight(device);
-        }
-        !changed.is_empty()
     }
 
     pub fn is_present(&self, device: NodeId) -> bool {
-        let is_seen = self.sighted.contains(device.0) && !self.on_probation.contains_key(&device);
-        device == self.me || is_seen || self.lingering.contains_key(&device)
+        device == self.me || self.present.contains(device.0)
     }
 
-    /// The links have just been checked. Returns whether anyone has become present or absent.
-    pub fn review_presence(&mut self, now: Time) -> bool {
-        let gone: Vec<(NodeId, Time)> = self.lingering.extract_if(.., |_, until| *until <= now).collect();
-        let back: Vec<(NodeId, Time)> =
-            self.on_probation.extract_if(.., |_, since| now - *since >= PROBATION).collect();
-        gone.iter().for_each(|(device, _)| _ = self.lapsed.insert(device.0));
-        back.iter().for_each(|(device, _)| self.lapsed.remove(device.0));
-        gone.iter().chain(&back).for_each(|&(device, _)| self.recount(device));
+    /// Returns whether any was absent.
+    pub fn add_present(&mut self, devices: &IdSet) -> bool {
+        let new = devices.minus(&self.present);
+        self.present.join(&new);
+        new.iter().for_each(|device| self.recount(NodeId(device)));
+        !new.is_empty()
+    }
+
+    /// Takes all whose presence has run out by `now`. Returns whether there are any.
+    pub fn drop_present(&mut self, now: Time, devices: &IdSet) -> bool {
+        self.present = self.present.minus(devices);
+        devices.iter().for_each(|device| self.recount(NodeId(device)));
         self.returned_at.retain(|_, at| now - *at <= PRESENCE_LAG);
         self.reviewed_at = now;
-        !(gone.is_empty() && back.is_empty())
-    }
-
-    /// Looks for a crew in reach that hears the device. It has links to every crew of its strike team.
-    fn resight(&mut self, device: NodeId) {
-        let crews = self.tree().child_ids(self.tree().parent(self.crew_of(device)).expect("a crew has a parent"));
-        let mut nearby = self.heard.range(NodeId(crews.start)..NodeId(crews.end));
-        let is_sighted = nearby.any(|(crew, heard)| heard.value.contains(device.0) && self.reach.contains(crew.0));
-        if is_sighted && self.sighted.insert(device.0) {
-            self.lingering.remove(&device);
-            if !self.on_probation.contains_key(&device) {
-                self.lapsed.remove(device.0);
-            }
-            self.recount(device);
-        } else if !is_sighted {
-            if self.on_probation.remove(&device).is_none() && self.sighted.contains(device.0) {
-                self.lingering.insert(device, self.reviewed_at + LINGER);
-            }
-            self.sighted.remove(device.0);
-        }
+        !devices.is_empty()
     }
 
     pub fn tracks(&self) -> &BTreeMap<TrackId, Track> {
@@ -285,10 +223,6 @@ impl Replica {
     pub fn join_track(&mut self, id: TrackId, track: &Track) -> bool {
         let changed = !self.tracks.contains_key(&id) | self.tracks.entry(id).or_default().join(track);
         if changed {
-            if self.on_probation.get(&id.device).is_some_and(|&since| track.snapshot.at >= Some(since)) {
-                self.on_probation.remove(&id.device);
-                self.lapsed.remove(id.device.0);
-            }
             self.recount(id.device);
         }
         changed

@@ -19,7 +19,6 @@ pub enum Key {
     Advert,
     Message(u32),
     Summary(NodeId),
-    Heard(NodeId),
     Card(NodeId),
     Sweep(StreamId),
     Command(CommandId, Part),

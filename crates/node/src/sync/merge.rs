@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use echelon_crdt::{Card, CommandId, Entry, Header, IdSet, IssuedAt, Join, Receipts, Register, SECOND, Time, TrackId};
+use echelon_crdt::{Card, CommandId, Entry, Header, IdSet, IssuedAt, Receipts, SECOND, Time, TrackId};
 use echelon_incident::NodeId;
 
 use super::spread::Way;
@@ -38,7 +38,7 @@ impl Node {
         self.revisions.roster += 1;
         self.saver.mark(self.now, Row::Card(device));
         // The old crew's division must hear that the device has left.
-        self.spread_roster(Key::Card(device), &[self.replica.crew_of(device), from, device], source);
+        self.spread_card(device, from, source);
         if moves {
             self.follow_move(device, from, bound_before);
         }
@@ -113,35 +113,10 @@ impl Node {
         });
     }
 
-    pub(crate) fn merge_heard(&mut self, crew: NodeId, heard: &Register<IdSet>, source: Source) {
-        let mut joined = self.replica.heard().get(&crew).cloned().unwrap_or_default();
-        if crew == self.me && source.is_some() && *heard > joined {
-            // Our own list from before a restart. What we hear now goes above it.
-            return self.merge_heard(crew, &Register { version: heard.version.saturating_add(1), ..joined }, None);
-        }
-        let changed = joined.join(heard);
-        self.answer_source(source, Key::Heard(crew), !self.is_device() && joined != *heard);
-        if changed {
-            self.replica.replace_heard(crew, Some(joined));
-            self.revisions.roster += 1;
-            self.saver.mark(self.now, Row::Heard(crew));
-            self.spread_roster(Key::Heard(crew), &[crew], source);
-        }
-    }
-
-    /// Drops a roster record that does not belong here.
-    pub(crate) fn disown(&mut self, key: Key) {
-        match key {
-            Key::Card(device) => {
-                self.replica.replace_card(device, None);
-                self.saver.mark(self.now, Row::Card(device));
-            }
-            Key::Heard(crew) => {
-                self.replica.replace_heard(crew, None);
-                self.saver.mark(self.now, Row::Heard(crew));
-            }
-            _ => {}
-        }
+    /// Drops a card that does not belong here.
+    pub(crate) fn disown(&mut self, device: NodeId) {
+        self.replica.replace_card(device, None);
+        self.saver.mark(self.now, Row::Card(device));
         self.revisions.roster += 1;
     }
 

@@ -1,7 +1,6 @@
 //! What one neighbour has yet to acknowledge.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use echelon_crdt::{CommandId, IdSet, Join, Time, TrackId};
 
@@ -83,10 +82,6 @@ impl Outbox {
 
     pub fn has_any(&self, class: Class, that: impl Fn(Key) -> bool) -> bool {
         self.of_class(class).any(|(key, _)| that(key))
-    }
-
-    pub fn has_any_of(&self, class: Class, keys: Range<Key>) -> bool {
-        self.keys.range((class, keys.start)..(class, keys.end)).next().is_some()
     }
 
     pub fn next_waiting(&mut self, class: Class) -> Option<Key> {

@@ -188,11 +188,11 @@ impl Node {
             for &Record { key, .. } in records {
                 match key {
                     // A device can't vouch for another, so its copy of the roster follows its crew's.
-                    Key::Card(node) | Key::Heard(node) if is_device && node != self.me => {
-                        disowned.extend((is_unchanged && reaches_ic).then_some(key));
+                    Key::Card(node) if is_device && node != self.me => {
+                        disowned.extend((is_unchanged && reaches_ic).then_some(node));
                     }
                     // It has just been replaced. Had the upstream's copy been older, it was answered with ours.
-                    Key::Card(_) | Key::Heard(_) if probe.leaf && records.len() == 1 && !is_unchanged => {}
+                    Key::Card(_) if probe.leaf && records.len() == 1 && !is_unchanged => {}
                     _ => lacked.push(key),
                 }
             }
@@ -205,7 +205,7 @@ impl Node {
         for key in lacked {
             self.spell_out(key).into_iter().for_each(|key| self.repair(id, key));
         }
-        disowned.into_iter().for_each(|key| self.disown(key));
+        disowned.into_iter().for_each(|device| self.disown(device));
     }
 
     pub(crate) fn receive_probe(&mut self, id: NodeId, serial: u32, probe: Message) {

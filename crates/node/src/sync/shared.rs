@@ -126,10 +126,6 @@ impl Listing<'_> {
         let tree = replica.tree();
         let id = |place: u64| NodeId(place.min(u32::MAX.into()) as u32);
         let ids = id(self.places.start)..id(self.places.end);
-        for (&crew, heard) in replica.heard().range(ids.clone()) {
-            let wanted = interest.wants_roster_of(tree, crew);
-            self.add(crew.0.into(), Key::Heard(crew), || wanted.then(|| fingerprint(&(crew, heard))));
-        }
         // Nearly every card is of a device whose home division is wanted, and need not be looked into.
         let divisions = tree.children(NodeId::IC).filter(|&division| interest.wants_roster_of(tree, division));
         let at_home: IdSet = divisions.map(|division| tree.ids_below(division, Tier::Device)).collect();

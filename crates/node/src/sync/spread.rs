@@ -107,8 +107,9 @@ impl Node {
         if self.route.interest.has_over(self.replica.tree(), id.issuer()) { Class::Roster } else { Class::Urgent }
     }
 
-    /// For a card or a crew's list of who it hears. It goes to all that hold the roster of any of `about`.
-    pub(super) fn spread_roster(&mut self, key: Key, about: &[NodeId], source: Source) {
+    /// A card goes to all that hold the roster of the device's home, its crew, or the crew that it has just left.
+    pub(super) fn spread_card(&mut self, device: NodeId, from: NodeId, source: Source) {
+        let (key, about) = (Key::Card(device), [self.replica.crew_of(device), from, device]);
         self.each_onward(source, |replica, _, way, exchange| {
             let wanted = || about.iter().any(|&node| exchange.interest.wants_roster_of(replica.tree(), node));
             let goes = way == Way::Up || (way == Way::Down && wanted());
@@ -130,12 +131,9 @@ impl Node {
         });
     }
 
-    /// Gives a new upstream whom our crews hear, every device's newest state, and then the recent events behind it.
+    /// Gives a new upstream every device's newest state, and then the recent events behind it.
     pub(crate) fn introduce_to(&mut self, id: NodeId) {
         let Some(exchange) = self.peers.get_mut(&id).and_then(|peer| peer.exchange.as_mut()) else { return };
-        for &crew in self.replica.heard().keys().filter(|crew| self.route.below.contains(crew.0)) {
-            exchange.outbox.mark(Class::Roster, Key::Heard(crew));
-        }
         // A move must not wait for a comparison, or the device would seem to have vanished from its old crew.
         if self.incident.tree.tier(self.me) > Tier::Division {
             let members = self.route.interest.members().iter().map(NodeId);

@@ -4,14 +4,15 @@ use std::sync::Arc;
 
 use echelon_api::TEXT_BYTES_MAX;
 use echelon_crdt::{
-    Action, Body, Cancel, Card, CommandId, Header, IdSet, Incarnation, MILLISECOND, Receipts, Register, StreamId,
-    Sweep, Time, Totals, TrackId,
+    Action, Body, Cancel, Card, CommandId, Header, IdSet, Incarnation, MILLISECOND, Receipts, StreamId, Sweep, Time,
+    Totals, TrackId,
 };
 use echelon_incident::{Incident, NodeId, Tier};
 use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
 
 use super::{Hearing, Section};
+use crate::presence::Report;
 use crate::progress::Standing;
 
 /// A span of time in eighths of a second.
@@ -48,18 +49,12 @@ pub struct Advert {
     pub reach: IdSet,
     /// To such a neighbour too.
     pub standing: Standing,
-    /// How often the sender has seen this link die.
-    pub outages: u8,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attachment {
     /// The units on the sender's side of the link.
     pub below: IdSet,
-    /// Those of them that must not count as in reach yet. The upstream's lists of whom their crews hear may be old.
-    pub withheld: IdSet,
-    /// The last of the upstream's `outages` after which those lists were brought up to date.
-    pub outages: u8,
     /// Whether the upstream now has that side's roster and commands.
     pub has_given_all: bool,
 }
@@ -133,16 +128,11 @@ pub enum Item {
         number: u32,
         sample: Vec<u8>,
     },
-    /// With its crew's list, if the peer may lack that, so that a device that has moved is never seen without it.
     Card {
         device: NodeId,
         card: Card,
-        heard: Option<Register<IdSet>>,
     },
-    Heard {
-        crew: NodeId,
-        heard: Register<IdSet>,
-    },
+    Presence(Report),
     Holdings {
         track: TrackId,
         criticals: IdSet,
@@ -219,13 +209,12 @@ impl Item {
             }
             Self::Sweep { stream, .. } => tree.is_unit(stream.issuer),
             Self::Holdings { track, .. } => tree.is_device(track.device),
-            Self::Card { device, card, heard } => {
+            Self::Card { device, card } => {
                 tree.is_device(*device)
-                    && heard.as_ref().is_none_or(|heard| are_devices(&heard.value))
                     && tree.is_crew(card.crew.value)
                     && card.capabilities.value.fits(catalogue.capabilities.len())
             }
-            Self::Heard { crew, heard } => tree.is_crew(*crew) && are_devices(&heard.value),
+            Self::Presence(report) => report.sets().all(are_devices),
             Self::Summary { unit, totals, .. } => {
                 tree.is_unit(*unit)
                     && totals.capabilities.len() == catalogue.capabilities.len()
@@ -256,8 +245,8 @@ impl Item {
             Self::Critical { track, .. } | Self::Holdings { track, .. } | Self::Backfill { track, .. } => {
                 track.device == sender
             }
-            Self::Card { device, heard, .. } => *device == sender && heard.is_none(),
-            Self::Heard { .. } | Self::Summary { .. } => false,
+            Self::Card { device, .. } => *device == sender,
+            Self::Presence(_) | Self::Summary { .. } => false,
         }
     }
 }

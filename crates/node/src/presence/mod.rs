@@ -1,0 +1,135 @@
+//! A device is present while the latest proof of a path to it is recent. A crew has such proof whenever the device
+//! acknowledges a frame. It is passed on with its age, so no run of faults on the way can make it last longer.
+
+mod report;
+mod sightings;
+
+use echelon_crdt::{IdSet, Join, SECOND, Time};
+use echelon_incident::{NodeId, Tier};
+pub use report::{Ago, Report};
+use report::{Listener, Teller};
+use sightings::Sightings;
+
+use crate::Node;
+use crate::net::Exchange;
+use crate::replica::Replica;
+
+/// The promise allows 60 s. The rest is for an outage too short for a link to notice.
+const PRESENT_FOR: Time = 53 * SECOND;
+/// How long a new neighbour's reports may be too old to use before the picture is given without them.
+const AWAITED_FOR: Time = 15 * SECOND;
+
+/// How soon a report may ride on a frame after the last, and how soon it is worth a frame of its own.
+const PERIODS_UP: (Time, Time) = (SECOND, 5 * SECOND);
+const PERIODS_DOWN: (Time, Time) = (3 * SECOND, 8 * SECOND);
+
+#[derive(Default)]
+pub struct Presence {
+    all: Sightings,
+    /// What did not come from an upstream.
+    below: Sightings,
+}
+
+/// One link's part in it.
+#[derive(Default)]
+pub struct Roll {
+    teller: Teller,
+    listener: Listener,
+    rides_at: Time,
+    pub due_at: Time,
+    first_heard_at: Option<Time>,
+    /// Whether the peer has said who is present on its side.
+    pub is_called: bool,
+}
+
+impl Roll {
+    pub fn delivered(&mut self, sent_at: Time, report: &Report) {
+        self.teller.delivered(sent_at, report);
+    }
+
+    /// The report has found room in a frame.
+    pub fn sent(&mut self, now: Time, is_upstream: bool, report: &Report) {
+        let (ride, own) = if is_upstream { PERIODS_UP } else { PERIODS_DOWN };
+        (self.rides_at, self.due_at) = (now + ride, now + if report.has_news() { ride } else { own });
+    }
+
+    fn hurry(&mut self, by: Time) {
+        (self.rides_at, self.due_at) = (Time::MIN, self.due_at.min(by));
+    }
+}
+
+impl Presence {
+    /// For a link of the spanning tree, unless the last went too lately. A poor link loses most, so it takes every one.
+    pub fn report(&self, replica: &Replica, now: Time, link: &mut Exchange, up: bool, poor: bool) -> Option<Report> {
+        if now < link.roll.rides_at && !poor {
+            return None;
+        }
+        if up {
+            return Some(link.roll.teller.report(now, &self.below));
+        }
+        let tree = replica.tree();
+        let mut view = IdSet::default();
+        for &top in link.interest.tops() {
+            // Below a division, a node knows little but its own division.
+            view.join(&match tree.tier(top) {
+                Tier::Division => link.interest.members().clone(),
+                Tier::Strike => replica.members(tree.parent(top).expect("a strike team has a division")),
+                _ => tree.ids_below(NodeId::IC, Tier::Device).into(),
+            });
+        }
+        let view = view.minus(link.roll.listener.list());
+        Some(link.roll.teller.report(now, &self.all.filtered(|devices| devices.intersection(&view))))
+    }
+}
+
+impl Node {
+    /// At every tick.
+    pub(crate) fn review_presence(&mut self) {
+        let is_ours = |id: NodeId, is_attached| is_attached || self.replica.parent_of(id) == Some(self.me);
+        let devices = self.peers.iter().filter(|&(&id, _)| self.incident.tree.is_device(id));
+        let ours = devices.filter(|&(&id, peer)| is_ours(id, peer.is_attached()));
+        let proofs = ours.filter_map(|(&id, _)| Some((self.endpoint.session(id)?.confirmed_at(), IdSet::of(id.0))));
+        self.sight(proofs.collect(), false);
+
+        self.presence.below.drop_before(self.now - PRESENT_FOR);
+        let gone = self.presence.all.drop_before(self.now - PRESENT_FOR);
+        self.revisions.roster += u64::from(self.replica.drop_present(self.now, &gone));
+    }
+
+    pub(crate) fn receive_presence(&mut self, id: NodeId, built_at: Time, report: Report) {
+        let now = self.now;
+        let steady_since = self.endpoint.session(id).and_then(|session| session.steady_since(now));
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        let (from_above, Some(exchange)) = (peer.is_upstream, &mut peer.exchange) else { return };
+        let mut proofs = exchange.roll.listener.read(built_at, report);
+        // A path to the peer was a path to us only if this link worked at the time.
+        let holds = |at: Time| steady_since.is_some_and(|since| at >= since);
+        let waited = now - *exchange.roll.first_heard_at.get_or_insert(now) > AWAITED_FOR;
+        exchange.roll.is_called |= waited || proofs.first().is_some_and(|(at, list)| holds(*at) || list.is_empty());
+        for (_, devices) in proofs.iter_mut().filter(|(at, _)| !holds(*at)) {
+            // Of those that are not under us we show what the nodes above us show.
+            *devices = if from_above { devices.minus(&self.replica.members(self.me)) } else { IdSet::default() };
+        }
+        self.sight(proofs, from_above);
+    }
+
+    fn sight(&mut self, proofs: Vec<(Time, IdSet)>, from_above: bool) {
+        let (now, mut anyone_new) = (self.now, false);
+        for (at, devices) in proofs.iter().filter(|(at, _)| now - at < PRESENT_FOR) {
+            self.presence.all.record(now, *at, devices);
+            if !from_above {
+                self.presence.below.record(now, *at, devices);
+            }
+            anyone_new |= self.replica.add_present(devices);
+        }
+        if !anyone_new {
+            return;
+        }
+        self.revisions.roster += 1;
+        for peer in self.peers.values_mut().filter(|peer| !(peer.is_upstream && from_above)) {
+            let by = if peer.is_upstream { now } else { now + PERIODS_DOWN.0 };
+            peer.exchange.iter_mut().for_each(|exchange| exchange.roll.hurry(by));
+            peer.wake_at = peer.wake_at.min(by);
+        }
+    }
+}

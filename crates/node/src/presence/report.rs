@@ -1,0 +1,156 @@
+//! How sightings cross a link. Both ends keep the same list of devices, and a report dates that whole list in one byte.
+
+use echelon_crdt::{IdSet, Join, MILLISECOND, SECOND, Time};
+use serde::{Deserialize, Serialize};
+
+use super::{PRESENT_FOR, Sightings};
+
+/// These keep a report within a frame. What is left over goes in the next.
+const TOGGLED_RUNS_MAX: usize = 16;
+const OTHER_RUNS_MAX: usize = 8;
+/// A device that the list does not cover is named once we know this much more than the peer.
+const WORTH_TELLING: Time = 6 * SECOND;
+
+/// An age in quarters of a second, rounded up. The highest is too old to count.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ago(pub u8);
+
+impl Ago {
+    const STEP: Time = 250 * MILLISECOND;
+
+    fn new(now: Time, at: Option<Time>) -> Self {
+        Self(at.and_then(|at| u8::try_from((now - at + Self::STEP - 1) / Self::STEP).ok()).unwrap_or(u8::MAX))
+    }
+
+    fn before(self, time: Time) -> Time {
+        time - Time::from(self.0) * Self::STEP
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Report {
+    /// Of the list. The next is not begun until the peer has this one.
+    pub version: u8,
+    /// The devices by which it differs from the version before, until the peer has it.
+    pub toggled: IdSet,
+    /// Everyone on the list has had a path to the sender within this time.
+    pub listed: Ago,
+    /// Likewise for some that are not on it, or that are much fresher than it.
+    pub others: Vec<(Ago, IdSet)>,
+}
+
+impl Report {
+    /// Whether the sender must learn that it arrived.
+    pub fn has_news(&self) -> bool {
+        !self.toggled.is_empty() || !self.others.is_empty()
+    }
+
+    pub fn sets(&self) -> impl Iterator<Item = &IdSet> {
+        self.others.iter().map(|(_, devices)| devices).chain([&self.toggled])
+    }
+}
+
+fn toggle(list: &IdSet, devices: &IdSet) -> IdSet {
+    let mut toggled = list.minus(devices);
+    toggled.join(&devices.minus(list));
+    toggled
+}
+
+#[derive(Default)]
+pub struct Teller {
+    version: u8,
+    list: IdSet,
+    toggled: IdSet,
+    /// What the peer has been told by name.
+    told: Sightings,
+}
+
+impl Teller {
+    pub fn report(&mut self, now: Time, seen: &Sightings) -> Report {
+        if self.toggled.is_empty() {
+            let usual = seen.usual(now);
+            // Those that leave go first, as they hold back the date of the rest.
+            let (leaving, joining) = (self.list.minus(&usual), usual.minus(&self.list));
+            self.toggled = leaving.runs().chain(joining.runs()).take(TOGGLED_RUNS_MAX).collect();
+            if !self.toggled.is_empty() {
+                (self.list, self.version) = (toggle(&self.list, &self.toggled), self.version.wrapping_add(1));
+            }
+        }
+        let listed = seen.oldest_of(&self.list);
+        self.told.drop_before(now - PRESENT_FOR);
+        let (mut others, mut room) = (Vec::new(), OTHER_RUNS_MAX);
+        for (at, devices) in seen.groups() {
+            // A list of many devices is always a little behind its freshest.
+            let untold =
+                if listed < Some(at - 4 * WORTH_TELLING) { devices.clone() } else { devices.minus(&self.list) };
+            if !untold.is_empty() && room > 0 {
+                let part: IdSet = untold.minus(&self.told.since(at - WORTH_TELLING)).runs().take(room).collect();
+                room -= part.runs().len();
+                others.extend((!part.is_empty()).then(|| (Ago::new(now, Some(at)), part)));
+            }
+        }
+        Report { version: self.version, toggled: self.toggled.clone(), listed: Ago::new(now, listed), others }
+    }
+
+    pub fn delivered(&mut self, sent_at: Time, report: &Report) {
+        if report.version == self.version {
+            self.toggled = IdSet::default();
+        }
+        report.others.iter().for_each(|(ago, devices)| self.told.record(sent_at, ago.before(sent_at), devices));
+    }
+}
+
+#[derive(Default)]
+pub struct Listener {
+    version: u8,
+    list: IdSet,
+}
+
+impl Listener {
+    pub fn list(&self) -> &IdSet {
+        &self.list
+    }
+
+    /// Who has had a path to the peer since when, the list first. `built_at` must not be later than the truth.
+    pub fn read(&mut self, built_at: Time, report: Report) -> Vec<(Time, IdSet)> {
+        if report.version == self.version.wrapping_add(1) {
+            (self.version, self.list) = (report.version, toggle(&self.list, &report.toggled));
+        }
+        let listed = (report.version == self.version).then(|| (report.listed, self.list.clone()));
+        listed.into_iter().chain(report.others).map(|(ago, devices)| (ago.before(built_at), devices)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn through_loss_and_reordering_no_device_looks_fresher_than_it_is_and_the_live_stay_present() {
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        let (mut truth, mut heard) = (Sightings::default(), Sightings::default());
+        let (mut teller, mut listener, mut on_the_way) = (Teller::default(), Listener::default(), Vec::new());
+        let steady: IdSet = (0..40).map(|device| 3 * device).collect();
+        for now in (0..600).map(|second| second * SECOND) {
+            truth.record(now, now - 2 * SECOND, &steady);
+            truth.record(now, now - random.random_range(0..30 * SECOND), &IdSet::of(random.random_range(0..120)));
+            truth.drop_before(now - PRESENT_FOR);
+            on_the_way.push((now, teller.report(now, &truth)));
+            if on_the_way.len() > 2 {
+                let (sent_at, report) = on_the_way.remove(random.random_range(0..2));
+                if random.random_bool(0.7) {
+                    if random.random_bool(0.7) {
+                        teller.delivered(sent_at, &report);
+                    }
+                    listener.read(sent_at, report).iter().for_each(|(at, devices)| heard.record(now, *at, devices));
+                }
+            }
+            heard.drop_before(now - PRESENT_FOR);
+            assert!(heard.groups().all(|(at, devices)| truth.oldest_of(devices) >= Some(at)), "at {now}");
+            assert!(now < 60 * SECOND || heard.oldest_of(&steady).is_some(), "at {now}");
+        }
+    }
+}

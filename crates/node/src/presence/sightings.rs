@@ -1,0 +1,103 @@
+//! For each device, the latest time since which it is known to have had a path to this node.
+
+use std::collections::BTreeMap;
+
+use echelon_crdt::{IdSet, Join, MILLISECOND, SECOND, Time};
+
+/// Times are rounded down to this, so that devices seen at about the same time share one set.
+const STEP: Time = 500 * MILLISECOND;
+/// A group that has had no news for this long is no longer one of those that are keeping up.
+const KEEPING_UP_FOR: Time = 12 * SECOND;
+/// How far behind the usual a device may be before it counts as a straggler.
+const SLACK: Time = 4 * SECOND;
+
+struct Group {
+    devices: IdSet,
+    learned_at: Time,
+}
+
+/// Each device is in one group at most.
+#[derive(Default)]
+pub struct Sightings(BTreeMap<Time, Group>);
+
+impl Sightings {
+    pub fn record(&mut self, now: Time, at: Time, devices: &IdSet) {
+        let at = at.div_euclid(STEP) * STEP;
+        let news = self.0.range(at..).fold(devices.clone(), |news, (_, later)| news.minus(&later.devices));
+        if news.is_empty() {
+            return;
+        }
+        self.0.retain(|_, group| {
+            if group.devices.meets(&news) {
+                group.devices = group.devices.minus(&news);
+            }
+            !group.devices.is_empty()
+        });
+        let group = self.0.entry(at).or_insert(Group { devices: IdSet::default(), learned_at: now });
+        group.devices.join(&news);
+        group.learned_at = now;
+    }
+
+    /// Returns the devices that were last seen before then.
+    pub fn drop_before(&mut self, time: Time) -> IdSet {
+        union(self.0.extract_if(..time, |_, _| true).map(|(_, group)| group.devices))
+    }
+
+    pub fn since(&self, time: Time) -> IdSet {
+        union(self.0.range(time..).map(|(_, group)| group.devices.clone()))
+    }
+
+    /// A copy of the part that `keep` leaves of each group.
+    pub fn filtered(&self, keep: impl Fn(&IdSet) -> IdSet) -> Self {
+        let part = |(&at, group): (&Time, &Group)| (at, Group { devices: keep(&group.devices), ..*group });
+        Self(self.0.iter().map(part).filter(|(_, group)| !group.devices.is_empty()).collect())
+    }
+
+    /// The newest first.
+    pub fn groups(&self) -> impl Iterator<Item = (Time, &IdSet)> {
+        self.0.iter().rev().map(|(&at, group)| (at, &group.devices))
+    }
+
+    /// The latest time since which all of them have been seen.
+    pub fn oldest_of(&self, devices: &IdSet) -> Option<Time> {
+        let mut rest = devices.clone();
+        self.groups().find_map(|(at, seen)| {
+            rest = rest.minus(seen);
+            rest.is_empty().then_some(at)
+        })
+    }
+
+    /// The devices seen about as lately as most are, or later. One time can stand for them all at little loss.
+    pub fn usual(&self, now: Time) -> IdSet {
+        let current = || self.0.iter().filter(|(_, group)| now - group.learned_at < KEEPING_UP_FOR);
+        let mut half = current().map(|(_, group)| group.devices.len()).sum::<u64>().div_ceil(2);
+        let median = current().find(|(_, group)| {
+            half = half.saturating_sub(group.devices.len());
+            half == 0
+        });
+        median.map(|(&at, _)| self.since(at - SLACK)).unwrap_or_default()
+    }
+}
+
+fn union(sets: impl Iterator<Item = IdSet>) -> IdSet {
+    sets.fold(IdSet::default(), |mut all, set| {
+        all.join(&set);
+        all
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn old_news_never_moves_a_device_back_and_stragglers_are_not_usual() {
+        let mut seen = Sightings::default();
+        seen.record(30 * SECOND, 28 * SECOND, &(0..10).into());
+        seen.record(30 * SECOND, 10 * SECOND, &(8..12).into());
+        assert_eq!(seen.oldest_of(&(0..10).into()), Some(28 * SECOND));
+        assert_eq!((seen.oldest_of(&(0..12).into()), seen.oldest_of(&(0..13).into())), (Some(10 * SECOND), None));
+        assert_eq!(seen.usual(30 * SECOND), (0..10).into());
+        assert_eq!(seen.drop_before(20 * SECOND), (10..12).into());
+    }
+}
