@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use echelon_incident::{Credentials, Incident, NodeId, Radio};
 
+use crate::encore::Encores;
 use crate::handshake::{Dial, Identity};
 use crate::pacer::Pacer;
 use crate::packet::{Packet, ShortNumber};
@@ -18,7 +19,7 @@ const SOUND_FOR: Time = 1_000 * MILLISECOND;
 /// This many unreadable packets in a row may just be damaged.
 const DAMAGED_MAX: u8 = 3;
 
-#[derive(Debug)]
+#[derive(Debug, Clone)]
 pub struct Transmit {
     pub peer: NodeId,
     /// Where the peer was last heard from. If `None`, it must be dialled at its configured address.
@@ -103,12 +104,18 @@ pub struct Endpoint<T> {
     identity: Identity,
     radio: Radio,
     links: BTreeMap<NodeId, Link<T>>,
+    encores: Encores,
 }
 
 impl<T> Endpoint<T> {
     pub fn new(incident: Arc<Incident>, credentials: &Credentials, seed: [u8; 32]) -> Self {
         let radio = incident.settings.radio;
-        Self { identity: Identity::new(incident, credentials, seed), radio, links: BTreeMap::new() }
+        Self {
+            identity: Identity::new(incident, credentials, seed),
+            radio,
+            links: BTreeMap::new(),
+            encores: Encores::default(),
+        }
     }
 
     pub fn session(&self, peer: NodeId) -> Option<&Session<T>> {
@@ -142,7 +149,27 @@ impl<T> Endpoint<T> {
         self.transmit(device, Packet::Beckon(self.identity.node).to_bytes())
     }
 
+    /// When [`Self::poll_encore`] next has something.
+    pub fn encore_due(&self) -> Option<Time> {
+        self.encores.due()
+    }
+
+    /// An earlier answer that may have been lost.
+    pub fn poll_encore(&mut self, now: Time) -> Option<Transmit> {
+        self.encores.poll(now)
+    }
+
     pub fn receive(&mut self, now: Time, from: SocketAddr, bytes: &[u8]) -> Incoming {
+        let incoming = self.read(now, from, bytes);
+        match &incoming {
+            Incoming::Answer(answer) | Incoming::Refused(_, Some(answer)) => self.encores.begin(now, from, answer),
+            Incoming::Frame { .. } | Incoming::Opened(_) => self.encores.end(from),
+            _ => {}
+        }
+        incoming
+    }
+
+    fn read(&mut self, now: Time, from: SocketAddr, bytes: &[u8]) -> Incoming {
         match Packet::parse(bytes) {
             Some(Packet::Sealed(number, sealed)) => self.receive_sealed(now, from, number, sealed),
             Some(Packet::Hello(hello)) => self.receive_hello(now, from, hello),

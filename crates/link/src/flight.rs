@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use crate::pacer::Pacer;
+use crate::pacer::{Pacer, Trip};
 use crate::packet::{Ack, Ask};
 use crate::{MILLISECOND, SECOND, Time};
 
@@ -13,6 +13,9 @@ const DEPARTURES_MAX: usize = 64;
 
 /// A longer trip has met a pause or a deep queue, at one end or the other.
 const SHARP_WITHIN: Time = 5 * SECOND;
+
+/// A working link is confirmed more often than this, two round trips aside: an ordinary one, and a lossy one.
+const GAPS: [Time; 2] = [7 * SECOND, 30 * SECOND];
 
 /// What became of a frame. One that is given up as lost stays lost, even if its acknowledgment comes after all.
 #[derive(Debug, PartialEq, Eq)]
@@ -27,6 +30,8 @@ struct Departure {
     number: u64,
     at: Time,
     air_time: Time,
+    /// Of this frame and all before it.
+    air_so_far: Time,
 }
 
 struct Awaited<T> {
@@ -53,8 +58,9 @@ pub struct Flight<T> {
     pub confirmed: u64,
     /// When that frame left, or earlier. The link worked both ways at some time since.
     pub confirmed_at: Time,
-    /// When the last confirmation came, and the first after a gap.
-    confirmations: Range<Time>,
+    /// When the last confirmation came, and the first after each of the two `GAPS`.
+    last_confirmation: Time,
+    steady_since: [Time; 2],
     /// Since when a frame has waited for an acknowledgment with none at all coming.
     pub unanswered_since: Option<Time>,
     pub loss: LossRate,
@@ -63,6 +69,10 @@ pub struct Flight<T> {
     variation: Time,
     /// Whether frames have been seen out of order on this link.
     pub reorders: bool,
+    /// On a faint link most acknowledgments are lost too, so they are waited for longer.
+    pub is_faint: bool,
+    /// The air time of all frames sent, and of those up to the highest acknowledged.
+    air: Range<Time>,
     departures: VecDeque<Departure>,
     awaited: VecDeque<Awaited<T>>,
     pub fates: VecDeque<Fate<T>>,
@@ -75,13 +85,15 @@ impl<T> Flight<T> {
             next_number: 0,
             confirmed: 0,
             confirmed_at: began,
-            confirmations: began..began,
+            last_confirmation: began,
+            steady_since: [began; 2],
             unanswered_since: None,
             loss: LossRate::default(),
             round_trip: None,
             variation: 0,
             reorders: false,
-
+            is_faint: false,
+            air: 0..0,
             departures: VecDeque::new(),
             awaited: VecDeque::new(),
             fates: VecDeque::new(),
@@ -98,7 +110,8 @@ impl<T> Flight<T> {
                 !(12..DEPARTURES_MAX - 20).contains(&index) || index % 2 == 1
             });
         }
-        self.departures.push_back(Departure { number, at: now, air_time });
+        self.air.end += air_time;
+        self.departures.push_back(Departure { number, at: now, air_time, air_so_far: self.air.end });
         if let Some(delay) = ask.delay() {
             self.unanswered_since.get_or_insert(now + delay);
             self.awaited.push_back(Awaited { number, sent_at: now, due: now + air_time + delay, token });
@@ -133,22 +146,32 @@ impl<T> Flight<T> {
             self.loss.record(!ack.covers(number));
         }
         (self.confirmed, self.confirmed_at) = (highest + 1, departure.at);
-        self.confirmations = self.steady_since(now).unwrap_or(now)..now;
+        // The peer's highest may be one of those that were thinned out.
+        self.air.start =
+            if sharp { departure.air_so_far } else { self.departures.get(known).unwrap_or(&departure).air_so_far };
+        self.steady_since = [false, true].map(|is_lossy| self.steady_since(now, is_lossy).unwrap_or(now));
+        self.last_confirmation = now;
         self.unanswered_since = self.awaited.front().map(|frame| frame.due);
         // A few stay for acknowledgments that come out of order.
         self.departures.drain(..known.saturating_sub(4));
         // Over a long hold, as across an outage, the two clocks drift apart by more than a trip takes.
         if sharp && ack.held() < 30 * SECOND {
             let trip = (now - departure.at - departure.air_time - ack.held()).max(0);
-            pacer.observe(now, departure.at, trip);
+            pacer.observe(now, Trip { sent_at: departure.at, air_so_far: departure.air_so_far, took: trip });
             self.time_trip(trip);
         }
         built_at
     }
 
-    pub fn steady_since(&self, now: Time) -> Option<Time> {
-        let usual_gap = if self.loss.0 > 0.75 { 30 * SECOND } else { 7 * SECOND } + 2 * self.round_trip.unwrap_or(0);
-        (now - self.confirmations.end < usual_gap).then_some(self.confirmations.start)
+    /// The air time of what may still be in the radio's queue.
+    pub fn unconfirmed_air(&self) -> Time {
+        self.air.end - self.air.start
+    }
+
+    pub fn steady_since(&self, now: Time, is_lossy: bool) -> Option<Time> {
+        let kind = usize::from(is_lossy);
+        let usual_gap = GAPS[kind] + 2 * self.round_trip.unwrap_or(0);
+        (now - self.last_confirmation < usual_gap).then_some(self.steady_since[kind])
     }
 
     fn time_trip(&mut self, trip: Time) {
@@ -161,7 +184,8 @@ impl<T> Flight<T> {
 
     /// The wait allowed for an acknowledgment once it is due. There is no backing off: loss is not congestion.
     pub fn patience(&self) -> Time {
-        self.round_trip.map_or(400 * MILLISECOND, |usual| usual + 4 * self.variation + 60 * MILLISECOND)
+        let usual = self.round_trip.map_or(400 * MILLISECOND, |usual| usual + 4 * self.variation + 60 * MILLISECOND);
+        usual + if self.is_faint { 3 * SECOND } else { 0 }
     }
 
     /// While frames keep going out, a later acknowledgment will tell of the earlier ones, so they wait for it.

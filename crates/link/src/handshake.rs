@@ -9,8 +9,9 @@ use rand_chacha::ChaCha20Rng;
 use snow::params::{CipherChoice, DHChoice, HashChoice};
 use snow::resolvers::{CryptoResolver, DefaultResolver};
 use snow::types::{Cipher, Dh, Hash, Random};
-use snow::{Builder, HandshakeState, StatelessTransportState};
+use snow::{Builder, HandshakeState};
 
+use crate::cipher::Keys;
 use crate::packet::WIRE_VERSION;
 
 const PATTERN: &str = "Noise_IK_25519_ChaChaPoly_BLAKE2s";
@@ -63,7 +64,7 @@ pub struct Dial {
 
 pub struct Answer {
     pub peer: NodeId,
-    pub keys: StatelessTransportState,
+    pub keys: Keys,
     pub welcome: Vec<u8>,
 }
 
@@ -104,7 +105,7 @@ impl Identity {
             return None;
         }
         let welcome = write(&mut state, &[])?;
-        Some(Answer { peer, keys: state.into_stateless_transport_mode().ok()?, welcome })
+        Some(Answer { peer, keys: Keys::new(state), welcome })
     }
 }
 
@@ -114,8 +115,9 @@ impl Dial {
         self.state.read_message(welcome, &mut []).is_ok()
     }
 
-    pub fn into_keys(self) -> StatelessTransportState {
-        self.state.into_stateless_transport_mode().expect("the handshake was accepted")
+    /// Only once it has accepted an answer.
+    pub fn into_keys(self) -> Keys {
+        Keys::new(*self.state)
     }
 }
 

@@ -3,6 +3,8 @@
 //! Nothing is ever sent again from here. The caller hands in a token with each frame, and gets it back marked as
 //! delivered or lost; it then decides what, by now, is worth sending.
 
+mod cipher;
+mod encore;
 mod endpoint;
 mod flight;
 mod handshake;

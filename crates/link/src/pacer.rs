@@ -1,7 +1,8 @@
 //! Keeps the radio's own queue empty, so that an urgent frame waits for one frame at most.
 //!
 //! Loss says nothing of congestion; only delay does. But a long trip may also be a long link, so when trips grow the
-//! pacer stops for long enough to empty any queue. If the next trip is quick there was one, and it slows down.
+//! pacer stops for long enough to empty any queue. If the next trip is quick there was one, and it slows down. Until
+//! any trip has told it so, it sends only so much that is unconfirmed, and then a trickle.
 
 use echelon_incident::{Duplex, Radio};
 
@@ -15,21 +16,40 @@ const SUSPECT_TRIPS: u32 = 3;
 const SUSPECT_FOR: Time = 500 * MILLISECOND;
 const DRAIN_MAX: Time = 12 * SECOND;
 const SLOWDOWN_MAX: f64 = 16.0;
-/// Without a queue, the slowdown halves in this time.
-const RECOVERY_HALF_LIFE: Time = 20 * SECOND;
+/// Without a queue, the slowdown halves in this time, and then ever faster.
+const RECOVERY: Time = 10 * SECOND;
+/// How long we send at full pace with no answer, beyond two trips. A faint link's answers are rare.
+const BLIND_FOR: Time = 1_200 * MILLISECOND;
+const BLIND_FOR_IF_FAINT: Time = 8 * SECOND;
+/// The slowdown after that.
+const TRICKLE: f64 = 10.0;
+/// On a half-duplex radio, how much of the peer's air time counts against ours. With the share below, two busy ends
+/// take just under half each.
+const YIELD: f64 = 0.75;
+
+/// A frame's round trip, without its air time or the peer's holding.
+#[derive(Clone, Copy)]
+pub struct Trip {
+    pub sent_at: Time,
+    /// The air time of all frames up to this one, at the configured rate.
+    pub air_so_far: Time,
+    pub took: Time,
+}
 
 #[derive(Clone, Copy)]
 enum Queue {
-    /// As of the last trip.
-    Empty(Time),
+    Empty,
     Suspected {
         since: Time,
+        first: Trip,
         trips: u32,
         least: Time,
     },
+    /// `slowdown` is what the link's pace seemed to be while the trips were long.
     Draining {
         until: Time,
         delay: Time,
+        slowdown: f64,
     },
 }
 
@@ -37,25 +57,30 @@ pub struct Pacer {
     micros_per_byte: f64,
     /// The share of the configured rate that we may use: a half-duplex radio must also listen.
     share: f64,
+    is_shared: bool,
     /// Above 1 while the link is slower than configured.
     slowdown: f64,
+    /// When a queue was last found, and the slowdown set then.
+    slowed: (Time, f64),
     quickest: Time,
     queue: Queue,
     pub free_at: Time,
-    /// When the radio is free if a drain is disregarded.
+    /// When the radio is free if all but our own last frame is disregarded.
     pub urgent_free_at: Time,
     pub drains: u64,
 }
 
 impl Pacer {
     pub fn new(radio: Radio) -> Self {
-        let share = if radio.duplex == Duplex::Half { 0.6 } else { 0.98 };
+        let is_shared = radio.duplex == Duplex::Half;
         Self {
             micros_per_byte: 8_000.0 / radio.kbps,
-            share,
+            share: if is_shared { 0.85 } else { 0.98 },
+            is_shared,
             slowdown: 1.0,
+            slowed: (0, 1.0),
             quickest: 0,
-            queue: Queue::Empty(0),
+            queue: Queue::Empty,
             free_at: Time::MIN,
             urgent_free_at: Time::MIN,
             drains: 0,
@@ -66,50 +91,74 @@ impl Pacer {
         ((payload_bytes + HEADER_BYTES) as f64 * self.micros_per_byte) as Time
     }
 
-    pub fn sent(&mut self, now: Time, payload_bytes: usize) {
+    fn span(&self, payload_bytes: usize, slowdown: f64) -> Time {
+        (self.air_time(payload_bytes) as f64 * slowdown / self.share) as Time
+    }
+
+    pub fn suspects_queue(&self) -> bool {
+        !matches!(self.queue, Queue::Empty)
+    }
+
+    pub fn sent(&mut self, now: Time, payload_bytes: usize, unconfirmed_air: Time, is_faint: bool) {
+        let allowed = 2 * self.quickest + if is_faint { BLIND_FOR_IF_FAINT } else { BLIND_FOR };
+        let slowdown = match self.queue {
+            _ if unconfirmed_air as f64 * self.slowdown > allowed as f64 => self.slowdown.max(TRICKLE),
+            // The trip that tells whether there was a queue must not meet a new one.
+            Queue::Draining { slowdown, .. } => 1.5 * slowdown,
+            _ => self.slowdown,
+        };
         // Timers fire a little late. Making up for that keeps a saturated link full.
-        let start = if now <= self.free_at.saturating_add(3 * MILLISECOND) { self.free_at } else { now };
-        // The trip that tells whether there was a queue must not meet a new one.
-        let slowdown = if matches!(self.queue, Queue::Draining { .. }) { SLOWDOWN_MAX } else { self.slowdown };
-        let span = |slowdown: f64| (self.air_time(payload_bytes) as f64 * slowdown / self.share) as Time;
-        if now < self.free_at && matches!(self.queue, Queue::Draining { .. }) {
-            self.urgent_free_at = now + span(self.slowdown);
-            self.free_at = self.free_at.max(self.urgent_free_at);
-        } else {
-            (self.free_at, self.urgent_free_at) = (start + span(slowdown), start + span(self.slowdown));
+        let start = if (0..=3 * MILLISECOND).contains(&now.saturating_sub(self.free_at)) { self.free_at } else { now };
+        self.urgent_free_at = start + self.span(payload_bytes, self.slowdown);
+        self.free_at = self.free_at.max(start + self.span(payload_bytes, slowdown));
+    }
+
+    /// A frame has come, after `skipped` that did not.
+    pub fn heard(&mut self, now: Time, payload_bytes: usize, skipped: u64) {
+        if self.is_shared {
+            let busy = self.span(payload_bytes, self.slowdown) * (1 + skipped.min(3) as Time);
+            let free_at = self.free_at.max(now - busy) + (busy as f64 * YIELD) as Time;
+            // After a pause, many frames are read at once whose air time is long past.
+            self.free_at = self.free_at.max(free_at.min(now + 3 * self.span(256, self.slowdown)));
         }
     }
 
-    /// Takes the round trip of a frame sent at `sent_at`, without its air time or the peer's holding.
-    pub fn observe(&mut self, now: Time, sent_at: Time, trip: Time) {
-        self.quickest = self.quickest.min(trip);
-        let excess = trip - self.quickest;
-        let is_long = excess >= QUEUE_DELAY.max(2 * self.air_time(256));
+    pub fn observe(&mut self, now: Time, trip: Trip) {
+        self.quickest = self.quickest.min(trip.took);
+        let excess = trip.took - self.quickest;
+        let is_long = excess
+            >= QUEUE_DELAY.max((2.0 * self.slowdown) as Time * self.air_time(256) / 2).max(2 * self.air_time(256));
         self.queue = match self.queue {
-            Queue::Draining { until, .. } if sent_at < until => self.queue,
-            Queue::Draining { delay, .. } => {
+            Queue::Draining { until, .. } if trip.sent_at < until => self.queue,
+            Queue::Draining { delay, slowdown, .. } => {
                 if excess < delay * 2 / 3 {
-                    let factor = (1.0 + delay as f64 / SECOND as f64).min(4.0);
-                    self.slowdown = (self.slowdown * factor).min(SLOWDOWN_MAX);
+                    (self.slowdown, self.slowed) = (slowdown, (now, slowdown));
                 } else {
-                    self.quickest = trip;
+                    self.quickest = trip.took;
                 }
-                Queue::Empty(now)
+                Queue::Empty
             }
-            Queue::Empty(since) if !is_long => {
-                self.slowdown =
-                    (self.slowdown / ((now - since).max(0) as f64 / RECOVERY_HALF_LIFE as f64).exp2()).max(1.0);
-                Queue::Empty(now)
+            _ if !is_long => {
+                let halvings = ((now - self.slowed.0) as f64 / RECOVERY as f64).powi(2);
+                self.slowdown = (self.slowed.1 / halvings.exp2()).max(self.slowdown / 1.5).max(1.0);
+                Queue::Empty
             }
-            Queue::Empty(_) => Queue::Suspected { since: now, trips: 1, least: excess },
-            Queue::Suspected { .. } if !is_long => Queue::Empty(now),
-            Queue::Suspected { since, trips, least } if trips + 1 < SUSPECT_TRIPS || now - since < SUSPECT_FOR => {
-                Queue::Suspected { since, trips: trips + 1, least: least.min(excess) }
+            Queue::Empty => Queue::Suspected { since: now, first: trip, trips: 1, least: excess },
+            Queue::Suspected { since, first, trips, least }
+                if trips + 1 < SUSPECT_TRIPS || now - since < SUSPECT_FOR =>
+            {
+                Queue::Suspected { since, first, trips: trips + 1, least: least.min(excess) }
             }
-            Queue::Suspected { least, .. } => {
+            Queue::Suspected { first, least, .. } => {
+                // Behind a queue, frames arrive at the link's own pace.
+                let arriving = (trip.sent_at + trip.took) - (first.sent_at + first.took);
+                let pace = arriving as f64 / (trip.air_so_far - first.air_so_far).max(1) as f64;
+                let delay = least.min(excess);
+                let most = self.slowdown * (1.0 + delay as f64 / SECOND as f64 * 2.0);
+                let slowdown = (1.25 * pace.min(most).max(self.slowdown)).min(SLOWDOWN_MAX);
                 self.drains += 1;
-                self.free_at = self.free_at.max(now + trip.min(DRAIN_MAX));
-                Queue::Draining { until: self.free_at, delay: least.min(excess) }
+                self.free_at = self.free_at.max(now + excess.min(DRAIN_MAX));
+                Queue::Draining { until: self.free_at, delay, slowdown }
             }
         };
     }

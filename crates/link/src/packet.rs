@@ -7,7 +7,6 @@ use crate::{MILLISECOND, Time};
 
 /// What UDP and IP add to every packet on the air.
 pub const HEADER_BYTES: usize = 28;
-pub const TAG_BYTES: usize = 16;
 /// Goes into every handshake, so that nodes of different wire formats can't misread each other.
 pub const WIRE_VERSION: u8 = 2;
 

@@ -2,12 +2,12 @@
 //! can repeat a nonce, and a session outlasts any outage.
 
 use echelon_incident::Radio;
-use snow::StatelessTransportState;
 
 use crate::Time;
+use crate::cipher::{Keys, TAG_BYTES};
 use crate::flight::{Fate, Flight, LossRate};
 use crate::pacer::Pacer;
-use crate::packet::{Ack, Ask, HEADER_BYTES, Packet, ShortNumber, TAG_BYTES};
+use crate::packet::{Ack, Ask, HEADER_BYTES, Packet, ShortNumber};
 
 /// A frame that was sealed by the peer and has not been seen before.
 #[derive(Debug)]
@@ -29,7 +29,7 @@ pub(crate) enum Unreadable {
 }
 
 pub struct Session<T> {
-    keys: StatelessTransportState,
+    keys: Keys,
     began: Time,
     flight: Flight<T>,
     pacer: Pacer,
@@ -44,6 +44,8 @@ pub struct Session<T> {
     acknowledged: u64,
     heard_at: Time,
     loss_in: LossRate,
+    /// How many frames have been lost before each of the last few that came.
+    usual_gap: f64,
     sent_bytes: u64,
     received_bytes: u64,
 }
@@ -52,7 +54,7 @@ impl<T> Session<T> {
     /// The most that a frame adds to its payload on the air: headers, number, acknowledgment and tag.
     pub const OVERHEAD_BYTES: usize = HEADER_BYTES + 4 + 12 + TAG_BYTES;
 
-    pub(crate) fn new(keys: StatelessTransportState, radio: Radio, began: Time, now: Time) -> Self {
+    pub(crate) fn new(keys: Keys, radio: Radio, began: Time, now: Time) -> Self {
         Self {
             keys,
             began,
@@ -66,6 +68,7 @@ impl<T> Session<T> {
             acknowledged: 0,
             heard_at: now,
             loss_in: LossRate::default(),
+            usual_gap: 0.0,
             sent_bytes: 0,
             received_bytes: 0,
         }
@@ -77,11 +80,10 @@ impl<T> Session<T> {
         let mut plain = postcard::to_stdvec(&ack).expect("an acknowledgment serialises");
         plain.extend_from_slice(payload);
         let number = self.flight.next_number;
-        let mut sealed = vec![0; plain.len() + TAG_BYTES];
-        self.keys.write_message(number, &plain, &mut sealed).expect("a frame is far below Noise's limits");
+        let sealed = self.keys.seal(number, &plain);
         let bytes = Packet::Sealed(ShortNumber::new(number, number - self.flight.confirmed), &sealed).to_bytes();
         self.flight.sent(now, self.pacer.air_time(bytes.len()), ask, token);
-        self.pacer.sent(now, bytes.len());
+        self.pacer.sent(now, bytes.len(), self.flight.unconfirmed_air(), self.is_faint());
         self.sent_bytes += (bytes.len() + HEADER_BYTES) as u64;
         (self.ack_due, self.acknowledged) = (None, self.expected);
         bytes
@@ -89,10 +91,11 @@ impl<T> Session<T> {
 
     pub(crate) fn open(&mut self, now: Time, number: ShortNumber, sealed: &[u8]) -> Result<Frame, Unreadable> {
         let number = number.expand(self.expected);
-        let mut plain = vec![0; sealed.len().checked_sub(TAG_BYTES).ok_or(Unreadable::Foreign)?];
-        self.keys.read_message(number, sealed, &mut plain).map_err(|_| Unreadable::Foreign)?;
+        let plain = self.keys.open(number, sealed).ok_or(Unreadable::Foreign)?;
         let (ack, payload): (Ack, _) = postcard::take_from_bytes(&plain).map_err(|_| Unreadable::Malformed)?;
+        let skipped = number.saturating_sub(self.expected);
         self.admit(now, number)?;
+        self.pacer.heard(now, sealed.len() + 1, skipped);
         self.heard_at = now;
         self.received_bytes += (sealed.len() + 1 + HEADER_BYTES) as u64;
         if let Some(delay) = ack.ask().delay() {
@@ -102,6 +105,7 @@ impl<T> Session<T> {
         if self.ack_due.is_some() && self.expected - self.acknowledged >= Ack::EARLIER_BITS / 2 {
             self.ack_due = Some(now);
         }
+        self.flight.is_faint = self.is_faint();
         let (built_at, sharp) = self.flight.acknowledged(now, ack, &mut self.pacer).unwrap_or((self.began, false));
         Ok(Frame { number, built_at, sharp, payload: payload.to_vec() })
     }
@@ -110,6 +114,7 @@ impl<T> Session<T> {
         if let Some(skipped) = number.checked_sub(self.expected) {
             (0..skipped.min(Ack::EARLIER_BITS)).for_each(|_| self.loss_in.record(true));
             self.loss_in.record(false);
+            self.usual_gap += (skipped.min(16) as f64 - self.usual_gap) / 4.0;
             let shift = (skipped + 1).min(u64::from(u64::BITS)) as u32;
             (self.seen, self.accepted) = (self.seen.unbounded_shl(shift), self.accepted.unbounded_shl(shift));
             (self.expected, self.highest_at) = (number + 1, now);
@@ -154,7 +159,7 @@ impl<T> Session<T> {
         self.pacer.free_at
     }
 
-    /// Earlier than [`Self::free_at`] while the pacer is testing for a queue, which is no reason to hold up an order.
+    /// Earlier than [`Self::free_at`] while the pacer is being careful, which is no reason to hold up an order.
     pub fn urgent_free_at(&self) -> Time {
         self.pacer.urgent_free_at
     }
@@ -179,7 +184,7 @@ impl<T> Session<T> {
 
     /// Since when the link has worked both ways with no gap that could hide an outage of more than a few seconds.
     pub fn steady_since(&self, now: Time) -> Option<Time> {
-        self.flight.steady_since(now)
+        self.flight.steady_since(now, self.is_lossy())
     }
 
     /// How long past its usual wait the peer has left our frames unanswered.
@@ -199,6 +204,16 @@ impl<T> Session<T> {
     /// Whether the link loses so much that any other way is better.
     pub fn is_poor(&self) -> bool {
         self.flight.loss.0.max(self.loss_in.0) > 0.75
+    }
+
+    /// Whether only the odd packet gets through just now, and not for a queue of our own making. After an outage it
+    /// seems so for a frame or two.
+    pub fn is_faint(&self) -> bool {
+        (self.usual_gap > 3.5 || self.flight.loss.0 > 0.75) && !self.pacer.suspects_queue()
+    }
+
+    fn is_lossy(&self) -> bool {
+        self.flight.loss.0.max(self.loss_in.0) > 0.6
     }
 
     /// Air bytes sent and received.

@@ -164,7 +164,12 @@ impl Node {
 
     /// When `poll_output` next has work, if nothing else happens first.
     pub fn poll_timeout(&self) -> Micros {
-        let timers = [self.saver.due(), self.held_reads.due(), self.route.is_stale.then_some(self.now)];
+        let timers = [
+            self.saver.due(),
+            self.held_reads.due(),
+            self.endpoint.encore_due(),
+            self.route.is_stale.then_some(self.now),
+        ];
         let earliest =
             self.peers.values().map(Peer::wake_at).chain(timers.into_iter().flatten()).fold(self.tick_at, Time::min);
         (earliest.max(self.now) - self.clock_offset) as Micros

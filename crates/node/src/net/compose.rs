@@ -34,6 +34,12 @@ pub enum Sent {
     Presence(Time, Report),
 }
 
+impl Sent {
+    pub fn class(&self) -> Option<Class> {
+        if let Self::Key(class, _) | Self::Receipts(class, ..) = self { Some(*class) } else { None }
+    }
+}
+
 #[derive(PartialEq, Eq)]
 enum Placed {
     InFrame,
@@ -49,6 +55,8 @@ pub struct Composer<'a> {
     now: Time,
     frame: u64,
     pub is_upstream: bool,
+    /// Whether the leading class may send again what is still on its way.
+    pub may_repeat: bool,
     capacity: usize,
     payload: Vec<u8>,
     sent: Vec<Sent>,
@@ -74,6 +82,7 @@ impl<'a> Composer<'a> {
             now,
             frame,
             is_upstream: false,
+            may_repeat: false,
             capacity: 0,
             payload,
             sent,
@@ -118,7 +127,7 @@ impl<'a> Composer<'a> {
                 self.add_eagerly(Class::Urgent, |key| matches!(key, Key::Receipts(..)));
             }
             _ => {
-                if let Some(class @ (Class::Urgent | Class::Roster)) =
+                if let Some(class @ (Class::Urgent | Class::Roster | Class::Repair)) =
                     lead.filter(|&class| !self.exchange.outbox.has_waiting(class))
                 {
                     self.add_eagerly(class, |_| true);
@@ -161,11 +170,15 @@ impl<'a> Composer<'a> {
             issuers.extend(commands().next().map(|(id, _)| id.issuer()));
         }
         let is_next = |key: &Key| command(*key).is_none_or(|(id, _)| issuers.contains(&id.issuer()));
-        let waiting: Vec<Key> = outbox.waiting(Class::Orders).filter(is_next).take(ORDERS_FRAME_BYTES).collect();
+        let mut waiting: Vec<Key> = outbox.waiting(Class::Orders).filter(is_next).take(ORDERS_FRAME_BYTES).collect();
+        if waiting.is_empty() && !self.may_repeat {
+            waiting.extend(outbox.waiting(Class::Orders).take(ORDERS_FRAME_BYTES));
+        }
         let in_flight: Vec<Key> = outbox.in_flight(Class::Orders).into_iter().filter(is_next).collect();
 
         // Padding a backlog with repeats would keep the radio busy when the next of it comes.
-        let repeats = if waiting.is_empty() || in_flight.len() == 1 { in_flight } else { Vec::new() };
+        let repeats =
+            if self.may_repeat && (waiting.is_empty() || in_flight.len() == 1) { in_flight } else { Vec::new() };
         self.capacity = self.capacity_within(ORDERS_FRAME_BYTES);
         let messages = self.exchange.outbox.message_count();
         for key in waiting.into_iter().chain(repeats) {
@@ -180,7 +193,7 @@ impl<'a> Composer<'a> {
     fn add_eagerly(&mut self, class: Class, repeats: impl Fn(Key) -> bool) {
         let in_flight = self.exchange.outbox.in_flight(class);
         self.add_waiting(class);
-        if !self.exchange.outbox.has_waiting(class) {
+        if self.may_repeat && !self.exchange.outbox.has_waiting(class) {
             for key in in_flight.into_iter().filter(|&key| repeats(key)) {
                 if !self.add_key(class, key) {
                     break;
@@ -223,7 +236,7 @@ impl<'a> Composer<'a> {
             self.payload.extend(bytes);
             self.first_class = Some(self.first_class.map_or(class, |first| first.min(class)));
             self.last_class = self.last_class.max(Some(class));
-            self.exchange.passed_over[class as usize] = 0;
+            self.exchange.rhythm.passed_over[class as usize] = 0;
             return Placed::InFrame;
         }
         // Pieces are cut for the smallest frame, so that any frame can take one.

@@ -5,6 +5,7 @@ mod peer;
 mod receive;
 mod route;
 mod send;
+mod turn;
 
 pub use compose::Sent;
 pub use peer::{Exchange, Peer};

@@ -6,6 +6,7 @@ use echelon_crdt::{CommandId, IdSet, Incarnation, MILLISECOND, SECOND, Time};
 use echelon_incident::NodeId;
 use rand::Rng;
 
+use super::turn::Rhythm;
 use crate::Node;
 use crate::presence::Roll;
 use crate::replica::Interest;
@@ -57,16 +58,9 @@ pub struct Exchange {
     pub spare_until: Option<Time>,
     /// When each unit's summary was last queued, and a hash of its totals then.
     pub summaries_sent: BTreeMap<NodeId, (Time, u64)>,
-    /// When a frame last asked for a prompt acknowledgment.
-    pub asked_at: Time,
-    /// Since when roster news has waited for a frame to ride on.
-    pub lazy_since: Option<Time>,
+    pub rhythm: Rhythm,
     /// When the roster class goes next, or again, without waiting for a ride or a timeout.
     pub repeat_at: Option<Time>,
-    /// Since when there have been orders to send.
-    pub orders_since: Option<Time>,
-    /// For each class, how many frames in a row have gone without it although it had something due.
-    pub passed_over: [u8; Class::ALL.len()],
 }
 
 impl Exchange {
@@ -145,7 +139,7 @@ impl Peer {
     /// How long the link may go unconfirmed before it is probed, and how long between probes.
     pub fn vigilance(&self) -> Option<(Time, Time)> {
         if self.is_upstream || self.is_watched {
-            Some((3 * SECOND, 400 * MILLISECOND))
+            Some((3 * SECOND, if self.is_alive { 300 } else { 200 } * MILLISECOND))
         } else if self.is_attached() {
             Some((4 * SECOND, if self.is_alive { 300 * MILLISECOND } else { 2 * SECOND }))
         } else {

@@ -83,7 +83,7 @@ impl Node {
         }
         self.counters.sessions_opened += 1;
         let interest = Interest::of_bystander(id, self.replica.unit_of(id));
-        let mut exchange = Exchange { interest, asked_at: Time::MIN / 2, ..Exchange::default() };
+        let mut exchange = Exchange { interest, ..Exchange::default() };
         exchange.resync.restart();
         let peer = self.peers.entry(id).or_default();
         (peer.hello, peer.exchange) = (None, Some(Box::new(exchange)));

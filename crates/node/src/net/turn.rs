@@ -1,0 +1,236 @@
+//! When a link sends, and what leads the frame.
+
+use echelon_crdt::{MILLISECOND, SECOND, Time};
+use echelon_link::Ask;
+
+use super::{Exchange, Sent};
+use crate::sync::{Class, Key};
+
+type Session = echelon_link::Session<Vec<Sent>>;
+
+/// A link is silent once acknowledgments are this overdue and nothing else comes either. It then sends only probes.
+const SILENT_AFTER: Time = 1_500 * MILLISECOND;
+/// How often a waiting order probes a silent link, and so how soon it crosses once the link is back.
+const URGENT_PROBE_PERIOD: Time = 200 * MILLISECOND;
+const PROBE_PERIOD: Time = 500 * MILLISECOND;
+/// A link that passes only the odd packet is worth many tries, until it has passed none for this long.
+const FAINT_FOR: Time = 20 * SECOND;
+const FAINT_PROBE_PERIOD: Time = 40 * MILLISECOND;
+/// On a link with a longer round trip than this, roster frames go again this often instead of waiting for a timeout.
+const REPEAT_PERIOD: Time = 400 * MILLISECOND;
+/// For this long a new order disregards the pacer's caution. A backlog must not, or a queue would never drain.
+const PRESSING_FOR: Time = SECOND;
+/// For this long it is repeated back to back, however long the round trip.
+const EAGER_FOR: Time = 300 * MILLISECOND;
+/// How long roster news going down waits for a frame to ride on, unless it would fill one.
+const LAZY_FOR: Time = 2 * SECOND;
+const FULL_FRAME_ITEMS: usize = 12;
+/// A class gets a frame after it has been passed over by this many urgent frames, or this many of any others.
+const STARVED_BY_URGENT: u8 = 12;
+const STARVED_BY_BULK: u8 = 3;
+
+type ByClass<T> = [T; Class::ALL.len()];
+
+/// What a link is to this node.
+#[derive(Clone, Copy)]
+pub struct Role {
+    pub is_upstream: bool,
+    /// Whether it is the way up for either end.
+    pub is_in_tree: bool,
+    pub tells_presence: bool,
+    pub is_alive: bool,
+    /// How long it may go unconfirmed before it is probed, and how long between probes.
+    pub vigilance: Option<(Time, Time)>,
+    pub readings_period: Time,
+}
+
+/// What a link has sent lately.
+pub struct Rhythm {
+    /// When a frame last asked for a prompt acknowledgment.
+    asked_at: Time,
+    /// When a frame last carried each class.
+    sent_at: ByClass<Time>,
+    /// Since when roster news has waited for a frame to ride on.
+    lazy_since: Option<Time>,
+    /// Since when there have been orders to send.
+    orders_since: Option<Time>,
+    /// For each class, how many frames in a row have gone without it although it had something due.
+    pub passed_over: ByClass<u8>,
+}
+
+impl Default for Rhythm {
+    fn default() -> Self {
+        let never = Time::MIN / 2;
+        Self { asked_at: never, sent_at: [never; _], lazy_since: None, orders_since: None, passed_over: [0; _] }
+    }
+}
+
+impl Rhythm {
+    pub fn sent(&mut self, now: Time, ask: Ask, carried: ByClass<bool>) {
+        if ask >= Ask::Soon {
+            self.asked_at = now;
+        }
+        self.sent_at.iter_mut().zip(carried).filter(|(_, carried)| *carried).for_each(|(at, _)| *at = now);
+    }
+
+    /// Strict priority, but for a floor that keeps any class above backfill from starving.
+    fn choose_lead(&mut self, now: Time, agenda: &ByClass<Option<Time>>) -> Option<Class> {
+        let due = || Class::ALL.into_iter().filter(|&class| agenda[class as usize].is_some_and(|at| at <= now));
+        let first = due().next()?;
+        let limit = if first <= Class::Urgent { STARVED_BY_URGENT } else { STARVED_BY_BULK };
+        let is_starved = |class: &Class| *class != Class::Backfill && self.passed_over[*class as usize] >= limit;
+        let lead = due().find(is_starved).unwrap_or(first);
+        due().for_each(|class| self.passed_over[class as usize] = self.passed_over[class as usize].saturating_add(1));
+        Some(lead)
+    }
+}
+
+/// A frame that is to go now.
+pub struct Turn {
+    pub lead: Option<Class>,
+    /// Whether the leading class may send again what is still on its way.
+    pub may_repeat: bool,
+    /// Whether the roster class was due at once, rather than riding along.
+    pub is_bulk: bool,
+    pub is_silent: bool,
+    /// Whether most frames are being lost.
+    pub is_faint: bool,
+    pub has_presence: bool,
+    pub is_probe: bool,
+    /// Whether it is worth sending with nothing in it.
+    pub goes_empty: bool,
+}
+
+impl Turn {
+    /// If no frame is to go now, the error says when to look again.
+    pub fn take(now: Time, role: Role, exchange: &mut Exchange, session: &Session) -> Result<Self, Option<Time>> {
+        let has_orders = exchange.outbox.has_any(Class::Orders, |_| true);
+        let rhythm = &mut exchange.rhythm;
+        rhythm.orders_since = has_orders.then(|| rhythm.orders_since.unwrap_or(now));
+        let silence = now - session.heard_at();
+        let is_silent = session.overdue(now) > SILENT_AFTER && silence > SILENT_AFTER;
+        let is_faint = session.is_faint() && silence < FAINT_FOR;
+        let is_pressing = rhythm.orders_since.is_some_and(|since| now - since < PRESSING_FOR)
+            || (has_orders && silence > 4 * SILENT_AFTER);
+        let free_at = if is_pressing { session.urgent_free_at() } else { session.free_at() };
+        if free_at > now {
+            return Err(Some(free_at));
+        }
+
+        let is_silent = is_silent && !(is_faint && role.is_in_tree);
+        let fresh = exchange.fresh_work(now, role);
+        let repeats = exchange.repeats(now, session, is_faint, &fresh);
+        let mut agenda: ByClass<_> = std::array::from_fn(|class| fresh[class].into_iter().chain(repeats[class]).min());
+        let (probe_at, unconfirmed_at) = exchange.probe_times(role, session, is_silent.then_some(&agenda), is_faint);
+        if is_silent {
+            agenda = ByClass::default();
+        }
+        let presence_at = (role.tells_presence && !is_silent).then_some(exchange.roll.due_at);
+        let due = agenda.into_iter().chain([probe_at, presence_at, session.ack_due()]).flatten().min();
+        if due.is_none_or(|due| due > now) {
+            return Err(due);
+        }
+
+        let has_come = |at: Option<Time>| at.is_some_and(|at| at <= now);
+        let lead = exchange.rhythm.choose_lead(now, &agenda);
+        let is_bulk = fresh[Class::Roster as usize] == Some(now) || exchange.repeat_at.is_some();
+        if is_bulk {
+            let trip = session.round_trip().unwrap_or(2 * REPEAT_PERIOD);
+            exchange.repeat_at = (trip > REPEAT_PERIOD).then_some(now + REPEAT_PERIOD.max(trip / 3));
+        }
+        let is_lean = lead.is_some_and(|lead| lead <= Class::Urgent) && exchange.roll.due_at + 2 * SECOND > now;
+        let is_lean = is_lean || (is_silent && silence > FAINT_FOR);
+        Ok(Self {
+            lead,
+            may_repeat: lead.is_some_and(|lead| has_come(repeats[lead as usize])),
+            is_bulk,
+            is_silent,
+            is_faint: is_faint || is_silent,
+            has_presence: role.tells_presence && (is_faint || !is_lean),
+            is_probe: has_come(unconfirmed_at) || has_come(probe_at),
+            goes_empty: has_come(probe_at) || has_come(session.ack_due()),
+        })
+    }
+}
+
+impl Exchange {
+    /// When each class next has something that is not yet on its way.
+    fn fresh_work(&mut self, now: Time, role: Role) -> ByClass<Option<Time>> {
+        let outbox = &self.outbox;
+        let lazy_since = &mut self.rhythm.lazy_since;
+        let roster = outbox.waiting(Class::Roster).next().map(|_| {
+            let is_news = |(index, key)| index < FULL_FRAME_ITEMS && matches!(key, Key::Summary(_) | Key::Card(_));
+            let is_lazy = !role.is_upstream
+                && !self.resync.is_answering()
+                && outbox.waiting(Class::Roster).enumerate().all(is_news);
+            if is_lazy { lazy_since.unwrap_or(now) + LAZY_FOR } else { now }
+        });
+        *lazy_since = roster.map(|_| lazy_since.unwrap_or(now));
+        let is_free = self.readings_in_pieces.is_empty();
+        let readings = match self.telemetry.ready(2 * FULL_FRAME_ITEMS) {
+            _ if outbox.has_waiting(Class::Readings) => Some(now),
+            count if count == 0 || !is_free => None,
+            count if count < 2 * FULL_FRAME_ITEMS => Some(self.telemetry.sent_at + role.readings_period),
+            _ => Some(now),
+        };
+        let has_backfill = self.telemetry.has_backfill() && !outbox.has_pieces();
+        Class::ALL.map(|class| match class {
+            Class::Roster => roster,
+            Class::Readings => readings,
+            _ => (outbox.has_waiting(class) || (class == Class::Backfill && has_backfill)).then_some(now),
+        })
+    }
+
+    /// When each class sends again what has not been acknowledged. Waiting for a timeout would cost more than the air.
+    fn repeats(
+        &mut self,
+        now: Time,
+        session: &Session,
+        is_faint: bool,
+        fresh: &ByClass<Option<Time>>,
+    ) -> ByClass<Option<Time>> {
+        let Self { outbox, rhythm, .. } = self;
+        self.repeat_at = self.repeat_at.filter(|_| outbox.has_any(Class::Roster, |_| true));
+        // Three copies in each round trip at most. On a short link that is back to back.
+        let spacing = if is_faint { 0 } else { session.round_trip().unwrap_or(0) / 3 };
+        let is_idle = fresh.iter().flatten().all(|&at| at > now);
+        Class::ALL.map(|class| {
+            let spaced = Some(rhythm.sent_at[class as usize] + spacing);
+            match class {
+                _ if !outbox.has_any(class, |_| true) => None,
+                Class::Orders if rhythm.orders_since.is_some_and(|since| now - since < EAGER_FOR) => Some(now),
+                Class::Orders => spaced,
+                Class::Urgent if is_idle || outbox.has_any(class, |key| matches!(key, Key::Receipts(..))) => spaced,
+                Class::Urgent | Class::Roster | Class::Repair if is_faint => spaced,
+                Class::Roster => self.repeat_at,
+                _ => None,
+            }
+        })
+    }
+
+    /// When the next probe is due, and from when any frame asks for an acknowledgment at once. A silent link gives
+    /// what it would send.
+    fn probe_times(
+        &self,
+        role: Role,
+        session: &Session,
+        held_back: Option<&ByClass<Option<Time>>>,
+        is_faint: bool,
+    ) -> (Option<Time>, Option<Time>) {
+        let vigilance = if is_faint && role.is_in_tree { Some((SECOND, FAINT_PROBE_PERIOD)) } else { role.vigilance };
+        let asked_at = self.rhythm.asked_at;
+        let unconfirmed_at = vigilance.map(|(quiet, _)| session.confirmed_at() + quiet);
+        let watching = vigilance.zip(unconfirmed_at).map(|((_, period), at)| at.max(asked_at + period));
+        let waiting = held_back.and_then(|agenda| match () {
+            () if Class::ALL[..2]
+                .iter()
+                .any(|&class| self.outbox.has_any(class, |_| true) || agenda[class as usize].is_some()) =>
+            {
+                Some(URGENT_PROBE_PERIOD)
+            }
+            () if agenda.iter().all(Option::is_none) => None,
+            () => Some(if role.is_alive { PROBE_PERIOD } else { 6 * PROBE_PERIOD }),
+        });
+        (watching.into_iter().chain(waiting.map(|period| asked_at + period)).min(), unconfirmed_at)
+    }
+}
