@@ -4,9 +4,7 @@ use std::fs::File;
 use std::io::{self, BufRead, BufReader, Write};
 use std::path::Path;
 
-use echelon_api::Reply;
-
-use crate::history::{Entry, Outcome, Record};
+use crate::history::Record;
 use crate::roll_log::RollLog;
 use crate::{Checker, HistoryError, Report};
 
@@ -22,13 +20,7 @@ impl<W: Write> Writer<W> {
     }
 
     pub fn write(&mut self, record: &Record) -> io::Result<()> {
-        match &record.entry {
-            Entry::Read { node, sent_us, outcome: Outcome::Reply(Reply::RollCall(roll)), .. } => {
-                let entry = Entry::RollCall(self.rolls.change(node, *sent_us, roll));
-                serde_json::to_writer(&mut self.sink, &Record { at_us: record.at_us, entry })?;
-            }
-            _ => serde_json::to_writer(&mut self.sink, record)?,
-        }
+        serde_json::to_writer(&mut self.sink, self.rolls.shorten(record).as_ref().unwrap_or(record))?;
         self.sink.write_all(b"\n")
     }
 

@@ -2,15 +2,23 @@
 
 use std::collections::HashMap;
 
-use echelon_api::RollCall;
+use echelon_api::{Reply, RollCall};
 
-use crate::history::{ListChange, Micros, RollCallChange, RollList};
+use crate::history::{Entry, ListChange, Micros, Outcome, Record, RollCallChange, RollList};
 
 /// The last lists that each node gave for each command, sorted.
 #[derive(Debug, Default)]
 pub struct RollLog(HashMap<(String, String), [Vec<String>; 5]>);
 
 impl RollLog {
+    /// The short form of a record, if it is a read of a roll call.
+    pub fn shorten(&mut self, record: &Record) -> Option<Record> {
+        let Entry::Read { node, sent_us, outcome: Outcome::Reply(Reply::RollCall(roll)), .. } = &record.entry else {
+            return None;
+        };
+        Some(Record { at_us: record.at_us, entry: Entry::RollCall(self.change(node, *sent_us, roll)) })
+    }
+
     pub fn change(&mut self, node: &str, sent_us: Micros, roll: &RollCall) -> RollCallChange {
         let kept = self.0.entry((node.to_owned(), roll.command.id.clone())).or_default();
         let lists = [

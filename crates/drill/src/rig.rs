@@ -5,11 +5,13 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use echelon_daemon::folder::IncidentDir;
+use echelon_daemon::folder::{AddressBook, IncidentDir};
 use echelon_incident::{NodeId, Tree};
-use echelon_scenario::{Action, Conductor, Micros, Phase, StartDisk};
+use echelon_scenario::{Action, Conductor, Micros, Phase, Share, StartDisk};
 
 use crate::fleet::{Event, Fleet, NodePlan, Order};
+use crate::history::{Note, Scribe};
+use crate::hosts::{Hosts, HostsArgs, Pulse, Run};
 use crate::meter::Meter;
 use crate::{Addresses, Emulator, Stopwatch};
 
@@ -18,6 +20,8 @@ const FILES_PER_NODE: u64 = 5;
 const FILES_BESIDES: u64 = 256;
 /// The longest that one turn lasts.
 const TURN_US: Micros = 100_000;
+const AWAITED_TOLD_EVERY: Micros = 10_000_000;
+const EMULATED_ADDRESSES: &str = "emulated-addresses.txt";
 pub const LOGS: &str = "logs";
 
 /// What `drill` and `up` share on the command line.
@@ -26,57 +30,94 @@ pub struct RigArgs {
     /// Run the nodes with this build of echelon in place of the present one
     #[arg(long, value_name = "PATH")]
     pub executable: Option<PathBuf>,
+    #[command(flatten)]
+    pub hosts: HostsArgs,
 }
 
 /// A machine that is ready for an incident: it has radios and addresses, and Ctrl-C no longer ends the process.
 pub struct Site {
     executable: PathBuf,
+    share: Share,
     emulator: Emulator,
+    pulse: Option<Pulse>,
     sender: Sender<Event>,
     events: Receiver<Event>,
 }
 
 impl Site {
     /// Once in a process, as it takes over SIGINT, SIGTERM and SIGHUP.
-    pub fn prepare(args: &RigArgs, tree: &Tree, seed: u64) -> Result<Self> {
-        let nodes = tree.node_count();
-        let most = Addresses::NODES_MAX;
+    pub fn prepare(args: &RigArgs, tree: &Tree, seed: u64, hosts: Option<(&Hosts, Sender<Note>)>) -> Result<Self> {
+        let (all, most) = (tree.node_count(), Addresses::NODES_MAX);
         ensure!(
-            nodes <= most,
-            "one machine runs {most} nodes at most, not {nodes}; choose a smaller shape, or use `echelon sim`"
+            all <= most,
+            "emulated radios serve {most} nodes at most, not {all}; choose a smaller shape, or use `echelon sim`"
         );
+        let share = hosts.as_ref().map_or_else(|| Share::whole(tree), |(hosts, _)| hosts.share.clone());
+        let nodes = share.nodes().count() as u32;
         let (needed, allowed) =
             (u64::from(nodes) * FILES_PER_NODE + FILES_BESIDES, rlimit::increase_nofile_limit(u64::MAX)?);
         ensure!(
             needed <= allowed,
             "{nodes} nodes need {needed} open files, and this machine allows {allowed}; raise `ulimit -Hn`, choose a \
-             smaller shape, or use `echelon sim`"
+             smaller shape, add --hosts, or use `echelon sim`"
         );
         let executable = args.executable.clone().map_or_else(std::env::current_exe, Ok)?;
         let (sender, events) = mpsc::channel();
         let interrupts = sender.clone();
         ctrlc::set_handler(move || drop(interrupts.send(Event::Interrupted))).context("can't catch Ctrl-C")?;
-        Ok(Self { executable, emulator: Emulator::start(nodes, seed)?, sender, events })
+        let pulse = hosts.map(|(hosts, notes)| Pulse::start(hosts, sender.clone(), notes)).transpose()?;
+        let emulator = match &pulse {
+            Some(pulse) => Emulator::on_mesh(pulse.mesh.clone(), pulse.clock.clone(), seed),
+            None => Emulator::start(nodes, seed),
+        }?;
+        Ok(Self { executable, share, emulator, pulse, sender, events })
+    }
+
+    /// On several machines, waits until this one has the run and its clock. `None` means Ctrl-C.
+    pub fn join(&self) -> Result<Option<Run>> {
+        let pulse = self.pulse.as_ref().context("there are no other hosts to join")?;
+        let mut told = 0;
+        while pulse.run().is_none() {
+            match self.events.recv_timeout(Duration::from_micros(TURN_US)) {
+                Ok(Event::Failed(error)) => return Err(error),
+                Ok(Event::Interrupted) => return Ok(None),
+                _ => {}
+            }
+            if pulse.run().is_none() && pulse.clock.now() >= told + AWAITED_TOLD_EVERY {
+                told = pulse.clock.now();
+                match pulse.awaited().as_slice() {
+                    [] => eprintln!("waiting for host 0 to hear from every host"),
+                    hosts => eprintln!("no word yet from hosts {hosts:?}; each needs the same list and secret"),
+                }
+            }
+        }
+        Ok(pulse.run())
     }
 
     pub fn addresses(&self) -> Addresses {
         self.emulator.addresses()
     }
 
-    /// Starts every node. `adjust` may add to each one's plan. The conductor's time begins now.
+    /// Makes ready to start this host's nodes. `adjust` may add to each one's plan. On one machine, time begins now.
     pub fn launch(self, dir: &IncidentDir, adjust: impl Fn(NodeId, &mut NodePlan) -> Result<()>) -> Result<Rig> {
         let (tree, logs) = (&dir.incident().tree, dir.path().join(LOGS));
         std::fs::create_dir_all(&logs).with_context(|| format!("can't make {}", logs.display()))?;
+        // Addresses are given on the command line, so the nodes' folders stay fit for a plain `echelon node`.
+        let book = dir.path().join(EMULATED_ADDRESSES);
+        AddressBook::from_fn(tree, |unit| self.addresses().proxy(unit)).write(&book, tree)?;
         let plan = |node| {
             let (name, api) = (tree.name(node), self.addresses().own(node));
             let log = logs.join(format!("{name}.log"));
-            let mut plan = NodePlan { name, folder: dir.node(node), args: Vec::new(), api, log, clock: None };
+            let mut plan = NodePlan { node, name, folder: dir.node(node), args: Vec::new(), api, log, clock: None };
+            plan.args.extend(["listen", "api"].map(|option| format!("--{option}={api}").into()));
+            plan.args.extend(["--addresses".into(), book.clone().into()]);
             adjust(node, &mut plan).map(|()| plan)
         };
-        let (plans, clock) = (tree.nodes().map(plan).collect::<Result<_>>()?, Stopwatch::start());
-        let fleet = Fleet::new(self.executable, plans, clock, self.sender)?;
-        tree.nodes().for_each(|node| fleet.order(node, Order::Start(StartDisk::Kept)));
-        Ok(Rig { fleet, emulator: self.emulator, events: self.events, clock })
+        let plans = self.share.nodes().map(plan).collect::<Result<_>>()?;
+        let Self { executable, share, emulator, pulse, sender, events } = self;
+        let clock = pulse.as_ref().map_or_else(Stopwatch::start, |pulse| pulse.clock.clone());
+        let fleet = Fleet::new(executable, plans, clock.clone(), sender)?;
+        Ok(Rig { fleet, emulator, events, clock, share, pulse, scribe: None })
     }
 }
 
@@ -96,9 +137,17 @@ pub struct Rig {
     emulator: Emulator,
     events: Receiver<Event>,
     clock: Stopwatch,
+    share: Share,
+    pulse: Option<Pulse>,
+    /// Takes the records of a conductor that has no judge.
+    pub scribe: Option<Scribe>,
 }
 
 impl Rig {
+    pub fn start_nodes(&self) {
+        self.share.nodes().for_each(|node| self.fleet.order(node, Order::Start(StartDisk::Kept)));
+    }
+
     /// Runs for a tenth of a second, or until there is something for the caller to know.
     pub fn turn(&mut self, conductor: &mut Conductor) -> Result<Turn> {
         self.emulator.check()?;
@@ -109,15 +158,26 @@ impl Rig {
             for event in self.events.recv_timeout(wait).into_iter().chain(self.events.try_iter()) {
                 match event {
                     Event::Outcome { at, id, outcome } => conductor.handle_outcome(at, id, *outcome),
+                    Event::Silence { at, host, silent } => conductor.set_silent(at, host, silent),
                     Event::Failed(error) => return Err(error),
                     Event::Interrupted => return Ok(Turn::Interrupted),
                 }
             }
             let now = self.now();
-            while let Some(action) = conductor.poll_action(now) {
-                if let Some(phase) = self.act(action) {
-                    return Ok(Turn::Began(phase));
+            let (mut actions, mut phase) = (Vec::new(), None);
+            while phase.is_none()
+                && let Some(action) = conductor.poll_action(now)
+            {
+                match action {
+                    Action::Phase(began) => phase = Some(began),
+                    action => actions.push(action),
                 }
+            }
+            // Nothing is done before it is in the history.
+            self.scribe.iter_mut().try_for_each(|scribe| scribe.write(conductor.take_records()))?;
+            actions.into_iter().try_for_each(|action| self.act(action))?;
+            if let Some(phase) = phase {
+                return Ok(Turn::Began(phase));
             }
             if conductor.is_done() {
                 return Ok(Turn::Done);
@@ -127,11 +187,14 @@ impl Rig {
         Ok(Turn::Tick)
     }
 
-    /// A phase is the one action that is left to the caller.
-    fn act(&self, action: Action) -> Option<Phase> {
+    fn act(&self, action: Action) -> Result<()> {
         match action {
-            Action::Phase(phase) => return Some(phase),
-            Action::Link { ends, state } => self.emulator.set_link(ends, state),
+            Action::Phase(_) => {}
+            Action::Link { ends, state } => {
+                self.pulse.iter().for_each(|pulse| pulse.watch(self.share.owner(ends.upper)));
+                self.emulator.open_proxy(ends.upper)?;
+                self.emulator.set_link(ends, state);
+            }
             Action::Call { id, node, request } => self.fleet.order(node, Order::Call(id, Box::new(request))),
             Action::Kill { node } => self.fleet.order(node, Order::Kill),
             Action::Start { node, disk } => self.fleet.order(node, Order::Start(disk)),
@@ -141,7 +204,16 @@ impl Rig {
             Action::DiskFull { node, full } => self.fleet.order(node, Order::DiskFull(full)),
             Action::Clock { node, offset_s } => self.fleet.order(node, Order::Clock(offset_s)),
         }
-        None
+        Ok(())
+    }
+
+    pub fn share(&self) -> &Share {
+        &self.share
+    }
+
+    /// Panics on one machine.
+    pub fn pulse(&self) -> &Pulse {
+        self.pulse.as_ref().expect("only hosts have a pulse")
     }
 
     pub fn now(&self) -> Micros {

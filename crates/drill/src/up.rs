@@ -1,18 +1,18 @@
-//! `echelon up`: a whole incident on this machine, until it is stopped.
+//! `echelon up`: a whole incident on this machine or several, until it is stopped.
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::mpsc;
 
 use anyhow::{Result, ensure};
-use echelon_daemon::folder::{AddressBook, BASE_PORT_DEFAULT, DIR_DEFAULT, IncidentDir};
-use echelon_incident::{NodeId, Radio, Settings, Shape, Tier, Tree};
+use echelon_daemon::folder::{BASE_PORT_DEFAULT, DIR_DEFAULT, IncidentDir};
+use echelon_incident::{NodeId, Radio, Settings, Shape, Tree};
 use echelon_radio::LinkConditions;
-use echelon_scenario::{Conductor, Endless, Load, ProgressView, Stage};
+use echelon_scenario::{Conductor, Endless, Load, ProgressView, Share, Stage};
 
 use crate::rig::{LOGS, RigArgs, Site, Turn};
 
 const SHAPE_DEFAULT: &str = "2x2x5x10";
-const EMULATED_ADDRESSES: &str = "emulated-addresses.txt";
 
 #[derive(Debug, Clone, clap::Args)]
 pub struct UpArgs {
@@ -35,13 +35,24 @@ pub fn run(args: &UpArgs) -> Result<ExitCode> {
     let shape = args.shape.map_or_else(|| SHAPE_DEFAULT.parse(), Ok)?;
     let tree = existing.as_ref().map_or_else(|| Tree::from_shape(shape), |dir| dir.incident().tree.clone());
     let seed = rand::random();
-    let site = Site::prepare(&args.rig, &tree, seed)?;
-    let dir =
-        existing.map_or_else(|| IncidentDir::init(&args.dir, shape, Settings::default(), BASE_PORT_DEFAULT), Ok)?;
+    let settings = existing.as_ref().map_or_else(Settings::default, |dir| dir.incident().settings.clone());
+    let hosts = args.rig.hosts.resolve(&tree, &(&tree, &settings))?;
+    let share = hosts.as_ref().map_or_else(|| Share::whole(&tree), |hosts| hosts.share.clone());
+    existing.iter().try_for_each(|dir| check_nodes(dir, &share))?;
+    // There is no history for the hosts' notes to go in.
+    let site = Site::prepare(&args.rig, &tree, seed, hosts.as_ref().map(|hosts| (hosts, mpsc::channel().0)))?;
+    if hosts.is_some() && site.join()?.is_none() {
+        return Ok(ExitCode::SUCCESS);
+    }
+    let dir = match (existing, hosts) {
+        (Some(dir), _) => dir,
+        (None, Some(hosts)) => hosts.create_incident(&args.dir, &tree, settings)?,
+        (None, None) => IncidentDir::init(&args.dir, shape, settings, BASE_PORT_DEFAULT)?,
+    };
 
     let result = serve(args, site, &dir, seed);
     // A killed node leaves its address behind, and the next run will have other ones.
-    for folder in tree.nodes().map(|node| dir.node(node)) {
+    for folder in share.nodes().map(|node| dir.node(node)) {
         if let Ok(_claim) = folder.claim() {
             folder.withdraw();
         }
@@ -59,28 +70,36 @@ fn reopen(args: &UpArgs) -> Result<IncidentDir> {
         "{} holds an incident of another shape; leave out --shape to start it, or name another folder",
         args.dir.display()
     );
-    tree.nodes().try_for_each(|node| dir.node(node).claim().map(drop))?;
     Ok(dir)
+}
+
+/// Each of this host's nodes must have its folder, and must not be running.
+fn check_nodes(dir: &IncidentDir, share: &Share) -> Result<()> {
+    for folder in share.nodes().map(|node| dir.node(node)) {
+        ensure!(
+            folder.path().exists(),
+            "{} is missing; if the incident was made with --hosts, give as many hosts and the same index",
+            folder.path().display()
+        );
+        folder.claim()?;
+    }
+    Ok(())
 }
 
 fn serve(args: &UpArgs, site: Site, dir: &IncidentDir, seed: u64) -> Result<()> {
     let (tree, settings, addresses) = (&dir.incident().tree, &dir.incident().settings, site.addresses());
     let Radio { kbps, mtu, duplex } = settings.radio;
-    let mut conductor = Conductor::endless(Endless {
+    let endless = Endless {
         tree: tree.clone(),
         neighbours: settings.neighbours,
         link: LinkConditions { kbps, mtu, duplex, ..LinkConditions::default() },
         load: (!args.no_traffic).then(Load::default),
         seed,
-    });
-    // Addresses are given on the command line, so the nodes' folders stay fit for a plain `echelon node`.
-    let book = dir.path().join(EMULATED_ADDRESSES);
-    AddressBook::from_fn(tree, |unit| addresses.proxy(unit)).write(&book, tree)?;
-    let mut rig = site.launch(dir, |node, plan| {
-        plan.args.extend(["listen", "api"].map(|option| format!("--{option}={}", addresses.own(node)).into()));
-        plan.args.extend(["--addresses".into(), book.clone().into()]);
-        Ok(())
-    })?;
+    };
+    let mut rig = site.launch(dir, |_, _| Ok(()))?;
+    let share = rig.share().clone();
+    let mut conductor = Conductor::endless_share(endless, share.clone(), rig.now());
+    rig.start_nodes();
 
     let mut view = ProgressView::default();
     while conductor.progress().stage == Stage::StartUp {
@@ -90,15 +109,18 @@ fn serve(args: &UpArgs, site: Site, dir: &IncidentDir, seed: u64) -> Result<()> 
         }
     }
     drop(view);
-    let (nodes, devices) = (tree.node_count(), tree.ids_below(NodeId::IC, Tier::Device).len());
+    let (nodes, devices) = (share.nodes().count(), share.nodes().filter(|&node| tree.is_device(node)).count());
     let loss_pct = LinkConditions::default().loss * 100.0;
     println!("{nodes} nodes are up, {devices} of them devices, on {kbps} kbps radios with {loss_pct}% loss.");
     if let late @ 1.. = conductor.progress().late_nodes {
         println!("{late} of them are still catching up; see their logs in {}.", dir.path().join(LOGS).display());
     }
-    println!("Incident command's API: http://{}", addresses.own(NodeId::IC));
-    println!("Its token is in:        {}\n", dir.node(NodeId::IC).path().join("api.token").display());
-    println!("In another terminal, try:\n\n    {}\n\nCtrl-C stops every node.", example_order(&args.dir)?);
+    if share.has(NodeId::IC) {
+        println!("Incident command's API: http://{}", addresses.own(NodeId::IC));
+        println!("Its token is in:        {}\n", dir.node(NodeId::IC).path().join("api.token").display());
+        println!("In another terminal, try:\n\n    {}\n", example_order(&args.dir)?);
+    }
+    println!("Ctrl-C stops every node{}.", if share.is_whole() { "" } else { " on this machine" });
     while rig.turn(&mut conductor)? != Turn::Interrupted {}
     Ok(())
 }

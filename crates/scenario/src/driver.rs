@@ -104,6 +104,8 @@ pub enum Stage {
     Quiet,
     Check,
     Done,
+    /// Several hosts' histories are being judged.
+    Merge,
 }
 
 /// How far the present stage has come: in nodes during `StartUp` and `Check`, otherwise in seconds. An endless load
@@ -126,6 +128,7 @@ impl fmt::Display for Progress {
             Stage::Load => write!(f, "load: {done} of {total} s"),
             Stage::Quiet => write!(f, "healed and quiet: {done} of {total} s"),
             Stage::Check => write!(f, "check: {done} of {total} nodes read"),
+            Stage::Merge => write!(f, "merging: {done} of {total} s of history"),
             Stage::Done => write!(f, "done"),
         }?;
         if *late_nodes > 0 {

@@ -36,6 +36,12 @@ impl Links {
         }
     }
 
+    /// Whether the link between two nodes is modelled here, or ever was.
+    pub fn knows(&self, one: NodeId, other: NodeId) -> bool {
+        let entries = self.entries.read();
+        [(one, other), (other, one)].into_iter().any(|(lower, upper)| entries.contains_key(&LinkEnds { lower, upper }))
+    }
+
     /// `None` if the packet is lost, or the two have no link.
     pub fn carry(
         &self,

@@ -3,6 +3,10 @@
 //! Each node has a proxy socket here. A sends to B's proxy; the emulator knows A by the packet's source, puts the
 //! packet through their link, and at the right time sends it from A's proxy to B. So B answers at A's proxy, and no
 //! node learns another's own address.
+//!
+//! On several machines, each has proxies for its own nodes and for those that they talk to. A link lives, with both of
+//! its directions, on the host of its lower end. A packet crosses to the other host at once, with its time on it, so
+//! the real network's delay is hidden inside the link's.
 
 mod links;
 mod port;
@@ -10,19 +14,21 @@ mod shard;
 mod stats;
 
 use std::io::{self, ErrorKind};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 
 use anyhow::{Context, Result};
 use echelon_incident::NodeId;
 use echelon_scenario::{LinkEnds, LinkState};
 use links::Links;
+use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 use parking_lot::Mutex;
-use port::Port;
+pub(crate) use port::Port;
 use shard::Shard;
 pub use stats::EmulatorStats;
 
+use crate::hosts::Mesh;
 use crate::{Addresses, Stopwatch};
 
 /// How many blocks of addresses to try. One is nearly always free.
@@ -35,11 +41,41 @@ struct Air {
     addresses: Addresses,
     clock: Stopwatch,
     /// Each node's proxy. One shard reads it, and any may send from it.
-    ports: Vec<Port>,
+    ports: Vec<OnceLock<Port>>,
+    /// Held while a proxy is opened for another host's node.
+    opening: Mutex<()>,
+    /// The first shard reads it.
+    mesh: Option<Arc<Mesh>>,
     links: Links,
-    /// One for each shard.
+    /// These two have one for each shard.
+    epolls: Vec<Epoll>,
     stats: Vec<Mutex<EmulatorStats>>,
     stopping: AtomicBool,
+}
+
+impl Air {
+    /// Stands for the mesh where a node's id would be.
+    const MESH: u64 = u64::MAX;
+
+    /// The way to a node, if it is on another host.
+    fn mesh_to(&self, node: NodeId) -> Option<&Mesh> {
+        self.mesh.as_deref().filter(|mesh| !mesh.share.has(node))
+    }
+
+    /// A node's proxy, which is opened if it has none yet.
+    fn port(&self, node: NodeId) -> io::Result<&Port> {
+        let slot = &self.ports[node.0 as usize];
+        let _opening = slot.get().is_none().then(|| self.opening.lock());
+        slot.get().map_or_else(|| self.install(node, Port::bind(self.addresses.proxy(node))?), Ok)
+    }
+
+    /// Neighbouring nodes go to different shards, which spreads a unit's burst to its children.
+    fn install(&self, node: NodeId, port: Port) -> io::Result<&Port> {
+        let port = self.ports[node.0 as usize].get_or_init(|| port);
+        let epoll = &self.epolls[node.0 as usize % self.epolls.len()];
+        epoll.add(&port.socket, EpollEvent::new(EpollFlags::EPOLLIN, node.0.into()))?;
+        Ok(port)
+    }
 }
 
 /// Runs on threads of its own until it is dropped.
@@ -51,24 +87,41 @@ pub struct Emulator {
 impl Emulator {
     /// Starts with no links. It takes a file descriptor for each node, of which there may be [`Addresses::NODES_MAX`].
     pub fn start(nodes: u32, seed: u64) -> Result<Self> {
-        let shards = (thread::available_parallelism()?.get() / 2).min(nodes.div_ceil(16) as usize);
-        Self::with_shards(nodes, seed, shards.clamp(1, SHARDS_MAX))
+        Self::with_shards(nodes, seed, shards_for(nodes as usize)?)
+    }
+
+    /// For one host's share, on the clock that all hosts keep.
+    pub(crate) fn on_mesh(mesh: Arc<Mesh>, clock: Stopwatch, seed: u64) -> Result<Self> {
+        let (nodes, shards) = (mesh.share.incident_nodes(), shards_for(mesh.share.nodes().count())?);
+        Self::build(nodes, seed, shards, clock, Some(mesh))
     }
 
     pub fn with_shards(nodes: u32, seed: u64, shards: usize) -> Result<Self> {
+        Self::build(nodes, seed, shards, Stopwatch::start(), None)
+    }
+
+    fn build(nodes: u32, seed: u64, shards: usize, clock: Stopwatch, mesh: Option<Arc<Mesh>>) -> Result<Self> {
+        let own: Vec<_> = (0..nodes).map(NodeId).filter(|&node| mesh.iter().all(|mesh| mesh.share.has(node))).collect();
         assert!(nodes <= Addresses::NODES_MAX && shards > 0);
-        let (addresses, ports) = bind_proxies(nodes).context("can't open the emulator's sockets on loopback")?;
+        let (addresses, ports) = bind_proxies(nodes, &own).context("can't open the emulator's sockets on loopback")?;
         let air = Air {
             addresses,
-            clock: Stopwatch::start(),
-            ports,
+            clock,
+            ports: (0..nodes).map(|_| OnceLock::new()).collect(),
+            opening: Mutex::default(),
+            mesh,
+            epolls: (0..shards).map(|_| Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)).collect::<Result<_, _>>()?,
             links: Links::new(seed),
             stats: (0..shards).map(|_| Mutex::default()).collect(),
             stopping: AtomicBool::new(false),
         };
+        own.into_iter().zip(ports).try_for_each(|(node, port)| air.install(node, port).map(drop))?;
+        if let Some(mesh) = &air.mesh {
+            air.epolls[0].add(&mesh.port.socket, EpollEvent::new(EpollFlags::EPOLLIN, Air::MESH))?;
+        }
         let mut emulator = Self { air: Arc::new(air), threads: Vec::new() };
         for index in 0..shards {
-            let shard = Shard::new(emulator.air.clone(), index)?;
+            let shard = Shard::new(emulator.air.clone(), index);
             emulator.threads.push(thread::Builder::new().name(format!("radio-{index}")).spawn(|| shard.run())?);
         }
         Ok(emulator)
@@ -76,6 +129,11 @@ impl Emulator {
 
     pub fn addresses(&self) -> Addresses {
         self.air.addresses
+    }
+
+    /// Lets this host's nodes dial one that may be on another.
+    pub(crate) fn open_proxy(&self, node: NodeId) -> Result<()> {
+        self.air.port(node).map(drop).context("can't open a socket on loopback for another host's node")
     }
 
     /// Makes, changes or removes a link. Packets already on their way still arrive.
@@ -111,11 +169,15 @@ impl Drop for Emulator {
     }
 }
 
-fn bind_proxies(nodes: u32) -> io::Result<(Addresses, Vec<Port>)> {
+fn shards_for(nodes: usize) -> io::Result<usize> {
+    Ok((thread::available_parallelism()?.get() / 2).min(nodes.div_ceil(16)).clamp(1, SHARDS_MAX))
+}
+
+fn bind_proxies(nodes: u32, own: &[NodeId]) -> io::Result<(Addresses, Vec<Port>)> {
     let mut draws = 1..DRAWS_MAX;
     loop {
         let addresses = Addresses::draw(nodes);
-        match (0..nodes).map(|id| Port::bind(addresses.proxy(NodeId(id)))).collect::<io::Result<_>>() {
+        match own.iter().map(|&node| Port::bind(addresses.proxy(node))).collect::<io::Result<_>>() {
             Err(error) if error.kind() == ErrorKind::AddrInUse && draws.next().is_some() => {}
             ports => return Ok((addresses, ports?)),
         }

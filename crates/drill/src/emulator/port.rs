@@ -15,7 +15,7 @@ use crate::Stopwatch;
 /// The kernel grants at most `net.core.rmem_max`, and uses memory only for what waits.
 const RECEIVE_BUFFER_BYTES: usize = 4 << 20;
 
-pub(super) struct Port {
+pub(crate) struct Port {
     pub socket: UdpSocket,
     overflowed: AtomicU32,
 }
@@ -51,7 +51,7 @@ impl Port {
         Ok(Self { socket, overflowed: AtomicU32::new(0) })
     }
 
-    pub fn receive<'a>(&self, clock: Stopwatch, buffers: &'a mut Buffers) -> io::Result<Option<Packet<'a>>> {
+    pub(super) fn receive<'a>(&self, clock: &Stopwatch, buffers: &'a mut Buffers) -> io::Result<Option<Packet<'a>>> {
         let (mut parts, control) = ([IoSliceMut::new(&mut buffers.payload)], Some(&mut buffers.control[..]));
         let message = match recvmsg::<SockaddrIn>(self.socket.as_raw_fd(), &mut parts, control, MsgFlags::empty()) {
             Err(Errno::EAGAIN) => return Ok(None),

@@ -9,58 +9,59 @@ use std::time::Duration;
 
 use echelon_incident::NodeId;
 use echelon_radio::{Arrival, Micros};
+use echelon_scenario::SECOND;
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, ppoll};
-use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
+use nix::sys::epoll::{Epoll, EpollEvent, EpollTimeout};
 
-use super::Air;
 use super::port::Buffers;
+use super::{Air, EmulatorStats};
+use crate::hosts::Radio;
 
 /// How soon an idle shard sees that it must stop.
 const SLEEP_MAX: Duration = Duration::from_millis(50);
 /// How many packets one proxy gives before the next has its turn. A unit's gets many times a device's, so at one for
 /// each turn a shard that is short of time would make the units' links one-way.
 const TURN_PACKETS_MAX: usize = 64;
+/// A packet from another host that is later than this is dropped. The link would by then be recorded as cut.
+const CROSSING_MAX: Micros = SECOND;
 
-struct InFlight {
-    from: NodeId,
-    to: NodeId,
-    bytes: Vec<u8>,
+#[derive(Default)]
+struct Flights {
+    /// By time of arrival, then by order of sending. The links' queues and delays bound it.
+    due: BTreeMap<(Micros, u64), Radio>,
+    sequence: u64,
 }
 
 pub(super) struct Shard {
     air: Arc<Air>,
     index: usize,
-    epoll: Epoll,
     buffers: Buffers,
-    /// By time of arrival, then by order of sending. The links' queues and delays bound it.
-    in_flight: BTreeMap<(Micros, u64), InFlight>,
-    sequence: u64,
+    flights: Flights,
 }
 
 impl Shard {
-    /// Neighbouring nodes go to different shards, which spreads a unit's burst to its children.
-    pub fn new(air: Arc<Air>, index: usize) -> io::Result<Self> {
-        let epoll = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
-        for (port, node) in air.ports.iter().zip(0..).skip(index).step_by(air.stats.len()) {
-            epoll.add(&port.socket, EpollEvent::new(EpollFlags::EPOLLIN, node))?;
-        }
-        Ok(Self { air, index, epoll, buffers: Buffers::default(), in_flight: BTreeMap::new(), sequence: 0 })
+    pub fn new(air: Arc<Air>, index: usize) -> Self {
+        Self { air, index, buffers: Buffers::default(), flights: Flights::default() }
+    }
+
+    fn epoll(&self) -> &Epoll {
+        &self.air.epolls[self.index]
     }
 
     pub fn run(mut self) -> io::Result<()> {
         let mut events = [EpollEvent::empty(); 256];
         while !self.air.stopping.load(Ordering::Relaxed) {
-            self.hand_over_due();
-            let ready = match self.sleep().and_then(|()| self.epoll.wait(&mut events, EpollTimeout::ZERO)) {
+            self.hand_over_due()?;
+            let ready = match self.sleep().and_then(|()| self.epoll().wait(&mut events, EpollTimeout::ZERO)) {
                 Err(Errno::EINTR) => 0,
                 ready => ready?,
             };
             for event in &events[..ready] {
                 for _ in 0..TURN_PACKETS_MAX {
                     // A packet that waits to be read loses no time, and one that is due does.
-                    self.hand_over_due();
-                    if !self.take_in(NodeId(event.data() as u32))? {
+                    self.hand_over_due()?;
+                    if !self.take_in(event.data())? {
                         break;
                     }
                 }
@@ -71,40 +72,72 @@ impl Shard {
 
     /// Until a packet comes in or is due. `epoll`'s own timeout counts whole milliseconds.
     fn sleep(&self) -> nix::Result<()> {
-        let next_due = self.in_flight.keys().next().map(|&(at, _)| self.air.clock.until(at));
+        let next_due = self.flights.due.keys().next().map(|&(at, _)| self.air.clock.until(at));
         let timeout = next_due.unwrap_or(SLEEP_MAX).min(SLEEP_MAX);
-        ppoll(&mut [PollFd::new(self.epoll.0.as_fd(), PollFlags::POLLIN)], Some(timeout.into()), None).map(drop)
+        ppoll(&mut [PollFd::new(self.epoll().0.as_fd(), PollFlags::POLLIN)], Some(timeout.into()), None).map(drop)
     }
 
-    /// Says whether there was a packet.
-    fn take_in(&mut self, to: NodeId) -> io::Result<bool> {
+    /// Reads one packet from a proxy or the mesh, and says whether there was one.
+    fn take_in(&mut self, source: u64) -> io::Result<bool> {
         let air = &*self.air;
-        let Some(packet) = air.ports[to.0 as usize].receive(air.clock, &mut self.buffers)? else { return Ok(false) };
-        let sender = air.addresses.owner(packet.source);
-        let carried = sender.and_then(|from| Some((from, air.links.carry(from, to, packet.at, packet.bytes)?)));
-        let mut stats = air.stats[self.index].lock();
+        let mesh = air.mesh.as_ref().filter(|_| source == Air::MESH);
+        let to = NodeId(source as u32);
+        let port = mesh.map_or_else(|| air.port(to), |mesh| Ok(&mesh.port))?;
+        let Some(packet) = port.receive(&air.clock, &mut self.buffers)? else { return Ok(false) };
+        let stats = &mut *air.stats[self.index].lock();
         stats.mislaid += u64::from(packet.overflowed);
-        let Some((from, arrivals)) = carried else {
+        if let Some(mesh) = mesh {
+            match mesh.open(packet.bytes, packet.at) {
+                Some(radio) if radio.at + CROSSING_MAX < air.clock.now() => stats.mislaid += 1,
+                Some(radio) => {
+                    stats.came_from_hosts += 1;
+                    self.flights.route(air, radio, stats);
+                }
+                None => {}
+            }
+        } else if let Some(from) = air.addresses.owner(packet.source) {
+            let radio = Radio { from, to, carried: false, at: packet.at, bytes: packet.bytes.to_vec() };
+            self.flights.route(air, radio, stats);
+        } else {
             stats.lost += 1;
-            return Ok(true);
-        };
-        for Arrival { at, bytes } in arrivals {
-            self.sequence += 1;
-            self.in_flight.insert((at, self.sequence), InFlight { from, to, bytes });
         }
         Ok(true)
     }
 
-    fn hand_over_due(&mut self) {
+    fn hand_over_due(&mut self) -> io::Result<()> {
         let air = &*self.air;
-        while let Some(due) = self.in_flight.first_entry().filter(|first| first.key().0 <= air.clock.now()) {
-            let ((at, _), InFlight { from, to, bytes }) = due.remove_entry();
-            let sent = air.ports[from.0 as usize].socket.send_to(&bytes, air.addresses.own(to));
+        while let Some(due) = self.flights.due.first_entry().filter(|first| first.key().0 <= air.clock.now()) {
+            let Radio { from, to, at, bytes, .. } = due.remove();
+            let sent = air.port(from)?.socket.send_to(&bytes, air.addresses.own(to));
             let mut stats = air.stats[self.index].lock();
             match sent {
-                Ok(_) => stats.lateness_us.saturating_record(air.clock.now() - at),
+                Ok(_) => stats.lateness_us.saturating_record(air.clock.now().saturating_sub(at)),
                 Err(_) => stats.mislaid += 1,
             }
+        }
+        Ok(())
+    }
+}
+
+impl Flights {
+    /// Takes a packet one step on: through its link, to another host, or into the air towards a node of this one.
+    fn route(&mut self, air: &Air, radio: Radio, stats: &mut EmulatorStats) {
+        let Radio { from, to, carried, at, .. } = radio;
+        match air.mesh_to(to) {
+            Some(mesh) if carried || !air.links.knows(from, to) => match mesh.send_radio(radio) {
+                true => stats.sent_to_hosts += 1,
+                false => stats.mislaid += 1,
+            },
+            None if carried => {
+                self.sequence += 1;
+                self.due.insert((at, self.sequence), radio);
+            }
+            _ => match air.links.carry(from, to, at, &radio.bytes) {
+                Some(arrivals) => arrivals.for_each(|Arrival { at, bytes }| {
+                    self.route(air, Radio { from, to, carried: true, at, bytes }, stats);
+                }),
+                None => stats.lost += 1,
+            },
         }
     }
 }

@@ -15,12 +15,21 @@ pub struct EmulatorStats {
     pub lost: u64,
     /// Packets lost by the emulator's own sockets, on top of what the scenario asks for.
     pub mislaid: u64,
+    pub sent_to_hosts: u64,
+    pub came_from_hosts: u64,
+}
+
+impl EmulatorStats {
+    /// The median, p99 and largest.
+    pub fn lateness_ms(&self) -> [f64; 3] {
+        [0.5, 0.99, 1.0].map(|quantile| self.lateness_us.value_at_quantile(quantile) as f64 / 1e3)
+    }
 }
 
 impl Default for EmulatorStats {
     fn default() -> Self {
         let lateness_us = Histogram::new_with_max(LATENESS_US_MAX, 2).expect("the bounds are valid");
-        Self { lateness_us, lost: 0, mislaid: 0 }
+        Self { lateness_us, lost: 0, mislaid: 0, sent_to_hosts: 0, came_from_hosts: 0 }
     }
 }
 
@@ -30,14 +39,16 @@ impl Sum for EmulatorStats {
             lateness_us: sum.lateness_us + part.lateness_us,
             lost: sum.lost + part.lost,
             mislaid: sum.mislaid + part.mislaid,
+            sent_to_hosts: sum.sent_to_hosts + part.sent_to_hosts,
+            came_from_hosts: sum.came_from_hosts + part.came_from_hosts,
         })
     }
 }
 
 impl fmt::Display for EmulatorStats {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { lateness_us, lost, mislaid } = self;
-        let [p50, p99, max] = [0.5, 0.99, 1.0].map(|quantile| lateness_us.value_at_quantile(quantile) as f64 / 1e3);
+        let Self { lateness_us, lost, mislaid, .. } = self;
+        let [p50, p99, max] = self.lateness_ms();
         write!(f, "emulator: {} packets handed over, ", lateness_us.len())?;
         write!(f, "late by {p50:.2} ms (p50), {p99:.2} ms (p99), {max:.2} ms (max); ")?;
         write!(f, "{lost} lost on the air, {mislaid} lost by the emulator itself")

@@ -55,7 +55,7 @@ impl Bench {
         let (mut heard, mut buffers, deadline) = (Vec::new(), Buffers::default(), self.now() + PATIENCE_US);
         while (heard.len() as u64) < packets {
             assert!(self.now() < deadline, "node {node} heard {} of {packets} packets", heard.len());
-            if let Some(packet) = self.nodes[node].receive(self.emulator.air.clock, &mut buffers).unwrap() {
+            if let Some(packet) = self.nodes[node].receive(&self.emulator.air.clock, &mut buffers).unwrap() {
                 let from = (0..3).map(NodeId).find(|&id| self.emulator.addresses().proxy(id) == packet.source);
                 heard.push(Heard { from: from.expect("a proxy's address"), at: packet.at, number: packet.bytes[0] });
             }
@@ -129,7 +129,7 @@ fn a_port_counts_what_it_had_no_room_for() {
     for count in [100, 1] {
         (0..count).for_each(|number| bench.send(1, 0, number));
         bench.settle(count.into());
-        while let Some(packet) = port.receive(bench.emulator.air.clock, &mut buffers).unwrap() {
+        while let Some(packet) = port.receive(&bench.emulator.air.clock, &mut buffers).unwrap() {
             (read, overflowed) = (read + 1, overflowed + packet.overflowed);
         }
     }

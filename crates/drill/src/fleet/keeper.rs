@@ -8,7 +8,6 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow, bail};
 use echelon_api::Request;
 use echelon_daemon::Client;
-use echelon_incident::NodeId;
 use echelon_scenario::{CallId, Outcome, SnapshotId, StartDisk};
 use tokio::io::AsyncReadExt;
 use tokio::net::UnixStream;
@@ -29,7 +28,6 @@ struct Running {
 }
 
 pub(super) struct Keeper {
-    node: NodeId,
     plan: NodePlan,
     common: Arc<Common>,
     running: Option<Running>,
@@ -37,8 +35,8 @@ pub(super) struct Keeper {
 }
 
 impl Keeper {
-    pub fn new(node: NodeId, plan: NodePlan, common: Arc<Common>) -> Self {
-        Self { node, plan, common, running: None, disk_full: false }
+    pub fn new(plan: NodePlan, common: Arc<Common>) -> Self {
+        Self { plan, common, running: None, disk_full: false }
     }
 
     pub async fn run(mut self, orders: mpsc::UnboundedReceiver<Order>) {
@@ -113,7 +111,7 @@ impl Keeper {
         self.plan.clock.iter().for_each(|clock| clock.impose(&mut command));
         let started = Process::start(&self.common.spawner, command, self.disk_full).await;
         let (process, output) = started.with_context(|| format!("can't start {}", executable.display()))?;
-        self.common.meter.attach(self.node, process.id());
+        self.common.meter.attach(self.plan.node, process.id());
         // A new client, as the last process's connections are dead.
         let (client, paused) = (Client::new(self.plan.api, &self.plan.folder.token()?), watch::Sender::new(false));
         let caller = Arc::new(Caller::new(client, paused.subscribe()));
@@ -123,7 +121,7 @@ impl Keeper {
 
     async fn kill(&mut self) -> Result<String> {
         let running = self.running.take().context("it can't be killed, as it isn't running")?;
-        self.common.meter.detach(self.node);
+        self.common.meter.detach(self.plan.node);
         Ok(running.process.kill().await?)
     }
 

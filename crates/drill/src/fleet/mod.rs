@@ -8,6 +8,7 @@ mod launch;
 mod process;
 mod spawner;
 
+use std::collections::HashMap;
 use std::ffi::OsString;
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -18,7 +19,7 @@ pub use clock::{FakeClock, LIBFAKETIME_DEFAULT};
 use echelon_api::Request;
 use echelon_daemon::folder::NodeFolder;
 use echelon_incident::NodeId;
-use echelon_scenario::{CallId, Micros, Outcome, SnapshotId, StartDisk};
+use echelon_scenario::{CallId, HostId, Micros, Outcome, SnapshotId, StartDisk};
 use keeper::Keeper;
 use spawner::{SpawnHandle, Spawner};
 use tokio::runtime::{self, Runtime};
@@ -38,6 +39,7 @@ const CROWDED_NICER: i32 = 10;
 
 /// How to run one node.
 pub struct NodePlan {
+    pub node: NodeId,
     pub name: String,
     pub folder: NodeFolder,
     /// What follows `node FOLDER` on its command line.
@@ -64,6 +66,8 @@ pub enum Order {
 pub enum Event {
     /// `at` is read as the call ends, however long the event then waits.
     Outcome { at: Micros, id: CallId, outcome: Box<Outcome> },
+    /// Another host stopped answering at that time, or began again.
+    Silence { at: Micros, host: HostId, silent: bool },
     /// The run can't go on.
     Failed(anyhow::Error),
     /// The user wants it to stop.
@@ -95,12 +99,12 @@ impl Common {
 pub struct Fleet {
     _spawner: Spawner,
     _runtime: Runtime,
-    keepers: Vec<UnboundedSender<Order>>,
+    keepers: HashMap<NodeId, UnboundedSender<Order>>,
     meter: Meter,
 }
 
 impl Fleet {
-    /// Takes a plan for each node, in order of id. No node runs until it is told to start.
+    /// Takes a plan for each of its nodes. No node runs until it is told to start.
     pub fn new(
         executable: PathBuf,
         plans: Vec<NodePlan>,
@@ -114,21 +118,22 @@ impl Fleet {
             .enable_all()
             .build()?;
         let nicer = if plans.len() > CROWDED_NODES_PER_CORE * cores { CROWDED_NICER } else { 0 };
-        let (spawner, meter) = (Spawner::start(nicer)?, Meter::new(plans.len() as u32));
+        let ids = plans.iter().map(|plan| plan.node.0 + 1).max().unwrap_or(0);
+        let (spawner, meter) = (Spawner::start(nicer)?, Meter::new(ids));
         let common = Arc::new(Common { executable, spawner: spawner.handle(), meter: meter.clone(), clock, events });
-        let keep = |(plan, id)| {
-            let (sender, orders) = unbounded_channel();
-            runtime.spawn(Keeper::new(NodeId(id), plan, common.clone()).run(orders));
-            sender
+        let keep = |plan: NodePlan| {
+            let (node, (sender, orders)) = (plan.node, unbounded_channel());
+            runtime.spawn(Keeper::new(plan, common.clone()).run(orders));
+            (node, sender)
         };
-        let keepers = plans.into_iter().zip(0..).map(keep).collect();
+        let keepers = plans.into_iter().map(keep).collect();
         Ok(Self { _spawner: spawner, _runtime: runtime, keepers, meter })
     }
 
     /// Returns at once. Orders to one node take effect in turn.
     pub fn order(&self, node: NodeId, order: Order) {
         // A keeper that is gone has reported why.
-        let _ = self.keepers[node.0 as usize].send(order);
+        let _ = self.keepers[&node].send(order);
     }
 
     pub fn meter(&self) -> &Meter {

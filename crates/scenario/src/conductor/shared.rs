@@ -60,7 +60,7 @@ impl Conductor {
 
     /// Cuts or restores every link to another host, as of `at`. The heal restores them all.
     pub fn set_silent(&mut self, at: Micros, host: HostId, silent: bool) {
-        if self.stage == Stage::Load {
+        if self.stage <= Stage::Load {
             self.graph.set_silent(host, silent);
             let changes = self.graph.changes();
             self.change_links(at, changes);

@@ -21,7 +21,7 @@ impl Conductor {
         let (done, total) = match self.stage {
             Stage::StartUp => (self.ready_nodes.into(), nodes),
             Stage::Load | Stage::Quiet => (seconds_until(self.now), self.stage_ends.map_or(0, seconds_until)),
-            Stage::Check | Stage::Done => (self.finals.nodes_read(), nodes),
+            Stage::Check | Stage::Done | Stage::Merge => (self.finals.nodes_read(), nodes),
         };
         let late_nodes = if self.stage == Stage::StartUp { 0 } else { nodes - u64::from(self.ready_nodes) };
         Progress { stage: self.stage, done, total, late_nodes }

@@ -1,19 +1,25 @@
 //! `echelon drill`: plays a scenario on real processes, and judges it.
 
+mod spread;
+mod tally;
+
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail};
 use echelon_daemon::folder::{AddressBook, Endpoints, IncidentDir, fresh_authority};
 use echelon_incident::{NodeId, Tree};
-use echelon_scenario::{
-    Conductor, Deed, Draw, Fault, Micros, Nodes, Phase, ProgressView, Recording, RunArgs, Scenario, Usage,
-};
+use echelon_scenario::{Conductor, Deed, Draw, Fault, Nodes, Phase, ProgressView, Recording, RunArgs, Scenario};
+use tally::Tally;
 use tempfile::TempDir;
 
-use crate::fleet::{FakeClock, LIBFAKETIME_DEFAULT};
-use crate::meter::Spent;
+use crate::EmulatorStats;
+use crate::fleet::{FakeClock, LIBFAKETIME_DEFAULT, NodePlan};
 use crate::rig::{Rig, RigArgs, Site, Turn};
+
+const INTERRUPTED: &str = "the drill was interrupted, so there is no verdict";
+/// The promises' 60 s, and one more as hosts don't all heal at the same instant.
+const QUIET_S_MIN: u32 = 61;
 
 #[derive(Debug, Clone, clap::Args)]
 pub struct DrillArgs {
@@ -30,6 +36,19 @@ pub struct DrillArgs {
     pub libfaketime: PathBuf,
     #[command(flatten)]
     pub rig: RigArgs,
+    /// How long to wait between the heal and the final reads. `echelon check` says if a backlog needs more
+    #[arg(long, value_name = "SECONDS", requires = "hosts", default_value_t = QUIET_S_MIN)]
+    #[arg(value_parser = clap::value_parser!(u32).range(i64::from(QUIET_S_MIN)..))]
+    pub quiet_s: u32,
+    /// Sync each write's record to the disk before making the write, for a drill with power cuts
+    #[arg(long, requires = "hosts")]
+    pub sync_history: bool,
+}
+
+impl DrillArgs {
+    fn parent_dir(&self) -> PathBuf {
+        self.dir.clone().unwrap_or_else(std::env::temp_dir)
+    }
 }
 
 /// Succeeds only if every promise held. An error means that there is no verdict.
@@ -39,7 +58,10 @@ pub fn run(args: &DrillArgs) -> Result<ExitCode> {
     if tree.nodes().any(|node| may_jump(&scenario, &tree, node)) {
         FakeClock::prove(&args.libfaketime)?;
     }
-    let site = Site::prepare(&args.rig, &tree, scenario.seed)?;
+    if let Some(hosts) = args.rig.hosts.resolve(&tree, &(&scenario, args.quiet_s))? {
+        return spread::run(args, &scenario, &hosts).map(|()| ExitCode::SUCCESS);
+    }
+    let site = Site::prepare(&args.rig, &tree, scenario.seed, None)?;
     let recording = Recording { telemetry_cap_kib: settings.telemetry_cap_kib, history: args.run.history.as_deref() };
     let mut conductor = Conductor::new(&scenario, recording)?;
 
@@ -47,20 +69,20 @@ pub fn run(args: &DrillArgs) -> Result<ExitCode> {
     let book = AddressBook::from_fn(&tree, |unit| addresses.proxy(unit));
     let dir = IncidentDir::create(scratch.path(), tree.clone(), settings, fresh_authority(), &book)?;
     dir.add_nodes(tree.nodes(), |node| Endpoints { listen: addresses.own(node), api: addresses.own(node) })?;
-    let mut rig = site.launch(&dir, |node, plan| {
-        if may_jump(&scenario, &tree, node) {
-            plan.clock = Some(FakeClock::new(&args.libfaketime, plan.folder.path().join("clock"))?);
-        }
-        Ok(())
-    })?;
+    let mut rig = site.launch(&dir, |node, plan| give_clock(args, &scenario, &tree, node, plan))?;
+    rig.start_nodes();
 
-    let played = play(&mut rig, &mut conductor, &tree);
-    let stats = rig.emulator().take_stats();
+    let played = play(&mut rig, &mut conductor, &tree, |_, _| {});
+    let since_heal = rig.emulator().take_stats();
     drop(rig);
-    if let Err(error) = played {
-        conductor.abandon()?;
-        return Err(error);
-    }
+    // Start-up, when every process is being started, is no part of any measure.
+    let stats: EmulatorStats = match played {
+        Ok([_, load]) => [load.emulator, since_heal].into_iter().sum(),
+        Err(error) => {
+            conductor.abandon()?;
+            return Err(error);
+        }
+    };
     let report = conductor.finish()?;
     println!("{stats}\n");
     args.run.publish(&report)?;
@@ -68,7 +90,7 @@ pub fn run(args: &DrillArgs) -> Result<ExitCode> {
 }
 
 fn make_scratch(args: &DrillArgs) -> Result<TempDir> {
-    let parent = args.dir.clone().unwrap_or_else(std::env::temp_dir);
+    let parent = args.parent_dir();
     let made = std::fs::create_dir_all(&parent).and_then(|()| {
         tempfile::Builder::new().prefix("echelon-drill-").disable_cleanup(args.keep).tempdir_in(&parent)
     });
@@ -78,6 +100,13 @@ fn make_scratch(args: &DrillArgs) -> Result<TempDir> {
         eprintln!("keeping the nodes' folders and logs in {}", scratch.path().display());
     }
     Ok(scratch)
+}
+
+fn give_clock(args: &DrillArgs, scenario: &Scenario, tree: &Tree, node: NodeId, plan: &mut NodePlan) -> Result<()> {
+    if may_jump(scenario, tree, node) {
+        plan.clock = Some(FakeClock::new(&args.libfaketime, plan.folder.path().join("clock"))?);
+    }
+    Ok(())
 }
 
 /// Whether a `clock` step names this node or may draw it. Devices move, so a draw may find any of them anywhere.
@@ -91,55 +120,36 @@ fn may_jump(scenario: &Scenario, tree: &Tree, node: NodeId) -> bool {
     })
 }
 
-/// Every node's totals at one moment.
-struct Tally {
-    at: Micros,
-    air_bytes: Vec<[u64; 2]>,
-    spent: Vec<Spent>,
-}
-
-impl Tally {
-    fn take(rig: &Rig) -> Self {
-        Self { at: rig.now(), air_bytes: rig.emulator().air_bytes(), spent: rig.meter().spent() }
-    }
-
-    fn usage_since(&self, start: &Self, index: usize, node: String, memory_kib: Option<u64>) -> Usage {
-        Usage {
-            node,
-            over_us: self.at - start.at,
-            air_up_bytes: self.air_bytes[index][0] - start.air_bytes[index][0],
-            air_down_bytes: self.air_bytes[index][1] - start.air_bytes[index][1],
-            memory_kib,
-            cpu_us: Some(self.spent[index].cpu_us - start.spent[index].cpu_us),
-            write_bytes: Some(self.spent[index].write_bytes - start.spent[index].write_bytes),
-        }
-    }
-}
-
-/// Rates are taken over the load. Memory is watched to the end, as it may peak in the resync after the heal.
-fn play(rig: &mut Rig, conductor: &mut Conductor, tree: &Tree) -> Result<()> {
+/// Gives the tallies at the two ends of the load, which rates are taken over. Memory is watched to the end, as it may
+/// peak in the resync after the heal. `attend` is called between turns.
+fn play(
+    rig: &mut Rig,
+    conductor: &mut Conductor,
+    tree: &Tree,
+    mut attend: impl FnMut(&Rig, &mut Conductor),
+) -> Result<[Tally; 2]> {
     let mut view = ProgressView::default();
     let mut play_until = |rig: &mut Rig, goal| loop {
+        attend(rig, conductor);
         let turn = rig.turn(conductor)?;
         view.show(conductor.progress());
         match turn {
-            Turn::Interrupted => bail!("the drill was interrupted, so there is no verdict"),
+            Turn::Interrupted => bail!(INTERRUPTED),
             _ if turn == goal || turn == Turn::Done => return Ok(()),
             _ => {}
         }
     };
     rig.meter().keep_sampling()?;
     play_until(rig, Turn::Began(Phase::Load))?;
-    // Start-up, when every process is being started, is no part of any measure.
-    rig.emulator().take_stats();
-    let start = Tally::take(rig);
+    let start = Tally::take(rig)?;
     play_until(rig, Turn::Began(Phase::Heal))?;
-    let end = Tally::take(rig);
+    let end = Tally::take(rig)?;
     play_until(rig, Turn::Done)?;
-    for (node, memory_kib) in tree.nodes().zip(rig.meter().peaks_kib()) {
-        conductor.handle_usage(end.usage_since(&start, node.0 as usize, tree.name(node), memory_kib));
+    let peaks = rig.meter().peaks_kib();
+    for node in rig.share().nodes() {
+        conductor.handle_usage(end.usage_since(&start, node, tree.name(node), peaks[node.0 as usize]));
     }
-    Ok(())
+    Ok([start, end])
 }
 
 #[cfg(test)]
