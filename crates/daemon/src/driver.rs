@@ -17,6 +17,7 @@ use tracing::{info, warn};
 use crate::clock::{Timer, now};
 use crate::folder::AddressBook;
 use crate::handle::{Message, Responder};
+use crate::monitor;
 use crate::writer::Writer;
 
 /// How many datagrams are taken in before the node may send again.
@@ -115,6 +116,7 @@ impl Driver {
                     if let Ok(Reply::Status(status)) = &mut reply {
                         status.counters.extend(self.counters().map(|(name, count)| (name.to_owned(), count)));
                     }
+                    reply.iter().for_each(monitor::log_reply);
                     if let Some(responder) = self.waiting.remove(&id) {
                         // The client may have gone.
                         let _ = responder.send(reply);

@@ -8,6 +8,7 @@ mod driver;
 pub mod folder;
 mod handle;
 mod http;
+mod monitor;
 mod run;
 mod writer;
 

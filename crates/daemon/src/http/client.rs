@@ -9,7 +9,7 @@ use echelon_api::{ApiError, ErrorCode, Reply, Request};
 use http_body_util::{BodyExt, Full};
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE};
 use hyper_util::client::legacy::{self, connect::HttpConnector};
-use hyper_util::rt::TokioExecutor;
+use hyper_util::rt::{TokioExecutor, TokioTimer};
 
 use super::mapping::{self, Call, ErrorBody};
 
@@ -41,7 +41,10 @@ impl Client {
     pub fn new(api: SocketAddr, token: &str) -> Self {
         let mut connector = HttpConnector::new();
         connector.set_nodelay(true);
-        let pool = legacy::Client::builder(TokioExecutor::new()).pool_idle_timeout(IDLE_MAX).build(connector);
+        let pool = legacy::Client::builder(TokioExecutor::new())
+            .pool_timer(TokioTimer::new())
+            .pool_idle_timeout(IDLE_MAX)
+            .build(connector);
         Self { api, authorization: format!("Bearer {token}"), pool }
     }
 

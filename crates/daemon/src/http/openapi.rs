@@ -97,7 +97,7 @@ impl Operation<'_> {
         query["properties"].as_object().into_iter().flatten().fold(self, |operation, (name, schema)| {
             let description = schema["description"].as_str().unwrap_or_default();
             let schema = without_null(schema);
-            operation.parameter(json!({"name": name, "in": "query", "description": description, "schema": schema}))
+            operation.parameter(json!({"name": name, "in": "query", "allowEmptyValue": true, "description": description, "schema": schema}))
         })
     }
 

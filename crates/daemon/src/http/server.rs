@@ -69,6 +69,8 @@ impl Api {
     /// A connection that is not admitted gets one refusal, if it asks promptly.
     async fn converse(&self, socket: TcpStream, admitted: bool) -> Result<(), Box<dyn std::error::Error>> {
         socket.set_nodelay(true)?;
+        // Hyper times no write, so a client that had vanished or stopped reading would keep its place for ever.
+        rustix::net::sockopt::set_tcp_user_timeout(&socket, IDLE_MAX.as_millis() as u32)?;
         let service = service_fn(|request: hyper::Request<Incoming>| async move {
             let uri = request.uri().clone();
             let result = if admitted { self.answer(request).await } else { Err(too_many_connections()) };
@@ -78,6 +80,8 @@ impl Api {
             .timer(TokioTimer::new())
             .header_read_timeout(if admitted { IDLE_MAX } else { Duration::from_secs(1) })
             .keep_alive(admitted)
+            // A radio's clock may be wrong, and hyper panics at a date before 1970.
+            .auto_date_header(false)
             .max_buf_size(HEAD_BYTES_MAX)
             .serve_connection(TokioIo::new(socket), service);
         Ok(connection.await?)
