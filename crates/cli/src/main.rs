@@ -1,17 +1,19 @@
 //! The `echelon` command.
 
 mod init;
+mod logging;
 mod node;
 mod output;
 mod parse;
 mod session;
+mod tak;
 mod verbs;
 
 use std::io::{self, Write};
 use std::process::ExitCode;
 
 use anyhow::Result;
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::session::SessionArgs;
 use crate::verbs::{device, events, maydays, orders, picture};
@@ -103,6 +105,21 @@ enum Command {
     /// Replace the list of what a device can do
     #[command(after_help = examples!("capabilities medic=1 pump_lpm=190 --node d1-s1-c1-u1"))]
     Capabilities(device::CapabilitiesArgs),
+    /// Serve a node's picture, maydays and orders to ATAK and other TAK apps
+    #[command(after_help = examples!("tak --node d1-s1-c1-u1", "tak --node ic --unit d1 --listen 0.0.0.0:8089"))]
+    Tak(tak::TakArgs),
+    /// Make the data package with which a TAK app connects over TLS, or revoke one
+    #[command(after_help = examples!(
+        "tak-cert engine-7 --host 192.0.2.7 --node d1-s1-c1-u1",
+        "tak-cert engine-7 --revoke --node d1-s1-c1-u1"
+    ))]
+    TakCert(tak::CertArgs),
+    /// Print the script with which a shell completes commands and options
+    #[command(after_help = examples!("completions bash > ~/.local/share/bash-completion/completions/echelon"))]
+    Completions {
+        /// The shell to write it for
+        shell: clap_complete::Shell,
+    },
     /// Run a scenario on real processes, and check every promise
     #[command(after_help = examples!("drill scenarios/ridge.toml", "drill scenarios/division.toml --report report.json"))]
     Drill(echelon_drill::DrillArgs),
@@ -121,6 +138,9 @@ impl Command {
             Self::Orders(args) => return orders::orders(args),
             Self::Init(args) => init::run(args),
             Self::Node(args) => node::run(args),
+            Self::Tak(args) => tak::serve(args),
+            Self::TakCert(args) => tak::cert(args),
+            Self::Completions { shell } => completions(shell),
             Self::Console(args) => picture::console(args),
             Self::Maydays(args) => maydays::maydays(args),
             Self::Clear(args) => maydays::clear(args),
@@ -140,6 +160,13 @@ impl Command {
     }
 }
 
+fn completions(shell: clap_complete::Shell) -> Result<()> {
+    // It would panic if it wrote to a closed pipe itself.
+    let mut script = Vec::new();
+    clap_complete::generate(shell, &mut Cli::command(), "echelon", &mut script);
+    Ok(io::stdout().write_all(&script)?)
+}
+
 fn main() -> ExitCode {
     Cli::parse().command.run().unwrap_or_else(|error| {
         // A reader such as `head` that has seen enough needs no message.
@@ -153,8 +180,6 @@ fn main() -> ExitCode {
 
 #[cfg(test)]
 mod tests {
-    use clap::CommandFactory;
-
     use super::*;
 
     #[test]

@@ -6,6 +6,7 @@ use std::path::PathBuf;
 use anyhow::Result;
 use echelon_daemon::Overrides;
 
+use crate::logging::LogArgs;
 use crate::parse;
 
 #[derive(clap::Args)]
@@ -24,14 +25,11 @@ pub struct NodeArgs {
     /// An address book to use in place of the folder's addresses.txt
     #[arg(long, value_name = "FILE")]
     addresses: Option<PathBuf>,
-    /// The least that is logged to standard error: error, warn, info or debug
-    #[arg(long, value_name = "LEVEL", env = "ECHELON_LOG", default_value = "info")]
-    log: tracing::Level,
+    #[command(flatten)]
+    log: LogArgs,
 }
 
 pub fn run(NodeArgs { folder, listen, api, peers, addresses, log }: NodeArgs) -> Result<()> {
-    // Reporting a failure to log would panic when the log is on a full disk.
-    let logger = tracing_subscriber::fmt().log_internal_errors(false);
-    logger.with_writer(std::io::stderr).with_max_level(log).with_target(false).init();
+    let _log = log.start();
     Ok(echelon_daemon::run(&folder, &Overrides { listen, api, addresses, peers })?)
 }

@@ -18,8 +18,7 @@ pub const HOLD_S: f64 = 10.0;
 const PATIENCE: Duration = Duration::from_secs(HOLD_S as u64 + 10);
 
 #[derive(clap::Args)]
-#[command(next_help_heading = "Node and output")]
-pub struct SessionArgs {
+pub struct Target {
     /// The node to call: its name, or the path of its folder
     #[arg(long, env = "ECHELON_NODE", default_value = "ic")]
     node: PathBuf,
@@ -32,12 +31,26 @@ pub struct SessionArgs {
     /// The API's token, in place of the folder's api.token
     #[arg(long, env = "ECHELON_TOKEN", hide_env_values = true)]
     token: Option<String>,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Node and output")]
+pub struct SessionArgs {
+    #[command(flatten)]
+    pub target: Target,
     /// Print the API's JSON, one reply on each line
     #[arg(long)]
     json: bool,
 }
 
 impl SessionArgs {
+    pub fn open(&self) -> Result<Session> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        Ok(Session { client: self.target.client()?, runtime, json: self.json })
+    }
+}
+
+impl Target {
     /// The node's API, and its token.
     pub fn access(&self) -> Result<(SocketAddr, String)> {
         let api = match self.api {
@@ -51,13 +64,11 @@ impl SessionArgs {
         Ok((api, token))
     }
 
-    pub fn open(&self) -> Result<Session> {
-        let (api, token) = self.access()?;
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        Ok(Session { client: Client::new(api, &token), runtime, json: self.json })
+    pub fn client(&self) -> Result<Client> {
+        self.access().map(|(api, token)| Client::new(api, &token))
     }
 
-    fn folder(&self) -> Result<NodeFolder> {
+    pub fn folder(&self) -> Result<NodeFolder> {
         let (name, dir) = (self.node.to_string_lossy(), self.dir.display());
         if name.contains('/') {
             return Ok(NodeFolder::open(&self.node)?);

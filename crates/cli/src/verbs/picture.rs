@@ -43,7 +43,7 @@ pub fn status(args: SessionArgs) -> Result<()> {
 
 /// The node is called first, so that a link that is printed works.
 pub fn console(args: SessionArgs) -> Result<()> {
-    let ((api, token), session) = (args.access()?, args.open()?);
+    let ((api, token), session) = (args.target.access()?, args.open()?);
     session.call(Request::Status)?;
     let link = echelon_console::link(api, &token);
     session.show(&serde_json::json!({ "link": link }), |_| line(&link))

@@ -1,0 +1,88 @@
+//! `echelon tak` and `echelon tak-cert`
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+
+use anyhow::Result;
+use echelon_tak::{Certificates, Options, TCP_PORT, TLS_PORT};
+
+use crate::logging::LogArgs;
+use crate::output;
+use crate::session::Target;
+
+#[derive(clap::Args)]
+struct GatewayArgs {
+    /// The folder of the gateway's certificates [default: tak, in the node's folder]
+    #[arg(long, value_name = "DIR")]
+    certs: Option<PathBuf>,
+    #[command(flatten, next_help_heading = "Node")]
+    target: Target,
+}
+
+impl GatewayArgs {
+    fn certificates(&self) -> Result<Certificates> {
+        Ok(Certificates::new(match &self.certs {
+            Some(folder) => folder.clone(),
+            None => self.target.folder()?.path().join("tak"),
+        }))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct TakArgs {
+    /// Where TAK apps connect. Beyond loopback they need TLS and a certificate from `tak-cert`
+    /// [default: 127.0.0.1:8087, or 127.0.0.1:8089 with --tls]
+    #[arg(long, value_name = "ADDR", env = "ECHELON_TAK_LISTEN")]
+    listen: Option<SocketAddr>,
+    /// Ask for TLS and certificates on loopback too
+    #[arg(long)]
+    tls: bool,
+    /// Put only this unit's devices on the map. Maydays are shown from everywhere
+    #[arg(long, env = "ECHELON_TAK_UNIT")]
+    unit: Option<String>,
+    #[command(flatten)]
+    gateway: GatewayArgs,
+    #[command(flatten)]
+    log: LogArgs,
+}
+
+pub fn serve(TakArgs { listen, tls, unit, gateway, log }: TakArgs) -> Result<()> {
+    let _log = log.start();
+    let listen = listen.unwrap_or((Ipv4Addr::LOCALHOST, if tls { TLS_PORT } else { TCP_PORT }).into());
+    let certificates = (tls || !echelon_tak::is_local(listen)).then(|| gateway.certificates()).transpose()?;
+    echelon_tak::run(Options { listen, certificates, unit, find_node: Box::new(move || gateway.target.client()) })
+}
+
+#[derive(clap::Args)]
+pub struct CertArgs {
+    /// A name for the handset, of letters, digits, dashes and underscores
+    name: String,
+    /// The IP address or host name at which the handset reaches the gateway
+    #[arg(long, required_unless_present = "revoke")]
+    host: Option<String>,
+    /// The gateway's port
+    #[arg(long, default_value_t = TLS_PORT)]
+    port: u16,
+    /// Where to write the data package [default: NAME.zip]
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+    /// Shut this handset out instead
+    #[arg(long, conflicts_with_all = ["host", "port", "out"])]
+    revoke: bool,
+    #[command(flatten)]
+    gateway: GatewayArgs,
+}
+
+pub fn cert(CertArgs { name, host, port, out, gateway, .. }: CertArgs) -> Result<()> {
+    let certificates = gateway.certificates()?;
+    let Some(host) = host else {
+        certificates.revoke(&name)?;
+        return output::line(format_args!("Revoked {name}."));
+    };
+    let out = out.unwrap_or_else(|| format!("{name}.zip").into());
+    certificates.issue(&name, &host, port, &out)?;
+    output::line(format_args!(
+        "Wrote {}. Import it in ATAK, then delete it: it holds the handset's key.",
+        out.display()
+    ))
+}

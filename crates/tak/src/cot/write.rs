@@ -1,0 +1,118 @@
+//! The events that handsets are sent. `now` is always by the handset's own clock.
+
+use std::time::Duration;
+
+use echelon_api::{Mayday, Position};
+use jiff::{SignedDuration, Timestamp};
+
+use super::xml::Element;
+use crate::fingerprint;
+
+const UNKNOWN: u32 = 9_999_999;
+const MEMBER: &str = "a-f-G-U-C";
+/// A marker is stale once its fix is this old: the time after which a silent device is no longer present.
+const FRESH: Duration = Duration::from_secs(60);
+const DAY: Duration = Duration::from_secs(24 * 3600);
+
+/// One end of a chat.
+#[derive(Debug, Clone, PartialEq)]
+pub struct Contact {
+    pub uid: String,
+    pub callsign: String,
+}
+
+fn shifted(time: Timestamp, by: SignedDuration) -> Timestamp {
+    time.checked_add(by).unwrap_or(time)
+}
+
+fn signed(duration: Duration) -> SignedDuration {
+    duration.try_into().unwrap_or(SignedDuration::MAX)
+}
+
+pub fn later(time: Timestamp, by: Duration) -> Timestamp {
+    shifted(time, signed(by))
+}
+
+fn event(uid: &str, kind: &str, [time, stale]: [Timestamp; 2], at: Option<Position>, detail: Vec<Element>) -> String {
+    let Position { lat, lon } = at.unwrap_or(Position { lat: 0.0, lon: 0.0 });
+    let point = Element::new("point").set("lat", lat).set("lon", lon);
+    let point = point.set("hae", UNKNOWN).set("ce", UNKNOWN).set("le", UNKNOWN);
+    let (time, stale) = (format!("{time:.3}"), format!("{stale:.3}"));
+    let event = Element::new("event").set("version", "2.0").set("uid", uid).set("type", kind);
+    let event = event.set("how", if at.is_some() { "m-g" } else { "h-g-i-g-o" });
+    let event = event.set("time", &time).set("start", &time).set("stale", stale);
+    event.with([point, Element::new("detail").with(detail)]).document()
+}
+
+fn lasting(now: Timestamp, duration: Duration) -> [Timestamp; 2] {
+    [now, later(now, duration)]
+}
+
+fn link(uid: &str) -> Element {
+    Element::new("link").set("uid", uid).set("type", MEMBER).set("relation", "p-p")
+}
+
+fn group(role: &str) -> Element {
+    Element::new("__group").set("name", "Cyan").set("role", role)
+}
+
+fn device_uid(device: &str) -> String {
+    format!("echelon-{device}")
+}
+
+pub fn pong(now: Timestamp) -> String {
+    event("takPong", "t-x-c-t-r", lasting(now, FRESH), None, Vec::new())
+}
+
+/// ATAK files a direct chat, and lets someone answer it, only if it knows the sender as a contact.
+pub fn contact(me: &Contact, now: Timestamp) -> String {
+    let contact = Element::new("contact").set("callsign", &me.callsign).set("endpoint", "*:-1:stcp");
+    event(&me.uid, "a-f-G-I-U-T", lasting(now, 3 * FRESH), None, vec![contact, group("HQ")])
+}
+
+/// Its time is that of the fix. An old one went stale a moment ago, so that ATAK greys it but does not purge it.
+pub fn marker(device: &str, at: Position, age: Option<Duration>, battery_pct: Option<f64>, now: Timestamp) -> String {
+    let time = shifted(now, -signed(age.unwrap_or(DAY)));
+    let stale = later(time, FRESH).max(shifted(now, SignedDuration::from_secs(-1)));
+    let track = Element::new("track").set("course", UNKNOWN).set("speed", UNKNOWN);
+    let mut detail = vec![Element::new("contact").set("callsign", device), group("Team Member"), track];
+    detail.extend(battery_pct.map(|pct| Element::new("status").set("battery", pct.round())));
+    detail.extend(match age {
+        None => Some(Element::new("remarks").text("The age of this position is unknown")),
+        Some(age) => {
+            (age > FRESH).then(|| Element::new("remarks").text(format!("Last fix {} min ago", age.as_secs() / 60)))
+        }
+    });
+    event(&device_uid(device), MEMBER, [time, stale], Some(at), detail)
+}
+
+/// It lasts a day, so that it stays on the map of a handset that loses the gateway.
+pub fn alert(mayday: &Mayday, at: Option<Position>, now: Timestamp) -> String {
+    let detail = vec![
+        link(&device_uid(&mayday.device)),
+        Element::new("contact").set("callsign", format!("{}-Alert", mayday.device)),
+        Element::new("emergency").set("type", "911 Alert").text(&mayday.device),
+        Element::new("remarks").text(&mayday.text),
+    ];
+    event(&alert_uid(mayday), "b-a-o-tbl", lasting(now, DAY), at, detail)
+}
+
+pub fn cancel(mayday: &Mayday, now: Timestamp) -> String {
+    let emergency = Element::new("emergency").set("cancel", "true").text(&mayday.device);
+    event(&alert_uid(mayday), "b-a-o-can", lasting(now, FRESH), mayday.position, vec![emergency])
+}
+
+fn alert_uid(mayday: &Mayday) -> String {
+    format!("echelon-{}-9-1-1", fingerprint(&mayday.id))
+}
+
+/// Chats with the same `subject` have the same id, which makes them one message to the handset.
+pub fn chat(from: &Contact, to: &Contact, subject: &str, text: &str, now: Timestamp) -> String {
+    let id = fingerprint(subject);
+    let members = Element::new("chatgrp").set("id", &to.uid).set("uid0", &from.uid).set("uid1", &to.uid);
+    let chat = Element::new("__chat").set("id", &to.uid).set("chatroom", &to.callsign).set("messageId", &id);
+    let chat = chat.set("senderCallsign", &from.callsign).set("parent", "RootContactGroup").set("groupOwner", "false");
+    let remarks = Element::new("remarks").set("source", format!("BAO.F.ATAK.{}", from.uid)).set("to", &to.uid);
+    let detail = vec![chat.with([members]), link(&from.uid), remarks.set("time", format!("{now:.3}")).text(text)];
+    event(&format!("GeoChat.{}.{}.{id}", from.uid, to.uid), "b-t-f", lasting(now, DAY), None, detail)
+}

@@ -1,0 +1,79 @@
+//! Where the node last heard that each device was.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use echelon_api::{Feature, Position, Positions, Request, UnitQuery};
+use tokio::sync::watch::Sender;
+use tokio::time::{Instant, sleep};
+
+use super::or_pause;
+use crate::node::{Node, ask};
+
+/// The pause between reads, and what each device adds to it: 12 s in all at 40,000, about as often as news of one comes.
+const PAUSE: Duration = Duration::from_secs(2);
+const PAUSE_PER_DEVICE: Duration = Duration::from_micros(250);
+/// Two reads of one fix date it this far apart at most, unless the machine is overloaded.
+const SAME_FIX: Duration = Duration::from_secs(1);
+
+pub struct Marker {
+    pub position: Position,
+    pub battery_pct: Option<f64>,
+    /// The generation in which it last changed.
+    pub generation: u64,
+    asked_at: Instant,
+    age_then: Option<Duration>,
+}
+
+impl Marker {
+    pub fn age(&self) -> Option<Duration> {
+        self.age_then.map(|age| age.saturating_add(self.asked_at.elapsed()))
+    }
+
+    fn is_same_fix(&self, other: &Self) -> bool {
+        self.position == other.position
+            && match (self.age(), other.age()) {
+                (Some(one), Some(other)) => one.abs_diff(other) < SAME_FIX,
+                (one, other) => one == other,
+            }
+    }
+}
+
+#[derive(Default)]
+pub struct Markers {
+    pub by_device: BTreeMap<String, Marker>,
+    /// Counts the reads.
+    pub generation: u64,
+}
+
+impl Markers {
+    fn update(&mut self, positions: Positions, asked_at: Instant) {
+        self.generation += 1;
+        let mut before = std::mem::take(&mut self.by_device);
+        for Feature { geometry, properties } in positions.features {
+            let [lon, lat] = geometry.coordinates;
+            let marker = Marker {
+                position: Position { lat, lon },
+                battery_pct: properties.readings.get("battery_pct").copied(),
+                generation: self.generation,
+                asked_at,
+                age_then: properties.age_ms.map(Duration::from_millis),
+            };
+            let unchanged = before.remove(&properties.device).filter(|old| old.is_same_fix(&marker));
+            self.by_device.insert(properties.device, unchanged.unwrap_or(marker));
+        }
+    }
+}
+
+pub async fn follow(node: &Node, unit: Option<String>, out: &Sender<Markers>) {
+    loop {
+        if out.receiver_count() > 0 {
+            let (asked_at, query) = (Instant::now(), UnitQuery { unit: unit.clone(), stale: None });
+            if let Some(positions) = or_pause(ask!(node, Request::Positions(query) => Positions)).await {
+                out.send_modify(|markers| markers.update(positions, asked_at));
+            }
+        }
+        let count = out.borrow().by_device.len() as u32;
+        sleep(PAUSE + PAUSE_PER_DEVICE * count).await;
+    }
+}

@@ -1,0 +1,87 @@
+//! The node's latest state. Each feed keeps what it last knew while the node does not answer.
+
+mod markers;
+mod maydays;
+mod orders;
+
+use std::time::Duration;
+
+use echelon_api::{Command, Request, Status};
+use echelon_daemon::CallError;
+use tokio::sync::watch::Sender;
+use tokio::time::sleep;
+use tracing::{debug, info, warn};
+
+pub use markers::Markers;
+pub use maydays::Board;
+
+use crate::node::{Node, RETRY, ask};
+
+const STATUS_EVERY: Duration = Duration::from_secs(2);
+
+/// How far up the tree the node's words go.
+#[derive(Debug, Clone, Default, PartialEq)]
+pub enum Reach {
+    #[default]
+    Command,
+    /// The highest unit in reach.
+    Only(Option<String>),
+    NoNode,
+}
+
+#[derive(Default)]
+pub struct Feeds {
+    pub reach: Sender<Reach>,
+    /// Those that stand, and the last that ended, in the order in which they came.
+    pub orders: Sender<Vec<Command>>,
+    pub maydays: Sender<Board>,
+    pub markers: Sender<Markers>,
+}
+
+impl Feeds {
+    /// `unit` narrows the markers.
+    pub async fn follow(&self, node: &Node, status: &Status, unit: Option<String>) {
+        tokio::join!(
+            follow_reach(node, &self.reach),
+            orders::follow(node, status, &self.orders),
+            maydays::follow(node, &self.maydays),
+            markers::follow(node, unit, &self.markers),
+        );
+    }
+}
+
+async fn follow_reach(node: &Node, out: &Sender<Reach>) {
+    loop {
+        let status = ask!(node, Request::Status => Status);
+        let reach = status.as_ref().map_or(Reach::NoNode, |status| match status.chain.last() {
+            Some(command) if !command.in_reach => {
+                Reach::Only(status.chain.iter().rfind(|above| above.in_reach).map(|above| above.unit.clone()))
+            }
+            _ => Reach::Command,
+        });
+        let was_lost = *out.borrow() == Reach::NoNode;
+        match status {
+            Err(error) if !was_lost => warn!(%error, "lost the node"),
+            Ok(_) if was_lost => info!("the node is back"),
+            _ => {}
+        }
+        publish(out, reach);
+        sleep(STATUS_EVERY).await;
+    }
+}
+
+/// Wakes the connections only if there is something new.
+fn publish<T: PartialEq>(out: &Sender<T>, value: T) {
+    if *out.borrow() != value {
+        out.send_replace(value);
+    }
+}
+
+/// Waits a while if a read failed.
+async fn or_pause<T>(result: Result<T, CallError>) -> Option<T> {
+    if let Err(error) = &result {
+        debug!(%error, "a read failed");
+        sleep(RETRY).await;
+    }
+    result.ok()
+}

@@ -1,0 +1,60 @@
+//! Calls the node, wherever it is listening now.
+
+use std::sync::Mutex;
+use std::time::Duration;
+
+use anyhow::Result;
+use echelon_api::{ErrorCode, Reply, Request};
+use echelon_daemon::{CallError, Client};
+
+/// The longest that the node is asked to hold a read, in seconds.
+pub const HOLD_S: f64 = 5.0;
+const PATIENCE: Duration = Duration::from_secs(HOLD_S as u64 + 5);
+/// The pause after a call that failed.
+pub const RETRY: Duration = Duration::from_secs(1);
+
+/// Looks up the node's address and token.
+pub type Finder = Box<dyn Fn() -> Result<Client> + Send + Sync>;
+
+pub struct Node {
+    find: Finder,
+    client: Mutex<Client>,
+}
+
+/// Makes a call and unwraps the variant of `Reply` that goes with it.
+macro_rules! ask {
+    ($node:expr, $request:expr => $variant:ident) => {
+        $node.call($request).await.map(|reply| match reply {
+            echelon_api::Reply::$variant(value) => value,
+            _ => unreachable!("the client reads each reply as its request's"),
+        })
+    };
+}
+pub(crate) use ask;
+
+impl Node {
+    pub fn new(find: Finder) -> Result<Self> {
+        Ok(Self { client: Mutex::new(find()?), find })
+    }
+
+    pub async fn call(&self, request: Request) -> Result<Reply, CallError> {
+        let client = self.client.lock().expect("no holder panics").clone();
+        let result = tokio::time::timeout(PATIENCE, client.call(request)).await;
+        let result = result.unwrap_or_else(|_| Err(CallError::OutcomeUnknown(format!("waited {PATIENCE:?}"))));
+        // A node that has started again may be on another port, and another node on its old one.
+        if let Err(error) = &result
+            && code(error).is_none_or(|code| code == ErrorCode::Unauthorized)
+            && let Ok(client) = (self.find)()
+        {
+            *self.client.lock().expect("no holder panics") = client;
+        }
+        result
+    }
+}
+
+pub fn code(error: &CallError) -> Option<ErrorCode> {
+    match error {
+        CallError::Refused(refusal) => Some(refusal.code),
+        CallError::Unreachable(_) | CallError::OutcomeUnknown(_) => None,
+    }
+}

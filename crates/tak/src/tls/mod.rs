@@ -1,0 +1,162 @@
+//! A gateway's own certificate authority, in one folder. Each gateway has its own, so a captured one opens no other.
+
+mod package;
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::Write;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rcgen::{
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose,
+};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::crypto::ring;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
+use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use tokio_rustls::rustls::server::WebPkiClientVerifier;
+use tokio_rustls::rustls::{RootCertStore, ServerConfig};
+
+const AUTHORITY_KEY: &str = "authority.key";
+const AUTHORITY: &str = "authority.pem";
+/// The gateway's key and certificate.
+const GATEWAY: &str = "gateway.pem";
+/// The addresses that the gateway's certificate covers.
+const HOSTS: &str = "hosts.txt";
+/// `NAME.pem` for each handset. A certificate is good while its file is here.
+const HANDSETS: &str = "handsets";
+const REVOCATIONS_EVERY: Duration = Duration::from_secs(2);
+
+pub struct Certificates(PathBuf);
+
+impl Certificates {
+    pub fn new(folder: PathBuf) -> Self {
+        Self(folder)
+    }
+
+    /// Writes the data package with which a handset connects to `host` and `port`. Makes the authority if there is none.
+    pub fn issue(&self, name: &str, host: &str, port: u16, package: &Path) -> Result<()> {
+        let listing = self.listing(name)?;
+        ensure!(!listing.exists(), "{name} has a certificate already; give another name, or revoke that one first");
+        ensure!(!package.exists(), "{} exists; move it, or name another file with --out", package.display());
+        ServerName::try_from(host).ok().with_context(|| format!("{host:?} is not an IP address or a host name"))?;
+        let issuer = self.issuer()?;
+        self.cover(host, &issuer)?;
+
+        let key = KeyPair::generate()?;
+        let certificate = leaf(name, Vec::new(), ExtendedKeyUsagePurpose::ClientAuth)?.signed_by(&key, &issuer)?;
+        let chain = [certificate.der().clone(), read_pem(&self.0.join(AUTHORITY))?];
+        replace(package, package::make(name, host, port, &key, &chain)?)?;
+        replace(&listing, certificate.pem())
+    }
+
+    /// A running gateway drops the handset within seconds.
+    pub fn revoke(&self, name: &str) -> Result<()> {
+        let (listing, folder) = (self.listing(name)?, self.0.join(HANDSETS));
+        fs::remove_file(listing)
+            .with_context(|| format!("can't revoke {name}; {} has a file for each name", folder.display()))?;
+        Ok(fs::File::open(folder)?.sync_all()?)
+    }
+
+    fn listing(&self, name: &str) -> Result<PathBuf> {
+        let is_plain =
+            (1..=64).contains(&name.len()) && name.bytes().all(|c| c.is_ascii_alphanumeric() || b"-_".contains(&c));
+        ensure!(is_plain, "{name:?} can't name a certificate; use up to 64 letters, digits, dashes and underscores");
+        Ok(self.0.join(HANDSETS).join(format!("{name}.pem")))
+    }
+
+    fn issuer(&self) -> Result<Issuer<'static, KeyPair>> {
+        let mut params = params("Echelon TAK authority", Vec::new())?;
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        let key_path = self.0.join(AUTHORITY_KEY);
+        if !self.0.join(AUTHORITY).exists() {
+            let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(self.0.join(HANDSETS));
+            made.with_context(|| format!("can't make {}", self.0.display()))?;
+            let key = KeyPair::generate()?;
+            replace(&key_path, key.serialize_pem())?;
+            replace(&self.0.join(AUTHORITY), params.self_signed(&key)?.pem())?;
+        }
+        let key: PrivateKeyDer = read_pem(&key_path)?;
+        Ok(Issuer::new(params, KeyPair::try_from(&key)?))
+    }
+
+    /// Makes the gateway's certificate again, for one more address.
+    fn cover(&self, host: &str, issuer: &Issuer<KeyPair>) -> Result<()> {
+        let path = self.0.join(HOSTS);
+        let known = if path.exists() { fs::read_to_string(&path)? } else { String::new() };
+        let hosts = Vec::from_iter(known.lines().chain([host]).map(str::to_owned).collect::<BTreeSet<_>>());
+        replace(&path, hosts.join("\n"))?;
+        let key = KeyPair::generate()?;
+        let certificate =
+            leaf("Echelon TAK gateway", hosts, ExtendedKeyUsagePurpose::ServerAuth)?.signed_by(&key, issuer)?;
+        replace(&self.0.join(GATEWAY), key.serialize_pem() + &certificate.pem())
+    }
+
+    /// Reads the files each time, so that a new certificate needs no restart.
+    pub(crate) fn acceptor(&self) -> Result<TlsAcceptor> {
+        ensure!(
+            self.0.join(GATEWAY).exists(),
+            "beyond loopback, and with --tls, handsets need certificates, and {} has none; \
+             make one with `echelon tak-cert NAME --host ADDRESS`",
+            self.0.display()
+        );
+        let mut roots = RootCertStore::empty();
+        roots.add(read_pem(&self.0.join(AUTHORITY))?)?;
+        #[expect(deprecated, reason = "ring lacks only post-quantum exchanges, and the other provider is far larger")]
+        let provider = Arc::new(ring::default_provider());
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone()).build()?;
+        let config = ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
+        let config = config.with_client_cert_verifier(verifier);
+        let gateway = self.0.join(GATEWAY);
+        Ok(Arc::new(config.with_single_cert(vec![read_pem(&gateway)?], read_pem(&gateway)?)?).into())
+    }
+
+    /// Ends once the certificate is not listed: on its first poll, if that is so already.
+    pub(crate) async fn revoked(&self, certificate: &CertificateDer<'_>) {
+        let lists = |path: &Path| CertificateDer::from_pem_file(path).is_ok_and(|listed| listed == *certificate);
+        let files = fs::read_dir(self.0.join(HANDSETS)).into_iter().flatten().flatten();
+        let listing = files.map(|file| file.path()).find(|path| lists(path));
+        while listing.as_deref().is_some_and(lists) {
+            tokio::time::sleep(REVOCATIONS_EVERY).await;
+        }
+    }
+}
+
+/// Good at any date, as boards without a clock chip boot in 1970.
+fn params(name: &str, hosts: Vec<String>) -> Result<CertificateParams> {
+    let mut params = CertificateParams::new(hosts)?;
+    params.distinguished_name = DistinguishedName::new();
+    params.distinguished_name.push(DnType::CommonName, name);
+    params.not_before = rcgen::date_time_ymd(1970, 1, 1);
+    Ok(params)
+}
+
+fn leaf(name: &str, hosts: Vec<String>, purpose: ExtendedKeyUsagePurpose) -> Result<CertificateParams> {
+    let mut params = params(name, hosts)?;
+    params.use_authority_key_identifier_extension = true;
+    params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+    params.extended_key_usages = vec![purpose];
+    Ok(params)
+}
+
+fn read_pem<T: PemObject>(path: &Path) -> Result<T> {
+    T::from_pem_file(path).with_context(|| format!("can't read {}", path.display()))
+}
+
+/// In one step, and for its owner's eyes only.
+fn replace(path: &Path, bytes: impl AsRef<[u8]>) -> Result<()> {
+    let draft = path.with_added_extension("new");
+    let write = || {
+        let mut file = fs::File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
+        file.write_all(bytes.as_ref())?;
+        file.sync_all()?;
+        fs::rename(&draft, path)
+    };
+    write().with_context(|| format!("can't write {}", path.display()))
+}
