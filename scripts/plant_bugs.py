@@ -86,7 +86,7 @@ BUGS = [
     Bug(
         "miss-a-rollback",
         "node/src/api/own.rs",
-        "self.own.inbox.doubt_before.replace(self.started_at) != Some(self.started_at)",
+        "self.own.inbox.doubt(self.started_at)",
         "false",
     ),
     Bug(

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use echelon_incident::NodeId;
+use echelon_incident::{NodeId, Tree};
 use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +41,11 @@ impl CommandId {
         self.stream.issuer
     }
 
+    /// Whether it can exist in this tree, like the other `fits`.
+    pub fn fits(self, tree: &Tree) -> bool {
+        tree.is_unit(self.issuer()) && (1..u32::MAX).contains(&self.number)
+    }
+
     pub fn all_of(issuer: NodeId) -> RangeInclusive<Self> {
         let first = StreamId { issuer, epoch: 0, incarnation: [0; 4] };
         let last = StreamId { issuer, epoch: u32::MAX, incarnation: [u8::MAX; 4] };
@@ -59,6 +64,14 @@ pub struct Header {
 }
 
 impl Header {
+    pub fn fits(&self, tree: &Tree, id: CommandId) -> bool {
+        let is_earlier = |other: &CommandId| other.issuer() == id.issuer() && other.stream.epoch < id.stream.epoch;
+        id.fits(tree)
+            && tree.has(self.target)
+            && self.after.iter().all(is_earlier)
+            && (id.number == 1 || self.after.is_empty())
+    }
+
     /// Stands in for a header that was lost with its issuer's disk. The real one wins any join with it.
     pub fn lost(issuer: NodeId) -> Self {
         Self { target: issuer, expires_s: None, after: Box::default() }
@@ -74,6 +87,12 @@ pub enum Action {
         to: NodeId,
         moves: u32,
     },
+}
+
+impl Action {
+    pub fn fits(self, tree: &Tree) -> bool {
+        !matches!(self, Self::Reassign { to, .. } if !tree.is_crew(to))
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -154,6 +173,15 @@ impl Entry {
 
     pub fn expires_at(&self) -> Option<Time> {
         Some(self.issued.time() + Time::from(self.header.expires_s?) * SECOND)
+    }
+
+    /// Joins a part that has come from a neighbour. Under one header both ages count, whichever copy is the signed one.
+    pub fn absorb(&mut self, part: &Self) -> bool {
+        if part.header != self.header {
+            return self.join(part);
+        }
+        let aged = self.issued.join(&part.issued) | raise(&mut self.expired, &part.expired);
+        aged | self.join(&Self { issued: self.issued, expired: self.expired, ..part.clone() })
     }
 
     fn header_is_signed(&self) -> bool {

@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use echelon_incident::{NodeId, Tier, Tree};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -96,6 +97,10 @@ impl IdSet {
 
     pub fn is_within(&self, range: Range<u32>) -> bool {
         self.0.first().zip(self.0.last()).is_none_or(|(first, last)| range.start <= first.0 && last.1 <= range.end)
+    }
+
+    pub fn is_of_devices(&self, tree: &Tree) -> bool {
+        self.is_within(tree.ids_below(NodeId::IC, Tier::Device))
     }
 
     pub fn insert(&mut self, id: u32) -> bool {

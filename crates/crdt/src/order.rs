@@ -1,8 +1,12 @@
 //! Which commands a device puts in its inbox next: each at most once, and each issuer's in the order of issue.
 
+mod issuing;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use echelon_incident::NodeId;
+pub use issuing::Issuing;
+use serde::Serialize;
 
 use crate::{CommandId, CommandLog, Entry, Header, Incarnation, IssuedAt, StreamId, Sweeps, Time};
 
@@ -16,13 +20,16 @@ pub enum Delivery {
 }
 
 /// What a device's inbox holds.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize)]
 pub struct Inbox {
     /// For each command in it, a time by which it had been issued: when it entered, or earlier.
     pub entered: BTreeMap<CommandId, Time>,
     /// The start of the last run that found its disk to be old or empty. Anything issued before then may have been
     /// applied already.
-    pub doubt_before: Option<Time>,
+    doubt_before: Option<Time>,
+    /// For each issuer, the last command that was shown to be newer than the doubt. All after it are too, even if
+    /// their ages can't show it: the device's clock stands still while it is off.
+    past_doubt: BTreeMap<NodeId, CommandId>,
 }
 
 /// What a log shows of the order of one issuer's starts. One that names a command of another began after that ended.
@@ -40,11 +47,7 @@ impl Succession {
 
     /// A start, and all that are known to have come before it.
     fn up_to(&self, start: Incarnation) -> BTreeSet<Incarnation> {
-        let (mut found, mut unexplored) = (BTreeSet::from([start]), vec![start]);
-        while let Some(start) = unexplored.pop() {
-            unexplored.extend(self.0.get(&start).into_iter().flatten().filter(|&&earlier| found.insert(earlier)));
-        }
-        found
+        reachable(start, |start| self.0.get(&start).into_iter().flatten().copied())
     }
 
     /// Tells the commands that are known to have been issued before `id`.
@@ -54,6 +57,15 @@ impl Succession {
             if other.stream.incarnation == start { other < id } else { starts.contains(&other.stream.incarnation) }
         }
     }
+}
+
+/// `from`, and all that `next` leads to.
+fn reachable<T: Ord + Copy, I: Iterator<Item = T>>(from: T, next: impl Fn(T) -> I) -> BTreeSet<T> {
+    let (mut found, mut unexplored) = (BTreeSet::from([from]), vec![from]);
+    while let Some(node) = unexplored.pop() {
+        unexplored.extend(next(node).filter(|&other| found.insert(other)));
+    }
+    found
 }
 
 fn follows(log: &CommandLog, stream: StreamId) -> &[CommandId] {
@@ -68,29 +80,6 @@ fn stream_ends<V>(map: &BTreeMap<CommandId, V>, issuer: NodeId) -> impl Iterator
 }
 
 impl CommandId {
-    /// The issuer's known commands that nothing follows yet. Its next command must come after all of them.
-    pub fn heads(log: &CommandLog, issuer: NodeId) -> Vec<Self> {
-        let mut followed = BTreeMap::new();
-        let mut heads = Vec::new();
-        for (&end, _) in stream_ends(log, issuer) {
-            if followed.get(&end.stream) < Some(&end.number) {
-                heads.push(end);
-            }
-            for earlier in follows(log, end.stream) {
-                let highest = followed.entry(earlier.stream).or_default();
-                *highest = earlier.number.max(*highest);
-            }
-        }
-        heads
-    }
-
-    /// Whether the log shows this command's start to have come after every other start of its issuer in it.
-    pub fn is_of_last_start(self, log: &CommandLog) -> bool {
-        let succession = Succession::of(log, self.issuer());
-        let known = succession.up_to(self.stream.incarnation);
-        succession.0.keys().all(|start| known.contains(start))
-    }
-
     /// Whether it is known to have been issued at `time` or later: by its own age, or that of an earlier command.
     pub fn is_issued_since(self, log: &CommandLog, time: Time) -> bool {
         let is_late = |entry: &Entry| entry.issued.known() >= Some(time);
@@ -103,6 +92,30 @@ impl CommandId {
 }
 
 impl Inbox {
+    pub fn doubt_before(&self) -> Option<Time> {
+        self.doubt_before
+    }
+
+    /// Returns whether that is news.
+    pub fn doubt(&mut self, started_at: Time) -> bool {
+        let is_new = self.doubt_before.replace(started_at) != Some(started_at);
+        self.past_doubt.retain(|_, _| !is_new);
+        is_new
+    }
+
+    pub fn enter(&mut self, id: CommandId, issued_by: Time, is_repeat: bool) {
+        self.entered.insert(id, issued_by);
+        if !is_repeat && self.doubt_before.is_some_and(|start| issued_by > start) {
+            self.past_doubt.insert(id.issuer(), id);
+        }
+    }
+
+    /// Of the issuer's commands that have left the log, keeps only the last, which is enough to keep the order.
+    pub fn forget_swept(&mut self, log: &CommandLog, issuer: NodeId) {
+        let gone = self.entered.extract_if(CommandId::all_of(issuer), |id, _| !log.contains_key(id)).last();
+        self.entered.extend(gone);
+    }
+
     /// The issuer's first command that binds the device and waits for nothing.
     pub fn next(
         &self,
@@ -145,20 +158,20 @@ impl Inbox {
     }
 
     fn delivery(&self, log: &CommandLog, succession: &Succession, id: CommandId, entry: &Entry) -> Delivery {
-        let doubt = self.doubt_before.filter(|&start| !id.is_issued_since(log, start));
+        let is_earlier = succession.before(id);
+        let is_past_doubt = self.past_doubt.get(&id.issuer()).is_some_and(|&last| is_earlier(last));
+        let doubt = self.doubt_before.filter(|&start| !is_past_doubt && !id.is_issued_since(log, start));
         let lasts = || stream_ends(&self.entered, id.issuer());
         let is_overtaken = lasts().any(|(&last, _)| succession.before(last)(id));
         if is_overtaken || doubt.is_some_and(|start| entry.issued.time() < start) {
             return Delivery::Repeat;
         }
         // An issuer that lost its disk can't name all that came before. Until it has, only time can tell.
-        let is_earlier = succession.before(id);
         let is_in_order = lasts().all(|(&last, &entered)| {
-            let issued_by =
-                log.get(&last).map_or(entered, |last| entered.min(last.issued.time() + IssuedAt::ERROR_MAX));
-            // What has been swept is an hour old, so any issuer of a higher epoch knew of it.
-            let is_long_past = !log.contains_key(&last) && last.stream.epoch < id.stream.epoch;
-            is_earlier(last) || is_long_past || id.is_issued_since(log, issued_by + 1)
+            // A swept command is an hour old. Had it come later, it would have been kept, or its stream would name this one.
+            log.get(&last).is_none_or(|entry| {
+                is_earlier(last) || id.is_issued_since(log, entered.min(entry.issued.time() + IssuedAt::ERROR_MAX) + 1)
+            })
         });
         if is_in_order && doubt.is_none() { Delivery::Applied } else { Delivery::Unproven }
     }

@@ -16,8 +16,16 @@ use promises::Broken;
 use search::{Counts, search};
 use world::{Budget, Disk, Rules};
 
-const NOTHING: Budget =
-    Budget { commands: 0, endings: 0, moves: 0, answers: 0, issuer_starts: 0, device_starts: 0, misdated: 0 };
+const NOTHING: Budget = Budget {
+    commands: 0,
+    endings: 0,
+    moves: 0,
+    answers: 0,
+    sweeps: 0,
+    issuer_starts: 0,
+    device_starts: 0,
+    misdated: 0,
+};
 const ANY_DISK: &[Disk] = &[Disk::Kept, Disk::Old, Disk::Empty];
 const BASE: Rules = Rules {
     budget: NOTHING,
@@ -66,6 +74,22 @@ const RETURNS: Rules = Rules {
     crews: &[HOME, AWAY, OUTSIDE],
     ..BASE
 };
+const SWEEPS: Rules = Rules {
+    budget: Budget { commands: 3, endings: 1, sweeps: 1, moves: 1, ..NOTHING },
+    orders: &[ToAll, ToAway],
+    ..BASE
+};
+const SWEEPS_AND_RESTARTS: Rules = Rules {
+    budget: Budget { commands: 2, endings: 1, sweeps: 1, moves: 1, issuer_starts: 1, ..NOTHING },
+    orders: &[ToAll, ToAway],
+    crews: &[AWAY],
+    issuer_disks: &[Disk::Kept],
+    ..BASE
+};
+const SWEEPS_AND_ISSUER_LOSS: Rules =
+    Rules { budget: Budget { commands: 2, endings: 1, sweeps: 1, issuer_starts: 1, ..NOTHING }, ..BASE };
+const SWEEPS_AND_DEVICE_LOSS: Rules =
+    Rules { budget: Budget { commands: 2, endings: 1, sweeps: 1, device_starts: 1, ..NOTHING }, ..BASE };
 
 /// `repeats` says whether these rules should ever lead to a repeat.
 fn assert_kept(name: &str, rules: Rules, repeats: bool) {
@@ -127,6 +151,18 @@ fn promises_hold_when_a_device_on_an_old_disk_returns_to_a_crew() {
 }
 
 #[test]
+fn promises_hold_as_ended_commands_are_swept() {
+    assert_kept("sweeps", SWEEPS, true);
+    assert_kept("sweeps, restarts", SWEEPS_AND_RESTARTS, true);
+}
+
+#[test]
+fn promises_hold_when_a_disk_is_lost_around_a_sweep() {
+    assert_kept("sweeps, issuer's loss", SWEEPS_AND_ISSUER_LOSS, true);
+    assert_kept("sweeps, device's loss", SWEEPS_AND_DEVICE_LOSS, true);
+}
+
+#[test]
 fn planted_bugs_are_found() {
     let planted = [
         (Bug::NamesStreamsFromDisk, ISSUER_LOSS, Broken::IdUsedTwice),
@@ -138,6 +174,9 @@ fn planted_bugs_are_found() {
         (Bug::RepeatsAlwaysMove, RETURNS, Broken::RepeatUndidAMove),
         (Bug::CancellationsStayInTheUnit, ENDINGS, Broken::CancellationDidNotFollow),
         (Bug::AppliesAtOnceAfterAMove, RETURNS, Broken::EnteredAfterItsEnd),
+        (Bug::NeverSaysWhichStartCameFirst, HASTE, Broken::NeedlessRepeat),
+        (Bug::SweepsWhatOrdersStreams, SWEEPS_AND_RESTARTS, Broken::OutOfOrder),
+        (Bug::IgnoresSweeps, SWEEPS, Broken::NeverEntered),
     ];
     for (bug, rules, expected) in planted {
         let (broken, steps) = search(&Rules { bug: Some(bug), ..rules }).expect_err("the bug went unseen");

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use echelon_crdt::{
-    Action, Body, Cancel, CommandId, CommandLog, Delivery, Entry, Header, IdSet, Inbox, Incarnation, IssuedAt, Join,
-    Receipts, Register, StreamId, Time,
+    Action, Body, Cancel, CommandId, CommandLog, Delivery, Entry, Header, IdSet, Inbox, Incarnation, IssuedAt, Issuing,
+    Join, Receipts, Register, StreamId, Sweep, Sweeps, Time,
 };
 use echelon_incident::NodeId;
 use ed25519_dalek::Signature;
-use serde::{Serialize, Serializer};
+use serde::Serialize;
 
 use crate::places::{AWAY, DEVICE, HOME, ISSUER, OUTSIDE, Order, binds};
 
@@ -25,6 +25,9 @@ pub enum Bug {
     RepeatsAlwaysMove,
     CancellationsStayInTheUnit,
     AppliesAtOnceAfterAMove,
+    NeverSaysWhichStartCameFirst,
+    SweepsWhatOrdersStreams,
+    IgnoresSweeps,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -55,75 +58,101 @@ impl Part {
     }
 }
 
-/// Under one header both ages count, whichever copy is the signed one.
-fn join_entry(known: &mut Entry, delta: &Entry) -> bool {
-    if known.header != delta.header {
-        return known.join(delta);
+/// What any node holds of commands.
+#[derive(Clone, Default, PartialEq, Serialize)]
+pub struct Store {
+    pub log: CommandLog,
+    pub sweeps: Sweeps,
+}
+
+impl Store {
+    pub fn is_swept(&self, id: CommandId) -> bool {
+        self.sweeps.get(&id.stream).is_some_and(|sweep| sweep.numbers.contains(id.number))
     }
-    let aged = known.issued.join(&delta.issued) | (delta.expired && !known.expired);
-    known.expired |= delta.expired;
-    aged | known.join(&Entry { issued: known.issued, expired: known.expired, ..delta.clone() })
-}
 
-pub fn merge(log: &mut CommandLog, id: CommandId, delta: &Entry) {
-    join_entry(log.entry(id).or_insert_with(|| delta.clone()), delta);
-}
+    pub fn merge(&mut self, id: CommandId, delta: &Entry) {
+        if !self.is_swept(id) {
+            self.log.entry(id).or_insert_with(|| delta.clone()).absorb(delta);
+        }
+    }
 
-pub fn is_news(log: &CommandLog, id: CommandId, delta: &Entry) -> bool {
-    log.get(&id).is_none_or(|known| join_entry(&mut known.clone(), delta))
-}
+    pub fn is_news(&self, id: CommandId, delta: &Entry) -> bool {
+        !self.is_swept(id) && self.log.get(&id).is_none_or(|known| known.clone().absorb(delta))
+    }
 
-fn forget_times(log: &mut CommandLog) {
-    log.values_mut().for_each(|entry| entry.issued = IssuedAt::Before(entry.issued.time()));
+    pub fn merge_sweep(&mut self, stream: StreamId, sweep: &Arc<Sweep>) {
+        self.sweeps.entry(stream).or_insert_with(|| sweep.clone()).join(sweep);
+        self.log.retain(|id, _| id.stream != stream || !self.sweeps[&stream].numbers.contains(id.number));
+    }
+
+    /// The first stream whose sweep would be news to `other`.
+    pub fn sweep_for(&self, other: &Self) -> Option<(StreamId, Arc<Sweep>)> {
+        let is_news = |(stream, sweep): &(&StreamId, &Arc<Sweep>)| {
+            other.sweeps.get(stream).is_none_or(|known| known.clone().join(sweep))
+        };
+        self.sweeps.iter().find(is_news).map(|(&stream, sweep)| (stream, sweep.clone()))
+    }
+
+    fn forget_times(&mut self) {
+        self.log.values_mut().for_each(|entry| entry.issued = IssuedAt::Before(entry.issued.time()));
+    }
 }
 
 #[derive(Clone, Default, Serialize)]
 pub struct Issuer {
-    pub log: CommandLog,
+    pub store: Store,
     incarnation: Incarnation,
     last_issued: Option<CommandId>,
 }
 
 impl Issuer {
     pub fn start(&mut self, name: u8, bug: Option<Bug>) {
-        forget_times(&mut self.log);
+        self.store.forget_times();
         self.incarnation = if bug == Some(Bug::NamesStreamsFromDisk) { [0; 4] } else { [name; 4] };
         self.last_issued = None;
     }
 
-    pub fn issue(&mut self, order: Order, moves: u32, now: Time, bug: Option<Bug>) -> CommandId {
-        let heads = CommandId::heads(&self.log, ISSUER);
-        let (id, after) = match self.last_issued.filter(|&last| heads == [last]) {
-            Some(last) => (last.stream.command(last.number + 1), Vec::new()),
-            None => {
-                let epoch = heads.iter().map(|head| head.stream.epoch).max().unwrap_or(0) + 1;
-                let after = if bug == Some(Bug::OpensStreamsAfterNothing) { Vec::new() } else { heads };
-                (StreamId { issuer: ISSUER, epoch, incarnation: self.incarnation }.command(1), after)
-            }
-        };
-        let header = Header { target: order.target(), expires_s: None, after: after.into() };
-        let action = if order == Order::Reassign { Action::Reassign { to: AWAY, moves } } else { Action::Evacuate };
-        let body = Some(Arc::new(Body { action, text: String::new(), signature: signature() }));
-        merge(&mut self.log, id, &Entry { body, ..Entry::new(header, IssuedAt::Known(now)) });
+    pub fn issuing(&self) -> Issuing<'_> {
+        Issuing { log: &self.store.log, issuer: ISSUER, incarnation: self.incarnation, last: self.last_issued }
+    }
+
+    /// With no order, it is the empty command by which a start says that it came after the others.
+    pub fn issue(&mut self, order: Option<Order>, moves: u32, now: Time, bug: Option<Bug>) -> CommandId {
+        let (id, after) = self.issuing().next();
+        let after = if bug == Some(Bug::OpensStreamsAfterNothing) && order.is_some() { Box::default() } else { after };
+        let header = Header { target: order.map_or(ISSUER, Order::target), expires_s: None, after };
+        let action =
+            if order == Some(Order::Reassign) { Action::Reassign { to: AWAY, moves } } else { Action::Evacuate };
+        let body = order.map(|_| Arc::new(Body { action, text: String::new(), signature: signature() }));
+        let release = order.is_none().then(|| Arc::new(signature()));
+        let entry = Entry { body, release, expired: order.is_none(), ..Entry::new(header, IssuedAt::Known(now)) };
+        self.store.merge(id, &entry);
         self.last_issued = Some(id);
         id
     }
 
     pub fn cancel(&mut self, id: CommandId) {
-        self.log.get_mut(&id).unwrap().cancel = Some(Arc::new(Cancel { by: ISSUER, signature: signature() }));
-    }
-
-    /// The commands that it knows it issued, and does not hold.
-    pub fn lost(&self) -> impl Iterator<Item = CommandId> {
-        let named = self.log.iter().flat_map(|(id, entry)| entry.header.after.iter().chain([id]));
-        named.flat_map(|end| (1..=end.number).map(|number| end.stream.command(number))).filter(|id| {
-            self.log.get(id).is_none_or(|entry| entry.body.is_none() && entry.release.is_none() && !entry.is_dead())
-        })
+        self.store.log.get_mut(&id).unwrap().cancel = Some(Arc::new(Cancel { by: ISSUER, signature: signature() }));
     }
 
     pub fn release(&mut self, id: CommandId, now: Time) {
         let release = Some(Arc::new(signature()));
-        merge(&mut self.log, id, &Entry { release, ..Entry::new(Header::lost(ISSUER), IssuedAt::Before(now)) });
+        self.store.merge(id, &Entry { release, ..Entry::new(Header::lost(ISSUER), IssuedAt::Before(now)) });
+    }
+
+    pub fn sweepable(&self, bug: Option<Bug>) -> BTreeMap<StreamId, IdSet> {
+        if bug == Some(Bug::SweepsWhatOrdersStreams) {
+            let dead = self.store.log.iter().filter(|(_, entry)| entry.is_dead());
+            return dead.map(|(id, _)| (id.stream, IdSet::of(id.number))).collect();
+        }
+        self.issuing().sweepable(|_, entry| entry.is_dead())
+    }
+
+    pub fn sweep(&mut self, bug: Option<Bug>) {
+        for (stream, mut numbers) in self.sweepable(bug) {
+            self.store.sweeps.get(&stream).into_iter().for_each(|last| _ = numbers.join(&last.numbers));
+            self.store.merge_sweep(stream, &Arc::new(Sweep { numbers, signature: signature() }));
+        }
     }
 }
 
@@ -156,6 +185,10 @@ impl Reports {
         self.receipts.entry(id).or_default().add(rung, &IdSet::of(DEVICE.0));
     }
 
+    pub fn forget_swept(&mut self, store: &Store) {
+        self.receipts.retain(|&id, _| !store.is_swept(id));
+    }
+
     pub fn join_receipts(&mut self, id: CommandId, other: &Self) -> bool {
         self.receipts.entry(id).or_default().join(&other.receipts[&id])
     }
@@ -164,14 +197,14 @@ impl Reports {
 /// All the nodes between the issuer and the device, as one that never loses its disk.
 #[derive(Clone, Default, Serialize)]
 pub struct Relay {
-    pub log: CommandLog,
+    pub store: Store,
     pub reports: Reports,
 }
 
 impl Relay {
     /// The parts that it sends to the device in `crew`.
     pub fn offers(&self, crew: NodeId, bug: Option<Bug>) -> impl Iterator<Item = (CommandId, Part, Entry)> {
-        self.log.iter().flat_map(move |(&id, entry)| {
+        self.store.log.iter().flat_map(move |(&id, entry)| {
             let follows = self.reports.rung(id).is_some() && bug != Some(Bug::CancellationsStayInTheUnit);
             let is_wanted = move |part: &Part| match part {
                 Part::Header | Part::Release => crew != OUTSIDE,
@@ -185,21 +218,16 @@ impl Relay {
 
 #[derive(Clone, Default, Serialize)]
 pub struct Device {
-    pub log: CommandLog,
-    #[serde(serialize_with = "inbox_fields")]
+    pub store: Store,
     pub inbox: Inbox,
     pub reports: Reports,
     pub started_at: Time,
     pub is_caught_up: bool,
 }
 
-fn inbox_fields<S: Serializer>(Inbox { entered, doubt_before }: &Inbox, serializer: S) -> Result<S::Ok, S::Error> {
-    (entered, doubt_before).serialize(serializer)
-}
-
 impl Device {
     pub fn start(&mut self, now: Time) {
-        forget_times(&mut self.log);
+        self.store.forget_times();
         (self.started_at, self.is_caught_up) = (now, false);
     }
 
@@ -211,16 +239,26 @@ impl Device {
             in_doubt |= is_forgotten && bug != Some(Bug::IgnoresItsOwnReceipts);
         }
         if in_doubt {
-            self.inbox.doubt_before = Some(self.started_at);
+            self.inbox.doubt(self.started_at);
         }
+        while self.take_sweep(relay) {}
         for (id, _, cancel) in relay.offers(self.reports.crew(), bug).filter(|(_, part, _)| *part == Part::Cancel) {
-            merge(&mut self.log, id, &cancel);
+            self.store.merge(id, &cancel);
         }
         self.is_caught_up = true;
     }
 
+    /// Returns whether the relay had one for it.
+    pub fn take_sweep(&mut self, relay: &Relay) -> bool {
+        let Some((stream, sweep)) = relay.store.sweep_for(&self.store) else { return false };
+        self.store.merge_sweep(stream, &sweep);
+        self.inbox.forget_swept(&self.store.log, ISSUER);
+        self.reports.forget_swept(&self.store);
+        true
+    }
+
     pub fn receive(&mut self, id: CommandId, delta: &Entry, bug: Option<Bug>) {
-        merge(&mut self.log, id, delta);
+        self.store.merge(id, delta);
         if bug == Some(Bug::ConfirmsOnArrival) && delta.body.is_some() {
             self.reports.confirm(id, Receipts::APPLIED);
         }
@@ -229,13 +267,14 @@ impl Device {
     pub fn due(&self, bug: Option<Bug>) -> Option<(CommandId, Delivery)> {
         let may_apply = self.is_caught_up || bug == Some(Bug::AppliesBeforeCatchingUp);
         let binds = |header: &Header| binds(header, self.reports.crew());
-        self.inbox.next(&self.log, &Default::default(), ISSUER, binds).filter(|_| may_apply)
+        let sweeps = if bug == Some(Bug::IgnoresSweeps) { &Sweeps::new() } else { &self.store.sweeps };
+        self.inbox.next(&self.store.log, sweeps, ISSUER, binds).filter(|_| may_apply)
     }
 
     pub fn enter(&mut self, id: CommandId, delivery: Delivery, now: Time, bug: Option<Bug>) {
-        self.inbox.entered.insert(id, now);
+        self.inbox.enter(id, now, delivery != Delivery::Applied);
         self.reports.confirm(id, Receipts::APPLIED);
-        if let Some(Action::Reassign { to, moves }) = self.log[&id].body.as_ref().map(|body| body.action)
+        if let Some(Action::Reassign { to, moves }) = self.store.log[&id].body.as_ref().map(|body| body.action)
             && (delivery == Delivery::Applied
                 || self.reports.place.version <= moves
                 || bug == Some(Bug::RepeatsAlwaysMove))

@@ -3,7 +3,7 @@
 use echelon_crdt::{CommandId, Delivery, Entry, Time};
 use serde::Serialize;
 
-use crate::nodes::{Device, Relay, answer_of};
+use crate::nodes::{Device, Relay, Store, answer_of};
 use crate::places::{DEVICE, binds};
 use crate::world::World;
 
@@ -34,6 +34,9 @@ pub enum Broken {
 pub struct Command {
     pub id: CommandId,
     issued_at: Time,
+    /// Whether its issuer has started again since.
+    is_of_past_start: bool,
+    is_swept: bool,
     ever_entered: bool,
     /// It has entered, and some disk has said so ever since. If none does, no design could know.
     traceable: bool,
@@ -49,7 +52,7 @@ pub struct Command {
 pub struct History {
     /// In the true order of issue.
     pub commands: Vec<Command>,
-    pub issuer_lost_a_disk: bool,
+    issuer_lost_a_disk: bool,
     device_lost_a_disk: bool,
     repeated: bool,
 }
@@ -72,6 +75,8 @@ impl History {
         self.commands.push(Command {
             id,
             issued_at,
+            is_of_past_start: false,
+            is_swept: false,
             ever_entered: false,
             traceable: false,
             seen_cancelled: false,
@@ -89,7 +94,7 @@ impl History {
         after: &Device,
     ) -> Result<(), Broken> {
         let place = usize::from(self.place_of(id));
-        let (command, entry) = (&self.commands[place], &before.log[&id]);
+        let (command, entry) = (&self.commands[place], &before.store.log[&id]);
         let is_overtaken = self.commands[place + 1..].iter().any(|later| later.traceable);
         require(!entry.is_dead() && !command.seen_cancelled, Broken::EnteredAfterItsEnd)?;
         require(binds(&entry.header, before.reports.crew()), Broken::NotATarget)?;
@@ -103,7 +108,10 @@ impl History {
             let may_be_older_than_the_loss =
                 entry.issued.known() != Some(command.issued_at) || command.issued_at < before.started_at;
             let is_in_doubt = self.device_lost_a_disk && may_be_older_than_the_loss;
-            require(is_newcomer || is_in_doubt || self.issuer_lost_a_disk, Broken::NeedlessRepeat)?;
+            // While the start that issued it runs, that start can say that it came after every other.
+            let is_unordered = self.issuer_lost_a_disk && command.is_of_past_start;
+            // No later command waits for one that is swept, so a node that missed its end may hand it on late.
+            require(is_newcomer || is_in_doubt || is_unordered || command.is_swept, Broken::NeedlessRepeat)?;
             require(!has_moved_since || after.reports.place == before.reports.place, Broken::RepeatUndidAMove)?;
             self.repeated = true;
         }
@@ -118,12 +126,25 @@ impl History {
         self.commands[place].last_word = (device.is_caught_up || !self.device_lost_a_disk).then_some(accepts);
     }
 
+    /// A sweep takes a command's receipts with it. The node has the device's tracks to go by as well.
+    pub fn swept(&mut self, store: &Store, device: &Device) {
+        for command in self.commands.iter_mut().filter(|command| store.is_swept(command.id)) {
+            command.is_swept = true;
+            command.traceable &= device.inbox.entered.contains_key(&command.id);
+        }
+    }
+
+    pub fn issuer_started(&mut self, lost_its_disk: bool) {
+        self.issuer_lost_a_disk |= lost_its_disk;
+        self.commands.iter_mut().for_each(|command| command.is_of_past_start = true);
+    }
+
     pub fn device_lost_a_disk(&mut self, before: &Device, after: &Device, relay: &Relay) {
         self.device_lost_a_disk = true;
         for command in &mut self.commands {
             let id = command.id;
             command.traceable &= after.inbox.entered.contains_key(&id) || relay.reports.rung(id).is_some();
-            command.seen_cancelled |= before.log.get(&id).is_some_and(|entry| entry.cancel.is_some());
+            command.seen_cancelled |= before.store.log.get(&id).is_some_and(|entry| entry.cancel.is_some());
             command.last_word = None;
         }
     }
@@ -141,20 +162,22 @@ impl World {
     pub fn check_settled(&self) -> Result<(), Broken> {
         let Self { issuer, relay, device, history, .. } = self;
         for &Command { id, last_word, .. } in &history.commands {
-            // Otherwise it was lost with the issuer's disk before anyone else had it.
-            let Some(entry) = relay.log.get(&id) else { continue };
+            let is_swept = relay.store.is_swept(id);
+            require(!(is_swept && device.store.log.contains_key(&id)), Broken::StandsAfterItsEnd)?;
+            // Otherwise it is swept, or was lost with the issuer's disk before anyone else had it.
+            let Some(entry) = relay.store.log.get(&id) else { continue };
             let is_in_inbox = device.inbox.entered.contains_key(&id);
             let is_bound = binds(&entry.header, device.reports.crew());
             let is_owed = entry.standing().is_some() && is_bound;
             require(is_in_inbox || !is_owed, Broken::NeverEntered)?;
-            let is_untold = is_in_inbox && entry.cancel.is_some() && device.log[&id].cancel.is_none();
+            let is_untold = is_in_inbox && entry.cancel.is_some() && device.store.log[&id].cancel.is_none();
             require(!is_untold, Broken::CancellationDidNotFollow)?;
-            let stands_there = device.log.get(&id).is_some_and(|held| held.standing().is_some());
+            let stands_there = device.store.log.get(&id).is_some_and(|held| held.standing().is_some());
             require(!(entry.is_dead() && is_bound && stands_there), Broken::StandsAfterItsEnd)?;
             let rung = relay.reports.rung(id);
             require(!is_in_inbox || rung.is_some(), Broken::RollCallIsBehind)?;
             require(last_word.is_none() || last_word == rung.and_then(answer_of), Broken::RollCallIsBehind)?;
-            require(issuer.log.get(&id).and_then(Entry::standing) == entry.standing(), Broken::NotRecovered)?;
+            require(issuer.store.log.get(&id).and_then(Entry::standing) == entry.standing(), Broken::NotRecovered)?;
         }
         Ok(())
     }

@@ -3,11 +3,11 @@
 //! There is no queue of messages. Any part that a node holds may reach its neighbour at any step, or wait for as long
 //! as anything else can happen, and that covers loss, delay and reordering.
 
-use echelon_crdt::{CommandId, CommandLog, Entry, IssuedAt, Join, Time};
+use echelon_crdt::{CommandId, CommandLog, Delivery, Entry, IssuedAt, Join, Time};
 use echelon_incident::NodeId;
 use serde::Serialize;
 
-use crate::nodes::{Bug, Device, Issuer, Part, Relay, is_news, merge};
+use crate::nodes::{Bug, Device, Issuer, Part, Relay, Store};
 use crate::places::Order;
 use crate::promises::{Broken, History};
 use crate::search::Shared;
@@ -20,6 +20,7 @@ pub struct Budget {
     pub endings: u8,
     pub moves: u8,
     pub answers: u8,
+    pub sweeps: u8,
     pub issuer_starts: u8,
     pub device_starts: u8,
     /// Parts that reach the device with no time of issue, or with one as early as it can be.
@@ -55,6 +56,10 @@ pub enum Step {
     RelayToIssuer(u8, Part),
     RelayToDevice(u8, Part),
     Release(u8),
+    SayWhichStartCameFirst,
+    SweepToRelay,
+    SweepToIssuer,
+    SweepToDevice,
     CatchUp,
     Enter,
     ReportReceipts(u8),
@@ -63,6 +68,8 @@ pub enum Step {
     Issue(Order),
     Cancel(u8),
     Expire(u8),
+    /// An hour after they ended.
+    Sweep,
     UndatedToDevice(u8, Part),
     BackdatedToDevice(u8, Part),
     Move(NodeId),
@@ -94,9 +101,9 @@ pub struct World {
 const FIRST_START: u8 = 128;
 
 /// The parts in `from` that would be news to `to`.
-fn news(from: &CommandLog, to: &CommandLog) -> impl Iterator<Item = (CommandId, Part)> {
-    from.iter().flat_map(move |(&id, entry)| {
-        let is_new = move |part: &Part| part.of(entry).is_some_and(|delta| is_news(to, id, &delta));
+fn news(from: &Store, to: &Store) -> impl Iterator<Item = (CommandId, Part)> {
+    from.log.iter().flat_map(move |(&id, entry)| {
+        let is_new = move |part: &Part| part.of(entry).is_some_and(|delta| to.is_news(id, &delta));
         Part::ALL.into_iter().filter(is_new).map(move |part| (id, part))
     })
 }
@@ -125,22 +132,33 @@ impl World {
     pub fn work(&self, rules: &Rules) -> Vec<Step> {
         let Self { issuer, relay, device, history, .. } = self;
         let mut steps = Vec::new();
-        steps.extend(news(&issuer.log, &relay.log).map(|(id, part)| Step::IssuerToRelay(history.place_of(id), part)));
+        steps.extend(
+            news(&issuer.store, &relay.store).map(|(id, part)| Step::IssuerToRelay(history.place_of(id), part)),
+        );
         // An issuer takes no unsigned word of a command that it does not know.
-        let trusted =
-            news(&relay.log, &issuer.log).filter(|(id, part)| *part != Part::Header || issuer.log.contains_key(id));
+        let trusted = news(&relay.store, &issuer.store)
+            .filter(|(id, part)| *part != Part::Header || issuer.store.log.contains_key(id));
         steps.extend(trusted.map(|(id, part)| Step::RelayToIssuer(history.place_of(id), part)));
         let offers = relay.offers(device.reports.crew(), rules.bug);
-        let offers = offers.filter(|(id, _, delta)| is_news(&device.log, *id, delta));
+        let offers = offers.filter(|(id, _, delta)| device.store.is_news(*id, delta));
         steps.extend(offers.map(|(id, part, _)| Step::RelayToDevice(history.place_of(id), part)));
         if rules.bug != Some(Bug::NeverReleases) {
-            steps.extend(issuer.lost().map(|id| Step::Release(history.place_of(id))));
+            steps.extend(issuer.issuing().lost(&issuer.store.sweeps).map(|id| Step::Release(history.place_of(id))));
         }
         steps.extend((!device.is_caught_up).then_some(Step::CatchUp));
-        steps.extend(device.due(rules.bug).map(|_| Step::Enter));
+        if issuer.issuing().owes_succession() && rules.bug != Some(Bug::NeverSaysWhichStartCameFirst) {
+            steps.push(Step::SayWhichStartCameFirst);
+        }
+        steps.extend(issuer.store.sweep_for(&relay.store).map(|_| Step::SweepToRelay));
+        steps.extend(relay.store.sweep_for(&issuer.store).map(|_| Step::SweepToIssuer));
+        steps.extend(relay.store.sweep_for(&device.store).map(|_| Step::SweepToDevice));
         let unreported = device.reports.receipts.keys().filter(|&&id| device.reports.rung(id) > relay.reports.rung(id));
+        let unreported = unreported.filter(|&&id| !relay.store.is_swept(id));
         steps.extend(unreported.map(|&id| Step::ReportReceipts(history.place_of(id))));
         steps.extend((device.reports.place > relay.reports.place).then_some(Step::ReportPlace));
+        // The wait for proof is taken to be long enough for all that is on its way.
+        let due = device.due(rules.bug).filter(|&(_, delivery)| delivery != Delivery::Unproven || steps.is_empty());
+        steps.extend(due.map(|_| Step::Enter));
         steps
     }
 
@@ -154,8 +172,13 @@ impl World {
             steps.extend(rules.orders.iter().map(|&order| Step::Issue(order)));
         }
         if left.endings > 0 {
-            steps.extend(standing(&issuer.log).into_iter().map(Step::Cancel));
-            steps.extend(standing(&relay.log).into_iter().map(Step::Expire));
+            steps.extend(standing(&issuer.store.log).into_iter().map(Step::Cancel));
+            steps.extend(standing(&relay.store.log).into_iter().map(Step::Expire));
+        }
+        // In that hour the issuer has heard all that the relay knew, and the relay all that the issuer did.
+        let is_level = || issuer.store.log.keys().eq(relay.store.log.keys()) && !issuer.issuing().owes_succession();
+        if left.sweeps > 0 && is_level() && !issuer.sweepable(rules.bug).is_empty() {
+            steps.push(Step::Sweep);
         }
         if left.misdated > 0 {
             for (id, part, _) in relay.offers(device.reports.crew(), rules.bug) {
@@ -198,20 +221,20 @@ impl World {
         let (now, bug) = (self.now(rules), rules.bug);
         match step {
             Step::IssuerToRelay(command, part) => {
-                let (id, delta) = self.delta(&self.issuer.log, command, part);
-                self.relay.edit(|relay| merge(&mut relay.log, id, &delta));
+                let (id, delta) = self.delta(&self.issuer.store.log, command, part);
+                self.relay.edit(|relay| relay.store.merge(id, &delta));
             }
             Step::RelayToIssuer(command, part) => {
-                let (id, delta) = self.delta(&self.relay.log, command, part);
-                self.issuer.edit(|issuer| merge(&mut issuer.log, id, &delta));
+                let (id, delta) = self.delta(&self.relay.store.log, command, part);
+                self.issuer.edit(|issuer| issuer.store.merge(id, &delta));
             }
             Step::RelayToDevice(command, part) => {
-                let (id, delta) = self.delta(&self.relay.log, command, part);
+                let (id, delta) = self.delta(&self.relay.store.log, command, part);
                 self.device.edit(|device| device.receive(id, &delta, bug));
             }
             Step::UndatedToDevice(command, part) | Step::BackdatedToDevice(command, part) => {
                 self.left.misdated -= 1;
-                let (id, delta) = self.delta(&self.relay.log, command, part);
+                let (id, delta) = self.delta(&self.relay.store.log, command, part);
                 let issued = match (step, delta.issued) {
                     (Step::BackdatedToDevice(..), IssuedAt::Known(at)) => IssuedAt::Known(at - IssuedAt::ERROR_MAX),
                     _ => IssuedAt::Before(now),
@@ -222,6 +245,21 @@ impl World {
                 let id = self.id(command);
                 self.issuer.edit(|issuer| issuer.release(id, now));
             }
+            Step::SayWhichStartCameFirst => {
+                let id = self.issuer.edit(|issuer| issuer.issue(None, 0, now, bug));
+                self.history.edit(|history| history.issued(id, now))?;
+            }
+            Step::Sweep => {
+                self.left.sweeps -= 1;
+                self.issuer.edit(|issuer| issuer.sweep(bug));
+                self.history.edit(|history| history.swept(&self.issuer.store, &self.device));
+            }
+            Step::SweepToRelay => self.sweep_relay(),
+            Step::SweepToIssuer => {
+                let (stream, sweep) = self.relay.store.sweep_for(&self.issuer.store).expect("a sweep is owed");
+                self.issuer.edit(|issuer| issuer.store.merge_sweep(stream, &sweep));
+            }
+            Step::SweepToDevice => _ = self.device.edit(|device| device.take_sweep(&self.relay)),
             Step::CatchUp => self.device.edit(|device| device.catch_up(&self.relay, bug)),
             Step::Enter => {
                 let (before, (id, delivery)) = (self.device.clone(), self.device.due(bug).expect("a command is due"));
@@ -237,7 +275,7 @@ impl World {
             Step::Issue(order) => {
                 self.left.commands -= 1;
                 let (moves, at) = (self.relay.reports.place.version, now + rules.gap / 2);
-                let id = self.issuer.edit(|issuer| issuer.issue(order, moves, at, bug));
+                let id = self.issuer.edit(|issuer| issuer.issue(Some(order), moves, at, bug));
                 self.history.edit(|history| history.issued(id, at))?;
             }
             Step::Cancel(command) => {
@@ -248,7 +286,7 @@ impl World {
             Step::Expire(command) => {
                 self.left.endings -= 1;
                 let id = self.id(command);
-                self.relay.edit(|relay| relay.log.get_mut(&id).unwrap().expired = true);
+                self.relay.edit(|relay| relay.store.log.get_mut(&id).unwrap().expired = true);
             }
             Step::Move(crew) => {
                 self.left.moves -= 1;
@@ -269,7 +307,7 @@ impl World {
                 let name = if sorts_last { FIRST_START + offset } else { FIRST_START - offset };
                 swap_disk(&mut self.issuer, &mut self.old_issuer, disk, starts);
                 self.issuer.edit(|issuer| issuer.start(name, bug));
-                self.history.edit(|history| history.issuer_lost_a_disk |= disk != Disk::Kept);
+                self.history.edit(|history| history.issuer_started(disk != Disk::Kept));
             }
             Step::StartDevice(disk) => {
                 let before = self.device.clone();
@@ -287,9 +325,19 @@ impl World {
 
     /// If the issuer never restarts, no one can tell a delay on its way to the relay from one beyond it.
     fn skip_hop_to_relay(&mut self, rules: &Rules) {
-        if rules.budget.issuer_starts == 0 && self.issuer.log != self.relay.log {
-            self.relay.edit(|relay| self.issuer.log.iter().for_each(|(&id, entry)| merge(&mut relay.log, id, entry)));
-            self.issuer.edit(|issuer| issuer.log.clone_from(&self.relay.log));
+        if rules.budget.issuer_starts == 0 && self.issuer.store != self.relay.store {
+            self.sweep_relay();
+            self.relay.edit(|relay| self.issuer.store.log.iter().for_each(|(&id, entry)| relay.store.merge(id, entry)));
+            self.issuer.edit(|issuer| issuer.store.clone_from(&self.relay.store));
+        }
+    }
+
+    fn sweep_relay(&mut self) {
+        if let Some((stream, sweep)) = self.issuer.store.sweep_for(&self.relay.store) {
+            self.relay.edit(|relay| {
+                relay.store.merge_sweep(stream, &sweep);
+                relay.reports.forget_swept(&relay.store);
+            });
         }
     }
 }

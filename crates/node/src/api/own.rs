@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use echelon_api::{Answer, ApiError, EntryType, ErrorCode, Request};
-use echelon_crdt::{Body, Card, CommandId, Entry, IdSet, Inbox, Time, Values};
+use echelon_crdt::{Body, Card, CommandId, Entry, IdSet, Inbox, Issuing, Time, Values};
 use echelon_incident::NodeId;
 
 use super::Outcome;
@@ -37,14 +37,15 @@ pub struct Own {
     answers: BTreeMap<CommandId, Answer>,
 
     /// The last command that this start has issued.
-    pub(super) last_issued: Option<CommandId>,
+    last_issued: Option<CommandId>,
     /// Since when this issuer may have known of commands of its own that it does not hold.
     pub lost_since: Option<Time>,
 }
 
 impl Own {
     pub fn new(doubt_before: Option<Time>) -> Self {
-        let inbox = Inbox { doubt_before, ..Inbox::default() };
+        let mut inbox = Inbox::default();
+        doubt_before.into_iter().for_each(|start| _ = inbox.doubt(start));
         Self { inbox, inquiry: Some(Inquiry::default()), ..Self::default() }
     }
 
@@ -66,24 +67,17 @@ impl Own {
         match line.entry_type {
             EntryType::Cancelled if self.ended_unseen.remove(&line.id).is_some() => {}
             EntryType::Cancelled => _ = self.cancellations.insert(line.id),
-            EntryType::Applied | EntryType::Repeat => _ = self.inbox.entered.insert(line.id, line.at),
+            kind => self.inbox.enter(line.id, line.at, kind == EntryType::Repeat),
         }
     }
 
-    /// Of each issuer's swept commands the inbox remembers only the last, which is enough to keep the order.
     pub fn command_was_swept(&mut self, id: CommandId, entry: Option<Entry>, replica: &Replica) {
         self.answers.remove(&id);
         let is_unannounced = !self.cancellations.remove(&id) && self.inbox.entered.contains_key(&id);
         if let Some(entry) = entry.filter(|entry| is_unannounced && entry.header.expires_s.is_none()) {
             self.ended_unseen.extend(entry.body.map(|body| (id, body)));
         }
-        self.forget_swept(id.issuer(), replica);
-    }
-
-    pub fn forget_swept(&mut self, issuer: NodeId, replica: &Replica) {
-        let all = CommandId::all_of(issuer);
-        let gone = self.inbox.entered.extract_if(all, |id, _| !replica.commands().contains_key(id)).last();
-        self.inbox.entered.extend(gone);
+        self.inbox.forget_swept(replica.commands(), id.issuer());
     }
 
     /// Stands by the card's crew, its capabilities, or both.
@@ -157,7 +151,7 @@ impl Node {
     /// A neighbour remembers something of this device that its disk does not.
     pub(crate) fn doubt_own_disk(&mut self) {
         (self.own.inquiry, self.own.inbox_may_grow) = (None, true);
-        if self.own.inbox.doubt_before.replace(self.started_at) != Some(self.started_at) {
+        if self.own.inbox.doubt(self.started_at) {
             self.counters.rollbacks_found += 1;
             self.saver.save_soon(self.now);
         }
@@ -166,7 +160,12 @@ impl Node {
     /// A suspicion is saved as a doubt until it is cleared, as the next start would not have it again.
     pub(crate) fn doubt_to_save(&self) -> Option<Time> {
         let is_suspect = self.own.inquiry.as_ref().is_some_and(|inquiry| inquiry.suspects(NodeId::IC));
-        if is_suspect { Some(self.started_at) } else { self.own.inbox.doubt_before }
+        if is_suspect { Some(self.started_at) } else { self.own.inbox.doubt_before() }
+    }
+
+    pub(crate) fn issuing(&self) -> Issuing<'_> {
+        let (log, last) = (self.replica.commands(), self.own.last_issued);
+        Issuing { log, issuer: self.me, incarnation: self.incarnation, last }
     }
 
     pub(crate) fn own_command_was_saved(&mut self, id: CommandId, entry: &Entry) {

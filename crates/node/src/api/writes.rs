@@ -6,9 +6,7 @@ use echelon_api::{
     Answer, Answered, ApiError, CommandKind, Emitted, ErrorCode, EventClass, Issued, KIND_BYTES_MAX, NewCommand,
     NewEvent, Reply, Request, TEXT_BYTES_MAX,
 };
-use echelon_crdt::{
-    Action, Body, Cancel, Card, CommandId, Entry, Header, IdSet, IssuedAt, Join, Note, Sample, StreamId, Track,
-};
+use echelon_crdt::{Action, Body, Cancel, Card, CommandId, Entry, Header, IdSet, IssuedAt, Join, Note, Sample, Track};
 
 use super::names::{check_length, parse_position};
 use super::roll_call::rung_for;
@@ -125,8 +123,7 @@ impl Node {
         };
 
         let (id, after) = self.next_command(draft);
-        draft.last_issued = Some(id);
-        let header = Header { target, expires_s: command.expires_s, after: after.into() };
+        let header = Header { target, expires_s: command.expires_s, after };
         let signature = Statement::Command(id, &header, action, &command.text).sign(&self.signing_key);
         let body = Some(Arc::new(Body { action, text: command.text.clone(), signature }));
         draft.add_entry(id, Entry { body, ..Entry::new(header, IssuedAt::Known(self.now)) });
@@ -136,31 +133,19 @@ impl Node {
     /// An issuer that lost its disk may learn of an earlier start after it has issued. It then says which came first, by
     /// opening a stream with a number that stands for no command, so that devices need not mark its orders as repeats.
     pub(super) fn draft_succession(&self, draft: &mut Draft) {
-        if self.own.last_issued.is_some_and(|last| !last.is_of_last_start(self.replica.commands())) {
+        if self.issuing().owes_succession() {
             let (id, after) = self.next_command(draft);
-            draft.last_issued = Some(id);
-            let header = Header { target: self.me, expires_s: Some(1), after: after.into() };
+            let header = Header { target: self.me, expires_s: Some(1), after };
             let release = Some(Arc::new(Statement::Release(id).sign(&self.signing_key)));
             draft.add_entry(id, Entry { release, ..Entry::new(header, IssuedAt::Known(self.now)) });
         }
     }
 
-    /// The stream goes on while it follows every command of ours that we know of. Otherwise a new one does.
-    fn next_command(&self, draft: &Draft) -> (CommandId, Vec<CommandId>) {
-        let heads = CommandId::heads(self.replica.commands(), self.me);
-        match draft.last_issued.or(self.own.last_issued.filter(|&last| heads == [last])) {
-            Some(last) => (last.stream.command(last.number + 1), Vec::new()),
-            None => {
-                let epoch = heads
-                    .iter()
-                    .chain(&self.own.last_issued)
-                    .map(|head| head.stream.epoch)
-                    .max()
-                    .unwrap_or(0)
-                    .saturating_add(1);
-                (StreamId { issuer: self.me, epoch, incarnation: self.incarnation }.command(1), heads)
-            }
-        }
+    fn next_command(&self, draft: &mut Draft) -> (CommandId, Box<[CommandId]>) {
+        let follow = |last: CommandId| (last.stream.command(last.number + 1), Box::default());
+        let (id, after) = draft.last_issued.map_or_else(|| self.issuing().next(), follow);
+        draft.last_issued = Some(id);
+        (id, after)
     }
 
     fn draft_cancel(&self, draft: &mut Draft, name: &str) -> Outcome<Reply> {

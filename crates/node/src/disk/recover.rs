@@ -166,7 +166,7 @@ fn read_replica(disk: &dyn Disk, incident: &Arc<Incident>, me: NodeId, clock: Ti
         disk,
         |(id, receipts, leavers): &(CommandId, Option<Receipts>, Option<IdSet>)| {
             let rungs = receipts.iter().flat_map(Receipts::rungs).map(|(_, devices)| devices);
-            tree.is_unit(id.issuer()) && rungs.chain(leavers).all(|devices| sound::devices(tree, devices))
+            tree.is_unit(id.issuer()) && rungs.chain(leavers).all(|devices| devices.is_of_devices(tree))
         },
         |(id, receipts, leavers): (CommandId, Option<Receipts>, Option<IdSet>)| {
             replica.receipts.extend(receipts.map(|receipts| (id, receipts)));

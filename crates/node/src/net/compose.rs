@@ -295,7 +295,7 @@ impl<'a> Composer<'a> {
         let signed = match part {
             Part::Header => Signed::Nothing,
             // In a dead command's place goes its header, so that later ones don't wait for it.
-            Part::Body if entry.is_dead() => Signed::Nothing,
+            Part::Body if entry.cancel.is_some() || (entry.expired && !self.is_upstream) => Signed::Nothing,
             Part::Body => Signed::Body(entry.body.clone()?),
             Part::Cancel => Signed::Cancel(entry.cancel.clone()?),
             Part::Release => Signed::Release(entry.release.clone()?),

@@ -38,15 +38,7 @@ impl Replica {
         if let Some(at) = joined.expires_at() {
             self.expiries.remove(&(at, id));
         }
-        let mut changed = is_new;
-        let mut entry = entry.clone();
-        // Under one header both ages count, whichever copy is the signed one.
-        if entry.header == joined.header {
-            changed |= joined.issued.join(&entry.issued) | (entry.expired && !joined.expired);
-            joined.expired |= entry.expired;
-            (entry.issued, entry.expired) = (joined.issued, joined.expired);
-        }
-        changed |= joined.join(&entry);
+        let mut changed = is_new | joined.absorb(entry);
         // Only a lie can have aged it by this much.
         if joined.expired && joined.issued.known().is_some() && joined.expires_at() > Some(now + IssuedAt::ERROR_MAX) {
             (joined.expired, changed) = (false, true);

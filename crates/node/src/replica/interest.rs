@@ -80,10 +80,15 @@ impl Interest {
         self.wants_roster_of(tree, crew) || self.wants_roster_of(tree, device)
     }
 
+    /// A unit's commands are held above and below it, and throughout its strike team.
+    pub fn holds_commands_of(&self, tree: &Tree, unit: NodeId) -> bool {
+        self.touches(tree, tree.ancestor(unit, Tier::Strike).unwrap_or(unit))
+    }
+
     pub fn wants_body(&self, replica: &Replica, id: CommandId, entry: &Entry) -> bool {
         let tree = replica.tree();
         match replica.scope(id.issuer(), &entry.header) {
-            Some(unit) => self.touches(tree, tree.ancestor(unit, Tier::Strike).unwrap_or(unit)),
+            Some(unit) => self.holds_commands_of(tree, unit),
             None => self.has_over(tree, id.issuer()),
         }
     }

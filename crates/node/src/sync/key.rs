@@ -37,7 +37,7 @@ impl Key {
     pub fn classes(self) -> &'static [Class] {
         match self {
             Self::Message(_) => &Class::ALL,
-            Self::Command(..) => &[Class::Orders, Class::Roster],
+            Self::Command(..) => &[Class::Orders, Class::Roster, Class::Backfill],
             Self::Receipts(..) => &[Class::Urgent, Class::Roster],
             Self::Critical(..) => &[Class::Urgent, Class::Repair],
             _ => &[Class::Roster],

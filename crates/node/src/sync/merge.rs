@@ -188,19 +188,7 @@ impl Node {
         if !self.progress.ready || self.now - since < RELEASE_AFTER {
             return;
         }
-        let log = self.replica.commands();
-        let mut ends = std::collections::BTreeMap::new();
-        for (&id, entry) in log.range(CommandId::all_of(self.me)) {
-            for id in entry.header.after.iter().chain([&id]) {
-                ends.entry(id.stream).and_modify(|end| *end = id.number.max(*end)).or_insert(id.number);
-            }
-        }
-        let is_lost = |id: &CommandId| {
-            !self.replica.is_swept(*id)
-                && log.get(id).is_none_or(|entry| entry.body.is_none() && entry.release.is_none() && !entry.is_dead())
-        };
-        let all = ends.into_iter().flat_map(|(stream, end)| (1..=end).map(move |number| stream.command(number)));
-        let lost: Vec<CommandId> = all.filter(is_lost).take(RELEASES_MAX).collect();
+        let lost: Vec<CommandId> = self.issuing().lost(self.replica.sweeps()).take(RELEASES_MAX).collect();
         if lost.len() < RELEASES_MAX {
             self.own.lost_since = None;
         }

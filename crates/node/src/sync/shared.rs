@@ -99,8 +99,7 @@ impl Listing<'_> {
         }
         for (&stream, sweep) in replica.sweeps().range(ids.start().stream..=ids.end().stream) {
             self.add(command_place(stream.command(0), 0), Key::Sweep(stream), || {
-                let holders = replica.tree().ancestor(stream.issuer, Tier::Strike).unwrap_or(stream.issuer);
-                (interest.touches(replica.tree(), holders) && replica.is_live(stream))
+                (interest.holds_commands_of(replica.tree(), stream.issuer) && replica.is_live(stream))
                     .then(|| fingerprint(&(stream, &sweep.numbers)))
             });
         }

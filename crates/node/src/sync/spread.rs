@@ -171,7 +171,17 @@ impl Node {
         match key {
             Key::Command(_, Part::Release) if is_device => {}
             Key::Command(id, Part::Header)
-                if peer.is_upstream && !self.route.interest.has_over(self.replica.tree(), id.issuer()) => {}
+                if peer.is_upstream && !self.route.interest.has_over(self.replica.tree(), id.issuer()) =>
+            {
+                // An issuer that lost its disk takes no unsigned word of a command that it doesn't know, yet must know
+                // of it to sweep it. A device can't date a command, so it would bring an expired one back to life.
+                let entry = &self.replica.commands()[&id];
+                if !is_device && entry.expired && entry.body.is_some() {
+                    exchange.outbox.mark(Class::Backfill, Key::Command(id, Part::Body));
+                } else if !is_device && entry.release.is_some() {
+                    exchange.queue_command(true, id, Part::Header);
+                }
+            }
             Key::Command(id, part) => exchange.queue_command(peer.is_upstream, id, part),
             Key::Receipts(id, rung) => {
                 let (class, interest) = if peer.is_upstream {

@@ -1,10 +1,8 @@
 //! How ended commands leave every node: their issuer signs a list of them, which stands in for them from then on.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use echelon_crdt::{CommandId, IdSet, Join, SECOND, StreamId, Sweep, Time};
-use echelon_incident::Tier;
+use echelon_crdt::{CommandId, Entry, Join, SECOND, StreamId, Sweep, Time};
 
 use super::spread::Way;
 use super::{Class, Key, Source};
@@ -17,21 +15,11 @@ const KEPT_FOR: Time = 3_600 * SECOND;
 
 impl Node {
     pub(crate) fn sweep_own_commands(&mut self) {
-        let mut swept: BTreeMap<StreamId, IdSet> = BTreeMap::new();
-        let mut first_kept = None;
-        for (&id, entry) in self.replica.commands().range(CommandId::all_of(self.me)) {
-            // A command with an expiry stays until then, even if cancelled. So a device that finds one swept without
-            // having seen it end knows what to show: if it had no expiry, it was cancelled.
-            let ended_at = entry.expires_at().or(self.replica.cancelled_at(id));
-            // A stream's first command is what puts it after the earlier streams.
-            let is_needed = id.number == 1 && first_kept.is_some_and(|stream| stream != id.stream);
-            if ended_at.is_some_and(|at| self.now - at > KEPT_FOR) && !is_needed {
-                swept.entry(id.stream).or_default().insert(id.number);
-            } else {
-                first_kept.get_or_insert(id.stream);
-            }
-        }
-        for (stream, mut numbers) in swept {
+        // A command with an expiry stays until then, even if cancelled. So a device that finds one swept without
+        // having seen it end knows what to show: if it had no expiry, it was cancelled.
+        let ended_at = |id, entry: &Entry| entry.expires_at().or(self.replica.cancelled_at(id));
+        let is_long_over = |id, entry: &Entry| ended_at(id, entry).is_some_and(|at| self.now - at > KEPT_FOR);
+        for (stream, mut numbers) in self.issuing().sweepable(is_long_over) {
             self.recall_sweep(stream);
             self.replica.sweeps().get(&stream).into_iter().for_each(|last| _ = numbers.join(&last.numbers));
             let signature = Statement::Sweep(stream, &numbers).sign(&self.signing_key);
@@ -81,9 +69,8 @@ impl Node {
         self.revisions.roll_calls += 1;
         self.own.inbox_may_grow = true;
         self.each_onward(source, |replica, _, way, exchange| {
-            let tree = replica.tree();
-            let holders = tree.ancestor(stream.issuer, Tier::Strike).unwrap_or(stream.issuer);
-            let goes = way == Way::Up || (way == Way::Down && exchange.interest.touches(tree, holders));
+            let is_wanted = || exchange.interest.holds_commands_of(replica.tree(), stream.issuer);
+            let goes = way == Way::Up || (way == Way::Down && is_wanted());
             if goes {
                 exchange.outbox.mark(Class::Roster, Key::Sweep(stream));
             }

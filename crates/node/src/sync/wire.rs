@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use echelon_api::TEXT_BYTES_MAX;
 use echelon_crdt::{
-    Action, Body, Cancel, Card, CommandId, Header, IdSet, Incarnation, MILLISECOND, Receipts, StreamId, Sweep, Time,
-    Totals, TrackId,
+    Body, Cancel, Card, CommandId, Header, IdSet, Incarnation, MILLISECOND, Receipts, StreamId, Sweep, Time, Totals,
+    TrackId,
 };
-use echelon_incident::{Incident, NodeId, Tier};
+use echelon_incident::{Incident, NodeId};
 use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
 
@@ -172,7 +172,7 @@ impl Item {
     pub fn is_well_formed(&self, incident: &Incident) -> bool {
         let (tree, catalogue) = (&incident.tree, &incident.settings.catalogue);
         let are_units = |ids: &IdSet| ids.is_within(0..tree.unit_count());
-        let are_devices = |ids: &IdSet| ids.is_within(tree.ids_below(NodeId::IC, Tier::Device));
+        let are_devices = |ids: &IdSet| ids.is_of_devices(tree);
         match self {
             Self::Advert { advert: Advert { path, crew, attachment, reach, .. }, .. } => {
                 path.len() <= Advert::PATH_MAX
@@ -188,18 +188,8 @@ impl Item {
             Self::Message { message: Message::Hearing(hearing), .. } => hearing.is_well_formed(tree),
             Self::Message { .. } | Self::Readings(_) => true,
             Self::Command { id, header, signed, .. } => {
-                let is_earlier =
-                    |other: &CommandId| other.issuer() == id.issuer() && other.stream.epoch < id.stream.epoch;
-                let is_sound = |body: &Body| {
-                    body.text.len() <= TEXT_BYTES_MAX
-                        && !matches!(body.action, Action::Reassign { to, .. } if !tree.is_crew(to))
-                };
-                tree.is_unit(id.issuer())
-                    && (1..u32::MAX).contains(&id.number)
-                    && tree.has(header.target)
-                    && header.after.iter().all(is_earlier)
-                    && (id.number == 1 || header.after.is_empty())
-                    && !matches!(signed, Signed::Body(body) if !is_sound(body))
+                let is_sound = |body: &Body| body.text.len() <= TEXT_BYTES_MAX && body.action.fits(tree);
+                header.fits(tree, *id) && !matches!(signed, Signed::Body(body) if !is_sound(body))
             }
             Self::Receipts { id, rung, devices } => {
                 tree.is_unit(id.issuer()) && *rung < Receipts::RUNGS && are_devices(devices)

@@ -1,0 +1,103 @@
+//! The issuer's side of command order: what it names its next command, what it has lost, and what it may sweep.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use echelon_incident::NodeId;
+
+use super::{Succession, follows, reachable, stream_ends};
+use crate::{CommandId, CommandLog, Entry, IdSet, Incarnation, StreamId, Sweeps};
+
+/// One start of an issuer, as its log shows it.
+#[derive(Clone, Copy)]
+pub struct Issuing<'a> {
+    pub log: &'a CommandLog,
+    pub issuer: NodeId,
+    pub incarnation: Incarnation,
+    /// The last command of this start.
+    pub last: Option<CommandId>,
+}
+
+impl<'a> Issuing<'a> {
+    /// The known commands that nothing follows yet.
+    fn heads(self) -> Vec<CommandId> {
+        let mut followed = BTreeMap::new();
+        let mut heads = Vec::new();
+        for (&end, _) in stream_ends(self.log, self.issuer) {
+            if followed.get(&end.stream) < Some(&end.number) {
+                heads.push(end);
+            }
+            for earlier in follows(self.log, end.stream) {
+                let highest = followed.entry(earlier.stream).or_default();
+                *highest = earlier.number.max(*highest);
+            }
+        }
+        heads
+    }
+
+    /// The next id, and what its header must name. A stream goes on while it follows every known command.
+    pub fn next(self) -> (CommandId, Box<[CommandId]>) {
+        let heads = self.heads();
+        if let Some(last) = self.last.filter(|&last| heads == [last]) {
+            return (last.stream.command(last.number + 1), Box::default());
+        }
+        let epoch = heads.iter().chain(&self.last).map(|head| head.stream.epoch).max().unwrap_or(0).saturating_add(1);
+        (StreamId { issuer: self.issuer, epoch, incarnation: self.incarnation }.command(1), heads.into())
+    }
+
+    /// Whether this start has issued, and has since learned of an earlier start that none of its commands names.
+    pub fn owes_succession(self) -> bool {
+        self.last.is_some() && {
+            let succession = Succession::of(self.log, self.issuer);
+            let named = succession.up_to(self.incarnation);
+            succession.0.keys().any(|start| !named.contains(start))
+        }
+    }
+
+    /// The commands that it knows it issued, and neither holds nor has released.
+    pub fn lost(self, sweeps: &'a Sweeps) -> impl Iterator<Item = CommandId> + 'a {
+        let mut ends = BTreeMap::new();
+        for (&end, _) in stream_ends(self.log, self.issuer) {
+            for id in follows(self.log, end.stream).iter().chain([&end]) {
+                let highest = ends.entry(id.stream).or_default();
+                *highest = id.number.max(*highest);
+            }
+        }
+        let is_open = |entry: &Entry| entry.body.is_none() && entry.release.is_none() && !entry.is_dead();
+        let unswept = ends.into_iter().flat_map(move |(stream, end): (StreamId, u32)| {
+            let all = IdSet::from(1..end.saturating_add(1));
+            let rest = sweeps.get(&stream).map_or(all.clone(), |sweep| all.minus(&sweep.numbers));
+            rest.runs().collect::<Vec<_>>().into_iter().flatten().map(move |number| stream.command(number))
+        });
+        unswept.filter(move |id| self.log.get(id).is_none_or(is_open))
+    }
+
+    /// For each stream, the numbers that can go, of those that are long over.
+    pub fn sweepable(self, is_long_over: impl Fn(CommandId, &Entry) -> bool) -> BTreeMap<StreamId, IdSet> {
+        let (mut over, mut kept) = (BTreeMap::<StreamId, IdSet>::new(), BTreeSet::new());
+        for (&id, entry) in self.log.range(CommandId::all_of(self.issuer)) {
+            if is_long_over(id, entry) {
+                over.entry(id.stream).or_default().insert(id.number);
+            } else {
+                kept.insert(id.stream);
+            }
+        }
+        // A device takes a swept command to be the earlier, unless its stream shows otherwise.
+        let succession = Succession::of(self.log, self.issuer);
+        over.retain(|&stream, numbers| {
+            if kept.first().is_some_and(|&first| first < stream) {
+                numbers.remove(1);
+            }
+            let (earlier, named) = (succession.up_to(stream.incarnation), self.starts_named_by(stream));
+            let is_unnamed =
+                |kept: &StreamId| earlier.contains(&kept.incarnation) && !named.contains(&kept.incarnation);
+            !numbers.is_empty() && !kept.iter().any(is_unnamed)
+        });
+        over
+    }
+
+    /// Its own start, and those of the streams that a device must have gone through to reach it.
+    fn starts_named_by(self, stream: StreamId) -> BTreeSet<Incarnation> {
+        let streams = reachable(stream, |stream| follows(self.log, stream).iter().map(|earlier| earlier.stream));
+        streams.into_iter().map(|stream| stream.incarnation).collect()
+    }
+}

@@ -1,0 +1,116 @@
+//! What devices and issuers make of a disk that has gone back in time, when no one nearby can tell.
+
+mod support;
+
+use echelon_api::EntryType::{Applied, Repeat};
+use echelon_api::{CommandKind, NewCommand};
+use echelon_sim::{Cluster, Micros, SECOND, StartDisk};
+use support::*;
+
+const HOUR: Micros = 60 * MINUTE;
+const STRANGER: &str = "d2-s1-c1";
+
+fn notice(target: &str) -> NewCommand {
+    NewCommand { kind: CommandKind::Notice, ..evacuation(target) }
+}
+
+/// The device applies an order from `ic` and is switched off. Returns the order, and a disk from before it.
+fn apply_and_stop(cluster: &mut Cluster, command: NewCommand) -> (String, StartDisk) {
+    let old = cluster.snapshot(DEVICE);
+    let id = cluster.at("ic").issue(command);
+    cluster.expect_delivery(DEVICE, &id);
+    cluster.run_for(10 * SECOND);
+    cluster.kill(DEVICE);
+    (id, old)
+}
+
+fn start_with(cluster: &mut Cluster, crew: &str, disk: StartDisk) {
+    cluster.walk(DEVICE, crew);
+    cluster.start(DEVICE, disk);
+    cluster.at(DEVICE).call(place(crew)).unwrap();
+}
+
+#[test]
+fn an_old_disk_is_found_out_through_a_crew_that_never_knew_the_device() {
+    let mut cluster = Cluster::ready("2x1x1x1", 1);
+    let (id, old) = apply_and_stop(&mut cluster, notice("ic"));
+    start_with(&mut cluster, STRANGER, old);
+    cluster.expect_delivery(DEVICE, &id);
+    assert_eq!(cluster.at(DEVICE).entries_for(&id), [Repeat]);
+    assert_eq!(cluster.at(DEVICE).counter("rollbacks_found"), 1);
+}
+
+#[test]
+fn a_sound_disk_is_cleared_through_such_a_crew() {
+    let mut cluster = Cluster::ready("2x1x1x1", 2);
+    apply_and_stop(&mut cluster, notice("ic"));
+    let missed = cluster.at("ic").issue(notice("ic"));
+    cluster.run_for(MINUTE);
+    start_with(&mut cluster, STRANGER, StartDisk::Kept);
+    cluster.expect_delivery(DEVICE, &missed);
+    assert_eq!(cluster.at(DEVICE).entries_for(&missed), [Applied]);
+}
+
+#[test]
+fn an_evacuation_is_a_prompt_repeat_when_such_a_crew_is_cut_off() {
+    let mut cluster = Cluster::ready("2x1x1x1", 3);
+    let (id, old) = apply_and_stop(&mut cluster, evacuation("ic"));
+    cluster.cut(STRANGER);
+    cluster.run_for(MINUTE);
+    start_with(&mut cluster, STRANGER, old);
+    cluster.run_for(15 * SECOND);
+    assert_eq!(cluster.at(DEVICE).entries_for(&id), [Repeat]);
+}
+
+#[test]
+fn an_old_disk_is_found_out_by_another_crew_of_the_team() {
+    let mut cluster = Cluster::ready("1x1x2x1", 4);
+    cluster.pause(CREW);
+    cluster.run_for(MINUTE);
+    let (id, old) = apply_and_stop(&mut cluster, evacuation("ic"));
+    cluster.resume(CREW);
+    cluster.start(DEVICE, old);
+    cluster.expect_delivery(DEVICE, &id);
+    assert_eq!(cluster.at(DEVICE).entries_for(&id), [Repeat]);
+}
+
+#[test]
+fn what_is_issued_overnight_is_no_repeat_on_a_device_that_once_lost_its_disk() {
+    let mut cluster = Cluster::ready("1x1x1x1", 5);
+    cluster.run_for(MINUTE);
+    cluster.restart(DEVICE, StartDisk::Empty);
+    cluster.run_for(MINUTE);
+    apply_and_stop(&mut cluster, notice("ic"));
+    let missed = cluster.at("ic").issue(notice("ic"));
+    cluster.run_for(HOUR / 2);
+    cluster.start(DEVICE, StartDisk::Kept);
+    cluster.expect_delivery(DEVICE, &missed);
+    assert_eq!(cluster.at(DEVICE).entries_for(&missed), [Applied]);
+}
+
+#[test]
+fn an_order_that_an_emptied_issuer_gives_at_once_is_applied_even_where_it_has_no_age() {
+    let mut cluster = Cluster::ready("1x1x1x1", 6);
+    let (first, _) = apply_and_stop(&mut cluster, notice("ic"));
+    cluster.restart("ic", StartDisk::Empty);
+    let second = cluster.at("ic").issue(notice("ic"));
+    cluster.run_for(MINUTE);
+    cluster.names().iter().filter(|&node| node != DEVICE).for_each(|node| cluster.kill(node));
+    cluster.names().iter().for_each(|node| cluster.start(node, StartDisk::Kept));
+    cluster.expect_delivery(DEVICE, &second);
+    assert_eq!([&first, &second].map(|id| cluster.at(DEVICE).entries_for(id)), [[Applied], [Applied]]);
+}
+
+#[test]
+fn an_emptied_issuer_sweeps_what_had_expired_before_it_lost_its_disk() {
+    let mut cluster = Cluster::ready("1x2x1x1", 7);
+    for target in ["ic", DEVICE, "d1-s2"] {
+        cluster.at("ic").issue(NewCommand { expires_s: Some(60), ..notice(target) });
+    }
+    cluster.run_for(2 * MINUTE);
+    cluster.restart("ic", StartDisk::Empty);
+    cluster.run_for(2 * HOUR);
+    for node in cluster.names() {
+        assert_eq!(cluster.at(&node).counter("held_commands"), 0, "{node}");
+    }
+}
