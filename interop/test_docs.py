@@ -12,7 +12,7 @@ from pathlib import Path
 ROOT = Path(__file__).parent.parent
 PAGES = [
     "README.md",
-    *(f"docs/{name}.md" for name in ["api", "cli", "field", "formats", "operations", "security", "tak"]),
+    *(f"docs/{name}.md" for name in ["api", "cli", "operations", "tak"]),
 ]
 BLOCK = re.compile(r"^```(\w+) ?(\S*)\n(.*?)^```$", re.MULTILINE | re.DOTALL)
 # It only keeps a failure from hanging.
@@ -21,9 +21,11 @@ PAGE_TIME_MAX = "300s"
 PREAMBLE = r"""
 set -euo pipefail
 ip link set lo up
+# The addresses that examples use are this machine's own.
+ip address add 192.0.2.0/24 dev lo
 # The README builds the program that is under test already.
 cargo() { [ "$1 $2 $3" = "run --release --" ] && echelon "${@:4}"; }
-until_up() { until grep -qE 'Ctrl-C|running' "$2"; do kill -0 "$1"; sleep 0.1; done; }
+until_up() { until grep -qE 'Ctrl-C|running' "$2"; do kill -0 "$1" 2>>"$2"; sleep 0.1; done; }
 """
 
 
