@@ -19,7 +19,7 @@ Graph = dict[str, list[str]]
 
 # A signed order of 40 characters with its text compressed, and a lean frame's IP, UDP and link headers.
 ORDER_BYTES, HEADER_BYTES = 96, 40
-SPLITS = (1, 2, 3)
+SPLITS, SAMPLES = (1, 2, 3), 10_000
 RELAYS = ("division", "strike", "crew")
 CHAIN: Graph = {"ic": ["division"], "division": ["strike"], "strike": ["crew"], "crew": ["device"]}
 
@@ -67,9 +67,9 @@ def without(graph: Graph, dead: str) -> Graph:
     return {node: [peer for peer in peers if peer != dead] for node, peers in graph.items()}
 
 
-def wait_ms(graph: Graph, link: Link, pieces: int, rng: random.Random) -> float:
+def wait_ms(graph: Graph, link: Link, pieces: int, rng: random.Random, size: int = ORDER_BYTES) -> float:
     """One sample. A frame helps its receiver if the sender held more pieces than the receiver does."""
-    air_ms = (ORDER_BYTES / pieces + HEADER_BYTES) * 8 / link.kbps
+    air_ms = (size / pieces + HEADER_BYTES) * 8 / link.kbps
     weather = {frozenset((node, peer)): Weather(link, rng) for node in graph for peer in graph[node]}
     held = dict.fromkeys([*graph, "device"], 0) | {"ic": pieces}
     agenda = [(0.0, False, "ic", 0)]  # time, whether it is an arrival, node, pieces that the sender held
@@ -88,10 +88,10 @@ def wait_ms(graph: Graph, link: Link, pieces: int, rng: random.Random) -> float:
                 heapq.heappush(agenda, (now, False, node, 0))
 
 
-def floor(graph: Graph, link: Link, samples: int = 10_000) -> tuple[int, list[float]]:
+def floor(graph: Graph, link: Link, size: int = ORDER_BYTES) -> tuple[int, list[float]]:
     """The number of pieces that gives the best p99, and the waits with that many."""
     rng = random.Random(1)
-    tried = [(pieces, [wait_ms(graph, link, pieces, rng) for _ in range(samples)]) for pieces in SPLITS]
+    tried = [(pieces, [wait_ms(graph, link, pieces, rng, size) for _ in range(SAMPLES)]) for pieces in SPLITS]
     return min(tried, key=lambda option: quantile(option[1], 0.99))
 
 
