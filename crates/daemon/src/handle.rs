@@ -27,18 +27,10 @@ impl Handle {
         (Self { messages, next_id: Arc::default() }, receiver)
     }
 
-    /// Dropping the future makes the node forget a held read. A write goes ahead.
+    /// Dropping the future makes the node forget a read. A write goes ahead.
     pub async fn call(&self, request: Request) -> Result<Reply, ApiError> {
         let id = self.next_id.fetch_add(1, Ordering::Relaxed);
-        let may_be_held = matches!(
-            request,
-            Request::Events(_)
-                | Request::RollCall { .. }
-                | Request::Inbox(_)
-                | Request::Revisions(_)
-                | Request::Maydays(_)
-        );
-        let mut guard = ForgetOnDrop { handle: self, id: may_be_held.then_some(id) };
+        let mut guard = ForgetOnDrop { handle: self, id: Some(id) };
         let (responder, response) = oneshot::channel();
         // A failure to send drops the responder, which is reported below.
         let _ = self.messages.send(Message::Call(id, Box::new(request), responder));

@@ -202,3 +202,37 @@ fn no_age_is_rounded_down_on_its_way() {
         }
     }
 }
+
+#[test]
+fn lists_longer_than_a_slice_are_whole_and_sorted_when_several_are_read_at_once() {
+    let mut cluster = Cluster::ready("1x6x5x10", 1);
+    let tree = cluster.incident().tree.clone();
+    let mut names: Vec<_> = tree.nodes().filter(|&node| tree.is_device(node)).map(|node| tree.name(node)).collect();
+    names.sort();
+    names.iter().for_each(|name| _ = cluster.begin_call(name, emit(fix(40.0))));
+    cluster.run_for(40 * SECOND);
+    cluster.cut("d1");
+    let id = cluster.at("ic").evacuate("ic");
+
+    let roll_call = Request::RollCall { id, query: RollCallQuery::default() };
+    let reads =
+        [Request::Roster(unit("ic")), Request::Positions(unit("ic")), Request::Whereabouts(unit("ic")), roll_call];
+    let calls = reads.map(|read| cluster.begin_call("ic", read));
+    cluster.run_for(MILLISECOND);
+    let replies = calls.map(|call| match cluster.take_outcome(call) {
+        Some((_, Outcome::Reply(reply))) => reply,
+        other => panic!("{other:?}"),
+    });
+    let [Reply::Roster(roster), Reply::Positions(positions), Reply::Whereabouts(all), Reply::RollCall(call)] = replies
+    else {
+        panic!("a reply is of the wrong kind")
+    };
+    assert_eq!(roster.digest, cluster.at("ic").summary("ic").roster_digest);
+    assert_eq!(Vec::from_iter(roster.members.into_iter().map(|member| member.device)), names);
+    assert_eq!(call.pending, names);
+    assert_eq!(all.units.len() as u32, tree.unit_count());
+    for mut listed in [all.devices.name, positions.features.into_iter().map(|one| one.properties.device).collect()] {
+        listed.sort();
+        assert_eq!(listed, names);
+    }
+}

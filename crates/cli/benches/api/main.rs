@@ -36,30 +36,31 @@ struct Args {
     bench: bool,
 }
 
-/// The same question over HTTP and as a verb.
+/// The same question over HTTP and, if there is one, as a verb.
 struct Read {
     name: &'static str,
     path: String,
-    verb: String,
+    verb: Option<String>,
     /// Counts the devices in a reply.
     count: fn(&Value) -> Option<u64>,
 }
 
-fn reads(order: &str) -> [Read; 4] {
+fn reads(order: &str) -> [Read; 5] {
     fn length(list: &Value) -> Option<u64> {
         list.as_array().map(|list| list.len() as u64)
     }
-    let plain = |name, count| Read { name, path: format!("/v1/{name}"), verb: name.to_owned(), count };
+    let plain = |name, count| Read { name, path: format!("/v1/{name}"), verb: Some(name.to_owned()), count };
     [
         plain("summary", |reply| reply["capabilities"]["medic"].as_u64()),
         Read {
             name: "roll call",
             path: format!("/v1/commands/{order}?names=true"),
-            verb: format!("orders {order}"),
+            verb: Some(format!("orders {order}")),
             count: |reply| Some(length(&reply["pending"])? + length(&reply["applied_names"])?),
         },
         plain("roster", |reply| length(&reply["members"])),
         plain("positions", |reply| length(&reply["features"])),
+        Read { verb: None, ..plain("whereabouts", |reply| length(&reply["devices"]["name"])) },
     ]
 }
 
@@ -150,8 +151,9 @@ fn main() -> Result<()> {
     for Read { name, path, verb, count } in reads(&issue(ic, "ic")?) {
         ensure!(count(&ic.json(&path)?) == Some(devices), "{path} does not cover {devices} devices");
         let http = time_get(ic, &path, READS, Duration::ZERO)?;
-        let table = time_verb(&args.binary, &dir, &verb)?;
-        let json = time_verb(&args.binary, &dir, &format!("{verb} --json"))?;
+        let time_with = |option| verb.as_ref().map(|verb| time_verb(&args.binary, &dir, &format!("{verb}{option}")));
+        let table = time_with("").transpose()?.unwrap_or_default();
+        let json = time_with(" --json").transpose()?.unwrap_or_default();
         let delays = while_reading(ic, &path, || time_delays(ic, device))?;
         println!("| {name} | {http} | {table} | {json} | {delays} |");
     }

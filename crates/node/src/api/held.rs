@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use echelon_api::{ApiError, ErrorCode, EventClass, Reply, Request, Revisions, WAIT_S_MAX};
 use echelon_crdt::{SECOND, Time};
 
+use super::listing::{Listings, Read};
 use super::names::hex;
 use super::{Outcome, bad_request};
 use crate::{Node, RequestId};
@@ -26,15 +27,18 @@ pub struct HeldReads {
     seen: u64,
     /// Whether any watches every revision. The others don't care for readings, which change all the time.
     has_watchers: bool,
+    /// Those that wait only for their rows.
+    pub(super) listings: Listings,
 }
 
 impl HeldReads {
     pub fn forget(&mut self, id: RequestId) {
         self.reads.remove(&id);
+        self.listings.forget(id);
     }
 
     pub fn due(&self) -> Option<Time> {
-        self.due
+        if self.listings.has_work() { Some(Time::MIN) } else { self.due }
     }
 }
 
@@ -70,10 +74,11 @@ impl Node {
                 return;
             }
         };
-        self.reply(id, outcome);
+        self.finish_read(id, outcome);
     }
 
     pub(crate) fn poll_held_reads(&mut self) {
+        self.poll_listings();
         let Revisions { roll_calls, events, inbox, .. } = self.revisions;
         let seen = if self.held_reads.has_watchers { self.revision() } else { roll_calls + events + inbox };
         if std::mem::replace(&mut self.held_reads.seen, seen) == seen
@@ -87,7 +92,7 @@ impl Node {
             if std::mem::replace(&mut held.tried, trigger) == trigger && may_wait {
                 return true;
             }
-            self.try_read(&mut held.request, may_wait).transpose().map(|outcome| self.reply(id, outcome)).is_none()
+            self.try_read(&mut held.request, may_wait).transpose().map(|read| self.finish_read(id, read)).is_none()
         });
         self.held_reads.due = reads.values().map(|held| held.until).min();
         self.held_reads.has_watchers = reads.values().any(|held| matches!(held.request, Request::Revisions(_)));
@@ -116,8 +121,8 @@ impl Node {
     }
 
     /// With `may_wait`, gives `None` while there is nothing new, and moves the request's cursor up to the present.
-    fn try_read(&mut self, request: &mut Request, may_wait: bool) -> Outcome<Option<Reply>> {
-        Ok(match request {
+    fn try_read(&mut self, request: &mut Request, may_wait: bool) -> Outcome<Option<Read>> {
+        let reply = match request {
             Request::Events(query) => {
                 let page = self.events(query)?;
                 query.after = Some(page.next.clone());
@@ -128,7 +133,7 @@ impl Node {
                 query.after = Some(page.next.clone());
                 (!may_wait || !page.entries.is_empty()).then_some(Reply::Inbox(page))
             }
-            Request::RollCall { id, query } => self.roll_call(id, query, may_wait)?.map(Reply::RollCall),
+            Request::RollCall { id, query } => return self.roll_call(id, query, may_wait),
             Request::Maydays(query) => self.maydays(query, may_wait)?.map(Reply::Maydays),
             Request::Revisions(query) => {
                 let boot = hex(self.incarnation);
@@ -137,6 +142,7 @@ impl Node {
                 (!may_wait || is_new).then(|| Reply::Revisions(Revisions { boot, next, ..self.revisions.clone() }))
             }
             _ => unreachable!("no other read waits"),
-        })
+        };
+        Ok(reply.map(Read::from))
     }
 }

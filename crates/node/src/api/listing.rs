@@ -8,6 +8,7 @@ use echelon_api::Reply;
 use echelon_crdt::IdSet;
 use echelon_incident::NodeId;
 
+use super::Outcome;
 use crate::{Node, RequestId};
 
 /// About a third of a millisecond's work.
@@ -38,6 +39,12 @@ pub(super) enum Read {
     Listing(Listing),
 }
 
+impl From<Reply> for Read {
+    fn from(reply: Reply) -> Self {
+        Self::Whole(reply)
+    }
+}
+
 impl Read {
     pub(super) fn listing(lane: Lane, devices: IdSet, rows: impl Rows + 'static) -> Self {
         Self::Listing(Listing { rest: devices, rows: Box::new(rows), lane })
@@ -45,7 +52,7 @@ impl Read {
 }
 
 #[derive(Default)]
-pub struct Listings([VecDeque<(RequestId, Listing)>; 2]);
+pub(super) struct Listings([VecDeque<(RequestId, Listing)>; 2]);
 
 impl Listings {
     pub fn forget(&mut self, id: RequestId) {
@@ -59,10 +66,10 @@ impl Listings {
 
 impl Node {
     /// A listing of one slice is answered at once.
-    pub(super) fn finish_read(&mut self, id: RequestId, read: super::Outcome<Read>) {
+    pub(super) fn finish_read(&mut self, id: RequestId, read: Outcome<Read>) {
         match read {
             Ok(Read::Listing(listing)) if listing.rest.len() > SLICE_ROWS as u64 => {
-                self.listings.0[listing.lane as usize].push_back((id, listing));
+                self.held_reads.listings.0[listing.lane as usize].push_back((id, listing));
             }
             Ok(Read::Listing(listing)) => self.add_slice(id, listing),
             Ok(Read::Whole(reply)) => self.reply(id, Ok(reply)),
@@ -70,9 +77,9 @@ impl Node {
         }
     }
 
-    pub(crate) fn poll_listings(&mut self) {
+    pub(super) fn poll_listings(&mut self) {
         for lane in [Lane::RollCall, Lane::Picture] {
-            if let Some((id, listing)) = self.listings.0[lane as usize].pop_front() {
+            if let Some((id, listing)) = self.held_reads.listings.0[lane as usize].pop_front() {
                 self.add_slice(id, listing);
             }
         }
@@ -88,7 +95,7 @@ impl Node {
         if listing.rest.is_empty() {
             self.reply(id, Ok(listing.rows.finish()));
         } else {
-            self.listings.0[listing.lane as usize].push_front((id, listing));
+            self.held_reads.listings.0[listing.lane as usize].push_front((id, listing));
         }
     }
 }

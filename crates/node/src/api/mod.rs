@@ -5,7 +5,9 @@ mod held;
 mod history;
 mod inbox;
 mod link_rates;
+mod listing;
 mod maydays;
+mod members;
 mod names;
 mod overview;
 mod own;
@@ -20,6 +22,7 @@ pub use link_rates::LinkRates;
 pub use maydays::MaydayIndex;
 pub use own::Own;
 
+use self::listing::Read;
 use crate::{DiskError, Node, Output, RequestId};
 
 type Outcome<T> = Result<T, ApiError>;
@@ -37,15 +40,15 @@ impl From<DiskError> for ApiError {
 impl Node {
     pub(crate) fn serve(&mut self, id: RequestId, request: Request) {
         self.reroute();
-        let outcome = match &request {
-            Request::Status => Ok(Reply::Status(self.status())),
-            Request::Roster(query) => self.roster(query).map(Reply::Roster),
-            Request::Positions(query) => self.positions(query).map(Reply::Positions),
-            Request::Summary(query) => self.summary(query).map(Reply::Summary),
-            Request::Commands(query) => self.list_commands(query).map(Reply::Commands),
-            Request::Summaries(query) => self.summaries(query).map(Reply::Summaries),
-            Request::Whereabouts(query) => self.whereabouts(query).map(Reply::Whereabouts),
-            Request::Tallies(query) => self.tallies(query).map(Reply::Tallies),
+        let read = match &request {
+            Request::Status => Ok(Reply::Status(self.status()).into()),
+            Request::Roster(query) => self.roster(query),
+            Request::Positions(query) => self.positions(query),
+            Request::Summary(query) => self.summary(query).map(Reply::Summary).map(Read::from),
+            Request::Commands(query) => self.list_commands(query).map(Reply::Commands).map(Read::from),
+            Request::Summaries(query) => self.summaries(query).map(Reply::Summaries).map(Read::from),
+            Request::Whereabouts(query) => self.whereabouts(query),
+            Request::Tallies(query) => self.tallies(query).map(Reply::Tallies).map(Read::from),
             Request::Maydays(_)
             | Request::Events(_)
             | Request::Inbox(_)
@@ -64,7 +67,7 @@ impl Node {
                 Err(busy) => Err(busy),
             },
         };
-        self.reply(id, outcome);
+        self.finish_read(id, read);
     }
 
     fn reply(&mut self, id: RequestId, outcome: Outcome<Reply>) {

@@ -1,7 +1,7 @@
 //! Between what clients write and read, and the ids and integers inside.
 
 use echelon_api::{self as api, ApiError, Capabilities, CommandKind, CommandState, ErrorCode, Position, Readings};
-use echelon_crdt::{Action, Body, CommandId, Entry, IdSet, Incarnation, MILLISECOND, Point, StreamId, Time, Values};
+use echelon_crdt::{Action, Body, CommandId, Entry, Incarnation, MILLISECOND, Point, StreamId, Time, Values};
 use echelon_incident::{NodeId, ReadingKind};
 
 use super::{Outcome, bad_request};
@@ -45,13 +45,6 @@ fn not_in_catalogue<'a>(what: &str, name: &str, known: impl Iterator<Item = &'a 
 impl Node {
     pub(super) fn name(&self, node: NodeId) -> String {
         self.incident.tree.name(node)
-    }
-
-    /// Sorted.
-    pub(super) fn names(&self, devices: &IdSet) -> Vec<String> {
-        let mut names: Vec<String> = devices.iter().map(|id| self.name(NodeId(id))).collect();
-        names.sort_unstable();
-        names
     }
 
     pub(super) fn find(&self, name: &str) -> Outcome<NodeId> {

@@ -4,17 +4,49 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use echelon_api::{
-    CommandsQuery, DeviceColumns, StateFilter, Summaries, Tallies, Tally, UnitQuery, UnitRow, Whereabouts,
+    CommandsQuery, DeviceColumns, Reply, StateFilter, Summaries, Tallies, Tally, UnitQuery, UnitRow, Whereabouts,
 };
 use echelon_crdt::{Action, Body, CommandId, Entry};
 use echelon_incident::{NodeId, Tier};
 
 use super::Outcome;
+use super::listing::{Lane, Read, Rows};
 use super::maydays::cleared_by;
 use super::names::position;
 use crate::Node;
 
 const TALLIES_MAX: usize = 200;
+
+/// Takes the units first, each after its parent, as their ids go.
+struct WhereaboutsRows {
+    all: Whereabouts,
+    places: BTreeMap<NodeId, u32>,
+}
+
+impl Rows for WhereaboutsRows {
+    fn add(&mut self, node: &Node, id: NodeId) {
+        let (tree, Whereabouts { units, devices, .. }) = (&node.incident.tree, &mut self.all);
+        let parent = node.replica.parent_of(id).and_then(|parent| self.places.get(&parent).copied());
+        if tree.is_unit(id) {
+            self.places.insert(id, units.len() as u32);
+            return units.push(UnitRow { name: node.name(id), tier: tree.tier(id).name().to_owned(), parent });
+        }
+        // It may have left since the read began.
+        let Some(crew) = parent else { return };
+        let fix = node.replica.latest(id).1.fix;
+        let point = fix.map(|fix| position(fix.point));
+        devices.name.push(node.name(id));
+        devices.crew.push(crew);
+        devices.present.push(node.replica.is_present(id));
+        devices.lat.push(point.map(|point| point.lat));
+        devices.lon.push(point.map(|point| point.lon));
+        devices.age_ms.push(node.age_ms(fix.and_then(|fix| fix.at)));
+    }
+
+    fn finish(self: Box<Self>) -> Reply {
+        Reply::Whereabouts(self.all)
+    }
+}
 
 impl Node {
     pub(super) fn summaries(&mut self, query: &UnitQuery) -> Outcome<Summaries> {
@@ -28,29 +60,15 @@ impl Node {
         Ok(Summaries { summaries })
     }
 
-    pub(super) fn whereabouts(&self, query: &UnitQuery) -> Outcome<Whereabouts> {
+    pub(super) fn whereabouts(&self, query: &UnitQuery) -> Outcome<Read> {
         let stale = self.require_ready(query.stale)?;
         let (tree, node) = (&self.incident.tree, self.own_or_below(query.unit.as_deref(), "positions")?);
-        let top = self.replica.unit_of(node);
-        let units = Tier::ALL[..Tier::Device as usize].iter().flat_map(|&tier| tree.below(top, tier));
-        let places: BTreeMap<NodeId, u32> = units.zip(0..).collect();
-        let row = |&unit: &NodeId| UnitRow {
-            name: self.name(unit),
-            tier: tree.tier(unit).name().to_owned(),
-            parent: tree.parent(unit).and_then(|parent| places.get(&parent).copied()),
-        };
-        let mut devices = DeviceColumns::default();
-        for device in self.replica.members(node).iter().map(NodeId) {
-            let fix = self.replica.latest(device).1.fix;
-            let point = fix.map(|fix| position(fix.point));
-            devices.name.push(self.name(device));
-            devices.crew.push(places[&self.replica.crew_of(device)]);
-            devices.present.push(self.replica.is_present(device));
-            devices.lat.push(point.map(|point| point.lat));
-            devices.lon.push(point.map(|point| point.lon));
-            devices.age_ms.push(self.age_ms(fix.and_then(|fix| fix.at)));
+        let mut ids = self.replica.members(node);
+        for &tier in &Tier::ALL[..Tier::Device as usize] {
+            ids.insert_run(tree.ids_below(self.replica.unit_of(node), tier));
         }
-        Ok(Whereabouts { units: places.keys().map(row).collect(), devices, stale })
+        let all = Whereabouts { units: Vec::new(), devices: DeviceColumns::default(), stale };
+        Ok(Read::listing(Lane::Picture, ids, WhereaboutsRows { all, places: BTreeMap::new() }))
     }
 
     /// Those in a device's inbox that have not been swept.

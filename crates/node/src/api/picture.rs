@@ -1,14 +1,13 @@
-//! Reads of the node's picture: its status, and a unit's roster, positions, summary and commands.
+//! Reads of the node's picture: its status, and a unit's summary and commands.
 
 use echelon_api::{
-    self as api, ApiError, Commands, CommandsQuery, ErrorCode, Feature, LinkStatus, NodeState, Positions,
-    ReadingSummary, Roster, Sighting, Stale, StateFilter, Status, Summary, Superior, UnitQuery,
+    ApiError, Commands, CommandsQuery, ErrorCode, LinkStatus, NodeState, ReadingSummary, Stale, StateFilter, Status,
+    Summary, Superior, UnitQuery,
 };
-use echelon_crdt::{Body, CommandId, Entry, MILLISECOND, Member};
+use echelon_crdt::{Body, CommandId, Entry, MILLISECOND};
 use echelon_incident::{NodeId, Tier};
 use echelon_link::Session;
 
-use super::names::position;
 use super::{Outcome, bad_request};
 use crate::Node;
 use crate::net::Peer;
@@ -17,7 +16,7 @@ use crate::replica::{Interest, Published};
 /// The most cancelled and expired commands that a list shows.
 const PAST_COMMANDS_MAX: usize = 1_000;
 
-fn digest(digest: u64) -> String {
+pub(super) fn digest(digest: u64) -> String {
     format!("{digest:016x}")
 }
 
@@ -87,7 +86,12 @@ impl Node {
     }
 
     /// The unit that a query names, if `is_in_view`. `what` says what the view is.
-    fn unit_in_view(&self, name: Option<&str>, what: &str, is_in_view: impl Fn(NodeId) -> bool) -> Outcome<NodeId> {
+    pub(super) fn unit_in_view(
+        &self,
+        name: Option<&str>,
+        what: &str,
+        is_in_view: impl Fn(NodeId) -> bool,
+    ) -> Outcome<NodeId> {
         let unit = name.map_or(Ok(self.replica.unit_of(self.me)), |name| self.find(name))?;
         if !self.incident.tree.is_unit(unit) {
             return Err(bad_request(format!("{} is a device; name a crew or a unit above one", self.name(unit))));
@@ -109,47 +113,6 @@ impl Node {
     /// What this node needs by its place in the tree, whoever it carries.
     fn own_interest(&self) -> Interest {
         Interest::of_bystander(self.me, self.replica.unit_of(self.me))
-    }
-
-    pub(super) fn roster(&self, query: &UnitQuery) -> Outcome<Roster> {
-        let stale = self.require_ready(query.stale)?;
-        let tree = &self.incident.tree;
-        let widest = tree.ancestor(self.replica.unit_of(self.me), Tier::Division).unwrap_or(NodeId::IC);
-        let unit = self.unit_in_view(query.unit.as_deref(), "the roster of its own division only", |unit| {
-            tree.contains(widest, unit)
-        })?;
-        let mut sum = 0u64;
-        let member = |device| {
-            let (crew, present) = (self.replica.crew_of(device), self.replica.is_present(device));
-            let capabilities = self.replica.capabilities(device);
-            sum = sum.wrapping_add(Member::digest(device, crew, present, &capabilities));
-            api::Member {
-                device: self.name(device),
-                crew: self.name(crew),
-                present,
-                capabilities: self.capabilities(&capabilities),
-            }
-        };
-        let mut members: Vec<_> = self.replica.members(unit).iter().map(NodeId).map(member).collect();
-        members.sort_unstable_by(|a, b| a.device.cmp(&b.device));
-        Ok(Roster { unit: self.name(unit), digest: digest(sum), members, stale })
-    }
-
-    pub(super) fn positions(&self, query: &UnitQuery) -> Outcome<Positions> {
-        let stale = self.require_ready(query.stale)?;
-        let node = self.own_or_below(query.unit.as_deref(), "positions")?;
-        let feature = |device| {
-            let (_, latest) = self.replica.latest(device);
-            let fix = latest.fix?;
-            let api::Position { lat, lon } = position(fix.point);
-            let properties = Sighting {
-                device: self.name(device),
-                age_ms: self.age_ms(fix.at),
-                readings: self.readings(&latest.readings),
-            };
-            Some(Feature { geometry: api::Point { coordinates: [lon, lat] }, properties })
-        };
-        Ok(Positions { features: self.replica.members(node).iter().map(NodeId).filter_map(feature).collect(), stale })
     }
 
     pub(super) fn summary(&mut self, query: &UnitQuery) -> Outcome<Summary> {

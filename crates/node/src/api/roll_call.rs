@@ -1,11 +1,14 @@
 //! Who has a command, by name.
 
-use echelon_api::{Answer, RollCall, RollCallQuery};
+use std::collections::BTreeSet;
+
+use echelon_api::{Answer, Reply, RollCall, RollCallQuery};
 use echelon_crdt::{CommandId, Entry, IdSet, Join, Receipts, fingerprint};
 use echelon_incident::NodeId;
 use serde::Serialize;
 
 use super::Outcome;
+use super::listing::{Lane, Read, Rows};
 use crate::Node;
 
 pub fn answer_of(rung: u8) -> Option<Answer> {
@@ -25,6 +28,28 @@ pub(super) struct Roll {
     pub unable: IdSet,
     pub pending: IdSet,
     pub left: IdSet,
+}
+
+/// A roll call whose counts are set, and whose lists are being named.
+struct RollRows {
+    call: RollCall,
+    /// The unable, pending, left, applied and accepted.
+    lists: [(IdSet, BTreeSet<String>); 5],
+    has_all_names: bool,
+}
+
+impl Rows for RollRows {
+    fn add(&mut self, node: &Node, device: NodeId) {
+        for (_, names) in self.lists.iter_mut().filter(|(devices, _)| devices.contains(device.0)) {
+            names.insert(node.name(device));
+        }
+    }
+
+    fn finish(self: Box<Self>) -> Reply {
+        let [unable, pending, left, applied, accepted] = self.lists.map(|(_, names)| Vec::from_iter(names));
+        let [applied_names, accepted_names] = [applied, accepted].map(|names| self.has_all_names.then_some(names));
+        Reply::RollCall(RollCall { unable, pending, left, applied_names, accepted_names, ..self.call })
+    }
 }
 
 impl Node {
@@ -66,7 +91,7 @@ impl Node {
     }
 
     /// With `may_wait`, gives `None` while it is the same as that of `query.after`, which it sets if there is none.
-    pub(super) fn roll_call(&self, name: &str, query: &mut RollCallQuery, may_wait: bool) -> Outcome<Option<RollCall>> {
+    pub(super) fn roll_call(&self, name: &str, query: &mut RollCallQuery, may_wait: bool) -> Outcome<Option<Read>> {
         let stale = self.require_ready(query.stale)?;
         let (id, entry, body) = self.find_command(name)?;
         let roll = self.roll(id, entry);
@@ -78,19 +103,24 @@ impl Node {
         {
             return Ok(None);
         }
-        let names = |devices| query.names.unwrap_or(false).then(|| self.names(devices));
-        Ok(Some(RollCall {
+        let call = RollCall {
             command,
             targets: roll.applied.len() + roll.pending.len() + roll.left.len(),
             applied: roll.applied.len(),
             accepted: roll.accepted.len(),
-            unable: self.names(&roll.unable),
-            pending: self.names(&roll.pending),
-            left: self.names(&roll.left),
-            applied_names: names(&roll.applied),
-            accepted_names: names(&roll.accepted),
+            unable: Vec::new(),
+            pending: Vec::new(),
+            left: Vec::new(),
+            applied_names: None,
+            accepted_names: None,
             next,
             stale,
-        }))
+        };
+        let has_all_names = query.names.unwrap_or(false);
+        let [applied, accepted] = if has_all_names { [roll.applied, roll.accepted] } else { Default::default() };
+        let lists = [roll.unable, roll.pending, roll.left, applied, accepted].map(|devices| (devices, BTreeSet::new()));
+        let mut named = IdSet::default();
+        lists.iter().for_each(|(devices, _)| _ = named.join(devices));
+        Ok(Some(Read::listing(Lane::RollCall, named, RollRows { call, lists, has_all_names })))
     }
 }

@@ -1,0 +1,77 @@
+//! A unit's roster, and where its devices are.
+
+use std::collections::BTreeMap;
+
+use echelon_api::{self as api, Capabilities, Feature, Positions, Reply, Roster, Sighting, UnitQuery};
+use echelon_crdt::Member;
+use echelon_incident::{NodeId, Tier};
+
+use super::Outcome;
+use super::listing::{Lane, Read, Rows};
+use super::names::position;
+use super::picture::digest;
+use crate::Node;
+
+struct RosterRows {
+    unit: NodeId,
+    name: String,
+    stale: bool,
+    digest: u64,
+    /// Crew, presence and capabilities by name, which spreads the sorting over the slices.
+    members: BTreeMap<String, (String, bool, Capabilities)>,
+}
+
+impl Rows for RosterRows {
+    fn add(&mut self, node: &Node, device: NodeId) {
+        let crew = node.replica.crew_of(device);
+        // It may have left since the read began.
+        if node.incident.tree.contains(self.unit, crew) {
+            let (present, capabilities) = (node.replica.is_present(device), node.replica.capabilities(device));
+            self.digest = self.digest.wrapping_add(Member::digest(device, crew, present, &capabilities));
+            self.members.insert(node.name(device), (node.name(crew), present, node.capabilities(&capabilities)));
+        }
+    }
+
+    fn finish(self: Box<Self>) -> Reply {
+        let member = |(device, (crew, present, capabilities))| api::Member { device, crew, present, capabilities };
+        let members = self.members.into_iter().map(member).collect();
+        Reply::Roster(Roster { unit: self.name, digest: digest(self.digest), members, stale: self.stale })
+    }
+}
+
+impl Rows for Positions {
+    fn add(&mut self, node: &Node, device: NodeId) {
+        let (_, latest) = node.replica.latest(device);
+        let Some(fix) = latest.fix else { return };
+        let api::Position { lat, lon } = position(fix.point);
+        let properties = Sighting {
+            device: node.name(device),
+            age_ms: node.age_ms(fix.at),
+            readings: node.readings(&latest.readings),
+        };
+        self.features.push(Feature { geometry: api::Point { coordinates: [lon, lat] }, properties });
+    }
+
+    fn finish(self: Box<Self>) -> Reply {
+        Reply::Positions(*self)
+    }
+}
+
+impl Node {
+    pub(super) fn roster(&self, query: &UnitQuery) -> Outcome<Read> {
+        let stale = self.require_ready(query.stale)?;
+        let tree = &self.incident.tree;
+        let widest = tree.ancestor(self.replica.unit_of(self.me), Tier::Division).unwrap_or(NodeId::IC);
+        let unit = self.unit_in_view(query.unit.as_deref(), "the roster of its own division only", |unit| {
+            tree.contains(widest, unit)
+        })?;
+        let rows = RosterRows { unit, name: self.name(unit), stale, digest: 0, members: BTreeMap::new() };
+        Ok(Read::listing(Lane::Picture, self.replica.members(unit), rows))
+    }
+
+    pub(super) fn positions(&self, query: &UnitQuery) -> Outcome<Read> {
+        let stale = self.require_ready(query.stale)?;
+        let devices = self.replica.members(self.own_or_below(query.unit.as_deref(), "positions")?);
+        Ok(Read::listing(Lane::Picture, devices, Positions { features: Vec::new(), stale }))
+    }
+}
