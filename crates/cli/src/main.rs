@@ -123,6 +123,9 @@ enum Command {
     /// Run a scenario on real processes, and check every promise
     #[command(after_help = examples!("drill scenarios/ridge.toml", "drill scenarios/division.toml --report report.json"))]
     Drill(echelon_drill::DrillArgs),
+    /// Check every promise on the histories that a drill wrote
+    #[command(after_help = examples!("check histories --report report.json", "check history.jsonl"))]
+    Check(echelon_drill::CheckArgs),
     /// Run a scenario in virtual time, and check every promise
     #[command(after_help = examples!("sim scenarios/faults.toml --seed 7 --history history.jsonl", "sim --swarm 1..100"))]
     Sim(echelon_sim::Args),
@@ -133,6 +136,7 @@ impl Command {
         match self {
             Self::Up(args) => return echelon_drill::up::run(&args),
             Self::Drill(args) => return echelon_drill::drill::run(&args),
+            Self::Check(args) => return echelon_drill::check::run(&args),
             Self::Sim(args) => return Ok(echelon_sim::command(&args)?),
             Self::Order(args) => return orders::order(args),
             Self::Orders(args) => return orders::orders(args),

@@ -1,6 +1,7 @@
 //! `echelon drill`, on real processes.
 
 mod common;
+mod hosts;
 mod supervised;
 
 use std::fs;
@@ -60,6 +61,7 @@ fn every_promise_holds_through_a_cut_a_kill_a_pause_a_move_and_a_burst() {
     for figure in ["/orders/everyone/applied_ms/n", "/events/saved", "/air_bytes_per_s/crew/up", "/memory_kib/device"] {
         assert!(report.pointer(figure).and_then(Value::as_f64) > Some(0.0), "{figure} in {report:#}");
     }
+    home.ok("check history.jsonl");
     let history = fs::read_to_string(home.path("history.jsonl")).unwrap();
     for fault in ["killed", "started", "paused", "resumed", "link"] {
         assert!(history.contains(&format!(r#""{fault}":{{"#)), "no {fault} in the history");
