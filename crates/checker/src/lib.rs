@@ -10,6 +10,7 @@ pub mod history;
 mod judge;
 pub mod report;
 mod roll_log;
+mod rows;
 mod spans;
 mod table;
 mod time;

@@ -1,6 +1,7 @@
 //! Every event that a device was asked to save. There may be a hundred million, so each is small.
 
 use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
 
 use echelon_api::{Emitted, EventClass, NewEvent, Position, Readings};
 use echelon_incident::{Catalogue, NodeId};
@@ -10,6 +11,7 @@ use super::{Call, Fate, Setup};
 use crate::findings::Findings;
 use crate::history::Micros;
 use crate::report::Promise;
+use crate::rows::Rows;
 use crate::spans::NEVER;
 use crate::time::Secs;
 
@@ -65,6 +67,26 @@ pub struct Sample {
 }
 
 impl Sample {
+    fn to_row(self) -> [i64; 8] {
+        let Self { sent, took, spot: Spot([lat, lon]), mask, offset, rank, class, fate } = self;
+        let flags = (fate as i64) << 1 | i64::from(class == EventClass::Critical);
+        [sent as i64, took.into(), lat.into(), lon.into(), mask.into(), offset.into(), rank.into(), flags]
+    }
+
+    #[inline]
+    fn from_row([sent, took, lat, lon, mask, offset, rank, flags]: [i64; 8]) -> Self {
+        Self {
+            sent: sent as Micros,
+            took: took as u32,
+            spot: Spot([lat as i32, lon as i32]),
+            mask: mask as u32,
+            offset: offset as u32,
+            rank: rank as u16,
+            class: if flags & 1 == 1 { EventClass::Critical } else { EventClass::Telemetry },
+            fate: [Fate::Saved, Fate::Unknown, Fate::Refused][flags as usize >> 1],
+        }
+    }
+
     pub fn done(&self) -> Micros {
         if self.took == u32::MAX { NEVER } else { self.sent + Micros::from(self.took) }
     }
@@ -93,8 +115,8 @@ pub struct Detail {
 /// One device's events, in the order of the calls.
 #[derive(Debug, Clone, Default)]
 pub struct Emissions {
-    pub samples: Vec<Sample>,
-    values: Vec<i32>,
+    samples: Rows<8>,
+    values: Rows<1>,
     /// For critical events, and those with a kind or text.
     pub details: BTreeMap<usize, Detail>,
     /// The samples whose outcome is unknown.
@@ -107,10 +129,27 @@ pub struct Emissions {
 }
 
 impl Emissions {
+    pub fn count(&self) -> usize {
+        self.samples.len()
+    }
+
+    #[inline]
+    pub fn sample(&self, index: usize) -> Sample {
+        Sample::from_row(self.samples.get(index))
+    }
+
+    pub fn samples(&self, indices: Range<usize>) -> impl DoubleEndedIterator<Item = Sample> + Clone + '_ {
+        indices.map(|index| self.sample(index))
+    }
+
+    pub fn all(&self) -> impl DoubleEndedIterator<Item = Sample> + Clone + '_ {
+        self.samples(0..self.count())
+    }
+
     pub fn readings(&self, sample: &Sample) -> impl Iterator<Item = (usize, i32)> + use<'_> {
         let mask = sample.mask;
         let kinds = (0..(u32::BITS - mask.leading_zeros()) as usize).filter(move |kind| mask >> kind & 1 == 1);
-        kinds.zip(self.values[sample.offset as usize..].iter().copied())
+        kinds.zip(sample.offset as usize..).map(|(kind, place)| (kind, self.values.get(place)[0] as i32))
     }
 
     pub fn reading(&self, sample: &Sample, kind: usize) -> Option<i32> {
@@ -119,15 +158,19 @@ impl Emissions {
 
     /// How many calls were sent by `at`.
     pub fn sent_by(&self, at: Micros) -> usize {
-        self.samples.partition_point(|sample| sample.sent <= at)
+        self.sent_before(at.saturating_add(1))
     }
 
-    fn end(&mut self, index: usize, call: Call) -> &mut Sample {
+    pub fn sent_before(&self, at: Micros) -> usize {
+        self.samples.count_below(at.try_into().unwrap_or(i64::MAX))
+    }
+
+    fn end(&mut self, index: usize, call: Call, number: u64) -> Sample {
         self.doubtful.retain(|&doubtful| doubtful != index);
         self.longest_call = self.longest_call.max(call.done - call.sent);
-        let sample = &mut self.samples[index];
-        sample.took = (call.done - call.sent).try_into().unwrap_or(u32::MAX);
-        sample.fate = call.fate;
+        let took = (call.done - call.sent).try_into().unwrap_or(u32::MAX);
+        let sample = Sample { took, fate: call.fate, rank: number as u16, ..self.sample(index) };
+        self.samples.set(index, sample.to_row());
         sample
     }
 }
@@ -136,15 +179,18 @@ impl Emissions {
 pub struct Log {
     pub name: String,
     pub class: EventClass,
-    /// The sample of each number from 1, or `u32::MAX`.
-    samples: Vec<u32>,
+    /// For each number from 1, its sample less the number, which seldom changes; or `UNKNOWN`.
+    samples: Rows<1>,
     pub holdings: Vec<Holding>,
 }
 
 impl Log {
+    const UNKNOWN: i64 = i64::MIN;
+
     pub fn sample(&self, number: u64) -> Option<usize> {
-        let index = *self.samples.get(usize::try_from(number).ok()?.checked_sub(1)?)?;
-        (index != u32::MAX).then_some(index as usize)
+        let [lead] =
+            (1..=self.samples.len() as u64).contains(&number).then(|| self.samples.get(number as usize - 1))?;
+        (lead != Self::UNKNOWN).then(|| (number as i64 + lead) as usize)
     }
 
     /// Each number that is known, with its sample.
@@ -154,8 +200,8 @@ impl Log {
 
     /// `number` must be from 1 to the count of the device's calls.
     pub fn assign(&mut self, number: u64, sample: usize) {
-        self.samples.resize(self.samples.len().max(number as usize), u32::MAX);
-        self.samples[number as usize - 1] = sample as u32;
+        (self.samples.len()..number as usize).for_each(|_| self.samples.push([Self::UNKNOWN]));
+        self.samples.set(number as usize - 1, [sample as i64 - number as i64]);
     }
 }
 
@@ -193,7 +239,7 @@ impl Events {
         }
         let logs = &mut self.devices[device.0 as usize].logs;
         places.entry(name.to_owned()).or_default()[class as usize] = Some(logs.len());
-        logs.push(Log { name: name.to_owned(), class, samples: Vec::new(), holdings: Vec::new() });
+        logs.push(Log { name: name.to_owned(), class, samples: Rows::default(), holdings: Vec::new() });
         logs.len() - 1
     }
 
@@ -201,11 +247,7 @@ impl Events {
         let device = self.of_mut(call.node);
         let (index, readings) = (device.samples.len(), quantise(&setup.header.catalogue, &event.readings));
         let mask = readings.iter().fold(0, |mask, reading| mask | 1 << reading.0);
-        if index == device.samples.capacity() {
-            // Doubling would waste gigabytes over 40,000 devices.
-            device.samples.reserve_exact(index / 8 + 16);
-        }
-        device.samples.push(Sample {
+        let sample = Sample {
             sent: call.sent,
             took: u32::MAX,
             spot: event.position.map_or(Spot::NOWHERE, Spot::new),
@@ -214,9 +256,10 @@ impl Events {
             rank: 0,
             class: event.class,
             fate: Fate::Unknown,
-        });
+        };
+        device.samples.push(sample.to_row());
         device.mask |= mask;
-        device.values.extend(readings.iter().map(|reading| reading.1));
+        readings.iter().for_each(|&(_, steps)| device.values.push([steps.into()]));
         device.doubtful.push(index);
         if event.class == EventClass::Critical || event.kind.is_some() || event.text.is_some() {
             let detail = Detail { due, label: label.cloned(), kind: event.kind.clone(), text: event.text.clone() };
@@ -227,14 +270,13 @@ impl Events {
 
     pub fn refuse(&mut self, call: Call, index: usize) {
         self.refused += 1;
-        self.of_mut(call.node).end(index, call);
+        self.of_mut(call.node).end(index, call, 0);
     }
 
     pub fn save(&mut self, setup: &Setup, call: Call, index: usize, emitted: &Emitted, findings: &mut Findings) {
         self.saved += 1;
-        let (number, sample) = (emitted.number, self.of_mut(call.node).end(index, call));
-        sample.rank = number as u16;
-        let class = sample.class;
+        let number = emitted.number;
+        let class = self.of_mut(call.node).end(index, call, number).class;
         let log = self.log(call.node, &emitted.log, class);
         let device = self.of_mut(call.node);
         let fresh = (1..=device.samples.len() as u64).contains(&number) && device.logs[log].sample(number).is_none();

@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Arc;
 
 use echelon_api::{self as api, Capabilities, NodeState, Position};
 use echelon_incident::NodeId;
@@ -36,7 +37,7 @@ pub struct Roster {
     pub stale: bool,
     pub digest: String,
     /// By device, each once.
-    pub rows: Vec<Row>,
+    pub rows: Arc<[Row]>,
 }
 
 pub struct Sighting {
@@ -77,6 +78,8 @@ pub struct Pictures {
     pub rosters: Vec<Roster>,
     pub positions: Vec<Positions>,
     pub summaries: Vec<Summary>,
+    /// The rows of each unit's last roster. At the check, hundreds of nodes show the same.
+    last_rows: HashMap<NodeId, Arc<[Row]>>,
     set_ids: HashMap<Capabilities, CapabilitySet>,
     /// All but the empty one.
     sets: Vec<Capabilities>,
@@ -149,6 +152,11 @@ impl Pictures {
         }
         each_once(setup, read, &mut rows, |row| row.device, findings);
         let unit = setup.node(&roster.unit)?;
+        let last = self.last_rows.entry(unit).or_default();
+        if **last != rows {
+            *last = rows.into();
+        }
+        let rows = last.clone();
         self.rosters.push(Roster { read, unit, stale: roster.stale, digest: roster.digest.clone(), rows });
         Ok(())
     }

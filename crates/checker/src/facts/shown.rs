@@ -121,8 +121,7 @@ impl Shown {
         let pass = self.pass(read, query, page.more);
         for event in &page.events {
             let (first, last, promise) = (event.first, event.last, promise(event.class));
-            let called =
-                |&device: &NodeId| (1..=last).contains(&first) && last <= events.of(device).samples.len() as u64;
+            let called = |&device: &NodeId| (1..=last).contains(&first) && last <= events.of(device).count() as u64;
             let Some(device) = setup.device(&event.origin).filter(called) else {
                 findings.fail(promise, || format!("{}, which no client sent", describe(setup, read, event)));
                 continue;
@@ -151,7 +150,7 @@ impl Shown {
             let emissions = events.of_mut(*device);
             let taken = |index| emissions.logs.iter().any(|log| log.numbered().any(|numbered| numbered.1 == index));
             let fits = |&index: &usize| {
-                emissions.samples[index].sent <= read.at && is_same(setup, emissions, index, event) && !taken(index)
+                emissions.sample(index).sent <= read.at && is_same(setup, emissions, index, event) && !taken(index)
             };
             if emissions.logs[*log].sample(event.last).is_none()
                 && let Some(index) = emissions.doubtful.iter().copied().find(fits)
@@ -162,7 +161,7 @@ impl Shown {
         for (read, device, log, event) in self.deferred.drain(..) {
             let emissions = events.of(device);
             let holes = (event.first..=event.last).filter(|&number| emissions.logs[log].sample(number).is_none());
-            let unanswered = emissions.doubtful.iter().map(|&index| &emissions.samples[index]);
+            let unanswered = emissions.doubtful.iter().map(|&index| emissions.sample(index));
             let excused = unanswered.filter(|call| !event.whole && call.class == event.class && call.sent <= read.at);
             if findings.check(promise(event.class), holes.count() <= excused.count(), || {
                 format!("{}, which its device did not save", describe(setup, read, &event))
@@ -198,11 +197,11 @@ impl Holding {
 }
 
 fn is_same(setup: &Setup, emissions: &Emissions, index: usize, event: &Event) -> bool {
-    let (sample, detail) = (&emissions.samples[index], emissions.details.get(&index));
+    let (sample, detail) = (emissions.sample(index), emissions.details.get(&index));
     let same_words = |saved: Option<&str>, shown: Option<&str>| saved.unwrap_or("") == shown.unwrap_or("");
     sample.class == event.class
         && sample.spot() == event.position.map(Spot::new)
-        && emissions.readings(sample).eq(quantise(&setup.header.catalogue, &event.readings))
+        && emissions.readings(&sample).eq(quantise(&setup.header.catalogue, &event.readings))
         && same_words(detail.and_then(|detail| detail.kind.as_deref()), event.kind.as_deref())
         && same_words(detail.and_then(|detail| detail.text.as_deref()), event.text.as_deref())
 }
@@ -210,7 +209,7 @@ fn is_same(setup: &Setup, emissions: &Emissions, index: usize, event: &Event) ->
 fn compare(setup: &Setup, emissions: &Emissions, log: usize, read: Read, event: &Event, findings: &mut Findings) {
     let log = &emissions.logs[log];
     if let Some(index) = log.sample(event.last) {
-        let sample = &emissions.samples[index];
+        let sample = emissions.sample(index);
         if event.whole {
             findings.check(promise(event.class), is_same(setup, emissions, index, event), || {
                 format!("{}, not as it was sent at {}: {event:?}", describe(setup, read, event), Secs(sample.sent))
@@ -231,7 +230,7 @@ fn compare(setup: &Setup, emissions: &Emissions, log: usize, read: Read, event: 
         }
         let severity = |steps: i32| if highest { steps } else { -steps };
         let folded = (event.first..event.last).filter_map(|number| log.sample(number));
-        let values = folded.filter_map(|index| emissions.reading(&emissions.samples[index], kind));
+        let values = folded.filter_map(|index| emissions.reading(&emissions.sample(index), kind));
         let Some(worst) = values.max_by_key(|&steps| severity(steps)) else { continue };
         let bound = event.worst.get(name).copied();
         let kind = &catalogue.readings[kind];

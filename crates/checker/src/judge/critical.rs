@@ -22,7 +22,7 @@ struct Critical<'a> {
     device: NodeId,
     log: &'a Log,
     number: u64,
-    sample: &'a Sample,
+    sample: Sample,
     /// Who showed it, and when.
     sightings: &'a [(NodeId, Micros)],
 }
@@ -35,7 +35,7 @@ pub fn judge(truth: &Truth, findings: &mut Findings, report: &mut Report) {
         for (place, log) in emissions.logs.iter().enumerate().filter(|(_, log)| log.class == EventClass::Critical) {
             for (number, index) in log.numbered() {
                 let sightings = truth.facts.shown.critical.get(&(device, place, number)).map_or(&[][..], Vec::as_slice);
-                let event = Critical { truth, device, log, number, sample: &emissions.samples[index], sightings };
+                let event = Critical { truth, device, log, number, sample: emissions.sample(index), sightings };
                 event.judge_arrival(findings);
                 event.judge_holders(findings);
 
@@ -90,7 +90,7 @@ impl Critical<'_> {
         // A node that gave no events at the check is reported once, elsewhere.
         let holds =
             |node| log.ends_with(node, number) || !truth.facts.shown.read_out.contains(&(node, EventClass::Critical));
-        let durable = is_durable(sample, faults.of(device));
+        let durable = is_durable(&sample, faults.of(device));
         if durable {
             findings
                 .check(Promise::Saved, holds(device), || format!("{} is gone from its own device", self.describe()));

@@ -33,10 +33,9 @@ pub fn judge(truth: &Truth, members: &Members, returns: &mut Returns, findings: 
             }
             returns.show(sighting.device, read, Part::Position, |returned| {
                 let emissions = facts.events.of(sighting.device);
-                let saved =
-                    |last: &&Sample| last.fate == Fate::Saved && last.done() < returned && last.spot().is_some();
-                emissions.samples[..emissions.sent_by(returned)]
-                    .iter()
+                let saved = |last: &Sample| last.fate == Fate::Saved && last.done() < returned && last.spot().is_some();
+                emissions
+                    .samples(0..emissions.sent_by(returned))
                     .rfind(saved)
                     .is_none_or(|last| sample.sent >= last.sent)
             });
@@ -45,12 +44,8 @@ pub fn judge(truth: &Truth, members: &Members, returns: &mut Returns, findings: 
         for device in
             truth.devices().take_while(|_| is_measured).filter(|&device| sighting_of(positions, device).is_none())
         {
-            let first = facts
-                .events
-                .of(device)
-                .samples
-                .iter()
-                .find(|sample| sample.fate == Fate::Saved && sample.spot().is_some());
+            let first =
+                facts.events.of(device).all().find(|sample| sample.fate == Fate::Saved && sample.spot().is_some());
             if let Some(first) = first.filter(|first| first.sent <= read.at && is_reachable(device)) {
                 ages.push(read.at - first.sent);
             }
@@ -68,32 +63,31 @@ fn sighting_of(positions: &Positions, device: NodeId) -> Option<&Sighting> {
 }
 
 /// The samples that may have been saved from `since` on, and were sent by `until`, oldest first.
-fn saved_within(emissions: &Emissions, since: Micros, until: Micros) -> impl Iterator<Item = &Sample> {
-    let start = emissions.samples.partition_point(|sample| sample.sent < since.saturating_sub(emissions.longest_call));
-    let answered = emissions.samples[start..].iter().take_while(move |sample| sample.sent <= until);
+fn saved_within(emissions: &Emissions, since: Micros, until: Micros) -> impl Iterator<Item = Sample> + Clone {
+    let start = emissions.sent_before(since.saturating_sub(emissions.longest_call));
+    let answered = emissions.samples(start..emissions.count()).take_while(move |sample| sample.sent <= until);
     let unanswered =
-        emissions.doubtful.iter().take_while(move |&&index| index < start).map(|&index| &emissions.samples[index]);
+        emissions.doubtful.iter().take_while(move |&&index| index < start).map(|&index| emissions.sample(index));
     answered.filter(move |sample| sample.fate != Fate::Refused && sample.done() >= since).chain(unanswered)
 }
 
 /// Finds the sample that a node showed. A device that stands still has many within rounding distance, so unless one
 /// matches exactly, this takes the oldest that the stated age allows: the measure is never flattered.
-fn identify<'a>(truth: &'a Truth, read: Read, sighting: &Sighting, findings: &mut Findings) -> Option<&'a Sample> {
+fn identify(truth: &Truth, read: Read, sighting: &Sighting, findings: &mut Findings) -> Option<Sample> {
     let emissions = truth.facts.events.of(sighting.device);
-    let is_near = |sample: &&Sample| sample.spot().is_some_and(|spot| spot.rounds_to(sighting.spot));
-    let is_exact = |sample: &&Sample| {
+    let is_near = |sample: &Sample| sample.spot().is_some_and(|spot| spot.rounds_to(sighting.spot));
+    let is_exact = |sample: &Sample| {
         sample.spot() == Some(sighting.spot) && hash_of(emissions.readings(sample)) as u32 == sighting.fingerprint
     };
     let what =
         || format!("{} placed {} at {}", truth.facts.setup.shown(read), truth.name(sighting.device), sighting.spot);
     let by_age = sighting.age_ms().and_then(|age_ms| {
         let since = dated(read.sent, age_ms);
-        let oldest = saved_within(emissions, since, read.at).find(is_near)?;
-        Some(saved_within(emissions, since, read.at).take(EXACT_SEARCH_MAX).find(is_exact).unwrap_or(oldest))
+        let mut allowed = saved_within(emissions, since, read.at);
+        allowed.clone().take(EXACT_SEARCH_MAX).find(is_exact).or_else(|| allowed.find(is_near))
     });
     let sample = by_age.or_else(|| {
-        let mut sent =
-            emissions.samples[..emissions.sent_by(read.at)].iter().filter(|sample| sample.fate != Fate::Refused);
+        let mut sent = emissions.samples(0..emissions.sent_by(read.at)).filter(|sample| sample.fate != Fate::Refused);
         sent.clone().rfind(is_exact).or_else(|| sent.rfind(is_near))
     });
     findings

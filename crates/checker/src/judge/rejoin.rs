@@ -35,8 +35,8 @@ pub struct Returns {
 impl Returns {
     pub fn new(truth: &Truth) -> Self {
         let returns = |device| {
-            let samples = &truth.facts.events.of(device).samples;
-            let located = samples.iter().find(|sample| sample.spot().is_some()).map_or(NEVER, |sample| sample.done());
+            let mut samples = truth.facts.events.of(device).all();
+            let located = samples.find(|sample| sample.spot().is_some()).map_or(NEVER, |sample| sample.done());
             let path = truth.path(device, NodeId::IC);
             let returns = path.iter().filter(|span| span.0 > truth.facts.load);
             returns

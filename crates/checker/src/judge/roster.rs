@@ -60,7 +60,7 @@ fn row_of(roster: &Roster, device: NodeId) -> Option<&Row> {
 fn judge_sample(truth: &Truth, members: &Members, roster: &Roster, findings: &mut Findings) {
     let (read, unit, placements) = (roster.read, roster.unit, &truth.placements);
     let is_ancestor = !roster.stale && truth.tree.is_unit(read.node) && truth.tree.contains(read.node, unit);
-    for row in &roster.rows {
+    for row in roster.rows.iter() {
         let what = || format!("{} had {}", heading(truth, roster), describe(truth, Some(row)));
         let required = is_ancestor.then(|| presence(truth, row.device, read)).flatten();
         let since = if required == Some(true) { read.sent - GRACE } else { 0 };

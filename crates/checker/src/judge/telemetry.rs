@@ -65,11 +65,12 @@ fn traffic(truth: &Truth) -> Traffic {
     let mut traffic = vec![BTreeMap::new(); truth.tree.node_count() as usize];
     for device in truth.devices() {
         let emissions = truth.facts.events.of(device);
-        let stretches = emissions.samples.chunk_by(|a, b| a.sent / STRETCH == b.sent / STRETCH);
+        let times: Vec<Micros> = emissions.all().map(|sample| sample.sent).collect();
+        let stretches = times.chunk_by(|a, b| a / STRETCH == b / STRETCH);
         let texts = emissions.details.iter().filter_map(|(&index, detail)| {
-            Some((emissions.samples[index].sent, (detail.text.as_ref()?.len() as u64).div_ceil(AIR_BYTES_PER_EVENT)))
+            Some((emissions.sample(index).sent, (detail.text.as_ref()?.len() as u64).div_ceil(AIR_BYTES_PER_EVENT)))
         });
-        for (sent, events) in stretches.map(|stretch| (stretch[0].sent, stretch.len() as u64)).chain(texts) {
+        for (sent, events) in stretches.map(|stretch| (stretch[0], stretch.len() as u64)).chain(texts) {
             for node in truth.placements.of(device).units.iter().chain([&device]) {
                 *traffic[node.0 as usize].entry(sent / STRETCH).or_default() += events;
             }
@@ -96,7 +97,7 @@ fn judge_ranges(truth: &Truth, device: NodeId, node: NodeId, stayed: bool, findi
             || (keeps_it && truth.deadline(&before_loss(), device, node, Direction::Up).is_some())
     };
     for log in telemetry_logs(truth, device) {
-        let Some((last, _)) = log.numbered().rfind(|&(_, index)| is_owed(&emissions.samples[index])) else { continue };
+        let Some((last, _)) = log.numbered().rfind(|&(_, index)| is_owed(&emissions.sample(index))) else { continue };
         let covered = log.holding(node).map(|holding| holding.final_covered.clone()).unwrap_or_default();
         let gap = Spans::of(1, last + 1).minus(&covered).iter().next();
         findings.check(if node == device { Promise::Saved } else { Promise::Telemetry }, gap.is_none(), || {
@@ -121,17 +122,19 @@ fn judge_wholeness(truth: &Truth, chain: &[NodeId], findings: &mut Findings) {
     let long = with_recovery.iter().filter(|(start, end)| end - start > 2 * GRACE);
     let excused: Spans = long.map(|(start, end)| (start.saturating_sub(IN_FLIGHT), end)).collect();
 
-    let samples = &truth.facts.events.of(device).samples;
+    let emissions = truth.facts.events.of(device);
     for log in telemetry_logs(truth, device) {
         let folded = log.holding(node).map(|holding| holding.covered.minus(&holding.whole)).unwrap_or_default();
         let is_owed = |sample: &Sample| sample.fate == Fate::Saved && !excused.touches(sample.sent, sample.done());
         let mut coarsened =
-            log.numbered().filter(|&(number, index)| folded.contains(number) && is_owed(&samples[index]));
+            log.numbered().filter(|&(number, index)| folded.contains(number) && is_owed(&emissions.sample(index)));
         let first = coarsened.next();
         findings.check(Promise::Telemetry, first.is_none(), || {
             let ((number, index), more) = (first.unwrap_or_default(), coarsened.count());
-            let (event, sent) =
-                (format!("event {number} of {}'s log {}", truth.name(device), log.name), Secs(samples[index].sent));
+            let (event, sent) = (
+                format!("event {number} of {}'s log {}", truth.name(device), log.name),
+                Secs(emissions.sample(index).sent),
+            );
             format!(
                 "{} never showed {event} (sent at {sent}) whole, nor {more} more, though the links had room",
                 truth.name(node)
@@ -160,7 +163,7 @@ fn measure(truth: &Truth, report: &mut Report) {
                     holdings.fold(Spans::default(), |all, holding| all.or(&holding.covered)).total() - whole.total();
                 if tier == Tier::Division && log.class == EventClass::Telemetry {
                     for (number, _) in
-                        log.numbered().filter(|&(_, index)| in_touch.contains(events.of(device).samples[index].sent))
+                        log.numbered().filter(|&(_, index)| in_touch.contains(events.of(device).sample(index).sent))
                     {
                         reachable += 1;
                         whole_at_division += u64::from(whole.contains(number));

@@ -72,7 +72,7 @@ fn upward_loads(truth: &Truth) -> Vec<Vec<Load>> {
     for device in truth.devices() {
         let emissions = truth.facts.events.of(device);
         for (&index, detail) in &emissions.details {
-            let sample = emissions.samples[index];
+            let sample = emissions.sample(index);
             if sample.class == EventClass::Critical && sample.fate != Fate::Refused {
                 let bytes = CRITICAL_BYTES + detail.text.as_ref().map_or(0, String::len) as u64;
                 // If it has to wait, it goes by whichever crew the device is in when it can.

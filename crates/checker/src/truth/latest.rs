@@ -34,14 +34,14 @@ pub fn is_durable(sample: &Sample, faults: &NodeFaults) -> bool {
 }
 
 fn choice<T>(emissions: &Emissions, faults: &NodeFaults, value: impl Fn(&Sample) -> Option<T>) -> Choice<T> {
-    let has_value = |sample: &&Sample| sample.fate != Fate::Refused && value(sample).is_some();
-    let mut durable = emissions.samples.iter().rev().filter(has_value).filter(|sample| is_durable(sample, faults));
+    let has_value = |sample: &Sample| sample.fate != Fate::Refused && value(sample).is_some();
+    let mut durable = emissions.all().rev().filter(has_value).filter(|sample| is_durable(sample, faults));
     let newest = durable.next();
     let cutoff = newest.map_or(0, |newest| newest.sent);
     let rivals: Vec<_> = newest.into_iter().chain(durable.take_while(|sample| sample.done() >= cutoff)).collect();
-    let candidates = emissions.samples.iter().filter(|sample| faults.over_by(sample.sent, sample.done()) >= cutoff);
+    let candidates = emissions.all().filter(|sample| faults.over_by(sample.sent, sample.done()) >= cutoff);
     let unbeaten = candidates.filter(has_value).filter(|sample| !rivals.iter().any(|rival| rival.outranks(sample)));
-    Choice { values: unbeaten.filter_map(&value).collect(), certain: newest.is_some() }
+    Choice { values: unbeaten.filter_map(|sample| value(&sample)).collect(), certain: newest.is_some() }
 }
 
 impl Latest {
@@ -51,11 +51,11 @@ impl Latest {
         let readings = kinds.map(|kind| (kind, choice(emissions, faults, |sample| emissions.reading(sample, kind))));
         // What `ic` ends up showing was saved, whatever became of the call or the disk.
         let least = emissions.logs.iter().map(|log| {
-            let durable = log.numbered().rfind(|&(_, index)| is_durable(&emissions.samples[index], faults));
+            let durable = log.numbered().rfind(|&(_, index)| is_durable(&emissions.sample(index), faults));
             let shown = log.holding(NodeId::IC).map_or(0, |holding| holding.final_covered.total());
             shown.max(durable.map_or(0, |(number, _)| number))
         });
-        let most = emissions.samples.iter().filter(|sample| sample.fate != Fate::Refused).count() as u64;
+        let most = emissions.all().filter(|sample| sample.fate != Fate::Refused).count() as u64;
         Self {
             spot: choice(emissions, faults, Sample::spot),
             readings: readings.collect(),
