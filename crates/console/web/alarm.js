@@ -24,12 +24,14 @@ export class Alarm {
   #known;
 
   /**
-   * Sounds if any of these is new.
+   * Sounds if any of these is new, and says whether it did.
    * @param {string[]} ids
    */
   check(ids) {
     const known = this.#known;
-    if (known && ids.some((id) => !known.has(id))) sound();
+    const isNews = known !== undefined && ids.some((id) => !known.has(id));
+    if (isNews) sound();
     this.#known = new Set(ids);
+    return isNews;
   }
 }

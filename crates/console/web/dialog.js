@@ -14,12 +14,13 @@ import { Feed } from "./feed.js";
  * @property {(writer: Writer, field: (name: string) => string) => Promise<unknown>} act
  */
 
-/** @type {{question: Question, writer: Writer, isBusy: boolean, problem: string} | undefined} */
+/** @type {{question: Question, writer: Writer, isBusy: boolean, problem: string, key: number} | undefined} */
 let open;
+let asks = 0;
 
 /** @param {Question} question */
 export function ask(question) {
-  open = { question, writer: new Writer(), isBusy: false, problem: "" };
+  open = { question, writer: new Writer(), isBusy: false, problem: "", key: asks++ };
   redraw();
   requestAnimationFrame(() => document.querySelector("dialog")?.showModal());
 }
@@ -46,9 +47,9 @@ const close = () => document.querySelector("dialog")?.close();
 
 export function dialog() {
   if (!open) return null;
-  const { question, isBusy, problem } = open;
+  const { question, isBusy, problem, key } = open;
   const onclose = () => {
-    open = undefined;
+    if (open?.key === key) open = undefined;
     redraw();
   };
   // Leaving while a write is out would hide whether it was saved.
@@ -57,7 +58,7 @@ export function dialog() {
   };
   return h(
     "dialog",
-    { onclose, oncancel, "aria-labelledby": "question" },
+    { key, onclose, oncancel, "aria-labelledby": "question" },
     h(
       "form",
       { onsubmit: submit },

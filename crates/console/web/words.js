@@ -43,7 +43,20 @@ export function deed({ kind, to }) {
 }
 
 /**
- * A name from the catalogue.
+ * An order to `ic` is for the whole incident, not for the command post.
+ * @param {string} target
+ */
+export const whom = (target) => (target === "ic" ? "everyone" : target);
+
+/** @type {Record<string, string>} */
+const UNITS = { pct: "%", c: "°C", deg: "°", kph: "km/h", l: "L", lpm: "L/min", m: "m", ppm: "ppm" };
+
+/**
+ * A name from the catalogue, which often ends in its unit.
  * @param {string} name
  */
-export const label = (name) => name.replaceAll("_", " ");
+export function label(name) {
+  const [last = "", ...others] = name.split("_").reverse();
+  const hasUnit = others.length > 0 && Object.hasOwn(UNITS, last);
+  return hasUnit ? `${others.reverse().join(" ")} (${UNITS[last]})` : name.replaceAll("_", " ");
+}

@@ -4,7 +4,7 @@ import { Alarm } from "../alarm.js";
 import { commandPath, explain, get, Writer } from "../api.js";
 import { button, h, quoted, redraw } from "../dom.js";
 import { Feed, HOLD_S, Moment } from "../feed.js";
-import { ago, deed } from "../words.js";
+import { ago, deed, whom } from "../words.js";
 
 /** @import { Tallies, Tally } from "../types.js" */
 
@@ -51,7 +51,10 @@ export class Orders {
     /** @type {Tallies} */
     const { tallies } = await get("/v1/tallies", { state: "all", stale: "ok" });
     const orders = tallies.toSorted((a, b) => rank(a) - rank(b));
-    this.#alarm.check(orders.filter(({ state }) => state !== "expired").map(({ id, state }) => id + state));
+    const isNews = this.#alarm.check(
+      orders.filter(({ state }) => state !== "expired").map(({ id, state }) => id + state),
+    );
+    if (isNews) document.querySelector("main")?.scrollTo(0, 0);
     const isEvacuating = orders.some((order) => rank(order) === 0);
     document.title = `${isEvacuating ? "EVACUATE · " : ""}${this.device} · Echelon`;
     const layout = orders.map(({ id }) => id).join();
@@ -85,7 +88,7 @@ export class Orders {
       h(
         "p.note",
         {},
-        ["From ", quoted(issuer), " to ", target === this.device ? "you" : quoted(target)],
+        ["From ", quoted(issuer), " to ", target === this.device ? "you" : quoted(whom(target))],
         ` · ${ago(this.#feed.at.aged(order.age_ms))}`,
       ),
       isStanding &&

@@ -2,7 +2,7 @@
 
 import { ask, heading, textField } from "../dialog.js";
 import { h, quoted, redraw } from "../dom.js";
-import { count, number } from "../words.js";
+import { count, number, whom } from "../words.js";
 
 /** @import { Desk } from "./desk.js" */
 /** @import { Kind } from "../types.js" */
@@ -66,7 +66,9 @@ export function compose(desk, target, first) {
   const kinds = { Notice: "notice", Reassignment: "reassign", Evacuation: "evacuate" };
   ask({
     body: () => [
-      first === "evacuate" ? heading("Evacuate ", quoted(target), "?") : heading("Order to ", quoted(target)),
+      first === "evacuate"
+        ? heading("Evacuate ", quoted(whom(target)), "?")
+        : heading("Order to ", quoted(whom(target))),
       statement(desk, target),
       first !== "evacuate" && choice("Kind", kinds, { onchange }),
       kind === "reassign" &&

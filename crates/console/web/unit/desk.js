@@ -6,9 +6,13 @@ import { Feed, HOLD_S, Moment } from "../feed.js";
 import { Picture } from "./picture.js";
 
 /** @import { Contact } from "../contact.js" */
-/** @import { Events, Maydays, Report, RollCall, Summary, Tallies } from "../types.js" */
+/** @import { Events, Maydays, Report, RollCall, Summary, Tallies, Tally } from "../types.js" */
+/** @import { Device } from "./picture.js" */
 
 const REPORTS_KEPT = 200;
+const BANNERS_MAX = 3;
+/** The tree starts with a second tier on show, if that has no more units than this. */
+const UNFOLDED_MAX = 12;
 const EVEN_IF_STALE = { stale: "ok" };
 
 /** @typedef {"orders" | "missing" | "reports" | "links"} Tab */
@@ -27,12 +31,15 @@ export class Desk {
   /** Counts the times that the reader has asked the map to go somewhere. */
   journeys = 0;
 
-  #alarm = new Alarm();
+  /** @type {Tally[]} Standing evacuations from the units above. */
+  fromAbove = [];
+
+  #alarms = { maydays: new Alarm(), orders: new Alarm() };
   #reportsCursor = "recent";
 
   /** @type {Feed<Picture>} The larger it is, the less often the node is made to list it. */
   picture = new Feed(
-    async (last) => (last && document.hidden ? last : new Picture(await get("/v1/whereabouts", EVEN_IF_STALE), last)),
+    (last) => this.#readPicture(last),
     (picture) => Math.max(1000, (picture?.size ?? 0) / 8),
   );
   /** @type {Feed<Map<string, Summary>>} Of the units on show. */
@@ -40,9 +47,9 @@ export class Desk {
     () => this.#readSummaries(),
     () => 1000,
   );
-  /** @type {Feed<Tallies>} */
+  /** @type {Feed<Tallies & {unit: string}>} */
   orders = new Feed(
-    () => get("/v1/tallies", { state: "all", ...EVEN_IF_STALE }),
+    () => this.#readOrders(),
     () => 1000,
   );
   /** @type {Feed<RollCall>} */
@@ -74,6 +81,19 @@ export class Desk {
     return this.#rollCall.value?.id === this.order ? this.#rollCall.value : undefined;
   }
 
+  /**
+   * A mayday travels ahead of telemetry, so it may have a newer position than the picture.
+   * @param {string} name
+   * @returns {Pick<Device, "position" | "age"> | undefined}
+   */
+  locate(name) {
+    const device = this.picture.value?.device(name);
+    const call = this.maydays.value?.maydays.find((mayday) => mayday.device === name && mayday.position);
+    const age = this.maydays.at.aged(call?.age_ms);
+    const isNewer = call && (!device?.position || (age ?? Infinity) < (device.age ?? Infinity));
+    return isNewer ? { position: call.position, age } : device;
+  }
+
   /** @param {string} name A unit or a device, which the tree opens to. */
   choose(name) {
     const picture = this.picture.value;
@@ -95,6 +115,29 @@ export class Desk {
   openOrder(id, part = "pending") {
     Object.assign(this, { order: id, part, tab: "orders" });
     this.#rollCall.refresh();
+  }
+
+  /** @param {Picture | undefined} last */
+  async #readPicture(last) {
+    if (last && document.hidden) return last;
+    const picture = new Picture(await get("/v1/whereabouts", EVEN_IF_STALE), last);
+    const below = picture.children[0] ?? [];
+    if (!last && below.flatMap((unit) => picture.children[unit] ?? []).length <= UNFOLDED_MAX) {
+      for (const unit of below) if (picture.children[unit]?.length) this.expanded.add(picture.units[unit]?.name ?? "");
+    }
+    return picture;
+  }
+
+  /** All orders, or if there are too many to list, those of the chosen unit. */
+  async #readOrders() {
+    /** @type {(unit: string) => Promise<Tallies & {unit: string}>} */
+    const read = async (unit) => ({ unit, ...(await get("/v1/tallies", { unit, state: "all", ...EVEN_IF_STALE })) });
+    const all = await read(this.me);
+    const above = this.contact.status.chain.map(({ unit }) => unit);
+    const orders = all.tallies.filter(({ issuer, state }) => state === "standing" && above.includes(issuer));
+    this.fromAbove = orders.filter(({ kind }) => kind === "evacuate").slice(0, BANNERS_MAX);
+    this.#alarms.orders.check(this.fromAbove.map(({ id }) => id));
+    return all.total > all.tallies.length && this.unit !== this.me ? read(this.unit) : all;
   }
 
   async #readSummaries() {
@@ -130,7 +173,7 @@ export class Desk {
   async #readMaydays(last) {
     /** @type {Maydays} */
     const list = await get("/v1/maydays", { after: last?.next ?? "", wait: HOLD_S });
-    this.#alarm.check(list.maydays.map(({ id }) => id));
+    this.#alarms.maydays.check(list.maydays.map(({ id }) => id));
     document.title = `${list.total > 0 ? `MAYDAY (${list.total}) · ` : ""}${this.me} · Echelon`;
     return list;
   }

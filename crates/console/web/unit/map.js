@@ -142,7 +142,7 @@ export class MapView {
     const maydays = desk.maydays.value?.maydays ?? [];
     /** @type {(name: string | undefined, mark: MarkName) => Scene["labels"]} */
     const marked = (name = "", mark) => {
-      const position = picture.device(name)?.position ?? maydays.find(({ device }) => device === name)?.position;
+      const position = desk.locate(name)?.position;
       return position ? [{ name, position, mark }] : [];
     };
     const chosen = marked(desk.device, "chosen");

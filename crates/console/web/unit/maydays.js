@@ -3,7 +3,7 @@
 import { clear } from "../clearing.js";
 import { ask, heading, textField } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
-import { ago, count, number, place } from "../words.js";
+import { ago, count, number } from "../words.js";
 import { compose } from "./compose.js";
 import { lastSeen } from "./people.js";
 
@@ -50,7 +50,6 @@ export function maydays(desk) {
  */
 function card(desk, name, calls) {
   const device = desk.picture.value?.device(name);
-  const from = calls[0]?.position;
   const said = (/** @type {Mayday} */ { text, age_ms }) =>
     h("p", {}, h("b", {}, ago(desk.maydays.at.aged(age_ms))), text && [" · ", quoted(text)]);
   return h(
@@ -67,7 +66,7 @@ function card(desk, name, calls) {
         device?.present === false && h("b.pill", {}, "✕ no contact"),
       ),
       calls.map(said),
-      h("small", {}, device?.position || !from ? ["Last position: ", lastSeen(device)] : `Called from ${place(from)}`),
+      h("small", {}, "Last position: ", lastSeen(desk.locate(name))),
     ),
     button("small", "Locate", () => desk.choose(name)),
     button("small", "Reply…", () => compose(desk, name, "notice")),

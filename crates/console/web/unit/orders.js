@@ -3,7 +3,7 @@
 import { commandPath } from "../api.js";
 import { ask, heading } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
-import { ago, count, deed, number } from "../words.js";
+import { ago, count, deed, number, whom } from "../words.js";
 import { People } from "./people.js";
 import { remembered } from "./picture.js";
 
@@ -29,7 +29,7 @@ const silent = remembered((/** @type {RollCall} */ call) => {
 /** @param {Command} order */
 function title(order) {
   const ended = order.state !== "standing" && h("span.tag", {}, order.state);
-  return [h("b.kind", { class: order.kind }, deed(order)), " ", quoted(order.target), " ", ended];
+  return [h("b.kind", { class: order.kind }, deed(order)), " ", quoted(whom(order.target)), " ", ended];
 }
 
 /**
@@ -40,6 +40,22 @@ function meter(done, all) {
   // However few are missing, the gap shows.
   const share = done === all ? 100 : Math.min(98, (100 * done) / all);
   return h("span.meter", { "aria-hidden": true }, h("span", { style: `width: ${share}%` }));
+}
+
+/**
+ * The evacuations that units above have sent. The reader did not send them, and must not have to look for them.
+ * @param {Desk} desk
+ */
+export function evacuationsFromAbove(desk) {
+  return desk.fromAbove.map((order) =>
+    h(
+      "div.banner.grave",
+      { key: order.id, role: "alert" },
+      h("strong", {}, "Evacuate ", quoted(whom(order.target))),
+      h("span", {}, "From ", quoted(order.issuer), order.text && [": ", quoted(order.text)]),
+      button("small", "Roll call", () => open(desk, order.id)),
+    ),
+  );
 }
 
 /** @param {Desk} desk */
@@ -69,7 +85,8 @@ export function orderList(desk) {
   const older = value.total - orders.length;
   const more =
     older > 0 && h("p.note", {}, `${count(older, "older order")} not shown. Choose a smaller unit to see them.`);
-  return [h("div.scroll", { key: "orders" }, orders.map(card), more)];
+  const only = value.unit !== desk.me && h("p.note", {}, "Only those that bind ", quoted(value.unit), ".");
+  return [h("div.scroll", { key: "orders" }, only, orders.map(card), more)];
 }
 
 /**

@@ -4,11 +4,12 @@ import { get, signOut } from "../api.js";
 import { dialog } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
 import { Feed } from "../feed.js";
-import { label, number, tier } from "../words.js";
+import { label, number, tier, whom } from "../words.js";
 import { compose } from "./compose.js";
 import { Desk } from "./desk.js";
 import { MapView } from "./map.js";
 import { maydays } from "./maydays.js";
+import { evacuationsFromAbove } from "./orders.js";
 import { lastSeen } from "./people.js";
 import { side } from "./side.js";
 import { tree } from "./tree.js";
@@ -23,7 +24,6 @@ export function unitPage(contact) {
   const card = deviceCard(desk);
   return () => {
     const picture = desk.picture.value;
-    const whom = desk.unit === desk.me ? ["all of ", quoted(desk.me)] : [quoted(desk.unit)];
     return [
       h(
         "div.unit",
@@ -37,12 +37,13 @@ export function unitPage(contact) {
           h(
             "div.actions",
             {},
-            button("danger", ["Evacuate ", ...whom, "…"], () => compose(desk, desk.unit, "evacuate")),
+            button("danger", ["Evacuate ", quoted(whom(desk.unit)), "…"], () => compose(desk, desk.unit, "evacuate")),
             button("", "Other order…", () => compose(desk, desk.unit, "notice")),
             button("quiet", "Sign out", signOut),
           ),
         ),
         contact.warnings("You can still order and count those who are in reach."),
+        evacuationsFromAbove(desk),
         h(
           "main",
           {},

@@ -8,7 +8,7 @@ import { remembered } from "./picture.js";
 /** @import { Desk } from "./desk.js" */
 /** @import { Device, Picture } from "./picture.js" */
 
-/** @param {Device | undefined} device */
+/** @param {Pick<Device, "position" | "age"> | undefined} device */
 export function lastSeen(device) {
   if (!device?.position) return "No position reported";
   return `${place(device.position)} · ${ago(device.age)}`;

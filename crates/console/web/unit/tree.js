@@ -144,7 +144,8 @@ function totals(desk, picture) {
       "tr",
       {},
       h("th", { scope: "row" }, label(name)),
-      [min, sum / count, max].map((it) => h("td", {}, number(it))),
+      // The mean of 359° and 1° would point the wrong way.
+      [number(min), name.endsWith("_deg") ? "–" : number(sum / count), number(max)].map((it) => h("td", {}, it)),
     ),
   );
   const head = ["Readings", "Low", "Mean", "High"].map((name) => h("th", { scope: "col" }, name));

@@ -1,0 +1,86 @@
+// A real `echelon` in a folder of its own, and a real Chromium. ECHELON and CHROMIUM name the programs.
+
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join, resolve } from "node:path";
+import { chromium } from "playwright-core";
+
+/** @import { ChildProcess } from "node:child_process" */
+/** @import { Browser, BrowserContextOptions } from "playwright-core" */
+
+const ECHELON = resolve(process.env.ECHELON ?? join(import.meta.dirname, "../../../target/release/echelon"));
+/** Beyond every promise's deadline. */
+const PATIENCE_MS = 120_000;
+
+export const DESK = { viewport: { width: 1440, height: 860 } };
+export const PHONE = { viewport: { width: 360, height: 720 }, hasTouch: true };
+
+export class Rig {
+  dir = mkdtempSync(join(tmpdir(), "echelon-console-"));
+  /** @type {string[]} Uncaught errors, native dialogs, and requests to other hosts. */
+  mishaps = [];
+  /** @type {ChildProcess[]} */
+  #children = [];
+
+  /** @param {Browser} browser */
+  constructor(browser) {
+    this.browser = browser;
+  }
+
+  static async launch() {
+    const executablePath = process.env.CHROMIUM ?? execFileSync("which", ["chromium"], { encoding: "utf8" }).trim();
+    return new Rig(await chromium.launch({ executablePath }));
+  }
+
+  /** @param {string[]} args */
+  run(...args) {
+    return execFileSync(ECHELON, args, { cwd: this.dir, encoding: "utf8", maxBuffer: Infinity }).trim();
+  }
+
+  /**
+   * Starts an `echelon` that goes on running.
+   * @param {string[]} args
+   * @param {RegExp} ready
+   * @returns {Promise<string>} What it has printed, once that matches `ready`.
+   */
+  start(args, ready) {
+    const child = spawn(ECHELON, args, { cwd: this.dir });
+    this.#children.push(child);
+    return new Promise((resolve, reject) => {
+      let output = "";
+      for (const stream of [child.stdout, child.stderr]) {
+        stream.on("data", (chunk) => {
+          output += chunk;
+          if (ready.test(output)) resolve(output);
+        });
+      }
+      child.on("exit", () => reject(new Error(`echelon ${args[0]} ended:\n${output}`)));
+    });
+  }
+
+  /**
+   * @param {string} link
+   * @param {BrowserContextOptions} screen
+   */
+  async open(link, screen = DESK) {
+    const context = await this.browser.newContext(screen);
+    context.setDefaultTimeout(PATIENCE_MS);
+    context.on("weberror", (failure) => this.mishaps.push(String(failure.error().stack)));
+    context.on("dialog", (dialog) => this.mishaps.push(`a script showed ${dialog.message()}`));
+    context.on("request", (request) => {
+      if (!new URL(request.url()).hostname.startsWith("127.")) this.mishaps.push(`a request for ${request.url()}`);
+    });
+    const page = await context.newPage();
+    await page.goto(link);
+    return page;
+  }
+
+  async close() {
+    await this.browser.close();
+    const running = this.#children.filter((child) => child.exitCode === null && child.signalCode === null);
+    await Promise.all(running.map((child) => child.kill() && once(child, "exit")));
+    rmSync(this.dir, { recursive: true });
+  }
+}
