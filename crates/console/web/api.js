@@ -71,7 +71,11 @@ export class Writer {
     const body = JSON.stringify(fields);
     const key = this.#keys.get(path + body) ?? crypto.getRandomValues(new Uint32Array(4)).join("-");
     this.#keys.set(path + body, key);
-    return call(path, { method: "POST", body, priority: "high" }, { "idempotency-key": key });
+    return call(
+      path,
+      { method: "POST", body, priority: "high" },
+      { "content-type": "application/json", "idempotency-key": key },
+    );
   }
 }
 

@@ -10,6 +10,7 @@ use echelon_incident::{NodeId, Radio, Settings, Shape, Tree};
 use echelon_radio::LinkConditions;
 use echelon_scenario::{Conductor, Endless, Load, ProgressView, Share, Stage};
 
+use crate::field::Field;
 use crate::rig::{LOGS, RigArgs, Site, Turn};
 
 const SHAPE_DEFAULT: &str = "2x2x5x10";
@@ -93,7 +94,7 @@ fn serve(args: &UpArgs, site: Site, dir: &IncidentDir, seed: u64) -> Result<()> 
         tree: tree.clone(),
         neighbours: settings.neighbours,
         link: LinkConditions { kbps, mtu, duplex, ..LinkConditions::default() },
-        load: (!args.no_traffic).then(Load::default),
+        load: (!args.no_traffic).then(|| sample_load(tree)),
         seed,
     };
     let mut rig = site.launch(dir, |_, _| Ok(()))?;
@@ -115,14 +116,29 @@ fn serve(args: &UpArgs, site: Site, dir: &IncidentDir, seed: u64) -> Result<()> 
     if let late @ 1.. = conductor.progress().late_nodes {
         println!("{late} of them are still catching up; see their logs in {}.", dir.path().join(LOGS).display());
     }
+    let console = |node| Ok(echelon_console::link(addresses.own(node), &dir.node(node).token()?));
+    // A ridge would cut only this machine's links.
+    let field = share.is_whole().then(|| Field::serve(tree.clone(), tree.nodes().map(console).collect::<Result<_>>()?));
+    let mut field = field.transpose()?;
     if share.has(NodeId::IC) {
-        println!("Incident command's API: http://{}", addresses.own(NodeId::IC));
-        println!("Its token is in:        {}\n", dir.node(NodeId::IC).path().join("api.token").display());
-        println!("In another terminal, try:\n\n    {}\n", example_order(&args.dir)?);
+        println!("\nIncident command's console:\n\n    {}\n", console(NodeId::IC)?);
+        if let Some(field) = &field {
+            println!("To send a strike team behind a ridge, or open any device's page:\n\n    {}\n", field.link());
+        }
+        println!("Or in another terminal, try:\n\n    {}\n", example_order(&args.dir)?);
     }
     println!("Ctrl-C stops every node{}.", if share.is_whole() { "" } else { " on this machine" });
-    while rig.turn(&mut conductor)? != Turn::Interrupted {}
+    while rig.turn(&mut conductor)? != Turn::Interrupted {
+        field.iter_mut().for_each(|field| field.apply(&mut conductor));
+    }
     Ok(())
+}
+
+/// Devices report as in a scenario. Maydays and notices are rare enough for one person to read them all.
+fn sample_load(tree: &Tree) -> Load {
+    let (load, devices) = (Load::default(), f64::from(tree.node_count() - tree.unit_count()));
+    let one_a_minute = 1.0 / (60.0 * devices * load.events_per_s);
+    Load { critical_share: load.critical_share.min(one_a_minute), commands_per_min: 0.1, ..load }
 }
 
 /// Names the program as the user did, since after `cargo run` it isn't on the path.

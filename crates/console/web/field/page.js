@@ -1,6 +1,6 @@
 // The page of `echelon up`: it puts strike teams behind ridges, and opens any node's console.
 
-import { get, Refusal, Writer } from "../api.js";
+import { explain, get, Writer } from "../api.js";
 import { button, h, quoted, show } from "../dom.js";
 import { Feed } from "../feed.js";
 import { signIn } from "../sign-in.js";
@@ -28,7 +28,7 @@ const link = (place, classes = "") =>
 async function toggleRidge({ name, is_behind_ridge }) {
   problem = "";
   await new Writer().post("/v1/ridge", { unit: name, behind: !is_behind_ridge }).catch((error) => {
-    problem = error instanceof Refusal ? error.message : "";
+    problem = explain(error);
   });
   field.refresh();
 }

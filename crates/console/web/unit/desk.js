@@ -131,7 +131,7 @@ export class Desk {
   /** All orders, or if there are too many to list, those of the chosen unit. */
   async #readOrders() {
     /** @type {(unit: string) => Promise<Tallies & {unit: string}>} */
-    const read = async (unit) => ({ unit, ...(await get("/v1/tallies", { unit, state: "all", ...EVEN_IF_STALE })) });
+    const read = async (unit) => ({ ...(await get("/v1/tallies", { unit, state: "all", ...EVEN_IF_STALE })), unit });
     const all = await read(this.me);
     const above = this.contact.status.chain.map(({ unit }) => unit);
     const orders = all.tallies.filter(({ issuer, state }) => state === "standing" && above.includes(issuer));

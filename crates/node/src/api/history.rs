@@ -64,7 +64,7 @@ impl Node {
     pub(super) fn log_name(&self, id: TrackId, class: EventClass) -> String {
         format!(
             "{}.{}.{}",
-            self.name(id.device),
+            self.incident.tree.code(id.device),
             hex(id.incarnation),
             if class == EventClass::Critical { 'c' } else { 't' }
         )

@@ -78,7 +78,7 @@ impl Node {
         let parse = || {
             let (log, number) = name.rsplit_once(".c.")?;
             let (device, incarnation) = log.rsplit_once('.')?;
-            let track = TrackId { device: self.incident.tree.find(device)?, incarnation: parse_hex(incarnation)? };
+            let track = TrackId { device: self.incident.tree.find_code(device)?, incarnation: parse_hex(incarnation)? };
             Some((track, number.parse().ok()?))
         };
         match parse() {
