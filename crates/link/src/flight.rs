@@ -163,9 +163,9 @@ impl<T> Flight<T> {
         built_at
     }
 
-    /// The air time of what may still be in the radio's queue.
-    pub fn unconfirmed_air(&self) -> Time {
-        self.air.end - self.air.start
+    /// How many frames may still be in the radio's queue, and their air time.
+    pub fn unconfirmed(&self) -> (u64, Time) {
+  (self.next_number - self.confirmed, self.air.end - self.air.start)
     }
 
     pub fn steady_since(&self, now: Time, is_lossy: bool) -> Option<Time> {

@@ -17,15 +17,17 @@ const SUSPECT_FOR: Time = 500 * MILLISECOND;
 const DRAIN_MAX: Time = 12 * SECOND;
 const SLOWDOWN_MAX: f64 = 16.0;
 /// Without a queue, the slowdown halves in this time, and then ever faster.
-const RECOVERY: Time = 10 * SECOND;
-/// How long we send at full pace with no answer, beyond two trips. A faint link's answers are rare.
-const BLIND_FOR: Time = 1_200 * MILLISECOND;
-const BLIND_FOR_IF_FAINT: Time = 8 * SECOND;
+const RECOVERY: Time = 14 * SECOND;
+/// How much we send at full pace with no answer, beyond what two trips take. A faint link's answers are rare.
+const BLIND_FRAMES: u64 = 12;
+const BLIND_BYTES: usize = 3_500;
+const BLIND_BYTES_IF_FAINT: usize = 20_000;
 /// The slowdown after that.
 const TRICKLE: f64 = 10.0;
+const TRICKLE_WAIT_MAX: Time = SECOND;
 /// On a half-duplex radio, how much of the peer's air time counts against ours. With the share below, two busy ends
 /// take just under half each.
-const YIELD: f64 = 0.75;
+const YIELD: f64 = 0.65;
 
 /// A frame's round trip, without its air time or the peer's holding.
 #[derive(Clone, Copy)]
@@ -64,7 +66,12 @@ pub struct Pacer {
     slowed: (Time, f64),
     quickest: Time,
     queue: Queue,
-    pub free_at: Time,
+    /// When the radio is free for an acknowledgment, which holds up the peer if it waits.
+    pub ack_free_at: Time,
+    /// When it is free if the peer's share of a half-duplex radio is counted.
+    shared_free_at: Time,
+    /// When the radio is free at a trickle.
+    trickle_at: Time,
     /// When the radio is free if all but our own last frame is disregarded.
     pub urgent_free_at: Time,
     pub drains: u64,
@@ -75,13 +82,15 @@ impl Pacer {
         let is_shared = radio.duplex == Duplex::Half;
         Self {
             micros_per_byte: 8_000.0 / radio.kbps,
-            share: if is_shared { 0.85 } else { 0.98 },
+            share: if is_shared { 0.8 } else { 0.98 },
             is_shared,
             slowdown: 1.0,
             slowed: (0, 1.0),
             quickest: 0,
             queue: Queue::Empty,
-            free_at: Time::MIN,
+            ack_free_at: Time::MIN,
+ shared_free_at: Time::MIN,
+ trickle_at: Time::MIN,
             urgent_free_at: Time::MIN,
             drains: 0,
         }
@@ -99,35 +108,43 @@ impl Pacer {
         !matches!(self.queue, Queue::Empty)
     }
 
-    pub fn sent(&mut self, now: Time, payload_bytes: usize, unconfirmed_air: Time, is_faint: bool) {
-        let allowed = 2 * self.quickest + if is_faint { BLIND_FOR_IF_FAINT } else { BLIND_FOR };
+    /// Takes how many frames may still be in the radio's queue, and their air time.
+    pub fn free_at(&self, (frames, air): (u64, Time), is_faint: bool) -> Time {
+        let allowed = 2 * self.quickest + self.air_time(if is_faint { BLIND_BYTES_IF_FAINT } else { BLIND_BYTES });
+        let is_blind = frames > BLIND_FRAMES && air > allowed;
+        self.ack_free_at.max(self.shared_free_at).max(if is_blind { self.trickle_at } else { Time::MIN })
+    }
+
+    pub fn sent(&mut self, now: Time, payload_bytes: usize) {
         let slowdown = match self.queue {
-            _ if unconfirmed_air as f64 * self.slowdown > allowed as f64 => self.slowdown.max(TRICKLE),
             // The trip that tells whether there was a queue must not meet a new one.
-            Queue::Draining { slowdown, .. } => 1.5 * slowdown,
+            Queue::Draining { slowdown, .. } => TRICKLE.max(1.5 * slowdown),
             _ => self.slowdown,
         };
         // Timers fire a little late. Making up for that keeps a saturated link full.
-        let start = if (0..=3 * MILLISECOND).contains(&now.saturating_sub(self.free_at)) { self.free_at } else { now };
+        let start = if (0..=3 * MILLISECOND).contains(&now.saturating_sub(self.ack_free_at)) { self.ack_free_at } else { now };
+        if self.is_shared {
+ self.shared_free_at = self.shared_free_at.max(start) + self.span(payload_bytes, self.slowdown);
+ }
+        self.trickle_at = now + self.span(payload_bytes, TRICKLE).min(TRICKLE_WAIT_MAX);
         self.urgent_free_at = start + self.span(payload_bytes, self.slowdown);
-        self.free_at = self.free_at.max(start + self.span(payload_bytes, slowdown));
+        self.ack_free_at = self.ack_free_at.max(start + self.span(payload_bytes, slowdown));
     }
 
     /// A frame has come, after `skipped` that did not.
     pub fn heard(&mut self, now: Time, payload_bytes: usize, skipped: u64) {
         if self.is_shared {
             let busy = self.span(payload_bytes, self.slowdown) * (1 + skipped.min(3) as Time);
-            let free_at = self.free_at.max(now - busy) + (busy as f64 * YIELD) as Time;
+            let free_at = self.shared_free_at.max(now - busy) + (busy as f64 * YIELD) as Time;
             // After a pause, many frames are read at once whose air time is long past.
-            self.free_at = self.free_at.max(free_at.min(now + 3 * self.span(256, self.slowdown)));
+            self.shared_free_at = free_at.min(now + 2 * self.span(256, self.slowdown));
         }
     }
 
     pub fn observe(&mut self, now: Time, trip: Trip) {
         self.quickest = self.quickest.min(trip.took);
         let excess = trip.took - self.quickest;
-        let is_long = excess
-            >= QUEUE_DELAY.max((2.0 * self.slowdown) as Time * self.air_time(256) / 2).max(2 * self.air_time(256));
+        let is_long = excess >= QUEUE_DELAY.max(self.span(256, self.slowdown.max(2.0)));
         self.queue = match self.queue {
             Queue::Draining { until, .. } if trip.sent_at < until => self.queue,
             Queue::Draining { delay, slowdown, .. } => {
@@ -157,8 +174,8 @@ impl Pacer {
                 let most = self.slowdown * (1.0 + delay as f64 / SECOND as f64 * 2.0);
                 let slowdown = (1.25 * pace.min(most).max(self.slowdown)).min(SLOWDOWN_MAX);
                 self.drains += 1;
-                self.free_at = self.free_at.max(now + excess.min(DRAIN_MAX));
-                Queue::Draining { until: self.free_at, delay, slowdown }
+                self.ack_free_at = self.ack_free_at.max(now + (excess * 3 / 2).min(DRAIN_MAX));
+                Queue::Draining { until: self.ack_free_at, delay, slowdown }
             }
         };
     }

@@ -83,7 +83,7 @@ impl<T> Session<T> {
         let sealed = self.keys.seal(number, &plain);
         let bytes = Packet::Sealed(ShortNumber::new(number, number - self.flight.confirmed), &sealed).to_bytes();
         self.flight.sent(now, self.pacer.air_time(bytes.len()), ask, token);
-        self.pacer.sent(now, bytes.len(), self.flight.unconfirmed_air(), self.is_faint());
+        self.pacer.sent(now, bytes.len());
         self.sent_bytes += (bytes.len() + HEADER_BYTES) as u64;
         (self.ack_due, self.acknowledged) = (None, self.expected);
         bytes
@@ -156,8 +156,13 @@ impl<T> Session<T> {
     }
 
     pub fn free_at(&self) -> Time {
-        self.pacer.free_at
+        self.pacer.free_at(self.flight.unconfirmed(), self.is_faint())
     }
+
+    /// For a frame that carries nothing but its acknowledgment.
+    pub fn ack_free_at(&self) -> Time {
+ self.pacer.ack_free_at
+ }
 
     /// Earlier than [`Self::free_at`] while the pacer is being careful, which is no reason to hold up an order.
     pub fn urgent_free_at(&self) -> Time {

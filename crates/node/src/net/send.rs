@@ -6,7 +6,7 @@ use echelon_link::{Ask, Fate};
 
 use super::Peer;
 use super::compose::{Composer, Sent};
-use super::turn::{Role, Turn};
+use super::turn::{Carries, Role, Turn};
 use crate::Node;
 use crate::sync::{Class, Key};
 
@@ -113,11 +113,11 @@ impl Node {
         composer.is_upstream = is_upstream;
         composer.may_repeat = turn.may_repeat;
         report.flatten().into_iter().for_each(|report| composer.add_presence(report));
-        if turn.is_silent {
-            composer.probe();
-        } else {
-            composer.fill(turn.lead);
-        }
+        match turn.carries {
+ Carries::Nothing => {}
+ Carries::Probe => composer.probe(),
+ Carries::Records(lead) => composer.fill(lead),
+ }
         let (payload, ask, token) = composer.finish(turn.is_bulk);
         if payload.is_empty() && !turn.goes_empty {
             // What was due turned out to be no longer worth sending.

@@ -85,14 +85,24 @@ impl Rhythm {
     }
 }
 
-/// A frame that is to go now.
+#[derive(Default)]
+pub enum Carries {
+ #[default]
+ Nothing,
+ /// What is worth trying on a silent link.
+ Probe,
+ /// With the class that leads, if any is due.
+ Records(Option<Class>),
+}
+
+/// A frame that is to go now. By default it is a bare acknowledgment.
+#[derive(Default)]
 pub struct Turn {
-    pub lead: Option<Class>,
+    pub carries: Carries,
     /// Whether the leading class may send again what is still on its way.
     pub may_repeat: bool,
     /// Whether the roster class was due at once, rather than riding along.
     pub is_bulk: bool,
-    pub is_silent: bool,
     /// Whether most frames are being lost.
     pub is_faint: bool,
     pub has_presence: bool,
@@ -114,7 +124,9 @@ impl Turn {
             || (has_orders && silence > 4 * SILENT_AFTER);
         let free_at = if is_pressing { session.urgent_free_at() } else { session.free_at() };
         if free_at > now {
-            return Err(Some(free_at));
+            let ack_at = session.ack_due().map_or(Time::MAX, |due| due.max(session.ack_free_at()));
+            let bare_ack = Self { goes_empty: true, ..Self::default() };
+            return if ack_at <= now { Ok(bare_ack) } else { Err(Some(free_at.min(ack_at))) };
         }
 
         let is_silent = is_silent && !(is_faint && role.is_in_tree);
@@ -141,10 +153,9 @@ impl Turn {
         let is_lean = lead.is_some_and(|lead| lead <= Class::Urgent) && exchange.roll.due_at + 2 * SECOND > now;
         let is_lean = is_lean || (is_silent && silence > FAINT_FOR);
         Ok(Self {
-            lead,
+            carries: if is_silent { Carries::Probe } else { Carries::Records(lead) },
             may_repeat: lead.is_some_and(|lead| has_come(repeats[lead as usize])),
             is_bulk,
-            is_silent,
             is_faint: is_faint || is_silent,
             has_presence: role.tells_presence && (is_faint || !is_lean),
             is_probe: has_come(unconfirmed_at) || has_come(probe_at),
