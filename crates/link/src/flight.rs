@@ -165,7 +165,7 @@ impl<T> Flight<T> {
 
     /// How many frames may still be in the radio's queue, and their air time.
     pub fn unconfirmed(&self) -> (u64, Time) {
-  (self.next_number - self.confirmed, self.air.end - self.air.start)
+        (self.next_number - self.confirmed, self.air.end - self.air.start)
     }
 
     pub fn steady_since(&self, now: Time, is_lossy: bool) -> Option<Time> {

@@ -20,7 +20,7 @@ const SLOWDOWN_MAX: f64 = 16.0;
 const RECOVERY: Time = 14 * SECOND;
 /// How much we send at full pace with no answer, beyond what two trips take. A faint link's answers are rare.
 const BLIND_FRAMES: u64 = 12;
-const BLIND_BYTES: usize = 3_500;
+const BLIND_BYTES: usize = 4_500;
 const BLIND_BYTES_IF_FAINT: usize = 20_000;
 /// The slowdown after that.
 const TRICKLE: f64 = 10.0;
@@ -89,8 +89,8 @@ impl Pacer {
             quickest: 0,
             queue: Queue::Empty,
             ack_free_at: Time::MIN,
- shared_free_at: Time::MIN,
- trickle_at: Time::MIN,
+            shared_free_at: Time::MIN,
+            trickle_at: Time::MIN,
             urgent_free_at: Time::MIN,
             drains: 0,
         }
@@ -122,10 +122,11 @@ impl Pacer {
             _ => self.slowdown,
         };
         // Timers fire a little late. Making up for that keeps a saturated link full.
-        let start = if (0..=3 * MILLISECOND).contains(&now.saturating_sub(self.ack_free_at)) { self.ack_free_at } else { now };
+        let start =
+            if (0..=3 * MILLISECOND).contains(&now.saturating_sub(self.ack_free_at)) { self.ack_free_at } else { now };
         if self.is_shared {
- self.shared_free_at = self.shared_free_at.max(start) + self.span(payload_bytes, self.slowdown);
- }
+            self.shared_free_at = self.shared_free_at.max(start) + self.span(payload_bytes, self.slowdown);
+        }
         self.trickle_at = now + self.span(payload_bytes, TRICKLE).min(TRICKLE_WAIT_MAX);
         self.urgent_free_at = start + self.span(payload_bytes, self.slowdown);
         self.ack_free_at = self.ack_free_at.max(start + self.span(payload_bytes, slowdown));

@@ -161,8 +161,8 @@ impl<T> Session<T> {
 
     /// For a frame that carries nothing but its acknowledgment.
     pub fn ack_free_at(&self) -> Time {
- self.pacer.ack_free_at
- }
+        self.pacer.ack_free_at
+    }
 
     /// Earlier than [`Self::free_at`] while the pacer is being careful, which is no reason to hold up an order.
     pub fn urgent_free_at(&self) -> Time {

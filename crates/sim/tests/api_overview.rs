@@ -16,6 +16,7 @@ fn tallies(cluster: &mut Cluster, node: &str) -> Vec<Tally> {
 fn whereabouts_and_summaries_follow_a_move_and_a_cut() {
     let mut cluster = Cluster::ready("2x2x2x2", 1);
     cluster.at(DEVICE).emit(fix(34.5));
+    cluster.walk(DEVICE, "d1-s2-c1");
     cluster.call(DEVICE, place("d1-s2-c1")).unwrap();
     cluster.run_for(MINUTE);
     cluster.cut("d1-s2");

@@ -114,10 +114,10 @@ impl Node {
         composer.may_repeat = turn.may_repeat;
         report.flatten().into_iter().for_each(|report| composer.add_presence(report));
         match turn.carries {
- Carries::Nothing => {}
- Carries::Probe => composer.probe(),
- Carries::Records(lead) => composer.fill(lead),
- }
+            Carries::Nothing => {}
+            Carries::Probe => composer.probe(),
+            Carries::Records(lead) => composer.fill(lead),
+        }
         let (payload, ask, token) = composer.finish(turn.is_bulk);
         if payload.is_empty() && !turn.goes_empty {
             // What was due turned out to be no longer worth sending.

@@ -87,12 +87,12 @@ impl Rhythm {
 
 #[derive(Default)]
 pub enum Carries {
- #[default]
- Nothing,
- /// What is worth trying on a silent link.
- Probe,
- /// With the class that leads, if any is due.
- Records(Option<Class>),
+    #[default]
+    Nothing,
+    /// What is worth trying on a silent link.
+    Probe,
+    /// With the class that leads, if any is due.
+    Records(Option<Class>),
 }
 
 /// A frame that is to go now. By default it is a bare acknowledgment.
