@@ -1,5 +1,6 @@
 //! The `echelon` command.
 
+mod heap;
 mod init;
 mod logging;
 mod node;
@@ -137,7 +138,10 @@ impl Command {
             Self::Up(args) => return echelon_drill::up::run(&args),
             Self::Drill(args) => return echelon_drill::drill::run(&args),
             Self::Check(args) => return echelon_drill::check::run(&args),
-            Self::Sim(args) => return Ok(echelon_sim::command(&args)?),
+            Self::Sim(args) => {
+                heap::prefer_speed();
+                return Ok(echelon_sim::command(&args)?);
+            }
             Self::Order(args) => return orders::order(args),
             Self::Orders(args) => return orders::orders(args),
             Self::Init(args) => init::run(args),
