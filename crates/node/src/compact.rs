@@ -7,7 +7,7 @@ use echelon_incident::NodeId;
 
 use crate::Node;
 use crate::disk::Row;
-use crate::sync::{Key, Part};
+use crate::sync::{Key, Part, UnfoundedReceipts};
 
 pub const PERIOD: Time = 600 * SECOND;
 
@@ -33,6 +33,7 @@ impl Node {
             self.replica.drop_sweep(stream);
         }
         self.sweep_own_commands();
+        self.unfounded = UnfoundedReceipts::recount(&self.replica);
         self.renew_worn_sessions();
     }
 
@@ -56,6 +57,9 @@ impl Node {
 
     /// Brings back a device's tracks that are on disk alone.
     pub(crate) fn unfold_tracks(&mut self, device: NodeId) {
+        if !self.replica.has_paged_out(device) {
+            return;
+        }
         let mut saved: Vec<(TrackId, Track)> = Vec::new();
         match self.saver.each_track(Some(device), |id, track| saved.push((id, track))) {
             Ok(()) => self.replica.unfold(device, saved),

@@ -43,6 +43,10 @@ counters! {
     telemetry_filled_in,
     /// Left for a later resync, because too many were waiting for the disk.
     criticals_deferred,
+    /// Left for a later resync, because their device has too many receipts here for commands that are not.
+    receipts_deferred,
+    /// Starts of a device that were forgotten or refused, because it has too many.
+    starts_dropped,
     /// Telemetry history folded away because the disk was over its cap, or failing.
     history_trims,
     /// Starts that turned out to be from an old or empty disk.

@@ -41,6 +41,7 @@ use crate::net::{Peer, Route, Sent};
 use crate::presence::Presence;
 use crate::progress::Progress;
 use crate::replica::Replica;
+use crate::sync::UnfoundedReceipts;
 use crate::telemetry::Recent;
 
 /// How often the node looks at everything that is not worth a timer of its own.
@@ -64,6 +65,7 @@ pub struct Node {
     replica: Replica,
     presence: Presence,
     recent: Recent,
+    unfounded: UnfoundedReceipts,
     own: Own,
     progress: Progress,
     saver: Saver,
@@ -107,6 +109,7 @@ impl Node {
             tick_at: started_at + random.random_range(0..TICK),
             compact_at: started_at + random.random_range(compact::PERIOD / 2..compact::PERIOD),
             random,
+            unfounded: UnfoundedReceipts::recount(&found.replica),
             replica: found.replica,
             presence: Presence::default(),
             recent: found.recent,
@@ -185,6 +188,7 @@ impl Node {
 
     fn tick(&mut self) {
         self.review_peers();
+        self.review_guide();
         self.reroute();
         self.review_presence();
         self.recent.drop_old(self.now);

@@ -36,12 +36,21 @@ pub struct Progress {
     met_anyone: bool,
     /// On a device: it has learned its own receipts and cancellations from a neighbour, and may apply commands.
     pub may_apply: bool,
+    /// On a device that has joined another strike team, until it has compared with a crew there.
+    pub arrival: Option<Arrival>,
+}
+
+/// The device holds the cancellations for the crew that it came `from`, but not yet those for where it is.
+#[derive(Clone, Copy)]
+pub struct Arrival {
+    pub from: NodeId,
+    pub at: Time,
 }
 
 impl Progress {
     pub fn new(me: NodeId, is_filled: bool) -> Self {
         let standing = Standing { informed: [me == NodeId::IC; 2], is_anchored: me == NodeId::IC || is_filled };
-        Self { standing, gathered: false, ready: false, met_anyone: false, may_apply: false }
+        Self { standing, gathered: false, ready: false, met_anyone: false, may_apply: false, arrival: None }
     }
 }
 
@@ -55,6 +64,7 @@ impl Node {
         }
         standing.is_anchored |= section == Section::Orders && upstream.is_anchored;
         self.set_standing(standing);
+        self.own.inbox_may_grow |= self.progress.arrival.take_if(|_| section == Section::Orders).is_some();
         if section == Section::Orders && self.is_device() && !self.progress.may_apply {
             // Only the crew that the disk names is sure to have heard of a later past. For an empty disk that is home.
             let is_vouched_for =

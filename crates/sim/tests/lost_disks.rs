@@ -114,3 +114,16 @@ fn an_emptied_issuer_sweeps_what_had_expired_before_it_lost_its_disk() {
         assert_eq!(cluster.at(&node).counter("held_commands"), 0, "{node}");
     }
 }
+
+#[test]
+fn a_device_whose_move_home_went_with_its_disk_stays_with_the_crew_that_it_hears() {
+    let mut cluster = Cluster::ready("2x1x1x1", 8);
+    cluster.walk(DEVICE, STRANGER);
+    cluster.at(DEVICE).call(place(STRANGER)).unwrap();
+    cluster.run_for(MINUTE);
+    cluster.kill(DEVICE);
+    cluster.walk(DEVICE, CREW);
+    cluster.start(DEVICE, StartDisk::Empty);
+    cluster.expect("it is back on its crew's roster", |cluster| cluster.at("ic").summary(CREW).present == 1);
+    cluster.expect_service(DEVICE);
+}

@@ -4,17 +4,20 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use echelon_api::{Answer, ApiError, EntryType, ErrorCode, Request};
-use echelon_crdt::{Body, Card, CommandId, Entry, IdSet, Inbox, Issuing, Time, Values};
+use echelon_crdt::{Body, Card, CommandId, Entry, IdSet, Inbox, Issuing, SECOND, Time, Values};
 use echelon_incident::NodeId;
 
 use super::Outcome;
 use super::roll_call::{answer_of, rung_for};
 use crate::disk::{InboxLine, Row};
+use crate::progress::Arrival;
 use crate::replica::Replica;
-use crate::sync::Inquiry;
+use crate::sync::{Inquiry, Source};
 use crate::{Node, RequestId};
 
 const REQUESTS_MAX: usize = 1_024;
+/// Time for dozens of hellos to the crews that a card names.
+const ASTRAY_MAX: Time = 20 * SECOND;
 
 #[derive(Default)]
 pub struct Own {
@@ -31,6 +34,8 @@ pub struct Own {
     /// For each issuer whose next command waits for proof, since when.
     pub held_since: BTreeMap<NodeId, Time>,
     pub inquiry: Option<Inquiry>,
+    /// Since when it has heard its guide alone.
+    astray_since: Option<Time>,
     /// What this device has written that is newer than anything its neighbours hold, whatever the versions say.
     crew: Option<NodeId>,
     capabilities: Option<Values>,
@@ -116,6 +121,36 @@ impl Node {
         if is_with_crew && theirs.crew > card.crew && theirs.crew.value != card.crew.value {
             card.crew.version = theirs.crew.version.saturating_add(1);
             self.merge_card(device, &card, None);
+            self.saver.save_soon(self.now);
+        }
+    }
+
+    pub(crate) fn follow_own_move(&mut self, from: NodeId, source: Source) {
+        let team_of = |crew| self.incident.tree.parent(crew);
+        let team = team_of(self.replica.crew_of(self.me));
+        if team != team_of(from) {
+            self.progress.arrival.get_or_insert(Arrival { from, at: self.now }).at = self.now;
+        }
+        // The card may be from before a move back, which went with the disk. So the crew that told of it is kept.
+        (self.route.guide, self.own.astray_since) = (source.filter(|&crew| team_of(crew) != team), None);
+        self.own.inbox_may_grow = true;
+        self.revisions.status += 1;
+        self.choose_neighbours();
+    }
+
+    /// A device that hears no crew of the team that its card names, but does hear its guide, is with its guide.
+    pub(crate) fn review_guide(&mut self) {
+        let Some(guide) = self.route.guide else { return };
+        let mut heard = self.peers.iter().filter(|(_, peer)| peer.is_alive).map(|(&id, _)| id).peekable();
+        if heard.peek().is_none() {
+            self.own.astray_since = None;
+        } else if heard.any(|crew| crew != guide) {
+            self.route.guide = None;
+            self.choose_neighbours();
+        } else if self.now - *self.own.astray_since.get_or_insert(self.now) >= ASTRAY_MAX && self.own.crew.is_none() {
+            let mut card = self.replica.card(self.me);
+            card.crew.write(guide);
+            self.merge_card(self.me, &card, None);
             self.saver.save_soon(self.now);
         }
     }

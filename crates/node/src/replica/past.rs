@@ -61,6 +61,17 @@ impl Replica {
         self.tracks.extract_if(TrackId::all_of(device), |_, _| true).for_each(drop);
     }
 
+    /// Forgets one start for good. None of the device's may be folded.
+    pub fn drop_track(&mut self, id: TrackId) {
+        self.tracks.remove(&id);
+        self.recount(id.device);
+    }
+
+    /// Whether the disk may hold tracks of the device that memory does not.
+    pub fn has_paged_out(&self, device: NodeId) -> bool {
+        self.pasts.contains_key(&device) || self.tracks.range(TrackId::all_of(device)).next().is_none()
+    }
+
     /// Takes back all of a device's tracks from the disk.
     pub fn unfold(&mut self, device: NodeId, saved: Vec<(TrackId, Track)>) {
         self.pasts.remove(&device);

@@ -40,14 +40,17 @@ impl Node {
         // The old crew's division must hear that the device has left.
         self.spread_card(device, from, source);
         if moves {
-            self.follow_move(device, from, bound_before);
+            self.follow_move(device, bound_before);
+            if device == self.me {
+                self.follow_own_move(from, source);
+            }
         }
         if device == self.me && source.is_some() {
             self.own_card_was_overtaken();
         }
     }
 
-    fn follow_move(&mut self, device: NodeId, from: NodeId, bound_before: Vec<CommandId>) {
+    fn follow_move(&mut self, device: NodeId, bound_before: Vec<CommandId>) {
         let crew = self.replica.crew_of(device);
         let tree = &self.incident.tree;
         self.route.interest.follow_move(tree, device, crew);
@@ -81,13 +84,6 @@ impl Node {
                 tracks.iter().filter(|_| goes).for_each(|&id| exchange.telemetry.mark(now, id));
                 goes
             });
-        }
-        if device == self.me {
-            // It holds the cancellations of its old strike team, not yet those of the new.
-            self.progress.may_apply &= self.incident.tree.parent(from) == self.incident.tree.parent(crew);
-            (self.own.inbox_may_grow, self.route.guide) = (true, None);
-            self.revisions.status += 1;
-            self.choose_neighbours();
         }
     }
 
@@ -209,10 +205,17 @@ impl Node {
         if self.refuses_as_swept(id, source) {
             return;
         }
-        let new = self.replica.receipts.entry(id).or_default().add(rung, devices);
+        let held = self.replica.receipts.get(&id).and_then(|receipts| receipts.rung(rung));
+        let mut new = held.map_or_else(|| devices.clone(), |held| devices.minus(held));
+        if !self.replica.commands().contains_key(&id) {
+            let offered = new.len();
+            new = self.unfounded.admit(&new);
+            self.counters.receipts_deferred += offered - new.len();
+        }
         if new.is_empty() {
             return;
         }
+        self.replica.receipts.entry(id).or_default().add(rung, &new);
         self.revisions.roll_calls += 1;
         self.saver.mark(self.now, Row::Receipts(id));
         self.spread_receipts(id, rung, &new, source);

@@ -12,10 +12,9 @@ const WHOLE_RUNS_MAX: usize = 64;
 
 impl Node {
     pub(crate) fn merge_update(&mut self, Update { id, track, samples }: Update, source: Source) {
-        if id == self.own_track() && source.is_some() {
+        if (id == self.own_track() && source.is_some()) || !self.admit_start(id, Some(&track)) {
             return;
         }
-        self.recall_track(id);
         let before = self.replica.tracks().get(&id).map(|known| known.snapshot.clone());
         let logged = before.as_ref().map_or(0, |before| before.telemetry);
         let folded = track.snapshot.telemetry - samples.len() as u32;
@@ -52,7 +51,9 @@ impl Node {
 
     /// Takes whole telemetry events numbered from `first`. Those up to `logged` were counted as coarsened before.
     pub(crate) fn merge_whole(&mut self, id: TrackId, first: u32, samples: Vec<Sample>, logged: u32, source: Source) {
-        self.recall_track(id);
+        if !self.admit_start(id, None) {
+            return;
+        }
         for (number, sample) in (first..u32::MAX).zip(samples) {
             if self.recent.insert(self.now, id, number, &sample) {
                 self.spread_events(id.device, source, |exchange| exchange.telemetry.owe_whole(id, number..number + 1));
@@ -69,7 +70,9 @@ impl Node {
     }
 
     pub(crate) fn merge_critical(&mut self, id: TrackId, number: u32, sample: Sample, source: Source) {
-        self.recall_track(id);
+        if !self.admit_start(id, None) {
+            return;
+        }
         let known = self.replica.tracks().get(&id);
         if known.is_some_and(|track| track.criticals.contains(number)) {
             return;

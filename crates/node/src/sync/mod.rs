@@ -1,5 +1,6 @@
 //! What each neighbour lacks, and the items that bring it.
 
+mod allowance;
 mod inquiry;
 mod key;
 mod merge;
@@ -12,6 +13,7 @@ mod spread;
 mod sweep;
 mod wire;
 
+pub use allowance::UnfoundedReceipts;
 pub use inquiry::{Hearing, Inquiry};
 pub use key::{Class, Key, Part};
 pub use outbox::{Outbox, Pieces};

@@ -1,0 +1,70 @@
+//! A captured device can't make its ancestors keep more and more.
+
+mod support;
+
+use echelon_crdt::{IdSet, StreamId, TrackId};
+use echelon_incident::NodeId;
+use echelon_node::wire::Item;
+use echelon_sim::{Cluster, SECOND, StartDisk};
+use support::*;
+
+const ANCESTORS: [&str; 4] = [CREW, STRIKE, "d1", "ic"];
+const LIMIT: u64 = 1_024;
+
+/// The mate says three times the limit, each time after its ancestors have had time to compact.
+fn flood(cluster: &mut Cluster, item: impl Fn(&Cluster, NodeId, u32) -> Item) {
+    let mut mate = Captured::take(cluster, MATE);
+    mate.link(cluster, CREW);
+    for round in 0..3 {
+        let numbers: Vec<u32> = (round * LIMIT as u32..).take(LIMIT as usize).collect();
+        for chunk in numbers.chunks(8) {
+            let items: Vec<Item> = chunk.iter().map(|&number| item(cluster, mate.id(), number)).collect();
+            mate.say(cluster, CREW, &items);
+        }
+        mate.run_for(cluster, 11 * MINUTE);
+    }
+}
+
+#[test]
+fn invented_receipts_stop_at_a_limit() {
+    let mut cluster = Cluster::ready("1x1x1x2", 1);
+    flood(&mut cluster, |_, mate, number| {
+        let id = StreamId { issuer: NodeId::IC, epoch: 1, incarnation: number.to_be_bytes() }.command(1);
+        Item::Receipts { id, rung: 0, devices: IdSet::of(mate.0) }
+    });
+    for node in ANCESTORS {
+        assert_eq!(cluster.at(node).counter("held_receipts"), LIMIT, "{node}");
+    }
+    assert_eq!(cluster.at(CREW).counter("receipts_deferred"), 2 * LIMIT);
+    cluster.expect_service(DEVICE);
+}
+
+#[test]
+fn invented_starts_stop_at_a_limit() {
+    let mut cluster = Cluster::ready("1x1x1x2", 2);
+    flood(&mut cluster, |cluster, device, number| {
+        let track = TrackId { device, incarnation: number.to_be_bytes() };
+        Item::Critical { track, number: 1, sample: sample_bytes(cluster, "") }
+    });
+    for node in ANCESTORS {
+        let tracks = cluster.disk(node).keys().filter(|key| key[0] == b'T').count() as u64;
+        assert!((LIMIT..=LIMIT + 1).contains(&tracks), "{node} has {tracks} tracks");
+    }
+    assert!(cluster.at(CREW).counter("starts_dropped") >= 2 * LIMIT);
+    cluster.expect_service(DEVICE);
+}
+
+#[test]
+fn a_device_that_crashes_in_a_loop_loses_no_event_and_is_still_heard() {
+    let mut cluster = Cluster::ready("1x1x1x1", 3);
+    cluster.at(DEVICE).emit(fix(1.0));
+    for _ in 0..LIMIT + 50 {
+        cluster.restart(DEVICE, StartDisk::Kept);
+        cluster.run_for(SECOND);
+    }
+    cluster.expect_service(DEVICE);
+    // A link takes one start of a device in each round trip.
+    cluster.run_for(30 * MINUTE);
+    assert_eq!(cluster.at("ic").summary("ic").events, 2);
+    assert!(cluster.at(DEVICE).counter("starts_dropped") > 0);
+}
