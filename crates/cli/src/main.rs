@@ -179,7 +179,8 @@ fn main() -> ExitCode {
     Cli::parse().command.run().unwrap_or_else(|error| {
         // A reader such as `head` that has seen enough needs no message.
         if error.downcast_ref::<io::Error>().is_none_or(|error| error.kind() != io::ErrorKind::BrokenPipe) {
-            let lines: Vec<_> = format!("{error:#}").lines().map(output::harmless).collect();
+            let message = format!("{error:#}");
+            let lines: Vec<_> = message.lines().map(output::harmless).collect();
             let _ = writeln!(io::stderr(), "error: {}", lines.join("\n"));
         }
         ExitCode::FAILURE

@@ -1,5 +1,6 @@
 //! All that the verbs print goes through here, so that no one's text can drive the reader's terminal.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::io::{self, Write};
@@ -9,20 +10,27 @@ use echelon_api::Position;
 use serde::Serialize;
 use tabwriter::TabWriter;
 
+/// What a pipe holds.
+const BUFFER_BYTES: usize = 64 * 1024;
+
 /// Control codes, and the marks that reorder or break a line.
 fn is_harmful(c: char) -> bool {
     c.is_control() || matches!(c, '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
 }
 
-fn escape(text: &str, spell: impl Fn(char) -> String) -> String {
+fn escape(text: &str, spell: impl Fn(char) -> String) -> Cow<'_, str> {
+    // Megabytes of printable ASCII are usual, and this test of them is vectorised.
+    if text.bytes().fold(true, |plain, byte| plain & matches!(byte, b' '..=b'~')) {
+        return text.into();
+    }
     let mut escaped = String::with_capacity(text.len());
     for c in text.chars() {
         if is_harmful(c) { escaped += &spell(c) } else { escaped.push(c) }
     }
-    escaped
+    escaped.into()
 }
 
-pub fn harmless(text: &str) -> String {
+pub fn harmless(text: &str) -> Cow<'_, str> {
     escape(text, |c| c.escape_default().to_string())
 }
 
@@ -30,13 +38,20 @@ pub fn line(text: impl Display) -> Result<()> {
     Ok(writeln!(io::stdout(), "{}", harmless(&text.to_string()))?)
 }
 
+/// In few writes, however many there are.
+pub fn lines(texts: impl IntoIterator<Item = String>) -> Result<()> {
+    let mut writer = io::BufWriter::with_capacity(BUFFER_BYTES, io::stdout().lock());
+    texts.into_iter().try_for_each(|text| writeln!(writer, "{}", harmless(&text)))?;
+    Ok(writer.flush()?)
+}
+
 pub fn json(value: &impl Serialize) -> Result<()> {
-    line(harmless_json(value)?)
+    Ok(writeln!(io::stdout(), "{}", harmless_json(&serde_json::to_string(value)?))?)
 }
 
 /// Compact JSON has such characters only inside strings, where an escape means the same.
-fn harmless_json(value: &impl Serialize) -> Result<String> {
-    Ok(escape(&serde_json::to_string(value)?, |c| format!("\\u{:04x}", u32::from(c))))
+fn harmless_json(json: &str) -> Cow<'_, str> {
+    escape(json, |c| format!("\\u{:04x}", u32::from(c)))
 }
 
 pub fn table<const N: usize>(head: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> Result<()> {
@@ -44,9 +59,9 @@ pub fn table<const N: usize>(head: [&str; N], rows: impl IntoIterator<Item = [St
 }
 
 pub fn columns<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> Result<()> {
-    let mut writer = TabWriter::new(io::BufWriter::new(io::stdout().lock()));
+    let mut writer = TabWriter::new(io::BufWriter::with_capacity(BUFFER_BYTES, io::stdout().lock()));
     for row in rows {
-        writeln!(writer, "{}", row.map(|cell| harmless(&cell)).join("\t"))?;
+        writeln!(writer, "{}", row.each_ref().map(|cell| harmless(cell)).join("\t"))?;
     }
     Ok(writer.flush()?)
 }
@@ -64,7 +79,7 @@ impl<const N: usize> Feed<N> {
     }
 
     pub fn print(&mut self, rows: impl IntoIterator<Item = [String; N]>) -> Result<()> {
-        self.lay_out(rows).iter().try_for_each(line)
+        lines(self.lay_out(rows))
     }
 
     fn lay_out(&mut self, rows: impl IntoIterator<Item = [String; N]>) -> Vec<String> {
@@ -125,7 +140,7 @@ mod tests {
 
     #[test]
     fn json_is_harmless_and_means_the_same() {
-        let json = harmless_json(&HOSTILE).unwrap();
+        let json = harmless_json(&serde_json::to_string(HOSTILE).unwrap()).into_owned();
         assert_eq!(harmless(&json), json);
         assert_eq!(serde_json::from_str::<String>(&json).unwrap(), HOSTILE);
     }

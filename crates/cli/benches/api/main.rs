@@ -157,6 +157,12 @@ fn main() -> Result<()> {
         let delays = while_reading(ic, &path, || time_delays(ic, device))?;
         println!("| {name} | {http} | {table} | {json} | {delays} |");
     }
+    for limit in [1_000, 10_000] {
+        let path = format!("/v1/events?limit={limit}");
+        let (http, delays) =
+            (time_get(ic, &path, READS, Duration::ZERO)?, while_reading(ic, &path, || time_delays(ic, device))?);
+        println!("| {limit} events | {http} | | | {delays} |");
+    }
     println!("\nic's peak memory is {}", ic.peak_memory()?);
     Ok(())
 }

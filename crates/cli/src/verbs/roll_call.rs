@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use echelon_api::{CommandState, Request, RollCall, RollCallQuery, Stale};
 
-use crate::output::{line, warn_if_stale, word};
+use crate::output::{line, lines, warn_if_stale, word};
 use crate::session::{HOLD_S, Session, call};
 
 /// Apart from 1, which is an error, and 2, which is a wrong argument.
@@ -70,7 +70,7 @@ pub fn report(roll_call: &RollCall) -> Result<()> {
         [("Unable", &roll_call.unable), ("Left before it came", &roll_call.left), ("MISSING", &roll_call.pending)];
     for (title, names) in lists.into_iter().filter(|(_, names)| !names.is_empty()) {
         line(format_args!("{title} ({}):", names.len()))?;
-        names.chunks(NAMES_IN_A_LINE).try_for_each(|names| line(format_args!("  {}", names.join("  "))))?;
+        lines(names.chunks(NAMES_IN_A_LINE).map(|names| format!("  {}", names.join("  "))))?;
     }
     warn_if_stale(roll_call.stale)
 }
