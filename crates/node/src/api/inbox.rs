@@ -13,7 +13,7 @@ use crate::progress::Arrival;
 /// How long an issuer's commands wait for the proof that would let them be applied, before they enter as repeats.
 const PROOF_WAIT: Time = 20 * SECOND;
 /// It matters more that an evacuation is seen than how it is marked.
-const EVACUATION_PROOF_WAIT: Time = 3 * SECOND;
+const EVACUATION_PROOF_WAIT: Time = 5 * SECOND;
 
 impl Node {
     pub(super) fn draft_inbox(&mut self, draft: &mut Draft) {

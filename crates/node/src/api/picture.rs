@@ -5,7 +5,7 @@ use echelon_api::{
     Summary, Superior, UnitQuery,
 };
 use echelon_crdt::{Body, CommandId, Entry, MILLISECOND};
-use echelon_incident::{NodeId, Tier};
+use echelon_incident::NodeId;
 use echelon_link::Session;
 
 use super::{Outcome, bad_request};
@@ -164,7 +164,7 @@ impl Node {
 
     pub(super) fn commands_listed(&self, query: &CommandsQuery) -> Outcome<Vec<(CommandId, &Entry, &Body)>> {
         let (replica, tree, view) = (&self.replica, &self.incident.tree, self.own_interest());
-        let is_in_view = |unit| view.touches(tree, tree.ancestor(unit, Tier::Strike).unwrap_or(unit));
+        let is_in_view = |unit| view.holds_commands_of(tree, unit);
         let unit = self.unit_in_view(
             query.unit.as_deref(),
             "the commands of its own strike team and chain of command only",

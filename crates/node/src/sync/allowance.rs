@@ -52,11 +52,13 @@ impl Node {
     /// Brings a start into memory if it is on disk, and says whether it may be held. Of a device with too many, every
     /// node keeps the latest and those worth most. `news` is `None` for an event that comes ahead of its track.
     pub(crate) fn admit_start(&mut self, id: TrackId, news: Option<&Track>) -> bool {
-        self.recall_track(id);
         if self.replica.tracks().contains_key(&id) {
             return true;
         }
-        let held = self.replica.tracks_in_order(id.device);
+        self.unfold_tracks(id.device);
+        let (saved, held): (Vec<_>, Vec<_>) =
+            self.replica.tracks_in_order(id.device).into_iter().partition(|&(other, _)| other == id);
+        let is_saved = !saved.is_empty();
         let Some(((_, latest), earlier)) = held.split_last().filter(|_| held.len() >= STARTS_MAX) else { return true };
         let &(least_id, least) = earlier.iter().min_by_key(|(_, track)| worth(track)).expect("there are many");
         let is_worth_it = news.is_none_or(|track| track.rank > latest.rank || worth(track) > worth(least));
@@ -67,6 +69,6 @@ impl Node {
             self.replica.drop_track(least_id);
             self.saver.mark(self.now, Row::Track(least_id));
         }
-        has_room || id == self.own_track()
+        has_room || is_saved
     }
 }

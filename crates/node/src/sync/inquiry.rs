@@ -189,8 +189,10 @@ impl Node {
     fn post_hearing(&mut self, id: NodeId, hearing: Hearing) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         peer.wake();
+        // What is urgent is tried several times a second, even on a dead link.
+        let class = if peer.is_spare() { Class::Roster } else { Class::Urgent };
         if let Some(exchange) = peer.exchange.as_mut().filter(|to| to.outbox.message_count() < QUEUED_MAX) {
-            exchange.outbox.post(self.now, Class::Roster, Message::Hearing(hearing));
+            exchange.outbox.post(self.now, class, Message::Hearing(hearing));
         }
     }
 }
