@@ -1,9 +1,8 @@
 //! A map from nodes to small records, which it keeps serialised.
 //!
-//! Every node holds a card for each device of its division, and seldom looks at one. A card takes 9 B here, and about
+//! Every node holds a card for each device of its division, and seldom looks at one. A card takes 10 B here, and about
 //! 80 B in a `BTreeMap`.
 
-use std::collections::BTreeMap;
 use std::marker::PhantomData;
 use std::ops::Range;
 
@@ -12,16 +11,43 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use smallvec::SmallVec;
 
-/// A block is searched from its start and copied when it changes, so it is kept small.
+/// A block is copied when it changes, so it is kept small.
 const BLOCK_IDS: u32 = 32;
 
-/// An entry is its id's place in the block, the length of its record, and the record.
-type Head = (u8, usize);
+/// The records of neighbouring ids, one after another. An id without a record takes no bytes.
+#[derive(Debug, Clone, Default)]
+struct Block {
+    first: u32,
+    ends: [u16; BLOCK_IDS as usize],
+    bytes: Box<[u8]>,
+}
 
+impl Block {
+    fn span(&self, id: u32) -> Range<usize> {
+        let place = (id - self.first) as usize;
+        place.checked_sub(1).map_or(0, |before| self.ends[before].into())..self.ends[place].into()
+    }
+
+    fn get<T>(&self, id: u32) -> Option<Packed<'_, T>> {
+        let bytes = &self.bytes[self.span(id)];
+        (!bytes.is_empty()).then_some(Packed { id: NodeId(id), bytes, record: PhantomData })
+    }
+
+    fn set(&mut self, id: u32, bytes: &[u8]) {
+        let old = self.span(id);
+        self.bytes = [&self.bytes[..old.start], bytes, &self.bytes[old.end..]].concat().into();
+        assert!(self.bytes.len() <= u16::MAX.into(), "records are small");
+        for end in &mut self.ends[(id - self.first) as usize..] {
+            *end = *end - old.len() as u16 + bytes.len() as u16;
+        }
+    }
+}
+
+/// A record must serialise to between one byte and 2 KiB.
 #[derive(Debug, Clone)]
 pub struct PackedMap<T> {
-    /// By first id. Each holds its entries in order, and none is empty.
-    blocks: BTreeMap<u32, Box<[u8]>>,
+    /// In order, and none empty.
+    blocks: Vec<Block>,
     len: usize,
     record: PhantomData<T>,
 }
@@ -30,8 +56,6 @@ pub struct PackedMap<T> {
 pub struct Packed<'a, T> {
     pub id: NodeId,
     bytes: &'a [u8],
-    /// Of the whole entry, in its block.
-    span: Range<usize>,
     record: PhantomData<T>,
 }
 
@@ -46,23 +70,9 @@ impl<T: DeserializeOwned> Packed<'_, T> {
     }
 }
 
-fn block_of(id: NodeId) -> u32 {
-    id.0 - id.0 % BLOCK_IDS
-}
-
-fn entries<T>(first: u32, block: &[u8]) -> impl Iterator<Item = Packed<'_, T>> {
-    let mut start = 0;
-    std::iter::from_fn(move || {
-        let ((place, length), rest): (Head, _) = postcard::take_from_bytes(&block[start..]).ok()?;
-        let span = start..block.len() - rest.len() + length;
-        start = span.end;
-        Some(Packed { id: NodeId(first + u32::from(place)), bytes: &rest[..length], span, record: PhantomData })
-    })
-}
-
 impl<T> Default for PackedMap<T> {
     fn default() -> Self {
-        Self { blocks: BTreeMap::new(), len: 0, record: PhantomData }
+        Self { blocks: Vec::new(), len: 0, record: PhantomData }
     }
 }
 
@@ -75,48 +85,51 @@ impl<T: Serialize + DeserializeOwned> PackedMap<T> {
         self.len == 0
     }
 
+    /// The place of the id's block, or where it would go.
+    fn find(&self, id: NodeId) -> Result<usize, usize> {
+        self.blocks.binary_search_by_key(&(id.0 / BLOCK_IDS), |block| block.first / BLOCK_IDS)
+    }
+
     pub fn get(&self, id: &NodeId) -> Option<T> {
-        let first = block_of(*id);
-        entries(first, self.blocks.get(&first)?).find(|entry| entry.id == *id).map(|entry| entry.unpack())
+        Some(self.blocks[self.find(*id).ok()?].get(id.0)?.unpack())
     }
 
     /// In the order of the ids.
     pub fn range(&self, ids: Range<NodeId>) -> impl Iterator<Item = Packed<'_, T>> {
-        let blocks = self.blocks.range(block_of(ids.start)..).take_while(move |&(&first, _)| first < ids.end.0);
-        blocks.flat_map(|(&first, block)| entries(first, block)).filter(move |entry| ids.contains(&entry.id))
+        let (Ok(from) | Err(from)) = self.find(ids.start);
+        self.blocks[from..].iter().take_while(move |block| block.first < ids.end.0).flat_map(move |block| {
+            let within = block.first.max(ids.start.0)..block.first.saturating_add(BLOCK_IDS).min(ids.end.0);
+            within.filter_map(|id| block.get(id))
+        })
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (NodeId, T)> {
-        self.blocks.iter().flat_map(|(&first, block)| entries(first, block)).map(|entry| (entry.id, entry.unpack()))
+        self.range(NodeId(0)..NodeId(u32::MAX)).map(|entry| (entry.id, entry.unpack()))
     }
 
     /// `None` removes the record.
     pub fn set(&mut self, id: NodeId, record: Option<&T>) {
-        let first = block_of(id);
-        let block = self.blocks.entry(first).or_default();
-        let old = match entries::<T>(first, block).find(|entry| entry.id >= id) {
-            Some(entry) if entry.id == id => entry.span,
-            Some(entry) => entry.span.start..entry.span.start,
-            None => block.len()..block.len(),
-        };
-        let [head, bytes] = record.map_or_else(Default::default, |record| {
-            let bytes = serialise(record);
-            [serialise::<Head>(&((id.0 - first) as u8, bytes.len())), bytes]
+        let serialise = |record| postcard::to_extend(record, SmallVec::<[u8; 64]>::new()).expect("records serialise");
+        let place = self.find(id).unwrap_or_else(|place| {
+            if self.blocks.len() == self.blocks.capacity() {
+                self.blocks.reserve_exact(self.blocks.len() / 8 + 1);
+            }
+            self.blocks.insert(place, Block { first: id.0 - id.0 % BLOCK_IDS, ..Block::default() });
+            place
         });
-        self.len = self.len + usize::from(record.is_some()) - usize::from(!old.is_empty());
-        *block = [&block[..old.start], &head, &bytes, &block[old.end..]].concat().into();
-        if block.is_empty() {
-            self.blocks.remove(&first);
+        let block = &mut self.blocks[place];
+        self.len = self.len + usize::from(record.is_some()) - usize::from(!block.span(id.0).is_empty());
+        block.set(id.0, &record.map(serialise).unwrap_or_default());
+        if block.bytes.is_empty() {
+            self.blocks.remove(place);
         }
     }
 }
 
-fn serialise<T: Serialize>(value: &T) -> SmallVec<[u8; 64]> {
-    postcard::to_extend(value, SmallVec::new()).expect("records serialise")
-}
-
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use proptest::collection::vec;
     use proptest::prelude::*;
 

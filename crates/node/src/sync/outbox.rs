@@ -12,6 +12,8 @@ type Carried = Option<(u64, u64)>;
 #[derive(Default)]
 pub struct Outbox {
     keys: BTreeMap<(Class, Key), Carried>,
+    /// How many keys each class has. Each turn of a link asks about every class, and nearly all are empty.
+    counts: [u32; Class::ALL.len()],
     /// The devices that each `Key::Receipts` stands for.
     receipts: BTreeMap<(CommandId, u8), IdSet>,
     /// Critical events become keys one at a time, so that a backlog of any length takes a few runs.
@@ -23,13 +25,18 @@ pub struct Outbox {
 
 impl Outbox {
     pub fn mark(&mut self, class: Class, key: Key) {
-        self.keys.insert((class, key), None);
+        self.counts[class as usize] += u32::from(self.keys.insert((class, key), None).is_none());
     }
 
     /// The peer has it, or no longer needs it.
     pub fn forget(&mut self, key: Key) {
         for &class in key.classes() {
-            self.keys.remove(&(class, key));
+            let count = &mut self.counts[class as usize];
+            *count -= u32::from(*count > 0 && self.keys.remove(&(class, key)).is_some());
+        }
+        if self.keys.is_empty() {
+            // An emptied map keeps half a kilobyte, on each of a crew's fifty links.
+            self.keys.clear();
         }
         match key {
             Key::Message(serial) => _ = self.messages.remove(&serial),
@@ -50,15 +57,17 @@ impl Outbox {
 
     /// Drops every record. Adverts and messages belong to the session, and stay.
     pub fn drop_records(&mut self) {
-        self.keys.retain(|(_, key), _| matches!(key, Key::Advert | Key::Message(_)));
+        for ((class, _), _) in self.keys.extract_if(.., |(_, key), _| !matches!(key, Key::Advert | Key::Message(_))) {
+            self.counts[class as usize] -= 1;
+        }
         self.receipts.clear();
         self.criticals.clear();
     }
 
     fn of_class(&self, class: Class) -> impl Iterator<Item = (Key, Carried)> + '_ {
-        self.keys
-            .range((class, Key::Advert)..)
-            .map_while(move |(&(of, key), &carried)| (of == class).then_some((key, carried)))
+        let count = self.counts[class as usize] as usize;
+        let keys = if count == 0 { Default::default() } else { self.keys.range((class, Key::Advert)..) };
+        keys.take(count).map(|(&(_, key), &carried)| (key, carried))
     }
 
     pub fn queued(&self, class: Class) -> impl Iterator<Item = Key> + '_ {
