@@ -157,7 +157,15 @@ impl<T> Flight<T> {
         // Over a long hold, as across an outage, the two clocks drift apart by more than a trip takes.
         if sharp && ack.held() < 30 * SECOND {
             let trip = (now - departure.at - departure.air_time - ack.held()).max(0);
-            pacer.observe(now, Trip { sent_at: departure.at, air_so_far: departure.air_so_far, took: trip });
+            pacer.observe(
+                now,
+                Trip {
+                    sent_at: departure.at,
+                    air_time: departure.air_time,
+                    air_so_far: departure.air_so_far,
+                    took: trip,
+                },
+            );
             self.time_trip(trip);
         }
         built_at

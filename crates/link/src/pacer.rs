@@ -17,7 +17,7 @@ const SUSPECT_FOR: Time = 500 * MILLISECOND;
 const DRAIN_MAX: Time = 12 * SECOND;
 const SLOWDOWN_MAX: f64 = 16.0;
 /// Without a queue, the slowdown halves in this time, and then ever faster.
-const RECOVERY: Time = 14 * SECOND;
+const RECOVERY: Time = 20 * SECOND;
 /// How much we send at full pace with no answer, beyond what two trips take. A faint link's answers are rare.
 const BLIND_FRAMES: u64 = 12;
 const BLIND_BYTES: usize = 4_500;
@@ -33,6 +33,7 @@ const YIELD: f64 = 0.65;
 #[derive(Clone, Copy)]
 pub struct Trip {
     pub sent_at: Time,
+    pub air_time: Time,
     /// The air time of all frames up to this one, at the configured rate.
     pub air_so_far: Time,
     pub took: Time,
@@ -152,13 +153,16 @@ impl Pacer {
                 if excess < delay * 2 / 3 {
                     (self.slowdown, self.slowed) = (slowdown, (now, slowdown));
                 } else {
-                    self.quickest = trip.took;
+                    (self.quickest, self.slowed) = (trip.took, (now, self.slowdown));
                 }
                 Queue::Empty
             }
             _ if !is_long => {
-                let halvings = ((now - self.slowed.0) as f64 / RECOVERY as f64).powi(2);
-                self.slowdown = (self.slowed.1 / halvings.exp2()).max(self.slowdown / 1.5).max(1.0);
+                let halvings = ((now - self.slowed.0) as f64 / RECOVERY as f64).powi(2).min(8.0);
+                // A radio that was still so slow could not have been this quick.
+                self.slowed.1 =
+                    self.slowed.1.min(halvings.exp2() * 1.25 * (1.0 + trip.took as f64 / trip.air_time as f64));
+                self.slowdown = (self.slowed.1 / halvings.exp2()).max(self.slowdown / 1.2).max(1.0);
                 Queue::Empty
             }
             Queue::Empty => Queue::Suspected { since: now, first: trip, trips: 1, least: excess },
@@ -171,7 +175,7 @@ impl Pacer {
                 // Behind a queue, frames arrive at the link's own pace.
                 let arriving = (trip.sent_at + trip.took) - (first.sent_at + first.took);
                 let pace = arriving as f64 / (trip.air_so_far - first.air_so_far).max(1) as f64;
-                let delay = least.min(excess);
+                let delay = least.min(excess).midpoint(excess);
                 let most = self.slowdown * (1.0 + delay as f64 / SECOND as f64 * 2.0);
                 let slowdown = (1.25 * pace.min(most).max(self.slowdown)).min(SLOWDOWN_MAX);
                 self.drains += 1;
