@@ -56,7 +56,7 @@ BUGS = [
     Bug(
         "keep-mover-in-old-crew",
         "node/src/replica/mod.rs",
-        "(true, false) => members.remove(device.0),",
+        "(true, false) => devices.remove(device.0),",
         "(true, false) => {}",
     ),
     Bug(

@@ -1,11 +1,13 @@
 //! The requests and replies of a node's public interface. The JSON of the HTTP API is these types.
 
+mod enrolment;
 mod error;
 mod mayday;
 mod overview;
 mod reply;
 mod request;
 
+pub use enrolment::*;
 pub use error::{ApiError, ErrorCode};
 pub use mayday::*;
 pub use overview::*;

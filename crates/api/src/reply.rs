@@ -6,8 +6,8 @@ use schemars::{JsonSchema, Schema, json_schema};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Answer, Capabilities, Cleared, CommandKind, EventClass, Maydays, Placement, Position, Readings, Summaries, Tallies,
-    Whereabouts,
+    Answer, Capabilities, Cleared, CommandKind, Enrolled, EventClass, Maydays, Placement, Position, Readings,
+    Revocation, Summaries, Tallies, Whereabouts,
 };
 
 /// The answer to a [`Request`](crate::Request). Over HTTP, the body is the value inside.
@@ -34,6 +34,8 @@ pub enum Reply {
     Summaries(Summaries),
     Whereabouts(Whereabouts),
     Tallies(Tallies),
+    Enrolled(Enrolled),
+    Revoked(Revocation),
 }
 
 fn is_false(flag: &bool) -> bool {
@@ -142,6 +144,9 @@ pub struct Member {
     pub device: String,
     pub crew: String,
     pub present: bool,
+    /// As the roster or its enrolment gave it, such as `engine`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kind: Option<String>,
     pub capabilities: Capabilities,
 }
 

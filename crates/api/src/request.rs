@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Clearing, MaydaysQuery};
+use crate::{Clearing, MaydaysQuery, NewDevice, Revocation};
 
 use crate::{KIND_BYTES_MAX, TEXT_BYTES_MAX, WAIT_S_MAX};
 
@@ -53,6 +53,10 @@ pub enum Request {
     Whereabouts(UnitQuery),
     /// `GET /v1/tallies`
     Tallies(CommandsQuery),
+    /// `POST /v1/enrolments`
+    Enrol { device: NewDevice, key: Option<String> },
+    /// `POST /v1/revocations`
+    Revoke { revocation: Revocation, key: Option<String> },
 }
 
 pub type Capabilities = BTreeMap<String, i64>;

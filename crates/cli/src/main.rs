@@ -17,7 +17,7 @@ use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::session::SessionArgs;
-use crate::verbs::{device, events, maydays, orders, picture};
+use crate::verbs::{device, enrol, events, maydays, orders, picture};
 
 macro_rules! examples {
     ($($line:literal),*) => { concat!("Examples:", $("\n  echelon ", $line),*) };
@@ -42,6 +42,7 @@ enum Command {
     /// Make an incident: its keys, and a folder to copy to each node
     #[command(after_help = examples!(
         "init incident --shape 2x2x5x10",
+        "init incident --roster check-in.csv",
         "init ridge --shape 1x4x5x10 --kbps 9.6 --duplex half --reading smoke_ppm=1:highest --capability dozer"
     ))]
     Init(init::InitArgs),
@@ -121,6 +122,15 @@ enum Command {
         /// The shell to write it for
         shell: clap_complete::Shell,
     },
+    /// Add a device to the running incident, or replace a lost radio, and make its folder
+    #[command(after_help = examples!(
+        "enrol \"Engine 12\" --crew d1-s1-c2 --kind engine --capability pump_lpm=1900",
+        "enrol d1-s1-c1-u1 --replace --out spare"
+    ))]
+    Enrol(enrol::EnrolArgs),
+    /// Shut a stolen radio out, and take it off the roster
+    #[command(after_help = examples!("revoke d1-s1-c1-u1"))]
+    Revoke(enrol::RevokeArgs),
     /// Run a scenario on real processes, and check every promise
     #[command(after_help = examples!("drill scenarios/ridge.toml", "drill scenarios/division.toml --report report.json"))]
     Drill(echelon_drill::DrillArgs),
@@ -162,6 +172,8 @@ impl Command {
             Self::Inbox(args) => device::inbox(args),
             Self::Reply(args) => device::reply(args),
             Self::Move(args) => device::move_to(args),
+            Self::Enrol(args) => enrol::enrol(args),
+            Self::Revoke(args) => enrol::revoke(args),
             Self::Capabilities(args) => device::capabilities(args),
         }
         .map(|()| ExitCode::SUCCESS)

@@ -24,7 +24,7 @@ pub struct Target {
     node: PathBuf,
     /// The incident's folder, in which a name is looked up
     #[arg(long, env = "ECHELON_DIR", default_value = DIR_DEFAULT)]
-    dir: PathBuf,
+    pub dir: PathBuf,
     /// Call the API at this address
     #[arg(long, value_name = "ADDR", env = "ECHELON_API")]
     api: Option<SocketAddr>,
@@ -70,13 +70,13 @@ impl Target {
 
     pub fn folder(&self) -> Result<NodeFolder> {
         let (name, dir) = (self.node.to_string_lossy(), self.dir.display());
-        if name.contains('/') {
+        let named = NodeFolder::named(&self.dir, &name);
+        if named.is_none() && name.contains('/') {
             return Ok(NodeFolder::open(&self.node)?);
         }
-        let named = NodeFolder::in_incident(&self.dir, &name);
-        NodeFolder::open(named.path()).or_else(|_| NodeFolder::open(&self.node)).map_err(|_| {
+        named.map_or_else(|| NodeFolder::open(&self.node), Ok).map_err(|_| {
             if IncidentDir::exists(&self.dir) {
-                anyhow!("{dir} has no node {name:?}; names look like ic, d1, d1-s2, d1-s2-c3 and d1-s2-c3-u4")
+                anyhow!("{dir} has no node {name:?}; each has a folder in {dir}/nodes")
             } else {
                 anyhow!(
                     "there is no incident in {dir}; start one with `echelon up`, or give --dir, or --api and --token"

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use echelon_incident::{NodeId, Tier, Tree};
+use echelon_incident::Tree;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -100,7 +100,7 @@ impl IdSet {
     }
 
     pub fn is_of_devices(&self, tree: &Tree) -> bool {
-        self.is_within(tree.ids_below(NodeId::IC, Tier::Device))
+        self.is_within(tree.device_ids())
     }
 
     pub fn insert(&mut self, id: u32) -> bool {

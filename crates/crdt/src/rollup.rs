@@ -232,24 +232,20 @@ impl Rollup {
             *old = member;
             return;
         }
-        let old = self.members.remove(&device);
-        if let Some((old, digest)) = &old {
-            self.update(tree, old.crew, |unit| unit.remove(old, *digest));
-        }
-        let old_crew = old.map(|(old, _)| old.crew);
-        if old_crew != Some(member.crew) {
-            if let Some(index) = old_crew.and_then(|crew| self.index(crew)) {
-                self.units[index].members.retain(|&other| other != device);
-            }
-            if let Some(index) = self.index(member.crew) {
-                self.units[index].members.push(device);
-            }
-        }
-        if self.holds(member.crew) {
+        self.remove(tree, device);
+        if let Some(index) = self.index(member.crew) {
+            self.units[index].members.push(device);
             let digest = Member::digest(device, member.crew, member.present, &member.capabilities);
             self.update(tree, member.crew, |unit| unit.add(&member, digest));
             self.members.insert(device, (member, digest));
         }
+    }
+
+    pub fn remove(&mut self, tree: &Tree, device: NodeId) {
+        let Some((old, digest)) = self.members.remove(&device) else { return };
+        self.update(tree, old.crew, |unit| unit.remove(&old, digest));
+        let index = self.index(old.crew).expect("a member's crew is held");
+        self.units[index].members.retain(|&other| other != device);
     }
 
     /// Adds to the commands digest of `unit` and those above it. Adding the negation takes it out again.

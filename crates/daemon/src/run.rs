@@ -78,7 +78,7 @@ async fn serve(folder: &NodeFolder, overrides: &Overrides) -> Result<(), RunErro
     let listener = TcpListener::bind(address).await.map_err(|cause| RunError::Bind { name: "api", address, cause })?;
     let bound = Bound { pid: std::process::id(), listen: socket.local_addr()?, api: listener.local_addr()? };
 
-    let name = incident.tree.name(credentials.node);
+    let name = credentials.name(&incident.tree);
     let boot = Boot { incident: Arc::new(incident), credentials, data: folder.data() };
     let (mut node, mut writer) = boot.start()?;
     let (handle, messages) = Handle::new();

@@ -1,11 +1,13 @@
 //! The incident's authority, the keys that it hands to nodes, and the public half that all nodes hold.
 
+use std::sync::Arc;
+
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, Tree};
+use crate::{Amendment, NodeId, Tree};
 
-/// The incident's root secret. Every node's key derives from it; no node holds it.
+/// The incident's root secret. The key of every node of the tree derives from it; no node holds it.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Authority {
     seed: [u8; 32],
@@ -28,7 +30,7 @@ impl Authority {
     pub fn credentials(&self, node: NodeId) -> Credentials {
         let key = self.node_key(node);
         let certificate = self.signing_key().sign(&certified(node, &key.verifying_key().to_montgomery().0));
-        Credentials { node, secret: key.to_bytes(), certificate }
+        Credentials { node, secret: key.to_bytes(), certificate, enrolment: None }
     }
 
     pub(crate) fn public_keys(&self, tree: &Tree) -> PublicKeys {
@@ -43,15 +45,46 @@ fn certified(node: NodeId, link_key: &[u8; 32]) -> Vec<u8> {
     [b"echelon 1 certificate".as_slice(), &node.0.to_le_bytes(), link_key].concat()
 }
 
-/// One node's secret, and the authority's word that it is that node's.
+/// One node's secret, and the word of the authority, or for an enrolled device of `ic`, that it is that node's.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Credentials {
     pub node: NodeId,
     secret: [u8; 32],
     pub certificate: Signature,
+    /// An enrolled device brings its own, for crews that the news has not reached.
+    #[serde(skip)]
+    pub enrolment: Option<Arc<Amendment>>,
 }
 
 impl Credentials {
+    /// How the text of an enrolled device's credentials begins.
+    pub const TEXT_PREFIX: &str = "echelon-enrolled-1:";
+
+    /// On `ic`: the credentials of the device that an amendment enrols.
+    pub fn for_newcomer(&self, enrolment: Arc<Amendment>) -> Self {
+        let mut hasher = blake3::Hasher::new_derive_key("echelon 1 newcomer");
+        hasher.update(&self.secret).update(&postcard::to_stdvec(&enrolment).expect("an amendment serialises"));
+        let (node, key) = (enrolment.id().device, SigningKey::from_bytes(hasher.finalize().as_bytes()));
+        let certificate = self.signing_key().sign(&certified(node, &key.verifying_key().to_montgomery().0));
+        Self { node, secret: key.to_bytes(), certificate, enrolment: Some(enrolment) }
+    }
+
+    pub fn name(&self, tree: &Tree) -> String {
+        let newcomer = self.enrolment.as_deref().and_then(Amendment::newcomer);
+        newcomer.map_or_else(|| tree.name(self.node), |newcomer| newcomer.name.clone())
+    }
+
+    pub fn to_text(&self) -> String {
+        let bytes = postcard::to_stdvec(&(self, &self.enrolment)).expect("credentials serialise");
+        format!("{}{}", Self::TEXT_PREFIX, hex::encode(bytes))
+    }
+
+    pub fn from_text(text: &str) -> Option<Self> {
+        let bytes = hex::decode(text.trim().strip_prefix(Self::TEXT_PREFIX)?).ok()?;
+        let (credentials, enrolment) = postcard::from_bytes(&bytes).ok()?;
+        Some(Self { enrolment, ..credentials })
+    }
+
     pub fn signing_key(&self) -> SigningKey {
         SigningKey::from_bytes(&self.secret)
     }
@@ -85,7 +118,13 @@ impl PublicKeys {
     }
 
     pub fn certifies(&self, node: NodeId, link_key: &[u8; 32], certificate: &Signature) -> bool {
-        self.authority.verify_strict(&certified(node, link_key), certificate).is_ok()
+        let (statement, is_device) = (certified(node, link_key), node.0 as usize >= self.units.len());
+        self.authority.verify_strict(&statement, certificate).is_ok()
+            || (is_device && self.is_by_ic(&statement, certificate))
+    }
+
+    pub(crate) fn is_by_ic(&self, statement: &[u8], signature: &Signature) -> bool {
+        self.unit(NodeId::IC).is_some_and(|key| key.verify_strict(statement, signature).is_ok())
     }
 
     /// Whether these credentials were made for this incident.

@@ -1,5 +1,6 @@
 //! What every node of an incident is told in advance: the tree, the catalogue, the radios and the keys.
 
+mod amendment;
 mod catalogue;
 mod keys;
 mod listings;
@@ -9,6 +10,7 @@ mod tree;
 
 use serde::{Deserialize, Serialize};
 
+pub use amendment::{Amendment, AmendmentId, Change, Newcomer};
 pub use catalogue::{Catalogue, ReadingKind, Worst};
 pub use keys::{Authority, Credentials, PublicKeys};
 pub use listings::{Amounts, Listing, Listings};
@@ -103,6 +105,17 @@ impl Incident {
         settings.validate()?;
         let keys = authority.public_keys(&tree);
         Ok(Self { tree, settings, keys })
+    }
+
+    /// Whether these are a node's of this incident, with its enrolment if it needs one.
+    pub fn owns(&self, credentials: &Credentials) -> bool {
+        let is_enrolled = |enrolment: &Amendment| {
+            enrolment.newcomer().is_some_and(|newcomer| newcomer.device == credentials.node)
+                && enrolment.is_well_formed(self)
+                && enrolment.is_genuine(self)
+        };
+        let is_listed = credentials.node.0 < self.tree.node_count();
+        self.keys.issued(credentials) && credentials.enrolment.as_deref().map_or(is_listed, is_enrolled)
     }
 
     /// Covers all that two nodes must agree on to understand each other's frames.

@@ -1,6 +1,9 @@
 //! The five-tier tree. Units never move; a device starts in its home crew and may join any other.
+//!
+//! After the tree's own ids come each crew's *spare* ids, for devices that are enrolled later. So any node can tell
+//! where such a device belongs, and pass its records on, before the news of its enrolment has come.
 
-use std::fmt;
+use std::fmt::{self, Write};
 use std::ops::Range;
 use std::str::FromStr;
 use std::sync::Arc;
@@ -91,6 +94,7 @@ impl From<Shape> for String {
 
 /// The letter that starts each tier's part of a code, from divisions down.
 const LETTERS: [char; 4] = ['d', 's', 'c', 'u'];
+const SPARE_LETTER: char = 'x';
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tree {
@@ -106,6 +110,8 @@ pub struct Tree {
 }
 
 impl Tree {
+    pub const SPARES_PER_CREW: u32 = 256;
+
     pub fn from_shape(shape: Shape) -> Self {
         Self::from_fan_outs(|tier| shape.0[tier as usize])
     }
@@ -158,8 +164,28 @@ impl Tree {
         (0..self.unit_count()).map(NodeId)
     }
 
+    /// Whether the id is a node's, or a spare one.
     pub fn has(&self, node: NodeId) -> bool {
-        node.0 < self.node_count()
+        node.0 < self.device_ids().end
+    }
+
+    /// Every id that a device can have, the spare ones too.
+    pub fn device_ids(&self) -> Range<u32> {
+        self.unit_count()..self.first_spare(self.unit_count())
+    }
+
+    pub fn is_spare(&self, node: NodeId) -> bool {
+        node.0 >= self.node_count() && self.has(node)
+    }
+
+    /// The spare ids of the crews in a unit.
+    pub fn spare_ids(&self, unit: NodeId) -> Range<u32> {
+        let crews = self.ids_below(unit, Tier::Crew);
+        if crews.is_empty() { crews } else { self.first_spare(crews.start)..self.first_spare(crews.end) }
+    }
+
+    fn first_spare(&self, crew: u32) -> u32 {
+        self.node_count() + (crew - self.tier_starts[3]) * Self::SPARES_PER_CREW
     }
 
     pub fn is_unit(&self, node: NodeId) -> bool {
@@ -183,6 +209,9 @@ impl Tree {
         match self.parents.get(node.0 as usize) {
             Some(_) if node == NodeId::IC => None,
             Some(&parent) => Some(NodeId(parent)),
+            None if node.0 >= self.node_count() => {
+                Some(NodeId(self.tier_starts[3] + (node.0 - self.node_count()) / Self::SPARES_PER_CREW))
+            }
             None => Some(NodeId(self.first_child.partition_point(|&first| first <= node.0) as u32 - 1)),
         }
     }
@@ -244,18 +273,36 @@ impl Tree {
 
     /// A roster's names are found whatever their case and spacing. Its codes are not: `d2` could be another's name.
     pub fn find(&self, name: &str) -> Option<NodeId> {
-        self.listings().map_or_else(|| self.find_code(name), |listings| listings.find(name))
+        match self.listings() {
+            Some(listings) => listings.find(name),
+            None => self.find_code(name).filter(|&node| !self.is_spare(node)),
+        }
     }
 
     /// A node's place, such as `d1-s2-c3`. Ids are made from it, as it needs no escaping in a URL or a shell.
     pub fn code(&self, node: NodeId) -> String {
-        let Some(parent) = self.parent(node) else { return "ic".to_owned() };
-        let (letter, number) = (LETTERS[self.tier(parent) as usize], node.0 - self.child_ids(parent).start + 1);
-        if parent == NodeId::IC {
-            format!("{letter}{number}")
+        let mut code = String::with_capacity(16);
+        if node == NodeId::IC {
+            code += "ic"
         } else {
-            format!("{}-{letter}{number}", self.code(parent))
+            self.append_code(&mut code, node)
         }
+        code
+    }
+
+    fn append_code(&self, code: &mut String, node: NodeId) {
+        let Some(parent) = self.parent(node) else { return };
+        if parent != NodeId::IC {
+            self.append_code(code, parent);
+            code.push('-');
+        }
+        let (letter, first) = if self.is_spare(node) {
+            (SPARE_LETTER, self.first_spare(parent.0))
+        } else {
+            (LETTERS[self.tier(parent) as usize], self.child_ids(parent).start)
+        };
+        code.push(letter);
+        write!(code, "{}", node.0 - first + 1).expect("a string takes any text");
     }
 
     pub fn find_code(&self, code: &str) -> Option<NodeId> {
@@ -263,9 +310,12 @@ impl Tree {
             return Some(NodeId::IC);
         }
         code.split('-').try_fold(NodeId::IC, |unit, part| {
-            let digits = part.strip_prefix(*LETTERS.get(self.tier(unit) as usize)?)?;
+            let (digits, mut ids) = match part.strip_prefix(SPARE_LETTER).filter(|_| self.is_crew(unit)) {
+                Some(digits) => (digits, self.spare_ids(unit)),
+                None => (part.strip_prefix(*LETTERS.get(self.tier(unit) as usize)?)?, self.child_ids(unit)),
+            };
             let number: usize = digits.parse().ok().filter(|_| !digits.starts_with(['0', '+']))?;
-            self.child_ids(unit).nth(number - 1).map(NodeId)
+            ids.nth(number - 1).map(NodeId)
         })
     }
 }
@@ -306,6 +356,20 @@ mod tests {
             let inside = tree.nodes().filter(|&node| tree.is_device(node) && tree.contains(unit, node));
             assert!(inside.eq(tree.below(unit, Tier::Device)));
         }
+    }
+
+    #[test]
+    fn each_spare_id_is_a_device_of_one_crew() {
+        let tree = tree("2x2x3x2");
+        let spares = tree.spare_ids(NodeId::IC);
+        assert_eq!(spares, tree.node_count()..tree.device_ids().end);
+        for (unit, spare) in tree.units().flat_map(|unit| spares.clone().map(move |id| (unit, NodeId(id)))) {
+            assert!(tree.is_device(spare) && tree.is_crew(tree.parent(spare).unwrap()));
+            assert_eq!(tree.contains(unit, spare), tree.spare_ids(unit).contains(&spare.0));
+        }
+        assert_eq!(tree.code(NodeId(spares.end - 1)), "d2-s2-c3-x256");
+        assert_eq!((tree.find_code("d2-s2-c3-x256"), tree.find("d2-s2-c3-x256")), (Some(NodeId(spares.end - 1)), None));
+        assert!(!tree.has(NodeId(spares.end)));
     }
 
     #[test]

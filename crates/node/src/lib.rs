@@ -52,6 +52,7 @@ pub struct Node {
     incident: Arc<Incident>,
     me: NodeId,
     incarnation: Incarnation,
+    credentials: Credentials,
     signing_key: SigningKey,
     /// For spreading timers out. Nothing secret comes from it.
     random: ChaCha8Rng,
@@ -92,7 +93,7 @@ impl Node {
         now: Micros,
     ) -> Result<Self, StartError> {
         let me = credentials.node;
-        if !incident.tree.has(me) || !incident.keys.issued(&credentials) {
+        if !incident.owns(&credentials) {
             return Err(StartError::Refused("this node's keys were not made for this incident".to_owned()));
         }
         let mut random = ChaCha8Rng::from_seed(blake3::derive_key("echelon 1 timers", &seed));
@@ -125,6 +126,7 @@ impl Node {
             revisions: Revisions::default(),
             counters: Counters::default(),
             outputs: VecDeque::new(),
+            credentials,
             incident,
         };
         node.choose_neighbours();

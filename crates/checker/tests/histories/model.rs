@@ -277,6 +277,7 @@ impl Model {
 
     fn roster(&self, unit: NodeId, at: Micros) -> Roster {
         let member = |device| Member {
+            kind: None,
             device: self.tree.name(device),
             crew: self.tree.name(self.crew(device, at)),
             present: !self.is_hidden(device, at),

@@ -1,6 +1,7 @@
 //! The operator's verbs. Each is a thin client of the HTTP API.
 
 pub mod device;
+pub mod enrol;
 pub mod events;
 pub mod maydays;
 pub mod orders;

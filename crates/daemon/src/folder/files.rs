@@ -6,7 +6,7 @@ use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use echelon_incident::{Incident, Settings, Tree};
+use echelon_incident::{Credentials, Incident, Settings, Tree};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -18,7 +18,11 @@ pub const NODES: &str = "nodes";
 pub const CONFIG: &str = "node.toml";
 pub const KEY: &str = "node.key";
 pub const TOKEN: &str = "api.token";
+pub const RETIRED: &str = "retired";
 pub const DATA: &str = "data";
+
+/// The files that are the same in every folder.
+pub const SHARED: [&str; 3] = [SETTINGS, DIRECTORY, ADDRESSES];
 
 pub const SECRET: u32 = 0o600;
 pub const PUBLIC: u32 = 0o644;
@@ -92,6 +96,23 @@ fn read_versioned<T>(path: &Path, decode: impl FnOnce(u8, &[u8]) -> postcard::Re
 
 pub fn read_binary<T: DeserializeOwned>(path: &Path) -> Result<T, FolderError> {
     read_versioned(path, |_, body| postcard::from_bytes(body))
+}
+
+/// An enrolled device's key is text, so that any client of the API can make its folder.
+pub fn write_key(path: &Path, credentials: &Credentials) -> Result<(), FolderError> {
+    match credentials.enrolment {
+        Some(_) => write_new(path, SECRET, credentials.to_text()),
+        None => write_binary(path, SECRET, PLAIN, credentials),
+    }
+}
+
+pub fn read_key(path: &Path) -> Result<Credentials, FolderError> {
+    match String::from_utf8(fs::read(path).at(path)?) {
+        Ok(text) if text.starts_with(Credentials::TEXT_PREFIX) => {
+            Credentials::from_text(&text).ok_or("the key is damaged; copy all of it again").at(path)
+        }
+        _ => read_binary(path),
+    }
 }
 
 pub fn write_directory(folder: &Path, Incident { tree, keys, .. }: &Incident) -> Result<(), FolderError> {

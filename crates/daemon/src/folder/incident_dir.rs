@@ -119,7 +119,7 @@ impl IncidentDir {
             let folder = self.node(node);
             folder.create(&self.incident.tree.name(node), &self.authority.credentials(node), endpoints(node))?;
             let fresh_copies = count.is_multiple_of(LINKS_MAX);
-            for name in [files::SETTINGS, files::DIRECTORY, files::ADDRESSES] {
+            for name in files::SHARED {
                 let (from, to) = (originals.join(name), folder.path().join(name));
                 if fresh_copies { fs::copy(from, &to).map(drop) } else { fs::hard_link(from, &to) }.at(&to)?;
             }

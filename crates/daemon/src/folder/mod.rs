@@ -6,18 +6,21 @@
 //! DIR/directory.bin      tree and public keys   > hard-linked into each node's folder
 //! DIR/addresses.txt      where units are dialled /
 //! DIR/nodes/NAME/        node.toml, node.key, api.token, those three, and data/
+//! DIR/retired/N/NAME/    the folders of radios that were replaced
 //! ```
 
 mod addresses;
 mod files;
 mod incident_dir;
 mod node_folder;
+mod spare;
 
 pub use addresses::AddressBook;
 pub use files::FolderError;
 pub(crate) use files::{At, random_bytes};
 pub use incident_dir::{BASE_PORT_DEFAULT, DIR_DEFAULT, IncidentDir, fresh_authority};
 pub use node_folder::{Bound, Endpoints, NodeFolder};
+pub use spare::SpareFolder;
 
 #[cfg(test)]
 mod tests;

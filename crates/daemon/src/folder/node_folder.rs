@@ -43,7 +43,7 @@ fn folder_name(name: &str) -> String {
 
 /// The path of a node's folder. Each method reads only the files that it needs.
 #[derive(Debug, Clone)]
-pub struct NodeFolder(PathBuf);
+pub struct NodeFolder(pub(super) PathBuf);
 
 impl NodeFolder {
     pub fn open(path: &Path) -> Result<Self, FolderError> {
@@ -72,7 +72,7 @@ impl NodeFolder {
     pub(super) fn create(&self, name: &str, credentials: &Credentials, at: Endpoints) -> Result<(), FolderError> {
         fs::create_dir(&self.0).at(&self.0)?;
         files::write_toml(&self.0.join(files::CONFIG), &format!("# {name}\n{CONFIG_COMMENT}"), &at)?;
-        files::write_binary(&self.0.join(files::KEY), files::SECRET, files::PLAIN, credentials)?;
+        files::write_key(&self.0.join(files::KEY), credentials)?;
         let token = blake3::Hash::from_bytes(files::random_bytes()).to_hex();
         files::write_new(&self.0.join(files::TOKEN), files::SECRET, token.as_bytes())
     }
@@ -98,8 +98,8 @@ impl NodeFolder {
     pub fn identity(&self) -> Result<(Incident, Credentials), FolderError> {
         let incident = files::read_incident(&self.0)?;
         let path = self.0.join(files::KEY);
-        let credentials: Credentials = files::read_binary(&path)?;
-        if !incident.tree.has(credentials.node) || !incident.keys.issued(&credentials) {
+        let credentials = files::read_key(&path)?;
+        if !incident.owns(&credentials) {
             return Err(FolderError::new(&path, "this key is for another incident; copy the whole folder again"));
         }
         Ok((incident, credentials))

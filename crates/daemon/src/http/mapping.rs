@@ -105,6 +105,10 @@ routes! {
     GET "/v1/inbox": Inbox { 0: query } => OK Inbox;
     /// Record a person's answer to a command, on a device
     POST "/v1/commands/{id}/reply": Answer { id: id, answer: body, key: key } => OK Answered;
+    /// Add a device to the running incident, or replace its radio, on `ic`
+    POST "/v1/enrolments": Enrol { device: body, key: key } => CREATED Enrolled;
+    /// Shut a device's radio out, and take it off the roster, on `ic`
+    POST "/v1/revocations": Revoke { revocation: body, key: key } => OK Revoked;
     /// How often each part of the node's picture has changed
     GET "/v1/revisions": Revisions { 0: query } => OK Revisions;
     /// The maydays that no one has cleared
@@ -230,6 +234,8 @@ mod tests {
             {"inbox": {"after": "7"}},
             {"answer": {"id": id, "answer": {"reply": "unable"}}},
             {"revisions": {}},
+            {"enrol": {"device": {"device": id, "replace": true}, "key": "k"}},
+            {"revoke": {"revocation": {"device": id}}},
             {"maydays": {"unit": "d1", "after": "7", "wait": 2.0}},
             {"clear_mayday": {"id": id, "clearing": {"text": "safe"}, "key": "k"}},
             {"summaries": {"unit": "ic"}},

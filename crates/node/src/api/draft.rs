@@ -28,6 +28,8 @@ pub struct Draft {
     pub needs_meta: bool,
     /// Whether it writes the card's crew, and its capabilities.
     pub card_written: [bool; 2],
+    /// Whether it changes the roster.
+    pub(super) amends: bool,
     pub(super) track: Option<Track>,
     pub(super) card: Option<Card>,
     pub(super) last_issued: Option<CommandId>,
@@ -40,6 +42,8 @@ fn key_of(request: &Request) -> Option<&str> {
         Request::Emit { key, .. }
         | Request::Issue { key, .. }
         | Request::Cancel { key, .. }
+        | Request::Enrol { key, .. }
+        | Request::Revoke { key, .. }
         | Request::ClearMayday { key, .. }
         | Request::Answer { key, .. } => key.as_deref(),
         _ => None,
@@ -67,6 +71,7 @@ impl Node {
         let hash = |request: &Request| key_of(request).map(|key| KeyHash::from(blake3::hash(key.as_bytes())));
         // A retry waits for the batch that has its first try.
         while draft.acknowledgments.len() < BATCH_WRITES_MAX
+            && !draft.amends
             && let Some((id, request)) = self
                 .own
                 .requests

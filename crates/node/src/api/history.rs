@@ -100,10 +100,12 @@ impl Node {
         }
         let origin = query.origin.as_deref().map(|name| self.find(name)).transpose()?;
         if origin.is_some_and(|origin| !self.incident.tree.is_device(origin)) {
-            return Err(bad_request("origin must name a device, like d1-s2-c3-u4"));
+            return Err(bad_request("origin must name a device, not a unit"));
         }
-        let is_wanted =
-            |id: TrackId| self.incident.tree.is_device(id.device) && origin.is_none_or(|origin| origin == id.device);
+        let is_wanted = |id: TrackId| {
+            self.incident.tree.is_device(id.device)
+                && origin.is_none_or(|origin| origin == self.replica.amendments.heir(id.device))
+        };
         let [mut critical, mut chunk] =
             self.parse_cursor(query.after.as_deref(), |counts| [counts.criticals, counts.chunks])?;
         let ledger = self.saver.meta.ledger;

@@ -84,6 +84,7 @@ impl Node {
         let mut card = self.replica.card(self.me);
         if let Action::Reassign { to, moves } = body.action
             && (entry_type == EntryType::Applied || card.crew.version <= moves)
+            && !self.replica.amendments.has_moved_on(self.replica.commands()[&id].header.target, moves)
             && card.crew.write(to)
         {
             (draft.card, draft.card_written[0]) = (Some(card), true);

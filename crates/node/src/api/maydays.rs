@@ -124,7 +124,7 @@ impl Node {
 
     /// With `may_wait`, gives `None` while the list is the same as that of `query.after`.
     pub(super) fn maydays(&mut self, query: &MaydaysQuery, may_wait: bool) -> Outcome<Option<Maydays>> {
-        let members = self.replica.members(self.own_or_below(query.unit.as_deref(), "maydays")?);
+        let members = self.replica.placed_in(self.own_or_below(query.unit.as_deref(), "maydays")?);
         let is_whole = self.extend_mayday_index()?;
         let stale = !(is_whole && self.progress.ready);
         let noticed: BTreeSet<MaydayId> = self.clearing_notices().map(|(mayday, _)| mayday).collect();
@@ -164,7 +164,14 @@ impl Node {
             return Err(ApiError::new(ErrorCode::Conflict, message));
         } else {
             let (kind, target) = (CommandKind::Notice, self.name(track.device));
-            Some(self.draft_command(draft, &NewCommand { kind, target, text, to: None, expires_s: None })?.id)
+            Some(
+                self.draft_command(
+                    draft,
+                    &NewCommand { kind, target, text, to: None, expires_s: None },
+                    Some(track.device),
+                )?
+                .id,
+            )
         };
         Ok(Cleared { id: self.mayday_name(id), notice })
     }

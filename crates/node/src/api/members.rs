@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use echelon_api::{self as api, Capabilities, Feature, Positions, Reply, Roster, Sighting, UnitQuery};
+use echelon_api::{self as api, Feature, Positions, Reply, Roster, Sighting, UnitQuery};
 use echelon_crdt::Member;
 use echelon_incident::{NodeId, Tier};
 
@@ -17,8 +17,8 @@ struct RosterRows {
     name: String,
     stale: bool,
     digest: u64,
-    /// Crew, presence and capabilities by name, which spreads the sorting over the slices.
-    members: BTreeMap<String, (String, bool, Capabilities)>,
+    /// By name, which spreads the sorting over the slices.
+    members: BTreeMap<(String, NodeId), api::Member>,
 }
 
 impl Rows for RosterRows {
@@ -28,12 +28,18 @@ impl Rows for RosterRows {
         if node.incident.tree.contains(self.unit, crew) {
             let (present, capabilities) = (node.replica.is_present(device), node.replica.capabilities(device));
             self.digest = self.digest.wrapping_add(Member::digest(device, crew, present, &capabilities));
-            self.members.insert(node.name(device), (node.name(crew), present, node.capabilities(&capabilities)));
+            let kind =
+                node.replica.listing(device).map(|listing| listing.kind.to_owned()).filter(|kind| !kind.is_empty());
+            let (crew, capabilities) = (node.name(crew), node.capabilities(&capabilities));
+            self.members.insert(
+                (node.name(device), device),
+                api::Member { device: String::new(), crew, present, kind, capabilities },
+            );
         }
     }
 
     fn finish(self: Box<Self>) -> Reply {
-        let member = |(device, (crew, present, capabilities))| api::Member { device, crew, present, capabilities };
+        let member = |((device, _), member)| api::Member { device, ..member };
         let members = self.members.into_iter().map(member).collect();
         Reply::Roster(Roster { unit: self.name, digest: digest(self.digest), members, stale: self.stale })
     }

@@ -1,6 +1,7 @@
 //! Clients' reads and writes.
 
 mod draft;
+mod enrol;
 mod held;
 mod history;
 mod inbox;
@@ -61,6 +62,8 @@ impl Node {
             | Request::Place(_)
             | Request::Issue { .. }
             | Request::Cancel { .. }
+            | Request::Enrol { .. }
+            | Request::Revoke { .. }
             | Request::ClearMayday { .. }
             | Request::Answer { .. } => match self.own.queue(id, request) {
                 Ok(()) => return,

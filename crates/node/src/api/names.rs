@@ -44,16 +44,17 @@ fn not_in_catalogue<'a>(what: &str, name: &str, known: impl Iterator<Item = &'a 
 
 impl Node {
     pub(super) fn name(&self, node: NodeId) -> String {
-        self.incident.tree.name(node)
+        self.replica.name(node)
     }
 
     pub(super) fn find(&self, name: &str) -> Outcome<NodeId> {
-        let message = || {
-            format!(
-                "this incident has no unit or device named {name:?}; the roster has each device's name and its crew's"
-            )
-        };
-        self.incident.tree.find(name).ok_or_else(|| ApiError::new(ErrorCode::NotFound, message()))
+        self.replica.find(name).ok_or_else(|| self.unknown_name(name))
+    }
+
+    pub(super) fn unknown_name(&self, name: &str) -> ApiError {
+        let message =
+            format!("{} knows no unit or device named {name:?}; the roster has their names", self.name(self.me));
+        ApiError::new(ErrorCode::NotFound, message)
     }
 
     pub(super) fn find_crew(&self, name: &str) -> Outcome<NodeId> {

@@ -55,9 +55,11 @@ impl Rows for RollRows {
 impl Node {
     /// Below the issuer, a node answers for its own devices only.
     pub(super) fn roll(&self, id: CommandId, entry: &Entry) -> Roll {
-        let (replica, tree, target) = (&self.replica, &self.incident.tree, entry.header.target);
+        let (replica, tree, target) =
+            (&self.replica, &self.incident.tree, self.replica.amendments.heir(entry.header.target));
         let mut roll = Roll::default();
         for (rung, devices) in replica.receipts.get(&id).into_iter().flat_map(Receipts::rungs) {
+            let devices = &replica.on_roster(devices);
             roll.applied.join(devices);
             match answer_of(rung) {
                 Some(Answer::Accepted) => (_, roll.unable) = (roll.accepted.join(devices), roll.unable.minus(devices)),
@@ -66,7 +68,7 @@ impl Node {
             }
         }
         let mut bound = replica.members(target);
-        let mut leavers = replica.leavers.get(&id).cloned().unwrap_or_default();
+        let mut leavers = replica.leavers.get(&id).map(|devices| replica.on_roster(devices)).unwrap_or_default();
         if tree.is_device(target) && !replica.binds(id.issuer(), &entry.header, target) {
             leavers = std::mem::take(&mut bound);
         }

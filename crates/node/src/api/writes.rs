@@ -7,6 +7,7 @@ use echelon_api::{
     NewEvent, Reply, Request, TEXT_BYTES_MAX,
 };
 use echelon_crdt::{Action, Body, Cancel, Card, CommandId, Entry, Header, IdSet, IssuedAt, Join, Note, Sample, Track};
+use echelon_incident::NodeId;
 
 use super::names::{check_length, parse_position};
 use super::roll_call::rung_for;
@@ -32,7 +33,9 @@ impl Node {
                 self.draft_card(draft, 0).crew.overwrite(crew);
                 Ok(Reply::Placed(placement.clone()))
             }
-            Request::Issue { command, .. } => self.draft_command(draft, command).map(Reply::Issued),
+            Request::Issue { command, .. } => self.draft_command(draft, command, None).map(Reply::Issued),
+            Request::Enrol { device, .. } => self.draft_enrolment(draft, device).map(Reply::Enrolled),
+            Request::Revoke { revocation, .. } => self.draft_revocation(draft, revocation).map(Reply::Revoked),
             Request::Cancel { id, .. } => self.draft_cancel(draft, id),
             Request::Answer { id, answer, .. } => self.draft_answer(draft, id, answer.reply).map(Reply::Answered),
             Request::ClearMayday { id, clearing, .. } => {
@@ -91,7 +94,13 @@ impl Node {
         Ok(Emitted { id: format!("{log}.{number}"), log, number: number.into() })
     }
 
-    pub(super) fn draft_command(&self, draft: &mut Draft, command: &NewCommand) -> Outcome<Issued> {
+    /// With `radio`, the target is that very one, whoever has its name now.
+    pub(super) fn draft_command(
+        &self,
+        draft: &mut Draft,
+        command: &NewCommand,
+        radio: Option<NodeId>,
+    ) -> Outcome<Issued> {
         let (tree, me) = (&self.incident.tree, self.me);
         if self.is_device() {
             return Err(ApiError::new(
@@ -105,7 +114,7 @@ impl Node {
                 "expires_s is 0; give at least 1, or leave it out for a command that stands until cancelled",
             ));
         }
-        let target = self.find(&command.target)?;
+        let target = radio.map_or_else(|| self.find_target(&command.target), Ok)?;
         if !tree.contains(me, self.replica.unit_of(target)) {
             let message =
                 format!("{} is not under {}; issue the command from a unit above it", command.target, self.name(me));

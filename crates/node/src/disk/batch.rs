@@ -4,9 +4,11 @@
 //! refused write leaves no trace, and no receipt comes before its fsync.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use echelon_api::{ApiError, ErrorCode, Reply};
 use echelon_crdt::{Card, CommandId, Entry, Incarnation, SECOND, Sample, Time, TrackId};
+use echelon_incident::Amendment;
 
 use super::schema::{FORMAT_VERSION, InboxLine, Ledger, Logged, Row, Table, critical_key, put};
 use crate::api::Draft;
@@ -27,6 +29,7 @@ pub enum Effect {
     Command(CommandId, Entry),
     Receipt(CommandId, u8),
     Inbox(InboxLine),
+    Amendment(Arc<Amendment>),
 }
 
 #[derive(Default)]
@@ -105,6 +108,7 @@ impl Node {
     fn write_row(&self, row: Row) -> Write {
         let (replica, key) = (&self.replica, row.key());
         let write = match row {
+            Row::Amendment(id) => replica.amendments.records().get(&id).map(|amendment| put(key, amendment)),
             Row::Card(id) => replica.cards().get(&id).map(|card| put(key, &(id, card))),
             Row::Command(id) => replica.commands().get(&id).map(|entry| put(key, &(id, entry))),
             Row::Summary(id) => replica.summaries.get(&id).map(|summary| put(key, &(id, &summary.totals))),
@@ -174,6 +178,7 @@ impl Node {
                 Effect::Card(card, written) => self.own_card_was_saved(&card, written),
                 Effect::Command(id, entry) => self.own_command_was_saved(id, &entry),
                 Effect::Receipt(id, rung) => self.own_receipt_was_saved(id, rung),
+                Effect::Amendment(amendment) => self.merge_amendment(&amendment, None),
                 Effect::Inbox(line) => self.own.enter(&line),
             }
         }

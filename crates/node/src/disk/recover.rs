@@ -7,7 +7,7 @@ use echelon_crdt::{
     Card, CommandId, Entry, IdSet, Incarnation, IssuedAt, Receipts, Sample, StreamId, Sweep, Time, Totals, Track,
     TrackId,
 };
-use echelon_incident::{Credentials, Incident, NodeId};
+use echelon_incident::{Amendment, Credentials, Incident, NodeId};
 
 use super::schema::{FORMAT_VERSION, InboxLine, Ledger, Logged, Meta, Table, get};
 use super::{Saver, sound};
@@ -42,6 +42,7 @@ pub fn recover(
     let (me, tier) = (credentials.node, incident.tree.tier(credentials.node));
     let mut meta = read_meta(&*disk, credentials)?;
     let mut replica = read_replica(&*disk, incident, me, meta.clock)?;
+    credentials.enrolment.iter().for_each(|enrolment| _ = replica.join_amendment(enrolment));
 
     let mut own = Own::new(meta.doubt_before.max(disk.is_copy().then_some(meta.clock)));
     Table::Inbox.each(
@@ -123,6 +124,11 @@ fn read_replica(disk: &dyn Disk, incident: &Arc<Incident>, me: NodeId, clock: Ti
     let (tree, catalogue) = (&incident.tree, &incident.settings.catalogue);
     let mut replica = Replica::new(incident.clone(), me, clock);
     let (mut fits, mut last_device) = (true, None);
+    Table::Amendments.each(
+        disk,
+        |amendment: &Arc<Amendment>| amendment.is_well_formed(incident),
+        |amendment| _ = replica.join_amendment(&amendment),
+    )?;
     Table::Cards.each(
         disk,
         |(device, card): &(NodeId, Card)| tree.is_device(*device) && tree.is_crew(card.crew.value),

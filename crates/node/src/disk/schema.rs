@@ -2,7 +2,7 @@
 
 use echelon_api::EntryType;
 use echelon_crdt::{Action, CommandId, Incarnation, Sample, Snapshot, StreamId, Time, Track, TrackId, Values};
-use echelon_incident::NodeId;
+use echelon_incident::{AmendmentId, NodeId};
 use ed25519_dalek::Signature;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -20,6 +20,7 @@ pub enum Table {
     Meta = b'M',
     /// For each earlier start, the [`Counts`] that it left.
     Starts = b'B',
+    Amendments = b'A',
     Cards = b'C',
     Commands = b'O',
     Receipts = b'R',
@@ -113,6 +114,8 @@ pub fn critical_key(id: TrackId, number: u32) -> Vec<u8> {
 /// A record of the replica. Its value is its id followed by the record.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Row {
+    /// Its value is the record alone.
+    Amendment(AmendmentId),
     Card(NodeId),
     Command(CommandId),
     /// With the devices seen to leave.
@@ -129,6 +132,7 @@ impl Row {
                 .concat()
         };
         match self {
+            Self::Amendment(id) => Table::Amendments.key([id.device.0, id.tag].map(u32::to_be_bytes).as_flattened()),
             Self::Card(node) => Table::Cards.key(&node.0.to_be_bytes()),
             Self::Summary(node) => Table::Summaries.key(&node.0.to_be_bytes()),
             Self::Command(id) => Table::Commands.key(&command(id)),

@@ -285,6 +285,7 @@ impl<'a> Composer<'a> {
                     is_settled: summary.is_settled,
                 }
             }
+            Key::Amendment(id) => Item::Amendment(replica.amendments.records().get(&id)?.clone()),
             Key::Sweep(stream) => Item::Sweep { stream, sweep: replica.sweeps().get(&stream)?.clone() },
             Key::Track(_) | Key::Past(..) => return None,
         })

@@ -40,6 +40,7 @@ impl Node {
                 self.receive_frame(peer, frame);
             }
             Incoming::Opened(peer) => self.open_exchange(peer),
+            Incoming::Answer(welcome) if self.shuts_out(welcome.peer) => self.counters.handshakes_refused += 1,
             Incoming::Answer(welcome) => self.transmit(welcome),
             Incoming::Reset(id) => match self.peers.get_mut(&id) {
                 Some(peer) if peer.is_dialled => {
@@ -140,6 +141,7 @@ impl Node {
                 self.merge_card(device, &card, source);
             }
             Item::Presence(report) => self.receive_presence(peer, built_at, report),
+            Item::Amendment(amendment) => self.receive_amendment(&amendment, peer),
             Item::Holdings { track, criticals, is_answer } => self.receive_holdings(peer, track, &criticals, is_answer),
             Item::Summary { unit, age, oldest, totals, members, is_settled } => {
                 let time = |age: Option<Age>| age.map(|age| built_at - age.span());

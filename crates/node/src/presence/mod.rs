@@ -74,7 +74,7 @@ impl Presence {
             view.join(&match tree.tier(top) {
                 Tier::Division => link.interest.members().clone(),
                 Tier::Strike => replica.members(tree.parent(top).expect("a strike team has a division")),
-                _ => tree.ids_below(NodeId::IC, Tier::Device).into(),
+                _ => tree.device_ids().into(),
             });
         }
         let view = view.minus(link.roll.listener.list());

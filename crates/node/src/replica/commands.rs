@@ -17,11 +17,11 @@ impl Replica {
 
     /// The unit that a command is aimed at. For a device that is its crew, for as long as it is under the issuer.
     pub fn scope(&self, issuer: NodeId, header: &Header) -> Option<NodeId> {
-        Some(self.unit_of(header.target)).filter(|&unit| self.tree().contains(issuer, unit))
+        Some(self.unit_of(self.amendments.heir(header.target))).filter(|&unit| self.tree().contains(issuer, unit))
     }
 
     pub fn binds(&self, issuer: NodeId, header: &Header, device: NodeId) -> bool {
-        let unit = if header.target == device { issuer } else { header.target };
+        let unit = if self.amendments.heir(header.target) == device { issuer } else { header.target };
         self.tree().is_unit(unit) && self.tree().contains(unit, self.crew_of(device))
     }
 
@@ -127,9 +127,12 @@ impl Replica {
         self.standing.keys().map(|&(_, id)| id)
     }
 
+    /// A radio inherits the commands to those that it has replaced.
     pub fn standing_for(&self, target: NodeId) -> impl Iterator<Item = CommandId> + '_ {
         let first = *CommandId::all_of(NodeId::IC).start();
-        self.standing.range((target, first)..).map_while(move |(&(to, id), _)| (to == target).then_some(id))
+        self.amendments.with_predecessors(target).flat_map(move |target| {
+            self.standing.range((target, first)..).map_while(move |(&(to, id), _)| (to == target).then_some(id))
+        })
     }
 
     /// The standing commands that bind a device where it is now.
@@ -142,7 +145,9 @@ impl Replica {
 
     /// The cancellations that must follow a device wherever it goes.
     pub fn cancelled_for(&self, device: NodeId) -> impl Iterator<Item = CommandId> + '_ {
-        let concerns = move |id: &CommandId| self.has_receipt(*id, device) || self.commands[id].header.target == device;
+        let concerns = move |id: &CommandId| {
+            self.has_receipt(*id, device) || self.amendments.heir(self.commands[id].header.target) == device
+        };
         self.cancelled.keys().copied().filter(concerns)
     }
 

@@ -27,7 +27,7 @@ impl Interest {
 
     pub fn of_units(replica: &Replica, tops: Vec<NodeId>) -> Self {
         let mut members = IdSet::default();
-        tops.iter().for_each(|&top| _ = members.join(&replica.members(top)));
+        tops.iter().for_each(|&top| _ = members.join(&replica.placed_in(top)));
         Self { tops, device: None, members }
     }
 

@@ -1,5 +1,6 @@
 //! What a node knows, and what follows from it: who is where and present, and the totals of its units.
 
+mod amendments;
 mod borders;
 mod commands;
 mod interest;
@@ -9,6 +10,7 @@ mod summary;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use amendments::Amendments;
 use borders::Borders;
 use echelon_crdt::{
     Card, CommandId, CommandLog, IdSet, Join, Member, PackedMap, Receipts, Rollup, SECOND, Snapshot, Sweeps, Time,
@@ -25,10 +27,11 @@ const PRESENCE_LAG: Time = 60 * SECOND;
 pub struct Replica {
     pub incident: Arc<Incident>,
     me: NodeId,
+    pub amendments: Amendments,
     cards: PackedMap<Card>,
     /// The crews of the devices that are not in their home crew.
     away: BTreeMap<NodeId, NodeId>,
-    /// Counts changes of crew.
+    /// Counts changes of crew, and of who is on the roster.
     pub moves: u64,
     borders: Borders,
     /// The units that this node has a path to, as far as its view goes.
@@ -63,6 +66,7 @@ impl Replica {
             rollup: Rollup::new(&incident, me),
             incident,
             me,
+            amendments: Amendments::default(),
             cards: PackedMap::default(),
             away: BTreeMap::new(),
             moves: 0,
@@ -102,7 +106,7 @@ impl Replica {
     }
 
     fn listed_capabilities(&self, device: NodeId) -> Values {
-        self.tree().listing(device).map(|listing| listing.capabilities.into()).unwrap_or_default()
+        self.listing(device).map(|listing| listing.capabilities.into()).unwrap_or_default()
     }
 
     fn home_crew(&self, device: NodeId) -> NodeId {
@@ -135,21 +139,24 @@ impl Replica {
         if self.tree().is_crew(self.me) { self.members(self.me) } else { self.tree().child_ids(self.me).into() }
     }
 
-    /// The devices now in a unit. A device is its own only member.
-    pub fn members(&self, node: NodeId) -> IdSet {
+    /// Its members, and the retired radios that were last there, whose events still belong to it.
+    pub fn placed_in(&self, node: NodeId) -> IdSet {
         let tree = self.tree();
-        let mut members = IdSet::from(tree.ids_below(node, Tier::Device));
-        if tree.is_unit(node) && node != NodeId::IC {
-            let (crews, home) = (tree.ids_below(node, Tier::Crew), tree.ids_below(node, Tier::Device));
-            for (device, crew) in &self.away {
-                match (home.contains(&device.0), crews.contains(&crew.0)) {
-                    (true, false) => members.remove(device.0),
-                    (false, true) => _ = members.insert(device.0),
-                    _ => {}
-                }
+        if !tree.is_unit(node) {
+            return IdSet::of(node.0);
+        }
+        let (crews, listed, spare) =
+            (tree.ids_below(node, Tier::Crew), tree.ids_below(node, Tier::Device), tree.spare_ids(node));
+        let mut devices = IdSet::from(spare.clone()).intersection(self.amendments.enrolled());
+        devices.insert_run(listed.clone());
+        for (device, crew) in self.away.iter().filter(|_| node != NodeId::IC) {
+            match (listed.contains(&device.0) || spare.contains(&device.0), crews.contains(&crew.0)) {
+                (true, false) => devices.remove(device.0),
+                (false, true) => _ = devices.insert(device.0),
+                _ => {}
             }
         }
-        members
+        devices
     }
 
     pub fn join_card(&mut self, device: NodeId, card: &Card) -> bool {
@@ -172,7 +179,9 @@ impl Replica {
                 self.away.insert(device, to)
             };
             self.moves += 1;
-            self.borders.follow_move(&self.incident.tree, device, [from, to]);
+            if !self.amendments.retired().contains(device.0) {
+                self.borders.follow_move(&self.incident.tree, device, [from, to]);
+            }
             self.recount_commands_for(device);
         }
         self.recount(device);
@@ -236,8 +245,9 @@ impl Replica {
     }
 
     /// How many records of each kind are in memory.
-    pub fn sizes(&self) -> [(&'static str, usize); 5] {
+    pub fn sizes(&self) -> [(&'static str, usize); 6] {
         [
+            ("held_amendments", self.amendments.records().len()),
             ("held_cards", self.cards.len()),
             ("held_tracks", self.tracks.len()),
             ("held_commands", self.commands.len()),
@@ -252,6 +262,9 @@ impl Replica {
 
     /// Brings one device's part in the totals up to date.
     fn recount(&mut self, device: NodeId) {
+        if !self.is_on_roster(device) {
+            return self.rollup.remove(&self.incident.tree, device);
+        }
         let crew = self.crew_of(device);
         let old = self.rollup.member(device);
         if old.is_none() && !self.rollup.holds(crew) {

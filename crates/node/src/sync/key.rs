@@ -2,7 +2,7 @@
 //! changed while it waited costs nothing, and no outage makes a queue longer than the node's view.
 
 use echelon_crdt::{CommandId, StreamId, TrackId};
-use echelon_incident::NodeId;
+use echelon_incident::{AmendmentId, NodeId};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Part {
@@ -19,6 +19,7 @@ pub enum Key {
     Advert,
     Message(u32),
     Summary(NodeId),
+    Amendment(AmendmentId),
     Card(NodeId),
     Sweep(StreamId),
     Command(CommandId, Part),

@@ -40,6 +40,7 @@ impl Node {
         // The old crew's division must hear that the device has left.
         self.spread_card(device, from, source);
         if moves {
+            self.send_amendments_after(device, from);
             self.follow_move(device, bound_before);
             if device == self.me {
                 self.follow_own_move(from, source);
@@ -50,7 +51,7 @@ impl Node {
         }
     }
 
-    fn follow_move(&mut self, device: NodeId, bound_before: Vec<CommandId>) {
+    pub(super) fn follow_move(&mut self, device: NodeId, bound_before: Vec<CommandId>) {
         let crew = self.replica.crew_of(device);
         let tree = &self.incident.tree;
         self.route.interest.follow_move(tree, device, crew);
@@ -95,8 +96,9 @@ impl Node {
             let Some(entry) = replica.commands().get(&id) else { return false };
             let interest = &exchange.interest;
             let is_there = interest.members().contains(device.0)
-                || (replica.tree().parent(replica.crew_of(device)))
-                    .is_some_and(|strike| entry.header.target == device && interest.touches(replica.tree(), strike));
+                || (replica.tree().parent(replica.crew_of(device))).is_some_and(|strike| {
+                    replica.amendments.heir(entry.header.target) == device && interest.touches(replica.tree(), strike)
+                });
             let goes = match way {
                 Way::Down => is_there && interest.wants_part(replica, id, entry, part),
                 Way::Up => part == Part::Body && is_ours,

@@ -1,6 +1,7 @@
 //! What each neighbour lacks, and the items that bring it.
 
 mod allowance;
+mod amend;
 mod inquiry;
 mod key;
 mod merge;

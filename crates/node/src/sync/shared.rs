@@ -32,6 +32,8 @@ pub struct Record {
 }
 
 const ISSUER_SHIFT: u32 = 42;
+/// Past every card.
+const AMENDMENTS: u64 = 1 << 32;
 /// Past every command.
 const OWN_RECORDS: u64 = 1 << 63;
 
@@ -71,6 +73,7 @@ pub fn shared(replica: &Replica, interest: &Interest, section: Section, places: 
         Section::Roster => listing.roster(),
         Section::History => listing.tracks(true),
     }
+    listing.amendments(section);
     listing.records.sort_by_key(|record| record.place);
     listing.records
 }
@@ -110,6 +113,15 @@ impl Listing<'_> {
                     (!share.is_empty()).then(|| fingerprint(&(id, 4 + rung, share)))
                 });
             }
+        }
+    }
+
+    fn amendments(&mut self, section: Section) {
+        let Self { replica, interest, .. } = *self;
+        for (&id, amendment) in replica.amendments.records().iter().filter(|_| section != Section::Orders) {
+            self.add(AMENDMENTS + u64::from(id.device.0), Key::Amendment(id), || {
+                (interest.section_of(replica, amendment) == Some(section)).then(|| fingerprint(&(id.device, id.tag)))
+            });
         }
     }
 

@@ -7,7 +7,7 @@ use echelon_crdt::{
     Body, Cancel, Card, CommandId, Header, IdSet, Incarnation, MILLISECOND, Receipts, StreamId, Sweep, Time, Totals,
     TrackId,
 };
-use echelon_incident::{Incident, NodeId};
+use echelon_incident::{Amendment, Incident, NodeId};
 use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
 
@@ -156,6 +156,7 @@ pub enum Item {
         stream: StreamId,
         sweep: Arc<Sweep>,
     },
+    Amendment(Arc<Amendment>),
 }
 
 impl Advert {
@@ -197,6 +198,7 @@ impl Item {
             Self::Critical { track, number: first, .. } | Self::Backfill { track, first, .. } => {
                 tree.is_device(track.device) && (1..u32::MAX / 2).contains(first)
             }
+            Self::Amendment(amendment) => amendment.is_well_formed(incident),
             Self::Sweep { stream, .. } => tree.is_unit(stream.issuer),
             Self::Holdings { track, .. } => tree.is_device(track.device),
             Self::Card { device, card } => {
@@ -223,7 +225,7 @@ impl Item {
                     && (from_unit || matches!(signed, Signed::Body(_) | Signed::Cancel(_)))
             }
             _ if from_unit => true,
-            Self::Sweep { .. } => true,
+            Self::Sweep { .. } | Self::Amendment(_) => true,
             Self::Advert { advert, .. } => {
                 advert.path.is_empty()
                     && advert.attachment.as_ref().is_none_or(|attachment| attachment.below.is_empty())

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use echelon_api::{ApiError, Reply, Request};
-use echelon_incident::NodeId;
+use echelon_incident::{Credentials, NodeId};
 use echelon_node::{Disk, DiskError, Node, Output, StartError, Visit, Write};
 use echelon_sim::{Cluster, Datagram, Micros};
 use rand::{Rng, SeedableRng};
@@ -41,8 +41,17 @@ pub struct Guest {
 impl Guest {
     /// Starts `name` on a copy of `image`, with its monotonic clock reading `clock`.
     pub fn start(cluster: &Cluster, name: &str, seat: NodeId, image: Image, clock: Micros) -> Result<Self, StartError> {
+        Self::with(cluster, cluster.authority().credentials(cluster.id(name)), seat, image, clock)
+    }
+
+    pub fn with(
+        cluster: &Cluster,
+        credentials: Credentials,
+        seat: NodeId,
+        image: Image,
+        clock: Micros,
+    ) -> Result<Self, StartError> {
         let disk = ImageDisk(Arc::new(Mutex::new(image)));
-        let credentials = cluster.authority().credentials(cluster.id(name));
         let seed = ChaCha8Rng::seed_from_u64(cluster.now() ^ clock).random();
         let node = Node::new(cluster.incident().clone(), credentials, Box::new(disk.clone()), seed, clock)?;
         Ok(Self { node, seat, disk, clock, seen: cluster.now(), outgoing: Vec::new() })

@@ -4,6 +4,7 @@
 
 mod captured;
 mod client;
+mod enrolment;
 pub mod fuzz;
 mod guest;
 mod outsider;
@@ -14,6 +15,7 @@ use echelon_api::EntryType;
 use echelon_incident::{Settings, Tree};
 use echelon_radio::LinkConditions;
 use echelon_sim::{Cluster, Micros, SECOND};
+pub use enrolment::*;
 pub use guest::*;
 pub use outsider::*;
 

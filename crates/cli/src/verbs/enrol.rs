@@ -1,0 +1,84 @@
+//! `enrol` and `revoke`
+
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use echelon_api::{NewDevice, Request, Revocation};
+use echelon_daemon::folder::SpareFolder;
+use echelon_incident::name;
+
+use super::KeyArg;
+use crate::output::line;
+use crate::parse;
+use crate::session::{SessionArgs, call};
+
+#[derive(clap::Args)]
+pub struct EnrolArgs {
+    /// The device's call sign
+    device: String,
+    /// The crew that it joins [default: that of the radio it replaces]
+    #[arg(long)]
+    crew: Option<String>,
+    /// Take the call sign from the radio that has it, and shut that one out
+    #[arg(long)]
+    replace: bool,
+    /// Such as engine or drone
+    #[arg(long)]
+    kind: Option<String>,
+    /// Something that it can do, from the incident's catalogue
+    #[arg(long = "capability", value_name = "NAME=INTEGER", value_parser = parse::named::<i64>)]
+    capabilities: Vec<(String, i64)>,
+    /// Where its radio listens
+    #[arg(long, value_name = "ADDR")]
+    listen: Option<SocketAddr>,
+    /// The folder to make for it [default: DIR/nodes/NAME]
+    #[arg(long, value_name = "FOLDER")]
+    out: Option<PathBuf>,
+    #[command(flatten)]
+    key: KeyArg,
+    #[command(flatten)]
+    session: SessionArgs,
+}
+
+pub fn enrol(args: EnrolArgs) -> Result<()> {
+    let session = args.session.open()?;
+    let device = name::tidy(&args.device);
+    anyhow::ensure!(!device.is_empty(), "the name is empty; give the device's call sign");
+    let spare = SpareFolder::prepare(&args.session.target.dir, &device, args.out.as_deref())
+        .context("the new device's folder can't be made from --dir, so it was not enrolled")?;
+    let capabilities = (!args.capabilities.is_empty()).then(|| args.capabilities.into_iter().collect());
+    let device = NewDevice { device, crew: args.crew, kind: args.kind, capabilities, replace: args.replace };
+    let enrolled = call!(session, Request::Enrol { device, key: args.key.key } => Enrolled)?;
+    let folder = spare
+        .fill(&enrolled.key, args.listen)
+        .context("the device was enrolled, but has no folder; enrol it again with --replace")?;
+    session.show(&enrolled, |enrolled| {
+        let fate = if enrolled.replaced { " Its earlier radio is shut out wherever the news reaches." } else { "" };
+        line(format_args!("Enrolled {} in {}.{fate}", enrolled.device, enrolled.crew))?;
+        let mut words = vec!["echelon".to_owned(), "node".to_owned(), folder.path().display().to_string()];
+        words.extend(spare.displaced_crews(&enrolled.crew).iter().map(|(crew, at)| format!("--peer={crew}={at}")));
+        line(format_args!(
+            "Copy its folder to it, and start it: {}",
+            shlex::try_join(words.iter().map(String::as_str))?
+        ))
+    })
+}
+
+#[derive(clap::Args)]
+pub struct RevokeArgs {
+    /// The device's call sign
+    device: String,
+    #[command(flatten)]
+    key: KeyArg,
+    #[command(flatten)]
+    session: SessionArgs,
+}
+
+pub fn revoke(args: RevokeArgs) -> Result<()> {
+    let session = args.session.open()?;
+    let request = Request::Revoke { revocation: Revocation { device: args.device }, key: args.key.key };
+    session.show(&call!(session, request => Revoked)?, |Revocation { device }| {
+        line(format_args!("Revoked {device}. It is off the roster, and is shut out wherever the news reaches."))
+    })
+}

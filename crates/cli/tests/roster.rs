@@ -1,0 +1,120 @@
+//! Real call signs, enrolment and revocation on real processes.
+
+mod common;
+
+use std::fs::{self, File};
+use std::process::{Child, Command};
+
+use common::{DEVICE, Incident, eventually};
+use echelon_daemon::folder::NodeFolder;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+const ROSTER: &str = include_str!("../../incident/tests/roster.csv");
+const MATE: &str = "d1-s1-c1-u2";
+
+/// For words that have spaces in them.
+fn command(incident: &Incident, words: &[&str]) -> Command {
+    let mut command = incident.command(words[0]);
+    command.args(&words[1..]);
+    command
+}
+
+fn json(incident: &Incident, words: &[&str]) -> Option<Value> {
+    serde_json::from_slice(&command(incident, words).arg("--json").output().unwrap().stdout).ok()
+}
+
+struct Running(Child);
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+#[test]
+fn call_signs_work_in_folders_address_books_urls_and_verbs() {
+    let incident = Incident::empty();
+    fs::write(incident.path("roster.csv"), ROSTER).unwrap();
+    assert!(incident.ok("init --roster roster.csv --no-neighbours --kbps 1000").contains("New capabilities: dozer"));
+    let folders = fs::read_dir(incident.path("incident/nodes")).unwrap().count();
+    assert!(folders == 17 && incident.path("incident/nodes/Peña, José/node.toml").exists());
+
+    let (crew, device) = ("#2 Task Force-Crew 1", "TNF/E-31 = 50%");
+    File::create(incident.path("incident/addresses.txt")).unwrap();
+    let (mut running, mut above) = (Vec::new(), None);
+    for name in ["ic", "Alpha", "#2 Task Force", crew, device] {
+        let folder = incident.folder(name);
+        let mut node = command(&incident, &["node", "--listen=127.0.0.1:0", "--api=127.0.0.1:0", "--log=error"]);
+        match above {
+            Some((unit, at)) if name == device => _ = node.arg(format!("--peer={unit}={at}")),
+            Some((unit, at)) => fs::write(folder.addresses_path(), format!("\"{unit}\" {at} # uplink")).unwrap(),
+            None => {}
+        }
+        running.push(Running(node.arg(folder.path()).spawn().unwrap()));
+        above = Some((name, eventually(|| folder.bound()).listen));
+    }
+
+    let present = |roster: &Value| roster["members"].as_array().unwrap().iter().any(|one| one["present"] == true);
+    let roster = eventually(|| json(&incident, &["roster", "alpha", "--stale"]).filter(present));
+    let never_heard = json!({"device": "Engine 12", "crew": "ST 2101C-Engine 12", "present": false, "kind": "engine",
+        "capabilities": {"medic": 1, "pump_lpm": 1900}});
+    assert_eq!((&roster["members"][0], &roster["members"][4]["present"]), (&never_heard, &json!(true)));
+    let order = json(&incident, &["order", "evacuate", device, "--node", "#2 task force"]).unwrap();
+    let id = order["id"].as_str().unwrap();
+    assert!(id.starts_with("d1-s2."), "{id}");
+    eventually(|| json(&incident, &["orders", id, "--stale"]).filter(|roll_call| roll_call["applied"] == 1));
+    let event = json(&incident, &["emit", "--critical", "--node", device]).unwrap();
+    assert!(event["id"].as_str().unwrap().starts_with("d1-s2-c1-u1."), "{event}");
+    eventually(|| {
+        json(&incident, &["events", "--origin", device]).filter(|page| page["events"][0]["origin"] == device)
+    });
+}
+
+#[test]
+fn a_roster_with_a_duplicate_makes_nothing() {
+    let incident = Incident::empty();
+    fs::write(incident.path("roster.csv"), format!("{ROSTER}Zulu,Équipe Nord,Hotshots,squad boss\n")).unwrap();
+    incident.refused("init --roster roster.csv", "row 9: device \"squad boss\" is a duplicate: row 8");
+    incident.refused("init --roster missing.csv", "missing.csv");
+    assert!(!incident.path("incident").exists());
+}
+
+#[test]
+fn radios_are_added_replaced_and_revoked_while_the_incident_runs() {
+    let mut incident = Incident::whole();
+    let order = incident.json("order evacuate ic south --wait")["id"].as_str().unwrap().to_owned();
+    incident.ok("enrol E-12 --crew d1-s1-c2 --kind engine --capability pump_lpm=190");
+    incident.refused("enrol e-12 --crew d1-s1-c1", "on the roster already");
+    assert_eq!(incident.json(&format!("orders {order}"))["pending"], json!(["E-12"]));
+    incident.start("E-12");
+    incident.until("summary", |all| all["present"] == 5 && all["capabilities"]["pump_lpm"] == 190);
+
+    incident.refused(&format!("enrol {DEVICE} --replace"), "--out");
+    incident.refused(&format!("enrol {DEVICE} --replace --out incident"), "exists");
+    let shown = incident.ok(&format!("enrol {DEVICE} --replace --out spare"));
+    let start = shown.split_once("start it: echelon ").unwrap().1.trim().replace('\'', "");
+    let _spare = Running(incident.command(&start).arg("--log=error").spawn().unwrap());
+    incident.until("inbox --node ./spare", |inbox| inbox["entries"][0]["id"] == order.as_str());
+    incident.until(&format!("orders {order}"), |roll_call| roll_call["applied"] == 5 && roll_call["targets"] == 5);
+
+    let reply = incident.http("ic", "POST /v1/revocations", &[], &json!({"device": MATE}).to_string());
+    assert_eq!(reply.status(), 200);
+    for dead in [DEVICE, MATE] {
+        let is_cut_off = |status: &Value| {
+            status["links"].as_array().unwrap().iter().all(|link| link["role"] != "parent" || link["up"] == false)
+        };
+        incident.until(&format!("status --node {dead}"), is_cut_off);
+    }
+    incident.stop("ic", Signal::KILL);
+    fs::remove_dir_all(incident.folder("ic").data()).unwrap();
+    incident.start("ic");
+    incident.until("summary", |all| all["devices"] == 4 && all["present"] == 4);
+
+    incident.stop(MATE, Signal::KILL);
+    incident.ok(&format!("enrol {MATE}"));
+    assert!(NodeFolder::open(&incident.path(&format!("incident/retired/1/{MATE}"))).is_ok());
+    incident.start(MATE);
+    incident.ok("revoke E-12");
+    assert!(incident.ok("order notice ic all-here --wait --timeout 120").contains("4 of 4"));
+}

@@ -1,0 +1,97 @@
+//! A change to the roster of a running incident, signed by `ic`.
+//!
+//! An id has one key for good. A replacement is a new id that takes over the name, so nothing that the lost radio
+//! said can pass for the new one's word, and amendments form a set that only grows: no later one revives a key.
+
+use ed25519_dalek::{Signature, Signer};
+use serde::{Deserialize, Serialize};
+
+use crate::{Amounts, Credentials, Incident, Listing, NodeId, name};
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Newcomer {
+    /// One of its home crew's spare ids.
+    pub device: NodeId,
+    pub name: String,
+    pub kind: String,
+    pub capabilities: Amounts,
+    /// Every earlier radio of that name, so that this record alone shuts them all out.
+    pub replaces: Vec<NodeId>,
+    /// For each of those, how often it and the ones after it have changed crew.
+    pub moves: Vec<u32>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Change {
+    Enrol(Box<Newcomer>),
+    Revoke(NodeId),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Amendment {
+    pub change: Change,
+    signature: Signature,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct AmendmentId {
+    /// The one that is enrolled or revoked.
+    pub device: NodeId,
+    pub tag: u32,
+}
+
+impl Newcomer {
+    pub fn listing(&self) -> Listing<'_> {
+        Listing { name: &self.name, kind: &self.kind, capabilities: self.capabilities.clone() }
+    }
+}
+
+impl Change {
+    fn signed_bytes(&self) -> Vec<u8> {
+        postcard::to_stdvec(&("echelon 1 amendment", self)).expect("a change serialises")
+    }
+}
+
+impl Amendment {
+    pub fn sign(change: Change, ic: &Credentials) -> Self {
+        Self { signature: ic.signing_key().sign(&change.signed_bytes()), change }
+    }
+
+    pub fn id(&self) -> AmendmentId {
+        let device = match &self.change {
+            Change::Enrol(newcomer) => newcomer.device,
+            Change::Revoke(device) => *device,
+        };
+        let [a, b, c, d, ..] = *self.signature.r_bytes();
+        AmendmentId { device, tag: u32::from_be_bytes([a, b, c, d]) }
+    }
+
+    pub fn newcomer(&self) -> Option<&Newcomer> {
+        if let Change::Enrol(newcomer) = &self.change { Some(newcomer) } else { None }
+    }
+
+    /// The devices whose keys it kills.
+    pub fn retires(&self) -> &[NodeId] {
+        match &self.change {
+            Change::Enrol(newcomer) => &newcomer.replaces,
+            Change::Revoke(device) => std::slice::from_ref(device),
+        }
+    }
+
+    pub fn is_well_formed(&self, Incident { tree, settings, .. }: &Incident) -> bool {
+        let is_sound = |Newcomer { device, name, kind, capabilities, replaces, .. }: &Newcomer| {
+            let is_listed = |&(place, amount): &(u8, i32)| {
+                usize::from(place) < settings.catalogue.capabilities.len() && amount >= 0
+            };
+            tree.is_spare(*device)
+                && !replaces.contains(device)
+                && name::check(name).and(name::check(kind)).is_ok()
+                && capabilities.iter().all(is_listed)
+        };
+        self.retires().iter().all(|&device| tree.is_device(device)) && self.newcomer().is_none_or(is_sound)
+    }
+
+    pub fn is_genuine(&self, incident: &Incident) -> bool {
+        incident.keys.is_by_ic(&self.change.signed_bytes(), &self.signature)
+    }
+}

@@ -1,0 +1,142 @@
+//! Who is on the roster, once devices have been enrolled, replaced and revoked.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use echelon_crdt::IdSet;
+use echelon_incident::{Amendment, AmendmentId, Listing, Newcomer, NodeId, name};
+
+use super::Replica;
+
+#[derive(Default)]
+pub struct Amendments {
+    records: BTreeMap<AmendmentId, Arc<Amendment>>,
+    /// The spare ids that have been given out, whether or not they have been retired since.
+    enrolled: IdSet,
+    retired: IdSet,
+    /// For each radio that was replaced, the latest one to have its name.
+    heirs: BTreeMap<NodeId, NodeId>,
+}
+
+impl Amendments {
+    pub fn records(&self) -> &BTreeMap<AmendmentId, Arc<Amendment>> {
+        &self.records
+    }
+
+    pub fn enrolled(&self) -> &IdSet {
+        &self.enrolled
+    }
+
+    pub fn retired(&self) -> &IdSet {
+        &self.retired
+    }
+
+    /// Those that enrol or revoke this very id.
+    pub fn of(&self, device: NodeId) -> impl Iterator<Item = &Arc<Amendment>> {
+        let ids = AmendmentId { device, tag: 0 }..=AmendmentId { device, tag: u32::MAX };
+        self.records.range(ids).map(|(_, amendment)| amendment)
+    }
+
+    fn newcomer(&self, device: NodeId) -> Option<&Newcomer> {
+        self.of(device).find_map(|amendment| amendment.newcomer())
+    }
+
+    /// The node itself, unless it is a radio that has been replaced.
+    pub fn heir(&self, node: NodeId) -> NodeId {
+        self.heirs.get(&node).copied().unwrap_or(node)
+    }
+
+    /// The node, and the radios whose name it has now.
+    pub fn with_predecessors(&self, node: NodeId) -> impl Iterator<Item = NodeId> + '_ {
+        let earlier = self.newcomer(node).into_iter().flat_map(|newcomer| newcomer.replaces.iter().copied());
+        earlier.chain([node]).filter(move |&other| self.heir(other) == node)
+    }
+
+    /// Whether a reassignment of a replaced radio, issued after `moves` of its moves, was overtaken before then.
+    pub fn has_moved_on(&self, radio: NodeId, moves: u32) -> bool {
+        let heir = self.newcomer(self.heir(radio));
+        heir.is_some_and(|heir| heir.replaces.iter().zip(&heir.moves).any(|(&id, &since)| id == radio && since > moves))
+    }
+
+    /// Each replacement lists all before it, so the longest list is the latest in whatever order they come.
+    fn generation(&self, device: NodeId) -> (usize, NodeId) {
+        (self.newcomer(device).map_or(0, |newcomer| newcomer.replaces.len()), device)
+    }
+
+    fn insert(&mut self, amendment: Arc<Amendment>) {
+        self.records.insert(amendment.id(), amendment.clone());
+        amendment.retires().iter().for_each(|device| _ = self.retired.insert(device.0));
+        let Some(Newcomer { device, replaces, .. }) = amendment.newcomer() else { return };
+        self.enrolled.insert(device.0);
+        for &earlier in replaces {
+            if self.heirs.get(&earlier).is_none_or(|&known| self.generation(known) < self.generation(*device)) {
+                self.heirs.insert(earlier, *device);
+            }
+        }
+    }
+}
+
+impl Replica {
+    /// Returns whether it is news. Its signature has been checked.
+    pub fn join_amendment(&mut self, amendment: &Arc<Amendment>) -> bool {
+        if self.amendments.records.contains_key(&amendment.id()) {
+            return false;
+        }
+        for &device in amendment.retires().iter().filter(|device| !self.amendments.retired.contains(device.0)) {
+            // To its division's summary it is one more that has left.
+            self.borders.follow_move(&self.incident.tree, device, [self.crew_of(device), NodeId::IC]);
+        }
+        self.amendments.insert(amendment.clone());
+        self.moves += 1;
+        for &device in amendment.retires().iter().chain([&amendment.id().device]) {
+            self.recount_commands_for(self.amendments.heir(device));
+            self.recount(device);
+        }
+        true
+    }
+
+    /// The devices now in a unit. A device is its own only member.
+    pub fn members(&self, node: NodeId) -> IdSet {
+        if node == self.me && !self.tree().is_unit(node) {
+            IdSet::of(node.0)
+        } else {
+            self.on_roster(&self.placed_in(node))
+        }
+    }
+
+    pub fn is_on_roster(&self, device: NodeId) -> bool {
+        let Amendments { enrolled, retired, .. } = &self.amendments;
+        !retired.contains(device.0) && (device.0 < self.tree().node_count() || enrolled.contains(device.0))
+    }
+
+    /// Leaves out those that have been retired, and those of whose enrolment this node has yet to hear.
+    pub fn on_roster(&self, devices: &IdSet) -> IdSet {
+        let Amendments { enrolled, retired, .. } = &self.amendments;
+        let unknown = IdSet::from(self.tree().spare_ids(NodeId::IC)).intersection(devices).minus(enrolled);
+        devices.minus(&unknown).minus(retired)
+    }
+
+    pub fn listing(&self, node: NodeId) -> Option<Listing<'_>> {
+        self.tree().listing(node).or_else(|| Some(self.amendments.newcomer(node)?.listing()))
+    }
+
+    pub fn name(&self, node: NodeId) -> String {
+        self.listing(node).map_or_else(|| self.tree().code(node), |listing| listing.name.to_owned())
+    }
+
+    /// Every node that has had this name, from the first to the latest.
+    pub fn namesakes(&self, name: &str) -> Vec<NodeId> {
+        let folded = name::fold(name);
+        let newcomers = self.amendments.records.values().filter_map(|amendment| amendment.newcomer());
+        let enrolled =
+            newcomers.filter(|newcomer| name::fold(&newcomer.name) == folded).map(|newcomer| newcomer.device);
+        let mut nodes: Vec<NodeId> = self.tree().find(&folded).into_iter().chain(enrolled).collect();
+        nodes.sort_by_key(|&node| (self.is_on_roster(node), self.amendments.generation(node)));
+        nodes
+    }
+
+    /// The node that has this name, or else the last that had it.
+    pub fn find(&self, name: &str) -> Option<NodeId> {
+        self.tree().find(name).filter(|&node| self.is_on_roster(node)).or_else(|| self.namesakes(name).pop())
+    }
+}

@@ -1,0 +1,91 @@
+//! Spreads enrolments and revocations, and shuts out the radios that they retire.
+//!
+//! An amendment goes where its devices' cards go. One that kills a key also goes to every unit, as a stolen radio can
+//! be carried to any crew.
+
+use std::sync::Arc;
+
+use echelon_incident::{Amendment, AmendmentId, NodeId, Tier};
+
+use super::spread::Way;
+use super::{Class, Key, Section, Source};
+use crate::Node;
+use crate::disk::Row;
+use crate::replica::{Interest, Replica};
+
+impl Interest {
+    /// The section in which that side compares an amendment, if it needs it. Other divisions' revocations change no
+    /// roster there, so no one waits for them to be caught up.
+    pub fn section_of(&self, replica: &Replica, amendment: &Amendment) -> Option<Section> {
+        let is_near = |&device: &NodeId| self.wants_card(replica.tree(), device, replica.crew_of(device));
+        if is_near(&amendment.id().device) || amendment.retires().iter().any(is_near) {
+            Some(Section::Roster)
+        } else {
+            (!self.is_device() && !amendment.retires().is_empty()).then_some(Section::History)
+        }
+    }
+}
+
+impl Node {
+    pub(crate) fn receive_amendment(&mut self, amendment: &Arc<Amendment>, from: NodeId) {
+        if self.replica.amendments.records().contains_key(&amendment.id()) || amendment.is_genuine(&self.incident) {
+            self.merge_amendment(amendment, Some(from));
+        } else {
+            self.counters.signatures_refused += 1;
+        }
+    }
+
+    pub(crate) fn merge_amendment(&mut self, amendment: &Arc<Amendment>, source: Source) {
+        let id = amendment.id();
+        self.answer_source(source, Key::Amendment(id), false);
+        if !self.replica.join_amendment(amendment) {
+            return;
+        }
+        self.saver.mark(self.now, Row::Amendment(id));
+        self.revisions.roster += 1;
+        self.revisions.readings += 1;
+        self.revisions.roll_calls += 1;
+        self.revisions.commands += 1;
+        amendment.retires().iter().for_each(|&device| _ = self.shuts_out(device));
+        self.each_onward(source, |replica, _, way, exchange| {
+            let goes =
+                way == Way::Up || (way == Way::Down && exchange.interest.section_of(replica, amendment).is_some());
+            if goes {
+                exchange.outbox.mark(Class::Roster, Key::Amendment(id));
+            }
+            goes
+        });
+        if amendment.newcomer().is_some() && id.device != self.me {
+            // It becomes a member of its units, and its predecessors' commands follow it there.
+            self.follow_move(id.device, Vec::new());
+        }
+    }
+
+    /// If the peer has been retired, ends its session and any that it is opening.
+    pub(crate) fn shuts_out(&mut self, peer: NodeId) -> bool {
+        let is_retired = self.replica.amendments.retired().contains(peer.0);
+        if is_retired {
+            self.endpoint.forget(peer);
+            if self.peers.remove(&peer).is_some() {
+                self.route.is_stale = true;
+                self.revisions.status += 1;
+            }
+        }
+        is_retired
+    }
+
+    /// A division that a device walks into must learn its name, or that it has been retired.
+    pub(super) fn send_amendments_after(&mut self, device: NodeId, from: NodeId) {
+        let (tree, amendments, crew) = (&self.incident.tree, &self.replica.amendments, self.replica.crew_of(device));
+        if tree.ancestor(from, Tier::Division) == tree.ancestor(crew, Tier::Division) {
+            return;
+        }
+        let about = amendments.of(device).chain(amendments.of(amendments.heir(device)));
+        let ids: Vec<AmendmentId> = about.map(|amendment| amendment.id()).collect();
+        self.each_onward(None, |replica, _, way, exchange| {
+            let goes = way == Way::Down && !ids.is_empty() && exchange.interest.wants_roster_of(replica.tree(), crew);
+            ids.iter().filter(|_| goes).for_each(|&id| exchange.outbox.mark(Class::Roster, Key::Amendment(id)));
+            goes
+        });
+    }
+}

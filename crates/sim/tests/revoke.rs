@@ -1,0 +1,193 @@
+//! Shutting stolen radios out, and keeping every node's roster true through faults.
+
+mod support;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use echelon_api::{Clearing, ErrorCode, EventClass, MaydaysQuery, NewDevice, NewEvent, Reply, Request};
+use echelon_incident::{Amendment, Change, NodeId};
+use echelon_node::wire::Item;
+use echelon_scenario::StartDisk;
+use echelon_sim::{Cluster, SECOND};
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use support::*;
+
+const FAR_CREW: &str = "d2-s1-c1";
+
+fn cluster() -> Cluster {
+    Cluster::ready("2x2x2x2", 1)
+}
+
+/// Whether the holder of the device's key is given a session by this crew.
+fn gets_in(cluster: &mut Cluster, crew: &str) -> bool {
+    let mut thief = Captured::with(cluster, cluster.authority().credentials(cluster.id(DEVICE)));
+    thief.dial(cluster.id(crew));
+    thief.run_for(cluster, 2 * SECOND);
+    !thief.peers.is_empty()
+}
+
+#[test]
+fn a_revoked_radio_loses_its_sessions_and_leaves_the_counts_and_roll_calls() {
+    let mut cluster = cluster();
+    let before = cluster.at("ic").evacuate(CREW);
+    cluster.expect("both have it", |cluster| cluster.at("ic").roll_call(&before).applied == 2);
+    revoke(&mut cluster, DEVICE);
+    revoke(&mut cluster, DEVICE);
+    for crew in [CREW, "d1-s1-c2"] {
+        cluster.expect("the session ends", |cluster| {
+            cluster.at(crew).status().links.iter().all(|link| link.peer != DEVICE)
+        });
+    }
+    let after = cluster.at("ic").evacuate(CREW);
+    cluster.at(DEVICE).mayday("false alarm");
+    cluster.run_for(MINUTE);
+
+    assert!(cluster.at(DEVICE).entries_for(&after).is_empty() && cluster.at(CREW).criticals().is_empty());
+    for order in [before, after] {
+        let roll_call = cluster.at("ic").roll_call(&order);
+        assert_eq!((roll_call.targets, roll_call.applied_names.unwrap()), (1, vec![MATE.to_owned()]));
+    }
+    for node in ["ic", "d1", MATE, "d1-s2-c2-u2"] {
+        let summary = cluster.at(node).summary("d1");
+        assert_eq!((summary.devices, summary.present, cluster.at(node).roster("d1").members.len()), (7, 7, 7));
+    }
+    assert_eq!(cluster.at("ic").refusal(issue(evacuation(DEVICE))), ErrorCode::NotFound);
+    assert_eq!(cluster.at("ic").counter("held_amendments"), 1);
+}
+
+#[test]
+fn every_crew_that_has_the_news_refuses_it_whatever_disk_it_starts_on() {
+    let mut cluster = cluster();
+    cluster.kill(DEVICE);
+    let old = cluster.snapshot(FAR_CREW);
+    cluster.cut("d2");
+    revoke(&mut cluster, DEVICE);
+    cluster.run_for(MINUTE);
+    assert!(!gets_in(&mut cluster, CREW) && gets_in(&mut cluster, FAR_CREW));
+    cluster.heal();
+    cluster.run_for(MINUTE);
+    assert!(!gets_in(&mut cluster, FAR_CREW));
+    for disk in [old, StartDisk::Empty] {
+        cluster.restart(FAR_CREW, disk);
+        cluster.run_for(30 * SECOND);
+        assert!(!gets_in(&mut cluster, FAR_CREW));
+    }
+    cluster.cut(FAR_CREW);
+    cluster.restart(FAR_CREW, StartDisk::Kept);
+    assert!(!gets_in(&mut cluster, FAR_CREW));
+}
+
+#[test]
+fn a_mayday_that_was_held_up_arrives_and_stays_open_after_its_radio_is_revoked() {
+    let mut cluster = cluster();
+    cluster.cut(STRIKE);
+    let mayday =
+        cluster.at(DEVICE).emit(NewEvent { kind: Some("mayday".to_owned()), ..event(EventClass::Critical, None) });
+    cluster.expect("its crew has it", |cluster| cluster.at(CREW).has_critical(&mayday));
+    cluster.kill(DEVICE);
+    revoke(&mut cluster, DEVICE);
+    cluster.restart(STRIKE, StartDisk::Empty);
+    cluster.heal();
+    cluster.expect("ic has it", |cluster| cluster.at("ic").has_critical(&mayday));
+
+    let open = |cluster: &mut Cluster| match cluster.call("ic", Request::Maydays(MaydaysQuery::default())) {
+        Ok(Reply::Maydays(list)) => list.total,
+        other => panic!("{other:?}"),
+    };
+    enrol(&mut cluster, newcomer(DEVICE, CREW));
+    assert_eq!(open(&mut cluster), 1);
+    cluster.call("ic", Request::ClearMayday { id: mayday, clearing: Clearing::default(), key: None }).unwrap();
+    assert_eq!(open(&mut cluster), 0);
+}
+
+#[test]
+fn a_captured_relay_can_neither_revoke_nor_enrol() {
+    let mut cluster = cluster();
+    let genuine = enrol(&mut cluster, newcomer("Engine 12", CREW)).enrolment.unwrap();
+    let mut relay = Captured::take(&mut cluster, CREW);
+    relay.link(&mut cluster, STRIKE);
+    let mut newcomer = genuine.newcomer().unwrap().clone();
+    newcomer.device = NodeId(cluster.incident().tree.spare_ids(cluster.id("d1-s1-c2")).start);
+    let changes = [Change::Revoke(cluster.id("d1-s1-c2-u1")), Change::Enrol(Box::new(newcomer))];
+    let forged = changes.map(|change| Arc::new(Amendment::sign(change, &relay.credentials)));
+    relay.say(&mut cluster, STRIKE, &forged.clone().map(Item::Amendment));
+    assert_eq!(cluster.at(STRIKE).counter("signatures_refused"), 2);
+
+    let mut impostor = Captured::with(&cluster, relay.credentials.for_newcomer(forged[1].clone()));
+    impostor.dial(cluster.id("d1-s1-c2"));
+    impostor.run_for(&mut cluster, 2 * SECOND);
+    assert!(impostor.peers.is_empty());
+    assert_eq!(cluster.at("ic").summary("ic").devices, 17);
+}
+
+/// Random changes to the roster among cuts, moves and restarts. `ic` loses its disk only when what it has signed has
+/// had time to leave it.
+fn churn(seed: u64) {
+    let (mut cluster, mut random) = (Cluster::ready("2x2x2x2", seed), ChaCha8Rng::seed_from_u64(seed));
+    let names = cluster.names();
+    let with_parts = |parts| names.iter().filter(|name| name.split('-').count() == parts).cloned().collect::<Vec<_>>();
+    let (crews, mut running) = (with_parts(3), with_parts(4));
+    let mut truth: BTreeMap<String, String> =
+        running.iter().map(|device| (device.clone(), device[..CREW.len()].to_owned())).collect();
+    let mut snapshots = BTreeMap::new();
+    for step in 0..40 {
+        let (crew, node) = (crews.choose(&mut random).unwrap(), names[1..].choose(&mut random).unwrap());
+        let device = truth.keys().choose(&mut random).unwrap().clone();
+        match random.random_range(0..9) {
+            0 | 1 => {
+                let name = if random.random() { format!("N{step}") } else { device };
+                let replace = truth.insert(name.clone(), crew.clone()).is_some();
+                enrol(&mut cluster, NewDevice { replace, ..newcomer(&name, crew) });
+                running.retain(|other| *other != name);
+            }
+            2 => {
+                revoke(&mut cluster, &device);
+                truth.remove(&device);
+                running.retain(|other| *other != device);
+            }
+            3 if running.contains(&device) => {
+                cluster.walk(&device, crew);
+                cluster.at(&device).call(place(crew)).unwrap();
+                // Its disk then stays whole, so the move is not lost.
+                snapshots.remove(&device);
+                truth.insert(device, crew.clone());
+            }
+            4 => _ = cluster.cut(node),
+            5 => cluster.heal(),
+            6 => _ = snapshots.insert(node.clone(), cluster.snapshot(node)),
+            7 if node.len() <= CREW.len() => cluster.restart(node, snapshots.remove(node).unwrap_or(StartDisk::Empty)),
+            _ => cluster.restart(node, StartDisk::Kept),
+        }
+        cluster.run_for(random.random_range(1..8 * SECOND));
+    }
+    cluster.heal();
+    for _ in ["as it is", "after ic has lost its disk"] {
+        cluster.run_for(MINUTE);
+        let units = names.iter().filter(|name| name.len() <= CREW.len());
+        for (node, division) in units.chain(&running).flat_map(|node| [(node, "d1"), (node, "d2")]) {
+            if node == "ic" || truth.get(node).unwrap_or(node).starts_with(division) {
+                let roster = cluster.at(node).roster(division);
+                let shown: Vec<_> = roster.members.iter().map(|one| (&one.device, &one.crew, one.present)).collect();
+                let inside = truth.iter().filter(|(_, crew)| crew.starts_with(division));
+                let expected: Vec<_> = inside.map(|(device, crew)| (device, crew, running.contains(device))).collect();
+                assert_eq!(shown, expected, "seed {seed}, {division} on {node}");
+                let summary = cluster.at(node).summary(division);
+                assert_eq!(
+                    (summary.devices, summary.roster_digest),
+                    (shown.len() as u64, roster.digest),
+                    "seed {seed}"
+                );
+            }
+        }
+        cluster.restart("ic", StartDisk::Empty);
+    }
+}
+
+/// `CHURN_SEEDS` asks for more.
+#[test]
+fn every_node_ends_with_the_true_roster() {
+    (1..=std::env::var("CHURN_SEEDS").map_or(3, |seeds| seeds.parse().unwrap())).for_each(churn);
+}
