@@ -74,8 +74,8 @@ BUGS = [
     Bug(
         "round-ages-down",
         "node/src/telemetry/codec.rs",
-        ".div_ceil(AGE_STEP as u64)",
-        ".div_euclid(AGE_STEP as u64)",
+        ".div_ceil(step as u64)",
+        ".div_euclid(step as u64)",
     ),
     Bug(
         "refresh-a-stale-position",

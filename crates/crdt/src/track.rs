@@ -26,6 +26,21 @@ pub struct Point {
 
 impl Point {
     pub const STEPS_PER_DEGREE: f64 = 100_000.0;
+    /// The steps between the lines of a grid whose nearest point is never more than 9.5 m away.
+    pub const GRID: i32 = 12;
+
+    /// What a saturated link may send in its place. Rounding again changes nothing, so errors don't add up.
+    pub fn rounded(self) -> Self {
+        let round = |steps: i32| {
+            (steps.clamp(i32::MIN + Self::GRID, i32::MAX - Self::GRID) + Self::GRID / 2).div_euclid(Self::GRID)
+                * Self::GRID
+        };
+        Self { lat: round(self.lat), lon: round(self.lon) }
+    }
+
+    pub fn is_on_grid(self) -> bool {
+        self.lat % Self::GRID == 0 && self.lon % Self::GRID == 0
+    }
 }
 
 /// A position keeps its own time, so that later events without one don't make it look fresh.
@@ -78,8 +93,9 @@ impl Snapshot {
         self.fix = self.fix.map(|fix| Fix { at: None, ..fix });
     }
 
+    /// A point off the grid can't have been rounded, so the exact position wins with no mark to tell it by.
     fn content(&self) -> impl Ord + '_ {
-        (self.events(), self.telemetry, self.fix.map(|fix| fix.point), &self.readings)
+        (self.events(), self.telemetry, self.fix.map(|fix| (!fix.point.is_on_grid(), fix.point)), &self.readings)
     }
 }
 

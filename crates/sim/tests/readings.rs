@@ -2,6 +2,9 @@
 
 mod support;
 
+use std::collections::BTreeSet;
+
+use echelon_api::{Reply, Request};
 use echelon_sim::{Cluster, SECOND, StartDisk};
 use support::*;
 
@@ -39,4 +42,25 @@ fn a_move_between_divisions_never_counts_a_reading_twice() {
         assert!(!cluster.run_until(20 * SECOND, is_miscounted), "on the way to {crew}");
         assert_eq!(cluster.at("ic").summary(&crew[..2]).events, 1);
     }
+}
+
+#[test]
+fn a_crowded_uplink_rounds_positions_and_makes_them_exact_once_quiet() {
+    let mut cluster = Cluster::ready("1x8x7x10", 1);
+    let devices: Vec<String> = cluster.names().into_iter().filter(|name| name.contains("-u")).collect();
+    let ridge = cluster.cut("d1");
+    for lat in [34.0, 34.00001, 34.00003] {
+        devices.iter().for_each(|device| _ = cluster.begin_call(device, emit(fix(lat))));
+        cluster.run_for(3 * SECOND);
+    }
+    cluster.mend(ridge);
+
+    let mut shown = BTreeSet::new();
+    cluster.expect("every position is exact", |cluster| {
+        let Ok(Reply::Positions(positions)) = cluster.call("ic", Request::Positions(unit("ic"))) else { panic!() };
+        let steps = positions.features.iter().map(|feature| (feature.geometry.coordinates[1] * 1e5).round() as i32);
+        shown.extend(steps.clone());
+        steps.filter(|&steps| steps == 3_400_003).count() == devices.len()
+    });
+    assert_eq!(shown, BTreeSet::from([3_400_003, 3_400_008]));
 }

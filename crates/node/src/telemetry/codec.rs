@@ -1,178 +1,321 @@
-//! Events and snapshots as differences from a snapshot that both ends hold.
+//! The format of events and snapshots: how they differ from what both ends expect, given a base that both hold.
+//!
+//! Each function both writes and reads (see [`Channel`]). A reader passes defaults for what it has yet to learn.
+
+use std::borrow::Borrow;
 
 use echelon_api::{KIND_BYTES_MAX, TEXT_BYTES_MAX};
 use echelon_crdt::{Fix, Incarnation, MILLISECOND, Note, Point, Sample, Snapshot, Time, Values};
-use echelon_incident::Catalogue;
+use echelon_incident::{Catalogue, NodeId};
 
-use super::bits::{Bits, Reader};
-use super::{Malformed, badness};
+use super::entropy::{Channel, Coded, Odds, Reader, Spread, Writer};
+use super::predict::{Model, Size};
+use super::{Malformed, badness, text};
 
-const AGE_STEP: Time = 125 * MILLISECOND;
-/// The orders of the codes, each near the size of a typical difference.
-const AGE: u32 = 3;
-const COUNT: u32 = 2;
-const DISTANCE: u32 = 4;
-const READING: u32 = 3;
-const PLACE_BITS: u32 = Catalogue::ENTRIES_MAX.ilog2();
+pub const RUN_EVENTS_MAX: u32 = 32;
+const TICK: Time = 125 * MILLISECOND;
+/// The sender's clock serves only to predict, so when it wraps that costs a few bits and nothing else.
+const CLOCK_BITS: u32 = 12;
+/// A whole event's age is rounded at every hop, but a leap's usually once, and it is seconds old anyway.
+const LEAP_AGE_TICKS: u32 = 4;
 
 /// The state of one track that the next message about its device is coded against.
-#[derive(Debug, Clone, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Default)]
 pub struct Base {
     pub incarnation: Incarnation,
     pub rank: u32,
     pub snapshot: Snapshot,
+    model: Model,
+}
+
+/// How an entry leads on from the base.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum Step {
+    /// By whole telemetry events.
+    Run,
+    /// To the newest state, with the worst of what it leaps over.
+    #[default]
+    Leap,
+    /// Likewise, but from nothing, for a track that is new to the link.
+    Start,
+}
+
+#[derive(Debug, Clone, Copy, Default)]
+pub struct Head {
+    pub device: NodeId,
+    pub parity: bool,
+    pub step: Step,
+}
+
+/// Each flag's odds are learned anew in each item, as any item may be lost.
+#[derive(Clone, Copy)]
+struct Flags {
+    more: Odds,
+    next_device: Odds,
+    same_parity: Odds,
+    run: Odds,
+    start: Odds,
+    recount: Odds,
+    dated: Odds,
+    located: Odds,
+    rounded: Odds,
+    older_fix: Odds,
+    same_places: Odds,
+    places: [[Odds; 2]; Catalogue::ENTRIES_MAX],
+    worst: Odds,
+    note: Odds,
+}
+
+const FLAGS: Flags = Flags {
+    more: Odds::LIKELY,
+    next_device: Odds::EVEN,
+    same_parity: Odds::EVEN,
+    run: Odds::EVEN,
+    start: Odds::UNLIKELY,
+    recount: Odds::UNLIKELY,
+    dated: Odds::LIKELY,
+    located: Odds::LIKELY,
+    rounded: Odds::EVEN,
+    older_fix: Odds::UNLIKELY,
+    same_places: Odds::LIKELY,
+    places: [[Odds::SELDOM, Odds::EVEN]; Catalogue::ENTRIES_MAX],
+    worst: Odds::LIKELY,
+    note: Odds::UNLIKELY,
+};
+
+/// A device's first values are coded against the last ones in the item, as neighbours there are neighbours on the ground.
+#[derive(Clone, Default)]
+struct Neighbours {
+    point: Option<Point>,
+    distance: Size,
+    readings: [(i32, Size); Catalogue::ENTRIES_MAX],
 }
 
 /// What runs through all the entries of one item.
-#[derive(Clone, Copy)]
-pub struct Coder<'a> {
+#[derive(Clone)]
+pub struct Coder<'a, C> {
+    pub channel: C,
     catalogue: &'a Catalogue,
     /// Ages count back from here: the sender's now, and the receiver's bound on it.
     now: Time,
-    /// The last position coded. Neighbours in an item are neighbours on the ground.
-    near: Point,
+    /// That moment on the sender's clock, by which both ends measure the same spans between events.
+    clock: u32,
+    last: Head,
+    neighbours: Neighbours,
+    flags: Flags,
 }
 
-impl<'a> Coder<'a> {
-    pub fn new(catalogue: &'a Catalogue, now: Time) -> Self {
-        Self { catalogue, now, near: Point::default() }
-    }
+/// A time, and how many ticks ago it was.
+type Moment = Option<(Time, u32)>;
 
-    fn put_time(&self, bits: &mut Bits, at: Option<Time>) {
-        let steps = at.and_then(|at| u32::try_from(((self.now - at).max(0) as u64).div_ceil(AGE_STEP as u64) + 1).ok());
-        bits.unsigned(AGE, steps.unwrap_or(0).into());
-    }
-
-    fn get_time(&self, reader: &mut Reader) -> Result<Option<Time>, Malformed> {
-        Ok(reader.unsigned(AGE)?.checked_sub(1).map(|steps| self.now - Time::from(steps) * AGE_STEP))
-    }
-
-    fn put_point(&mut self, bits: &mut Bits, base: &Snapshot, point: Option<Point>) {
-        bits.flag(point.is_some());
-        if let Some(point) = point {
-            let from = base.fix.map_or(self.near, |fix| fix.point);
-            bits.signed(DISTANCE, point.lat.wrapping_sub(from.lat));
-            bits.signed(DISTANCE, point.lon.wrapping_sub(from.lon));
-            self.near = point;
+impl<'a, C: Channel> Coder<'a, C> {
+    fn new(channel: C, catalogue: &'a Catalogue, now: Time) -> Self {
+        Self {
+            channel,
+            catalogue,
+            now,
+            clock: 0,
+            last: Head::default(),
+            neighbours: Neighbours::default(),
+            flags: FLAGS,
         }
     }
 
-    fn get_point(&mut self, reader: &mut Reader, base: &Snapshot) -> Result<Option<Point>, Malformed> {
-        if !reader.flag()? {
+    /// For an item of entries, each a `head` and what its step calls for.
+    pub fn for_entries(channel: C, catalogue: &'a Catalogue, now: Time) -> Coded<Self> {
+        let mut coder = Self::new(channel, catalogue, now);
+        coder.clock = coder.channel.raw(CLOCK_BITS, (now / TICK) as u32)?;
+        Ok(coder)
+    }
+
+    /// `None` ends the item.
+    pub fn head(&mut self, head: Option<Head>) -> Coded<Option<Head>> {
+        let Self { channel, flags, last, .. } = self;
+        if !channel.flag(&mut flags.more, head.is_some())? {
             return Ok(None);
         }
-        let from = base.fix.map_or(self.near, |fix| fix.point);
-        let lat = from.lat.wrapping_add(reader.signed(DISTANCE)?);
-        self.near = Point { lat, lon: from.lon.wrapping_add(reader.signed(DISTANCE)?) };
-        Ok(Some(self.near))
-    }
-
-    fn put_readings(&self, bits: &mut Bits, base: &Values, readings: &Values) {
-        if !bits.flag(readings.places().eq(base.places())) {
-            bits.unsigned(0, readings.places().count() as u64);
-            readings.places().for_each(|place| bits.fixed(PLACE_BITS, place.into()));
-        }
-        for (place, value) in readings.iter() {
-            bits.signed(READING, value.wrapping_sub(base.get(place).unwrap_or(0)));
-        }
-    }
-
-    fn get_readings(&self, reader: &mut Reader, base: &Values) -> Result<Values, Malformed> {
-        let places: Vec<u8> = if reader.flag()? {
-            base.places().collect()
+        let Head { device, parity, step } = head.unwrap_or_default();
+        let gap = device.0.wrapping_sub(last.device.0) as i32;
+        let gap = if channel.flag(&mut flags.next_device, gap == 1)? {
+            1
         } else {
-            (0..reader.unsigned(0)?).map(|_| Ok(reader.fixed(PLACE_BITS)? as u8)).collect::<Result<_, _>>()?
+            channel.signed(Spread::roughly(if last.device == NodeId::IC { 4_000.0 } else { 3.0 }), gap)?
         };
-        let value = |place| Ok((place, base.get(place).unwrap_or(0).wrapping_add(reader.signed(READING)?)));
-        let readings: Values = places.into_iter().map(value).collect::<Result<_, _>>()?;
-        if readings.fits(self.catalogue.readings.len()) { Ok(readings) } else { Err(Malformed) }
-    }
-
-    /// One or more whole telemetry events in a row, each against the one before.
-    pub fn put_samples(&mut self, bits: &mut Bits, base: &Snapshot, samples: &[&Sample]) {
-        let mut state = base.clone();
-        bits.unsigned(0, samples.len() as u64 - 1);
-        for sample in samples {
-            self.put_time(bits, sample.at);
-            self.put_point(bits, &state, sample.point);
-            self.put_readings(bits, &state.readings, &sample.readings);
-            bits.flag(sample.note.is_some());
-            if let Some(note) = &sample.note {
-                bits.text(note.kind.as_deref());
-                bits.text(note.text.as_deref());
-            }
-            state.observe(sample);
-        }
-    }
-
-    /// Moves `state` on past the events.
-    pub fn get_samples(&mut self, reader: &mut Reader, state: &mut Snapshot) -> Result<Vec<Sample>, Malformed> {
-        let mut samples = Vec::new();
-        for _ in 0..=reader.unsigned(0)? {
-            let (at, point) = (self.get_time(reader)?, self.get_point(reader, state)?);
-            let mut sample = Sample { at, point, readings: self.get_readings(reader, &state.readings)?, note: None };
-            if reader.flag()? {
-                let kind = reader.text(KIND_BYTES_MAX)?;
-                sample.note = Some(Box::new(Note { kind, text: reader.text(TEXT_BYTES_MAX)? }));
-            }
-            state.observe(&sample);
-            state.telemetry = state.telemetry.checked_add(1).ok_or(Malformed)?;
-            samples.push(sample);
-        }
-        Ok(samples)
-    }
-
-    /// A leap to the newest state, with the worst of what it leaps over.
-    pub fn put_leap(&mut self, bits: &mut Bits, from: &Base, to: &Base, worst: &Values) {
-        let (base, snapshot) = (&from.snapshot, &to.snapshot);
-        if bits.flag((to.rank, snapshot.criticals) != (from.rank, base.criticals)) {
-            bits.unsigned(0, to.rank.into());
-            bits.unsigned(0, snapshot.criticals.into());
-        }
-        bits.unsigned(COUNT, snapshot.telemetry.wrapping_sub(base.telemetry).into());
-        self.put_time(bits, snapshot.at);
-        self.put_point(bits, base, snapshot.fix.map(|fix| fix.point));
-        if let Some(fix) = snapshot.fix
-            && bits.flag(fix.at != snapshot.at)
-        {
-            self.put_time(bits, fix.at);
-        }
-        self.put_readings(bits, &base.readings, &snapshot.readings);
-        for (place, newest) in badness(self.catalogue, &snapshot.readings).iter() {
-            bits.flag(worst.get(place).is_some());
-            worst.get(place).into_iter().for_each(|worst| bits.signed(READING, worst.wrapping_sub(newest)));
-        }
-    }
-
-    pub fn get_leap(&mut self, reader: &mut Reader, from: &Base) -> Result<(Base, Values), Malformed> {
-        let base = &from.snapshot;
-        let (rank, criticals) =
-            if reader.flag()? { (reader.unsigned(0)?, reader.unsigned(0)?) } else { (from.rank, base.criticals) };
-        let telemetry = base.telemetry.wrapping_add(reader.unsigned(COUNT)?);
-        let at = self.get_time(reader)?;
-        let fix = match self.get_point(reader, base)? {
-            Some(point) => Some(Fix { point, at: if reader.flag()? { self.get_time(reader)? } else { at } }),
-            None => None,
+        last.device = NodeId(last.device.0.wrapping_add_signed(gap));
+        last.parity ^= !channel.flag(&mut flags.same_parity, parity == last.parity)?;
+        last.step = match () {
+            () if channel.flag(&mut flags.run, step == Step::Run)? => Step::Run,
+            () if channel.flag(&mut flags.start, step == Step::Start)? => Step::Start,
+            () => Step::Leap,
         };
-        let readings = self.get_readings(reader, &base.readings)?;
-        let mut worst = Values::default();
+        Ok(Some(*last))
+    }
+
+    /// `age` codes the age in steps of `ticks`, rounded up so that nothing looks fresher than it is.
+    fn moment(&mut self, at: Option<Time>, ticks: u32, age: impl FnOnce(&mut C, u32) -> Coded<u32>) -> Coded<Moment> {
+        let step = TICK * Time::from(ticks);
+        let steps = at.and_then(|at| u32::try_from(((self.now - at).max(0) as u64).div_ceil(step as u64)).ok());
+        if !self.channel.flag(&mut self.flags.dated, steps.is_some())? {
+            return Ok(None);
+        }
+        let steps = age(&mut self.channel, steps.unwrap_or(0))?;
+        Ok(Some((self.now - Time::from(steps) * step, steps.wrapping_mul(ticks))))
+    }
+
+    /// The ticks from `last`, which it moves on. Bounds on times may fall a little out of order, and that is no span.
+    fn span(&self, last: &mut Option<u16>, moment: Moment) -> u32 {
+        let tick = moment.map(|(_, ago)| self.clock.wrapping_sub(ago) as u16);
+        let span = std::mem::replace(last, tick).zip(tick).map_or(0, |(last, tick)| tick.wrapping_sub(last));
+        Some(u32::from(span) % (1 << CLOCK_BITS)).filter(|&span| span < (1 << CLOCK_BITS) - 64).unwrap_or(0)
+    }
+
+    fn point(&mut self, base: &mut Base, moment: Moment, point: Point) -> Coded<Point> {
+        let span = self.span(&mut base.model.fix_tick, moment);
+        let (Self { channel, flags, neighbours, .. }, known) = (self, base.snapshot.fix.map(|fix| fix.point));
+        let is_rounded = channel.flag(&mut flags.rounded, point.is_on_grid())?;
+        let (grain, from) = match known.or(neighbours.point).unwrap_or_default() {
+            from if is_rounded => (Point::GRID, from.rounded()),
+            from => (1, from),
+        };
+        let mut axis = |axis: usize, from: i32, to: i32| {
+            let grains = (to / grain).wrapping_sub(from / grain);
+            let grains = match (known, neighbours.point) {
+                (Some(_), _) if span > 0 => base.model.axes[axis].change(channel, span, grain, grains),
+                // The same position again, or now exact, which says nothing of its course.
+                (Some(_), _) => channel.signed(Spread::roughly(3.0).over(grain), grains),
+                (None, Some(_)) => neighbours.distance.signed(channel, 150.0, grain, grains),
+                (None, None) => channel.signed(Spread::roughly(6e6).over(grain), grains),
+            };
+            grains.map(|grains| from.wrapping_add(grains.wrapping_mul(grain)))
+        };
+        let point = Point { lat: axis(0, from.lat, point.lat)?, lon: axis(1, from.lon, point.lon)? };
+        neighbours.point = Some(point);
+        Ok(point)
+    }
+
+    fn readings(&mut self, base: &mut Base, span: u32, readings: &Values) -> Coded<Values> {
+        let (Self { channel, flags, catalogue, neighbours, .. }, known) = (self, &base.snapshot.readings);
+        let has_same_places =
+            !known.is_empty() && channel.flag(&mut flags.same_places, readings.places().eq(known.places()))?;
+        let (mut coded, mut is_there) = (Values::default(), false);
+        for (place, odds) in (0..catalogue.readings.len() as u8).zip(&mut flags.places) {
+            let (from, to) = (known.get(place), readings.get(place));
+            // Readings that go together tend to be together in a catalogue.
+            let odds = &mut odds[usize::from(is_there)];
+            is_there = if has_same_places { from.is_some() } else { channel.flag(odds, to.is_some())? };
+            if is_there {
+                let (neighbour, difference) = &mut neighbours.readings[usize::from(place)];
+                let start = from.unwrap_or(*neighbour);
+                let change = to.unwrap_or(0).wrapping_sub(start);
+                *neighbour = start.wrapping_add(match from {
+                    Some(_) => base.model.reading(place).change(channel, span, 1, change)?,
+                    None if *neighbour == 0 => channel.signed(Spread::roughly(600.0), change)?,
+                    None => difference.signed(channel, 200.0, 1, change)?,
+                });
+                coded.set(place, *neighbour);
+            }
+        }
+        Ok(coded)
+    }
+
+    fn note(&mut self, note: Option<&Note>) -> Coded<Option<Box<Note>>> {
+        if !self.channel.flag(&mut self.flags.note, note.is_some())? {
+            return Ok(None);
+        }
+        let kind = text::code(&mut self.channel, KIND_BYTES_MAX, note.and_then(|note| note.kind.as_deref()))?;
+        let text = text::code(&mut self.channel, TEXT_BYTES_MAX, note.and_then(|note| note.text.as_deref()))?;
+        Ok(Some(Box::new(Note { kind, text })))
+    }
+
+    /// One or more whole telemetry events in a row, past which it moves `base`.
+    pub fn run(&mut self, base: &mut Base, samples: &[impl Borrow<Sample>]) -> Coded<Vec<Sample>> {
+        let more = self.channel.unsigned(Spread::roughly(0.5), (samples.len() as u32).saturating_sub(1))?;
+        if more >= RUN_EVENTS_MAX {
+            return Err(Malformed);
+        }
+        let (unknown, mut before, mut run) = (Sample::default(), None::<u32>, Vec::new());
+        for index in 0..=more as usize {
+            let sample = samples.get(index).map_or(&unknown, Borrow::borrow);
+            let moment = self.moment(sample.at, 1, |channel, age| match before {
+                Some(before) => channel
+                    .signed(Spread::roughly(5.0), before.wrapping_sub(age) as i32)
+                    .map(|gap| before.wrapping_sub(gap as u32)),
+                None => channel.unsigned(Spread::roughly(8.0), age),
+            })?;
+            before = moment.map(|(_, ago)| ago);
+            let span = self.span(&mut base.model.event_tick, moment);
+            let is_located = self.channel.flag(&mut self.flags.located, sample.point.is_some())?;
+            let sample = Sample {
+                at: moment.map(|(at, _)| at),
+                point: is_located.then(|| self.point(base, moment, sample.point.unwrap_or_default())).transpose()?,
+                readings: self.readings(base, span, &sample.readings)?,
+                note: self.note(sample.note.as_deref())?,
+            };
+            base.snapshot.observe(&sample);
+            base.snapshot.telemetry = base.snapshot.telemetry.checked_add(1).ok_or(Malformed)?;
+            run.push(sample);
+        }
+        Ok(run)
+    }
+
+    /// The empty base from which a [`Step::Start`] leaps.
+    pub fn start(&mut self, incarnation: Incarnation) -> Coded<Base> {
+        let incarnation = self.channel.raw(32, u32::from_be_bytes(incarnation))?.to_be_bytes();
+        Ok(Base { incarnation, ..Base::default() })
+    }
+
+    /// Moves `base` to a rank and snapshot, and returns the worst readings on the way.
+    pub fn leap(&mut self, base: &mut Base, rank: u32, to: &Snapshot, worst: &Values) -> Coded<Values> {
+        let mut counts = [base.rank, base.snapshot.criticals];
+        if self.channel.flag(&mut self.flags.recount, counts != [rank, to.criticals])? {
+            for (count, to) in counts.iter_mut().zip([rank, to.criticals]) {
+                *count = count.wrapping_add(self.channel.unsigned(Spread::roughly(0.5), to.wrapping_sub(*count))?);
+            }
+        }
+        let moment = self.moment(to.at, LEAP_AGE_TICKS, |channel, age| base.model.age.unsigned(channel, 5.0, age))?;
+        let span = self.span(&mut base.model.event_tick, moment);
+        let events = to.telemetry.wrapping_sub(base.snapshot.telemetry) as i32;
+        let events = base.model.count.change(&mut self.channel, span, 1, events)?;
+        let is_located = self.channel.flag(&mut self.flags.located, to.fix.is_some())?;
+        let fix = is_located.then(|| self.fix(base, moment, to)).transpose()?;
+        let readings = self.readings(base, span, &to.readings)?;
+
+        let mut coded = Values::default();
         for (place, newest) in badness(self.catalogue, &readings).iter() {
-            if reader.flag()? {
-                worst.set(place, newest.wrapping_add(reader.signed(READING)?));
+            let excess = worst.get(place).map(|worst| worst.wrapping_sub(newest));
+            if self.channel.flag(&mut self.flags.worst, excess.is_some())? {
+                let spread = base.model.reading(place).spread();
+                coded.set(place, newest.wrapping_add(self.channel.signed(spread, excess.unwrap_or(0))?));
             }
         }
-        let snapshot = Snapshot { telemetry, criticals, at, fix, readings };
-        Ok((Base { incarnation: from.incarnation, rank, snapshot }, worst))
+        let (telemetry, at) = (base.snapshot.telemetry.wrapping_add_signed(events), moment.map(|(at, _)| at));
+        (base.rank, base.snapshot) = (counts[0], Snapshot { telemetry, criticals: counts[1], at, fix, readings });
+        Ok(coded)
+    }
+
+    /// A snapshot's position, which is usually that of its newest event.
+    fn fix(&mut self, base: &mut Base, newest: Moment, to: &Snapshot) -> Coded<Fix> {
+        let Fix { point, at } = to.fix.unwrap_or(Fix { point: Point::default(), at: None });
+        let moment = if self.channel.flag(&mut self.flags.older_fix, at != to.at)? {
+            self.moment(at, LEAP_AGE_TICKS, |channel, age| channel.unsigned(Spread::roughly(10.0), age))?
+        } else {
+            newest
+        };
+        Ok(Fix { point: self.point(base, moment, point)?, at: moment.map(|(at, _)| at) })
     }
 }
 
 /// Events that stand alone: a critical one, or telemetry to fill in a coarsened range.
-pub fn encode_samples(catalogue: &Catalogue, now: Time, samples: &[&Sample]) -> Vec<u8> {
-    let mut bits = Bits::default();
-    Coder::new(catalogue, now).put_samples(&mut bits, &Snapshot::default(), samples);
-    bits.into_bytes()
+pub fn encode_samples(catalogue: &Catalogue, now: Time, samples: &[impl Borrow<Sample>]) -> Vec<u8> {
+    let mut coder = Coder::new(Writer::default(), catalogue, now);
+    // An event that breaks a limit can only have come from a damaged disk. The peer refuses it at the same point.
+    _ = coder.run(&mut Base::default(), samples);
+    coder.channel.into_bytes()
 }
 
-pub fn decode_samples(catalogue: &Catalogue, built_at: Time, bytes: &[u8]) -> Result<Vec<Sample>, Malformed> {
-    Coder::new(catalogue, built_at).get_samples(&mut Reader::new(bytes), &mut Snapshot::default())
+pub fn decode_samples(catalogue: &Catalogue, built_at: Time, bytes: &[u8]) -> Coded<Vec<Sample>> {
+    Coder::new(Reader::new(bytes)?, catalogue, built_at).run(&mut Base::default(), NO_SAMPLES)
 }
+
+/// What a reader passes for a run.
+pub const NO_SAMPLES: &[Sample] = &[];

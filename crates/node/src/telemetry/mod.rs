@@ -1,10 +1,16 @@
 //! How readings cross a link: newest first, coded against what the peer has acknowledged, whole where there is room.
 
-mod bits;
 mod codec;
+mod cursor;
+mod entropy;
+mod owed;
+mod predict;
 mod receiver;
 mod recent;
 mod sender;
+#[cfg(test)]
+mod tests;
+mod text;
 
 pub use codec::{decode_samples, encode_samples};
 use echelon_crdt::Values;
@@ -12,6 +18,9 @@ use echelon_incident::Catalogue;
 pub use receiver::{Receiver, Update};
 pub use recent::Recent;
 pub use sender::Sender;
+
+/// The most entries in one item.
+const ENTRIES_MAX: usize = 160;
 
 /// The bytes can't be what they claim to be.
 #[derive(Debug)]

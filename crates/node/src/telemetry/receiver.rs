@@ -1,13 +1,12 @@
 //! The receiving end of a link's readings.
 
-use std::collections::BTreeMap;
-
-use echelon_crdt::{Join, Sample, Time, Track, TrackId, Values};
+use echelon_crdt::{Join, Sample, Snapshot, Time, Track, TrackId, Values};
 use echelon_incident::{Incident, NodeId};
+use rustc_hash::FxHashMap;
 
-use super::bits::Reader;
-use super::codec::{Base, Coder};
-use super::{Malformed, badness};
+use super::codec::{Base, Coder, Head, NO_SAMPLES, Step};
+use super::entropy::Reader;
+use super::{ENTRIES_MAX, Malformed, badness};
 
 /// A delta of one track. `samples` are whole events, the last of them the snapshot's newest.
 pub struct Update {
@@ -29,7 +28,7 @@ struct Known {
 
 #[derive(Default)]
 pub struct Receiver {
-    known: BTreeMap<NodeId, Known>,
+    known: FxHashMap<NodeId, Box<Known>>,
 }
 
 impl Receiver {
@@ -43,10 +42,12 @@ impl Receiver {
         only: Option<NodeId>,
     ) -> Result<(Vec<Update>, bool), Malformed> {
         let catalogue = &incident.settings.catalogue;
-        let (mut reader, mut coder) = (Reader::new(bytes), Coder::new(catalogue, built_at));
-        let (mut updates, mut device) = (Vec::new(), NodeId(incident.tree.unit_count()));
-        while reader.flag()? {
-            device = NodeId(device.0.wrapping_add_signed(reader.signed(0)?));
+        let mut coder = Coder::for_entries(Reader::new(bytes)?, catalogue, built_at)?;
+        let mut updates = Vec::new();
+        while let Some(Head { device, parity, step }) = coder.head(None)? {
+            if updates.len() == ENTRIES_MAX {
+                return Err(Malformed);
+            }
             if !incident.tree.is_device(device) || only.is_some_and(|sender| sender != device) {
                 return Err(Malformed);
             }
@@ -55,20 +56,17 @@ impl Receiver {
                 return Ok((updates, true));
             }
             known.frame = frame.unwrap_or(known.frame);
-            if reader.flag()? != known.parity {
+            if parity != known.parity {
                 (known.parity, known.base) = (!known.parity, known.latest.take());
             }
             let (mut samples, mut worst) = (Vec::new(), Values::default());
-            let mut state;
-            if reader.flag()? {
-                state = known.base.clone().ok_or(Malformed)?;
-                samples = coder.get_samples(&mut reader, &mut state.snapshot)?;
+            let mut state =
+                if step == Step::Start { coder.start([0; 4])? } else { known.base.clone().ok_or(Malformed)? };
+            if step == Step::Run {
+                samples = coder.run(&mut state, NO_SAMPLES)?;
                 samples.iter().for_each(|sample| _ = worst.join(&badness(catalogue, &sample.readings)));
-            } else if reader.flag()? {
-                (state, worst) = coder.get_leap(&mut reader, known.base.as_ref().ok_or(Malformed)?)?;
             } else {
-                let start = Base { incarnation: (reader.fixed(32)? as u32).to_be_bytes(), ..Base::default() };
-                (state, worst) = coder.get_leap(&mut reader, &start)?;
+                worst = coder.leap(&mut state, 0, &Snapshot::default(), &worst)?;
             }
             let track = Track { rank: state.rank, snapshot: state.snapshot.clone(), worst, ..Track::default() };
             updates.push(Update { id: TrackId { device, incarnation: state.incarnation }, track, samples });

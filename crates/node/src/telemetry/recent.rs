@@ -1,21 +1,41 @@
 //! The last few minutes of whole telemetry, kept to send on and to fill in short outages.
+//!
+//! Every tier keeps a copy, so events are packed: each takes about 25 bytes, in a block with its neighbours in number.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use echelon_crdt::{SECOND, Sample, Time, TrackId};
 use echelon_incident::Tier;
 
-pub struct Recent {
-    samples: BTreeMap<(TrackId, u32), Sample>,
-    arrivals: VecDeque<(Time, TrackId, u32)>,
-    bytes: usize,
-    bytes_max: usize,
+const BLOCK_EVENTS: u32 = u16::BITS;
+/// About what a block takes in memory with its keys, before any event.
+const BLOCK_BYTES: usize = 120;
+
+/// A track, and the number of an event divided by `BLOCK_EVENTS`.
+type BlockId = (TrackId, u32);
+
+#[derive(Default)]
+struct Block {
+    /// A bit for each event held.
+    held: u16,
+    grew_at: Time,
+    /// In order of arrival, each event's place in the block and its encoding.
+    bytes: Vec<u8>,
 }
 
-/// About what a sample takes in memory, with its keys.
-fn weight(sample: &Sample) -> usize {
-    128 + sample.note.as_ref().and_then(|note| note.text.as_ref()).map_or(0, String::len)
+impl Block {
+    fn numbers(&self, index: u32) -> impl DoubleEndedIterator<Item = u32> + '_ {
+        (0..BLOCK_EVENTS).filter(|place| self.held >> place & 1 == 1).map(move |place| index * BLOCK_EVENTS + place)
+    }
+}
+
+pub struct Recent {
+    blocks: BTreeMap<BlockId, Block>,
+    /// Each block, by when it began, or last grew if it has been looked at since.
+    queue: BTreeSet<(Time, BlockId)>,
+    bytes: usize,
+    bytes_max: usize,
 }
 
 impl Recent {
@@ -23,40 +43,64 @@ impl Recent {
     pub const KEPT_FOR: Time = 180 * SECOND;
 
     pub fn new(tier: Tier) -> Self {
-        // Above a strike team, more than this would never fit the uplink.
-        let bytes_max = match tier {
-            Tier::Device => 768 << 10,
-            Tier::Crew | Tier::Strike => 2 << 20,
-            Tier::Division | Tier::Ic => 4 << 20,
-        };
-        Self { samples: BTreeMap::new(), arrivals: VecDeque::new(), bytes: 0, bytes_max }
+        // More than this would not cross the uplink in `KEPT_FOR`.
+        let bytes_max = if tier == Tier::Device { 512 << 10 } else { 1 << 20 };
+        Self { blocks: BTreeMap::new(), queue: BTreeSet::new(), bytes: 0, bytes_max }
     }
 
     /// Returns whether it is new here.
     pub fn insert(&mut self, now: Time, track: TrackId, number: u32, sample: &Sample) -> bool {
-        if self.samples.contains_key(&(track, number)) {
+        let (id, place) = ((track, number / BLOCK_EVENTS), number % BLOCK_EVENTS);
+        let block = self.blocks.entry(id).or_insert_with(|| {
+            self.queue.insert((now, id));
+            self.bytes += BLOCK_BYTES;
+            Block::default()
+        });
+        if block.held >> place & 1 == 1 {
             return false;
         }
-        self.samples.insert((track, number), sample.clone());
-        self.arrivals.push_back((now, track, number));
-        self.bytes += weight(sample);
+        let encoded = postcard::to_stdvec(sample).expect("an event serialises");
+        let entry = postcard::to_stdvec(&(place, encoded)).expect("bytes serialise");
+        block.bytes.reserve_exact(entry.len());
+        block.bytes.extend_from_slice(&entry);
+        (block.held, block.grew_at) = (block.held | 1 << place, now);
+        self.bytes += entry.len();
         self.drop_old(now);
         true
     }
 
     pub fn drop_old(&mut self, now: Time) {
-        while let Some((_, track, number)) =
-            self.arrivals.pop_front_if(|(at, ..)| now - *at > Self::KEPT_FOR || self.bytes > self.bytes_max)
+        while let Some(&(at, id)) = self.queue.first()
+            && (now - at > Self::KEPT_FOR || self.bytes > self.bytes_max)
         {
-            self.bytes -= self.samples.remove(&(track, number)).as_ref().map_or(0, weight);
+            self.queue.pop_first();
+            let block = &self.blocks[&id];
+            if block.grew_at > at {
+                self.queue.insert((block.grew_at, id));
+            } else {
+                self.bytes -= BLOCK_BYTES + block.bytes.len();
+                self.blocks.remove(&id);
+            }
         }
     }
 
-    pub fn range(&self, track: TrackId, numbers: Range<u32>) -> impl DoubleEndedIterator<Item = (u32, &Sample)> {
-        self.samples.range((track, numbers.start)..(track, numbers.end)).map(|(&(_, number), sample)| (number, sample))
+    pub fn get(&self, track: TrackId, number: u32) -> Option<Sample> {
+        let mut rest = self.blocks.get(&(track, number / BLOCK_EVENTS))?.bytes.as_slice();
+        loop {
+            let (place, encoded): (u32, &[u8]);
+            ((place, encoded), rest) = postcard::take_from_bytes(rest).ok()?;
+            if place == number % BLOCK_EVENTS {
+                return postcard::from_bytes(encoded).ok();
+            }
+        }
+    }
+
+    pub fn last_within(&self, track: TrackId, numbers: Range<u32>) -> Option<u32> {
+        let blocks = self.blocks.range((track, numbers.start / BLOCK_EVENTS)..=(track, numbers.end / BLOCK_EVENTS));
+        blocks.flat_map(|(&(_, index), block)| block.numbers(index)).rfind(|number| numbers.contains(number))
     }
 
     pub fn all(&self) -> impl Iterator<Item = (TrackId, u32)> + '_ {
-        self.samples.keys().copied()
+        self.blocks.iter().flat_map(|(&(track, index), block)| block.numbers(index).map(move |number| (track, number)))
     }
 }

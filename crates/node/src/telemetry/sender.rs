@@ -1,65 +1,49 @@
-//! The sending end of a link's readings: a cursor for each device, and a sweep over those that have news.
+//! The sending end of a link's readings: which devices have news, and whose goes next.
 //!
-//! One message for a device is in flight at a time. A lost one is never sent again; the device's newest state is.
+//! A sweep takes them in order of id, in which naming each costs next to nothing. Two kinds go ahead of it: those
+//! whose last entry was lost, and those just back from a silence, of whom the peer's picture is far older.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::{Bound, Range};
+use std::ops::Range;
 
-use echelon_crdt::{IdSet, Incarnation, Join, MILLISECOND, Sample, Time, Track, TrackId, Values};
+use echelon_crdt::{MILLISECOND, SECOND, Sample, Time, Track, TrackId};
 use echelon_incident::NodeId;
+use rustc_hash::FxHashMap;
 
-use super::Recent;
-use super::bits::Bits;
-use super::codec::{Base, Coder};
+use super::codec::{Coder, RUN_EVENTS_MAX};
+use super::cursor::Cursor;
+use super::entropy::Writer;
+use super::owed::Owed;
+use super::{ENTRIES_MAX, Recent};
 use crate::replica::Replica;
 
 /// News that has waited this long shows a link without room for whole events.
 const PATIENCE: Time = 2_000 * MILLISECOND;
-const RUN_EVENTS_MAX: u32 = 32;
-/// As many as could fit a frame.
-const BATCH_MAX: usize = 64;
-/// Past this, gaps in what is owed are filled, which only sends some events twice.
-const OWED_RUNS_MAX: usize = 8;
-
-#[derive(Default)]
-struct Cursor {
-    parity: bool,
-    incarnation: Incarnation,
-    /// The state that the peer has acknowledged, and the worst readings since.
-    base: Option<Base>,
-    worst: Values,
-    /// The last event that `worst` covers. Events that came while the peer didn't need them leave it behind.
-    covered: u32,
-    flight: Option<Box<Flight>>,
-}
-
-struct Flight {
-    state: Base,
-    whole: Range<u32>,
-    worst_since: Values,
-}
+/// Such a link rounds positions if it carries this many devices. The exact ones are then on several disks below it.
+const CROWD: usize = 500;
+/// A device is back if this long lies between two of its reports. Its news then goes first for a while, as the first
+/// of it may be what was held up on the way.
+const SILENCE: Time = 20 * SECOND;
+const HURRIED_FOR: Time = 4 * SECOND;
+/// One item in this many is the sweep's, however many devices are back.
+const SWEEP_FLOOR: u8 = 4;
+/// What ending an item can add to it.
+const END_BYTES: usize = 2;
 
 #[derive(Default)]
 pub struct Sender {
-    cursors: BTreeMap<NodeId, Cursor>,
+    cursors: FxHashMap<NodeId, Box<Cursor>>,
     /// The tracks with news, and since when.
     news: BTreeMap<TrackId, Time>,
-    /// Lost ones go before the sweep goes on, or they would wait a whole turn.
     retries: BTreeSet<TrackId>,
+    /// The tracks that are back, by when their news came.
+    hurried: BTreeSet<(Time, TrackId)>,
+    items: u8,
     swept: Option<TrackId>,
-    /// Whole events that the peer lacks: those that may yet go with the news, and those that the news has passed.
-    ahead: BTreeMap<TrackId, IdSet>,
-    behind: BTreeMap<TrackId, IdSet>,
-    filled: Option<TrackId>,
+    /// Whether the sweep last came to news that had waited past `PATIENCE`.
+    is_behind: bool,
+    owed: Owed,
     pub sent_at: Time,
-}
-
-fn owe(owed: &mut BTreeMap<TrackId, IdSet>, id: TrackId, numbers: &IdSet) {
-    if !numbers.is_empty() {
-        let all = owed.entry(id).or_default();
-        all.join(numbers);
-        all.fill_gaps_beyond(OWED_RUNS_MAX);
-    }
 }
 
 impl Sender {
@@ -69,26 +53,29 @@ impl Sender {
 
     /// `delta` takes the track on from event `from`.
     pub fn advance(&mut self, now: Time, id: TrackId, from: u32, delta: &Track) {
-        self.mark(now, id);
-        let worst = &delta.worst;
-        if let Some(cursor) = self.cursors.get_mut(&id.device).filter(|cursor| cursor.incarnation == id.incarnation) {
-            if from <= cursor.covered {
-                cursor.covered = cursor.covered.max(delta.snapshot.telemetry);
-            }
-            cursor.worst.join(worst);
-            cursor.flight.iter_mut().for_each(|flight| _ = flight.worst_since.join(worst));
+        let since = *self.news.entry(id).or_insert(now);
+        let Some(cursor) = self.cursors.get_mut(&id.device).filter(|cursor| cursor.incarnation == id.incarnation)
+        else {
+            return;
+        };
+        cursor.advance(from, delta);
+        let Some(at) = delta.snapshot.fix.and_then(|fix| fix.at) else { return };
+        if cursor.located_at.replace(at).is_some_and(|before| at - before > SILENCE) {
+            cursor.hurried_until = now + HURRIED_FOR;
+        }
+        if now < cursor.hurried_until {
+            self.hurried.insert((since, id));
         }
     }
 
     /// Call after any `advance` for the same events.
     pub fn owe_whole(&mut self, id: TrackId, numbers: Range<u32>) {
-        let owed = if self.is_pending(id) { &mut self.ahead } else { &mut self.behind };
-        owe(owed, id, &numbers.into());
+        self.owed.add(id, numbers, self.is_pending(id));
     }
 
     pub fn is_pending(&self, id: TrackId) -> bool {
         let in_flight = |cursor: &Cursor| cursor.incarnation == id.incarnation && cursor.flight.is_some();
-        self.news.contains_key(&id) || self.cursors.get(&id.device).is_some_and(in_flight)
+        self.news.contains_key(&id) || self.cursors.get(&id.device).is_some_and(|cursor| in_flight(cursor))
     }
 
     pub fn cursor_count(&self) -> usize {
@@ -109,6 +96,15 @@ impl Sender {
         self.news.keys().filter(|id| self.is_free(id)).take(enough).count()
     }
 
+    /// The tracks to try, in order, each with whether it is the sweep's.
+    fn turn(&self) -> Vec<(TrackId, bool)> {
+        let hurried = self.hurried.iter().map(|(_, id)| id).filter(|_| !self.items.is_multiple_of(SWEEP_FLOOR));
+        let resume = self.swept.unwrap_or(*TrackId::all_of(NodeId::IC).start());
+        let sweep = self.news.range(resume..).chain(self.news.range(..resume)).map(|(&id, _)| (id, true));
+        let all = self.retries.iter().chain(hurried).map(|&id| (id, false)).chain(sweep);
+        all.filter(|(id, _)| self.is_free(id)).take(ENTRIES_MAX).collect()
+    }
+
     /// An item of at most `room` bytes and the devices in it, or one entry of any size if `must`.
     pub fn encode(
         &mut self,
@@ -118,59 +114,41 @@ impl Sender {
         room: usize,
         must: bool,
     ) -> Option<(Vec<u8>, Vec<NodeId>)> {
-        let resume = self.swept.unwrap_or(*TrackId::all_of(NodeId::IC).start());
-        let sweep = self.news.range(resume..).chain(self.news.range(..resume)).map(|(id, _)| id);
-        let turn: Vec<TrackId> =
-            self.retries.iter().chain(sweep).filter(|id| self.is_free(id)).take(BATCH_MAX).copied().collect();
-
-        let (mut bits, mut devices) = (Bits::default(), Vec::new());
-        let mut coder = Coder::new(&replica.incident.settings.catalogue, now);
-        for id in turn {
+        let mut coder = Coder::for_entries(Writer::default(), &replica.incident.settings.catalogue, now).ok()?;
+        let (mut devices, mut longest_wait) = (Vec::new(), None);
+        let is_crowded = self.news.len().max(self.cursors.len()) >= CROWD;
+        for (id, is_swept) in self.turn() {
             let Some(&since) = self.news.get(&id).filter(|_| self.is_free(&id)) else { continue };
-            let cursor = self.cursors.entry(id.device).or_default();
-            if cursor.incarnation != id.incarnation {
-                *cursor = Cursor { parity: cursor.parity, incarnation: id.incarnation, ..Cursor::default() };
-            }
-            let track = &replica.tracks()[&id];
-            let state = Base { incarnation: id.incarnation, rank: track.rank, snapshot: track.snapshot.clone() };
-            if std::mem::replace(&mut cursor.covered, state.snapshot.telemetry) < state.snapshot.telemetry {
-                cursor.worst.join(&track.worst);
-            }
-            if cursor.base.as_ref() == Some(&state) {
-                self.pass(id, u32::MAX);
+            longest_wait = longest_wait.max(is_swept.then_some(now - since));
+            let is_behind = self.is_behind || longest_wait >= Some(PATIENCE);
+            let (cursor, track) = (self.cursors.entry(id.device).or_default(), &replica.tracks()[&id]);
+            if cursor.turn_to(id, track) {
+                self.owed.pass(id, 0..0, u32::MAX);
             } else {
-                let previous = devices.last().map_or(replica.tree().unit_count(), |device: &NodeId| device.0);
-                let run = cursor.whole_run(id, &state, recent, now - since < PATIENCE);
-                let entry_of = |run: &[&Sample]| {
-                    let (mut entry, mut coder) = (Bits::default(), coder);
-                    entry.flag(true);
-                    entry.signed(0, id.device.0.wrapping_sub(previous) as i32);
-                    cursor.put(&mut entry, &mut coder, &state, track, run);
-                    (entry, coder, run.len() as u32)
+                let run = cursor.whole_run(id, track, recent, if is_behind { 1 } else { RUN_EVENTS_MAX });
+                let written = |run: &[Sample]| {
+                    let mut coder = coder.clone();
+                    cursor.write(&mut coder, id, track, run, is_crowded && is_behind).ok().map(|flight| (coder, flight))
                 };
-                let mut entry = entry_of(&run);
-                if devices.is_empty() && bits.bytes_with(&entry.0) >= room {
-                    if !must {
-                        break;
-                    }
-                    entry = entry_of(&[]);
-                } else if bits.bytes_with(&entry.0) >= room {
+                let fitting = written(&run).filter(|(coder, _)| coder.channel.size() + END_BYTES <= room);
+                let Some((longer, flight)) = fitting.or_else(|| (must && devices.is_empty()).then(|| written(&[]))?)
+                else {
                     break;
-                }
-                bits.append(entry.0);
-                coder = entry.1;
-                let end = state.snapshot.telemetry.saturating_add(1);
-                cursor.flight =
-                    Some(Box::new(Flight { state, whole: end - entry.2..end, worst_since: Values::default() }));
+                };
+                (coder, cursor.flight) = (longer, Some(Box::new(flight)));
                 devices.push(id.device);
             }
             self.news.remove(&id);
-            if !self.retries.remove(&id) {
+            self.retries.remove(&id);
+            self.hurried.remove(&(since, id));
+            if is_swept {
                 self.swept = Some(TrackId { device: NodeId(id.device.0 + 1), incarnation: [0; 4] });
             }
         }
-        bits.flag(false);
-        (!devices.is_empty()).then(|| (bits.into_bytes(), devices))
+        self.is_behind = longest_wait.map_or(self.is_behind, |wait| wait >= PATIENCE);
+        coder.head(None).ok().filter(|_| !devices.is_empty())?;
+        self.items = self.items.wrapping_add(1);
+        Some((coder.channel.into_bytes(), devices))
     }
 
     pub fn settle(&mut self, now: Time, device: NodeId, delivered: bool) {
@@ -178,88 +156,29 @@ impl Sender {
         let Some(flight) = cursor.flight.take() else { return };
         let id = TrackId { device, incarnation: cursor.incarnation };
         if delivered {
-            let Flight { state, whole, worst_since } = *flight;
+            let (is_rounded, whole) = (flight.is_rounded, cursor.land(*flight));
             // With no more news to go, the peer has the rest of the state from elsewhere.
-            let passed = if self.news.contains_key(&id) { state.snapshot.telemetry } else { u32::MAX };
-            (cursor.parity, cursor.base, cursor.worst) = (!cursor.parity, Some(state), worst_since);
-            self.ahead.get_mut(&id).into_iter().for_each(|owed| owed.remove_run(whole.clone()));
-            self.pass(id, passed);
+            let end = if self.news.contains_key(&id) { whole.end } else { u32::MAX };
+            self.owed.pass(id, whole, end);
+            if is_rounded {
+                self.mark(now, id);
+            }
         } else {
-            self.news.entry(id).or_insert(now);
+            self.mark(now, id);
             self.retries.insert(id);
         }
     }
 
-    /// The peer's state has passed event `number`, so what it lacks up to there must be filled in.
-    fn pass(&mut self, id: TrackId, number: u32) {
-        let Some(owed) = self.ahead.remove(&id) else { return };
-        let passed = owed.intersection(&(0..number.saturating_add(1)).into());
-        owe(&mut self.ahead, id, &owed.minus(&passed));
-        owe(&mut self.behind, id, &passed);
-    }
-
     pub fn has_backfill(&self) -> bool {
-        !self.behind.is_empty()
+        self.owed.has_backfill()
     }
 
     /// Takes some consecutive events to fill in, and the number of the first. Give back what is not sent.
-    pub fn take_backfill<'a>(&mut self, recent: &'a Recent) -> Option<(TrackId, u32, Vec<&'a Sample>)> {
-        loop {
-            // Each track in turn, newest first, so that the last outage is filled in before older history.
-            let after = self.filled.map_or(Bound::Unbounded, Bound::Excluded);
-            let id = *self.behind.range((after, Bound::Unbounded)).chain(&self.behind).next()?.0;
-            self.filled = Some(id);
-            let owed = self.behind.get_mut(&id)?;
-            let run = owed.runs().next_back()?;
-            let mut newest_first = recent.range(id, run.clone()).rev().take(RUN_EVENTS_MAX as usize).peekable();
-            let end = newest_first.peek().map_or(run.start, |(number, _)| number + 1);
-            let unbroken = newest_first.zip((0..end).rev()).take_while(|((number, _), next)| number == next);
-            let mut samples: Vec<&Sample> = unbroken.map(|((_, sample), _)| sample).collect();
-            samples.reverse();
-            let first = end - samples.len() as u32;
-            owed.remove_run(first..run.end);
-            if owed.is_empty() {
-                self.behind.remove(&id);
-            }
-            if !samples.is_empty() {
-                return Some((id, first, samples));
-            }
-        }
+    pub fn take_backfill(&mut self, recent: &Recent) -> Option<(TrackId, u32, Vec<Sample>)> {
+        self.owed.take_backfill(recent)
     }
 
     pub fn give_back(&mut self, id: TrackId, numbers: Range<u32>) {
-        owe(&mut self.behind, id, &numbers.into());
-    }
-}
-
-impl Cursor {
-    /// The events that lead from the base to `state`, if they alone do and are worth sending whole.
-    fn whole_run<'a>(&self, id: TrackId, state: &Base, recent: &'a Recent, has_room: bool) -> Vec<&'a Sample> {
-        let Some(base) = &self.base else { return Vec::new() };
-        let (from, to) = (base.snapshot.telemetry, state.snapshot.telemetry);
-        let count = to.wrapping_sub(from);
-        let only_telemetry = (base.rank, base.snapshot.criticals) == (state.rank, state.snapshot.criticals);
-        if !only_telemetry || to < from || to == u32::MAX || count > if has_room { RUN_EVENTS_MAX } else { 1 } {
-            return Vec::new();
-        }
-        let run: Vec<&Sample> = recent.range(id, from + 1..to + 1).map(|(_, sample)| sample).collect();
-        if run.len() == count as usize { run } else { Vec::new() }
-    }
-
-    fn put(&self, bits: &mut Bits, coder: &mut Coder, state: &Base, track: &Track, run: &[&Sample]) {
-        bits.flag(self.parity);
-        bits.flag(!run.is_empty());
-        match &self.base {
-            Some(base) if !run.is_empty() => coder.put_samples(bits, &base.snapshot, run),
-            Some(base) => {
-                bits.flag(true);
-                coder.put_leap(bits, base, state, &self.worst);
-            }
-            None => {
-                bits.flag(false);
-                bits.fixed(32, u32::from_be_bytes(state.incarnation).into());
-                coder.put_leap(bits, &Base::default(), state, &track.worst);
-            }
-        }
+        self.owed.add(id, numbers, false);
     }
 }

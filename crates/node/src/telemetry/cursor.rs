@@ -1,0 +1,106 @@
+//! Where a link's peer stands on one device. One entry is in flight at a time, and a lost one is never sent again.
+
+use std::ops::Range;
+
+use echelon_crdt::{Incarnation, Join, Sample, Snapshot, Time, Track, TrackId, Values};
+
+use super::Recent;
+use super::codec::{Base, Coder, Head, Step};
+use super::entropy::{Coded, Writer};
+
+const ROUNDED_FROM_EVENTS: u64 = 2;
+
+#[derive(Default)]
+pub struct Cursor {
+    parity: bool,
+    pub incarnation: Incarnation,
+    /// The state that the peer has acknowledged, and the worst readings since.
+    base: Option<Base>,
+    worst: Values,
+    /// The last event that `worst` covers. Events that came while the peer didn't need them leave it behind.
+    covered: u32,
+    pub flight: Option<Box<Flight>>,
+    /// The time of its newest position, and until when its news goes ahead of the sweep.
+    pub located_at: Option<Time>,
+    pub hurried_until: Time,
+}
+
+pub struct Flight {
+    state: Base,
+    whole: Range<u32>,
+    pub is_rounded: bool,
+    worst_since: Values,
+}
+
+impl Cursor {
+    /// `delta` takes the track on from event `from`.
+    pub fn advance(&mut self, from: u32, delta: &Track) {
+        if from <= self.covered {
+            self.covered = self.covered.max(delta.snapshot.telemetry);
+        }
+        self.worst.join(&delta.worst);
+        self.flight.iter_mut().for_each(|flight| _ = flight.worst_since.join(&delta.worst));
+    }
+
+    /// Turns to a track of its device. Returns whether the peer has it as it is.
+    pub fn turn_to(&mut self, id: TrackId, track: &Track) -> bool {
+        if self.incarnation != id.incarnation {
+            *self = Self { parity: self.parity, incarnation: id.incarnation, ..Self::default() };
+        }
+        if std::mem::replace(&mut self.covered, track.snapshot.telemetry) < track.snapshot.telemetry {
+            self.worst.join(&track.worst);
+        }
+        self.base.as_ref().is_some_and(|base| (base.rank, &base.snapshot) == (track.rank, &track.snapshot))
+    }
+
+    /// The events that lead from the base to `track`, if they alone do and are `most` or fewer.
+    pub fn whole_run(&self, id: TrackId, track: &Track, recent: &Recent, most: u32) -> Vec<Sample> {
+        let Some(base) = &self.base else { return Vec::new() };
+        let (from, to) = (base.snapshot.telemetry, track.snapshot.telemetry);
+        let only_telemetry = (base.rank, base.snapshot.criticals) == (track.rank, track.snapshot.criticals);
+        if !only_telemetry || to < from || to == u32::MAX || to - from > most {
+            return Vec::new();
+        }
+        (from + 1..=to).map(|number| recent.get(id, number)).collect::<Option<_>>().unwrap_or_default()
+    }
+
+    /// Writes an entry: `run`, or a leap if that is empty.
+    pub fn write(
+        &self,
+        coder: &mut Coder<Writer>,
+        id: TrackId,
+        track: &Track,
+        run: &[Sample],
+        may_round: bool,
+    ) -> Coded<Flight> {
+        let step = match &self.base {
+            None => Step::Start,
+            Some(_) if run.is_empty() => Step::Leap,
+            Some(_) => Step::Run,
+        };
+        coder.head(Some(Head { device: id.device, parity: self.parity, step }))?;
+        let mut state = self.base.clone().map_or_else(|| coder.start(id.incarnation), Ok)?;
+        if step == Step::Run {
+            coder.run(&mut state, run)?;
+        } else {
+            let mut to = track.snapshot.clone();
+            // A rounded position must be followed by an exact one, which is a saving only if another is due anyway.
+            if may_round && to.events() >= state.snapshot.events() + ROUNDED_FROM_EVENTS {
+                to.fix.iter_mut().for_each(|fix| fix.point = fix.point.rounded());
+            }
+            coder.leap(&mut state, track.rank, &to, if step == Step::Start { &track.worst } else { &self.worst })?;
+        }
+        // The times that crossed were rounded. Ours are kept, to tell whether the track has changed since.
+        let Snapshot { at, fix, telemetry, .. } = track.snapshot;
+        state.snapshot.at = at;
+        state.snapshot.fix.iter_mut().zip(fix).for_each(|(sent, ours)| sent.at = ours.at);
+        let (end, is_rounded) = (telemetry.saturating_add(1), state.snapshot.fix != fix);
+        Ok(Flight { state, whole: end - run.len() as u32..end, is_rounded, worst_since: Values::default() })
+    }
+
+    /// The peer has acknowledged `flight`. Returns the events that it had whole, which end with its newest.
+    pub fn land(&mut self, flight: Flight) -> Range<u32> {
+        (self.parity, self.base, self.worst) = (!self.parity, Some(flight.state), flight.worst_since);
+        flight.whole
+    }
+}

@@ -1,0 +1,90 @@
+//! The two ends of the codec must stay in step whatever is reported, as a reader that strays reads nonsense.
+
+use echelon_crdt::{Fix, Note, Point, SECOND, Sample, Snapshot, Time, Values};
+use echelon_incident::Catalogue;
+use proptest::prelude::*;
+
+use super::codec::{Base, Coder, NO_SAMPLES};
+use super::entropy::{Reader, Writer};
+use super::{badness, decode_samples, encode_samples};
+
+const NOW: Time = 1_000 * SECOND;
+
+fn number() -> impl Strategy<Value = i32> {
+    prop_oneof![-20..20, (-3..3).prop_map(|grains| grains * Point::GRID), any::<i32>(), Just(i32::MIN), Just(i32::MAX)]
+}
+
+fn sample() -> impl Strategy<Value = Sample> {
+    let words = || proptest::option::of(prop_oneof!["[a-z ]{0,30}", ".{0,8}"]);
+    let note = proptest::option::of((words(), words()).prop_map(|(kind, text)| Box::new(Note { kind, text })));
+    let point = proptest::option::of((number(), number()).prop_map(|(lat, lon)| Point { lat, lon }));
+    let readings = proptest::collection::vec((0..7u8, number()), 0..4).prop_map(Values::from_iter);
+    let at = proptest::option::of(prop_oneof![NOW - 20 * SECOND..NOW, 0..NOW]);
+    (at, point, readings, note).prop_map(|(at, point, readings, note)| Sample { at, point, readings, note })
+}
+
+/// Never later than it was, and within half a second of it.
+fn is_dated_truly(read: Option<Time>, written: Option<Time>) -> bool {
+    read.zip(written).map_or(read == written, |(read, written)| (0..SECOND / 2).contains(&(written - read)))
+}
+
+fn undated(mut snapshot: Snapshot) -> Snapshot {
+    snapshot.forget_times();
+    snapshot
+}
+
+proptest! {
+    #[test]
+    fn events_cross_whole(samples in proptest::collection::vec(sample(), 1..8)) {
+        let catalogue = Catalogue::default();
+        let read = decode_samples(&catalogue, NOW, &encode_samples(&catalogue, NOW, &samples)).unwrap();
+        prop_assert_eq!(read.len(), samples.len());
+        for (read, written) in read.into_iter().zip(samples) {
+            prop_assert!(is_dated_truly(read.at, written.at));
+            prop_assert_eq!(Sample { at: written.at, ..read }, written);
+        }
+    }
+
+    #[test]
+    fn any_mix_of_runs_and_leaps_keeps_both_ends_alike(
+        steps in proptest::collection::vec((any::<bool>(), proptest::collection::vec(sample(), 1..4)), 1..20),
+        skew in -100 * SECOND..100 * SECOND,
+    ) {
+        let catalogue = Catalogue::default();
+        let (mut ours, mut theirs, mut truth) = (Base::default(), Base::default(), Snapshot::default());
+        for (is_run, samples) in steps {
+            let mut worst = Values::default();
+            for sample in &samples {
+                truth.observe(sample);
+                truth.telemetry += 1;
+                worst.overlay(&badness(&catalogue, &sample.readings));
+            }
+            let mut writer = Coder::for_entries(Writer::default(), &catalogue, NOW).unwrap();
+            if is_run {
+                writer.run(&mut ours, &samples).unwrap();
+            } else {
+                writer.leap(&mut ours, 1, &truth, &worst).unwrap();
+            }
+            let bytes = writer.channel.into_bytes();
+            let mut reader = Coder::for_entries(Reader::new(&bytes).unwrap(), &catalogue, NOW + skew).unwrap();
+            if is_run {
+                reader.run(&mut theirs, NO_SAMPLES).unwrap();
+            } else {
+                let read = reader.leap(&mut theirs, 0, &Snapshot::default(), &Values::default()).unwrap();
+                prop_assert_eq!(read, worst);
+                let fix_time = |fix: Option<Fix>| fix.and_then(|fix| fix.at);
+                prop_assert!(is_dated_truly(fix_time(theirs.snapshot.fix).map(|at| at - skew), fix_time(truth.fix)));
+            }
+            prop_assert!(is_dated_truly(theirs.snapshot.at.map(|at| at - skew), truth.at));
+            prop_assert_eq!(undated(theirs.snapshot.clone()), undated(truth.clone()));
+        }
+    }
+
+    #[test]
+    fn noise_is_refused_or_read_as_sound_events(bytes in proptest::collection::vec(any::<u8>(), 0..64)) {
+        let catalogue = Catalogue::default();
+        for sample in decode_samples(&catalogue, NOW, &bytes).unwrap_or_default() {
+            prop_assert!(sample.at <= Some(NOW) && sample.readings.fits(catalogue.readings.len()));
+        }
+    }
+}
