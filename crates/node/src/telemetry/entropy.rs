@@ -57,7 +57,7 @@ fn bucket(index: u32) -> (u32, u32) {
 }
 
 /// How often a flag has been unset and set, starting from a guess.
-#[derive(Debug, Clone, Copy, PartialEq)]
+#[derive(Debug, Clone, Copy)]
 pub struct Odds([f32; 2]);
 
 impl Odds {
@@ -70,8 +70,6 @@ impl Odds {
 /// A writer or a reader. Each method takes the value to write, which a reader ignores, and returns the value that
 /// crossed. One function thus describes a format for both ends.
 pub trait Channel {
-    const PREDICTS: bool = true;
-
     /// One of `count` symbols. `below` gives the chance of all the symbols before one.
     fn symbol(&mut self, count: u32, below: impl Fn(u32) -> f32, value: u32) -> Coded<u32>;
 

@@ -63,9 +63,8 @@ pub struct Series {
 
 impl Series {
     /// Codes its change over `span` ticks, as a number of grains.
-    pub fn change<C: Channel>(&mut self, channel: &mut C, span: u32, grain: i32, grains: i32) -> Coded<i32> {
-        let (span, is_following) =
-            (span as f32, C::PREDICTS && self.following.seen > 0 && self.following.mean < self.holding.mean);
+    pub fn change(&mut self, channel: &mut impl Channel, span: u32, grain: i32, grains: i32) -> Coded<i32> {
+        let (span, is_following) = (span as f32, self.following.seen > 0 && self.following.mean < self.holding.mean);
         let expected = self.trend * span;
         let (guess, errors) = if is_following { (expected, self.following) } else { (0.0, self.holding) };
         let guess = (guess / grain as f32).round() as i32;
