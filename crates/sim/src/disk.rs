@@ -9,6 +9,7 @@ use std::sync::{Arc, RwLock};
 
 use echelon_node::{Disk, DiskError, Visit, Write};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 /// A page is searched from its start and copied when it changes, so it is kept small.
 const PAGE_BYTES: usize = 1024;
@@ -19,13 +20,15 @@ const LENGTHS_BYTES: usize = 6;
 
 /// Each page is filed under a key that is at or before all of its own, and after all of the page before.
 #[derive(Debug, Clone, Default)]
-pub(crate) struct Pages(BTreeMap<Box<[u8]>, Page>);
+pub(crate) struct Pages(BTreeMap<Key, Page>);
 
+/// Nearly every key fits inline, so a search follows no pointer to compare one.
+type Key = SmallVec<[u8; 16]>;
 type Page = Arc<[u8]>;
 
 /// Under each key, the page that any of a group of disks last wrote.
 #[derive(Default)]
-pub(crate) struct Twins(FxHashMap<Box<[u8]>, Page>);
+pub(crate) struct Twins(FxHashMap<Key, Page>);
 
 impl Twins {
     /// A smaller page is not worth the search.
@@ -81,8 +84,8 @@ fn up_to(key: &[u8]) -> (Bound<&[u8]>, Bound<&[u8]>) {
     (Bound::Unbounded, Bound::Included(key))
 }
 
-fn first_of_run(key: &[u8]) -> Box<[u8]> {
-    let mut first: Box<[u8]> = key.into();
+fn first_of_run(key: &[u8]) -> Key {
+    let mut first: Key = key.into();
     first.last_mut().into_iter().for_each(|last| *last &= !RUN_BITS);
     first
 }
@@ -107,7 +110,7 @@ impl Pages {
     }
 
     /// Starts a page at `key`, where none starts yet.
-    fn split_at(&mut self, key: Box<[u8]>) {
+    fn split_at(&mut self, key: Key) {
         let rest = self.page_of(&key).map_or_else(Page::default, |(_, page)| {
             let (kept, rest) = page.split_at(place(page, &key).start);
             let rest = Page::from(rest);
