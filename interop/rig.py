@@ -13,7 +13,6 @@ from typing import Any, TypeVar
 T = TypeVar("T")
 
 DEVICE, OTHER_DEVICE, CREW = "d1-s1-c1-u1", "d1-s1-c1-u2", "d1-s1-c1"
-NODES = ["ic", "d1", "d1-s1", CREW, DEVICE, OTHER_DEVICE]
 # It only keeps a failure from hanging.
 PATIENCE_S = 120
 
@@ -29,12 +28,14 @@ def eventually(attempt: Callable[[], T | None]) -> T:
 class IncidentTest(unittest.TestCase):
     """Each test has an incident of its own, with nothing running yet."""
 
+    shape = "1x1x1x2"
+
     def setUp(self) -> None:
         self.assertEqual([name for _, name in socket.if_nameindex()], ["lo"], "use scripts/interop")
         self.home = Path(self.enterContext(tempfile.TemporaryDirectory()))
         self.running: dict[str, subprocess.Popen[bytes]] = {}
         self.addCleanup(self.stop_all)
-        self.run_verb("init", "--shape", "1x1x1x2", "--kbps", "1000")
+        self.run_verb("init", "--shape", self.shape, "--kbps", "1000")
 
     def attempt(self, *words: str) -> subprocess.CompletedProcess[str]:
         command = ["echelon", *words]
@@ -74,7 +75,8 @@ class IncidentTest(unittest.TestCase):
             self.stop(name)
 
     def start_all(self) -> None:
-        for name in NODES:
+        names = sorted((folder.name for folder in (self.home / "incident/nodes").iterdir()), key=len)
+        for name in names:
             self.start(name)
-        for name in NODES:
+        for name in names:
             eventually(lambda: self.read("status", "--node", name)["state"] == "ready")  # noqa: B023

@@ -32,7 +32,7 @@ pub fn order(order: &Command, all: &[Command], can_answer: bool) -> String {
         CommandState::Expired => ended("ENDED"),
         CommandState::Standing => {
             let hint = if can_answer { format!(" Answer ACCEPT {number} or UNABLE {number}.") } else { String::new() };
-            format!("{kind}: {text}\nOrder {number} from {issuer} to {target}.{hint}")
+            format!("{kind}: {text}\nOrder {number} from {issuer}, for {target}.{hint}")
         }
     }
 }

@@ -22,7 +22,7 @@ const LINK_METRICS: [Metric<LinkStatus>; 7] = [
 const UNIT_METRICS: [Metric<Summary>; 4] = [
     ("unit_devices", "gauge", "Devices on the unit's roster.", |unit| Some(unit.devices as f64)),
     ("unit_present_devices", "gauge", "Devices of the unit that are in reach.", |unit| Some(unit.present as f64)),
-    ("unit_summary_age_seconds", "gauge", "The age of the unit's summary.", |unit| seconds(unit.age_ms)),
+    ("unit_age_seconds", "gauge", "The age of the unit's summary.", |unit| seconds(unit.age_ms)),
     ("unit_oldest_seconds", "gauge", "The longest that a member has gone unheard.", |unit| seconds(unit.oldest_ms)),
 ];
 

@@ -83,9 +83,9 @@ async fn follow_unit(node: &Node, status: &Status, out: &Sender<Vec<Command>>) {
 async fn follow_inbox(node: &Node, device: &str, out: &Sender<Vec<Command>>) {
     let mut inbox = Inbox::default();
     loop {
-        if or_pause(inbox.advance(node, device).await).await.is_some() {
-            inbox.orders.publish(out);
-        }
+        let result = inbox.advance(node, device).await;
+        inbox.orders.publish(out);
+        or_pause(result).await;
     }
 }
 
@@ -125,14 +125,7 @@ impl Inbox {
         let query = CommandsQuery { unit: None, state: Some(StateFilter::All), stale: Some(Stale::Ok) };
         let list = ask!(node, Request::Commands(query) => Commands)?;
         let listed: HashMap<_, _> = list.commands.into_iter().map(|order| (order.id.clone(), order)).collect();
-        if !list.stale {
-            for entry in &self.earlier {
-                if let Some(order) = look_up(node, &listed, &entry.id).await? {
-                    self.orders.take(order);
-                }
-            }
-            self.earlier = Vec::new();
-        }
+        // New entries come first, so that no trouble with an old one holds them up.
         for entry in self.fresh.iter().cloned() {
             let InboxEntry { entry_type, id, issuer, kind, text, to } = entry;
             let order = match entry_type {
@@ -144,11 +137,19 @@ impl Inbox {
             order.into_iter().for_each(|order| self.orders.take(order));
         }
         self.fresh.clear();
-        if !list.stale {
-            for order in standing {
-                let now = look_up(node, &listed, &order.id).await?;
-                self.orders.take(now.unwrap_or_else(|| ended(order)));
-            }
+        if list.stale {
+            return Ok(());
+        }
+        let mut earlier = Orders::default();
+        for entry in &self.earlier {
+            look_up(node, &listed, &entry.id).await?.into_iter().for_each(|order| earlier.take(order));
+        }
+        if !std::mem::take(&mut self.earlier).is_empty() {
+            std::mem::replace(&mut self.orders, earlier).0.into_iter().for_each(|order| self.orders.take(order));
+        }
+        for order in standing {
+            let now = look_up(node, &listed, &order.id).await?;
+            self.orders.take(now.unwrap_or_else(|| ended(order)));
         }
         Ok(())
     }

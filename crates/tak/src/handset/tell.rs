@@ -46,7 +46,10 @@ pub async fn tell(
         let events = tokio::select! {
             biased;
             () = handset.pinged.notified() => vec![write::pong(handset.now())],
-            _ = contact.changed() => told.everything(),
+            _ = contact.changed() => {
+                markers_due.reset();
+                told.everything()
+            }
             _ = orders.changed() => told.orders(),
             _ = maydays.changed() => told.maydays(),
             Some(note) = unsaid.recv(), if handset.uid().is_some() => told.note(&note),
