@@ -36,6 +36,7 @@ const FILES: &[(&str, &str)] = files![
     "unit/lists.css",
     "unit/long-list.js",
     "unit/map.js",
+    "unit/marks.js",
     "unit/maydays.js",
     "unit/orders.js",
     "unit/page.css",

@@ -44,7 +44,7 @@ try {
   };
 
   await measure("watching", () => page.waitForTimeout(100));
-  await page.getByRole("button", { name: "Evacuate everyone" }).click();
+  await page.getByRole("button", { name: "Evacuate everyone…" }).click();
   await page.getByRole("button", { name: "Send evacuation" }).click();
   await page.getByRole("listbox").hover();
   await measure("scrolling a roll call that lacks everyone", () => page.mouse.wheel(0, 200));

@@ -60,7 +60,7 @@
  * @typedef {{tallies: Tally[], total: number}} Tallies
  *
  * @typedef {object} Names
- * @property {number} targets
+ * @property {string} next
  * @property {string[]} pending
  * @property {string[]} unable
  * @property {string[]} left

@@ -160,7 +160,12 @@ export class Desk {
     const { order, part, tab } = this;
     if (!order || tab !== "orders" || document.hidden) return this.#rollCall.value;
     try {
-      return await get(commandPath(order), { names: String(part === "silent"), ...EVEN_IF_STALE });
+      /** @type {RollCall} */
+      const call = await get(commandPath(order), { names: String(part === "silent"), ...EVEN_IF_STALE });
+      const last = this.#rollCall.value;
+      // Keeping the last one spares all that was worked out from it.
+      const isSame = last?.id === call.id && last.next === call.next && !last.applied_names === !call.applied_names;
+      return isSame ? last : call;
     } catch (error) {
       // An order is forgotten an hour after it ends.
       if (!(error instanceof Refusal && error.code === "not_found")) throw error;

@@ -3,12 +3,14 @@
 import { button, h, redraw } from "../dom.js";
 import { age, count } from "../words.js";
 import { Camera } from "./camera.js";
-import { MARKS, Painter, sprite } from "./paint.js";
+import { MARKS, sprite } from "./marks.js";
+import { Painter } from "./paint.js";
 import { remembered, STALE_AFTER_MS } from "./picture.js";
 
 /** @import { Child } from "../dom.js" */
 /** @import { Desk } from "./desk.js" */
-/** @import { MarkName, Scene } from "./paint.js" */
+/** @import { MarkName } from "./marks.js" */
+/** @import { Scene } from "./paint.js" */
 /** @import { Picture } from "./picture.js" */
 
 const PICK_WITHIN = 14;
