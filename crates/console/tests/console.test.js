@@ -91,6 +91,7 @@ test("a page shows nothing without its node's token, and keeps the token out of 
     await see(page, node === "ic" ? "Incident command" : "not the one for this address");
   }
   await button(page, "Sign out").click();
+  await button(page, "Forget the token").click();
   await see(page, "Sign in to Echelon");
   await assertAccessible(page);
   await page.close();
@@ -121,8 +122,8 @@ test("an evacuation is confirmed with its count, and those who lack it are liste
   const rows = await ic.getByRole("listbox", { name: "Missing it" }).getByRole("option").allTextContents();
   assert.equal(rows.length, 3);
   assert.equal(rows[0], "<i>Ridge2 devices");
-  assert.match(rows[1] ?? "", /^Baker.*39\.71234, -121\.54321 · \d+ (s|min) ago/);
-  assert.match(rows[2] ?? "", /^Núñez.*No position reported/);
+  assert.match(rows[2] ?? "", /^Baker.*39\.71234, -121\.54321 · \d+ (s|min) ago/);
+  assert.match(rows[1] ?? "", /^Núñez.*No position reported/);
 });
 
 test("a firefighter answers, and the commander sees the answer apart from the receipt", async () => {

@@ -45,7 +45,7 @@ export class Contact {
     const { chain, state, counters } = this.status;
     const refusal = Feed.refusal();
     const highest = chain.findLast((above) => above.in_reach);
-    const since = this.#hadCommand ? ` for ${age(this.#hadCommand.elapsed)}` : "";
+    const since = this.#hadCommand ? `For over ${age(this.#hadCommand.elapsed)}. ` : "";
     if (refusal?.code === "unauthorized") {
       const again = button("small", "Sign in again", signOut);
       return [banner("grave", "Not updating", "The node no longer takes this page's token. ", again)];
@@ -59,7 +59,8 @@ export class Contact {
       this.isCutOff &&
         banner(
           "cut",
-          `Cut off from command${since}`,
+          "Cut off from command",
+          since,
           ...(highest ? ["You reach as far as ", quoted(highest.unit), ". "] : ["No unit above is in reach. "]),
           whileCutOff,
         ),
@@ -90,7 +91,13 @@ export class Contact {
  * @param {Child[]} words
  */
 function banner(tone, title, ...words) {
-  return h("div.banner", { key: tone, class: tone, role: "alert" }, h("strong", {}, "⚠ ", title), h("span", {}, words));
+  // Only the title is an alert, or a screen reader would repeat the words each time that an age in them grows.
+  return h(
+    "div.banner",
+    { key: title, class: tone },
+    h("strong", { role: "alert" }, "⚠ ", title),
+    h("span", {}, words),
+  );
 }
 
 /**

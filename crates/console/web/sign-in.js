@@ -1,6 +1,7 @@
 // Gets a token that the server takes, from the link or from the reader.
 
-import { get, hasToken, keepToken, Refusal, takeTokenFromLink } from "./api.js";
+import { get, hasToken, keepToken, Refusal, signOut, takeTokenFromLink } from "./api.js";
+import { ask, heading } from "./dialog.js";
 import { h, show } from "./dom.js";
 
 /** @import { Child } from "./dom.js" */
@@ -52,5 +53,14 @@ function askForToken(advice, problem) {
       h("footer", {}, h("button.primary", {}, "Sign in")),
     );
     show(() => [h("main.card.sign-in", {}, form)]);
+  });
+}
+
+/** A slip of the finger must not lock anyone out in the middle of an emergency. */
+export function askToSignOut() {
+  ask({
+    body: () => [heading("Sign out?"), h("p", {}, "You will need this node's link or token to come back.")],
+    yes: () => "Forget the token",
+    act: async () => signOut(),
   });
 }

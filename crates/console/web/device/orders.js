@@ -81,8 +81,14 @@ export class Orders {
     const isStanding = state === "standing";
     return h(
       "article.card.order",
-      { key: id, class: isStanding ? kind : "ended", role: isStanding && kind === "evacuate" && "alert" },
-      h("h2", {}, isStanding ? title : [state === "cancelled" ? "Cancelled: " : "Expired: ", h("s", {}, title)]),
+      { key: id, class: isStanding ? kind : "ended" },
+      h(
+        "h2",
+        {},
+        isStanding
+          ? h("span", { role: kind === "evacuate" && "alert" }, title)
+          : [state === "cancelled" ? "Cancelled: " : "Expired: ", h("s", {}, title)],
+      ),
       text && h("p.words", { key: "words" }, quoted(text)),
       clears && isStanding && h("p", { key: "again" }, "If you still need help, send a new mayday."),
       h(

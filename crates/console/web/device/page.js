@@ -1,10 +1,11 @@
 // A firefighter's page: whether they are in contact, their orders, and the mayday button.
 
-import { get, signOut } from "../api.js";
+import { get } from "../api.js";
 import { clear } from "../clearing.js";
 import { ask, dialog, heading, textField } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
 import { Feed } from "../feed.js";
+import { askToSignOut } from "../sign-in.js";
 import { ago } from "../words.js";
 import { Orders } from "./orders.js";
 
@@ -31,17 +32,14 @@ export function devicePage(contact) {
           h("div.who", {}, h("h1", {}, quoted(node)), h("small", {}, "Crew ", quoted(parent ?? ""))),
           contact.badge(),
         ),
-        contact.warnings(
-          "Orders from beyond it can't reach you. What you send is kept, and goes when contact returns.",
-        ),
+        contact.warnings("New orders from command can't reach you. What you send goes when contact returns."),
         h(
           "main",
           {},
-          openMaydays(maydays, contact),
           orders.view(),
-          h("details", {}, h("summary", {}, "Radio links"), contact.links(), button("small", "Sign out", signOut)),
+          h("details", {}, h("summary", {}, "Radio links"), contact.links(), button("small", "Sign out", askToSignOut)),
         ),
-        h("footer", {}, button("danger mayday-button", "▲ MAYDAY", sendMayday)),
+        h("footer", {}, openMaydays(maydays, contact), button("danger mayday-button", "▲ MAYDAY", sendMayday)),
       ),
       dialog(),
     ];
@@ -70,17 +68,21 @@ function sendMayday() {
 function openMaydays(feed, contact) {
   const open = feed.value?.maydays ?? [];
   const passage = contact.isCutOff
-    ? "It is saved on this radio, but can't reach command until contact returns. Call it in by voice if you can."
-    : "It is saved, and this radio is in contact with command. That does not mean that a person has seen it.";
+    ? "It can't reach command until contact returns. Call it in by voice if you can."
+    : "This radio is in contact, but that does not mean that a person has seen it.";
   return (
     open.length > 0 &&
     h(
-      "section.card.own-mayday",
-      { key: "mayday", role: "alert" },
-      h("h2", {}, "▲ Your mayday is up"),
-      open.map(({ text, age_ms }) => h("p", {}, text && [quoted(text), " · "], ago(feed.at.aged(age_ms)))),
-      h("p.note", {}, passage),
-      button("", "Clear my mayday", () => askToClear(open)),
+      "section.own-mayday",
+      { key: "mayday" },
+      h(
+        "div",
+        {},
+        h("b", { role: "alert" }, "▲ Your mayday is up"),
+        h("p.note", {}, `Raised ${ago(feed.at.aged(open[0]?.age_ms))}`),
+      ),
+      button("", "Clear…", () => askToClear(open), { "aria-label": "Clear my mayday" }),
+      !contact.isLost && h("p", {}, passage),
     )
   );
 }

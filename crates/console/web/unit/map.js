@@ -2,7 +2,7 @@
 
 import { button, h, redraw } from "../dom.js";
 import { age, count } from "../words.js";
-import { Camera } from "./camera.js";
+import { Camera, METRES_PER_DEGREE } from "./camera.js";
 import { MARKS, sprite } from "./marks.js";
 import { Painter } from "./paint.js";
 import { remembered, STALE_AFTER_MS } from "./picture.js";
@@ -15,6 +15,8 @@ import { remembered, STALE_AFTER_MS } from "./picture.js";
 
 const PICK_WITHIN = 14;
 const KEY_STEP = 80;
+/** A chosen device is shown at 10 m a pixel, or closer. */
+const CLOSE_UP = METRES_PER_DEGREE / 10;
 const dark = matchMedia("(prefers-color-scheme: dark)");
 
 /**
@@ -35,14 +37,25 @@ function boxAround({ devices }, places) {
   return box.south <= box.north ? box : undefined;
 }
 
+/**
+ * A drone far from its crew would drag a mean away from the others.
+ * @param {(number | null)[]} column
+ * @param {number[]} places
+ */
+function median(column, places) {
+  const values = new Float64Array(places.map((place) => column[place]).filter((value) => value != null)).sort();
+  return values[Math.floor(values.length / 2)];
+}
+
 const survey = remembered((/** @type {Picture} */ picture, /** @type {string} */ unit) => {
   const places = picture.within(unit);
   const isChosen = new Uint8Array(picture.size);
   for (const place of places) isChosen[place] = 1;
   const labels = (picture.children[picture.unitPlaces.get(unit) ?? -1] ?? []).flatMap((child) => {
     const name = picture.units[child]?.name ?? "";
-    const box = boxAround(picture, picture.within(name));
-    return box ? { name, position: { lat: box.north, lon: (box.west + box.east) / 2 } } : [];
+    const members = picture.within(name);
+    const [lat, lon] = [median(picture.devices.lat, members), median(picture.devices.lon, members)];
+    return lat === undefined || lon === undefined ? [] : { name, position: { lat, lon } };
   });
   const unplaced = places.filter((place) => picture.devices.lat[place] == null).length;
   return { isChosen, labels, unplaced, box: boxAround(picture, places) };
@@ -150,7 +163,7 @@ export class MapView {
     const chosen = marked(desk.device, "chosen");
     if (this.#journeys !== desk.journeys) {
       [this.#journeys, this.#isFollowing] = [desk.journeys, !desk.device];
-      Object.assign(camera, chosen[0]?.position);
+      if (chosen[0]) Object.assign(camera, chosen[0].position, { scale: Math.max(camera.scale, CLOSE_UP) });
     }
     if (this.#isFollowing && box) this.#keepInView(box);
 

@@ -1,9 +1,10 @@
 // A unit's page: its tree, its map, and its orders.
 
-import { get, signOut } from "../api.js";
+import { get } from "../api.js";
 import { dialog } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
 import { Feed } from "../feed.js";
+import { askToSignOut } from "../sign-in.js";
 import { label, number, tier, whom } from "../words.js";
 import { compose } from "./compose.js";
 import { Desk } from "./desk.js";
@@ -39,7 +40,7 @@ export function unitPage(contact) {
             {},
             button("danger", ["Evacuate ", quoted(whom(desk.unit)), "…"], () => compose(desk, desk.unit, "evacuate")),
             button("", "Other order…", () => compose(desk, desk.unit, "notice")),
-            button("quiet", "Sign out", signOut),
+            button("quiet", "Sign out", askToSignOut),
           ),
         ),
         contact.warnings("You can still order and count those who are in reach."),

@@ -14,19 +14,24 @@ export function lastSeen(device) {
   return `${place(device.position)} · ${ago(device.age)}`;
 }
 
-/** Puts each strike team's devices together, under its name. Those who are not in the picture go last. */
-function byTeam(/** @type {Picture} */ picture, /** @type {string[]} */ devices) {
-  /** @type {string[][]} */
-  const crews = picture.units.map(() => []);
-  /** @type {string[]} */
-  const strangers = [];
-  for (const name of devices)
-    (crews[picture.devices.crew[picture.devicePlaces.get(name) ?? -1] ?? -1] ?? strangers).push(name);
+/**
+ * Puts each strike team's devices under its name, in the roster's order. Those who are not in the picture go last.
+ * @param {Picture} picture
+ * @param {string[]} devices
+ */
+function byTeam(picture, devices) {
+  const isListed = new Uint8Array(picture.size);
+  const strangers = devices.filter((name) => {
+    const place = picture.devicePlaces.get(name);
+    if (place !== undefined) isListed[place] = 1;
+    return place === undefined;
+  });
   /** @type {Map<string, number>} */
   const teams = new Map();
   /** @type {string[]} */
   const names = [];
-  crews.forEach((members, crew) => {
+  picture.members.forEach((all, crew) => {
+    const members = picture.names(all.filter((place) => isListed[place]));
     if (members.length === 0) return;
     const team = picture.unitAt(picture.units[crew]?.parent ?? crew)?.name ?? "";
     if (!teams.has(team)) names.push(team);
