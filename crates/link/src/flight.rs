@@ -44,11 +44,22 @@ struct Awaited<T> {
 
 /// A running share of frames lost.
 #[derive(Default, Clone, Copy)]
-pub struct LossRate(pub f64);
+pub struct LossRate {
+    /// It starts at none, so that a new link is not judged by its first frames.
+    pub share: f64,
+    /// What `share` would be if every frame had been lost.
+    weight: f64,
+}
 
 impl LossRate {
     pub fn record(&mut self, lost: bool) {
-        self.0 += (f64::from(u8::from(lost)) - self.0) / 32.0;
+        self.share += (f64::from(u8::from(lost)) - self.share) / 32.0;
+        self.weight += (1.0 - self.weight) / 32.0;
+    }
+
+    /// For people. On a link that has carried few frames, `share` is far too low.
+    pub fn observed(self) -> f64 {
+        self.share / self.weight.max(f64::EPSILON)
     }
 }
 

@@ -203,22 +203,22 @@ impl<T> Session<T> {
 
     /// The shares of recent frames lost towards the peer, and from it.
     pub fn loss(&self) -> (f64, f64) {
-        (self.flight.loss.0, self.loss_in.0)
+        (self.flight.loss.observed(), self.loss_in.observed())
     }
 
     /// Whether the link loses so much that any other way is better.
     pub fn is_poor(&self) -> bool {
-        self.flight.loss.0.max(self.loss_in.0) > 0.75
+        self.flight.loss.share.max(self.loss_in.share) > 0.75
     }
 
     /// Whether only the odd packet gets through just now, and not for a queue of our own making. After an outage it
     /// seems so for a frame or two.
     pub fn is_faint(&self) -> bool {
-        (self.usual_gap > 3.5 || self.flight.loss.0 > 0.75) && !self.pacer.suspects_queue()
+        (self.usual_gap > 3.5 || self.flight.loss.share > 0.75) && !self.pacer.suspects_queue()
     }
 
     fn is_lossy(&self) -> bool {
-        self.flight.loss.0.max(self.loss_in.0) > 0.6
+        self.flight.loss.share.max(self.loss_in.share) > 0.6
     }
 
     /// Air bytes sent and received.

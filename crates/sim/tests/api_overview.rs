@@ -64,6 +64,16 @@ fn tallies_put_standing_evacuations_first_and_give_a_device_only_its_own() {
 }
 
 #[test]
+fn a_spare_link_s_loss_is_not_hidden_by_how_little_it_has_carried() {
+    let mut cluster = Cluster::ready("1x1x5x10", 4);
+    cluster.run_for(2 * MINUTE);
+    let links = cluster.names().into_iter().flat_map(|node| cluster.at(&node).status().links);
+    let losses: Vec<f64> = links.filter(|link| link.role == "spare").map(|link| link.loss_in).collect();
+    let mean = losses.iter().sum::<f64>() / losses.len() as f64;
+    assert!((0.22..0.38).contains(&mean), "{mean} on radios that lose 0.3");
+}
+
+#[test]
 fn a_status_says_how_far_up_the_node_reaches_and_what_its_links_carry() {
     let mut cluster = Cluster::ready("1x1x1x1", 3);
     let reach = |cluster: &mut Cluster| {
