@@ -14,12 +14,13 @@ use crate::{output, parse};
 const NAMES_SHOWN: usize = 12;
 
 #[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("members").required(true).args(["shape", "roster"]))]
 pub struct InitArgs {
     /// The folder to make it in
     #[arg(default_value = DIR_DEFAULT)]
     dir: PathBuf,
     /// Divisions, strike teams in each, crews in each, devices in each, such as 2x2x5x10
-    #[arg(long, required_unless_present = "roster", conflicts_with = "roster")]
+    #[arg(long)]
     shape: Option<Shape>,
     /// A CSV file with a row for each device. Columns: division, strike_team, crew, device, and optionally kind,
     /// address and one for each capability

@@ -16,7 +16,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{CommandFactory, Parser, Subcommand};
 
-use crate::session::SessionArgs;
+use crate::session::NamedNode;
 use crate::verbs::{device, enrol, events, maydays, orders, picture};
 
 macro_rules! examples {
@@ -53,11 +53,11 @@ enum Command {
     ))]
     Node(node::NodeArgs),
     /// Print the link that opens a node's web console. It holds the node's token, so keep it private
-    #[command(after_help = examples!("console", "console --node d1-s1-c1-u1"))]
-    Console(SessionArgs),
+    #[command(after_help = examples!("console", "console d1-s1-c1-u1"))]
+    Console(NamedNode),
     /// Show a node's state, links and counters
-    #[command(after_help = examples!("status", "status --node d1-s2"))]
-    Status(SessionArgs),
+    #[command(after_help = examples!("status", "status d1-s2"))]
+    Status(NamedNode),
     /// List a unit's devices, whether they are present, and what they can do
     #[command(after_help = examples!("roster", "roster d1-s2 --json"))]
     Roster(picture::UnitArgs),
@@ -76,6 +76,9 @@ enum Command {
     /// List the events that a node holds, oldest first
     #[command(after_help = examples!("events --class critical --follow", "events --follow --after now", "events --node d1 --origin d1-s1-c1-u1"))]
     Events(events::EventsArgs),
+    /// Call for help from a device
+    #[command(after_help = examples!("mayday \"Trapped at the saddle\" --node d1-s1-c1-u1"))]
+    Mayday(maydays::MaydayArgs),
     /// List the maydays that no one has cleared
     #[command(after_help = examples!("maydays", "maydays --node d1-s1"))]
     Maydays(maydays::MaydaysArgs),
@@ -159,10 +162,11 @@ impl Command {
             Self::Tak(args) => tak::serve(args),
             Self::TakCert(args) => tak::cert(args),
             Self::Completions { shell } => completions(shell),
-            Self::Console(args) => picture::console(args),
+            Self::Console(args) => picture::console(args.into()),
+            Self::Mayday(args) => maydays::mayday(args),
             Self::Maydays(args) => maydays::maydays(args),
             Self::Clear(args) => maydays::clear(args),
-            Self::Status(args) => picture::status(args),
+            Self::Status(args) => picture::status(args.into()),
             Self::Roster(args) => picture::roster(args),
             Self::Summary(args) => picture::summary(args),
             Self::Positions(args) => picture::positions(args),

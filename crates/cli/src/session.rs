@@ -43,6 +43,22 @@ pub struct SessionArgs {
     json: bool,
 }
 
+/// For a verb that is about the node itself.
+#[derive(clap::Args)]
+pub struct NamedNode {
+    /// The same as --node
+    name: Option<PathBuf>,
+    #[command(flatten)]
+    session: SessionArgs,
+}
+
+impl From<NamedNode> for SessionArgs {
+    fn from(NamedNode { name, mut session }: NamedNode) -> Self {
+        session.target.node = name.unwrap_or(session.target.node);
+        session
+    }
+}
+
 impl SessionArgs {
     pub fn open(&self) -> Result<Session> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;

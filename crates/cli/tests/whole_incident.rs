@@ -24,17 +24,41 @@ fn an_order_is_confirmed_by_name_answered_and_cancelled() {
 #[test]
 fn a_stopped_device_is_named_as_missing_and_confirms_once_it_is_back() {
     let mut incident = Incident::whole();
+    incident.ok(&format!("emit --node {DEVICE} --position 39.5,-121.25"));
+    incident.until("positions", |map| map["features"][0]["properties"]["device"] == DEVICE);
     incident.stop(DEVICE, Signal::KILL);
     let ran = incident.run("order evacuate d1-s1-c1 south --wait --timeout 0 --json");
     assert_eq!(ran.code, Some(3), "{}", ran.err);
     let id = serde_json::from_str::<Value>(&ran.out).unwrap()["id"].as_str().unwrap().to_owned();
     incident.until(&format!("orders {id}"), |roll_call| roll_call["applied"] == 1);
-    assert!(incident.ok(&format!("orders {id}")).contains(&format!("MISSING (1):\n  {DEVICE}\n")));
+    let shown = incident.ok(&format!("orders {id}"));
+    let missing = shown.split_once("MISSING (1):\n").unwrap().1.lines().nth(1).unwrap();
+    assert!(
+        missing.starts_with(DEVICE) && missing.contains("39.50000,-121.25000") && missing.ends_with(" s"),
+        "{shown}"
+    );
 
     incident.stop("ic", Signal::KILL);
     incident.start("ic");
     incident.start(DEVICE);
     assert!(incident.ok(&format!("orders {id} --wait --timeout 120")).contains("2 of 2"));
+}
+
+#[test]
+fn a_mayday_is_listed_with_the_last_position_until_it_is_cleared() {
+    let incident = Incident::whole();
+    incident.ok(&format!("emit --node {DEVICE} --position 39.5,-121.25"));
+    incident.until("positions", |map| map["features"][0]["properties"]["device"] == DEVICE);
+    incident.ok(&format!("mayday Trapped at the saddle --node {DEVICE}"));
+    incident.until("maydays", |list| list["total"] == 1);
+    let shown = incident.ok("maydays");
+    assert!(shown.contains("Trapped at the saddle") && shown.contains("39.50000,-121.25000"), "{shown}");
+
+    let id = incident.json("maydays")["maydays"][0]["id"].as_str().unwrap().to_owned();
+    incident.ok(&format!("clear {id} Found safe"));
+    assert!(incident.ok("maydays").contains("No mayday is open"));
+    incident.until(&format!("inbox {DEVICE}"), |inbox| inbox["entries"][0]["kind"] == "notice");
+    assert!(incident.ok(&format!("inbox {DEVICE}")).contains("is cleared. Found safe"));
 }
 
 #[test]

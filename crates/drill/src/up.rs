@@ -102,6 +102,7 @@ fn serve(args: &UpArgs, site: Site, dir: &IncidentDir, seed: u64) -> Result<()> 
     let mut conductor = Conductor::endless_share(endless, share.clone(), rig.now());
     rig.start_nodes();
 
+    eprintln!("Starting the nodes. Over these radios they need a while to catch up with each other.");
     let mut view = ProgressView::default();
     while conductor.progress().stage == Stage::StartUp {
         view.show(conductor.progress());
@@ -138,7 +139,7 @@ fn serve(args: &UpArgs, site: Site, dir: &IncidentDir, seed: u64) -> Result<()> 
 fn sample_load(tree: &Tree) -> Load {
     let (load, devices) = (Load::default(), f64::from(tree.node_count() - tree.unit_count()));
     let one_a_minute = 1.0 / (60.0 * devices * load.events_per_s);
-    Load { critical_share: load.critical_share.min(one_a_minute), commands_per_min: 0.1, ..load }
+    Load { critical_share: load.critical_share.min(one_a_minute), commands_per_min: 0.1, whole_sentences: true, ..load }
 }
 
 /// Names the program as the user did, since after `cargo run` it isn't on the path.

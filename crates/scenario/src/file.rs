@@ -42,6 +42,9 @@ pub struct Load {
     /// For each strike team, each division and `ic`.
     pub commands_per_min: f64,
     pub cancel_share: f64,
+    /// For people to read. A scenario's texts are cut to an exact length.
+    #[serde(skip)]
+    pub whole_sentences: bool,
 }
 
 impl Default for Load {
@@ -54,6 +57,7 @@ impl Default for Load {
             moves_per_h: 0.2,
             commands_per_min: 1.0,
             cancel_share: 0.1,
+            whole_sentences: false,
         }
     }
 }

@@ -6,7 +6,7 @@ use echelon_api::{Answer, CursorQuery, InboxEntry, NewAnswer, Placement, Request
 use super::{KeyArg, order_text};
 use crate::output::{Feed, line, pairs, word};
 use crate::parse;
-use crate::session::{HOLD_S, SessionArgs, call};
+use crate::session::{HOLD_S, NamedNode, SessionArgs, call};
 
 #[derive(clap::Args)]
 pub struct InboxArgs {
@@ -17,11 +17,11 @@ pub struct InboxArgs {
     #[arg(long)]
     follow: bool,
     #[command(flatten)]
-    session: SessionArgs,
+    node: NamedNode,
 }
 
 pub fn inbox(args: InboxArgs) -> Result<()> {
-    let session = args.session.open()?;
+    let session = SessionArgs::from(args.node).open()?;
     let read = |after, wait| call!(session, Request::Inbox(CursorQuery { after, wait }) => Inbox);
     let mut inbox = read(args.after, None)?;
     loop {

@@ -1,11 +1,30 @@
-//! `maydays` and `clear`
+//! `mayday`, `maydays` and `clear`
 
 use anyhow::Result;
-use echelon_api::{Clearing, Mayday, MaydaysQuery, Request};
+use echelon_api::{Clearing, EventClass, MAYDAY_KIND, Mayday, MaydaysQuery, NewEvent, Request};
 
-use super::KeyArg;
+use super::last_seen::LastSeen;
+use super::{KeyArg, TextArg};
 use crate::output::{age, line, place, table, warn_if_stale};
 use crate::session::{SessionArgs, call};
+
+#[derive(clap::Args)]
+pub struct MaydayArgs {
+    #[command(flatten)]
+    text: TextArg,
+    #[command(flatten)]
+    key: KeyArg,
+    #[command(flatten)]
+    session: SessionArgs,
+}
+
+pub fn mayday(args: MaydayArgs) -> Result<()> {
+    let session = args.session.open()?;
+    let (kind, text) = (Some(MAYDAY_KIND.to_owned()), Some(args.text.text()));
+    let event = NewEvent { class: EventClass::Critical, position: None, readings: [].into(), kind, text };
+    let emitted = call!(session, Request::Emit { event, key: args.key.key } => Emitted)?;
+    session.show(&emitted, |emitted| line(format_args!("Saved {}. It stays up until it is cleared.", emitted.id)))
+}
 
 #[derive(clap::Args)]
 pub struct MaydaysArgs {
@@ -19,12 +38,16 @@ pub fn maydays(args: MaydaysArgs) -> Result<()> {
     let session = args.session.open()?;
     let query = MaydaysQuery { unit: args.unit, ..MaydaysQuery::default() };
     session.show(&call!(session, Request::Maydays(query) => Maydays)?, |list| {
-        let row = |Mayday { id, device, crew, text, age_ms, position }: &Mayday| {
-            [id.clone(), device.clone(), crew.clone(), age(*age_ms), place(*position), text.clone()]
-        };
-        match list.total {
-            0 => line("No mayday is open.")?,
-            _ => table(["ID", "DEVICE", "CREW", "AGE", "POSITION", "TEXT"], list.maydays.iter().map(row))?,
+        if list.total == 0 {
+            line("No mayday is open.")?;
+        } else {
+            let last_seen = LastSeen::read(&session).ok();
+            let row = |Mayday { id, device, crew, text, age_ms, position }: &Mayday| {
+                let seen = last_seen.as_ref().filter(|_| position.is_none()).map(|all| all.row(device));
+                let [at, since] = seen.map_or_else(|| [place(*position), age(*age_ms)], |[.., at, since]| [at, since]);
+                [id.clone(), device.clone(), crew.clone(), age(*age_ms), at, since, text.clone()]
+            };
+            table(["ID", "DEVICE", "CREW", "AGE", "POSITION", "ITS AGE", "TEXT"], list.maydays.iter().map(row))?;
         }
         if list.total > list.maydays.len() as u64 {
             line(format_args!("{} are open; name a smaller unit to see the older ones.", list.total))?;
@@ -37,8 +60,8 @@ pub fn maydays(args: MaydaysArgs) -> Result<()> {
 pub struct ClearArgs {
     /// The mayday's id, from `echelon maydays`
     id: String,
-    /// Why it is over
-    text: Option<String>,
+    #[command(flatten)]
+    reason: TextArg,
     #[command(flatten)]
     key: KeyArg,
     #[command(flatten)]
@@ -47,7 +70,7 @@ pub struct ClearArgs {
 
 pub fn clear(args: ClearArgs) -> Result<()> {
     let session = args.session.open()?;
-    let clearing = Clearing { text: args.text.unwrap_or_default() };
+    let clearing = Clearing { text: args.reason.text() };
     let cleared = call!(session, Request::ClearMayday { id: args.id, clearing, key: args.key.key } => Cleared)?;
     session.show(&cleared, |cleared| match &cleared.notice {
         None => line(format_args!("Cleared {}", cleared.id)),

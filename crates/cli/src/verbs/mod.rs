@@ -3,6 +3,7 @@
 pub mod device;
 pub mod enrol;
 pub mod events;
+mod last_seen;
 pub mod maydays;
 pub mod orders;
 pub mod picture;
@@ -13,6 +14,20 @@ struct KeyArg {
     /// An idempotency key: repeating the command with the same key returns the first result
     #[arg(long)]
     key: Option<String>,
+}
+
+#[derive(clap::Args)]
+struct TextArg {
+    /// Up to 1,000 bytes; shorter texts arrive sooner
+    #[arg(value_name = "TEXT")]
+    words: Vec<String>,
+}
+
+impl TextArg {
+    /// Someone in a hurry leaves out the quotes.
+    fn text(&self) -> String {
+        self.words.join(" ")
+    }
 }
 
 #[derive(clap::Args)]

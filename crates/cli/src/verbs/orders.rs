@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use echelon_api::{Command, CommandKind, CommandsQuery, NewCommand, Request, StateFilter};
 
 use super::roll_call::{self, WaitArgs};
-use super::{KeyArg, StaleArg, order_text};
+use super::{KeyArg, StaleArg, TextArg, order_text};
 use crate::output::{line, table, warn_if_stale, word};
 use crate::parse;
 use crate::session::{SessionArgs, call};
@@ -15,10 +15,10 @@ use crate::session::{SessionArgs, call};
 pub struct OrderArgs {
     #[arg(value_parser = parse::one_of::<CommandKind>(&["evacuate", "reassign", "notice"]))]
     kind: CommandKind,
-    /// The issuing unit, or a unit or device below it
+    /// The issuing unit, or a unit or device below it. `ic` is everyone
     target: String,
-    /// Up to 1,000 bytes; shorter orders arrive sooner
-    text: Option<String>,
+    #[command(flatten)]
+    text: TextArg,
     /// The crew to join, for reassign
     #[arg(long, value_name = "CREW", required_if_eq("kind", "reassign"))]
     to: Option<String>,
@@ -35,7 +35,7 @@ pub struct OrderArgs {
 
 pub fn order(args: OrderArgs) -> Result<ExitCode> {
     let session = args.session.open()?;
-    let (kind, text) = (args.kind, args.text.unwrap_or_default());
+    let (kind, text) = (args.kind, args.text.text());
     let command = NewCommand { kind, target: args.target, text, to: args.to, expires_s: args.expires };
     let issued = call!(session, Request::Issue { command, key: args.key.key } => Issued)?;
     let id = &issued.id;
@@ -93,13 +93,17 @@ pub fn orders(args: OrdersArgs) -> Result<ExitCode> {
         Some(id) => session.show(&roll_call::read(&session, &id, args.stale.query(), None)?, |roll_call| {
             list([&roll_call.command])?;
             line("")?;
-            roll_call::report(roll_call)
+            roll_call::report(&session, roll_call)
         })?,
         None => {
             let state = args.all.then_some(StateFilter::All);
             let query = CommandsQuery { unit: args.unit, state, stale: args.stale.query() };
             session.show(&call!(session, Request::Commands(query) => Commands)?, |found| {
-                list(&found.commands)?;
+                if found.commands.is_empty() {
+                    line("No order stands.")?
+                } else {
+                    list(&found.commands)?
+                }
                 warn_if_stale(found.stale)
             })?
         }

@@ -37,7 +37,8 @@ pub fn status(args: SessionArgs) -> Result<()> {
         let head = ["PEER", "ROLE", "UP", "SILENT", "ROUND TRIP", "LOSS OUT", "LOSS IN", "KBPS OUT", "KBPS IN"];
         table(head, status.links.iter().map(link_row))?;
         line("")?;
-        table(["COUNTER", "VALUE"], status.counters.iter().map(|(name, count)| [name.clone(), count.to_string()]))
+        let counters = status.counters.iter().filter(|&(_, &count)| count > 0);
+        table(["COUNTER, IF NOT 0", "VALUE"], counters.map(|(name, count)| [name.clone(), count.to_string()]))
     })
 }
 

@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use echelon_api::{CommandState, Request, RollCall, RollCallQuery, Stale};
 
-use crate::output::{line, lines, warn_if_stale, word};
+use super::last_seen::LastSeen;
+use crate::output::{line, lines, table, warn_if_stale, word};
 use crate::session::{HOLD_S, Session, call};
 
 /// Apart from 1, which is an error, and 2, which is a wrong argument.
@@ -52,7 +53,7 @@ pub fn follow(session: &Session, id: &str, args: &WaitArgs) -> Result<ExitCode> 
         // A node that is catching up may not know of every target yet.
         let complete = roll_call.pending.is_empty() && !roll_call.stale;
         if complete || roll_call.command.state != CommandState::Standing || left_s() <= 0.0 {
-            session.show(&roll_call, report)?;
+            session.show(&roll_call, |roll_call| report(session, roll_call))?;
             return Ok(if complete { ExitCode::SUCCESS } else { EXIT_MISSING.into() });
         }
         std::thread::sleep(READ_GAP);
@@ -60,7 +61,7 @@ pub fn follow(session: &Session, id: &str, args: &WaitArgs) -> Result<ExitCode> 
     }
 }
 
-pub fn report(roll_call: &RollCall) -> Result<()> {
+pub fn report(session: &Session, roll_call: &RollCall) -> Result<()> {
     let RollCall { applied, targets, accepted, .. } = roll_call;
     line(format_args!("{applied} of {targets} devices have the order; {accepted} accepted."))?;
     if roll_call.command.state != CommandState::Standing {
@@ -68,9 +69,16 @@ pub fn report(roll_call: &RollCall) -> Result<()> {
     }
     let lists =
         [("Unable", &roll_call.unable), ("Left before it came", &roll_call.left), ("MISSING", &roll_call.pending)];
-    for (title, names) in lists.into_iter().filter(|(_, names)| !names.is_empty()) {
+    let lists: Vec<_> = lists.into_iter().filter(|(_, names)| !names.is_empty()).collect();
+    // The names are shown even if the node fails in between.
+    let last_seen = (!lists.is_empty()).then(|| LastSeen::read(session).ok()).flatten();
+    for (title, names) in lists {
+        line("")?;
         line(format_args!("{title} ({}):", names.len()))?;
-        lines(names.chunks(NAMES_IN_A_LINE).map(|names| format!("  {}", names.join("  "))))?;
+        match &last_seen {
+            Some(last_seen) => table(LastSeen::HEAD, names.iter().map(|name| last_seen.row(name)))?,
+            None => lines(names.iter().cloned())?,
+        }
     }
     warn_if_stale(roll_call.stale)
 }

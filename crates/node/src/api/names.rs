@@ -52,8 +52,10 @@ impl Node {
     }
 
     pub(super) fn unknown_name(&self, name: &str) -> ApiError {
-        let message =
-            format!("{} knows no unit or device named {name:?}; the roster has their names", self.name(self.me));
+        let message = format!(
+            "{} knows no unit or device named {name:?}; the roster has their names, and `ic` is everyone",
+            self.name(self.me)
+        );
         ApiError::new(ErrorCode::NotFound, message)
     }
 
@@ -84,7 +86,10 @@ impl Node {
             Some((id, entry, entry.body.as_deref()?))
         });
         found.ok_or_else(|| match self.progress.ready {
-            true => ApiError::new(ErrorCode::NotFound, format!("this node holds no command {text:?}; ask its issuer")),
+            true => ApiError::new(
+                ErrorCode::NotFound,
+                format!("this node holds no command {text:?}; check the id, or ask its issuer"),
+            ),
             false => ApiError::new(
                 ErrorCode::CatchingUp,
                 format!("this node is catching up and has no command {text:?} yet; try again"),

@@ -154,7 +154,7 @@ impl Traffic {
     ) -> NewEvent {
         let (position, readings) = self.device(device).sense(rng, at);
         let kind = CRITICAL_KINDS.choose(rng).filter(|_| class == EventClass::Critical).map(|&kind| kind.to_owned());
-        let text = (text_bytes > 0).then(|| text::text(rng, text_bytes));
+        let text = (text_bytes > 0).then(|| text::text(rng, self.load.whole_sentences, text_bytes));
         NewEvent { class, position: Some(position), readings, kind, text }
     }
 
@@ -163,8 +163,10 @@ impl Traffic {
         if self.texts.len() == TEXTS_MAX {
             self.texts.clear();
         }
-        let fresh = (0..32).map(|_| text::text(rng, bytes)).find(|text| self.texts.insert(text.clone()));
-        fresh.unwrap_or_else(|| text::text(rng, bytes))
+        let fresh = (0..32)
+            .map(|_| text::text(rng, self.load.whole_sentences, bytes))
+            .find(|text| self.texts.insert(text.clone()));
+        fresh.unwrap_or_else(|| text::text(rng, self.load.whole_sentences, bytes))
     }
 
     fn device(&mut self, device: NodeId) -> &mut Device {

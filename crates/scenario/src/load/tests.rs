@@ -151,7 +151,7 @@ fn notices_go_to_the_issuers_own_people_with_distinct_texts() {
 fn text_has_exactly_the_length_asked_for() {
     let rng = &mut generator(1, "test", 0);
     for bytes in 0..=1000 {
-        let text = text::text(rng, bytes);
+        let text = text::text(rng, false, bytes);
         assert!(text.len() == bytes && !text.contains(['{', '}']) && text.trim() == text, "{text:?}");
     }
 }

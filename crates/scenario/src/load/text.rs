@@ -45,8 +45,8 @@ const SENTENCES: [&str; 20] = [
     "Count heads, then call on channel {#}.",
 ];
 
-/// Exactly `bytes` of ASCII. The last sentence is cut short to fit.
-pub(crate) fn text(rng: &mut impl Rng, bytes: usize) -> String {
+/// Exactly `bytes` of ASCII, with the last sentence cut short to fit, unless it is to be whole.
+pub(crate) fn text(rng: &mut impl Rng, is_whole: bool, bytes: usize) -> String {
     let mut text = String::new();
     while text.len() < bytes {
         let mut rest = *SENTENCES.choose(rng).expect("there are sentences");
@@ -57,6 +57,9 @@ pub(crate) fn text(rng: &mut impl Rng, bytes: usize) -> String {
         }
         text += rest;
         text.push(' ');
+    }
+    if is_whole {
+        return text.trim_end().to_owned();
     }
     text.truncate(bytes);
     if text.ends_with(' ') {
