@@ -5,7 +5,7 @@ use echelon_incident::NodeId;
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
-use crate::sync::Section;
+use crate::sync::{Arrival, Section};
 
 /// How long after a start a node waits for a neighbour that it has not heard, before it counts it as out of reach.
 const GRACE: Time = 15 * SECOND;
@@ -36,15 +36,7 @@ pub struct Progress {
     met_anyone: bool,
     /// On a device: it has learned its own receipts and cancellations from a neighbour, and may apply commands.
     pub may_apply: bool,
-    /// On a device that has joined another strike team, until it has compared with a crew there.
     pub arrival: Option<Arrival>,
-}
-
-/// The device holds the cancellations for the crew that it came `from`, but not yet those for where it is.
-#[derive(Clone, Copy)]
-pub struct Arrival {
-    pub from: NodeId,
-    pub at: Time,
 }
 
 impl Progress {

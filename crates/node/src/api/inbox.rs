@@ -8,7 +8,6 @@ use super::Draft;
 use super::draft::BATCH_WRITES_MAX;
 use crate::Node;
 use crate::disk::{Effect, InboxLine, Table, put};
-use crate::progress::Arrival;
 
 /// How long an issuer's commands wait for the proof that would let them be applied, before they enter as repeats.
 const PROOF_WAIT: Time = 20 * SECOND;
@@ -45,12 +44,8 @@ impl Node {
         let (replica, log) = (&self.replica, self.replica.commands());
         let (id, delivery) =
             self.own.inbox.next(log, replica.sweeps(), issuer, |header| replica.binds(issuer, header, self.me))?;
-        if let Some(Arrival { from, at }) = self.progress.arrival {
-            let target = log[&id].header.target;
-            let bound_before = replica.tree().contains(if target == self.me { issuer } else { target }, from);
-            if !bound_before && !id.is_issued_since(log, at) {
-                return None;
-            }
+        if self.progress.arrival.as_ref().is_some_and(|arrival| arrival.stale.contains(&id)) {
+            return None;
         }
         let inquiry = self.own.inquiry.as_ref().filter(|_| !id.is_issued_since(log, self.started_at));
         let is_suspect = inquiry.is_some_and(|inquiry| inquiry.suspects(issuer));

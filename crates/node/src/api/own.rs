@@ -10,7 +10,6 @@ use echelon_incident::NodeId;
 use super::Outcome;
 use super::roll_call::{answer_of, rung_for};
 use crate::disk::{InboxLine, Row};
-use crate::progress::Arrival;
 use crate::replica::Replica;
 use crate::sync::{Inquiry, Source};
 use crate::{Node, RequestId};
@@ -125,14 +124,14 @@ impl Node {
         }
     }
 
-    pub(crate) fn follow_own_move(&mut self, from: NodeId, source: Source) {
-        let team_of = |crew| self.incident.tree.parent(crew);
-        let team = team_of(self.replica.crew_of(self.me));
-        if team != team_of(from) {
-            self.progress.arrival.get_or_insert(Arrival { from, at: self.now }).at = self.now;
+    pub(crate) fn follow_own_move(&mut self, from: NodeId, bound_before: &[CommandId], source: Source) {
+        let team = self.incident.tree.parent(self.replica.crew_of(self.me));
+        if team != self.incident.tree.parent(from) {
+            self.arrive(bound_before);
         }
         // The card may be from before a move back, which went with the disk. So the crew that told of it is kept.
-        (self.route.guide, self.own.astray_since) = (source.filter(|&crew| team_of(crew) != team), None);
+        self.route.guide = source.filter(|&crew| self.incident.tree.parent(crew) != team);
+        self.own.astray_since = None;
         self.own.inbox_may_grow = true;
         self.revisions.status += 1;
         self.choose_neighbours();

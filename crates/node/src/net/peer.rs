@@ -210,9 +210,9 @@ impl Node {
         self.route.is_stale = true;
         self.revisions.status += 1;
         if let Some(exchange) = peer.exchange.as_mut().filter(|_| is_alive) {
-            exchange.resync.again();
+            exchange.resync.resume(self.now);
             // What an outage held back must not hold up the picture, or the next mayday.
-            exchange.outbox.demote_criticals();
+            exchange.outbox.demote_backlog(peer.is_upstream);
         }
     }
 }

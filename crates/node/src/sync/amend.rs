@@ -57,7 +57,7 @@ impl Node {
         });
         if amendment.newcomer().is_some() && id.device != self.me {
             // It becomes a member of its units, and its predecessors' commands follow it there.
-            self.follow_move(id.device, Vec::new());
+            self.follow_move(id.device, &[]);
         }
     }
 

@@ -38,7 +38,7 @@ impl Key {
     pub fn classes(self) -> &'static [Class] {
         match self {
             Self::Message(_) => &Class::ALL,
-            Self::Command(..) => &[Class::Orders, Class::Roster, Class::Backfill],
+            Self::Command(..) => &[Class::Orders, Class::Roster, Class::Repair, Class::Backfill],
             Self::Receipts(..) => &[Class::Urgent, Class::Roster],
             Self::Critical(..) => &[Class::Urgent, Class::Repair],
             _ => &[Class::Roster],
@@ -55,7 +55,7 @@ pub enum Class {
     Urgent,
     /// Adverts, resync, cards, summaries, and the ancestors' copies of commands and receipts.
     Roster,
-    /// Critical events that a resync found missing.
+    /// Critical events that a resync found missing or an outage held back, and then the copies of commands that it did.
     Repair,
     Readings,
     Backfill,

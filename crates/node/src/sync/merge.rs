@@ -41,9 +41,9 @@ impl Node {
         self.spread_card(device, from, source);
         if moves {
             self.send_amendments_after(device, from);
-            self.follow_move(device, bound_before);
+            self.follow_move(device, &bound_before);
             if device == self.me {
-                self.follow_own_move(from, source);
+                self.follow_own_move(from, &bound_before, source);
             }
         }
         if device == self.me && source.is_some() {
@@ -51,7 +51,7 @@ impl Node {
         }
     }
 
-    pub(super) fn follow_move(&mut self, device: NodeId, bound_before: Vec<CommandId>) {
+    pub(super) fn follow_move(&mut self, device: NodeId, bound_before: &[CommandId]) {
         let crew = self.replica.crew_of(device);
         let tree = &self.incident.tree;
         self.route.interest.follow_move(tree, device, crew);
@@ -63,7 +63,7 @@ impl Node {
             self.unfold_tracks(device);
         }
         let tree = &self.incident.tree;
-        for id in bound_before {
+        for &id in bound_before {
             let has_left = !self.replica.binds(id.issuer(), &self.replica.commands()[&id].header, device);
             if has_left && !self.replica.has_receipt(id, device) && tree.contains(self.me, id.issuer()) {
                 self.replica.leavers.entry(id).or_default().insert(device.0);

@@ -2,6 +2,7 @@
 
 mod allowance;
 mod amend;
+mod arrival;
 mod inquiry;
 mod key;
 mod merge;
@@ -15,6 +16,7 @@ mod sweep;
 mod wire;
 
 pub use allowance::UnfoundedReceipts;
+pub use arrival::Arrival;
 pub use inquiry::{Hearing, Inquiry};
 pub use key::{Class, Key, Part};
 pub use outbox::{Outbox, Pieces};

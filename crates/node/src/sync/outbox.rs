@@ -21,10 +21,13 @@ pub struct Outbox {
     /// With when each was queued.
     messages: BTreeMap<u32, (Message, Time)>,
     next_serial: u32,
+    /// Whether any order has been acknowledged since there were none to send, or the link was silent.
+    pub orders_flow: bool,
 }
 
 impl Outbox {
     pub fn mark(&mut self, class: Class, key: Key) {
+        self.orders_flow &= self.counts[Class::Orders as usize] > 0;
         self.counts[class as usize] += u32::from(self.keys.insert((class, key), None).is_none());
     }
 
@@ -94,10 +97,16 @@ impl Outbox {
     }
 
     pub fn next_waiting(&mut self, class: Class) -> Option<Key> {
-        if let Some(key) = self.waiting(class).next() {
+        let first = self.waiting(class).next();
+        if first.is_some() && class != Class::Repair {
+            return first;
+        }
+        if let Some(key) = self.waiting(class).find(|key| !matches!(key, Key::Command(..))) {
             return Some(key);
         }
-        let (&(_, track), numbers) = self.criticals.iter_mut().find(|((of, _), _)| *of == class)?;
+        let Some((&(_, track), numbers)) = self.criticals.iter_mut().find(|((of, _), _)| *of == class) else {
+            return first;
+        };
         let newest = numbers.iter().next_back()?;
         numbers.remove(newest);
         if numbers.is_empty() {
@@ -115,10 +124,12 @@ impl Outbox {
 
     /// Starts a class again from its first key.
     pub fn rewind(&mut self, class: Class) {
+        self.orders_flow = false;
         self.in_flight(class).into_iter().for_each(|key| self.mark(class, key));
     }
 
     pub fn settle(&mut self, class: Class, key: Key, frame: u64, delivered: bool) {
+        self.orders_flow |= delivered && class == Class::Orders;
         match self.keys.get(&(class, key)) {
             Some(&Some((first, _))) if delivered && first <= frame => self.forget(key),
             Some(&Some((_, latest))) if !delivered && latest == frame => self.mark(class, key),
@@ -155,7 +166,13 @@ impl Outbox {
         }
     }
 
-    pub fn demote_criticals(&mut self) {
+    /// For a link that comes back to life.
+    pub fn demote_backlog(&mut self, is_upstream: bool) {
+        let is_copy = |key: &Key| is_upstream && matches!(key, Key::Command(..));
+        for key in self.waiting(Class::Roster).filter(is_copy).collect::<Vec<_>>() {
+            self.forget(key);
+            self.mark(Class::Repair, key);
+        }
         for ((_, track), numbers) in
             self.criticals.extract_if(.., |(class, _), _| *class == Class::Urgent).collect::<Vec<_>>()
         {

@@ -15,6 +15,9 @@ use super::{Class, Key, Message, Section, Verdict};
 use crate::Node;
 
 const PERIOD: Range<Time> = 40 * SECOND..50 * SECOND;
+const BACKLOG_PATIENCE: Time = 30 * SECOND;
+/// Time for what an outage held back to cross, or to show as a backlog.
+const SETTLING: Time = 5 * SECOND;
 const PROBES_MAX: usize = 8;
 const EVERYTHING: Range<u64> = 0..u64::MAX;
 
@@ -53,6 +56,11 @@ impl Resync {
     /// Another round, once any that is under way has ended.
     pub fn again(&mut self) {
         self.urgent = true;
+    }
+
+    /// A routine round falls due, as the link has been dead.
+    pub fn resume(&mut self, now: Time) {
+        self.due = now + SETTLING;
     }
 
     /// The link is in a new role, in which no earlier round counts.
@@ -109,6 +117,7 @@ impl Probe {
 impl Node {
     /// Takes both roles as far as they can go for now.
     pub(crate) fn drive_resync(&mut self, id: NodeId) {
+        self.announce_arrival(id);
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let is_asking = peer.is_upstream && peer.is_alive;
         let Some(exchange) = &mut peer.exchange else { return };
@@ -126,11 +135,13 @@ impl Node {
 
     fn drive_round(&mut self, id: NodeId) {
         let Some(exchange) = self.peers.get_mut(&id).and_then(|peer| peer.exchange.as_mut()) else { return };
+        // A routine round would find little but the backlog that is already on its way.
+        let patience = if exchange.outbox.has_waiting(Class::Repair) { BACKLOG_PATIENCE } else { 0 };
         let mut round = match exchange.resync.round.take() {
             Some(round) => round,
             // The upstream must know what this side needs before it can compare.
             None if exchange.outbox.is_pending(Key::Advert) || self.route.is_stale => return,
-            None if !exchange.resync.urgent && self.now < exchange.resync.due => return,
+            None if !exchange.resync.urgent && self.now < exchange.resync.due + patience => return,
             None => {
                 self.counters.resync_rounds += 1;
                 let split = std::mem::take(&mut exchange.resync.urgent) && !exchange.resync.is_level;

@@ -1,6 +1,6 @@
 //! Which neighbours a delta goes to. It is never sent back to the one that it came from.
 
-use echelon_crdt::{Action, CommandId, IdSet, SECOND, Time, TrackId};
+use echelon_crdt::{Action, CommandId, Entry, IdSet, SECOND, Time, TrackId};
 use echelon_incident::{NodeId, Tier};
 
 use super::{Class, Key, Part};
@@ -13,6 +13,8 @@ pub type Source = Option<NodeId>;
 
 /// How long a command is worth sending over spare links as well. That rides out a fade or a dead relay.
 const FRESH_FOR: Time = 4 * SECOND;
+/// How long after issuing a routine command someone is likely to be watching its roll call.
+const AWAITED_FOR: Time = 30 * SECOND;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Way {
@@ -102,9 +104,18 @@ impl Node {
         });
     }
 
-    /// Receipts are urgent until they have reached the issuer.
+    /// Receipts are urgent until they have reached the issuer, unless they are of a backlog of routine commands.
     fn class_of_receipts_up(&self, id: CommandId) -> Class {
-        if self.route.interest.has_over(self.replica.tree(), id.issuer()) { Class::Roster } else { Class::Urgent }
+        let is_routine = |entry: &Entry| {
+            self.replica.issued_by(id, self.now) < self.now - AWAITED_FOR
+                && entry.body.as_ref().is_none_or(|body| body.action != Action::Evacuate)
+        };
+        let has_arrived = self.route.interest.has_over(self.replica.tree(), id.issuer());
+        if has_arrived || self.replica.commands().get(&id).is_some_and(is_routine) {
+            Class::Roster
+        } else {
+            Class::Urgent
+        }
     }
 
     /// A card goes to all that hold the roster of the device's home, its crew, or the crew that it has just left.

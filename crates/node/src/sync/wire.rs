@@ -89,6 +89,8 @@ pub enum Message {
         bytes: Vec<u8>,
     },
     Hearing(Hearing),
+    /// From a device that has joined this crew: the last command that it has of each unit above.
+    Arrival(Vec<CommandId>),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

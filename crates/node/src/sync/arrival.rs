@@ -1,0 +1,58 @@
+//! Gets orders to a device that has joined another strike team, without waiting for a comparison.
+
+use std::collections::BTreeSet;
+
+use echelon_crdt::CommandId;
+use echelon_incident::NodeId;
+
+use super::{Class, Message, Part, Section};
+use crate::Node;
+use crate::replica::Interest;
+
+/// On a device, from such a move until it has compared with a crew there.
+#[derive(Default)]
+pub struct Arrival {
+    /// Commands that it held while they did not bind it, and so may have been cancelled without its hearing.
+    pub stale: BTreeSet<CommandId>,
+    is_announced: bool,
+}
+
+impl Node {
+    pub(crate) fn arrive(&mut self, bound_before: &[CommandId]) {
+        let arrival = self.progress.arrival.get_or_insert_default();
+        arrival.stale.extend(self.replica.standing().filter(|id| !bound_before.contains(id)));
+        arrival.is_announced = false;
+    }
+
+    /// Tells the new crew, in the session's first frame, the last command that we have of each unit above it.
+    pub(super) fn announce_arrival(&mut self, id: NodeId) {
+        let Some(arrival) = self.progress.arrival.as_mut().filter(|_| self.replica.parent() == Some(id)) else {
+            return;
+        };
+        let Some(exchange) = self.peers.get_mut(&id).and_then(|peer| peer.exchange.as_mut()) else { return };
+        if !std::mem::replace(&mut arrival.is_announced, true) {
+            let last_of = |issuer| self.replica.commands().range(CommandId::all_of(issuer)).next_back();
+            let lasts = self.replica.units_above().filter_map(last_of).map(|(&id, _)| id).collect();
+            exchange.outbox.post(self.now, Class::Orders, Message::Arrival(lasts));
+        }
+    }
+
+    /// Sends what the device needs here of each unit's later commands. The comparison brings the rest.
+    pub(crate) fn receive_arrival(&mut self, device: NodeId, lasts: &[CommandId]) {
+        let (replica, tree) = (&self.replica, &self.incident.tree);
+        let Some(exchange) = self.peers.get_mut(&device).and_then(|peer| peer.exchange.as_mut()) else { return };
+        if !tree.is_device(device) || !self.progress.standing.can_answer(Section::Orders) {
+            return;
+        }
+        let interest = Interest::of_device(device, self.me);
+        for issuer in tree.lineage(self.me) {
+            let last = lasts.iter().find(|last| last.issuer() == issuer);
+            for (&id, entry) in replica.commands().range(CommandId::all_of(issuer)).filter(|(id, _)| Some(*id) > last) {
+                let mut parts = [Part::Cancel, Part::Body, Part::Release, Part::Header].into_iter();
+                if let Some(part) = parts.find(|&part| interest.wants_part(replica, id, entry, part)) {
+                    exchange.queue_command(false, id, part);
+                }
+            }
+        }
+    }
+}
