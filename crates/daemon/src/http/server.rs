@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use echelon_api::{ApiError, ErrorCode, Reply};
+use echelon_api::{ApiError, ErrorCode, Reply, Request};
 use echelon_console::Site;
 use http_body_util::{BodyExt, Either, Full};
 use hyper::body::{Body as _, Incoming};
@@ -16,7 +16,7 @@ use hyper::{Method, StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use subtle::ConstantTimeEq;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::sync::{Mutex, Semaphore};
 use tokio::time::{sleep, timeout};
 use tracing::{debug, warn};
 
@@ -41,10 +41,12 @@ type Response = hyper::Response<Either<Full<Bytes>, stream::Body>>;
 struct Api {
     node: Handle,
     token: String,
+    /// A list of every device is tens of megabytes until it is serialised, so such lists take turns.
+    list_turn: Mutex<()>,
 }
 
 pub async fn serve(listener: TcpListener, node: Handle, token: String) {
-    let api = Arc::new(Api { node, token });
+    let api = Arc::new(Api { node, token, list_turn: Mutex::default() });
     let places = Arc::new(Semaphore::new(CONNECTIONS_MAX));
     loop {
         match listener.accept().await {
@@ -117,7 +119,12 @@ impl Api {
                 metrics::CONTENT_TYPE,
                 Either::Left(metrics::scrape(&self.node).await?.into()),
             )),
-            _ => Ok(success(self.node.call(mapping::decode_request(&call)?).await?).await),
+            _ => {
+                let request = mapping::decode_request(&call)?;
+                let is_list = matches!(request, Request::Roster(_) | Request::Positions(_) | Request::Whereabouts(_));
+                let _turn = if is_list { Some(self.list_turn.lock().await) } else { None };
+                Ok(success(self.node.call(request).await?).await)
+            }
         }
     }
 
