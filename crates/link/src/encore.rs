@@ -31,7 +31,10 @@ impl Encores {
 
     /// The peer there has shown that it heard.
     pub fn end(&mut self, to: SocketAddr) {
-        self.0.remove(&to);
+        // An emptied map would keep a kilobyte.
+        if self.0.remove(&to).is_some() && self.0.is_empty() {
+            self.0.clear();
+        }
     }
 
     pub fn due(&self) -> Option<Time> {

@@ -68,7 +68,7 @@ struct Link<T> {
     session: Option<Box<Session<T>>>,
     offered: Option<Box<Offered<T>>>,
     /// With when its hello first left.
-    dial: Option<(Dial, Time)>,
+    dial: Option<(Box<Dial>, Time)>,
     /// How many packets in a row from its address could not be read.
     unreadable: u8,
 }
@@ -138,7 +138,7 @@ impl<T> Endpoint<T> {
     pub fn dial(&mut self, now: Time, unit: NodeId) -> Option<(Transmit, Time)> {
         let link = self.links.entry(unit).or_default();
         if link.dial.is_none() {
-            link.dial = Some((self.identity.dial(unit)?, now));
+            link.dial = Some((Box::new(self.identity.dial(unit)?), now));
         }
         let bytes = Packet::Hello(&link.dial.as_ref()?.0.hello).to_bytes();
         let air_time = Pacer::new(self.radio).air_time(bytes.len());

@@ -10,6 +10,8 @@ use crate::{MILLISECOND, SECOND, Time};
 /// Departures kept for timing. Past this the middle ones are thinned: after an outage, the peer's highest is nearly
 /// always one of the first or the last.
 const DEPARTURES_MAX: usize = 64;
+/// After a burst, a link keeps room for no more frames than this.
+const RESTING_FRAMES: usize = 4;
 
 /// A longer trip has met a pause or a deep queue, at one end or the other.
 const SHARP_WITHIN: Time = 5 * SECOND;
@@ -165,6 +167,11 @@ impl<T> Flight<T> {
         self.unanswered_since = self.awaited.front().map(|frame| frame.due);
         // A few stay for acknowledgments that come out of order.
         self.departures.drain(..known.saturating_sub(4));
+        if self.awaited.is_empty() && self.awaited.capacity() > RESTING_FRAMES {
+            self.awaited.shrink_to_fit();
+            self.fates.shrink_to_fit();
+            self.departures.shrink_to(2 * RESTING_FRAMES);
+        }
         // Over a long hold, as across an outage, the two clocks drift apart by more than a trip takes.
         if sharp && ack.held() < 30 * SECOND {
             let trip = (now - departure.at - departure.air_time - ack.held()).max(0);
