@@ -134,10 +134,13 @@ impl<T> Session<T> {
         u32::try_from(self.expected - 1 - number).map_or(0, |below| 1u64.unbounded_shl(below))
     }
 
-    /// Treats a frame that was overtaken by a later one as lost after all.
-    pub fn disown(&mut self, number: u64) {
-        assert!(number + 1 < self.expected, "the highest frame is always acknowledged");
-        self.accepted &= !self.bit(number);
+    /// Treats a frame as lost after all. That fails unless a later one has come, as the highest is always acknowledged.
+    pub fn disown(&mut self, number: u64) -> bool {
+        let is_overtaken = number + 1 < self.expected;
+        if is_overtaken {
+            self.accepted &= !self.bit(number);
+        }
+        is_overtaken
     }
 
     pub fn poll_fate(&mut self, now: Time) -> Option<Fate<T>> {

@@ -41,6 +41,7 @@ use crate::net::{Peer, Route, Sent};
 use crate::presence::Presence;
 use crate::progress::Progress;
 use crate::replica::Replica;
+use crate::sync::Preludes;
 use crate::sync::UnfoundedReceipts;
 use crate::telemetry::Recent;
 
@@ -65,6 +66,7 @@ pub struct Node {
 
     replica: Replica,
     presence: Presence,
+    preludes: Preludes,
     recent: Recent,
     unfounded: UnfoundedReceipts,
     own: Own,
@@ -113,6 +115,7 @@ impl Node {
             unfounded: UnfoundedReceipts::recount(&found.replica),
             replica: found.replica,
             presence: Presence::default(),
+            preludes: Preludes::new(blake3::derive_key("echelon 2 preludes", &seed)),
             recent: found.recent,
             own: found.own,
             progress: Progress::new(me, found.saver.meta.filled),
@@ -201,6 +204,7 @@ impl Node {
         }
         self.review_progress();
         self.publish_summaries();
+        self.review_preludes();
         self.measure_links();
         if self.now >= self.compact_at {
             self.compact();

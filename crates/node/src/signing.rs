@@ -1,9 +1,11 @@
 //! What the signatures on commands cover.
 
+use curve25519_dalek::{EdwardsPoint, Scalar};
 use echelon_crdt::{Action, CommandId, Entry, Header, IdSet, StreamId};
 use echelon_incident::{Incident, NodeId};
 use ed25519_dalek::{Signature, Signer, SigningKey};
 use serde::Serialize;
+use sha2::{Digest, Sha512};
 
 #[derive(Serialize)]
 pub enum Statement<'a> {
@@ -13,6 +15,25 @@ pub enum Statement<'a> {
     Sweep(StreamId, &'a IdSet),
 }
 
+/// The half of an Ed25519 signature that doesn't depend on what is signed (RFC 8032's `r` and `R`), made in advance.
+///
+/// Two signatures with one nonce would give the key away. So it can't be copied or saved, and signing uses it up. Many
+/// open at once would allow forgeries, so a node has one at most.
+pub struct Nonce {
+    secret: Scalar,
+    pub public: [u8; 32],
+}
+
+impl Nonce {
+    /// No two calls may ever be given the same `unique`.
+    pub fn new(key: &SigningKey, unique: &[u8]) -> Self {
+        let secret = Scalar::from_hash(
+            Sha512::new().chain_update("echelon 2 nonce").chain_update(key.as_bytes()).chain_update(unique),
+        );
+        Self { secret, public: EdwardsPoint::mul_base(&secret).compress().to_bytes() }
+    }
+}
+
 impl Statement<'_> {
     fn bytes(&self) -> Vec<u8> {
         postcard::to_stdvec(&("echelon 1 statement", self)).expect("a statement serialises")
@@ -20,6 +41,13 @@ impl Statement<'_> {
 
     pub fn sign(&self, key: &SigningKey) -> Signature {
         key.sign(&self.bytes())
+    }
+
+    /// An ordinary signature to whoever checks it.
+    pub fn sign_with(&self, key: &SigningKey, nonce: Nonce) -> Signature {
+        let hash =
+            Sha512::new().chain_update(nonce.public).chain_update(key.verifying_key()).chain_update(self.bytes());
+        Signature::from_components(nonce.public, (nonce.secret + Scalar::from_hash(hash) * key.to_scalar()).to_bytes())
     }
 
     pub fn is_by(&self, incident: &Incident, unit: NodeId, signature: &Signature) -> bool {

@@ -133,7 +133,7 @@ impl Node {
 
         let (id, after) = self.next_command(draft);
         let header = Header { target, expires_s: command.expires_s, after };
-        let signature = Statement::Command(id, &header, action, &command.text).sign(&self.signing_key);
+        let signature = self.sign_command(id, &header, action, &command.text);
         let body = Some(Arc::new(Body { action, text: command.text.clone(), signature }));
         draft.add_entry(id, Entry { body, ..Entry::new(header, IssuedAt::Known(self.now)) });
         Ok(Issued { id: self.command_name(id), issuer: self.name(me) })

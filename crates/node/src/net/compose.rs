@@ -11,7 +11,7 @@ use super::Exchange;
 use crate::disk::Saver;
 use crate::presence::Report;
 use crate::replica::Replica;
-use crate::sync::{Age, Class, Item, Key, Part, Signed};
+use crate::sync::{Age, Class, Item, Key, Part, Preludes, Signed};
 use crate::telemetry::{Recent, encode_samples};
 
 /// An order may have to wait behind one whole frame: 100 ms at 20 kbps.
@@ -53,6 +53,7 @@ pub struct Composer<'a> {
     replica: &'a Replica,
     recent: &'a Recent,
     saver: &'a Saver,
+    preludes: &'a Preludes,
     exchange: &'a mut Exchange,
     now: Time,
     frame: u64,
@@ -71,6 +72,7 @@ impl<'a> Composer<'a> {
         replica: &'a Replica,
         recent: &'a Recent,
         saver: &'a Saver,
+        preludes: &'a Preludes,
         exchange: &'a mut Exchange,
         now: Time,
         frame: u64,
@@ -80,6 +82,7 @@ impl<'a> Composer<'a> {
             replica,
             recent,
             saver,
+            preludes,
             exchange,
             now,
             frame,
@@ -219,6 +222,7 @@ impl<'a> Composer<'a> {
             self.exchange.outbox.forget(key);
             return true;
         };
+        let item = self.preludes.shorten(self.exchange, item, self.capacity);
         let placed = self.place(class, &item);
         let outbox = &mut self.exchange.outbox;
         match (placed, item) {
@@ -263,6 +267,7 @@ impl<'a> Composer<'a> {
         Some(match key {
             Key::Advert => Item::Advert { version: self.exchange.ours.0, advert: self.exchange.ours.1.clone() },
             Key::Message(serial) => Item::Message { serial, message: self.exchange.outbox.message(now, serial)? },
+            Key::Prelude(slot) => Item::Prelude(self.preludes.get(slot)?),
             Key::Command(id, part) => self.command(id, part)?,
             Key::Receipts(id, rung) => Item::Receipts { id, rung, devices: self.receipts(id, rung)? },
             Key::Critical(track, number) => {

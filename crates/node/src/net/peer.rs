@@ -10,7 +10,7 @@ use super::turn::Rhythm;
 use crate::Node;
 use crate::presence::Roll;
 use crate::replica::Interest;
-use crate::sync::{Advert, Class, Key, Outbox, Part, Pieces, Resync};
+use crate::sync::{Advert, Class, Key, Outbox, Part, Pieces, PreludesOnLink, Resync};
 use crate::telemetry::{Receiver, Sender};
 
 /// A link is dead once nothing sent in this time has been acknowledged. By then over a dozen probes have failed.
@@ -48,6 +48,7 @@ pub struct Exchange {
     pub outbox: Outbox,
     pub resync: Resync,
     pub roll: Roll,
+    pub preludes: PreludesOnLink,
     pub telemetry: Sender,
     pub readings: Receiver,
     /// The devices of a readings item that went in pieces.
@@ -192,8 +193,11 @@ impl Node {
         for id in self.peers.keys().copied().collect::<Vec<_>>() {
             self.review_liveness(id);
         }
-        // Rounds of resync start from `poll_peers`.
-        self.peers.values_mut().filter(|peer| peer.is_upstream).for_each(Peer::wake);
+        for peer in self.peers.values_mut().filter(|peer| peer.is_upstream) {
+            peer.exchange.iter_mut().for_each(|exchange| exchange.outbox.release_receipts());
+            // Rounds of resync also start from `poll_peers`.
+            peer.wake();
+        }
         self.route.is_stale |=
             self.route.is_unsettled || self.replica.parent().is_some_and(|crew| self.is_losing_crew(crew));
     }

@@ -111,6 +111,7 @@ impl Node {
                 return;
             };
             bytes = rest;
+            let Some(item) = self.expand(origin, item) else { continue };
             if !item.is_well_formed(&self.incident) {
                 self.counters.items_malformed += 1;
             } else if !item.is_authorised(&self.incident, origin.peer) {
@@ -119,6 +120,16 @@ impl Node {
                 self.counters.items_malformed += 1;
             }
         }
+    }
+
+    /// A brief that can't be read is not acknowledged, so it comes again in full.
+    fn expand(&mut self, origin: Origin, item: Item) -> Option<Item> {
+        let (Item::Brief(brief), Some(frame)) = (&item, origin.frame) else { return Some(item) };
+        let expanded = self.peers.get(&origin.peer)?.exchange.as_ref()?.preludes.expand(frame, brief.clone());
+        if expanded.is_none() && !self.endpoint.session_mut(origin.peer)?.disown(frame) {
+            self.counters.items_malformed += 1;
+        }
+        expanded
     }
 
     fn receive_item(&mut self, origin: Origin, item: Item) -> Result<(), Malformed> {
@@ -140,6 +151,8 @@ impl Node {
                 self.refute_false_move(device, &card);
                 self.merge_card(device, &card, source);
             }
+            Item::Prelude(prelude) => self.receive_prelude(peer, origin.frame.ok_or(Malformed)?, prelude),
+            Item::Brief(_) => return Err(Malformed),
             Item::Presence(report) => self.receive_presence(peer, built_at, report),
             Item::Amendment(amendment) => self.receive_amendment(&amendment, peer),
             Item::Holdings { track, criticals, is_answer } => self.receive_holdings(peer, track, &criticals, is_answer),

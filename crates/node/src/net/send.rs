@@ -108,8 +108,15 @@ impl Node {
         let (is_upstream, is_faint) = (role.is_upstream, turn.is_faint);
         let report =
             turn.has_presence.then(|| self.presence.report(&self.replica, now, exchange, is_upstream, is_faint));
-        let mut composer =
-            Composer::new(&self.replica, &self.recent, &self.saver, exchange, now, session.next_number());
+        let mut composer = Composer::new(
+            &self.replica,
+            &self.recent,
+            &self.saver,
+            &self.preludes,
+            exchange,
+            now,
+            session.next_number(),
+        );
         composer.is_upstream = is_upstream;
         composer.may_repeat = turn.may_repeat;
         report.flatten().into_iter().for_each(|report| composer.add_presence(report));

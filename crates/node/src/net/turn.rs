@@ -25,7 +25,8 @@ const EAGER_FOR: Time = 300 * MILLISECOND;
 /// How long roster news going down waits for a frame to ride on, unless it would fill one.
 const LAZY_FOR: Time = 2 * SECOND;
 const FULL_FRAME_ITEMS: usize = 12;
-/// A class gets a frame after it has been passed over by this many urgent frames, or this many of any others.
+/// A class gets a frame after it has been passed over by this many urgent frames, or this many of the roster.
+/// Repair and readings take turns.
 const STARVED_BY_URGENT: u8 = 12;
 const STARVED_BY_BULK: u8 = 3;
 
@@ -77,7 +78,11 @@ impl Rhythm {
     fn choose_lead(&mut self, now: Time, agenda: &ByClass<Option<Time>>) -> Option<Class> {
         let due = || Class::ALL.into_iter().filter(|&class| agenda[class as usize].is_some_and(|at| at <= now));
         let first = due().next()?;
-        let limit = if first <= Class::Urgent { STARVED_BY_URGENT } else { STARVED_BY_BULK };
+        let limit = match first {
+            Class::Orders | Class::Urgent => STARVED_BY_URGENT,
+            Class::Repair => 1,
+            _ => STARVED_BY_BULK,
+        };
         let is_starved = |class: &Class| *class != Class::Backfill && self.passed_over[*class as usize] >= limit;
         let lead = due().find(is_starved).unwrap_or(first);
         due().for_each(|class| self.passed_over[class as usize] = self.passed_over[class as usize].saturating_add(1));

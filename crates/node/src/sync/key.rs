@@ -18,6 +18,8 @@ pub enum Part {
 pub enum Key {
     Advert,
     Message(u32),
+    /// The prelude in this slot.
+    Prelude(u8),
     Summary(NodeId),
     Amendment(AmendmentId),
     Card(NodeId),

@@ -55,12 +55,17 @@ impl Outbox {
     }
 
     pub fn is_pending(&self, key: Key) -> bool {
+        if let Key::Receipts(id, rung) = key {
+            return self.receipts.contains_key(&(id, rung));
+        }
         key.classes().iter().any(|&class| self.keys.contains_key(&(class, key)))
     }
 
-    /// Drops every record. Adverts and messages belong to the session, and stay.
+    /// Drops every record. Adverts, messages and preludes belong to the session, and stay.
     pub fn drop_records(&mut self) {
-        for ((class, _), _) in self.keys.extract_if(.., |(_, key), _| !matches!(key, Key::Advert | Key::Message(_))) {
+        for ((class, _), _) in
+            self.keys.extract_if(.., |(_, key), _| !matches!(key, Key::Advert | Key::Message(_) | Key::Prelude(_)))
+        {
             self.counts[class as usize] -= 1;
         }
         self.receipts.clear();
@@ -141,6 +146,18 @@ impl Outbox {
         if !devices.is_empty() && self.receipts.entry((id, rung)).or_default().join(devices) {
             self.mark(class, Key::Receipts(id, rung));
         }
+    }
+
+    /// These wait for [`Self::release_receipts`], unless others of the same command are on their way.
+    pub fn gather_receipts(&mut self, id: CommandId, rung: u8, devices: &IdSet) {
+        self.receipts.entry((id, rung)).or_default().join(devices);
+    }
+
+    pub fn release_receipts(&mut self) {
+        let keys = self.receipts.keys().map(|&(id, rung)| Key::Receipts(id, rung));
+        let gathered: Vec<Key> =
+            keys.filter(|&key| !key.classes().iter().any(|&class| self.keys.contains_key(&(class, key)))).collect();
+        gathered.into_iter().for_each(|key| self.mark(Class::Roster, key));
     }
 
     pub fn owed_receipts(&self, id: CommandId, rung: u8) -> Option<&IdSet> {

@@ -1,7 +1,7 @@
 //! Which neighbours a delta goes to. It is never sent back to the one that it came from.
 
-use echelon_crdt::{Action, CommandId, Entry, IdSet, SECOND, Time, TrackId};
-use echelon_incident::{NodeId, Tier};
+use echelon_crdt::{Action, CommandId, Entry, IdSet, Receipts, SECOND, Time, TrackId};
+use echelon_incident::{NodeId, Tier, Tree};
 
 use super::{Class, Key, Part};
 use crate::Node;
@@ -16,12 +16,27 @@ const FRESH_FOR: Time = 4 * SECOND;
 /// How long after issuing a routine command someone is likely to be watching its roll call.
 const AWAITED_FOR: Time = 30 * SECOND;
 
+/// After this, a command's receipts are no longer worth frames of their own on the busiest links.
+const LATE_AFTER: Time = 8 * SECOND;
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Way {
     Up,
     Down,
     /// A link that is neither end's way up.
     Spare,
+}
+
+/// Whether a fresh command goes from `me` to `peer` over a link that neither uses as its way up.
+pub(super) fn backs_up(tree: &Tree, me: NodeId, peer: NodeId, exchange: &Exchange, is_evacuation: bool) -> bool {
+    let crew = exchange.interest.tops().first().copied();
+    let (parent, spare_parent) = if tree.is_device(peer) {
+        (crew, crew.and_then(|crew| tree.ring_next(crew)))
+    } else {
+        (tree.parent(peer), tree.standby(peer))
+    };
+    let across = is_evacuation && tree.tier(me) == Tier::Division && tree.tier(peer) == Tier::Division;
+    parent == Some(me) || spare_parent == Some(me) || across
 }
 
 impl Node {
@@ -55,23 +70,22 @@ impl Node {
         let is_ours =
             is_issuer_below || source.is_none_or(|id| self.peers.get(&id).is_some_and(|peer| peer.is_attached()));
         let is_fresh = part == Part::Cancel || entry.issued.time() > now - FRESH_FOR;
+        let has_spares = self.incident.settings.neighbours;
         let is_evacuation = entry.body.as_ref().is_some_and(|body| body.action == Action::Evacuate);
         self.each_onward(source, |replica, peer, way, exchange| {
             let tree = replica.tree();
-            let backs_up = || {
-                let crew = exchange.interest.tops().first().copied();
-                let spare_parent =
-                    if tree.is_device(peer) { crew.and_then(|crew| tree.ring_next(crew)) } else { tree.standby(peer) };
-                let parent = if tree.is_device(peer) { crew } else { tree.parent(peer) };
-                let across = is_evacuation && tree.tier(me) == Tier::Division && tree.tier(peer) == Tier::Division;
-                parent == Some(me) || spare_parent == Some(me) || across
+            // If the target's own node on the peer's tier is dead, the peer's standby links reach those under it.
+            let stands_by = || {
+                let above_target =
+                    replica.scope(id.issuer(), &entry.header).and_then(|unit| tree.ancestor(unit, tree.tier(peer)));
+                part != Part::Header && above_target.is_some_and(|unit| tree.ring_next(unit) == Some(peer))
             };
             let wanted = || exchange.interest.wants_part(replica, id, &entry, part);
             let goes = match way {
                 Way::Up if part == Part::Header => is_issuer_below,
                 Way::Up => is_ours,
-                Way::Down => wanted(),
-                Way::Spare => is_fresh && backs_up() && wanted(),
+                Way::Down => wanted() || (is_fresh && has_spares && stands_by()),
+                Way::Spare => is_fresh && backs_up(tree, me, peer, exchange, is_evacuation) && wanted(),
             };
             if !goes {
                 return false;
@@ -87,6 +101,9 @@ impl Node {
     pub(super) fn spread_receipts(&mut self, id: CommandId, rung: u8, devices: &IdSet, source: Source) {
         let class_up = self.class_of_receipts_up(id);
         let (now, is_own) = (self.now, self.is_device() && source.is_none());
+        // A team that returns applies its backlog within seconds, and one frame can then confirm much of it.
+        let is_late = self.replica.commands().get(&id).is_some_and(|entry| entry.issued.time() < now - LATE_AFTER);
+        let gathers = is_late && rung == Receipts::APPLIED && self.incident.tree.tier(self.me) < Tier::Crew;
         let backup = self.replica.parent().and_then(|crew| self.incident.tree.ring_next(crew)).filter(|_| is_own);
         self.each_onward(source, |replica, peer, way, exchange| {
             let (class, share) = match way {
@@ -94,6 +111,10 @@ impl Node {
                 Way::Spare if backup == Some(peer) => {
                     exchange.spare_until = Some(now + FRESH_FOR);
                     (class_up, devices.clone())
+                }
+                Way::Up if gathers => {
+                    exchange.outbox.gather_receipts(id, rung, devices);
+                    return false;
                 }
                 Way::Up => (class_up, devices.clone()),
                 Way::Down => (Class::Roster, exchange.interest.share_of_receipts(replica.tree(), id, devices)),

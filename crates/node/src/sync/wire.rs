@@ -11,7 +11,7 @@ use echelon_incident::{Amendment, Incident, NodeId};
 use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
 
-use super::{Hearing, Section};
+use super::{Brief, Hearing, Prelude, Section};
 use crate::presence::Report;
 use crate::progress::Standing;
 
@@ -135,6 +135,9 @@ pub enum Item {
         card: Card,
     },
     Presence(Report),
+    Prelude(Prelude),
+    /// It is checked once it has been made a `Command` again.
+    Brief(Brief),
     Holdings {
         track: TrackId,
         criticals: IdSet,
@@ -208,6 +211,8 @@ impl Item {
                     && tree.is_crew(card.crew.value)
                     && card.capabilities.value.fits(catalogue.capabilities.len())
             }
+            Self::Prelude(prelude) => prelude.slot(tree).is_some(),
+            Self::Brief(_) => true,
             Self::Presence(report) => report.sets().all(are_devices),
             Self::Summary { unit, totals, .. } => {
                 tree.is_unit(*unit)
@@ -240,7 +245,7 @@ impl Item {
                 track.device == sender
             }
             Self::Card { device, .. } => *device == sender,
-            Self::Presence(_) | Self::Summary { .. } => false,
+            Self::Presence(_) | Self::Prelude(_) | Self::Brief(_) | Self::Summary { .. } => false,
         }
     }
 }
