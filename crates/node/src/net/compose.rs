@@ -24,6 +24,7 @@ const PIECE_OVERHEAD_BYTES: usize = 18;
 const MESSAGES_MAX: usize = 48;
 /// More commands than the next two frames would take.
 const BACKLOG_MIN: usize = 5;
+const REPEATED_CRITICALS_MAX: usize = 2;
 const RECEIPT_RUNS_MAX: usize = 40;
 
 /// What a frame carried, to be settled when its fate is known.
@@ -122,7 +123,10 @@ impl<'a> Composer<'a> {
         }
     }
 
-    pub fn fill(&mut self, lead: Option<Class>) {
+    pub fn fill(&mut self, lead: Option<Class>, repeats_criticals: bool) {
+        if repeats_criticals && lead != Some(Class::Orders) {
+            self.add_overdue_criticals();
+        }
         match lead {
             // These frames stay lean, as every byte in them is time.
             Some(Class::Orders) => self.add_orders(),
@@ -199,9 +203,22 @@ impl<'a> Composer<'a> {
         }
     }
 
+    /// On a full link, a critical event rides on every frame from when its first acknowledgment could have come. In a
+    /// flood of them, that would only slow the rest.
+    fn add_overdue_criticals(&mut self) {
+        let outbox = &self.exchange.outbox;
+        let overdue = outbox.first_sent_before(Class::Urgent, self.frame.saturating_sub(1));
+        let overdue: Vec<Key> =
+            overdue.filter(|key| matches!(key, Key::Critical(..))).take(REPEATED_CRITICALS_MAX + 1).collect();
+        if overdue.len() <= REPEATED_CRITICALS_MAX {
+            overdue.into_iter().for_each(|key| _ = self.add_key(Class::Urgent, key));
+        }
+    }
+
     /// What has not gone yet, and with it again what is still unacknowledged.
     fn add_eagerly(&mut self, class: Class, repeats: impl Fn(Key) -> bool) {
-        let in_flight = self.exchange.outbox.in_flight(class);
+        let mut in_flight = self.exchange.outbox.in_flight(class);
+        in_flight.retain(|&key| !self.sent.iter().any(|sent| matches!(sent, Sent::Key(_, gone) if *gone == key)));
         self.add_waiting(class);
         if self.may_repeat && !self.exchange.outbox.has_waiting(class) {
             for key in in_flight.into_iter().filter(|&key| repeats(key)) {

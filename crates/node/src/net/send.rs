@@ -123,7 +123,7 @@ impl Node {
         match turn.carries {
             Carries::Nothing => {}
             Carries::Probe => composer.probe(),
-            Carries::Records(lead) => composer.fill(lead),
+            Carries::Records(lead) => composer.fill(lead, turn.repeats_criticals),
         }
         let (payload, ask, token) = composer.finish(turn.is_bulk);
         if payload.is_empty() && !turn.goes_empty {

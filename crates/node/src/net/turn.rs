@@ -106,6 +106,8 @@ pub struct Turn {
     pub carries: Carries,
     /// Whether the leading class may send again what is still on its way.
     pub may_repeat: bool,
+    /// Whether critical events may, as riders.
+    pub repeats_criticals: bool,
     /// Whether the roster class was due at once, rather than riding along.
     pub is_bulk: bool,
     /// Whether most frames are being lost.
@@ -160,6 +162,9 @@ impl Turn {
         Ok(Self {
             carries: if is_silent { Carries::Probe } else { Carries::Records(lead) },
             may_repeat: lead.is_some_and(|lead| has_come(repeats[lead as usize])),
+            repeats_criticals: session
+                .round_trip()
+                .is_some_and(|trip| now - exchange.rhythm.sent_at[Class::Urgent as usize] >= trip / 3),
             is_bulk,
             is_faint: is_faint || is_silent,
             has_presence: role.tells_presence && (is_faint || !is_lean),

@@ -93,6 +93,10 @@ impl Outbox {
         keys.into_iter().map(|(_, key)| key).collect()
     }
 
+    pub fn first_sent_before(&self, class: Class, frame: u64) -> impl Iterator<Item = Key> + '_ {
+        self.of_class(class).filter_map(move |(key, carried)| (carried?.0 < frame).then_some(key))
+    }
+
     pub fn has_waiting(&self, class: Class) -> bool {
         self.waiting(class).next().is_some() || self.criticals.keys().any(|(of, _)| *of == class)
     }

@@ -16,6 +16,7 @@ use super::{Age, Class, Item, Key, Signed};
 use crate::Node;
 use crate::net::Exchange;
 use crate::signing::{Nonce, Statement};
+use crate::telemetry::text::packed;
 
 /// By then the last order and its receipts are out of the way.
 const RENEWED_AFTER: Time = SECOND;
@@ -45,6 +46,7 @@ pub struct Brief {
     header: Header,
     age: Age,
     slack: Age,
+    #[serde(with = "packed")]
     text: String,
     response: [u8; 32],
 }

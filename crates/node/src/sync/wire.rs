@@ -96,7 +96,7 @@ pub enum Message {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Signed {
     Nothing,
-    Body(Arc<Body>),
+    Body(#[serde(with = "packed_body")] Arc<Body>),
     Cancel(Arc<Cancel>),
     Release(Arc<Signature>),
 }
@@ -162,6 +162,30 @@ pub enum Item {
         sweep: Arc<Sweep>,
     },
     Amendment(Arc<Amendment>),
+}
+
+/// On disk and under its signature, a command's text is plain.
+mod packed_body {
+    use serde::{Deserializer, Serializer};
+
+    use super::*;
+
+    #[derive(Serialize, Deserialize)]
+    #[serde(remote = "Body")]
+    struct Packed {
+        action: echelon_crdt::Action,
+        #[serde(with = "crate::telemetry::text::packed")]
+        text: String,
+        signature: Signature,
+    }
+
+    pub fn serialize<S: Serializer>(body: &Body, serializer: S) -> Result<S::Ok, S::Error> {
+        Packed::serialize(body, serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<Body>, D::Error> {
+        Packed::deserialize(deserializer).map(Arc::new)
+    }
 }
 
 impl Advert {

@@ -10,7 +10,7 @@ mod recent;
 mod sender;
 #[cfg(test)]
 mod tests;
-mod text;
+pub mod text;
 
 pub use codec::{decode_samples, encode_samples};
 use echelon_crdt::Values;
