@@ -1,7 +1,7 @@
 //! `mayday`, `maydays` and `clear`
 
 use anyhow::Result;
-use echelon_api::{Clearing, EventClass, MAYDAY_KIND, Mayday, MaydaysQuery, NewEvent, Request};
+use echelon_api::{Clearing, EventClass, MAYDAY_KIND, Mayday, MaydaysQuery, NewEvent, NodeState, Request};
 
 use super::last_seen::LastSeen;
 use super::{KeyArg, TextArg};
@@ -37,7 +37,13 @@ pub struct MaydaysArgs {
 pub fn maydays(args: MaydaysArgs) -> Result<()> {
     let session = args.session.open()?;
     let query = MaydaysQuery { unit: args.unit, ..MaydaysQuery::default() };
-    session.show(&call!(session, Request::Maydays(query) => Maydays)?, |list| {
+    let read = || call!(session, Request::Maydays(query.clone()) => Maydays);
+    let mut list = read()?;
+    // Each read takes the node further back through its disk.
+    while list.stale && call!(session, Request::Status => Status)?.state == NodeState::Ready {
+        list = read()?;
+    }
+    session.show(&list, |list| {
         if list.total == 0 {
             line("No mayday is open.")?;
         } else {

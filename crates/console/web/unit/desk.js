@@ -3,7 +3,7 @@
 import { Alarm } from "../alarm.js";
 import { commandPath, get, Refusal } from "../api.js";
 import { Feed, HOLD_S, Moment } from "../feed.js";
-import { Picture } from "./picture.js";
+import { Picture, remembered } from "./picture.js";
 
 /** @import { Contact } from "../contact.js" */
 /** @import { Events, Maydays, Report, RollCall, Summary, Tallies, Tally } from "../types.js" */
@@ -17,6 +17,12 @@ const EVEN_IF_STALE = { stale: "ok" };
 
 /** @typedef {"orders" | "missing" | "reports" | "links"} Tab */
 /** @typedef {"pending" | "unable" | "silent" | "left"} Part Of a roll call. The silent have the order and have not answered. */
+
+/** For each device, its newest mayday that has a position. */
+const placedCalls = remembered(
+  (/** @type {Maydays | undefined} */ list) =>
+    new Map(list?.maydays.toReversed().flatMap((call) => (call.position ? [[call.device, call]] : []))),
+);
 
 export class Desk {
   /** @type {string | undefined} The device that the reader is looking at. */
@@ -60,7 +66,8 @@ export class Desk {
   /** @type {Feed<Maydays>} */
   maydays = new Feed(
     (last) => this.#readMaydays(last),
-    () => 0,
+    // In a flood the node would do nothing but list them.
+    (list) => (list && list.total > 100 && !list.stale ? 1000 : 0),
   );
   /** @type {Feed<(Report & {at: Moment})[]>} Newest first. */
   reports = new Feed(
@@ -88,7 +95,7 @@ export class Desk {
    */
   locate(name) {
     const device = this.picture.value?.device(name);
-    const call = this.maydays.value?.maydays.find((mayday) => mayday.device === name && mayday.position);
+    const call = placedCalls(this.maydays.value).get(name);
     const age = this.maydays.at.aged(call?.age_ms);
     const isNewer = call && (!device?.position || (age ?? Infinity) < (device.age ?? Infinity));
     return isNewer ? { position: call.position, age } : device;

@@ -10,6 +10,8 @@ import { remembered, STALE_AFTER_MS } from "./picture.js";
 /** @import { MarkName } from "./marks.js" */
 /** @import { Picture } from "./picture.js" */
 
+const LABELS_MAX = 150;
+
 /**
  * @typedef {object} Scene
  * @property {Picture} picture
@@ -63,7 +65,9 @@ export class Painter {
   /** @param {Scene} scene */
   #labels({ labels }) {
     const { pen, camera } = this;
-    const placed = labels.map((label) => ({ ...label, ...camera.toScreen(label.position) }));
+    const placed = labels
+      .map((label) => ({ ...label, ...camera.toScreen(label.position) }))
+      .filter(({ x, y }) => x > 0 && y > 0 && x < camera.width && y < camera.height);
     for (const mark of /** @type {const} */ (["chosen", "mayday"])) {
       const marked = placed.filter((label) => label.mark === mark);
       if (marked.length === 0) continue;
@@ -83,7 +87,7 @@ export class Painter {
     pen.strokeStyle = colour("--land");
     /** @type {{x: number, y: number, half: number}[]} */
     const written = [];
-    for (const { name, x, y, mark } of placed) {
+    for (const { name, x, y, mark } of placed.slice(0, LABELS_MAX)) {
       const half = pen.measureText(name).width / 2 + 4;
       if (written.some((other) => Math.abs(other.x - x) < other.half + half && Math.abs(other.y - y) < 16)) continue;
       written.push({ x, y, half });
