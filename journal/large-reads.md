@@ -1,0 +1,68 @@
+# Reads of 40,000 devices
+
+## The problem
+
+At `ic` a roster, a list of positions or a roll call has a row for each of 40,000 devices. The goals were 5 ms for a
+summary, 50 ms for a roll call and 250 ms for the lists, over HTTP and from the command line, with no order delayed.
+
+`cargo bench -p echelon --bench api` measures that. The simulator runs the full incident until `ic` has every device's
+capabilities and position. Running one division at a time keeps that to a twentieth of the nodes. The disks of one node
+in each tier then go into real stores, and five real processes start on them, joined by clean 1 Mbps links so that the
+radio hides nothing. Four clients repeat a read while orders go from `ic` to the device.
+
+What it leaves out: the other 39,999 devices are silent while it measures, so `ic` is not also merging their updates,
+and their ages are null.
+
+## What it found
+
+The guess was that the reads would be too slow. They were all within their goals already. The fault was the other one:
+replies were serialised on a second thread, but built on the node's, and an order waited for every read ahead of it.
+
+Median / longest in ms, one run of each, on a 32-core machine that other work kept at a load average of 25 to 55:
+
+| | built at once | in slices | and taking turns |
+| --- | ---: | ---: | ---: |
+| order, no reads | 3 / 99 | 4 / 12 | 7 / 18 |
+| order, during roll calls | 61 / 83 | 8 / 18 | 6 / 24 |
+| order, during rosters | 95 / 271 | 20 / 91 | 5 / 16 |
+| order, during positions | 41 / 135 | 13 / 52 | 6 / 16 |
+| roll call over HTTP | 16 / 22 | 26 / 36 | 13 / 19 |
+| roster over HTTP | 57 / 83 | 93 / 141 | 83 / 101 |
+| positions over HTTP | 47 / 56 | 57 / 90 | 43 / 48 |
+| `ic`'s peak resident memory, MiB | 155 | 149 | 90 |
+
+An order's wait has two fsyncs in it, on a shared disk, which probably explains the 99 ms. At 200 devices every read
+took under 0.5 ms and delayed nothing.
+
+## Slices, or a snapshot
+
+A snapshot would copy compact rows on the node's thread and name them on another. It was not built. The copy still
+touches every device, so the hold would grow with the incident and with each saving of memory that makes a row dearer to
+fetch. It would also need the names, which change with enrolment, to be shared between threads.
+
+Slices need neither. The node adds 256 rows to a reply, then asks to be woken at once, so packets, calls and commits get
+their turn in between. The simulator runs the same code. The price is that a list is no longer of one instant. The set of
+devices is fixed at the start, so none is listed twice, and one that leaves the unit before its turn is left out. A roll
+call is still of one instant, as its sets are a few runs of ids and only the naming is sliced.
+
+Sorting 40,000 names would be one more long hold, so rows go into an ordered map as they are made. That is part of
+why the roster takes longer than before. Cards were also packed in the meantime, and the two were not timed apart.
+
+## Slices alone were not enough
+
+With four readers of the roster, orders still waited up to 91 ms, and the memory had hardly fallen. A row has a small map
+of its own, so a reply is some 25 MiB in hundreds of thousands of allocations. Several waited to be serialised at once,
+and the profile was led by the allocator: one thread freed a reply while the node's built the next. Now such lists take
+turns from the call until they are serialised. A small roster can therefore wait behind a large one. Roll calls take no
+turn, and have their own lane in the node.
+
+## The command line
+
+After slicing, `echelon orders ID` took 57 ms. Much of the client's time was its 6,700 lines, each a system call, and on the
+node's side the largest cost was four nested `format!` calls for each name. It now takes 24 ms. With `--json`, a fifth of
+the client's time went on escaping the text twice, a character at a time; plain ASCII now passes in one vectorised check.
+
+## Left as it is
+
+A page of events is read from the disk in one go. Four clients asking for pages of 10,000 delay an order by 15 ms at the
+median and 80 ms at worst. At the default of 1,000 no delay shows.
