@@ -29,16 +29,17 @@ would guard against a spoilt 4 KiB sector, but a card that spoils data it was no
 larger than that. Such a loss is never read as true: the log's checksums end it early, which is an old disk, or the
 store's own hashes find it.
 
-## snow 0.10.3
+## snow 0.10.3 and ccm 0.6.1
 
-No mismatch.
+snow makes the keys, and ccm seals the frames. No mismatch.
 
 | The code assumes | The source says |
 | --- | --- |
 | a wrong answer leaves a dial as it was, since each welcome is tried on every dial | `read_message` restores a checkpoint on any error |
-| the stateless transport does not look for replays or repeated nonces | it refuses only the nonce 2⁶⁴ − 1. The session counts its frames, keeps a window, and checks it after the tag. Keys and counters are never stored |
-| sealing can't fail | it fails over 65,535 bytes or with a short buffer. The MTU is a `u16` and counts the headers |
-| short or long input is an error, not a panic | lengths are checked in `_read_message` and `decrypt_ad` before any copy |
+| the raw keys are those of a finished handshake | `dangerously_get_raw_split` does not check that, and gives keys at any stage. Both callers come after the second message has succeeded |
+| the cipher does not look for replays or repeated nonces | it does not. The session counts its frames, keeps a window, and checks it after the tag. Keys and counters are never stored |
+| sealing can't fail | with an 8-byte nonce, ccm takes 2⁵⁶ − 1 bytes. The handshake's messages are at most 166 bytes, in a buffer of 192 |
+| short or long input is an error, not a panic | lengths are checked in `_read_message` and `decrypt_ad` before any copy. A frame shorter than its tag is an error, and ccm compares tags in constant time |
 | a point of low order gains nothing | the zero result is not refused. In IK each side's keys also depend on both static keys, and the authority certifies those |
 | its randomness is the resolver's | `Dh25519::generate` draws from nothing else, and the daemon seeds that from the kernel at each start |
 

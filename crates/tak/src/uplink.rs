@@ -169,7 +169,7 @@ async fn save(node: &Node, signal: &Signal, heard_at: Instant) -> Result<Option<
             info!(id = saved.id, "saved a mayday");
             Ok(Some("MAYDAY saved on the radio. It goes to command by any path there is, and stays up until cleared."))
         }
-        _ if open.is_empty() => Ok(None),
+        _ if open.is_empty() => Ok(Some("Nothing to cancel: this radio knows of no open mayday from this handset.")),
         _ => {
             for Mayday { id, .. } in open {
                 let clearing = Clearing { text: "Cancelled on the handset.".into() };
