@@ -8,6 +8,7 @@ mod cluster;
 mod command;
 mod disk;
 mod play;
+mod running;
 mod seating;
 mod shard;
 mod station;
@@ -18,6 +19,7 @@ pub use cluster::Cluster;
 pub use command::{Args, command};
 pub use echelon_scenario::{MILLISECOND, Micros, SECOND, StartDisk};
 pub use play::{Options, run};
+pub use running::running_node;
 pub use world::Datagram;
 
 /// A run that could not be judged. A broken promise is not an error: it is in the report.

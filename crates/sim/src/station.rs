@@ -13,6 +13,7 @@ use rand::Rng;
 
 use crate::air::Packet;
 use crate::disk::{Pages, SharedDisk, Twins};
+use crate::running::as_node;
 
 const FSYNC: Range<Micros> = 500..1500;
 /// About what Linux's default receive buffer holds of small datagrams.
@@ -142,12 +143,12 @@ impl Station {
                 backlog.events.push_back(event);
             }
             (Event::Datagram { from, bytes }, Some(process)) => {
-                process.node.handle_datagram(process.clock(now), address(from), &bytes);
+                as_node(self.id, || process.node.handle_datagram(process.clock(now), address(from), &bytes));
                 self.drain(now, effects);
             }
             (Event::Call(id, request), Some(process)) => {
                 process.calls.insert(id);
-                process.node.handle_request(process.clock(now), id.0, *request);
+                as_node(self.id, || process.node.handle_request(process.clock(now), id.0, *request));
                 self.drain(now, effects);
             }
             (Event::Synced(number), Some(process)) => {
@@ -158,7 +159,7 @@ impl Station {
                     self.disk.apply(&batch, &mut effects.twins);
                     Ok(())
                 };
-                process.node.handle_persisted(process.clock(now), result);
+                as_node(self.id, || process.node.handle_persisted(process.clock(now), result));
                 self.drain(now, effects);
             }
             (Event::Timer, Some(process)) if process.timer <= now => {
@@ -185,7 +186,8 @@ impl Station {
         let is_upper = provision.incident.tree.tier(self.id) <= Tier::Division;
         let incident = if is_upper { &provision.upper_incident } else { &provision.incident }.clone();
         let credentials = provision.authority.credentials(self.id);
-        let node = Node::new(incident, credentials, Box::new(self.disk.clone()), self.rng.random(), clock_at_start);
+        let (disk, seed) = (Box::new(self.disk.clone()), self.rng.random());
+        let node = as_node(self.id, || Node::new(incident, credentials, disk, seed, clock_at_start));
         self.process = Some(Process {
             node: node.unwrap_or_else(|error| panic!("it refused a disk that it wrote itself: {error}")),
             started: now,
@@ -212,7 +214,7 @@ impl Station {
         let process = self.process.as_mut().expect("only a running node has output");
         let clock = process.clock(now);
         let mut outputs = 0;
-        while let Some(output) = process.node.poll_output(clock) {
+        while let Some(output) = as_node(self.id, || process.node.poll_output(clock)) {
             outputs += 1;
             assert!(outputs < OUTPUTS_MAX, "poll_output never ends; the last was {output:?}");
             match output {

@@ -1,4 +1,4 @@
-//! Memory stays flat through long outages and a long season. A node's memory is what killing it frees.
+//! Memory stays flat through long outages and a long season. Each node's heap is counted at every allocation.
 //!
 //! `ECHELON_SEASON_DAYS=60` runs the whole season.
 
@@ -9,28 +9,49 @@ use std::cell::Cell;
 
 use echelon_api::NewCommand;
 use echelon_incident::Settings;
-use echelon_sim::{Cluster, Micros, StartDisk};
+use echelon_sim::{Cluster, Micros, StartDisk, running_node};
 use support::*;
 
 const HOUR: Micros = 60 * MINUTE;
 
+const NODES: usize = 8;
+
 thread_local! {
-    /// A small cluster runs on the thread of its test.
-    static FREED: Cell<usize> = const { Cell::new(0) };
+    /// For each node, the bytes that it holds and the most that it has. A small cluster runs on the thread of its test.
+    static HEAPS: [Cell<(usize, usize)>; NODES] = const { [const { Cell::new((0, 0)) }; NODES] };
 }
 
+/// Notes after each block which node asked for it, if any did.
 struct Counting;
 
-// SAFETY: every call goes to the system's allocator unchanged.
+fn with_owner(layout: Layout) -> (Layout, usize) {
+    layout.extend(Layout::new::<u8>()).expect("no block is that large")
+}
+
+fn count(owner: u8, change: impl Fn(usize) -> usize) {
+    HEAPS.with(|heaps| {
+        if let Some(heap) = heaps.get(usize::from(owner)) {
+            heap.update(|(held, peak)| (change(held), peak.max(change(held))));
+        }
+    });
+}
+
+// SAFETY: every block is the system's, with one more byte at its end that the caller never sees.
 unsafe impl GlobalAlloc for Counting {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        FREED.set(FREED.get().wrapping_sub(layout.size()));
-        unsafe { System.alloc(layout) }
+        let ((whole, offset), owner) = (with_owner(layout), running_node().map_or(u8::MAX, |node| node.0 as u8));
+        let pointer = unsafe { System.alloc(whole) };
+        if !pointer.is_null() {
+            unsafe { pointer.add(offset).write(owner) };
+            count(owner, |held| held + layout.size());
+        }
+        pointer
     }
 
     unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
-        FREED.set(FREED.get().wrapping_add(layout.size()));
-        unsafe { System.dealloc(pointer, layout) }
+        let (whole, offset) = with_owner(layout);
+        count(unsafe { pointer.add(offset).read() }, |held| held.saturating_sub(layout.size()));
+        unsafe { System.dealloc(pointer, whole) }
     }
 }
 
@@ -66,15 +87,19 @@ fn work(cluster: &mut Cluster, span: Micros) {
     }
 }
 
-/// Restarts them all.
-fn bytes_in_memory(cluster: &mut Cluster) -> usize {
-    let before = FREED.get();
-    cluster.names().iter().for_each(|node| cluster.kill(node));
-    cluster.run_for(MINUTE / 60);
-    let freed = FREED.get().wrapping_sub(before);
-    cluster.names().iter().for_each(|node| cluster.start(node, StartDisk::Kept));
-    assert!((50_000..50_000_000).contains(&freed), "killing the nodes freed {freed} bytes");
-    freed
+/// Each node's peak while `span` runs.
+fn peaks(span: impl FnOnce()) -> [usize; NODES] {
+    HEAPS.with(|heaps| heaps.iter().for_each(|heap| heap.update(|(held, _)| (held, held))));
+    span();
+    let peaks = HEAPS.with(|heaps| heaps.each_ref().map(|heap| heap.get().1));
+    assert!(peaks.iter().all(|peak| (10_000..10_000_000).contains(peak)), "the count is wrong: {peaks:?}");
+    peaks
+}
+
+#[track_caller]
+fn assert_within_a_tenth(before: [usize; NODES], after: [usize; NODES]) {
+    println!("peak bytes of each node: {before:?}, then {after:?}");
+    assert!(before.iter().zip(after).all(|(before, after)| after * 10 <= before * 11), "{before:?}, then {after:?}");
 }
 
 #[test]
@@ -82,20 +107,21 @@ fn twelve_hours_behind_a_ridge_take_no_more_than_half_an_hour() {
     let [short, long] = [HOUR / 2, 12 * HOUR].map(|outage| {
         let mut cluster = cluster();
         work(&mut cluster, 3 * HOUR);
-        cluster.cut(STRIKE);
-        work(&mut cluster, outage);
-        bytes_in_memory(&mut cluster)
+        peaks(|| {
+            let ridge = cluster.cut(STRIKE);
+            work(&mut cluster, outage);
+            cluster.mend(ridge);
+            work(&mut cluster, HOUR / 6);
+        })
     });
-    println!("{short} bytes after 30 minutes, {long} after 12 hours");
-    assert!(long * 10 <= short * 11, "{short} bytes after 30 minutes, {long} after 12 hours");
+    assert_within_a_tenth(short, long);
 }
 
 #[test]
 fn a_season_of_moves_reboots_and_commands_ends_as_its_second_day_did() {
     let days: usize = std::env::var("ECHELON_SEASON_DAYS").map_or(4, |days| days.parse().unwrap());
     let mut cluster = cluster();
-    let mut sizes = Vec::new();
-    for _ in 0..days {
+    let mut day = || {
         for crew in ["d1-s2-c1", CREW, "d1-s2-c1", CREW] {
             cluster.walk(DEVICE, crew);
             cluster.at(DEVICE).call(place(crew)).unwrap();
@@ -105,8 +131,7 @@ fn a_season_of_moves_reboots_and_commands_ends_as_its_second_day_did() {
         let history: usize =
             cluster.disk("ic").iter().filter(|(key, _)| key[0] == b'h').map(|(_, chunk)| chunk.len()).sum();
         assert!(history <= (CAP_KIB as usize + 1) << 10, "{history} bytes of telemetry on disk");
-        sizes.push(bytes_in_memory(&mut cluster));
-    }
-    println!("bytes at the end of each day: {sizes:?}");
-    assert!(sizes[days - 1] * 10 <= sizes[1] * 11, "{sizes:?}");
+    };
+    let by_day: Vec<_> = (0..days).map(|_| peaks(&mut day)).collect();
+    assert_within_a_tenth(by_day[1], by_day[days - 1]);
 }
