@@ -29,6 +29,16 @@ fn every_device_confirms_an_order_while_it_reports() {
 }
 
 #[test]
+fn an_incident_from_a_roster_runs_under_its_call_signs() {
+    let home = Incident::empty();
+    std::fs::write(home.path("roster.csv"), include_str!("../../incident/tests/roster.csv")).unwrap();
+    home.ok("init --roster roster.csv");
+    let _up = up(&home, "");
+    let shown = home.ok("order evacuate Alpha Leave --wait");
+    assert!(shown.contains("O'Brien & <b>Sons</b>") && shown.contains("5 of 5"), "{shown}");
+}
+
+#[test]
 fn an_incident_keeps_its_data_and_runs_in_one_place_at_a_time() {
     let home = Incident::empty();
     let mut first = up(&home, "--shape 1x1x1x2 --no-traffic");

@@ -107,8 +107,9 @@ impl Site {
         AddressBook::from_fn(tree, |unit| self.addresses().proxy(unit)).write(&book, tree)?;
         let plan = |node| {
             let (name, api) = (tree.name(node), self.addresses().own(node));
-            let log = logs.join(format!("{name}.log"));
-            let mut plan = NodePlan { node, name, folder: dir.node(node), args: Vec::new(), api, log, clock: None };
+            let folder = dir.node(node);
+            let log = logs.join(folder.path().file_name().unwrap_or_default()).with_added_extension("log");
+            let mut plan = NodePlan { node, name, folder, args: Vec::new(), api, log, clock: None };
             plan.args.extend(["listen", "api"].map(|option| format!("--{option}={api}").into()));
             plan.args.extend(["--addresses".into(), book.clone().into()]);
             adjust(node, &mut plan).map(|()| plan)

@@ -69,9 +69,10 @@ pub fn roster(args: UnitArgs) -> Result<()> {
     let session = args.session.open()?;
     session.show(&call!(session, Request::Roster(args.query()) => Roster)?, |roster| {
         let rows = roster.members.iter().map(|member| {
-            [member.device.clone(), member.crew.clone(), yes_or_no(member.present), pairs(&member.capabilities)]
+            let (kind, capabilities) = (member.kind.clone().unwrap_or_default(), pairs(&member.capabilities));
+            [member.device.clone(), member.crew.clone(), yes_or_no(member.present), kind, capabilities]
         });
-        table(["DEVICE", "CREW", "PRESENT", "CAPABILITIES"], rows)?;
+        table(["DEVICE", "CREW", "PRESENT", "KIND", "CAPABILITIES"], rows)?;
         let present = roster.members.iter().filter(|member| member.present).count();
         line(format_args!("{}: {present} of {} present.", roster.unit, roster.members.len()))?;
         warn_if_stale(roster.stale)
