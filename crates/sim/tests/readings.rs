@@ -4,7 +4,8 @@ mod support;
 
 use std::collections::BTreeSet;
 
-use echelon_api::{Reply, Request};
+use echelon_api::{EventClass, Reply, Request};
+use echelon_scenario::CutDirection;
 use echelon_sim::{Cluster, SECOND, StartDisk};
 use support::*;
 
@@ -63,4 +64,53 @@ fn a_crowded_uplink_rounds_positions_and_makes_them_exact_once_quiet() {
         steps.filter(|&steps| steps == 3_400_003).count() == devices.len()
     });
     assert_eq!(shown, BTreeSet::from([3_400_003, 3_400_008]));
+}
+
+#[test]
+fn long_events_arrive_whole_while_the_links_have_room() {
+    let mut cluster = Cluster::ready("1x1x1x2", 1);
+    // Text that doesn't compress, at 1,080 B/s of a goodput of 1,750.
+    let text = |second: usize, length: usize| -> String {
+        (0..length / 2)
+            .map(|index| char::from_u32(0x100 + ((second + index * index) % 0x600) as u32).unwrap())
+            .collect()
+    };
+    for second in 0..60 {
+        for (device, length) in [(DEVICE, 480), (MATE, 600)] {
+            cluster.begin_call(device, emit(event(EventClass::Telemetry, Some(&text(second, length)))));
+        }
+        cluster.run_for(SECOND);
+    }
+    cluster.run_for(20 * SECOND);
+    let events = cluster.at("ic").page(EventClass::Telemetry, None).events;
+    assert_eq!(events.iter().filter(|event| event.whole).count(), 120);
+}
+
+#[test]
+fn a_quiet_units_summary_is_recent_until_it_is_cut_off() {
+    let mut cluster = Cluster::ready("1x1x1x2", 1);
+    cluster.run_for(5 * MINUTE);
+    assert!(cluster.at("ic").summary(CREW).age_ms.unwrap() < 45_000);
+    cluster.cut(STRIKE);
+    for seconds in 1..100 {
+        cluster.run_for(SECOND);
+        assert!(cluster.at("ic").summary(CREW).age_ms.unwrap() >= seconds * 1_000);
+    }
+}
+
+#[test]
+fn telemetry_stays_in_its_division_while_ic_is_dead_and_goes_on_when_it_is_back() {
+    let mut cluster = Cluster::ready("3x1x1x1", 1);
+    cluster.kill("ic");
+    cluster.run_for(MINUTE);
+    cluster.at("d3-s1-c1-u1").emit(fix(34.0));
+    cluster.run_for(20 * SECOND);
+    let shows = |cluster: &mut Cluster, node| cluster.at(node).page(EventClass::Telemetry, None).events.len() == 1;
+    assert_eq!(["d1", "d2", "d3"].map(|node| shows(&mut cluster, node)), [false, false, true]);
+
+    // It keeps the upstream that it had, which now leads further.
+    cluster.cut_uplink("d3", CutDirection::Both);
+    cluster.start("ic", StartDisk::Kept);
+    cluster.run_until_ready();
+    cluster.expect("ic has it", |cluster| shows(cluster, "ic"));
 }

@@ -303,6 +303,10 @@ impl<'a> Composer<'a> {
                     .map(|track| track.criticals.runs().take(4 * RECEIPT_RUNS_MAX).collect());
                 Item::Holdings { track, criticals: held.unwrap_or_default(), is_answer }
             }
+            Key::Watermark => {
+                let watermark = self.exchange.telemetry.watermark()?;
+                Item::Watermark { units: watermark.units.clone(), age: Age::at_least(now - watermark.at) }
+            }
             Key::Summary(unit) => {
                 let summary = replica.summaries.get(&unit)?;
                 Item::Summary {
@@ -376,7 +380,7 @@ impl<'a> Composer<'a> {
     fn add_backfill(&mut self) {
         let catalogue = &self.replica.incident.settings.catalogue;
         while self.capacity - self.payload.len() > 32
-            && !self.exchange.outbox.has_pieces()
+            && self.exchange.outbox.has_room_for_backfill()
             && let Some((track, first, samples)) = self.exchange.telemetry.take_backfill(self.recent)
         {
             let end = first + samples.len() as u32;

@@ -10,7 +10,7 @@ use super::{Exchange, Peer};
 use crate::replica::{Interest, Published};
 use crate::signing::Statement;
 use crate::sync::{Age, Item, Message, Signed};
-use crate::telemetry::{Malformed, decode_samples};
+use crate::telemetry::{Malformed, Watermark, decode_samples};
 use crate::{Node, Output, signing};
 
 /// Messages arrive nearly in order, so an honest peer leaves few gaps.
@@ -156,6 +156,9 @@ impl Node {
             Item::Presence(report) => self.receive_presence(peer, built_at, report),
             Item::Amendment(amendment) => self.receive_amendment(&amendment, peer),
             Item::Holdings { track, criticals, is_answer } => self.receive_holdings(peer, track, &criticals, is_answer),
+            Item::Watermark { units, age } => {
+                self.replica.watermarks.insert(peer, Watermark { units, at: built_at - age.span() });
+            }
             Item::Summary { unit, age, oldest, totals, members, is_settled } => {
                 let time = |age: Option<Age>| age.map(|age| built_at - age.span());
                 self.merge_summary(
@@ -169,7 +172,7 @@ impl Node {
             }
             Item::Backfill { track, first, samples } if track != self.own_track() => {
                 let samples = decode_samples(catalogue, built_at, &samples)?;
-                self.merge_whole(track, first, samples, u32::MAX, source);
+                self.merge_backfill(track, first, samples, source);
             }
             Item::Backfill { .. } => {}
             Item::Sweep { stream, sweep } => {

@@ -31,6 +31,8 @@ pub struct Route {
     /// The units on our side of the upstream link, and what they need.
     pub below: IdSet,
     pub interest: Interest,
+    /// The upstreams, and the units below that carry others than their own.
+    pub carriers: Vec<NodeId>,
     /// A crew that has beckoned a device that may not know where it is.
     pub guide: Option<NodeId>,
     detour_wanted_since: Option<Time>,
@@ -161,6 +163,13 @@ impl Node {
             }
         }
         self.route.below = below;
+        let carries_others = |id: NodeId, peer: &Peer| {
+            tree.is_unit(id)
+                && peer.is_attached()
+                && peer.exchange.as_ref().is_some_and(|with| with.interest.tops() != [id])
+        };
+        let carriers = self.peers.iter().filter(|&(&id, peer)| peer.is_upstream || carries_others(id, peer));
+        self.route.carriers = carriers.map(|(&id, _)| id).collect();
         self.replica.set_reach(reach);
     }
 

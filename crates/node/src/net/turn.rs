@@ -194,7 +194,7 @@ impl Exchange {
             count if count < 2 * FULL_FRAME_ITEMS => Some(self.telemetry.sent_at + role.readings_period),
             _ => Some(now),
         };
-        let has_backfill = self.telemetry.has_backfill() && !outbox.has_pieces();
+        let has_backfill = self.telemetry.has_backfill() && outbox.has_room_for_backfill();
         Class::ALL.map(|class| match class {
             Class::Roster => roster,
             Class::Readings => readings,

@@ -21,6 +21,8 @@ pub use interest::Interest;
 use past::Past;
 pub use summary::Published;
 
+use crate::telemetry::Watermark;
+
 /// A device that shows as present was heard at most this long ago.
 const PRESENCE_LAG: Time = 60 * SECOND;
 
@@ -36,13 +38,13 @@ pub struct Replica {
     borders: Borders,
     /// The units that this node has a path to, as far as its view goes.
     reach: IdSet,
-    /// Those of them that came in reach within `PRESENCE_LAG`, and when.
-    returned_at: BTreeMap<NodeId, Time>,
     /// When the links were last checked. Presence is known as of then, even if the process has since been paused.
     reviewed_at: Time,
     present: IdSet,
     tracks: BTreeMap<TrackId, Track>,
     pasts: BTreeMap<NodeId, Past>,
+    /// The last from each neighbour that has sent us its readings.
+    pub watermarks: BTreeMap<NodeId, Watermark>,
     pub summaries: BTreeMap<NodeId, Published>,
     rollup: Rollup,
 
@@ -73,7 +75,7 @@ impl Replica {
             borders: Borders::default(),
             reach: IdSet::default(),
             reviewed_at: now,
-            returned_at: BTreeMap::new(),
+            watermarks: BTreeMap::new(),
             present: IdSet::default(),
             tracks: BTreeMap::new(),
             summaries: BTreeMap::new(),
@@ -192,9 +194,6 @@ impl Replica {
     }
 
     pub fn set_reach(&mut self, reach: IdSet) {
-        let new = reach.minus(&self.reach);
-        let returned = new.iter().map(NodeId).filter(|&unit| self.rollup.holds(unit));
-        self.returned_at.extend(returned.map(|unit| (unit, self.reviewed_at)));
         self.reach = reach;
     }
 
@@ -214,7 +213,6 @@ impl Replica {
     pub fn drop_present(&mut self, now: Time, devices: &IdSet) -> bool {
         self.present = self.present.minus(devices);
         devices.iter().for_each(|device| self.recount(NodeId(device)));
-        self.returned_at.retain(|_, at| now - *at <= PRESENCE_LAG);
         self.reviewed_at = now;
         !devices.is_empty()
     }

@@ -1,7 +1,7 @@
 //! A unit's summary with its ages: folded here for this node's own units, and as published for the others.
 
-use echelon_crdt::{IdSet, SECOND, Time, Totals};
-use echelon_incident::{NodeId, Tier};
+use echelon_crdt::{SECOND, Time, Totals};
+use echelon_incident::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::{PRESENCE_LAG, Replica};
@@ -40,20 +40,11 @@ impl Replica {
 
     fn summarise_rows(&mut self, unit: NodeId, now: Time) -> Option<Published> {
         let (totals, [absent, present]) = self.rollup.totals(&self.incident.tree, unit)?;
-        let crews = self.incident.tree.ids_below(unit, Tier::Crew);
-        let has_returned = self.returned_at.range(NodeId(crews.start)..NodeId(crews.end)).next().is_some();
-        let is_all_in_reach = IdSet::from(crews).minus(&self.reach).is_empty();
-        let lately = Some(self.reviewed_at - PRESENCE_LAG);
-        let at = match totals {
-            _ if unit == self.me => Some(now),
-            // Until events have had time to come, the unit may have some that we lack, even from devices now absent.
-            Totals { devices: 1.., .. } if has_returned => present.min(absent),
-            Totals { present: 1.., .. } if is_all_in_reach => present.max(lately),
-            // The unit itself may hear those that we can't.
-            Totals { devices: 1.., .. } => present.max(lately).min(absent),
-            _ => lately.filter(|_| self.reach.contains(unit.0)),
-        };
-        let oldest = absent.min(present.max(lately)).min(Some(now));
+        // Every member's row is whole up to when it was last heard, and all are up to a watermark.
+        let heard = present.min(absent).filter(|_| totals.devices > 0);
+        let watermarks = self.watermarks.values().filter(|watermark| watermark.units.contains(unit.0));
+        let at = if unit == self.me { Some(now) } else { heard.max(watermarks.map(|watermark| watermark.at).max()) };
+        let oldest = absent.min(present.max(Some(self.reviewed_at - PRESENCE_LAG))).min(Some(now));
         Some(Published { at, oldest, totals: totals.clone(), members: self.borders.digest(unit), is_settled: false })
     }
 

@@ -21,6 +21,7 @@ pub enum Key {
     /// The prelude in this slot.
     Prelude(u8),
     Summary(NodeId),
+    Watermark,
     Amendment(AmendmentId),
     Card(NodeId),
     Sweep(StreamId),

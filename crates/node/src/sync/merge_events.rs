@@ -1,7 +1,9 @@
 //! Joins deltas of devices' tracks and their events, and passes on and saves what was new.
 
 use echelon_crdt::{IdSet, Sample, Track, TrackId};
+use echelon_incident::NodeId;
 
+use super::onward::Links;
 use super::{Class, Source};
 use crate::Node;
 use crate::disk::{Counts, Logged, Row, Table};
@@ -30,6 +32,7 @@ impl Node {
         {
             exchange.telemetry.mark(self.now, id);
         }
+        let links = self.links_for_telemetry(id.device, source);
         if self.replica.join_track(id, &track) {
             self.revisions.readings += 1;
             // A device's own events are saved, with their track, before they get here.
@@ -37,7 +40,7 @@ impl Node {
                 self.saver.mark(self.now, Row::Track(id));
             }
             let now = self.now;
-            self.spread_events(id.device, source, |exchange| exchange.telemetry.advance(now, id, logged, &track));
+            self.each_sender(&links, |sender| sender.advance(now, id, logged, &track));
             if id.device == self.me && source.is_some() {
                 if before.is_none_or(|before| before.events() < track.snapshot.events()) {
                     self.doubt_own_disk();
@@ -46,17 +49,31 @@ impl Node {
                 self.outrank_earlier_starts();
             }
         }
-        self.merge_whole(id, folded.saturating_add(1), samples, logged.max(folded), source);
+        self.merge_whole(id, (folded.saturating_add(1)..u32::MAX).zip(samples), logged, source, &links);
     }
 
-    /// Takes whole telemetry events numbered from `first`. Those up to `logged` were counted as coarsened before.
-    pub(crate) fn merge_whole(&mut self, id: TrackId, first: u32, samples: Vec<Sample>, logged: u32, source: Source) {
-        if !self.admit_start(id, None) {
-            return;
+    /// Takes whole events, numbered from `first`, that were counted as coarsened before.
+    pub(crate) fn merge_backfill(&mut self, id: TrackId, first: u32, samples: Vec<Sample>, source: Source) {
+        if self.admit_start(id, None) {
+            let links = self.links_for_telemetry(id.device, source);
+            self.merge_whole(id, (first..u32::MAX).zip(samples), u32::MAX, source, &links);
         }
-        for (number, sample) in (first..u32::MAX).zip(samples) {
-            if self.recent.insert(self.now, id, number, &sample) {
-                self.spread_events(id.device, source, |exchange| exchange.telemetry.owe_whole(id, number..number + 1));
+    }
+
+    /// Those up to `logged` were counted as coarsened before.
+    fn merge_whole(
+        &mut self,
+        id: TrackId,
+        samples: impl Iterator<Item = (u32, Sample)>,
+        logged: u32,
+        source: Source,
+        links: &Links,
+    ) {
+        // Any other node may yet get an upstream that lacks them.
+        let is_last_stop = self.me == NodeId::IC && links.is_empty();
+        for (number, sample) in samples {
+            if !is_last_stop && self.recent.insert(self.now, id, number, &sample) {
+                self.each_sender(links, |sender| sender.owe_whole(id, number..number + 1));
             }
             let (whole, _) = self.replica.holdings_mut(id);
             if whole.insert(number) && source.is_some() {

@@ -7,6 +7,7 @@ mod inquiry;
 mod key;
 mod merge;
 mod merge_events;
+mod onward;
 mod outbox;
 mod prelude;
 mod publish;

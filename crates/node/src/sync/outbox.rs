@@ -231,8 +231,17 @@ impl Outbox {
         self.messages.len()
     }
 
+    /// Backfill's don't count, as nothing waits for them.
     pub fn has_pieces(&self) -> bool {
-        self.messages.values().any(|(message, _)| matches!(message, Message::Piece { .. }))
+        self.messages.iter().any(|(&serial, (message, _))| {
+            matches!(message, Message::Piece { .. })
+                && !self.keys.contains_key(&(Class::Backfill, Key::Message(serial)))
+        })
+    }
+
+    /// Long events are cut into pieces a few at a time: enough to keep a link busy, and none before its turn.
+    pub fn has_room_for_backfill(&self) -> bool {
+        self.counts[Class::Backfill as usize] < 16 && !self.has_waiting(Class::Backfill)
     }
 }
 

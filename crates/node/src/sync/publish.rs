@@ -1,11 +1,12 @@
 //! When summaries are sent.
 
-use echelon_crdt::{SECOND, Time, fingerprint};
+use echelon_crdt::{IdSet, SECOND, Time, fingerprint};
 use echelon_incident::{NodeId, Tier};
 
 use super::spread::Way;
 use super::{Class, Key};
 use crate::Node;
+use crate::telemetry::Watermark;
 
 /// Summaries go down lazily: they are for a screen, and every device pays for them in air time.
 const PERIOD_TO_UNIT: Time = 4 * SECOND;
@@ -13,7 +14,26 @@ const PERIOD_TO_DEVICE: Time = 12 * SECOND;
 /// Totals that have come to rest don't wait for the period, but for this.
 const PERIOD_ONCE_SETTLED: Time = 2 * SECOND;
 
+/// A neighbour's watermark that is older than this is left out of ours, which it would hold back.
+const WATERMARK_LAG_MAX: Time = 60 * SECOND;
+
 impl Node {
+    /// Tells the upstream how far its rows of the units on our side are whole.
+    fn publish_watermark(&mut self) {
+        let (me, now) = (self.me, self.now);
+        let is_live = |id: &NodeId| self.peers.get(id).is_some_and(|peer| peer.is_alive);
+        let below =
+            self.replica.watermarks.iter().filter(|(id, mark)| is_live(id) && now - mark.at < WATERMARK_LAG_MAX);
+        let ours = below.fold(Watermark { units: IdSet::of(me.0), at: now }, |all, (_, mark)| all.with(mark));
+        self.each_onward(None, |_, _, way, exchange| {
+            let has_risen = way == Way::Up && exchange.telemetry.raise_watermark(now, || ours.clone());
+            if has_risen {
+                exchange.outbox.mark(Class::Roster, Key::Watermark);
+            }
+            has_risen
+        });
+    }
+
     /// A division's summary goes up at every tick. The others' need not, as their ancestors hold the same rows.
     pub(crate) fn publish_summaries(&mut self) {
         let (me, now) = (self.me, self.now);
@@ -22,6 +42,10 @@ impl Node {
         {
             summary.is_settled = self.replica.summaries.get(&me).is_some_and(|last| last.totals == summary.totals);
             self.replica.summaries.insert(me, summary);
+        }
+        if !self.is_device() {
+            self.confine_telemetry();
+            self.publish_watermark();
         }
         let divisions = self.route.below.intersection(&self.incident.tree.ids_below(NodeId::IC, Tier::Division).into());
         self.each_onward(None, |replica, _, way, exchange| {

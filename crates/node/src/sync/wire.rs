@@ -162,6 +162,11 @@ pub enum Item {
         sweep: Arc<Sweep>,
     },
     Amendment(Arc<Amendment>),
+    /// The receiver has all the readings that these units held this long ago.
+    Watermark {
+        units: IdSet,
+        age: Age,
+    },
 }
 
 /// On disk and under its signature, a command's text is plain.
@@ -238,6 +243,7 @@ impl Item {
             Self::Prelude(prelude) => prelude.slot(tree).is_some(),
             Self::Brief(_) => true,
             Self::Presence(report) => report.sets().all(are_devices),
+            Self::Watermark { units, .. } => are_units(units),
             Self::Summary { unit, totals, .. } => {
                 tree.is_unit(*unit)
                     && totals.capabilities.len() == catalogue.capabilities.len()
@@ -269,7 +275,9 @@ impl Item {
                 track.device == sender
             }
             Self::Card { device, .. } => *device == sender,
-            Self::Presence(_) | Self::Prelude(_) | Self::Brief(_) | Self::Summary { .. } => false,
+            Self::Presence(_) | Self::Prelude(_) | Self::Brief(_) | Self::Summary { .. } | Self::Watermark { .. } => {
+                false
+            }
         }
     }
 }

@@ -20,6 +20,8 @@ pub struct Cursor {
     /// The last event that `worst` covers. Events that came while the peer didn't need them leave it behind.
     covered: u32,
     pub flight: Option<Box<Flight>>,
+    /// Since when the news in flight had waited.
+    pub since: Time,
     /// The time of its newest position, and until when its news goes ahead of the sweep.
     pub located_at: Option<Time>,
     pub hurried_until: Time,
@@ -61,7 +63,8 @@ impl Cursor {
         if !only_telemetry || to < from || to == u32::MAX || to - from > most {
             return Vec::new();
         }
-        (from + 1..=to).map(|number| recent.get(id, number)).collect::<Option<_>>().unwrap_or_default()
+        let run = recent.run_before(id, from + 1..to + 1);
+        if run.len() == (to - from) as usize { run } else { Vec::new() }
     }
 
     /// Writes an entry: `run`, or a leap if that is empty.

@@ -11,6 +11,7 @@ mod sender;
 #[cfg(test)]
 mod tests;
 pub mod text;
+mod watermark;
 
 pub use codec::{decode_samples, encode_samples};
 use echelon_crdt::Values;
@@ -18,6 +19,7 @@ use echelon_incident::Catalogue;
 pub use receiver::{Receiver, Update};
 pub use recent::Recent;
 pub use sender::Sender;
+pub use watermark::Watermark;
 
 /// The most entries in one item.
 const ENTRIES_MAX: usize = 160;

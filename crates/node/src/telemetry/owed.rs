@@ -55,9 +55,7 @@ impl Owed {
             let owed = self.behind.get_mut(&id)?;
             let run = owed.runs().next_back()?;
             let end = recent.last_within(id, run.clone()).map_or(run.start, |last| last + 1);
-            let newest_first = (run.start..end).rev().take(RUN_EVENTS_MAX as usize);
-            let mut samples: Vec<Sample> = newest_first.map_while(|number| recent.get(id, number)).collect();
-            samples.reverse();
+            let samples = recent.run_before(id, run.start.max(end.saturating_sub(RUN_EVENTS_MAX))..end);
             let first = end - samples.len() as u32;
             owed.remove_run(first..run.end);
             if owed.is_empty() {

@@ -7,10 +7,14 @@ use std::ops::Range;
 
 use echelon_crdt::{SECOND, Sample, Time, TrackId};
 use echelon_incident::Tier;
+use smallvec::SmallVec;
 
 const BLOCK_EVENTS: u32 = u16::BITS;
 /// About what a block takes in memory with its keys, before any event.
 const BLOCK_BYTES: usize = 120;
+/// Before each event, its length and its place in the block. No event's length needs more than the 12 bits.
+const HEAD_BYTES: usize = 2;
+const RUN_TEXT_BYTES_MAX: usize = 512;
 
 /// A track, and the number of an event divided by `BLOCK_EVENTS`.
 type BlockId = (TrackId, u32);
@@ -20,7 +24,7 @@ struct Block {
     /// A bit for each event held.
     held: u16,
     grew_at: Time,
-    /// In order of arrival, each event's place in the block and its encoding.
+    /// In order of arrival, each event's head and its encoding.
     bytes: Vec<u8>,
 }
 
@@ -59,12 +63,16 @@ impl Recent {
         if block.held >> place & 1 == 1 {
             return false;
         }
-        let encoded = postcard::to_stdvec(sample).expect("an event serialises");
-        let entry = postcard::to_stdvec(&(place, encoded)).expect("bytes serialise");
-        block.bytes.reserve_exact(entry.len());
+        let entry: SmallVec<[u8; 64]> = postcard::to_extend(sample, SmallVec::new()).expect("an event serialises");
+        let (capacity, size) = (block.bytes.capacity(), HEAD_BYTES + entry.len());
+        if block.bytes.len() + size > capacity {
+            // Room for the rest of the block at once, unless this event is unusually long.
+            block.bytes.reserve_exact(size.max(size.min(32) * block.held.count_zeros() as usize));
+        }
+        block.bytes.extend(((entry.len() as u32 * BLOCK_EVENTS + place) as u16).to_le_bytes());
         block.bytes.extend_from_slice(&entry);
         (block.held, block.grew_at) = (block.held | 1 << place, now);
-        self.bytes += entry.len();
+        self.bytes += block.bytes.capacity() - capacity;
         self.drop_old(now);
         true
     }
@@ -78,19 +86,34 @@ impl Recent {
             if block.grew_at > at {
                 self.queue.insert((block.grew_at, id));
             } else {
-                self.bytes -= BLOCK_BYTES + block.bytes.len();
+                self.bytes -= BLOCK_BYTES + block.bytes.capacity();
                 self.blocks.remove(&id);
             }
         }
     }
 
-    pub fn get(&self, track: TrackId, number: u32) -> Option<Sample> {
+    /// The last of `numbers`, and those before it as far as they are held and might share a frame with it.
+    pub fn run_before(&self, track: TrackId, numbers: Range<u32>) -> Vec<Sample> {
+        let (mut run, mut text_bytes) = (Vec::new(), 0);
+        for sample in numbers.rev().map_while(|number| self.get(track, number)) {
+            text_bytes += sample.note.as_ref().and_then(|note| note.text.as_ref()).map_or(0, String::len);
+            if text_bytes > RUN_TEXT_BYTES_MAX && !run.is_empty() {
+                break;
+            }
+            run.push(sample);
+        }
+        run.reverse();
+        run
+    }
+
+    fn get(&self, track: TrackId, number: u32) -> Option<Sample> {
         let mut rest = self.blocks.get(&(track, number / BLOCK_EVENTS))?.bytes.as_slice();
         loop {
-            let (place, encoded): (u32, &[u8]);
-            ((place, encoded), rest) = postcard::take_from_bytes(rest).ok()?;
-            if place == number % BLOCK_EVENTS {
-                return postcard::from_bytes(encoded).ok();
+            let (head, tail) = rest.split_first_chunk()?;
+            let head = u32::from(u16::from_le_bytes(*head));
+            rest = tail.get((head / BLOCK_EVENTS) as usize..)?;
+            if head % BLOCK_EVENTS == number % BLOCK_EVENTS {
+                return postcard::from_bytes(tail).ok();
             }
         }
     }

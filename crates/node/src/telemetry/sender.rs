@@ -14,7 +14,8 @@ use super::codec::{Coder, RUN_EVENTS_MAX};
 use super::cursor::Cursor;
 use super::entropy::Writer;
 use super::owed::Owed;
-use super::{ENTRIES_MAX, Recent};
+use super::watermark::Tide;
+use super::{ENTRIES_MAX, Recent, Watermark};
 use crate::replica::Replica;
 
 /// News that has waited this long shows a link without room for whole events.
@@ -43,6 +44,9 @@ pub struct Sender {
     /// Whether the sweep last came to news that had waited past `PATIENCE`.
     is_behind: bool,
     owed: Owed,
+    tide: Tide,
+    /// Whether it is given only the telemetry that a unit below `ic` needs.
+    pub is_confined: bool,
     pub sent_at: Time,
 }
 
@@ -76,6 +80,23 @@ impl Sender {
     pub fn is_pending(&self, id: TrackId) -> bool {
         let in_flight = |cursor: &Cursor| cursor.incarnation == id.incarnation && cursor.flight.is_some();
         self.news.contains_key(&id) || self.cursors.get(&id.device).is_some_and(|cursor| in_flight(cursor))
+    }
+
+    /// Returns whether the peer has reached a new watermark. `ours` is what this node has reached.
+    pub fn raise_watermark(&mut self, now: Time, ours: impl Fn() -> Watermark) -> bool {
+        if self.is_confined {
+            self.tide = Tide::default();
+            return false;
+        }
+        let owes_from = |time| {
+            let in_flight = self.cursors.values().filter(|cursor| cursor.flight.is_some()).map(|cursor| &cursor.since);
+            self.news.values().chain(in_flight).any(|&since| since <= time)
+        };
+        self.tide.advance(now, owes_from, ours)
+    }
+
+    pub fn watermark(&self) -> Option<&Watermark> {
+        self.tide.reached.as_ref()
     }
 
     pub fn cursor_count(&self) -> usize {
@@ -135,7 +156,7 @@ impl Sender {
                 else {
                     break;
                 };
-                (coder, cursor.flight) = (longer, Some(Box::new(flight)));
+                (coder, cursor.flight, cursor.since) = (longer, Some(Box::new(flight)), since);
                 devices.push(id.device);
             }
             self.news.remove(&id);
@@ -164,7 +185,7 @@ impl Sender {
                 self.mark(now, id);
             }
         } else {
-            self.mark(now, id);
+            self.news.insert(id, cursor.since).into_iter().for_each(|later| _ = self.hurried.remove(&(later, id)));
             self.retries.insert(id);
         }
     }

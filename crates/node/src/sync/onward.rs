@@ -1,0 +1,64 @@
+//! The links that a device's telemetry takes. This runs for every event, so it doesn't look at every neighbour.
+
+use echelon_incident::{NodeId, Tier};
+use smallvec::SmallVec;
+
+use super::Source;
+use crate::Node;
+use crate::net::Peer;
+use crate::telemetry::Sender;
+
+pub type Links = SmallVec<[NodeId; 2]>;
+
+impl Node {
+    /// Those towards its ancestors: the way up, and any link down with one of them on its side.
+    pub(super) fn links_for_telemetry(&self, device: NodeId, source: Source) -> Links {
+        let from_above =
+            source.is_some_and(|id| self.is_device() || self.peers.get(&id).is_some_and(|peer| peer.is_upstream));
+        let goes = |id: &NodeId| match self.peers.get(id).filter(|_| Some(*id) != source) {
+            Some(Peer { is_upstream: true, exchange: Some(exchange), .. }) => {
+                !from_above && (!exchange.telemetry.is_confined || self.has_ancestor_beyond(device))
+            }
+            Some(peer @ Peer { exchange: Some(exchange), .. }) => {
+                peer.is_attached() && exchange.interest.members().contains(device.0)
+            }
+            _ => false,
+        };
+        if self.route.is_stale {
+            return self.peers.keys().copied().filter(goes).collect();
+        }
+        let chain = self.incident.tree.lineage(self.replica.crew_of(device)).chain([device]);
+        let carriers = &self.route.carriers;
+        chain.filter(|id| !carriers.contains(id)).chain(carriers.iter().copied()).filter(goes).collect()
+    }
+
+    pub(super) fn each_sender(&mut self, links: &Links, mut visit: impl FnMut(&mut Sender)) {
+        for id in links {
+            let Some(peer) = self.peers.get_mut(id) else { continue };
+            peer.wake();
+            peer.exchange.iter_mut().for_each(|exchange| visit(&mut exchange.telemetry));
+        }
+    }
+
+    /// Whether a unit above the device, `ic` aside, is not on our side of the upstream link.
+    fn has_ancestor_beyond(&self, device: NodeId) -> bool {
+        let mut above = self.incident.tree.lineage(self.replica.crew_of(device));
+        above.any(|unit| unit != NodeId::IC && !self.route.below.contains(unit.0))
+    }
+
+    /// Without `ic`, the divisions' ways up all lead to the first of them, which has no use for the others' telemetry.
+    /// So it stays in its division until `ic` is back.
+    pub(super) fn confine_telemetry(&mut self) {
+        let tree = &self.incident.tree;
+        let mut freed = Links::new();
+        for (&id, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.is_upstream) {
+            let Some(exchange) = &mut peer.exchange else { continue };
+            let is_confined =
+                tree.tier(self.me) == Tier::Division && exchange.root().is_some_and(|root| root != NodeId::IC);
+            if std::mem::replace(&mut exchange.telemetry.is_confined, is_confined) && !is_confined {
+                freed.push(id);
+            }
+        }
+        freed.into_iter().for_each(|id| self.introduce_to(id));
+    }
+}
