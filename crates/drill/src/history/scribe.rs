@@ -16,7 +16,7 @@ use super::{Machine, NOTES, Note, Opening, READS, WRITES};
 const BATCHES_MAX: usize = 1024;
 const COMPRESSION_LEVEL: i32 = 1;
 
-/// A compressed file that is readable up to its last batch, whatever then becomes of the process.
+/// A compressed file that is readable up to its last flush, whatever then becomes of the process.
 struct Lines {
     encoder: zstd::Encoder<'static, File>,
     text: Vec<u8>,
@@ -36,7 +36,7 @@ impl Lines {
             self.text.push(b'\n');
             self.encoder.write_all(&self.text)?;
         }
-        self.encoder.flush()
+        Ok(())
     }
 
     fn close(self) -> io::Result<()> {
@@ -72,7 +72,7 @@ impl Scribe {
         start().with_context(|| failure(&folder))
     }
 
-    /// Once it returns, the writes among these outlive the process.
+    /// Once it returns, the writes and faults among these outlive the process.
     pub fn write(&mut self, records: Vec<Record>) -> Result<()> {
         let (mut writes, mut reads) = (Vec::new(), Vec::new());
         for record in records {
@@ -86,8 +86,11 @@ impl Scribe {
             }
         }
         let write = || {
-            if !writes.is_empty() {
-                self.writes.append(writes)?;
+            // A flush takes as much room as a record. An outcome can wait for the next: at worst it counts as unknown.
+            let is_urgent = writes.iter().any(|record| self.sync || !matches!(record.entry, Entry::Return { .. }));
+            self.writes.append(writes)?;
+            if is_urgent {
+                self.writes.encoder.flush()?;
                 if self.sync {
                     self.writes.encoder.get_ref().sync_data()?;
                 }
@@ -124,6 +127,7 @@ fn write_reads(mut lines: Lines, batches: &Receiver<Vec<Record>>) -> io::Result<
     while let Ok(first) = batches.recv() {
         let waiting = batches.try_iter().take(BATCHES_MAX).flatten();
         lines.append(first.into_iter().chain(waiting).map(|record| rolls.shorten(&record).unwrap_or(record)))?;
+        lines.encoder.flush()?;
     }
     lines.close()
 }
