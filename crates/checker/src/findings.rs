@@ -27,6 +27,16 @@ impl Findings {
         self.check(promise, false, example);
     }
 
+    /// Adds findings that were made apart, as if they had been made next.
+    pub fn append(&mut self, later: Self) {
+        for (verdict, later) in self.0.iter_mut().zip(later.0) {
+            verdict.checked += later.checked;
+            verdict.violations += later.violations;
+            verdict.examples.extend(later.examples);
+            verdict.examples.truncate(EXAMPLES_MAX);
+        }
+    }
+
     pub fn into_verdicts(self) -> BTreeMap<Promise, Verdict> {
         Promise::ALL.into_iter().zip(self.0).collect()
     }

@@ -1,8 +1,7 @@
 //! What was done to nodes and links, over time.
 
-use std::collections::HashMap;
-
 use echelon_incident::NodeId;
+use rustc_hash::FxHashMap;
 
 use crate::history::{Disk, LinkConditions, Micros};
 use crate::spans::{NEVER, Spans};
@@ -59,7 +58,7 @@ struct OneWay {
 
 pub struct Faults {
     nodes: Vec<NodeFaults>,
-    links: HashMap<(NodeId, NodeId), OneWay>,
+    links: FxHashMap<(NodeId, NodeId), OneWay>,
     usual: LinkConditions,
 }
 
@@ -70,7 +69,7 @@ pub fn goodput(link: LinkConditions) -> f64 {
 
 impl Faults {
     pub fn new(nodes: usize, usual: LinkConditions) -> Self {
-        Self { nodes: vec![NodeFaults::default(); nodes], links: HashMap::new(), usual }
+        Self { nodes: vec![NodeFaults::default(); nodes], links: FxHashMap::default(), usual }
     }
 
     pub fn of(&self, node: NodeId) -> &NodeFaults {

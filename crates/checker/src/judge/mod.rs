@@ -17,7 +17,7 @@ mod usage;
 
 use crate::findings::Findings;
 use crate::history::Micros;
-use crate::report::{Extension, Report};
+use crate::report::{Extension, Report, Spread};
 use crate::spans::{NEVER, Spans};
 use crate::time::{GRACE, SECOND, Secs};
 use crate::truth::Truth;
@@ -25,29 +25,42 @@ use crate::waits::wait;
 
 pub fn judge(truth: &Truth, mut findings: Findings) -> Report {
     let mut report = Report::default();
-    readiness::judge(truth, &mut findings);
-
-    let confirmations = roll_call::judge(truth, &mut findings);
-    inbox::judge(truth, &mut findings);
-    delivery::judge(truth, &confirmations, &mut findings, &mut report);
-    command_lists::judge(truth, &mut findings);
-
-    critical::judge(truth, &mut findings, &mut report);
-    telemetry::judge(truth, &mut findings, &mut report);
-
-    let mut returns = rejoin::Returns::new(truth);
-    let members = totals::members(truth);
-    roster::judge(truth, &members, &mut returns, &mut findings);
-    positions::judge(truth, &members, &mut returns, &mut findings, &mut report);
-    summary::judge(truth, &members, &mut findings, &mut report);
-    totals::judge(truth, &members, &mut findings);
-    report.rejoin.picture_ms = returns.spread();
+    let members = &totals::members(truth);
+    let mut by_row = rejoin::Returns::new(truth);
+    let mut by_position = by_row.clone();
+    let [mut position_ages, mut summary_ages] = [Spread::default(); 2];
+    // Each of these takes up to a minute for a large incident, so they run side by side.
+    let mut parts: [Findings; 3] = Default::default();
+    let [of_rosters, of_positions, of_summaries] = &mut parts;
+    rayon::scope(|scope| {
+        scope.spawn(|_| roster::judge(truth, members, &mut by_row, of_rosters));
+        scope.spawn(|_| position_ages = positions::judge(truth, members, &mut by_position, of_positions));
+        scope.spawn(|_| summary_ages = summary::judge(truth, members, of_summaries));
+        judge_writes(truth, &mut findings, &mut report);
+    });
+    parts.into_iter().for_each(|part| findings.append(part));
+    totals::judge(truth, members, &mut findings);
+    (report.position_age_ms, report.summary_age_ms) = (position_ages, summary_ages);
+    report.rejoin.picture_ms = by_row.join(&by_position).spread();
 
     usage::measure(truth.facts, &mut report);
     report.extensions = extensions(truth);
     report.promises = findings.into_verdicts();
     report.ok = report.promises.values().all(|verdict| verdict.violations == 0);
     report
+}
+
+/// What became of commands and events.
+fn judge_writes(truth: &Truth, findings: &mut Findings, report: &mut Report) {
+    readiness::judge(truth, findings);
+
+    let confirmations = roll_call::judge(truth, findings);
+    inbox::judge(truth, findings);
+    delivery::judge(truth, &confirmations, findings, report);
+    command_lists::judge(truth, findings);
+
+    critical::judge(truth, findings, report);
+    telemetry::judge(truth, findings, report);
 }
 
 fn extensions(truth: &Truth) -> Vec<Extension> {

@@ -9,7 +9,7 @@ use crate::facts::pictures::{Positions, Sighting, hash_of};
 use crate::facts::{Fate, Read};
 use crate::findings::Findings;
 use crate::history::Micros;
-use crate::report::{Promise, Report};
+use crate::report::{Promise, Spread};
 use crate::time::{GRACE, Secs, dated};
 use crate::truth::Truth;
 use crate::waits::Waits;
@@ -17,7 +17,8 @@ use crate::waits::Waits;
 /// How many samples past the oldest fit are searched for an exact one.
 const EXACT_SEARCH_MAX: usize = 64;
 
-pub fn judge(truth: &Truth, members: &Members, returns: &mut Returns, findings: &mut Findings, report: &mut Report) {
+/// Gives the ages of the positions at `ic`.
+pub fn judge(truth: &Truth, members: &Members, returns: &mut Returns, findings: &mut Findings) -> Spread {
     let (facts, mut ages) = (truth.facts, Waits::default());
     for positions in &facts.pictures.positions {
         let read = positions.read;
@@ -54,7 +55,7 @@ pub fn judge(truth: &Truth, members: &Members, returns: &mut Returns, findings: 
             judge_final(truth, members, positions, findings);
         }
     }
-    report.position_age_ms = ages.spread();
+    ages.spread()
 }
 
 fn sighting_of(positions: &Positions, device: NodeId) -> Option<&Sighting> {

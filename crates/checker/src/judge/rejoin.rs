@@ -19,6 +19,7 @@ pub enum Part {
     Position,
 }
 
+#[derive(Clone)]
 struct Return {
     /// The path to `ic` lasted from the one to the other.
     at: Micros,
@@ -27,6 +28,7 @@ struct Return {
     shown: [Micros; 2],
 }
 
+#[derive(Clone)]
 pub struct Returns {
     devices: HashMap<NodeId, Vec<Return>>,
     end: Micros,
@@ -55,6 +57,16 @@ impl Returns {
         if let Some(open) = open.filter(|open| open.shown[part as usize] == NEVER && is_current(open.at)) {
             open.shown[part as usize] = read.at;
         }
+    }
+
+    /// Takes in what a copy has been shown.
+    pub fn join(mut self, copy: &Self) -> Self {
+        for (device, returns) in &mut self.devices {
+            for (open, other) in returns.iter_mut().zip(&copy.devices[device]) {
+                open.shown = [0, 1].map(|part| open.shown[part].min(other.shown[part]));
+            }
+        }
+        self
     }
 
     pub fn spread(self) -> Spread {

@@ -9,7 +9,7 @@ use super::totals::Members;
 use crate::facts::pictures::Summary;
 use crate::findings::Findings;
 use crate::history::Micros;
-use crate::report::{Promise, Report};
+use crate::report::{Promise, Spread};
 use crate::spans::{NEVER, Spans};
 use crate::time::{GRACE, SECOND, Secs, dated};
 use crate::truth::Truth;
@@ -59,7 +59,8 @@ impl Bounds {
     }
 }
 
-pub fn judge(truth: &Truth, members: &Members, findings: &mut Findings, report: &mut Report) {
+/// Gives the ages of the summaries at `ic`.
+pub fn judge(truth: &Truth, members: &Members, findings: &mut Findings) -> Spread {
     let mut bounds = HashMap::new();
     let mut surveyed: HashMap<(NodeId, NodeId), Micros> = HashMap::new();
     // What each unit has shown of itself so far.
@@ -84,7 +85,7 @@ pub fn judge(truth: &Truth, members: &Members, findings: &mut Findings, report: 
             }
         }
     }
-    report.summary_age_ms = ages.spread();
+    ages.spread()
 }
 
 pub fn heading(truth: &Truth, summary: &Summary) -> String {

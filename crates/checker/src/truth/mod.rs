@@ -7,7 +7,7 @@ pub mod orders;
 pub mod placement;
 pub mod register;
 
-use std::rc::Rc;
+use std::sync::Arc;
 
 use echelon_incident::{NodeId, Tier, Tree};
 
@@ -63,16 +63,16 @@ impl<'a> Truth<'a> {
     }
 
     /// When a node certainly had a path to a unit.
-    pub fn path(&self, node: NodeId, unit: NodeId) -> Rc<Spans> {
+    pub fn path(&self, node: NodeId, unit: NodeId) -> Arc<Spans> {
         self.path_with(node, unit, Certainty::Surely)
     }
 
     /// When it may have had one.
-    pub fn maybe_path(&self, node: NodeId, unit: NodeId) -> Rc<Spans> {
+    pub fn maybe_path(&self, node: NodeId, unit: NodeId) -> Arc<Spans> {
         self.path_with(node, unit, Certainty::Maybe)
     }
 
-    fn path_with(&self, node: NodeId, unit: NodeId, certainty: Certainty) -> Rc<Spans> {
+    fn path_with(&self, node: NodeId, unit: NodeId, certainty: Certainty) -> Arc<Spans> {
         if self.tree.is_unit(node) {
             self.network.unit_path(node, unit)
         } else {

@@ -1,12 +1,13 @@
 //! Who could reach whom, and when.
 
 use std::cell::RefCell;
-use std::collections::HashMap;
 use std::hash::Hash;
-use std::rc::Rc;
+use std::sync::Arc;
 
 use echelon_incident::{NodeId, Tree};
 use petgraph::unionfind::UnionFind;
+use rustc_hash::FxHashMap;
+use thread_local::ThreadLocal;
 
 use super::placement::Placement;
 use crate::facts::Facts;
@@ -100,18 +101,20 @@ pub fn team(tree: &Tree, crew: NodeId) -> impl Iterator<Item = NodeId> + use<> {
     tree.children(tree.parent(crew).expect("a crew has a strike team"))
 }
 
-struct Memo<K, V>(RefCell<HashMap<K, Rc<V>>>);
+/// Each thread has its own, so that none waits for another.
+struct Memo<K: Send, V: Send + Sync>(ThreadLocal<RefCell<FxHashMap<K, Arc<V>>>>);
 
-impl<K: Hash + Eq, V> Memo<K, V> {
+impl<K: Hash + Eq + Send, V: Send + Sync> Memo<K, V> {
     fn new() -> Self {
-        Self(RefCell::default())
+        Self(ThreadLocal::new())
     }
 
-    fn get(&self, key: K, make: impl FnOnce() -> V) -> Rc<V> {
-        let known = self.0.borrow().get(&key).cloned();
+    fn get(&self, key: K, make: impl FnOnce() -> V) -> Arc<V> {
+        let memo = self.0.get_or_default();
+        let known = memo.borrow().get(&key).cloned();
         known.unwrap_or_else(|| {
-            let made = Rc::new(make());
-            self.0.borrow_mut().insert(key, made.clone());
+            let made = Arc::new(make());
+            memo.borrow_mut().insert(key, made.clone());
             made
         })
     }
@@ -150,11 +153,11 @@ impl<'a> Network<'a> {
         }
     }
 
-    pub fn unit_path(&self, a: NodeId, b: NodeId) -> Rc<Spans> {
+    pub fn unit_path(&self, a: NodeId, b: NodeId) -> Arc<Spans> {
         self.unit_paths.get((a, b), || self.two_way.joined(a, b))
     }
 
-    pub fn device_path(&self, device: NodeId, placement: &Placement, unit: NodeId, certainty: Certainty) -> Rc<Spans> {
+    pub fn device_path(&self, device: NodeId, placement: &Placement, unit: NodeId, certainty: Certainty) -> Arc<Spans> {
         let through = |relay| self.facts.faults.two_way(device, relay).and(&self.unit_path(relay, unit));
         let from = |&crew: &NodeId| {
             team(&self.facts.setup.tree, crew).fold(Spans::default(), |all, relay| all.or(&through(relay)))
@@ -169,7 +172,7 @@ impl<'a> Network<'a> {
     }
 
     /// Each crew that a device may have had a link to, and when anything could cross it.
-    pub fn contacts(&self, device: NodeId, placement: &Placement) -> Rc<Vec<(NodeId, Spans)>> {
+    pub fn contacts(&self, device: NodeId, placement: &Placement) -> Arc<Vec<(NodeId, Spans)>> {
         self.contacts.get(device, || {
             let mut contacts = Vec::new();
             for (start, end, crews) in &placement.timeline {
@@ -182,7 +185,7 @@ impl<'a> Network<'a> {
     }
 
     /// When a unit could hear any other unit.
-    pub fn in_earshot(&self, unit: NodeId) -> Rc<Spans> {
+    pub fn in_earshot(&self, unit: NodeId) -> Arc<Spans> {
         let others = self.facts.setup.tree.units().filter(|&other| other != unit);
         self.earshot.get(unit, || others.fold(Spans::default(), |all, other| all.or(&self.any_way.joined(unit, other))))
     }
