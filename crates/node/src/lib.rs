@@ -224,6 +224,14 @@ impl Node {
 /// For tests that play a captured node. It changes with the wire format.
 #[doc(hidden)]
 pub mod wire {
+    /// For the benchmark of comparisons.
+    pub mod resync {
+        pub use crate::replica::{Interest, Replica};
+        pub use crate::sync::Key;
+        pub use crate::sync::probe::{PROBES_MAX, Probe, within};
+        pub use crate::sync::shared::{Record, shared};
+    }
+
     pub use crate::presence::{Ago, Report};
     pub use crate::signing::Statement;
     pub use crate::sync::{Advert, Age, Attachment, Item, Message, Section, Signed};

@@ -79,18 +79,17 @@ pub fn recover(
     let mut recent = Recent::new(tier);
     if incident.tree.is_device(me) {
         let from = Table::History.nth(meta.ledger.counts.chunks.saturating_sub(RESENT_CHUNKS));
-        let mut newest = Vec::new();
+        let is_resent = |entry: &Logged| {
+            entry.folded.is_none()
+                && entry.sample.at > Some(meta.clock - Recent::KEPT_FOR)
+                && sound::logged(&incident.tree, entry)
+        };
         Table::History.scan(&*disk, &from, |(_, entries): (Incarnation, Vec<Logged>), _| {
-            newest.extend(
-                entries.into_iter().filter(|entry| entry.folded.is_none() && sound::logged(&incident.tree, entry)),
-            );
-            true
-        })?;
-        for Logged { track, last, sample, .. } in newest {
-            if sample.at > Some(meta.clock - Recent::KEPT_FOR) {
+            for Logged { track, last, sample, .. } in entries.into_iter().filter(is_resent) {
                 recent.insert(meta.clock, track, last, &Sample { at: None, ..sample });
             }
-        }
+            true
+        })?;
     }
     Ok(Found { clock: meta.clock, replica, recent, own, saver: Saver::new(disk, incarnation, meta, tier) })
 }

@@ -85,6 +85,17 @@ impl Interest {
         self.touches(tree, tree.ancestor(unit, Tier::Strike).unwrap_or(unit))
     }
 
+    /// All the units that it `holds_commands_of`.
+    pub fn issuers(&self, tree: &Tree) -> IdSet {
+        let runs = self.tops.iter().flat_map(|&top| {
+            let widest = tree.ancestor(top, Tier::Strike).unwrap_or(top);
+            let below = Tier::ALL[tree.tier(widest) as usize..Tier::Device as usize].iter();
+            let above = tree.lineage(widest).map(|unit| unit.0..unit.0 + 1);
+            above.chain(below.map(move |&tier| tree.ids_below(widest, tier)))
+        });
+        runs.collect()
+    }
+
     pub fn wants_body(&self, replica: &Replica, id: CommandId, entry: &Entry) -> bool {
         let tree = replica.tree();
         match replica.scope(id.issuer(), &entry.header) {

@@ -10,6 +10,7 @@ use echelon_crdt::{SECOND, Time};
 use echelon_incident::NodeId;
 use rand::Rng;
 
+use super::probe::{PROBES_MAX, Probe, within};
 use super::shared::{Record, shared};
 use super::{Class, Key, Message, Section, Verdict};
 use crate::Node;
@@ -18,14 +19,7 @@ const PERIOD: Range<Time> = 40 * SECOND..50 * SECOND;
 const BACKLOG_PATIENCE: Time = 30 * SECOND;
 /// Time for what an outage held back to cross, or to show as a backlog.
 const SETTLING: Time = 5 * SECOND;
-const PROBES_MAX: usize = 8;
 const EVERYTHING: Range<u64> = 0..u64::MAX;
-
-struct Probe {
-    section: Section,
-    leaf: bool,
-    ranges: Vec<(Range<u64>, [u8; 4])>,
-}
 
 #[derive(Default)]
 struct Round {
@@ -70,47 +64,6 @@ impl Resync {
 
     pub fn is_answering(&self) -> bool {
         !self.verdicts.is_empty()
-    }
-}
-
-/// Salted with its range, so that records whose hashes collide in one split are told apart in the next.
-fn digest(records: &[Record], range: &Range<u64>) -> [u8; 4] {
-    let sum = records.iter().fold(0u64, |sum, record| sum.wrapping_add(record.hash));
-    ((sum.wrapping_mul(range.end.wrapping_mul(0x9e37_79b9_7f4a_7c15) | 1) >> 32) as u32).to_le_bytes()
-}
-
-fn within<'a>(records: &'a [Record], range: &Range<u64>) -> &'a [Record] {
-    let index = |place| records.partition_point(|record| record.place < place);
-    &records[index(range.start)..index(range.end)]
-}
-
-impl Probe {
-    fn new(section: Section, whole: Range<u64>, records: &[Record], split: bool) -> Self {
-        let mut places: Vec<u64> = records.iter().map(|record| record.place).collect();
-        places.dedup();
-        let step = if split { places.len().div_ceil(Message::RANGES_MAX) } else { places.len() }.max(1);
-        let mut start = whole.start;
-        let ends = places.into_iter().step_by(step).skip(1).chain([whole.end]);
-        let ranges = ends.map(|end| std::mem::replace(&mut start, end)..end);
-        let ranges = ranges.map(|range| (range.clone(), digest(within(records, &range), &range))).collect();
-        Self { section, leaf: step == 1, ranges }
-    }
-
-    fn from_wire(section: Section, leaf: bool, mut start: u64, widths: Vec<(u64, [u8; 4])>) -> Self {
-        let range = |(width, digest)| {
-            let end = start.saturating_add(width);
-            (std::mem::replace(&mut start, end)..end, digest)
-        };
-        Self { section, leaf, ranges: widths.into_iter().map(range).collect() }
-    }
-
-    fn span(&self) -> Range<u64> {
-        self.ranges.first().zip(self.ranges.last()).map_or(0..0, |(first, last)| first.0.start..last.0.end)
-    }
-
-    fn to_wire(&self) -> Message {
-        let ranges = self.ranges.iter().map(|(range, digest)| (range.end - range.start, *digest)).collect();
-        Message::Probe { section: self.section, leaf: self.leaf, from: self.span().start, ranges }
     }
 }
 
@@ -181,21 +134,21 @@ impl Node {
     }
 
     pub(crate) fn receive_verdict(&mut self, id: NodeId, verdict: Verdict) {
-        let Verdict { probe: serial, differs, empty } = verdict;
         let is_device = self.is_device();
         let Some(exchange) = self.peers.get_mut(&id).and_then(|peer| peer.exchange.as_mut()) else { return };
         let reaches_ic = exchange.root() == Some(NodeId::IC);
         let Some(round) = &mut exchange.resync.round else { return };
-        let Some(probe) = round.asked.remove(&serial).filter(|_| differs != 0) else { return };
+        let Some(probe) = round.asked.remove(&verdict.probe).filter(|_| verdict.differs != 0) else { return };
         let records = shared(&self.replica, &self.route.interest, probe.section, probe.span());
         let (mut lacked, mut disowned) = (Vec::new(), Vec::new());
-        for (index, (range, sent)) in probe.ranges.iter().enumerate().filter(|(index, _)| differs >> index & 1 == 1) {
-            if !probe.leaf && empty >> index & 1 == 0 {
+        for finding in probe.findings(verdict) {
+            let range = finding.range;
+            if !finding.is_final {
                 round.unasked.insert((probe.section, range.start, range.end, true));
                 continue;
             }
             let records = within(&records, range);
-            let is_unchanged = digest(records, range) == *sent;
+            let is_unchanged = finding.is_about(records);
             for &Record { key, .. } in records {
                 match key {
                     // A device can't vouch for another, so its copy of the roster follows its crew's.
@@ -229,19 +182,8 @@ impl Node {
         }
         let probe = Probe::from_wire(section, leaf, from, ranges);
         let records = shared(&self.replica, &exchange.interest, section, probe.span());
-        let mut verdict = Verdict { probe: serial, differs: 0, empty: 0 };
-        let mut owed = Vec::new();
-        for (index, (range, theirs)) in probe.ranges.iter().enumerate() {
-            let records = within(&records, range);
-            if digest(records, range) == *theirs {
-                continue;
-            }
-            let is_theirs = |record: &Record| leaf && digest(&[*record], range) == *theirs;
-            verdict.differs |= u16::from(!records.iter().any(is_theirs)) << index;
-            verdict.empty |= u16::from(records.is_empty()) << index;
-            owed.extend(records.iter().filter(|record| leaf && !is_theirs(record)).map(|record| record.key));
-        }
-        let owed: Vec<Key> = owed.into_iter().flat_map(|key| self.spell_out(key)).collect();
+        let (verdict, owed) = probe.answer(serial, &records);
+        let owed: Vec<Key> = owed.into_iter().flat_map(|record| self.spell_out(record.key)).collect();
         owed.iter().for_each(|&key| self.repair(id, key));
         if let Some(exchange) = self.peers.get_mut(&id).and_then(|peer| peer.exchange.as_mut()) {
             exchange.resync.verdicts.push((Message::Verdict(verdict), owed));

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use echelon_crdt::{CommandId, Entry, IdSet, fingerprint};
+use echelon_crdt::{CommandId, Entry, IdSet, Receipts, fingerprint};
 use echelon_incident::{NodeId, Tier};
 use serde::{Deserialize, Serialize};
 
@@ -90,15 +90,11 @@ impl Listing<'_> {
         let Self { replica, interest, .. } = *self;
         let issuer = |place: u64| CommandId::all_of(NodeId((place >> ISSUER_SHIFT) as u32));
         let ids = *issuer(self.places.start).start()..=*issuer(self.places.end).end();
-        for (&id, entry) in replica.commands().range(ids.clone()) {
-            for part in [Part::Cancel, Part::Release, Part::Body, Part::Header] {
-                self.add(command_place(id, part as u8), Key::Command(id, part), || {
-                    // A node that has been off needs to hear how long each command has left.
-                    let is_dated = entry.header.expires_s.is_none() || entry.expired || entry.issued.known().is_some();
-                    let detail = (part == Part::Header).then_some((&entry.header, entry.expired, is_dated));
-                    interest.wants_part(replica, id, entry, part).then(|| fingerprint(&(id, part as u8, detail)))
-                });
-            }
+        // At `ic`, nineteen commands in twenty are of other divisions.
+        let asked = ids.start().issuer().0..ids.end().issuer().0.saturating_add(1);
+        let near = interest.issuers(replica.tree()).intersection(&asked.into());
+        for (&id, entry) in near.iter().flat_map(|issuer| replica.commands().range(CommandId::all_of(NodeId(issuer)))) {
+            self.command(id, entry);
         }
         for (&stream, sweep) in replica.sweeps().range(ids.start().stream..=ids.end().stream) {
             self.add(command_place(stream.command(0), 0), Key::Sweep(stream), || {
@@ -107,12 +103,35 @@ impl Listing<'_> {
             });
         }
         for (&id, receipts) in replica.receipts.range(ids) {
-            for (rung, devices) in receipts.rungs() {
-                self.add(command_place(id, 4 + rung), Key::Receipts(id, rung), || {
-                    let share = interest.share_of_receipts(replica.tree(), id, devices);
-                    (!share.is_empty()).then(|| fingerprint(&(id, 4 + rung, share)))
-                });
+            if near.contains(id.issuer().0) {
+                self.receipts(id, receipts);
+            } else if receipts.rungs().any(|(_, devices)| devices.meets(interest.members())) {
+                // A device has come from there, and the command's cancellation must follow it.
+                self.receipts(id, receipts);
+                replica.commands().get(&id).into_iter().for_each(|entry| self.command(id, entry));
             }
+        }
+    }
+
+    fn command(&mut self, id: CommandId, entry: &Entry) {
+        let Self { replica, interest, .. } = *self;
+        for part in [Part::Cancel, Part::Release, Part::Body, Part::Header] {
+            self.add(command_place(id, part as u8), Key::Command(id, part), || {
+                // A node that has been off needs to hear how long each command has left.
+                let is_dated = entry.header.expires_s.is_none() || entry.expired || entry.issued.known().is_some();
+                let detail = (part == Part::Header).then_some((&entry.header, entry.expired, is_dated));
+                interest.wants_part(replica, id, entry, part).then(|| fingerprint(&(id, part as u8, detail)))
+            });
+        }
+    }
+
+    fn receipts(&mut self, id: CommandId, receipts: &Receipts) {
+        let Self { replica, interest, .. } = *self;
+        for (rung, devices) in receipts.rungs() {
+            self.add(command_place(id, 4 + rung), Key::Receipts(id, rung), || {
+                let share = interest.share_of_receipts(replica.tree(), id, devices);
+                (!share.is_empty()).then(|| fingerprint(&(id, 4 + rung, share)))
+            });
         }
     }
 

@@ -1,0 +1,97 @@
+//! One step of a comparison: digests of adjoining ranges of records, and the other side's verdict on them.
+
+use std::ops::Range;
+
+use super::shared::Record;
+use super::{Message, Section, Verdict};
+
+/// The most that a round has under way at once.
+pub const PROBES_MAX: usize = 8;
+
+pub struct Probe {
+    pub section: Section,
+    pub leaf: bool,
+    ranges: Vec<(Range<u64>, [u8; 4])>,
+}
+
+/// Salted with its range, so that records whose hashes collide in one split are told apart in the next.
+fn digest(records: &[Record], range: &Range<u64>) -> [u8; 4] {
+    let sum = records.iter().fold(0u64, |sum, record| sum.wrapping_add(record.hash));
+    ((sum.wrapping_mul(range.end.wrapping_mul(0x9e37_79b9_7f4a_7c15) | 1) >> 32) as u32).to_le_bytes()
+}
+
+pub fn within<'a>(records: &'a [Record], range: &Range<u64>) -> &'a [Record] {
+    let index = |place| records.partition_point(|record| record.place < place);
+    &records[index(range.start)..index(range.end)]
+}
+
+impl Probe {
+    pub fn new(section: Section, whole: Range<u64>, records: &[Record], split: bool) -> Self {
+        let mut places: Vec<u64> = records.iter().map(|record| record.place).collect();
+        places.dedup();
+        let step = if split { places.len().div_ceil(Message::RANGES_MAX) } else { places.len() }.max(1);
+        let mut start = whole.start;
+        let ends = places.into_iter().step_by(step).skip(1).chain([whole.end]);
+        let ranges = ends.map(|end| std::mem::replace(&mut start, end)..end);
+        let ranges = ranges.map(|range| (range.clone(), digest(within(records, &range), &range))).collect();
+        Self { section, leaf: step == 1, ranges }
+    }
+
+    pub fn from_wire(section: Section, leaf: bool, mut start: u64, widths: Vec<(u64, [u8; 4])>) -> Self {
+        let range = |(width, digest)| {
+            let end = start.saturating_add(width);
+            (std::mem::replace(&mut start, end)..end, digest)
+        };
+        Self { section, leaf, ranges: widths.into_iter().map(range).collect() }
+    }
+
+    pub fn span(&self) -> Range<u64> {
+        self.ranges.first().zip(self.ranges.last()).map_or(0..0, |(first, last)| first.0.start..last.0.end)
+    }
+
+    pub fn to_wire(&self) -> Message {
+        let ranges = self.ranges.iter().map(|(range, digest)| (range.end - range.start, *digest)).collect();
+        Message::Probe { section: self.section, leaf: self.leaf, from: self.span().start, ranges }
+    }
+
+    /// The verdict of the side that holds `records`, and those of them that it must send.
+    pub fn answer(&self, serial: u32, records: &[Record]) -> (Verdict, Vec<Record>) {
+        let mut verdict = Verdict { probe: serial, differs: 0, empty: 0 };
+        let mut owed = Vec::new();
+        for (index, (range, theirs)) in self.ranges.iter().enumerate() {
+            let records = within(records, range);
+            if digest(records, range) == *theirs {
+                continue;
+            }
+            let is_theirs = |record: &Record| self.leaf && digest(&[*record], range) == *theirs;
+            verdict.differs |= u16::from(!records.iter().any(is_theirs)) << index;
+            verdict.empty |= u16::from(records.is_empty()) << index;
+            owed.extend(records.iter().filter(|record| self.leaf && !is_theirs(record)));
+        }
+        (verdict, owed)
+    }
+
+    pub fn findings(&self, verdict: Verdict) -> impl Iterator<Item = Finding<'_>> {
+        let differing = self.ranges.iter().enumerate().filter(move |(index, _)| verdict.differs >> index & 1 == 1);
+        differing.map(move |(index, (range, sent))| Finding {
+            range,
+            is_final: self.leaf || verdict.empty >> index & 1 == 1,
+            sent: *sent,
+        })
+    }
+}
+
+/// A range that a verdict says differs.
+pub struct Finding<'a> {
+    pub range: &'a Range<u64>,
+    /// Whether the other side lacks all that we hold there. Otherwise the range must be split.
+    pub is_final: bool,
+    sent: [u8; 4],
+}
+
+impl Finding<'_> {
+    /// Whether these are still the records that were asked about.
+    pub fn is_about(&self, records: &[Record]) -> bool {
+        digest(records, self.range) == self.sent
+    }
+}
