@@ -1,10 +1,14 @@
 //! Commits batches on a thread of their own.
 
+use std::time::Duration;
 use std::{io, thread};
 
 use echelon_node::Write;
 use echelon_store::{Store, StoreError};
 use tokio::sync::mpsc;
+
+/// Long enough for the writes that one order causes to be over, and shorter than the gap between a device's events.
+const LULL: Duration = Duration::from_millis(400);
 
 /// Dropping it finishes the batch that is out and closes the store.
 pub struct Writer {
@@ -20,9 +24,15 @@ impl Writer {
         let (batches, incoming) = std::sync::mpsc::channel::<Vec<Write>>();
         let (outgoing, results) = mpsc::unbounded_channel();
         let thread = thread::Builder::new().name("store".into()).spawn(move || {
-            for batch in incoming {
+            let mut next = incoming.recv().ok();
+            while let Some(batch) = next.take() {
                 // No one listens once the node is stopping.
                 let _ = outgoing.send(store.commit(&batch));
+                drop(batch);
+                if store.is_untidy() {
+                    next = incoming.recv_timeout(LULL).inspect_err(|_| store.tidy()).ok();
+                }
+                next = next.or_else(|| incoming.recv().ok());
             }
         })?;
         Ok(Self { batches, results, _thread: JoinOnDrop(Some(thread)) })

@@ -41,7 +41,12 @@ fn measure(load: Load, held: u64, step: u64, rounds: u64, batch: fn(u64, u64) ->
         store.commit(&(start..start + step).map(event).collect::<Vec<_>>()).unwrap();
     }
     let (written, cpu_ns) = (counter("io", "\nwrite_bytes:"), counter("schedstat", ""));
-    (0..rounds).for_each(|round| store.commit(&batch(held, round)).unwrap());
+    for round in 0..rounds {
+        store.commit(&batch(held, round)).unwrap();
+        if store.is_untidy() {
+            store.tidy();
+        }
+    }
     let kib = (counter("io", "\nwrite_bytes:") - written) / 1024.0 / rounds as f64;
     let cpu_us = (counter("schedstat", "") - cpu_ns) / 1000.0 / rounds as f64;
     let anonymous_kib = counter("smaps_rollup", "Anonymous:");

@@ -39,8 +39,10 @@ impl Load {
     }
 }
 
-/// The log is folded into the main file at this many pages.
+/// The log is folded into the main file at the first lull after this many pages.
 const CHECKPOINT_PAGES: u32 = 256;
+/// If no lull comes, a commit does it, and takes three more syncs.
+const LOG_PAGES_MAX: u32 = 4 * CHECKPOINT_PAGES;
 
 /// A process that was killed may have written a commit and not synced it. SQLite would read that as saved, and a power
 /// cut could still take it back.
@@ -58,12 +60,12 @@ pub fn connect(path: &Path, load: Load) -> Result<Connection, StoreError> {
     if db.is_readonly(MAIN_DB)? {
         return Err(StoreError::Disk(format!("{} is read-only", path.display())));
     }
-    let (cache_kib, log_bytes_kept) = (load.cache_kib(), 4 * CHECKPOINT_PAGES * load.page_bytes());
+    let (cache_kib, log_bytes_kept) = (load.cache_kib(), 2 * LOG_PAGES_MAX * load.page_bytes());
     db.execute_batch(&format!(
         "PRAGMA synchronous = FULL;
          PRAGMA cell_size_check = ON;
          PRAGMA cache_size = -{cache_kib};
-         PRAGMA wal_autocheckpoint = {CHECKPOINT_PAGES};
+         PRAGMA wal_autocheckpoint = {LOG_PAGES_MAX};
          PRAGMA journal_size_limit = {log_bytes_kept};"
     ))?;
     Ok(db)
@@ -95,6 +97,17 @@ fn create(db: &mut Connection, load: Load) -> Result<(), StoreError> {
     transaction.pragma_update(None, "application_id", MAGIC + VERSION)?;
     stamp(&transaction)?;
     Ok(transaction.commit()?)
+}
+
+pub fn log_is_long(db: &Connection) -> rusqlite::Result<bool> {
+    let pages: u32 = db.prepare_cached("PRAGMA wal_checkpoint(NOOP)")?.query_row([], |row| row.get(1))?;
+    Ok(pages >= CHECKPOINT_PAGES)
+}
+
+pub fn fold_log(db: &Connection) -> rusqlite::Result<()> {
+    db.query_row("PRAGMA wal_checkpoint(PASSIVE)", [], |_| Ok(()))?;
+    // The next commit starts the log again, which takes a sync more. So let it be one that no one waits for.
+    stamp(db)
 }
 
 /// Writes the version, even where it is there already.

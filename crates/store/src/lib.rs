@@ -83,6 +83,17 @@ impl Store {
         self.origin.take_if(|origin| origin.note().is_ok());
         Ok(())
     }
+
+    /// Whether [`Self::tidy`] has work to do.
+    pub fn is_untidy(&self) -> bool {
+        format::log_is_long(&self.db).unwrap_or(false)
+    }
+
+    /// Does now, while no one waits, the syncs that would otherwise fall to some later commit. It changes no row.
+    pub fn tidy(&mut self) {
+        // The log keeps everything, and the next commit reports a disk that is failing.
+        let _ = format::fold_log(&self.db);
+    }
 }
 
 impl Disk for Reader {

@@ -25,6 +25,11 @@ extern "C" fn fsync(fd: c_int) -> c_int {
     if SYNCS_FAIL.load(SeqCst) || rustix::fs::fdatasync(file).is_err() { -1 } else { 0 }
 }
 
+#[unsafe(no_mangle)]
+extern "C" fn fdatasync(fd: c_int) -> c_int {
+    fsync(fd)
+}
+
 fn fail_writes(fail: bool) {
     let maximum = getrlimit(Resource::Fsize).maximum;
     setrlimit(Resource::Fsize, Rlimit { current: if fail { Some(0) } else { maximum }, maximum }).unwrap();
@@ -65,5 +70,22 @@ fn a_failed_write_or_sync_leaves_nothing_and_later_commits_work() {
 
         store.commit(&[put(4)]).unwrap();
         assert_eq!(all(&open(snapshot(data.path()).path()).1).len(), 3);
+
+        // With lulls to tidy in, no commit takes more than its one sync, and a failure to tidy loses nothing.
+        let mut tidied = 0;
+        for row in 5..1000 {
+            let before = SYNCS.load(SeqCst);
+            store.commit(&[put(row)]).unwrap();
+            assert_eq!(SYNCS.load(SeqCst), before + 1);
+            if store.is_untidy() {
+                fault(true);
+                store.tidy();
+                fault(false);
+                store.tidy();
+                tidied += 1;
+            }
+        }
+        assert!((5..20).contains(&tidied), "{tidied}");
+        assert_eq!(all(&open(snapshot(data.path()).path()).1).len(), 998);
     }
 }
