@@ -33,7 +33,7 @@ fn an_incident_from_a_roster_runs_under_its_call_signs() {
     let home = Incident::empty();
     std::fs::write(home.path("roster.csv"), include_str!("../../incident/tests/roster.csv")).unwrap();
     home.ok("init --roster roster.csv");
-    let _up = up(&home, "");
+    let _up = up(&home, "incident");
     let shown = home.ok("order evacuate Alpha Leave --wait");
     assert!(shown.contains("O'Brien & <b>Sons</b>") && shown.contains("5 of 5"), "{shown}");
 }

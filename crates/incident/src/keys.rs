@@ -117,10 +117,14 @@ impl PublicKeys {
         Some(self.unit(unit)?.to_montgomery().0)
     }
 
-    pub fn certifies(&self, node: NodeId, link_key: &[u8; 32], certificate: &Signature) -> bool {
-        let (statement, is_device) = (certified(node, link_key), node.0 as usize >= self.units.len());
-        self.authority.verify_strict(&statement, certificate).is_ok()
-            || (is_device && self.is_by_ic(&statement, certificate))
+    /// The authority speaks for the tree's own nodes, and `ic` for the spare ids alone.
+    pub fn certifies(&self, tree: &Tree, node: NodeId, link_key: &[u8; 32], certificate: &Signature) -> bool {
+        let statement = certified(node, link_key);
+        if tree.is_spare(node) {
+            self.is_by_ic(&statement, certificate)
+        } else {
+            tree.has(node) && self.authority.verify_strict(&statement, certificate).is_ok()
+        }
     }
 
     pub(crate) fn is_by_ic(&self, statement: &[u8], signature: &Signature) -> bool {
@@ -128,9 +132,9 @@ impl PublicKeys {
     }
 
     /// Whether these credentials were made for this incident.
-    pub fn issued(&self, credentials: &Credentials) -> bool {
+    pub(crate) fn issued(&self, tree: &Tree, credentials: &Credentials) -> bool {
         let link_key = credentials.signing_key().verifying_key().to_montgomery().0;
-        self.certifies(credentials.node, &link_key, &credentials.certificate)
+        self.certifies(tree, credentials.node, &link_key, &credentials.certificate)
     }
 }
 
@@ -144,9 +148,9 @@ mod tests {
         let authority = Authority::from_seed([1; 32]);
         let keys = authority.public_keys(&tree);
         let mut credentials = authority.credentials(NodeId(4));
-        assert!(keys.issued(&credentials));
-        assert!(!keys.issued(&Authority::from_seed([2; 32]).credentials(NodeId(4))));
+        assert!(keys.issued(&tree, &credentials));
+        assert!(!keys.issued(&tree, &Authority::from_seed([2; 32]).credentials(NodeId(4))));
         credentials.node = NodeId(5);
-        assert!(!keys.issued(&credentials));
+        assert!(!keys.issued(&tree, &credentials));
     }
 }

@@ -115,7 +115,7 @@ impl Incident {
                 && enrolment.is_genuine(self)
         };
         let is_listed = credentials.node.0 < self.tree.node_count();
-        self.keys.issued(credentials) && credentials.enrolment.as_deref().map_or(is_listed, is_enrolled)
+        self.keys.issued(&self.tree, credentials) && credentials.enrolment.as_deref().map_or(is_listed, is_enrolled)
     }
 
     /// Covers all that two nodes must agree on to understand each other's frames.

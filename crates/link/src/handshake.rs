@@ -101,7 +101,7 @@ impl Identity {
         let (peer, certificate): (NodeId, Signature) = postcard::from_bytes(&claim[..length]).ok()?;
         let key = state.get_remote_static()?.try_into().ok()?;
         let Incident { tree, keys, .. } = &*self.incident;
-        if peer == self.node || !tree.has(peer) || !keys.certifies(peer, key, &certificate) {
+        if peer == self.node || !keys.certifies(tree, peer, key, &certificate) {
             return None;
         }
         let welcome = write(&mut state, &[])?;

@@ -52,7 +52,7 @@ fn two_machines_make_their_own_share_of_one_incident() {
         assert_eq!(fs::read_dir(temp.path().join("nodes")).unwrap().count(), 1);
         dir.node(NodeId(node)).identity().unwrap()
     });
-    assert!(first.0.keys.issued(&second.1));
+    assert!(first.0.owns(&second.1));
 }
 
 #[test]
