@@ -11,6 +11,8 @@ use super::batch::Batch;
 use super::schema::{Counts, Logged, Meta, Row, Table, critical_key, get};
 use crate::{Disk, DiskError, RequestId};
 
+/// With more rows than this to save, as when its roster first comes, a device waits no longer than a unit.
+const LAZY_ROWS_MAX: usize = 256;
 /// Bounds on what waits for a failing disk.
 const HISTORY_MAX: usize = 32_768;
 const CRITICALS_MAX: usize = 2_048;
@@ -63,7 +65,8 @@ impl Saver {
 
     pub fn mark(&mut self, now: Time, row: Row) {
         self.dirty.insert(row);
-        self.due = self.due.min(now + self.lazy_for);
+        let wait = if self.dirty.len() > LAZY_ROWS_MAX { SECOND } else { self.lazy_for };
+        self.due = self.due.min(now + wait);
     }
 
     pub fn is_idle(&self) -> bool {

@@ -25,6 +25,13 @@ pub struct Outbox {
     pub orders_flow: bool,
 }
 
+/// An emptied map keeps up to a kilobyte, on each of a crew's fifty links.
+fn release_if_empty<K, V>(map: &mut BTreeMap<K, V>) {
+    if map.is_empty() {
+        map.clear();
+    }
+}
+
 impl Outbox {
     pub fn mark(&mut self, class: Class, key: Key) {
         self.orders_flow &= self.counts[Class::Orders as usize] > 0;
@@ -37,15 +44,14 @@ impl Outbox {
             let count = &mut self.counts[class as usize];
             *count -= u32::from(*count > 0 && self.keys.remove(&(class, key)).is_some());
         }
-        if self.keys.is_empty() {
-            // An emptied map keeps half a kilobyte, on each of a crew's fifty links.
-            self.keys.clear();
-        }
         match key {
             Key::Message(serial) => _ = self.messages.remove(&serial),
             Key::Receipts(id, rung) => _ = self.receipts.remove(&(id, rung)),
             _ => {}
         }
+        release_if_empty(&mut self.keys);
+        release_if_empty(&mut self.messages);
+        release_if_empty(&mut self.receipts);
     }
 
     pub fn forget_command(&mut self, id: CommandId) {
