@@ -60,6 +60,8 @@ fn call_signs_work_in_folders_address_books_urls_and_verbs() {
     let never_heard = json!({"device": "Engine 12", "crew": "ST 2101C-Engine 12", "present": false, "kind": "engine",
         "capabilities": {"medic": 1, "pump_lpm": 1900}});
     assert_eq!((&roster["members"][0], &roster["members"][4]["present"]), (&never_heard, &json!(true)));
+    let refusal = command(&incident, &["order", "evacuate", "crew 1"]).output().unwrap().stderr;
+    assert!(String::from_utf8(refusal).unwrap().contains(&format!("ST 2101C-Crew 1 or {crew}")));
     let order = json(&incident, &["order", "evacuate", device, "--node", "#2 task force"]).unwrap();
     let id = order["id"].as_str().unwrap();
     assert!(id.starts_with("d1-s2."), "{id}");

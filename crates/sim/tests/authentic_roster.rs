@@ -1,9 +1,11 @@
-//! A captured relay may misreport the devices behind it, and no others.
+//! What a captured relay can do by lying about where a device is.
 
 mod support;
 
+use echelon_api::NewDevice;
 use echelon_crdt::{Card, IdSet, Register};
 use echelon_node::wire::{Advert, Attachment, Item};
+use echelon_scenario::StartDisk;
 use echelon_sim::Cluster;
 use support::*;
 
@@ -21,4 +23,26 @@ fn a_relay_cannot_move_a_device_of_another_division_out_of_its_reach() {
     cluster.run_for(MINUTE);
     assert_eq!(cluster.at(victim).status().parent.unwrap(), "d2-s1-c1");
     cluster.expect_service(victim);
+}
+
+#[test]
+fn a_false_move_that_cannot_be_outbid_keeps_no_evacuation_from_the_device_and_a_new_radio_mends_it() {
+    let liar = "d2-s1-c1";
+    let mut cluster = Cluster::ready("2x1x1x1", 1);
+    let mut relay = Captured::take(&mut cluster, liar);
+    relay.link(&mut cluster, "d2-s1");
+    let attachment = Some(Attachment { below: IdSet::of(relay.id().0), ..Attachment::default() });
+    let advert = Item::Advert { version: 1, advert: Advert { attachment, ..Advert::default() } };
+    let card = Card { crew: Register { version: u32::MAX, value: relay.id() }, capabilities: Register::default() };
+    let lie = Item::Card { device: cluster.id(DEVICE), card };
+    relay.say(&mut cluster, "d2-s1", &[advert, lie]);
+    for _ in ["as it runs", "after a restart"] {
+        cluster.run_for(MINUTE);
+        let order = cluster.at("ic").evacuate("d1");
+        cluster.expect_delivery(DEVICE, &order);
+        cluster.restart(DEVICE, StartDisk::Kept);
+    }
+    assert_eq!(cluster.at("ic").summary("d1").devices, 0);
+    enrol(&mut cluster, NewDevice { replace: true, ..newcomer(DEVICE, CREW) });
+    assert_eq!(["d1", "d2"].map(|unit| cluster.at("ic").summary(unit).devices), [1, 1]);
 }

@@ -2,10 +2,12 @@
 
 use echelon_api::{self as api, ApiError, Capabilities, CommandKind, CommandState, ErrorCode, Position, Readings};
 use echelon_crdt::{Action, Body, CommandId, Entry, Incarnation, MILLISECOND, Point, StreamId, Time, Values};
-use echelon_incident::{NodeId, ReadingKind};
+use echelon_incident::{NodeId, ReadingKind, name};
 
 use super::{Outcome, bad_request};
 use crate::Node;
+
+const SUGGESTED_MAX: usize = 3;
 
 pub fn hex(incarnation: Incarnation) -> String {
     format!("{:08x}", u32::from_be_bytes(incarnation))
@@ -52,10 +54,15 @@ impl Node {
     }
 
     pub(super) fn unknown_name(&self, name: &str) -> ApiError {
-        let message = format!(
-            "{} knows no unit or device named {name:?}; the roster has their names, and `ic` is everyone",
-            self.name(self.me)
-        );
+        // Units that share a name have their parents' before it.
+        let (tree, ending) = (&self.incident.tree, format!("-{}", name::fold(name)));
+        let units = tree.units().map_while(|unit| Some(tree.listing(unit)?.name));
+        let meant: Vec<&str> = units.filter(|unit| name::fold(unit).ends_with(&ending)).take(SUGGESTED_MAX).collect();
+        let advice = match meant.as_slice() {
+            [] => "the roster has their names, and `ic` is everyone".to_owned(),
+            meant => format!("give the full name, such as {}", meant.join(" or ")),
+        };
+        let message = format!("{} knows no unit or device named {name:?}; {advice}", self.name(self.me));
         ApiError::new(ErrorCode::NotFound, message)
     }
 

@@ -147,6 +147,8 @@ impl Node {
                 }
             }
             Item::Receipts { id, rung, devices } => self.merge_receipts(id, rung, &devices, source),
+            // No version could correct this lie, so the device stays where it is, and gets that crew's orders.
+            Item::Card { device, card } if device == self.me && card.crew.version == u32::MAX => {}
             Item::Card { device, card } => {
                 self.refute_false_move(device, &card);
                 self.merge_card(device, &card, source);
