@@ -25,7 +25,7 @@ impl Encores {
     pub fn begin(&mut self, now: Time, to: SocketAddr, answer: &Transmit) {
         let is_running = self.0.get(&to).is_some_and(|encore| encore.answer.bytes == answer.bytes);
         if !is_running && (self.0.len() < ADDRESSES_MAX || self.0.contains_key(&to)) {
-            self.0.insert(to, Encore { answer: answer.clone(), since: now, next_at: now + 500 * MILLISECOND });
+            self.0.insert(to, Encore { answer: answer.clone(), since: now, next_at: now + 200 * MILLISECOND });
         }
     }
 

@@ -18,6 +18,8 @@ const DEAD_AFTER: Time = 10 * SECOND;
 /// A neighbour that is not ours to keep is dropped after this much silence. If it comes back, it dials again.
 const FORGOTTEN_AFTER: Time = 300 * SECOND;
 
+/// A link that was needed lately may soon be needed again.
+pub const WATCHED_FOR: Time = 40 * SECOND;
 /// How often a spare link is checked, so that its session is there when an order needs it.
 const SPARE_QUIET: Time = 25 * SECOND;
 
@@ -30,6 +32,7 @@ pub struct Peer {
     pub is_upstream: bool,
     /// Whether it is worth knowing at once if this link works: the parent's, or one that would be better than ours.
     pub is_watched: bool,
+    pub watched_until: Time,
     pub is_alive: bool,
     pub wake_at: Time,
     /// The last two of its starts that we have heard, the latest first.
@@ -129,6 +132,11 @@ impl Peer {
         self.is_alive || (self.is_spare() && silence.is_some_and(|silence| silence < 3 * SPARE_QUIET))
     }
 
+    pub fn watch(&mut self, now: Time) {
+        (self.is_watched, self.watched_until) = (true, now + WATCHED_FOR);
+        self.wake();
+    }
+
     pub fn wake(&mut self) {
         self.wake_at = Time::MIN;
     }
@@ -193,6 +201,7 @@ impl Node {
         for id in self.peers.keys().copied().collect::<Vec<_>>() {
             self.review_liveness(id);
         }
+        self.bypass_silent_upstream();
         for peer in self.peers.values_mut().filter(|peer| peer.is_upstream) {
             peer.exchange.iter_mut().for_each(|exchange| exchange.outbox.release_receipts());
             // Rounds of resync also start from `poll_peers`.

@@ -7,6 +7,7 @@ use echelon_incident::{NodeId, Tier};
 use echelon_link::Session;
 
 use super::Peer;
+use super::peer::WATCHED_FOR;
 use crate::Node;
 use crate::progress::Standing;
 use crate::replica::Interest;
@@ -123,7 +124,11 @@ impl Node {
         let is_usual = chosen.is_some_and(|offer| !offer.is_detour && !offer.is_poor);
         self.route.is_unsettled = !is_usual || self.route.detour_wanted_since.is_some();
         for (&id, peer) in &mut self.peers {
-            let is_watched = id == parent || better.contains(&id) || best.is_some_and(|best| best.via == id);
+            if id == parent || better.contains(&id) || best.is_some_and(|best| best.via == id) {
+                peer.watched_until = self.now + WATCHED_FOR;
+            }
+            let is_watched = peer.watched_until > self.now;
+            self.route.is_unsettled |= is_watched && id != parent;
             if std::mem::replace(&mut peer.is_watched, is_watched) != is_watched {
                 peer.wake();
             }

@@ -43,7 +43,9 @@ impl Node {
         }
         let (hello, air_time) = self.endpoint.dial(self.now, id)?;
         let period = match (peer.is_watched, sent) {
-            (true, ..8) => 400 * MILLISECOND,
+            // Someone may have just joined this crew, and an order may be out.
+            (true, ..4) => 0,
+            (true, ..10) => 400 * MILLISECOND,
             // The link may pass only the odd packet. After some minutes the battery matters more.
             (true, ..HURRIED_HELLOS) => 150 * MILLISECOND,
             (true, _) | (false, ..10) => SECOND,
@@ -88,10 +90,11 @@ impl Node {
     fn send_frame(&mut self, id: NodeId) -> Option<Time> {
         let (now, is_device) = (self.now, self.is_device());
         let peer = self.peers.get_mut(&id)?;
+        let leads_up = !peer.is_attached();
         let role = Role {
             is_upstream: peer.is_upstream,
             is_in_tree: peer.is_upstream || peer.is_attached(),
-            tells_presence: !is_device && (peer.is_upstream || peer.is_attached()),
+            tells_presence: !is_device && (peer.is_upstream || peer.is_attached() || peer.is_watched),
             is_alive: peer.is_alive,
             vigilance: peer.vigilance(),
             readings_period: if is_device { DEVICE_READINGS_PERIOD } else { UNIT_READINGS_PERIOD },
@@ -105,9 +108,8 @@ impl Node {
             Err(later) => return later,
         };
 
-        let (is_upstream, is_faint) = (role.is_upstream, turn.is_faint);
         let report =
-            turn.has_presence.then(|| self.presence.report(&self.replica, now, exchange, is_upstream, is_faint));
+            turn.has_presence.then(|| self.presence.report(&self.replica, now, exchange, leads_up, turn.is_faint));
         let mut composer = Composer::new(
             &self.replica,
             &self.recent,
@@ -117,7 +119,7 @@ impl Node {
             now,
             session.next_number(),
         );
-        composer.is_upstream = is_upstream;
+        composer.is_upstream = role.is_upstream;
         composer.may_repeat = turn.may_repeat;
         report.flatten().into_iter().for_each(|report| composer.add_presence(report));
         match turn.carries {

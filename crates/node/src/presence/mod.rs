@@ -59,7 +59,7 @@ impl Roll {
 }
 
 impl Presence {
-    /// For a link of the spanning tree, unless the last went too lately. A poor link loses most, so it takes every one.
+    /// `None` if the last went too lately. A poor link loses most, so it takes every one.
     pub fn report(&self, replica: &Replica, now: Time, link: &mut Exchange, up: bool, poor: bool) -> Option<Report> {
         if now < link.roll.rides_at && !poor {
             return None;

@@ -45,6 +45,10 @@ impl Node {
             return;
         }
         let interest = Interest::of_device(device, self.me);
+        if exchange.advert().is_none() {
+            // So that what is issued from now on goes to it too.
+            exchange.interest = Interest::of_bystander(device, self.me);
+        }
         for issuer in tree.lineage(self.me) {
             let last = lasts.iter().find(|last| last.issuer() == issuer);
             for (&id, entry) in replica.commands().range(CommandId::all_of(issuer)).filter(|(id, _)| Some(*id) > last) {

@@ -3,6 +3,7 @@
 mod allowance;
 mod amend;
 mod arrival;
+mod bypass;
 mod inquiry;
 mod key;
 mod merge;

@@ -12,7 +12,7 @@ use crate::replica::Replica;
 pub type Source = Option<NodeId>;
 
 /// How long a command is worth sending over spare links as well. That rides out a fade or a dead relay.
-const FRESH_FOR: Time = 4 * SECOND;
+pub(super) const FRESH_FOR: Time = 4 * SECOND;
 /// How long after issuing a routine command someone is likely to be watching its roll call.
 const AWAITED_FOR: Time = 30 * SECOND;
 

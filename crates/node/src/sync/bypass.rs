@@ -1,0 +1,50 @@
+//! Finding a new way up takes a quarter of a minute. Until then, maydays, receipts and presence go over a spare link too.
+
+use std::ops::Range;
+
+use echelon_crdt::{IdSet, MILLISECOND, SECOND, Time};
+
+use super::spread::FRESH_FOR;
+use super::{Class, Key};
+use crate::Node;
+
+/// How long the way up has been overdue. Past the end, a detour has been taken if there is one.
+const WHILE_OVERDUE: Range<Time> = 500 * MILLISECOND..30 * SECOND;
+/// A backlog can wait for the detour.
+const KEYS_MAX: usize = 16;
+
+impl Node {
+    /// At every tick.
+    pub(crate) fn bypass_silent_upstream(&mut self) {
+        let (tree, now) = (&self.incident.tree, self.now);
+        let Some(parent) = self.replica.parent() else { return };
+        let is_silent = self
+            .endpoint
+            .session(parent)
+            .is_some_and(|session| WHILE_OVERDUE.contains(&session.overdue(now).min(now - session.heard_at())));
+        let Some(held) = self.peers.get(&parent).filter(|peer| peer.is_upstream && is_silent) else { return };
+        let Some(outbox) = held.exchange.as_ref().map(|exchange| &exchange.outbox) else { return };
+        let with_devices = |key| match key {
+            Key::Receipts(id, rung) => (key, outbox.owed_receipts(id, rung).cloned()),
+            _ => (key, None),
+        };
+        let urgent: Vec<(Key, Option<IdSet>)> = outbox.queued(Class::Urgent).take(KEYS_MAX).map(with_devices).collect();
+        let spare = tree.ring_next(parent).and_then(|spare| self.peers.get_mut(&spare));
+        let Some(peer) = spare.filter(|peer| !peer.is_upstream && !peer.is_attached()) else {
+            return;
+        };
+        peer.watch(now);
+        self.route.is_unsettled = true;
+        let Some(exchange) = peer.exchange.as_mut().filter(|_| !urgent.is_empty()) else { return };
+        exchange.spare_until = Some(now + FRESH_FOR);
+        for (key, devices) in urgent {
+            match (key, devices) {
+                (Key::Receipts(id, rung), Some(devices)) => {
+                    exchange.outbox.owe_receipts(Class::Urgent, id, rung, &devices)
+                }
+                (Key::Critical(..), _) => exchange.outbox.mark(Class::Urgent, key),
+                _ => {}
+            }
+        }
+    }
+}
