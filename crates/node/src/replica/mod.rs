@@ -21,7 +21,7 @@ pub use interest::Interest;
 use past::Past;
 pub use summary::Published;
 
-use crate::telemetry::Watermark;
+use crate::telemetry::Watermarks;
 
 /// A device that shows as present was heard at most this long ago.
 const PRESENCE_LAG: Time = 60 * SECOND;
@@ -43,8 +43,7 @@ pub struct Replica {
     present: IdSet,
     tracks: BTreeMap<TrackId, Track>,
     pasts: BTreeMap<NodeId, Past>,
-    /// The last from each neighbour that has sent us its readings.
-    pub watermarks: BTreeMap<NodeId, Watermark>,
+    pub watermarks: Watermarks,
     pub summaries: BTreeMap<NodeId, Published>,
     rollup: Rollup,
 
@@ -75,7 +74,7 @@ impl Replica {
             borders: Borders::default(),
             reach: IdSet::default(),
             reviewed_at: now,
-            watermarks: BTreeMap::new(),
+            watermarks: Watermarks::default(),
             present: IdSet::default(),
             tracks: BTreeMap::new(),
             summaries: BTreeMap::new(),

@@ -40,11 +40,11 @@ impl Replica {
 
     fn summarise_rows(&mut self, unit: NodeId, now: Time) -> Option<Published> {
         let (totals, [absent, present]) = self.rollup.totals(&self.incident.tree, unit)?;
-        // Every member's row is whole up to when it was last heard, and all are up to a watermark.
-        let heard = present.min(absent).filter(|_| totals.devices > 0);
-        let watermarks = self.watermarks.values().filter(|watermark| watermark.units.contains(unit.0));
-        let at = if unit == self.me { Some(now) } else { heard.max(watermarks.map(|watermark| watermark.at).max()) };
-        let oldest = absent.min(present.max(Some(self.reviewed_at - PRESENCE_LAG))).min(Some(now));
+        let lately = Some(self.reviewed_at - PRESENCE_LAG);
+        // A row is whole up to its last event. An older time may come from presence, which says nothing of events.
+        let heard = present.min(absent).filter(|&heard| totals.devices > 0 && Some(heard) > lately);
+        let at = if unit == self.me { Some(now) } else { heard.max(self.watermarks.of(unit)) };
+        let oldest = absent.min(present.max(lately)).min(Some(now));
         Some(Published { at, oldest, totals: totals.clone(), members: self.borders.digest(unit), is_settled: false })
     }
 

@@ -1,12 +1,11 @@
 //! When summaries are sent.
 
-use echelon_crdt::{IdSet, SECOND, Time, fingerprint};
+use echelon_crdt::{SECOND, Time, fingerprint};
 use echelon_incident::{NodeId, Tier};
 
 use super::spread::Way;
 use super::{Class, Key};
 use crate::Node;
-use crate::telemetry::Watermark;
 
 /// Summaries go down lazily: they are for a screen, and every device pays for them in air time.
 const PERIOD_TO_UNIT: Time = 4 * SECOND;
@@ -14,17 +13,11 @@ const PERIOD_TO_DEVICE: Time = 12 * SECOND;
 /// Totals that have come to rest don't wait for the period, but for this.
 const PERIOD_ONCE_SETTLED: Time = 2 * SECOND;
 
-/// A neighbour's watermark that is older than this is left out of ours, which it would hold back.
-const WATERMARK_LAG_MAX: Time = 60 * SECOND;
-
 impl Node {
     /// Tells the upstream how far its rows of the units on our side are whole.
     fn publish_watermark(&mut self) {
         let (me, now) = (self.me, self.now);
-        let is_live = |id: &NodeId| self.peers.get(id).is_some_and(|peer| peer.is_alive);
-        let below =
-            self.replica.watermarks.iter().filter(|(id, mark)| is_live(id) && now - mark.at < WATERMARK_LAG_MAX);
-        let ours = below.fold(Watermark { units: IdSet::of(me.0), at: now }, |all, (_, mark)| all.with(mark));
+        let ours = self.replica.watermarks.reached(me, now, |id| self.peers.get(&id).is_some_and(|peer| peer.is_alive));
         self.each_onward(None, |_, _, way, exchange| {
             let has_risen = way == Way::Up && exchange.telemetry.raise_watermark(now, || ours.clone());
             if has_risen {

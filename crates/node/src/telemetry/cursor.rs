@@ -24,7 +24,7 @@ pub struct Cursor {
     pub since: Time,
     /// The time of its newest position, and until when its news goes ahead of the sweep.
     pub located_at: Option<Time>,
-    pub hurried_until: Time,
+    pub hurried_until: Option<Time>,
 }
 
 pub struct Flight {

@@ -19,7 +19,7 @@ use echelon_incident::Catalogue;
 pub use receiver::{Receiver, Update};
 pub use recent::Recent;
 pub use sender::Sender;
-pub use watermark::Watermark;
+pub use watermark::{Watermark, Watermarks};
 
 /// The most entries in one item.
 const ENTRIES_MAX: usize = 160;

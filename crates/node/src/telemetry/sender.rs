@@ -22,10 +22,10 @@ use crate::replica::Replica;
 const PATIENCE: Time = 2_000 * MILLISECOND;
 /// Such a link rounds positions if it carries this many devices. The exact ones are then on several disks below it.
 const CROWD: usize = 500;
-/// A device is back if this long lies between two of its reports. Its news then goes first for a while, as the first
-/// of it may be what was held up on the way.
+/// A device is back if this long lies between two of its reports. Its news then goes first, and exact, for a while and
+/// once more, as the first of it may be what was held up on the way.
 const SILENCE: Time = 20 * SECOND;
-const HURRIED_FOR: Time = 4 * SECOND;
+const HURRIED_FOR: Time = 3 * SECOND;
 /// One item in this many is the sweep's, however many devices are back.
 const SWEEP_FLOOR: u8 = 4;
 /// What ending an item can add to it.
@@ -65,9 +65,10 @@ impl Sender {
         cursor.advance(from, delta);
         let Some(at) = delta.snapshot.fix.and_then(|fix| fix.at) else { return };
         if cursor.located_at.replace(at).is_some_and(|before| at - before > SILENCE) {
-            cursor.hurried_until = now + HURRIED_FOR;
+            cursor.hurried_until = Some(now + HURRIED_FOR);
         }
-        if now < cursor.hurried_until {
+        if cursor.hurried_until.is_some() {
+            cursor.hurried_until.take_if(|until| *until <= now);
             self.hurried.insert((since, id));
         }
     }
@@ -147,9 +148,10 @@ impl Sender {
                 self.owed.pass(id, 0..0, u32::MAX);
             } else {
                 let run = cursor.whole_run(id, track, recent, if is_behind { 1 } else { RUN_EVENTS_MAX });
+                let may_round = is_crowded && is_behind && !self.hurried.contains(&(since, id));
                 let written = |run: &[Sample]| {
                     let mut coder = coder.clone();
-                    cursor.write(&mut coder, id, track, run, is_crowded && is_behind).ok().map(|flight| (coder, flight))
+                    cursor.write(&mut coder, id, track, run, may_round).ok().map(|flight| (coder, flight))
                 };
                 let fitting = written(&run).filter(|(coder, _)| coder.channel.size() + END_BYTES <= room);
                 let Some((longer, flight)) = fitting.or_else(|| (must && devices.is_empty()).then(|| written(&[]))?)
@@ -185,7 +187,10 @@ impl Sender {
                 self.mark(now, id);
             }
         } else {
-            self.news.insert(id, cursor.since).into_iter().for_each(|later| _ = self.hurried.remove(&(later, id)));
+            let later = self.news.insert(id, cursor.since);
+            if later.is_some_and(|later| self.hurried.remove(&(later, id))) || cursor.hurried_until.is_some() {
+                self.hurried.insert((cursor.since, id));
+            }
             self.retries.insert(id);
         }
     }
