@@ -127,3 +127,26 @@ fn a_device_whose_move_home_went_with_its_disk_stays_with_the_crew_that_it_hears
     cluster.expect("it is back on its crew's roster", |cluster| cluster.at("ic").summary(CREW).present == 1);
     cluster.expect_service(DEVICE);
 }
+
+#[test]
+fn nodes_that_restart_together_learn_every_age_without_being_sent_the_commands() {
+    let mut cluster = Cluster::ready("1x1x1x1", 9);
+    for _ in 0..100 {
+        cluster.at("ic").issue(NewCommand { expires_s: Some(900), ..notice("ic") });
+    }
+    cluster.run_for(2 * MINUTE);
+    let stopped = [STRIKE, CREW, DEVICE];
+    stopped.iter().for_each(|node| cluster.kill(node));
+    cluster.run_for(10 * MINUTE);
+    let sent_before = cluster.at("d1").counter("resync_records");
+    stopped.iter().for_each(|node| cluster.start(node, StartDisk::Kept));
+    cluster.run_for(MINUTE);
+    assert!(cluster.at("d1").counter("resync_records") - sent_before < 10);
+
+    // Each must now end them by itself, on time.
+    stopped.iter().for_each(|node| _ = cluster.cut(node));
+    cluster.run_for(MINUTE);
+    assert_eq!(stopped.map(|node| cluster.at(node).standing().len()), [100; 3]);
+    cluster.run_for(MINUTE + 5 * SECOND);
+    assert_eq!(stopped.map(|node| cluster.at(node).standing().len()), [0; 3]);
+}

@@ -11,7 +11,7 @@ use super::Exchange;
 use crate::disk::Saver;
 use crate::presence::Report;
 use crate::replica::Replica;
-use crate::sync::{Age, Class, Item, Key, Part, Preludes, Signed};
+use crate::sync::{Age, Class, Item, Key, Part, Preludes, Signed, dates_item};
 use crate::telemetry::{Recent, encode_samples};
 
 /// An order may have to wait behind one whole frame: 100 ms at 20 kbps.
@@ -319,6 +319,7 @@ impl<'a> Composer<'a> {
                 }
             }
             Key::Amendment(id) => Item::Amendment(replica.amendments.records().get(&id)?.clone()),
+            Key::Dates(stream, is_question) => dates_item(replica, now, stream, is_question),
             Key::Sweep(stream) => Item::Sweep { stream, sweep: replica.sweeps().get(&stream)?.clone() },
             Key::Track(_) | Key::Past(..) => return None,
         })

@@ -11,6 +11,10 @@ use echelon_incident::NodeId;
 use super::Replica;
 
 impl Replica {
+    pub fn is_of_device(&self) -> bool {
+        self.tree().is_device(self.me)
+    }
+
     pub fn commands(&self) -> &CommandLog {
         &self.commands
     }

@@ -25,6 +25,8 @@ pub enum Key {
     Amendment(AmendmentId),
     Card(NodeId),
     Sweep(StreamId),
+    /// The ages of a stream's commands, and whether we ask for the peer's.
+    Dates(StreamId, bool),
     Command(CommandId, Part),
     /// One rung of a command's receipts.
     Receipts(CommandId, u8),

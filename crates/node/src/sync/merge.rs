@@ -160,7 +160,7 @@ impl Node {
         }
     }
 
-    fn command_changed(&mut self, id: CommandId) {
+    pub(super) fn command_changed(&mut self, id: CommandId) {
         self.revisions.commands += 1;
         self.revisions.roll_calls += 1;
         self.own.inbox_may_grow = true;

@@ -4,6 +4,7 @@ mod allowance;
 mod amend;
 mod arrival;
 mod bypass;
+mod dates;
 mod inquiry;
 mod key;
 mod merge;
@@ -21,6 +22,7 @@ mod wire;
 
 pub use allowance::UnfoundedReceipts;
 pub use arrival::Arrival;
+pub use dates::dates_item;
 pub use inquiry::{Hearing, Inquiry};
 pub use key::{Class, Key, Part};
 pub use outbox::{Outbox, Pieces};

@@ -1,11 +1,13 @@
 //! The records that both ends of a link should hold, laid out on a line so that ranges of them can be compared.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
-use echelon_crdt::{CommandId, Entry, IdSet, Receipts, fingerprint};
+use echelon_crdt::{CommandId, Entry, IdSet, Receipts, StreamId, fingerprint};
 use echelon_incident::{NodeId, Tier};
 use serde::{Deserialize, Serialize};
 
+use super::dates::lacks_date;
 use super::{Key, Part};
 use crate::replica::{Interest, Replica};
 
@@ -35,6 +37,7 @@ const ISSUER_SHIFT: u32 = 42;
 /// Past every card.
 const AMENDMENTS: u64 = 1 << 32;
 /// Past every command.
+const UNDATED: u64 = 1 << 62;
 const OWN_RECORDS: u64 = 1 << 63;
 
 fn command_place(id: CommandId, part: u8) -> u64 {
@@ -67,6 +70,7 @@ pub fn shared(replica: &Replica, interest: &Interest, section: Section, places: 
     match section {
         Section::Orders => {
             listing.commands();
+            listing.undated();
             listing.own_card();
             listing.tracks(false);
         }
@@ -117,9 +121,7 @@ impl Listing<'_> {
         let Self { replica, interest, .. } = *self;
         for part in [Part::Cancel, Part::Release, Part::Body, Part::Header] {
             self.add(command_place(id, part as u8), Key::Command(id, part), || {
-                // A node that has been off needs to hear how long each command has left.
-                let is_dated = entry.header.expires_s.is_none() || entry.expired || entry.issued.known().is_some();
-                let detail = (part == Part::Header).then_some((&entry.header, entry.expired, is_dated));
+                let detail = (part == Part::Header).then_some((&entry.header, entry.expired));
                 interest.wants_part(replica, id, entry, part).then(|| fingerprint(&(id, part as u8, detail)))
             });
         }
@@ -132,6 +134,23 @@ impl Listing<'_> {
                 let share = interest.share_of_receipts(replica.tree(), id, devices);
                 (!share.is_empty()).then(|| fingerprint(&(id, 4 + rung, share)))
             });
+        }
+    }
+
+    /// For each stream, the commands that lack their ages. These lie together, as a restart changes them all.
+    fn undated(&mut self) {
+        let Self { replica, interest, .. } = *self;
+        let mut undated: BTreeMap<StreamId, IdSet> = BTreeMap::new();
+        let place = |issuer: u32| UNDATED + u64::from(issuer);
+        for issuer in interest.issuers(replica.tree()).iter().filter(|&issuer| self.places.contains(&place(issuer))) {
+            for (&id, entry) in replica.commands().range(CommandId::all_of(NodeId(issuer))) {
+                if lacks_date(entry) && interest.wants_header(replica, id, entry) {
+                    undated.entry(id.stream).or_default().insert(id.number);
+                }
+            }
+        }
+        for (stream, numbers) in undated {
+            self.add(place(stream.issuer.0), Key::Dates(stream, true), || Some(fingerprint(&(stream, numbers))));
         }
     }
 

@@ -132,7 +132,8 @@ impl Node {
                 && entry.body.as_ref().is_none_or(|body| body.action != Action::Evacuate)
         };
         let has_arrived = self.route.interest.has_over(self.replica.tree(), id.issuer());
-        if has_arrived || self.replica.commands().get(&id).is_some_and(is_routine) {
+        // Until a receipt has left its device, nothing could show a restored disk that the command was applied.
+        if has_arrived || (!self.is_device() && self.replica.commands().get(&id).is_some_and(is_routine)) {
             Class::Roster
         } else {
             Class::Urgent

@@ -167,6 +167,12 @@ pub enum Item {
         units: IdSet,
         age: Age,
     },
+    /// For each standing command whose age the sender knows, its number's distance from the last, and that age.
+    Dates {
+        stream: StreamId,
+        ages: Vec<(u32, Age)>,
+        is_question: bool,
+    },
 }
 
 /// On disk and under its signature, a command's text is plain.
@@ -233,7 +239,7 @@ impl Item {
                 tree.is_device(track.device) && (1..u32::MAX / 2).contains(first)
             }
             Self::Amendment(amendment) => amendment.is_well_formed(incident),
-            Self::Sweep { stream, .. } => tree.is_unit(stream.issuer),
+            Self::Sweep { stream, .. } | Self::Dates { stream, .. } => tree.is_unit(stream.issuer),
             Self::Holdings { track, .. } => tree.is_device(track.device),
             Self::Card { device, card } => {
                 tree.is_device(*device)
@@ -263,6 +269,7 @@ impl Item {
             }
             _ if from_unit => true,
             Self::Sweep { .. } | Self::Amendment(_) => true,
+            Self::Dates { ages, .. } => ages.is_empty(),
             Self::Advert { advert, .. } => {
                 advert.path.is_empty()
                     && advert.attachment.as_ref().is_none_or(|attachment| attachment.below.is_empty())

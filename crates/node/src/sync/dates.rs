@@ -1,0 +1,59 @@
+//! A node that restarts can't know how long it was off, and so how long its commands have left. Its neighbours tell it,
+//! a stream at a time, in about three bytes for each command.
+
+use echelon_crdt::{Entry, IssuedAt, StreamId, Time};
+use echelon_incident::NodeId;
+
+use super::spread::Way;
+use super::{Age, Class, Item, Key};
+use crate::Node;
+use crate::replica::Replica;
+
+/// The rest go in a later round.
+const DATES_MAX: usize = 2_000;
+
+/// Whether the command would stand for too long here, for want of its age.
+pub fn lacks_date(entry: &Entry) -> bool {
+    entry.header.expires_s.is_some() && !entry.is_dead() && entry.issued.known().is_none()
+}
+
+pub fn dates_item(replica: &Replica, now: Time, stream: StreamId, is_question: bool) -> Item {
+    // A captured device must not be able to age a command, so devices only ask.
+    let is_believed = !replica.is_of_device();
+    let open = replica.commands().range(stream.commands()).filter(|(_, entry)| is_believed && !entry.is_dead());
+    let dated = open.filter_map(|(id, entry)| Some((id.number, entry.issued.known()?))).take(DATES_MAX);
+    let mut last = 0;
+    let ages = dated.map(|(number, at)| (number - std::mem::replace(&mut last, number), Age::at_least(now - at)));
+    Item::Dates { stream, ages: ages.collect(), is_question }
+}
+
+impl Node {
+    /// `built_at` is when the item was made, if that is known closely enough.
+    pub(crate) fn receive_dates(&mut self, from: NodeId, built_at: Option<Time>, item: Item) {
+        let Item::Dates { stream, ages, is_question } = item else { return };
+        if is_question && !self.is_device() {
+            self.answer_source(Some(from), Key::Dates(stream, false), true);
+        }
+        let Some(built_at) = built_at else { return };
+        let (mut number, mut learned) = (0u32, false);
+        for (step, age) in ages {
+            number = number.saturating_add(step);
+            let id = stream.command(number);
+            if let Some(entry) = self.replica.commands().get(&id).filter(|entry| entry.issued.known().is_none()) {
+                let dated = Entry::new(entry.header.clone(), IssuedAt::Known(built_at - age.span()));
+                self.replica.join_entry(id, &dated, self.now);
+                self.command_changed(id);
+                learned = true;
+            }
+        }
+        // Its neighbours may have restarted with it.
+        self.each_onward(Some(from), |replica, _, way, exchange| {
+            let is_wanted = way == Way::Down && exchange.interest.holds_commands_of(replica.tree(), stream.issuer);
+            let goes = learned && !replica.is_of_device() && (way == Way::Up || is_wanted);
+            if goes {
+                exchange.outbox.mark(Class::Roster, Key::Dates(stream, false));
+            }
+            goes
+        });
+    }
+}
