@@ -128,7 +128,8 @@ impl Pacer {
         if self.is_shared {
             self.shared_free_at = self.shared_free_at.max(start) + self.span(payload_bytes, self.slowdown);
         }
-        self.trickle_at = now + self.span(payload_bytes, TRICKLE).min(TRICKLE_WAIT_MAX);
+        self.trickle_at =
+            now + self.span(payload_bytes, if self.is_shared { 2.0 * TRICKLE } else { TRICKLE }).min(TRICKLE_WAIT_MAX);
         self.urgent_free_at = start + self.span(payload_bytes, self.slowdown);
         self.ack_free_at = self.ack_free_at.max(start + self.span(payload_bytes, slowdown));
     }
@@ -143,18 +144,26 @@ impl Pacer {
         }
     }
 
+    fn drain(&mut self, now: Time, delay: Time, slowdown: f64) -> Queue {
+        self.drains += 1;
+        self.ack_free_at = self.ack_free_at.max(now + (delay * 3 / 2).min(DRAIN_MAX));
+        Queue::Draining { until: self.ack_free_at, delay, slowdown }
+    }
+
     pub fn observe(&mut self, now: Time, trip: Trip) {
         self.quickest = self.quickest.min(trip.took);
         let excess = trip.took - self.quickest;
         let is_long = excess >= QUEUE_DELAY.max(self.span(256, self.slowdown.max(2.0)));
         self.queue = match self.queue {
             Queue::Draining { until, .. } if trip.sent_at < until => self.queue,
-            Queue::Draining { delay, slowdown, .. } => {
-                if excess < delay * 2 / 3 {
-                    (self.slowdown, self.slowed) = (slowdown, (now, slowdown));
-                } else {
-                    (self.quickest, self.slowed) = (trip.took, (now, self.slowdown));
-                }
+            // A queue would have shrunk, or would still be growing.
+            Queue::Draining { delay, .. } if (delay * 3 / 4..delay * 5 / 4).contains(&excess) => {
+                (self.quickest, self.slowed) = (trip.took, (now, self.slowdown));
+                Queue::Empty
+            }
+            Queue::Draining { delay, slowdown, .. } if excess > delay => self.drain(now, excess, slowdown.max(TRICKLE)),
+            Queue::Draining { slowdown, .. } => {
+                (self.slowdown, self.slowed) = (slowdown, (now, slowdown));
                 Queue::Empty
             }
             _ if !is_long => {
@@ -175,12 +184,10 @@ impl Pacer {
                 // Behind a queue, frames arrive at the link's own pace.
                 let arriving = (trip.sent_at + trip.took) - (first.sent_at + first.took);
                 let pace = arriving as f64 / (trip.air_so_far - first.air_so_far).max(1) as f64;
-                let delay = least.min(excess).midpoint(excess);
+                let delay = least.midpoint(excess);
                 let most = self.slowdown * (1.0 + delay as f64 / SECOND as f64 * 2.0);
                 let slowdown = (1.25 * pace.min(most).max(self.slowdown)).min(SLOWDOWN_MAX);
-                self.drains += 1;
-                self.ack_free_at = self.ack_free_at.max(now + (excess * 3 / 2).min(DRAIN_MAX));
-                Queue::Draining { until: self.ack_free_at, delay, slowdown }
+                self.drain(now, excess, slowdown)
             }
         };
     }
