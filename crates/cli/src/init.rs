@@ -128,6 +128,8 @@ pub fn run(args: InitArgs) -> Result<()> {
     let (nodes, units) = (dir.incident().tree.node_count(), dir.incident().tree.unit_count());
     let path = args.dir.display();
     output::line(format_args!("Made {path} with {units} units and {} devices.", nodes - units))?;
-    output::line(format_args!("Start them all: echelon up {path}"))?;
+    // Sample maydays and orders would stay in folders that are bound for the field.
+    let quietly = if args.roster.is_some() { " --no-traffic" } else { "" };
+    output::line(format_args!("Start them all: echelon up {path}{quietly}"))?;
     output::line(format_args!("Or start one:   echelon node {}", dir.node(NodeId::IC).path().display()))
 }

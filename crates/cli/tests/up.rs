@@ -36,6 +36,7 @@ fn an_incident_from_a_roster_runs_under_its_call_signs() {
     let _up = up(&home, "incident");
     let shown = home.ok("order evacuate Alpha Leave --wait");
     assert!(shown.contains("O'Brien & <b>Sons</b>") && shown.contains("5 of 5"), "{shown}");
+    assert_eq!(home.json("summary")["capabilities"], serde_json::json!({"dozer": 1, "medic": 2, "pump_lpm": 2090}));
 }
 
 #[test]

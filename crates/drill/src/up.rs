@@ -139,7 +139,14 @@ fn serve(args: &UpArgs, site: Site, dir: &IncidentDir, seed: u64) -> Result<()> 
 fn sample_load(tree: &Tree) -> Load {
     let (load, devices) = (Load::default(), f64::from(tree.node_count() - tree.unit_count()));
     let one_a_minute = 1.0 / (60.0 * devices * load.events_per_s);
-    Load { critical_share: load.critical_share.min(one_a_minute), commands_per_min: 0.1, whole_sentences: true, ..load }
+    let capability_changes_per_h = if tree.listings().is_some() { 0.0 } else { load.capability_changes_per_h };
+    Load {
+        capability_changes_per_h,
+        critical_share: load.critical_share.min(one_a_minute),
+        commands_per_min: 0.1,
+        whole_sentences: true,
+        ..load
+    }
 }
 
 /// Names the program as the user did, since after `cargo run` it isn't on the path.

@@ -31,7 +31,9 @@ impl Conductor {
         let links = self.graph.changes();
         self.change_links(self.now, links);
         for node in self.share().nodes() {
-            self.contact(node).equipped = self.traffic.is_none() || self.tree().is_unit(node);
+            // A roster gives its own capabilities.
+            let is_listed = self.tree().listings().is_some();
+            self.contact(node).equipped = self.traffic.is_none() || self.tree().is_unit(node) || is_listed;
             self.schedule(self.now, Task::Greet(node));
         }
         self.schedule(self.now + if self.is_ready() { 0 } else { START_UP_MAX }, Task::StartUpOver);

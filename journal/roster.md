@@ -1,0 +1,54 @@
+# Rosters and real names
+
+## Where 40,000 names live
+
+Names had been computed from ids, and cost nothing. A device's goal is 4 MiB, and under load it stood at 3.0. Any device
+may walk into any division, whose nodes must then list it by name, so no node can hold only its own division's names
+unless names travel on the radio.
+
+| option | cost at 40,000 | verdict |
+| --- | --- | --- |
+| a list of strings and a sorted index | about 2.5 MB (estimated) | over the goal |
+| each division's names in its own folders, and a name in each mover's card | about 20 B more for a move between divisions, on the scarcest links; folders differ | not built |
+| a file that is mapped into memory | little, but `unsafe`, and copying a folder over a running node would crash it | not built |
+| blocks of 128 in id order, deflated, each unpacked on first use | 619 kB for random syllables of 17 bytes; under 256 KiB for numbered call signs | chosen |
+
+A two-byte hash of each name (90 kB of that) lets a search unpack only the block that has it. With
+`scripts/sample_roster.py 40000`, an idle device has 2.0 MiB of dirty private memory against 1.4 for a shape of that size,
+and 3.2 against 2.1 after it has served its division's roster. `ic` has 11.5 against 9.6. A device under load was not
+measured at this size. Adding the difference to the 3.0 leaves it under the goal, except just after such a read.
+
+`init` took 7.9, 9.2 and 12.1 s at a load average of 42 on 32 cores. Over half is the kernel making 44,707 folders; a
+shape takes 7.6 s.
+
+Capabilities from the roster are in the same blocks, as version 0 of each card. Had each device written them at its first
+start, 40,000 cards would have crossed the links, and a medic who was never heard from would not have been listed as one.
+
+## Names that collide
+
+Real rosters have "Crew 1" under every strike team, and an "Engine 12" that is both a crew and a radio. Refusing those
+would refuse nearly every roster, so units take their parent's name first. A device never does: two radios with one call
+sign are a mistake that a roll call would hide. For the same reason names that differ only in case are refused, which also
+lets every lookup ignore case, and folders survive a FAT card.
+
+Positional codes such as `d2` were going to stay valid beside the names. But on a roster whose divisions are `d1` and `d3`,
+`d2` would evacuate `d3`. Codes now appear only inside ids, where they keep slashes and spaces out of URLs.
+
+## Guessing at columns
+
+Treating every numeric column as a capability would sum telephone numbers, and the `type` of an assignment list. Ignoring
+every unknown one would drop a `dozer` column of ticks. So ticks are taken, other numbers need the catalogue, and `init` says
+what it did. `1,900` and `1.900` are refused, since each means two things.
+
+Of 67 machine-made variants of the sample, 31 gave the same incident, 19 were refused with a message that names the cause,
+and 17 had changed a name or a value. One of those curled the apostrophe in O'Brien, which nobody could then have typed, so
+lookups now straighten quotes and dashes.
+
+Two things in the `csv` crate needed care. It skips empty lines, which a spreadsheet counts in its row numbers. And it
+accepts a quotation mark that is never closed, so one in a notes column swallowed all later rows without a word; a last row
+that the reader adds shows that.
+
+## What was missed at first
+
+`up` named each log after its node, and failed on the first call sign with a slash. Its sample traffic also replaced the
+roster's capabilities with random ones. Both showed only when the sample roster was run as a user would run it.
