@@ -11,7 +11,9 @@ import random
 import sys
 from collections.abc import Iterator
 
-SYLLABLES = [consonant + vowel for consonant in "bcdfghjklmnñprstvz" for vowel in "aeéiou"]
+SYLLABLES = [
+    consonant + vowel for consonant in "bcdfghjklmnñprstvz" for vowel in "aeéiou"
+]
 KINDS = ["handheld"] * 7 + ["engine", "drone", "weather"]
 
 
@@ -24,8 +26,15 @@ def rows(draw: random.Random) -> Iterator[list[str]]:
             for crew in range(draw.randint(3, 7)):
                 for _ in range(draw.choice([3, 4, 4, 5, 5, 18, 20, 22])):
                     kind = draw.choice(KINDS)
-                    units = [f"Division {division}", f"ST {division}{strike:02}", f"Crew {crew + 1}"]
-                    can = ["yes" if draw.random() < 0.1 else "", "1900" if kind == "engine" else ""]
+                    units = [
+                        f"Division {division}",
+                        f"ST {division}{strike:02}",
+                        f"Crew {crew + 1}",
+                    ]
+                    can = [
+                        "yes" if draw.random() < 0.1 else "",
+                        "1900" if kind == "engine" else "",
+                    ]
                     yield [*units, f"{word(4)}, {word(3)}", kind, *can]
 
 
@@ -33,8 +42,12 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("devices", type=int)
     writer = csv.writer(sys.stdout)
-    writer.writerow(["division", "strike_team", "crew", "device", "kind", "medic", "pump_lpm"])
-    writer.writerows(itertools.islice(rows(random.Random(1)), parser.parse_args().devices))
+    writer.writerow(
+        ["division", "strike_team", "crew", "device", "kind", "medic", "pump_lpm"]
+    )
+    writer.writerows(
+        itertools.islice(rows(random.Random(1)), parser.parse_args().devices)
+    )
 
 
 if __name__ == "__main__":

@@ -83,6 +83,16 @@ fn a_roster_with_a_duplicate_makes_nothing() {
 }
 
 #[test]
+fn a_catalogue_that_has_lost_one_of_the_rosters_capabilities_is_refused() {
+    let incident = Incident::empty();
+    fs::write(incident.path("roster.csv"), ROSTER).unwrap();
+    incident.ok("init --roster roster.csv");
+    let settings = incident.path("incident/settings.toml");
+    fs::write(&settings, fs::read_to_string(&settings).unwrap().replace(", \"dozer\"", "")).unwrap();
+    incident.refused("node incident/nodes/ic --listen 127.0.0.1:0 --api 127.0.0.1:0", "this catalogue lacks");
+}
+
+#[test]
 fn radios_are_added_replaced_and_revoked_while_the_incident_runs() {
     let mut incident = Incident::whole();
     let order = incident.json("order evacuate ic south --wait")["id"].as_str().unwrap().to_owned();

@@ -6,7 +6,7 @@ use std::sync::OnceLock;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{NodeId, name};
+use crate::{Catalogue, NodeId, name};
 
 const BLOCK_NODES: usize = 128;
 const COMPRESSION_LEVEL: u8 = 9;
@@ -28,6 +28,8 @@ pub struct Listings {
     /// A short hash of each node's folded name, so that a search unpacks hardly any other block.
     tags: Vec<[u8; 2]>,
     blocks: Vec<Block>,
+    /// The last place in the catalogue that any listing uses.
+    last_capability: Option<u8>,
 }
 
 #[derive(Debug, Eq, Serialize, Deserialize)]
@@ -80,7 +82,12 @@ impl Listings {
         Self {
             tags: listings.iter().map(|listing| tag(&name::fold(listing.name))).collect(),
             blocks: listings.chunks(BLOCK_NODES).map(Block::pack).collect(),
+            last_capability: listings.iter().flat_map(|listing| &listing.capabilities).map(|&(place, _)| place).max(),
         }
+    }
+
+    pub fn fit(&self, catalogue: &Catalogue) -> bool {
+        self.last_capability.is_none_or(|place| usize::from(place) < catalogue.capabilities.len())
     }
 
     pub(crate) fn get(&self, node: NodeId) -> Option<Listing<'_>> {
