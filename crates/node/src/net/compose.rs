@@ -124,6 +124,10 @@ impl<'a> Composer<'a> {
     }
 
     pub fn fill(&mut self, lead: Option<Class>, repeats_criticals: bool) {
+        // So much waits on an advert that no backlog of orders may hold it up.
+        if self.exchange.outbox.waiting(Class::Roster).next() == Some(Key::Advert) {
+            self.add_key(Class::Roster, Key::Advert);
+        }
         if repeats_criticals && lead != Some(Class::Orders) {
             self.add_overdue_criticals();
         }

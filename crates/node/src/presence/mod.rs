@@ -19,6 +19,8 @@ const PRESENT_FOR: Time = 53 * SECOND;
 /// How long a new neighbour's reports may be too old to use before the picture is given without them.
 const AWAITED_FOR: Time = 15 * SECOND;
 
+const WAITING_MAX: usize = 16;
+
 /// How soon a report may ride on a frame after the last, and how soon it is worth a frame of its own.
 const PERIODS_UP: (Time, Time) = (SECOND, 5 * SECOND);
 const PERIODS_DOWN: (Time, Time) = (3 * SECOND, 8 * SECOND);
@@ -35,6 +37,8 @@ pub struct Presence {
 pub struct Roll {
     teller: Teller,
     listener: Listener,
+    /// Proofs from after the link was last confirmed.
+    waiting: Vec<(Time, IdSet)>,
     rides_at: Time,
     pub due_at: Time,
     first_heard_at: Option<Time>,
@@ -98,7 +102,8 @@ impl Node {
 
     pub(crate) fn receive_presence(&mut self, id: NodeId, built_at: Time, report: Report) {
         let now = self.now;
-        let steady_since = self.endpoint.session(id).and_then(|session| session.steady_since(now));
+        let Some(session) = self.endpoint.session(id) else { return };
+        let (steady_since, confirmed_at) = (session.steady_since(now), session.confirmed_at());
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let (from_above, Some(exchange)) = (peer.is_upstream, &mut peer.exchange) else { return };
         let mut proofs = exchange.roll.listener.read(built_at, report);
@@ -106,6 +111,12 @@ impl Node {
         let holds = |at: Time| steady_since.is_some_and(|since| at >= since);
         let waited = now - *exchange.roll.first_heard_at.get_or_insert(now) > AWAITED_FOR;
         exchange.roll.is_called |= waited || proofs.first().is_some_and(|(at, list)| holds(*at) || list.is_empty());
+        // It may have just failed one way, so proofs wait for it to be confirmed after them.
+        let is_new = |(at, _): &mut (Time, IdSet)| *at > confirmed_at;
+        let unconfirmed: Vec<_> = proofs.extract_if(.., is_new).collect();
+        let waiting = &mut exchange.roll.waiting;
+        proofs.extend(waiting.extract_if(.., |proof| !is_new(proof)));
+        waiting.extend(unconfirmed.into_iter().take(WAITING_MAX.saturating_sub(waiting.len())));
         for (_, devices) in proofs.iter_mut().filter(|(at, _)| !holds(*at)) {
             // Of those that are not under us we show what the nodes above us show.
             *devices = if from_above { devices.minus(&self.replica.members(self.me)) } else { IdSet::default() };
