@@ -4,6 +4,8 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
+use echelon_incident::NodeId;
+
 use crate::{MILLISECOND, SECOND, Time, Transmit};
 
 /// Anyone can draw an answer, so few addresses get more than one.
@@ -35,6 +37,10 @@ impl Encores {
         if self.0.remove(&to).is_some() && self.0.is_empty() {
             self.0.clear();
         }
+    }
+
+    pub fn forget(&mut self, peer: NodeId) {
+        self.0.retain(|_, encore| encore.answer.peer != peer);
     }
 
     pub fn due(&self) -> Option<Time> {

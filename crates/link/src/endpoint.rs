@@ -128,6 +128,7 @@ impl<T> Endpoint<T> {
 
     pub fn forget(&mut self, peer: NodeId) {
         self.links.remove(&peer);
+        self.encores.forget(peer);
     }
 
     pub fn transmit(&self, peer: NodeId, bytes: Vec<u8>) -> Transmit {

@@ -92,6 +92,28 @@ fn a_replacement_gets_the_standing_orders_and_answers_for_itself() {
 }
 
 #[test]
+fn a_replacement_applies_nothing_twice_through_compaction_and_restarts_on_any_disk() {
+    let mut cluster = Cluster::ready("1x1x2x1", 1);
+    let inherited = cluster.at("ic").evacuate(DEVICE);
+    let credentials = enrol(&mut cluster, replacement(DEVICE));
+    let mut radio = switch_on(&cluster, credentials.clone());
+    radio.mayday("before any order");
+    let old = radio.image();
+    radio.emit(fix(34.5));
+    radio.run_for(&mut cluster, 11 * MINUTE);
+    for (image, entry) in
+        [(radio.image(), EntryType::Applied), (old, EntryType::Repeat), (Image::new(), EntryType::Repeat)]
+    {
+        [CREW, "ic"].into_iter().for_each(|unit| cluster.restart(unit, StartDisk::Kept));
+        let mut radio = Guest::with(&cluster, credentials.clone(), ELSEWHERE, image, 0).unwrap();
+        radio.run_for(&mut cluster, MINUTE);
+        assert_eq!(radio.entries_for(&inherited), [entry]);
+        assert_eq!(cluster.at("ic").roll_call(&inherited).applied_names.unwrap(), [DEVICE]);
+        assert_eq!((cluster.at("ic").summary("ic").present, cluster.at("ic").latitude(DEVICE)), (2, Some(34.5)));
+    }
+}
+
+#[test]
 fn a_replacement_in_another_division_is_followed_by_its_own_orders() {
     let mut cluster = cluster();
     let order = cluster.at("ic").evacuate(DEVICE);
