@@ -188,17 +188,21 @@ impl Node {
     pub(crate) fn review_peers(&mut self) {
         let (tree, me, now) = (&self.incident.tree, self.me, self.now);
         let is_gone = |&id: &NodeId, peer: &mut Peer| {
+            if peer.is_dialled || peer.is_alive {
+                return false;
+            }
             let silence = now - self.endpoint.session(id).map_or(now, |session| session.heard_at());
             let unit = self.replica.unit_of(id);
             let is_child = self.replica.parent_of(id) == Some(me);
             let has_walked_off = unit != id && tree.parent(unit) != tree.parent(me);
-            !peer.is_dialled && !is_child && silence > if has_walked_off { 2 * DEAD_AFTER } else { FORGOTTEN_AFTER }
+            !is_child && silence > if has_walked_off { 2 * DEAD_AFTER } else { FORGOTTEN_AFTER }
         };
         for (id, _) in self.peers.extract_if(.., is_gone).collect::<Vec<_>>() {
             self.endpoint.forget(id);
             self.route.is_stale = true;
         }
-        for id in self.peers.keys().copied().collect::<Vec<_>>() {
+        // Only a frame brings a link back to life.
+        for id in self.peers.iter().filter(|(_, peer)| peer.is_alive).map(|(&id, _)| id).collect::<Vec<_>>() {
             self.review_liveness(id);
         }
         self.bypass_silent_upstream();

@@ -137,8 +137,9 @@ impl Node {
         exchange.rhythm.sent(now, ask, Class::ALL.map(carried));
         let bytes = session.seal(now, &payload, ask, token);
         let free_at = session.urgent_free_at();
+        let wake_at = if free_at > now { Turn::take(now, role, exchange, session).err() } else { None };
         self.counters.frames_sent += 1;
         self.transmit(self.endpoint.transmit(id, bytes));
-        Some(free_at)
+        wake_at.unwrap_or(Some(free_at))
     }
 }

@@ -130,10 +130,9 @@ impl Turn {
         let is_pressing = rhythm.orders_since.is_some_and(|since| now - since < PRESSING_FOR)
             || (has_orders && silence > 4 * SILENT_AFTER);
         let free_at = if is_pressing { session.urgent_free_at() } else { session.free_at() };
-        if free_at > now {
-            let ack_at = session.ack_due().map_or(Time::MAX, |due| due.max(session.ack_free_at()));
-            let bare_ack = Self { goes_empty: true, ..Self::default() };
-            return if ack_at <= now { Ok(bare_ack) } else { Err(Some(free_at.min(ack_at))) };
+        let ack_at = session.ack_due().map_or(Time::MAX, |due| due.max(session.ack_free_at()));
+        if free_at > now && ack_at <= now {
+            return Ok(Self { goes_empty: true, ..Self::default() });
         }
 
         let is_silent = is_silent && !(is_faint && role.is_in_tree);
@@ -146,6 +145,10 @@ impl Turn {
         }
         let presence_at = (role.tells_presence && !is_silent).then_some(exchange.roll.due_at);
         let due = agenda.into_iter().chain([probe_at, presence_at, session.ack_due()]).flatten().min();
+        if free_at > now {
+            // Most frames leave nothing to follow them, and then the radio's coming free is not worth waking for.
+            return Err(if has_orders { Some(free_at) } else { due }.map(|due| due.max(free_at).min(ack_at)));
+        }
         if due.is_none_or(|due| due > now) {
             return Err(due);
         }
