@@ -17,7 +17,10 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parent.parent
 SCRATCH = ROOT / "target" / "planted-bugs"
 TREE = SCRATCH / "tree"
-SUITES = ["--test=field*", "--test=authentic*", "--test=api*", "--test=hostile_wire"]
+SUITES = [
+    f"--test={suite}"
+    for suite in ("field*", "authentic*", "api*", "hostile_wire", "lost_disks")
+]
 
 
 @dataclass(frozen=True)
@@ -88,6 +91,18 @@ BUGS = [
         "node/src/api/own.rs",
         "self.own.inbox.doubt(self.started_at)",
         "false",
+    ),
+    Bug(
+        "trust-a-strangers-word",
+        "node/src/progress.rs",
+        "inquiry.set_terms(self.now, !is_vouched_for);",
+        "inquiry.set_terms(self.now, false);",
+    ),
+    Bug(
+        "leave-starts-unordered",
+        "node/src/api/writes.rs",
+        "if self.issuing().owes_succession() {",
+        "if self.issuing().owes_succession() && false {",
     ),
     Bug(
         "drop-criticals-when-full",

@@ -8,6 +8,12 @@ const ONCE_FAILED: [u64; 35] = [
     283, 295, 303, 338, 358, 413, 476, 494, 1023, 2270, 212, 326, 460,
 ];
 
+/// These failed on commands: old and empty disks, the order of an issuer's starts, and catching up.
+const ONCE_FAILED_ON_COMMANDS: &[u64] = &[
+    488, 545, 627, 699, 871, 1156, 1193, 1336, 1536, 1763, 2303, 2455, 2604, 3115, 3398, 4574, 4819, 4912, 4932, 5391,
+    5432, 5618, 6280, 6941, 7841, 8067, 8108, 8809, 8824, 8909, 9256, 9604, 9967, 9981, 10067, 11243, 11659,
+];
+
 fn assert_all_pass(seeds: impl Iterator<Item = u64> + Send) {
     let failed = try_seeds(seeds, None, |seed, result| println!("seed {seed}: {result:?}"));
     assert!(failed.is_empty(), "{failed:?} failed; to look into one: echelon sim --swarm-scenario SEED");
@@ -21,4 +27,9 @@ fn the_first_seeds_keep_every_promise() {
 #[test]
 fn seeds_that_once_failed_keep_every_promise() {
     assert_all_pass(ONCE_FAILED.into_iter());
+}
+
+#[test]
+fn seeds_that_once_failed_on_commands_keep_every_promise() {
+    assert_all_pass(ONCE_FAILED_ON_COMMANDS.iter().copied());
 }

@@ -29,7 +29,9 @@ impl Probe {
     pub fn new(section: Section, whole: Range<u64>, records: &[Record], split: bool) -> Self {
         let mut places: Vec<u64> = records.iter().map(|record| record.place).collect();
         places.dedup();
-        let step = if split { places.len().div_ceil(Message::RANGES_MAX) } else { places.len() }.max(1);
+        // Powers of the fan-out fill the leaves, where most of the probes are.
+        let levels = places.len().saturating_sub(1).checked_ilog(Message::RANGES_MAX).unwrap_or(0);
+        let step = if split { Message::RANGES_MAX.pow(levels) } else { places.len().max(1) };
         let mut start = whole.start;
         let ends = places.into_iter().step_by(step).skip(1).chain([whole.end]);
         let ranges = ends.map(|end| std::mem::replace(&mut start, end)..end);

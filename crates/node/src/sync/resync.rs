@@ -38,6 +38,8 @@ pub struct Resync {
     due: Time,
     /// Whether the next round expects differences.
     urgent: bool,
+    /// Whether a device has found rows that its crew lacks, and will drop them if a crew that reaches `ic` still does.
+    awaits_ic: bool,
     /// Whether a round has brought commands and roster level, both ways.
     pub is_level: bool,
 
@@ -88,6 +90,9 @@ impl Node {
 
     fn drive_round(&mut self, id: NodeId) {
         let Some(exchange) = self.peers.get_mut(&id).and_then(|peer| peer.exchange.as_mut()) else { return };
+        if exchange.root() == Some(NodeId::IC) {
+            exchange.resync.urgent |= std::mem::take(&mut exchange.resync.awaits_ic);
+        }
         // A routine round would find little but the backlog that is already on its way.
         let patience = if exchange.outbox.has_waiting(Class::Repair) { BACKLOG_PATIENCE } else { 0 };
         let mut round = match exchange.resync.round.take() {
@@ -148,12 +153,15 @@ impl Node {
                 continue;
             }
             let records = within(&records, range);
-            let is_unchanged = finding.is_about(records);
-            for &Record { key, .. } in records {
+            let is_all_unchanged = finding.is_about(records);
+            for record @ &Record { key, .. } in records {
+                // Others may have come into its range since.
+                let is_unchanged = is_all_unchanged || finding.is_about(&[*record]);
                 match key {
                     // A device can't vouch for another, so its copy of the roster follows its crew's.
                     Key::Card(node) if is_device && node != self.me => {
                         disowned.extend((is_unchanged && reaches_ic).then_some(node));
+                        exchange.resync.awaits_ic |= !reaches_ic;
                     }
                     // It has just been replaced. Had the upstream's copy been older, it was answered with ours.
                     Key::Card(_) if probe.leaf && records.len() == 1 && !is_unchanged => {}
