@@ -127,7 +127,7 @@ impl Node {
     pub(crate) fn follow_own_move(&mut self, from: NodeId, bound_before: &[CommandId], source: Source) {
         let team = self.incident.tree.parent(self.replica.crew_of(self.me));
         if team != self.incident.tree.parent(from) {
-            self.arrive(bound_before);
+            self.arrive(from, bound_before);
         }
         // The card may be from before a move back, which went with the disk. So the crew that told of it is kept.
         self.route.guide = source.filter(|&crew| self.incident.tree.parent(crew) != team);

@@ -108,8 +108,8 @@ impl Node {
             Err(later) => return later,
         };
 
-        let report =
-            turn.has_presence.then(|| self.presence.report(&self.replica, now, exchange, leads_up, turn.is_faint));
+        let up = leads_up.then(|| session.steady_since(now).unwrap_or(now));
+        let report = turn.has_presence.then(|| self.presence.report(&self.replica, now, exchange, up, turn.is_faint));
         let mut composer = Composer::new(
             &self.replica,
             &self.recent,

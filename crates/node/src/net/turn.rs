@@ -160,7 +160,7 @@ impl Turn {
             let trip = session.round_trip().unwrap_or(2 * REPEAT_PERIOD);
             exchange.repeat_at = (trip > REPEAT_PERIOD).then_some(now + REPEAT_PERIOD.max(trip / 3));
         }
-        let is_lean = lead.is_some_and(|lead| lead <= Class::Urgent) && exchange.roll.due_at + 2 * SECOND > now;
+        let is_lean = lead == Some(Class::Orders) && exchange.roll.due_at + 2 * SECOND > now;
         let is_lean = is_lean || (is_silent && silence > FAINT_FOR);
         Ok(Self {
             carries: if is_silent { Carries::Probe } else { Carries::Records(lead) },

@@ -63,13 +63,21 @@ impl Roll {
 }
 
 impl Presence {
-    /// `None` if the last went too lately. A poor link loses most, so it takes every one.
-    pub fn report(&self, replica: &Replica, now: Time, link: &mut Exchange, up: bool, poor: bool) -> Option<Report> {
+    /// `None` if the last went too lately. A poor link loses most, so it takes every one. A link that leads up gives
+    /// since when it has been steady.
+    pub fn report(
+        &self,
+        replica: &Replica,
+        now: Time,
+        link: &mut Exchange,
+        up: Option<Time>,
+        poor: bool,
+    ) -> Option<Report> {
         if now < link.roll.rides_at && !poor {
             return None;
         }
-        if up {
-            return Some(link.roll.teller.report(now, &self.below));
+        if let Some(steady_since) = up {
+            return Some(link.roll.teller.report(now, &self.below, steady_since));
         }
         let tree = replica.tree();
         let mut view = IdSet::default();
@@ -82,7 +90,7 @@ impl Presence {
             });
         }
         let view = view.minus(link.roll.listener.list());
-        Some(link.roll.teller.report(now, &self.all.filtered(|devices| devices.intersection(&view))))
+        Some(link.roll.teller.report(now, &self.all.filtered(|devices| devices.intersection(&view)), Time::MIN))
     }
 }
 

@@ -66,7 +66,8 @@ pub struct Teller {
 }
 
 impl Teller {
-    pub fn report(&mut self, now: Time, seen: &Sightings) -> Report {
+    /// The peer has no use for proofs from before the link became steady.
+    pub fn report(&mut self, now: Time, seen: &Sightings, steady_since: Time) -> Report {
         if self.toggled.is_empty() {
             let usual = seen.usual(now);
             // Those that leave go first, as they hold back the date of the rest.
@@ -80,11 +81,13 @@ impl Teller {
         self.told.drop_before(now - PRESENT_FOR);
         let (mut others, mut room) = (Vec::new(), OTHER_RUNS_MAX);
         for (at, devices) in seen.groups() {
-            // A list of many devices is always a little behind its freshest.
-            let untold =
-                if listed < Some(at - 4 * WORTH_TELLING) { devices.clone() } else { devices.minus(&self.list) };
+            // A list of many devices is always a little behind its freshest, which matters only just after a return.
+            let is_first_proof = listed < Some(steady_since + SECOND) && at >= steady_since;
+            let is_needed = is_first_proof || listed < Some(at - 4 * WORTH_TELLING);
+            let untold = if is_needed { devices.clone() } else { devices.minus(&self.list) };
             if !untold.is_empty() && room > 0 {
-                let part: IdSet = untold.minus(&self.told.since(at - WORTH_TELLING)).runs().take(room).collect();
+                let told = self.told.since(at - if is_first_proof { SECOND } else { WORTH_TELLING });
+                let part: IdSet = untold.minus(&told).runs().take(room).collect();
                 room -= part.runs().len();
                 others.extend((!part.is_empty()).then(|| (Ago::new(now, Some(at)), part)));
             }
@@ -138,7 +141,7 @@ mod tests {
             truth.record(now, now - 2 * SECOND, &steady);
             truth.record(now, now - random.random_range(0..30 * SECOND), &IdSet::of(random.random_range(0..120)));
             truth.drop_before(now - PRESENT_FOR);
-            on_the_way.push((now, teller.report(now, &truth)));
+            on_the_way.push((now, teller.report(now, &truth, 0)));
             if on_the_way.len() > 2 {
                 let (sent_at, report) = on_the_way.remove(random.random_range(0..2));
                 if random.random_bool(0.7) {

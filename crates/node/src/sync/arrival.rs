@@ -14,14 +14,15 @@ use crate::replica::Interest;
 pub struct Arrival {
     /// Commands that it held while they did not bind it, and so may have been cancelled without its hearing.
     pub stale: BTreeSet<CommandId>,
-    is_announced: bool,
+    /// The crew that it left, until the new one has been told.
+    untold_from: Option<NodeId>,
 }
 
 impl Node {
-    pub(crate) fn arrive(&mut self, bound_before: &[CommandId]) {
+    pub(crate) fn arrive(&mut self, from: NodeId, bound_before: &[CommandId]) {
         let arrival = self.progress.arrival.get_or_insert_default();
         arrival.stale.extend(self.replica.standing().filter(|id| !bound_before.contains(id)));
-        arrival.is_announced = false;
+        arrival.untold_from.get_or_insert(from);
     }
 
     /// Tells the new crew, in the session's first frame, the last command that we have of each unit above it.
@@ -30,30 +31,33 @@ impl Node {
             return;
         };
         let Some(exchange) = self.peers.get_mut(&id).and_then(|peer| peer.exchange.as_mut()) else { return };
-        if !std::mem::replace(&mut arrival.is_announced, true) {
+        if let Some(from) = arrival.untold_from.take() {
             let last_of = |issuer| self.replica.commands().range(CommandId::all_of(issuer)).next_back();
             let lasts = self.replica.units_above().filter_map(last_of).map(|(&id, _)| id).collect();
-            exchange.outbox.post(self.now, Class::Orders, Message::Arrival(lasts));
+            exchange.outbox.post(self.now, Class::Orders, Message::Arrival { from, lasts });
         }
     }
 
-    /// Sends what the device needs here of each unit's later commands. The comparison brings the rest.
-    pub(crate) fn receive_arrival(&mut self, device: NodeId, lasts: &[CommandId]) {
+    /// Sends what the device needs here of each unit's later commands, and of those that its old place had no
+    /// need of, which the later ones wait for. The comparison brings the rest.
+    pub(crate) fn receive_arrival(&mut self, device: NodeId, from: NodeId, lasts: &[CommandId]) {
         let (replica, tree) = (&self.replica, &self.incident.tree);
         let Some(exchange) = self.peers.get_mut(&device).and_then(|peer| peer.exchange.as_mut()) else { return };
-        if !tree.is_device(device) || !self.progress.standing.can_answer(Section::Orders) {
+        if !tree.is_device(device) || !tree.is_crew(from) || !self.progress.standing.can_answer(Section::Orders) {
             return;
         }
-        let interest = Interest::of_device(device, self.me);
+        let [interest, before] = [self.me, from].map(|crew| Interest::of_device(device, crew));
         if exchange.advert().is_none() {
             // So that what is issued from now on goes to it too.
             exchange.interest = Interest::of_bystander(device, self.me);
         }
         for issuer in tree.lineage(self.me) {
             let last = lasts.iter().find(|last| last.issuer() == issuer);
-            for (&id, entry) in replica.commands().range(CommandId::all_of(issuer)).filter(|(id, _)| Some(*id) > last) {
+            for (&id, entry) in replica.commands().range(CommandId::all_of(issuer)) {
                 let mut parts = [Part::Cancel, Part::Body, Part::Release, Part::Header].into_iter();
-                if let Some(part) = parts.find(|&part| interest.wants_part(replica, id, entry, part)) {
+                let is_lacked = |&part: &Part| Some(&id) > last || !before.wants_part(replica, id, entry, part);
+                if let Some(part) = parts.find(|&part| interest.wants_part(replica, id, entry, part)).filter(is_lacked)
+                {
                     exchange.queue_command(false, id, part);
                 }
             }

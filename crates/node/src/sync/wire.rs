@@ -90,7 +90,10 @@ pub enum Message {
     },
     Hearing(Hearing),
     /// From a device that has joined this crew: the last command that it has of each unit above.
-    Arrival(Vec<CommandId>),
+    Arrival {
+        from: NodeId,
+        lasts: Vec<CommandId>,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
