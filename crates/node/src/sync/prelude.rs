@@ -1,4 +1,4 @@
-//! Half of the signature on the next large evacuation is sent ahead of it, which makes the order a quarter shorter.
+//! Half of the signature on the next evacuation is sent ahead of it, which makes the order a quarter shorter.
 //!
 //! A prelude is only a way to shorten an item on one link. Without it the order goes in full, and a false one yields a
 //! signature that fails.
@@ -20,6 +20,9 @@ use crate::telemetry::text::packed;
 
 /// By then the last order and its receipts are out of the way.
 const RENEWED_AFTER: Time = SECOND;
+
+/// Each prelude costs a device about 350 B of air.
+const BYSTANDERS_MAX: u64 = 250;
 
 /// One for `ic` and one for a division. Orders from lower down have too few hops to gain much.
 type Slots<T> = [T; 2];
@@ -111,12 +114,13 @@ impl PreludesOnLink {
 }
 
 impl Node {
-    /// The next prelude goes to everyone under us, so only an order to most of them is worth it.
+    /// The next prelude goes to everyone under us, so an order that leaves out many of them is not worth it.
     pub(crate) fn sign_command(&self, id: CommandId, header: &Header, action: Action, text: &str) -> Signature {
         let statement = Statement::Command(id, header, action, text);
         let size = |node| self.replica.members(node).len();
-        let is_large = action == Action::Evacuate && 2 * size(header.target) >= size(self.me);
-        let Some(nonce) = is_large.then(|| self.preludes.nonce.take()).flatten() else {
+        let (reached, all) = (size(header.target), size(self.me));
+        let is_worth_it = action == Action::Evacuate && all - reached.min(all) <= reached.max(BYSTANDERS_MAX);
+        let Some(nonce) = is_worth_it.then(|| self.preludes.nonce.take()).flatten() else {
             return statement.sign(&self.signing_key);
         };
         self.preludes.used_at.set(Some(self.now));
