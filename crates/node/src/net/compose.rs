@@ -22,8 +22,6 @@ const ORDERS_FRAME_BYTES: usize = 320;
 const PIECE_OVERHEAD_BYTES: usize = 18;
 /// The most messages queued before another long item is cut into pieces.
 const MESSAGES_MAX: usize = 48;
-/// More commands than the next two frames would take.
-const BACKLOG_MIN: usize = 5;
 const REPEATED_CRITICALS_MAX: usize = 2;
 const RECEIPT_RUNS_MAX: usize = 40;
 
@@ -188,11 +186,6 @@ impl<'a> Composer<'a> {
             waiting.extend(outbox.waiting(Class::Orders).take(ORDERS_FRAME_BYTES));
         }
         let in_flight: Vec<Key> = outbox.in_flight(Class::Orders).into_iter().filter(is_next).collect();
-        // Nothing of a backlog can be applied without its head, so that goes again until something has arrived.
-        let is_backlog = waiting.iter().filter_map(|&key| command(key)).count() >= BACKLOG_MIN;
-        if is_backlog && self.may_repeat && !outbox.orders_flow && !in_flight.is_empty() {
-            waiting.clear();
-        }
 
         // Padding a backlog with repeats would keep the radio busy when the next of it comes.
         let repeats =

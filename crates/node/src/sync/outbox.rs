@@ -21,8 +21,6 @@ pub struct Outbox {
     /// With when each was queued.
     messages: BTreeMap<u32, (Message, Time)>,
     next_serial: u32,
-    /// Whether any order has been acknowledged since there were none to send, or the link was silent.
-    pub orders_flow: bool,
 }
 
 /// An emptied map keeps up to a kilobyte, on each of a crew's fifty links.
@@ -34,7 +32,6 @@ fn release_if_empty<K, V>(map: &mut BTreeMap<K, V>) {
 
 impl Outbox {
     pub fn mark(&mut self, class: Class, key: Key) {
-        self.orders_flow &= self.counts[Class::Orders as usize] > 0;
         self.counts[class as usize] += u32::from(self.keys.insert((class, key), None).is_none());
     }
 
@@ -139,12 +136,10 @@ impl Outbox {
 
     /// Starts a class again from its first key.
     pub fn rewind(&mut self, class: Class) {
-        self.orders_flow = false;
         self.in_flight(class).into_iter().for_each(|key| self.mark(class, key));
     }
 
     pub fn settle(&mut self, class: Class, key: Key, frame: u64, delivered: bool) {
-        self.orders_flow |= delivered && class == Class::Orders;
         match self.keys.get(&(class, key)) {
             Some(&Some((first, _))) if delivered && first <= frame => self.forget(key),
             Some(&Some((_, latest))) if !delivered && latest == frame => self.mark(class, key),
