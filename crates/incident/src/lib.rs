@@ -10,6 +10,8 @@ mod tree;
 
 use serde::{Deserialize, Serialize};
 
+use std::sync::OnceLock;
+
 pub use amendment::{Amendment, AmendmentId, Change, Newcomer};
 pub use catalogue::{Catalogue, ReadingKind, Worst};
 pub use keys::{Authority, Credentials, PublicKeys};
@@ -98,13 +100,18 @@ pub struct Incident {
     pub tree: Tree,
     pub settings: Settings,
     pub keys: PublicKeys,
+    fingerprint: OnceLock<[u8; 32]>,
 }
 
 impl Incident {
     pub fn new(tree: Tree, settings: Settings, authority: &Authority) -> Result<Self, SettingError> {
         settings.validate()?;
         let keys = authority.public_keys(&tree);
-        Ok(Self { tree, settings, keys })
+        Ok(Self::from_parts(tree, settings, keys))
+    }
+
+    pub fn from_parts(tree: Tree, settings: Settings, keys: PublicKeys) -> Self {
+        Self { tree, settings, keys, fingerprint: OnceLock::new() }
     }
 
     /// Whether these are a node's of this incident, with its enrolment if it needs one.
@@ -118,9 +125,12 @@ impl Incident {
         self.keys.issued(&self.tree, credentials) && credentials.enrolment.as_deref().map_or(is_listed, is_enrolled)
     }
 
-    /// Covers all that two nodes must agree on to understand each other's frames.
+    /// Covers all that two nodes must agree on to understand each other's frames. It is worked out once, as it
+    /// reads the whole tree and a simulator's nodes share one incident.
     pub fn fingerprint(&self) -> [u8; 32] {
         let agreed = (self.keys.authority_bytes(), &self.tree, &self.settings.catalogue);
-        blake3::hash(&postcard::to_stdvec(&agreed).expect("settings serialise")).into()
+        *self
+            .fingerprint
+            .get_or_init(|| blake3::hash(&postcard::to_stdvec(&agreed).expect("settings serialise")).into())
     }
 }

@@ -135,7 +135,7 @@ pub fn read_incident(folder: &Path) -> Result<Incident, FolderError> {
     if tree.listings().is_some_and(|listings| !listings.fit(&settings.catalogue)) {
         return Err("the roster has capabilities that this catalogue lacks; put them back, in their order").at(&path);
     }
-    Ok(Incident { tree, settings, keys })
+    Ok(Incident::from_parts(tree, settings, keys))
 }
 
 pub fn random_bytes() -> [u8; 32] {
