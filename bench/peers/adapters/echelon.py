@@ -5,7 +5,7 @@ units between, on its loopback. That device emits what the host's telemetry mess
 the host below, and each link carries as much text as it does for the other systems. A host's message counts
 as delivered once the node above shows all of its parts whole.
 
-Options: binary=echelon (the program).
+Options: binary=echelon (the program); target=ic (orders go to every device, not only the chain's).
 """
 
 import http.client
@@ -95,8 +95,10 @@ def watch_events(host: Host, api: Api) -> None:
 
 
 def order(host: Host, api: Api, text: str) -> None:
-    issued = api.call("/v1/commands", {"kind": "evacuate", "target": NODES[-1][0], "text": text})
-    next(call for call in api.follow(f"/v1/commands/{issued['id']}?") if call["applied"])
+    device = NODES[-1][0]
+    command = {"kind": "evacuate", "target": host.options.get("target", device), "text": text}
+    calls = api.follow(f"/v1/commands/{api.call('/v1/commands', command)['id']}?names=true&")
+    next(call for call in calls if device in call["applied_names"])
     host.deliver(CONFIRM, text.encode())
 
 
