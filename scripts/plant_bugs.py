@@ -95,8 +95,8 @@ BUGS = [
     Bug(
         "trust-a-strangers-word",
         "node/src/progress.rs",
-        "inquiry.set_terms(self.now, !is_vouched_for);",
-        "inquiry.set_terms(self.now, false);",
+        "(!is_vouched_for).then_some(enough)",
+        "false.then_some(enough)",
     ),
     Bug(
         "leave-starts-unordered",

@@ -17,7 +17,7 @@ pub struct Standing {
     informed: [bool; 2],
     /// Whether it would remember a device that had run before: it started on a disk with a past, or has caught up
     /// with `ic` or with a node that did.
-    is_anchored: bool,
+    pub is_anchored: bool,
 }
 
 impl Standing {
@@ -58,11 +58,13 @@ impl Node {
         self.set_standing(standing);
         self.own.inbox_may_grow |= self.progress.arrival.take_if(|_| section == Section::Orders).is_some();
         if section == Section::Orders && self.is_device() && !self.progress.may_apply {
-            // Only the crew that the disk names is sure to have heard of a later past. For an empty disk that is home.
-            let is_vouched_for =
-                self.replica.parent() == Some(id) && !self.saver.meta.unsettled[0] && upstream.is_anchored;
+            // Only the crew that the disk names, and its team, are sure to have heard of a later past. For an empty disk
+            // that is home.
+            let has_stayed = !self.saver.meta.unsettled[0];
+            let is_vouched_for = has_stayed && self.replica.parent() == Some(id) && upstream.is_anchored;
+            let enough = self.replica.units_above().nth(1).filter(|_| has_stayed).unwrap_or(NodeId::IC);
             if let Some(inquiry) = &mut self.own.inquiry {
-                inquiry.set_terms(self.now, !is_vouched_for);
+                inquiry.set_terms(self.now, (!is_vouched_for).then_some(enough));
             }
             self.progress.may_apply = true;
             if !is_vouched_for {

@@ -82,29 +82,37 @@ impl Hearing {
 /// On a device, from its start until it knows.
 #[derive(Default)]
 pub struct Inquiry {
-    /// Known once its first comparison has ended: whether the question must climb, and until when it waits for its team.
-    terms: Option<(bool, Time)>,
+    terms: Option<Terms>,
     witnesses: IdSet,
     asked_at: BTreeMap<NodeId, Time>,
 }
 
+/// Known once the first comparison has ended.
+#[derive(Clone, Copy)]
+struct Terms {
+    /// If the question must climb, the unit whose word is as good as that of `ic`.
+    climbs_to: Option<NodeId>,
+    team_awaited_until: Time,
+}
+
 impl Inquiry {
-    pub fn set_terms(&mut self, now: Time, climbs: bool) {
+    pub fn set_terms(&mut self, now: Time, climbs_to: Option<NodeId>) {
         if self.terms.is_none() {
-            self.terms = Some((climbs, now + TEAM_WAIT));
-            self.asked_at.retain(|_, _| !climbs);
+            self.terms = Some(Terms { climbs_to, team_awaited_until: now + TEAM_WAIT });
+            self.asked_at.retain(|_, _| climbs_to.is_none());
         }
     }
 
-    /// Whether the disk must count as old to this issuer's commands, for want of its word or that of `ic`.
+    /// Whether the disk must count as old to this issuer's commands, for want of its word or a better one.
     pub fn suspects(&self, issuer: NodeId) -> bool {
-        let is_cleared = self.witnesses.contains(issuer.0) || self.witnesses.contains(NodeId::IC.0);
-        self.terms.is_some_and(|(climbs, _)| climbs) && !is_cleared
+        let is_cleared = |enough| [issuer, enough, NodeId::IC].iter().any(|unit| self.witnesses.contains(unit.0));
+        self.terms.and_then(|terms| terms.climbs_to).is_some_and(|enough| !is_cleared(enough))
     }
 
     pub fn awaits_team(&self, now: Time, replica: &Replica) -> bool {
         let mut crews = replica.units_above().nth(1).into_iter().flat_map(|strike| replica.tree().children(strike));
-        self.terms.is_none_or(|(_, until)| now < until && !crews.all(|crew| self.witnesses.contains(crew.0)))
+        self.terms
+            .is_none_or(|terms| now < terms.team_awaited_until && !crews.all(|crew| self.witnesses.contains(crew.0)))
     }
 }
 
@@ -163,7 +171,7 @@ impl Node {
         while memory.applied.len() > STREAMS_MAX {
             memory.applied.pop_last();
         }
-        if self.progress.gathered || self.saver.meta.filled {
+        if self.progress.standing.is_anchored && (self.progress.gathered || self.saver.meta.filled) {
             witnesses.insert(self.me.0);
         }
         let back = hearing.trail.pop().unwrap_or(hearing.device);
