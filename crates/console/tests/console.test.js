@@ -207,6 +207,31 @@ test("a page that can't reach its node says so", async () => {
   await see(ortiz, "In contact with command");
 });
 
+test("a page that hears no more positions says so, and shows the last ones as stale", async () => {
+  rig.run("emit", "--node", "Ortiz", "--position", "39.705,-121.5");
+  const page = await rig.open(link("Valley"));
+  /** @param {boolean} isCurrent Only a current position is drawn in blue. */
+  const map = (isCurrent) =>
+    page.waitForFunction((isCurrent) => {
+      const canvas = /** @type {HTMLCanvasElement} */ (document.querySelector("[role=application]"));
+      const pixels = canvas?.getContext("2d")?.getImageData(0, 0, canvas.width, canvas.height).data;
+      return pixels && new Uint32Array(pixels.buffer).includes(0xff_b5_5f_1b) === isCurrent;
+    }, isCurrent);
+  await page.getByRole("searchbox").fill("ortiz");
+  await page.keyboard.press("Enter");
+  const card = page.getByRole("region", { name: "Chosen device" });
+  await see(card, "39.70500");
+  await map(true);
+  assert.equal(await card.getByText("stale").count(), 0);
+
+  await page.route("**/v1/whereabouts*", (route) => route.abort());
+  await see(page, "Part of this page is not updating");
+  await page.clock.setSystemTime(Date.now() + 5 * 60_000);
+  await see(card, /6 min ago.*stale/);
+  await map(false);
+  await page.close();
+});
+
 test("a team behind a ridge knows that it is cut off, and command lists it as missing", async () => {
   await see(baker, "Cut off from command");
   await see(baker, "You reach as far as <i>Ridge");

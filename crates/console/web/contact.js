@@ -1,14 +1,12 @@
 // Whether this page has its node, and whether the node has the units above it.
 
-import { get, signOut } from "./api.js";
+import { get, Refusal, signOut } from "./api.js";
 import { button, h, quoted } from "./dom.js";
-import { Feed, Moment } from "./feed.js";
+import { Feed, LOST_AFTER_MS, Moment } from "./feed.js";
 import { age, number } from "./words.js";
 
 /** @import { Child } from "./dom.js" */
 /** @import { Link, Status } from "./types.js" */
-
-const LOST_AFTER_MS = 4000;
 
 export class Contact {
   #feed = new Feed(
@@ -43,10 +41,10 @@ export class Contact {
    */
   warnings(whileCutOff) {
     const { chain, state, counters } = this.status;
-    const refusal = Feed.refusal();
+    const trouble = Feed.trouble();
     const highest = chain.findLast((above) => above.in_reach);
     const since = this.#hadCommand ? `For over ${age(this.#hadCommand.elapsed)}. ` : "";
-    if (refusal?.code === "unauthorized") {
+    if (trouble instanceof Refusal && trouble.code === "unauthorized") {
       const again = button("small", "Sign in again", signOut);
       return [banner("grave", "Not updating", "The node no longer takes this page's token. ", again)];
     }
@@ -55,7 +53,7 @@ export class Contact {
       return [banner("grave", "This page has lost its node", last)];
     }
     return [
-      refusal && banner("grave", "Part of this page is not updating", refusal.message),
+      trouble instanceof Error && banner("grave", "Part of this page is not updating", trouble.message),
       this.isCutOff &&
         banner(
           "cut",

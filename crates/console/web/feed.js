@@ -5,6 +5,7 @@ import { redraw } from "./dom.js";
 
 /** A read may be held this many seconds. Browsers allow six connections to a host, and an order must get one soon. */
 export const HOLD_S = "2";
+export const LOST_AFTER_MS = 4000;
 const RETRY_MS = 1000;
 
 /** A moment, by two clocks: one stops while the machine sleeps, and the other can be set back. */
@@ -33,6 +34,8 @@ export class Feed {
   at = new Moment();
   /** @type {unknown} Why the last read failed, if it did. */
   error;
+  /** @type {Moment | undefined} */
+  #failingSince;
   #isWanted = false;
   #wake = () => {};
 
@@ -61,9 +64,10 @@ export class Feed {
       try {
         const value = await read(this.value);
         if (value !== this.value) [this.value, this.at] = [value, new Moment()];
-        this.error = undefined;
+        this.error = this.#failingSince = undefined;
       } catch (error) {
         this.error = error;
+        this.#failingSince ??= new Moment();
       }
       redraw();
       const pause = this.error ? RETRY_MS : pauseMs(this.value);
@@ -77,9 +81,11 @@ export class Feed {
     }
   }
 
-  /** @returns {Refusal | undefined} */
-  static refusal() {
-    return [...Feed.all].map((feed) => feed.error).find((error) => error instanceof Refusal);
+  /** Why a feed is not updating: a refusal, or any other failure that has gone on for a while. */
+  static trouble() {
+    const isFailing = (/** @type {Feed<unknown>} */ feed) =>
+      feed.error instanceof Refusal || (feed.#failingSince?.elapsed ?? 0) > LOST_AFTER_MS;
+    return [...Feed.all].find(isFailing)?.error;
   }
 
   static refreshAll() {

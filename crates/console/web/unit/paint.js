@@ -123,7 +123,7 @@ export class Painter {
     Object.assign(pen, { font: "12px system-ui, sans-serif", textAlign: "right", lineWidth: 1.5 });
     pen.strokeStyle = pen.fillStyle = colour("--ink");
     pen.stroke(new Path2D(`M${right} ${y - 5}v5h${(-metres * camera.scale) / METRES_PER_DEGREE}v-5`));
-    pen.fillText(`North is up  ·  ${metres < 1000 ? `${metres} m` : `${number(metres / 1000)} km`}`, right - 4, y - 6);
+    pen.fillText(`North is up  ·  ${metres < 1000 ? `${metres} m` : `${number(metres / 1000)} km`}`, right - 4, y - 9);
   }
 }
 
