@@ -33,7 +33,7 @@ pub struct DeviceColumns {
     pub age_ms: Vec<Option<u64>>,
 }
 
-/// A unit's tree, its roster and its positions, as of one moment.
+/// A unit's tree, its roster and its positions.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Whereabouts {
     /// The unit, and all units below it.

@@ -1,0 +1,78 @@
+# The console
+
+## Clearing a mayday
+
+A mayday was a critical event, and events have no end. "Stays up until cleared" needed a clearing that survives restarts
+and lost disks, and that every ancestor and the TAK gateway see. The hard case is a radio that is burned or lost while its
+holder is found safe: someone else must be able to clear it.
+
+| option | why not, or why |
+| --- | --- |
+| a flag in the browser, or on one node | the next screen still shows it, and a lost disk brings it back |
+| only the device clears | the commonest real maydays would stay for the season, and teach people to ignore the list |
+| a unit writes an event into the device's log | it speaks for the device, breaks the exact count of events, and looks like a lost disk to the device |
+| units get logs of their own | resync, totals and the wire all assume that a log is a device's |
+| a new kind of command | the clean form, but it changes the disk, the signed bytes, and the kinds that released clients know |
+| **the device clears with a critical event, and a unit with a standing notice** | chosen |
+
+These were weighed on paper; only the last was built. A notice to the device already has all that is needed: it is signed,
+only a unit above can send it, every ancestor holds it, and it is fetched again after a lost disk. Two things came free.
+The firefighter is told that their mayday was cleared, and cancelling the notice undoes a wrong clearing. The price is one
+standing command for each mayday that a unit clears, and a meaning carried in text (`Mayday START.NUMBER is cleared.`).
+The text names no device, so an event can clear only its origin's maydays, and a notice only its target's.
+
+A clearing names one mayday. "This one and all before it" would be a single number for each log, but critical events
+travel newest first, so it could clear a call that no one has seen.
+
+The list of open maydays is not on disk. A table would have needed a migration and a write beside each critical event.
+An index in memory that is always kept would grow on every node with the sample load's maydays, which no one clears. So it
+is built when a client first asks, 1,000 events a read from the newest back, and the reply is `stale` until it is whole.
+
+One mistake: clearing a mayday twice first returned the earlier notice. That write had no rows, and a batch with no rows
+is dropped with its replies, so the caller hung. It is now refused as a conflict.
+
+## The token
+
+Cookies would have needed defences against cross-site requests, and are shared between the ports of one host, where nodes
+often sit side by side. A one-time ticket would make the link that `up` prints work once. The token rides after the `#`
+and is kept in `localStorage`: with `sessionStorage`, a firefighter who closed the tab would meet a sign-in form in an
+emergency. For the same reason Sign out asks first. It sits beside the order buttons, and at first did not.
+
+The page never builds markup from a string. A content security policy with Trusted Types makes the browser refuse to, so
+a later mistake is an exception and not an injection. A small patcher of the DOM (`dom.js`) stands in for a framework,
+since there is no build step and nothing may be fetched.
+
+## Polling, not the stream
+
+A browser allows six connections to a host, over all its tabs. With a stream or a few held reads in each tab, some tabs
+later an evacuation would queue behind them. Each page holds one read, for 2 s at most: maydays on a unit, the inbox on a
+device. A held read also goes on in a hidden tab, whose timers are slowed. The rest is polled.
+
+## 40,000 devices
+
+`/v1/roster` and `/v1/positions` are 4.1 MB and 6.9 MB, and must be joined by name. `/v1/whereabouts` has what the page
+needs from both, and the tree, in columns: 2.3 MB. That parses quickly enough to need no worker. Lists draw only the rows
+on show.
+
+The map was the surprise. Three runs of each, by the method in docs/performance.md:
+
+| | dragging, frames a second | zooming | longest frame, ms |
+| --- | ---: | ---: | ---: |
+| `drawImage` for each mark, one in every 4 px; the roll call worked through at every read | 19 to 21 | 19 to 25 | 329 |
+| marks copied into an `ImageData`, one in every 7 px; an unchanged roll call kept | 60 | 60 | 60 |
+
+Fewer marks alone left `drawImage` at 3.9 s of an 11 s profile. The guess that a canvas as its source was the cost was
+wrong: from an `ImageBitmap` it took the same 3.9 s. Copying the pixels takes 0.7 s. This is without a GPU, which a field
+laptop may also lack.
+
+## What screenshots and use showed
+
+- "Evacuate ic" read as "evacuate the command post". It now says "everyone".
+- A device's own mayday card pushed a standing evacuation down the screen. It moved beside the button.
+- A unit's label, placed on the box around its devices, followed a stray drone. It is at their median.
+- The mean of wind directions was shown, and means nothing.
+- Spare links showed about 10% loss on radios that lose 30%. The running share starts at none and they carry few frames.
+  People are now shown the share corrected for that; the protocol keeps the cautious one.
+- The scenarios' load raises a mayday every 20 s among 200 devices, which buried the page. `up` now makes one critical
+  event a minute.
+- The mayday button sends no position. Attaching the last fix would date it to now.
