@@ -16,7 +16,7 @@ const RESTING_FRAMES: usize = 4;
 /// A longer trip has met a pause or a deep queue, at one end or the other.
 const SHARP_WITHIN: Time = 5 * SECOND;
 
-/// A working link is confirmed more often than this, two round trips aside: an ordinary one, and a lossy one.
+/// A working link is confirmed more often than this, two round trips aside: an ordinary one, and a troubled one.
 const GAPS: [Time; 2] = [7 * SECOND, 30 * SECOND];
 
 /// What became of a frame. One that is given up as lost stays lost, even if its acknowledgment comes after all.
@@ -57,6 +57,10 @@ impl LossRate {
     pub fn record(&mut self, lost: bool) {
         self.share += (f64::from(u8::from(lost)) - self.share) / 32.0;
         self.weight += (1.0 - self.weight) / 32.0;
+    }
+
+    pub fn is_surely_above(self, share: f64) -> bool {
+        self.weight > 0.3 && self.observed() > share
     }
 
     /// For people. On a link that has carried few frames, `share` is far too low.
@@ -162,7 +166,7 @@ impl<T> Flight<T> {
         // The peer's highest may be one of those that were thinned out.
         self.air.start =
             if sharp { departure.air_so_far } else { self.departures.get(known).unwrap_or(&departure).air_so_far };
-        self.steady_since = [false, true].map(|is_lossy| self.steady_since(now, is_lossy).unwrap_or(now));
+        self.steady_since = [false, true].map(|is_troubled| self.steady_since(now, is_troubled).unwrap_or(now));
         self.last_confirmation = now;
         self.unanswered_since = self.awaited.front().map(|frame| frame.due);
         // A few stay for acknowledgments that come out of order.
@@ -194,8 +198,8 @@ impl<T> Flight<T> {
         (self.next_number - self.confirmed, self.air.end - self.air.start)
     }
 
-    pub fn steady_since(&self, now: Time, is_lossy: bool) -> Option<Time> {
-        let kind = usize::from(is_lossy);
+    pub fn steady_since(&self, now: Time, is_troubled: bool) -> Option<Time> {
+        let kind = usize::from(is_troubled);
         let usual_gap = GAPS[kind] + 2 * self.round_trip.unwrap_or(0);
         (now - self.last_confirmation < usual_gap).then_some(self.steady_since[kind])
     }

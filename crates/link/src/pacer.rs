@@ -105,6 +105,10 @@ impl Pacer {
         (self.air_time(payload_bytes) as f64 * slowdown / self.share) as Time
     }
 
+    pub fn is_slowed(&self) -> bool {
+        self.slowdown > 2.0
+    }
+
     pub fn suspects_queue(&self) -> bool {
         !matches!(self.queue, Queue::Empty)
     }

@@ -192,7 +192,7 @@ impl<T> Session<T> {
 
     /// Since when the link has worked both ways with no gap that could hide an outage of more than a few seconds.
     pub fn steady_since(&self, now: Time) -> Option<Time> {
-        self.flight.steady_since(now, self.is_lossy())
+        self.flight.steady_since(now, self.is_troubled())
     }
 
     /// How long past its usual wait the peer has left our frames unanswered.
@@ -217,11 +217,13 @@ impl<T> Session<T> {
     /// Whether only the odd packet gets through just now, and not for a queue of our own making. After an outage it
     /// seems so for a frame or two.
     pub fn is_faint(&self) -> bool {
-        (self.usual_gap > 3.5 || self.flight.loss.share > 0.75) && !self.pacer.suspects_queue()
+        (self.usual_gap > 3.5 || self.flight.loss.is_surely_above(0.75) || self.loss_in.is_surely_above(0.75))
+            && !self.pacer.suspects_queue()
     }
 
-    fn is_lossy(&self) -> bool {
-        self.flight.loss.share.max(self.loss_in.share) > 0.6
+    /// Whether long gaps between confirmations are to be expected while it works.
+    fn is_troubled(&self) -> bool {
+        self.flight.loss.share.max(self.loss_in.share) > 0.6 || self.usual_gap > 5.0 || self.pacer.is_slowed()
     }
 
     /// Air bytes sent and received.

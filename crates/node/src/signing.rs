@@ -71,3 +71,21 @@ pub fn is_genuine(incident: &Incident, id: CommandId, entry: &Entry, known: Opti
     let release_holds = release.as_ref().is_none_or(|part| Statement::Release(id).is_by(incident, id.issuer(), part));
     body_holds && cancel_holds && release_holds
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_signature_with_a_nonce_made_in_advance_is_an_ordinary_one() {
+        let key = SigningKey::from_bytes(&[7; 32]);
+        let stream = StreamId { issuer: NodeId::IC, epoch: 1, incarnation: [1; 4] };
+        let [signed, other] = [1, 2].map(|number| Statement::Release(stream.command(number)));
+        let nonce = Nonce::new(&key, b"once");
+        assert_ne!(nonce.public, Nonce::new(&key, b"twice").public);
+        let (public, signature) = (nonce.public, signed.sign_with(&key, nonce));
+        assert_eq!(*signature.r_bytes(), public);
+        assert!(key.verify_strict(&signed.bytes(), &signature).is_ok());
+        assert!(key.verify_strict(&other.bytes(), &signature).is_err());
+    }
+}

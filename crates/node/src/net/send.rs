@@ -93,7 +93,7 @@ impl Node {
         let leads_up = !peer.is_attached();
         let role = Role {
             is_upstream: peer.is_upstream,
-            is_in_tree: peer.is_upstream || peer.is_attached(),
+            is_in_tree: peer.is_upstream || peer.is_attached() || (peer.advert().is_none() && !peer.is_dialled),
             tells_presence: !is_device && (peer.is_upstream || peer.is_attached() || peer.is_watched),
             is_alive: peer.is_alive,
             vigilance: peer.vigilance(),

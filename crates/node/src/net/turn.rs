@@ -36,7 +36,7 @@ type ByClass<T> = [T; Class::ALL.len()];
 #[derive(Clone, Copy)]
 pub struct Role {
     pub is_upstream: bool,
-    /// Whether it is the way up for either end.
+    /// Whether it is the way up for either end, or may be about to say so.
     pub is_in_tree: bool,
     pub tells_presence: bool,
     pub is_alive: bool,

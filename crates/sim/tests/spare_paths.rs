@@ -1,0 +1,60 @@
+//! What is urgent does not wait for routes to be found again, and is kept short.
+
+mod support;
+
+use echelon_api::{EntryType, NewCommand};
+use echelon_sim::{Cluster, SECOND, StartDisk};
+use support::*;
+
+/// A link is given up only after 10 s.
+const BEFORE_ANY_DETOUR: u64 = 8 * SECOND;
+
+#[test]
+fn an_order_its_receipt_and_a_mayday_pass_a_relay_that_has_just_died() {
+    for (seed, relay) in (1..).zip(["d1", STRIKE, CREW]) {
+        let mut cluster = Cluster::ready("2x2x2x2", seed);
+        cluster.run_for(MINUTE);
+        cluster.kill(relay);
+        let order = cluster.at("ic").evacuate(DEVICE);
+        let mayday = cluster.at(DEVICE).mayday("trapped");
+        cluster.run_for(BEFORE_ANY_DETOUR);
+        assert_eq!(cluster.at(DEVICE).entries_for(&order), [EntryType::Applied], "without {relay}");
+        assert_eq!(cluster.at("ic").roll_call(&order).applied, 1, "without {relay}");
+        assert!(cluster.at("ic").has_critical(&mayday), "without {relay}");
+    }
+}
+
+/// The size of the first packet that `ic` sends once the order is issued, among those that can hold one.
+fn order_bytes(cluster: &mut Cluster, command: NewCommand) -> usize {
+    let mut order = String::new();
+    let sent = cluster.capture(|cluster| {
+        order = cluster.at("ic").issue(command);
+        assert!(cluster.run_until(MINUTE, |cluster| cluster.at(DEVICE).entries_for(&order) == [EntryType::Applied]));
+    });
+    let ends = (cluster.id("ic"), cluster.id("d1"));
+    let mut sizes = sent.iter().filter(|sent| (sent.from, sent.to) == ends).map(|sent| sent.bytes.len());
+    sizes.find(|&size| size > 40).expect("the order left ic")
+}
+
+#[test]
+fn an_evacuation_is_shorter_for_its_prelude_and_arrives_without_one_too() {
+    let mut cluster = Cluster::ready("1x1x2x2", 1);
+    cluster.run_for(MINUTE);
+    let brief = order_bytes(&mut cluster, evacuation("ic"));
+    // The next prelude has not been made yet.
+    let full = order_bytes(&mut cluster, evacuation("ic"));
+    assert!(brief + 32 <= full, "{brief} B and {full} B");
+
+    // A prelude from before a restart is of no use, and does no harm.
+    let old = cluster.snapshot("ic");
+    cluster.run_for(10 * SECOND);
+    for disk in [StartDisk::Kept, old] {
+        cluster.restart("ic", disk);
+        order_bytes(&mut cluster, evacuation("ic"));
+        cluster.run_for(MINUTE);
+        assert!(order_bytes(&mut cluster, evacuation("ic")) + 32 <= full);
+    }
+    for node in ["d1", STRIKE, CREW, DEVICE] {
+        assert_eq!(cluster.at(node).counter("signatures_refused"), 0, "{node}");
+    }
+}
