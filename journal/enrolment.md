@@ -50,6 +50,9 @@ divisions are compared with the history, so that no one waits for them to be rea
 and empty disks for each seed, then compares every node's roster with the truth, before and after `ic` loses its disk. All 150
 passed. Its enrolled radios are never switched on; the other tests do that.
 
+A later change made links repeat a handshake's answer unasked, and those repeats went round the refusal. The revoked radio got
+no session, but showed its link as up. Forgetting a peer now ends its repeats.
+
 ## Should moves be signed?
 
 A captured relay can forge any device's card. Devices' keys are not in the directory, where they would add 1.3 MB to each

@@ -14,12 +14,12 @@ unless names travel on the radio.
 | blocks of 128 in id order, deflated, each unpacked on first use | 619 kB for random syllables of 17 bytes; under 256 KiB for numbered call signs | chosen |
 
 A two-byte hash of each name (90 kB of that) lets a search unpack only the block that has it. With
-`scripts/sample_roster.py 40000`, an idle device has 2.0 MiB of dirty private memory against 1.4 for a shape of that size,
-and 3.2 against 2.1 after it has served its division's roster. `ic` has 11.5 against 9.6. A device under load was not
-measured at this size. Adding the difference to the 3.0 leaves it under the goal, except just after such a read.
+`scripts/sample_roster.py 40000`, one device and the four units above it were run for 90 s, with an event a second and nine
+orders. The device had 2.5 MiB of private memory against 1.6 for a shape of that size, and 3.8 against 2.4 after it had served
+its division's roster. `ic` had 11.8 against 10.1. The other 39,999 devices were silent, so this leaves out their cards.
 
-`init` took 7.9, 9.2 and 12.1 s at a load average of 42 on 32 cores. Over half is the kernel making 44,707 folders; a
-shape takes 7.6 s.
+`init` took 7.9, 9.2, 12.1 and 7.6 s at load averages of 42 to 58 on 32 cores. Over half is the kernel making 44,707 folders; a
+shape took 7.6 and 12.3 s.
 
 Capabilities from the roster are in the same blocks, as version 0 of each card. Had each device written them at its first
 start, 40,000 cards would have crossed the links, and a medic who was never heard from would not have been listed as one.
