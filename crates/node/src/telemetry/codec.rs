@@ -18,6 +18,8 @@ const TICK: Time = 125 * MILLISECOND;
 const CLOCK_BITS: u32 = 12;
 /// A whole event's age is rounded at every hop, but a leap's usually once, and it is seconds old anyway.
 const LEAP_AGE_TICKS: u32 = 4;
+/// A sweep's next device is seldom further on than this.
+const NEAR_IDS: u32 = 128;
 
 /// The state of one track that the next message about its device is coded against.
 #[derive(Debug, Clone, Default)]
@@ -52,6 +54,7 @@ pub struct Head {
 struct Flags {
     more: Odds,
     next_device: Odds,
+    near_device: Odds,
     same_parity: Odds,
     run: Odds,
     start: Odds,
@@ -69,6 +72,7 @@ struct Flags {
 const FLAGS: Flags = Flags {
     more: Odds::LIKELY,
     next_device: Odds::EVEN,
+    near_device: Odds::LIKELY,
     same_parity: Odds::EVEN,
     run: Odds::EVEN,
     start: Odds::UNLIKELY,
@@ -88,6 +92,8 @@ const FLAGS: Flags = Flags {
 struct Neighbours {
     point: Option<Point>,
     distance: Size,
+    age: Size,
+    events: Size,
     readings: [(i32, Size); Catalogue::ENTRIES_MAX],
 }
 
@@ -135,13 +141,17 @@ impl<'a, C: Channel> Coder<'a, C> {
             return Ok(None);
         }
         let Head { device, parity, step } = head.unwrap_or_default();
-        let gap = device.0.wrapping_sub(last.device.0) as i32;
-        let gap = if channel.flag(&mut flags.next_device, gap == 1)? {
+        let gap = device.0.wrapping_sub(last.device.0);
+        let gap = if last.device == NodeId::IC {
+            channel.unsigned(Spread::roughly(4_000.0), gap)?
+        } else if channel.flag(&mut flags.next_device, gap == 1)? {
             1
+        } else if channel.flag(&mut flags.near_device, (2..NEAR_IDS).contains(&gap))? {
+            channel.unsigned(Spread { typical: 5.0, doubt: 0.15 }, gap.wrapping_sub(2))?.wrapping_add(2)
         } else {
-            channel.signed(Spread::roughly(if last.device == NodeId::IC { 4_000.0 } else { 3.0 }), gap)?
+            channel.signed(Spread::roughly(400.0), gap as i32)? as u32
         };
-        last.device = NodeId(last.device.0.wrapping_add_signed(gap));
+        last.device = NodeId(last.device.0.wrapping_add(gap));
         last.parity ^= !channel.flag(&mut flags.same_parity, parity == last.parity)?;
         last.step = match () {
             () if channel.flag(&mut flags.run, step == Step::Run)? => Step::Run,
@@ -272,10 +282,18 @@ impl<'a, C: Channel> Coder<'a, C> {
                 *count = count.wrapping_add(self.channel.unsigned(Spread::roughly(0.5), to.wrapping_sub(*count))?);
             }
         }
-        let moment = self.moment(to.at, LEAP_AGE_TICKS, |channel, age| base.model.age.unsigned(channel, 5.0, age))?;
+        // A first leap may span any time, so it says nothing of later ones.
+        let is_first = base.snapshot.events() == 0;
+        let mut ages = if is_first { self.neighbours.age } else { base.model.age };
+        let moment = self.moment(to.at, LEAP_AGE_TICKS, |channel, age| ages.unsigned(channel, 5.0, age))?;
+        *if is_first { &mut self.neighbours.age } else { &mut base.model.age } = ages;
         let span = self.span(&mut base.model.event_tick, moment);
-        let events = to.telemetry.wrapping_sub(base.snapshot.telemetry) as i32;
-        let events = base.model.count.change(&mut self.channel, span, 1, events)?;
+        let events = to.telemetry.wrapping_sub(base.snapshot.telemetry);
+        let events = if is_first {
+            self.neighbours.events.unsigned(&mut self.channel, 6.0, events)?
+        } else {
+            base.model.count.change(&mut self.channel, span, 1, events as i32)? as u32
+        };
         let is_located = self.channel.flag(&mut self.flags.located, to.fix.is_some())?;
         let fix = is_located.then(|| self.fix(base, moment, to)).transpose()?;
         let readings = self.readings(base, span, &to.readings)?;
@@ -288,7 +306,7 @@ impl<'a, C: Channel> Coder<'a, C> {
                 coded.set(place, newest.wrapping_add(self.channel.signed(spread, excess.unwrap_or(0))?));
             }
         }
-        let (telemetry, at) = (base.snapshot.telemetry.wrapping_add_signed(events), moment.map(|(at, _)| at));
+        let (telemetry, at) = (base.snapshot.telemetry.wrapping_add(events), moment.map(|(at, _)| at));
         (base.rank, base.snapshot) = (counts[0], Snapshot { telemetry, criticals: counts[1], at, fix, readings });
         Ok(coded)
     }

@@ -44,6 +44,16 @@ impl Cursor {
         self.flight.iter_mut().for_each(|flight| _ = flight.worst_since.join(&delta.worst));
     }
 
+    /// The time of the newest event that the peer has of a track, if it has any.
+    pub fn shown_at(&self, id: TrackId) -> Option<Time> {
+        self.base.as_ref().filter(|base| base.incarnation == id.incarnation && base.snapshot.events() > 0)?.snapshot.at
+    }
+
+    /// Whether the peer has a position of the track.
+    pub fn is_located(&self) -> bool {
+        self.base.as_ref().is_some_and(|base| base.snapshot.fix.is_some())
+    }
+
     /// Turns to a track of its device. Returns whether the peer has it as it is.
     pub fn turn_to(&mut self, id: TrackId, track: &Track) -> bool {
         if self.incarnation != id.incarnation {
@@ -88,7 +98,7 @@ impl Cursor {
         } else {
             let mut to = track.snapshot.clone();
             // A rounded position must be followed by an exact one, which is a saving only if another is due anyway.
-            if may_round && to.events() >= state.snapshot.events() + ROUNDED_FROM_EVENTS {
+            if may_round && (!self.is_located() || to.events() >= state.snapshot.events() + ROUNDED_FROM_EVENTS) {
                 to.fix.iter_mut().for_each(|fix| fix.point = fix.point.rounded());
             }
             coder.leap(&mut state, track.rank, &to, if step == Step::Start { &track.worst } else { &self.worst })?;

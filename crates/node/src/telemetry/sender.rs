@@ -1,7 +1,7 @@
 //! The sending end of a link's readings: which devices have news, and whose goes next.
 //!
-//! A sweep takes them in order of id, in which naming each costs next to nothing. Two kinds go ahead of it: those
-//! whose last entry was lost, and those just back from a silence, of whom the peer's picture is far older.
+//! A sweep goes round in order of id, in which naming each is cheap, and takes those of whom the peer's picture is
+//! stalest. Two kinds go ahead of it: those whose last entry was lost, and those just back from a silence.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -26,6 +26,9 @@ const CROWD: usize = 500;
 /// once more, as the first of it may be what was held up on the way.
 const SILENCE: Time = 20 * SECOND;
 const HURRIED_FOR: Time = 3 * SECOND;
+/// The sweep takes one track in this many, or enough to fill an item. Fewer would cost more to name than they gain.
+const STALEST_OF: usize = 12;
+const STALEST_MIN: usize = 96;
 /// One item in this many is the sweep's, however many devices are back.
 const SWEEP_FLOOR: u8 = 4;
 /// What ending an item can add to it.
@@ -118,13 +121,25 @@ impl Sender {
         self.news.keys().filter(|id| self.is_free(id)).take(enough).count()
     }
 
+    /// The stalest of the tracks that could go now, in order of id from where the sweep left off.
+    fn sweep(&self) -> impl Iterator<Item = TrackId> {
+        let resume = self.swept.unwrap_or(*TrackId::all_of(NodeId::IC).start());
+        let dated = |(&id, _): (&TrackId, _)| match self.cursors.get(&id.device) {
+            Some(cursor) => cursor.flight.is_none().then(|| (id, cursor.shown_at(id))),
+            None => Some((id, None)),
+        };
+        let free: Vec<_> = self.news.range(resume..).chain(self.news.range(..resume)).filter_map(dated).collect();
+        let count = (free.len() / STALEST_OF).max(STALEST_MIN);
+        let limit = (count < free.len())
+            .then(|| *free.iter().map(|&(_, at)| at).collect::<Vec<_>>().select_nth_unstable(count).1);
+        free.into_iter().filter(move |&(_, at)| limit.is_none_or(|limit| at <= limit)).map(|(id, _)| id)
+    }
+
     /// The tracks to try, in order, each with whether it is the sweep's.
     fn turn(&self) -> Vec<(TrackId, bool)> {
         let hurried = self.hurried.iter().map(|(_, id)| id).filter(|_| !self.items.is_multiple_of(SWEEP_FLOOR));
-        let resume = self.swept.unwrap_or(*TrackId::all_of(NodeId::IC).start());
-        let sweep = self.news.range(resume..).chain(self.news.range(..resume)).map(|(&id, _)| (id, true));
-        let all = self.retries.iter().chain(hurried).map(|&id| (id, false)).chain(sweep);
-        all.filter(|(id, _)| self.is_free(id)).take(ENTRIES_MAX).collect()
+        let first = self.retries.iter().chain(hurried).filter(|id| self.is_free(id)).map(|&id| (id, false));
+        first.chain(self.sweep().map(|id| (id, true))).take(ENTRIES_MAX).collect()
     }
 
     /// An item of at most `room` bytes and the devices in it, or one entry of any size if `must`.
@@ -136,19 +151,24 @@ impl Sender {
         room: usize,
         must: bool,
     ) -> Option<(Vec<u8>, Vec<NodeId>)> {
+        if self.news.is_empty() {
+            return None;
+        }
         let mut coder = Coder::for_entries(Writer::default(), &replica.incident.settings.catalogue, now).ok()?;
         let (mut devices, mut longest_wait) = (Vec::new(), None);
         let is_crowded = self.news.len().max(self.cursors.len()) >= CROWD;
         for (id, is_swept) in self.turn() {
             let Some(&since) = self.news.get(&id).filter(|_| self.is_free(&id)) else { continue };
             longest_wait = longest_wait.max(is_swept.then_some(now - since));
-            let is_behind = self.is_behind || longest_wait >= Some(PATIENCE);
+            let is_behind = self.is_behind || self.news.len() >= CROWD || longest_wait >= Some(PATIENCE);
             let (cursor, track) = (self.cursors.entry(id.device).or_default(), &replica.tracks()[&id]);
             if cursor.turn_to(id, track) {
                 self.owed.pass(id, 0..0, u32::MAX);
             } else {
-                let run = cursor.whole_run(id, track, recent, if is_behind { 1 } else { RUN_EVENTS_MAX });
                 let may_round = is_crowded && is_behind && !self.hurried.contains(&(since, id));
+                // One event costs little more than a leap over it, unless it has a first position.
+                let most = if is_behind { u32::from(!may_round || cursor.is_located()) } else { RUN_EVENTS_MAX };
+                let run = cursor.whole_run(id, track, recent, most);
                 let written = |run: &[Sample]| {
                     let mut coder = coder.clone();
                     cursor.write(&mut coder, id, track, run, may_round).ok().map(|flight| (coder, flight))
