@@ -70,6 +70,8 @@ laptop may also lack.
 - "Evacuate ic" read as "evacuate the command post". It now says "everyone".
 - A device's own mayday card pushed a standing evacuation down the screen. It moved beside the button.
 - A unit's label, placed on the box around its devices, followed a stray drone. It is at their median.
+- Real names such as "Strike Team 9273C" were cut to "Strike T…" in the tree. They now wrap.
+- One device that sent 35 maydays pushed the next caller out of sight. Its earlier calls now fold away.
 - The mean of wind directions was shown, and means nothing.
 - Spare links showed about 10% loss on radios that lose 30%. The running share starts at none and they carry few frames.
   People are now shown the share corrected for that; the protocol keeps the cautious one.

@@ -168,7 +168,7 @@ test("a mayday stays up through a reload until its device, or a commander, clear
     await see(ic, "No open maydays");
     await ortiz.getByText("Your mayday is up").waitFor({ state: "detached" });
   }
-  await see(ortiz, "Your mayday was cleared");
+  await see(ortiz, "A mayday of yours was cleared");
   assert.equal(json("maydays", "--node", "Valley").total, 0);
 });
 

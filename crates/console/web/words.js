@@ -1,6 +1,6 @@
 // How figures and names are worded.
 
-/** @import { Command, Position } from "./types.js" */
+/** @import { Position } from "./types.js" */
 
 const numbers = new Intl.NumberFormat("en", { maximumFractionDigits: 1 });
 
@@ -36,11 +36,6 @@ const TIERS = { ic: "Incident command", division: "Division", strike: "Strike te
 
 /** @param {string} name */
 export const tier = (name) => TIERS[name] ?? name;
-
-/** @param {Pick<Command, "kind" | "to">} command */
-export function deed({ kind, to }) {
-  return { evacuate: "Evacuate", notice: "Notice", reassign: `Reassign to ${to}` }[kind];
-}
 
 /**
  * An order to `ic` is for the whole incident, not for the command post.

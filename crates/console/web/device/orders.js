@@ -4,19 +4,21 @@ import { Alarm } from "../alarm.js";
 import { commandPath, explain, get, Writer } from "../api.js";
 import { button, h, quoted, redraw } from "../dom.js";
 import { Feed, HOLD_S, Moment } from "../feed.js";
-import { ago, deed, whom } from "../words.js";
+import { ago, whom } from "../words.js";
 
 /** @import { Tallies, Tally } from "../types.js" */
 
 /** When cards have just moved, a tap may have been meant for the one that was there before. */
 const SETTLE_MS = 700;
+const HOUR_MS = 3_600_000;
 
 /**
- * That an evacuation is over, or that a mayday was cleared, matters more than any notice.
+ * That an evacuation is over, or that a mayday has just been cleared, matters more than any notice.
  * @param {Tally} order
  */
-function rank({ kind, state, clears }) {
-  if (state === "standing") return { evacuate: 0, reassign: 1, notice: clears ? 1 : 3 }[kind];
+function rank({ kind, state, clears, age_ms }) {
+  if (state === "standing")
+    return { evacuate: 0, reassign: 1, notice: clears && (age_ms ?? 0) < HOUR_MS ? 1 : 3 }[kind];
   return kind === "evacuate" ? 2 : 4;
 }
 
@@ -76,7 +78,8 @@ export class Orders {
   /** @param {Tally} order */
   #card(order) {
     const { id, kind, state, issuer, target, text, clears } = order;
-    const title = clears ? "Your mayday was cleared" : deed(order);
+    const deed = { evacuate: "Evacuate", notice: "Notice", reassign: `Reassign to ${order.to}` }[kind];
+    const title = clears ? "A mayday of yours was cleared" : deed;
     const problem = this.#problems.get(id);
     const isStanding = state === "standing";
     return h(

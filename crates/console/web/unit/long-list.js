@@ -51,6 +51,7 @@ export class LongList {
         style: `top: ${place * rowHeight}px; height: ${rowHeight}px`,
         onclick: () => {
           rows.choose(name);
+          this.#follow(name, place);
           redraw();
         },
       };

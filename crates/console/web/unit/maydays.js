@@ -23,7 +23,10 @@ export function maydays(desk) {
   }
   /** @type {Map<string, Mayday[]>} */
   const byDevice = new Map();
-  for (const mayday of list.maydays) byDevice.set(mayday.device, [...(byDevice.get(mayday.device) ?? []), mayday]);
+  for (const mayday of list.maydays) {
+    if (!byDevice.has(mayday.device)) byDevice.set(mayday.device, []);
+    byDevice.get(mayday.device)?.push(mayday);
+  }
   const cards = [...byDevice].slice(0, shown).map(([device, calls]) => card(desk, device, calls));
   const showMore = () => {
     shown += PAGE;
@@ -32,7 +35,13 @@ export function maydays(desk) {
   return h(
     "section.maydays",
     { key: "maydays", "aria-label": "Open maydays" },
-    h("h2", { role: "alert" }, `▲ ${count(list.total, "open mayday")}`, list.stale && ", and there may be more"),
+    h(
+      "h2",
+      { role: "alert" },
+      `▲ ${count(list.total, "open mayday")}`,
+      unlisted === 0 && byDevice.size < list.total && ` from ${count(byDevice.size, "device")}`,
+      list.stale && ", and there may be more",
+    ),
     h(
       "div.scroll",
       {},
@@ -46,9 +55,12 @@ export function maydays(desk) {
 /**
  * @param {Desk} desk
  * @param {string} name
- * @param {Mayday[]} calls Newest first.
+ * @param {Mayday[]} arrivals
  */
-function card(desk, name, calls) {
+function card(desk, name, arrivals) {
+  const calls = arrivals.toSorted((a, b) => (a.age_ms ?? Number.MAX_VALUE) - (b.age_ms ?? Number.MAX_VALUE));
+  // Someone who keeps pressing the button must not push the next caller out of sight.
+  const [latest, earlier] = [calls.slice(0, 1), calls.slice(1)];
   const device = desk.picture.value?.device(name);
   const said = (/** @type {Mayday} */ { text, age_ms }) =>
     h("p", {}, h("b", {}, ago(desk.maydays.at.aged(age_ms))), text && [" · ", quoted(text)]);
@@ -65,7 +77,9 @@ function card(desk, name, calls) {
         h("small", {}, quoted(calls[0]?.crew ?? "")),
         device?.present === false && h("b.pill", {}, "✕ no contact"),
       ),
-      calls.map(said),
+      latest.map(said),
+      earlier.length > 0 &&
+        h("details", {}, h("summary", {}, count(earlier.length, "earlier call")), earlier.map(said)),
       h("small", {}, "Last position: ", lastSeen(desk.locate(name))),
     ),
     button("small", "Locate", () => desk.choose(name)),
@@ -82,9 +96,14 @@ function askToClear(name, calls) {
   ask({
     body: () => [
       heading(`Clear ${calls.length > 1 ? `${calls.length} maydays` : "the mayday"} of `, quoted(name), "?"),
+      h(
+        "div.reach.calls",
+        { tabindex: 0 },
+        calls.map(({ text }) => h("p", {}, text ? quoted(text) : "(no text)")),
+      ),
       h("p", {}, "Do this only when you know that they are safe. It clears at every unit, and their device is told."),
       h("p.note", {}, "To undo it, cancel the notice that this sends."),
-      textField("How you know", { required: true, maxlength: 200 }),
+      textField("How you know", { required: true, autofocus: true, maxlength: 200 }),
     ],
     yes: () => "Clear mayday",
     isGrave: true,

@@ -3,7 +3,7 @@
 import { commandPath } from "../api.js";
 import { ask, heading } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
-import { ago, count, deed, number, whom } from "../words.js";
+import { ago, count, number, whom } from "../words.js";
 import { People } from "./people.js";
 import { remembered } from "./picture.js";
 
@@ -29,7 +29,9 @@ const silent = remembered((/** @type {RollCall} */ call) => {
 /** @param {Command} order */
 function title(order) {
   const ended = order.state !== "standing" && h("span.tag", {}, order.state);
-  return [h("b.kind", { class: order.kind }, deed(order)), " ", quoted(whom(order.target)), " ", ended];
+  const kind = { evacuate: "Evacuate", reassign: "Reassign", notice: "Notice to" }[order.kind];
+  const to = order.to === null ? [] : [" to ", quoted(order.to)];
+  return [h("b.kind", { class: order.kind }, kind), " ", quoted(whom(order.target)), ...to, " ", ended];
 }
 
 /**

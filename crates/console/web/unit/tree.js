@@ -8,7 +8,7 @@ import { remembered } from "./picture.js";
 /** @import { Desk } from "./desk.js" */
 /** @import { Picture } from "./picture.js" */
 
-const list = new LongList("tree", "tree", 34);
+const list = new LongList("tree", "tree", 38);
 
 /** @param {string} text */
 const plain = (text) => text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase();
@@ -54,7 +54,7 @@ export function tree(desk, picture) {
   const find = "Find a unit or device";
   return h(
     "section.panel.units",
-    { "aria-label": "Units" },
+    { "aria-label": "Units", class: picture.size >= 1000 && "large" },
     h("input", { type: "search", placeholder: find, "aria-label": find, oninput, onkeydown }),
     h(
       "div.columns",
