@@ -54,14 +54,19 @@ fn a_crowded_uplink_rounds_positions_and_makes_them_exact_once_quiet() {
         devices.iter().for_each(|device| _ = cluster.begin_call(device, emit(fix(lat))));
         cluster.run_for(3 * SECOND);
     }
+    let latitudes = |cluster: &mut Cluster, node| -> Vec<i32> {
+        let Ok(Reply::Positions(positions)) = cluster.call(node, Request::Positions(unit(node))) else { panic!() };
+        positions.features.iter().map(|feature| (feature.geometry.coordinates[1] * 1e5).round() as i32).collect()
+    };
+    let newest = vec![3_400_003; devices.len()];
+    cluster.expect("the division has them all", |cluster| latitudes(cluster, "d1") == newest);
     cluster.mend(ridge);
 
     let mut shown = BTreeSet::new();
     cluster.expect("every position is exact", |cluster| {
-        let Ok(Reply::Positions(positions)) = cluster.call("ic", Request::Positions(unit("ic"))) else { panic!() };
-        let steps = positions.features.iter().map(|feature| (feature.geometry.coordinates[1] * 1e5).round() as i32);
-        shown.extend(steps.clone());
-        steps.filter(|&steps| steps == 3_400_003).count() == devices.len()
+        let at_ic = latitudes(cluster, "ic");
+        shown.extend(at_ic.clone());
+        at_ic == newest
     });
     assert_eq!(shown, BTreeSet::from([3_400_003, 3_400_008]));
 }
