@@ -22,7 +22,7 @@ minute, so the flood is a few bytes a second. [model-check.md](model-check.md) h
   of its own that it had lost, and every device waited for a million releases. Signing headers would make them five times
   the size. They are now taken only from the issuer's direction, and an issuer never learns its own ids from one.
 - **A mover applied from a stale log.** The model found a device that held a body as a bystander, left before the
-  cancellation, and came back. A move to another strike team now holds the inbox until a comparison has ended.
+  cancellation, and came back. After a move to another strike team, such bodies wait until a comparison has ended.
 
 ## A backlog
 

@@ -18,27 +18,44 @@ nothing left its sweep goes to disk alone, and the issuer's next command opens a
 A device that missed a cancellation must still show it. A cancelled command with an expiry is kept until then, so a swept
 one that had none must have been cancelled.
 
+An issuer that loses its disk takes no unsigned word of its own commands, so it never heard of those that had expired, and
+they stayed in memory below it. Units now send it the signed bodies of such commands, at the lowest priority. Two other ways
+were ruled out on paper. Sweeping on a bare header would let a captured relay end a standing command. Letting every node
+forget expired commands by itself would revive them when an issuer that had been switched off came back.
+
 ## Devices
 
 Earlier starts can't be forgotten, as their critical events are kept for the season. They are paged out instead: each node
 folds them into one tally and two digests for each device, and reads them back from its disk when a digest differs. That
 is a local choice, and needs no agreement. Visitors who have left are dropped in the same way.
 
+## What a captured device can add
+
+It may speak only for itself, but it could invent receipts and starts without end.
+
+A receipt can't be refused just because its command is unknown: it may have overtaken the command, or have come with a
+device from another team. So every node holds up to 1,024 such receipts for each device, and leaves the rest to a later round.
+
+Refusing starts past a limit would silence an honest radio that had crashed in a loop, and a limit on their rate is no bound
+over a season. So every node keeps 1,024 of a device's starts: the latest, then those with events, then the newest. The rule
+is the same everywhere, so nodes still agree, and a crash loop pushes out only empty starts.
+
 ## Measured
 
-`crates/sim/tests/memory.rs` counts the bytes that killing all eight nodes frees, under steady commands, moves and restarts.
+`crates/sim/tests/memory.rs` runs eight nodes under steady commands, moves and restarts, and charges each allocation to the
+node that made it. It compares each node's peak. An earlier version summed what killing the nodes freed at the end, which
+could hide both a peak and one node's growth.
 
-| case | bytes |
-| --- | ---: |
-| after 30 minutes behind a ridge | 384,039 |
-| after 12 hours | 382,702 |
-| end of day 2 | 450,397 |
-| end of day 60 | 446,069 |
+| case | lowest peak of a node | highest | most that a node grew |
+| --- | ---: | ---: | ---: |
+| 30 minutes behind a ridge, and the return | 46,786 B | 85,280 B | |
+| 12 hours | 46,786 | 85,945 | 5.4% |
 
-These are sizes at the end, not peaks, and of a light load: one event a minute for each device.
+The load is light: one event a minute for each device. Counting peaks found that a device read 1,500 chunks of history into
+memory at each start before it threw nearly all away, which took it from 46 kB to 390 kB.
 
 ## What is still open
 
-- A captured device can invent receipts and tracks of its own without limit, and each ancestor keeps them.
-- If an issuer loses its disk when all of a stream has expired but none is swept, it never learns of that stream, and the
-  stream stays in memory below it.
+- A captured device can fill its ancestors' disks with critical events, which are never dropped, until it is revoked.
+- If an issuer loses its disk, a command whose body no unit holds is never swept. Its header stays, at about 100 B.
+- A link carries one start of a device in each round trip, so an empty disk takes minutes to get hundreds of them.
