@@ -101,11 +101,12 @@ impl<'a> Composer<'a> {
         frame_bytes.min(self.replica.incident.settings.radio.mtu.into()) - Session::<()>::OVERHEAD_BYTES
     }
 
-    /// It goes first, and fits any frame. Without news it asks for no acknowledgment.
+    /// It goes first, and fits any frame. Most ask for no acknowledgment.
     pub fn add_presence(&mut self, report: Report) {
-        self.exchange.roll.sent(self.now, self.is_upstream, &report);
+        let is_tracked =
+            self.exchange.roll.sent(self.now, self.is_upstream, self.exchange.interest.is_device(), &report);
         let item = Item::Presence(report.clone());
-        if report.has_news() {
+        if is_tracked {
             self.place(Class::Roster, &item);
             self.sent.push(Sent::Presence(self.now, report));
         } else {

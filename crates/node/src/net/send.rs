@@ -74,8 +74,7 @@ impl Node {
                     Sent::Readings(devices) => {
                         devices.into_iter().for_each(|device| exchange.telemetry.settle(self.now, device, delivered));
                     }
-                    Sent::Presence(at, report) if delivered => exchange.roll.delivered(at, &report),
-                    Sent::Presence(..) => {}
+                    Sent::Presence(at, report) => exchange.roll.settle(self.now, at, &report, delivered),
                     Sent::Backfill(..) if delivered => {}
                     Sent::Backfill(track, numbers) => exchange.telemetry.give_back(track, numbers),
                 }

@@ -16,14 +16,17 @@ use crate::replica::Replica;
 
 /// The promise allows 60 s. The rest is for an outage too short for a link to notice.
 const PRESENT_FOR: Time = 53 * SECOND;
+/// A device is no one's ancestor, and its news of others has come the longest way.
+const PRESENT_ON_DEVICE_FOR: Time = 75 * SECOND;
 /// How long a new neighbour's reports may be too old to use before the picture is given without them.
 const AWAITED_FOR: Time = 15 * SECOND;
 
 const WAITING_MAX: usize = 16;
 
 /// How soon a report may ride on a frame after the last, and how soon it is worth a frame of its own.
-const PERIODS_UP: (Time, Time) = (SECOND, 5 * SECOND);
-const PERIODS_DOWN: (Time, Time) = (3 * SECOND, 8 * SECOND);
+const PERIODS_UP: (Time, Time) = (SECOND, 3 * SECOND);
+const PERIODS_DOWN: (Time, Time) = (SECOND, 2 * SECOND);
+const PERIODS_TO_DEVICE: (Time, Time) = (4 * SECOND, 7 * SECOND);
 
 #[derive(Default)]
 pub struct Presence {
@@ -47,14 +50,19 @@ pub struct Roll {
 }
 
 impl Roll {
-    pub fn delivered(&mut self, sent_at: Time, report: &Report) {
-        self.teller.delivered(sent_at, report);
+    pub fn settle(&mut self, now: Time, sent_at: Time, report: &Report, delivered: bool) {
+        if delivered { self.teller.delivered(sent_at, report) } else { self.hurry(now) }
     }
 
-    /// The report has found room in a frame.
-    pub fn sent(&mut self, now: Time, is_upstream: bool, report: &Report) {
-        let (ride, own) = if is_upstream { PERIODS_UP } else { PERIODS_DOWN };
+    /// The report has found room in a frame. Returns whether we must learn its fate: those to a device are too few to lose.
+    pub fn sent(&mut self, now: Time, is_upstream: bool, is_device: bool, report: &Report) -> bool {
+        let (ride, own) = match () {
+            () if is_device => PERIODS_TO_DEVICE,
+            () if is_upstream => PERIODS_UP,
+            () => PERIODS_DOWN,
+        };
         (self.rides_at, self.due_at) = (now + ride, now + if report.has_news() { ride } else { own });
+        is_device || report.has_news()
     }
 
     fn hurry(&mut self, by: Time) {
@@ -104,7 +112,8 @@ impl Node {
         self.sight(proofs.collect(), false);
 
         self.presence.below.drop_before(self.now - PRESENT_FOR);
-        let gone = self.presence.all.drop_before(self.now - PRESENT_FOR);
+        let lasts = if self.is_device() { PRESENT_ON_DEVICE_FOR } else { PRESENT_FOR };
+        let gone = self.presence.all.drop_before(self.now - lasts);
         self.revisions.roster += u64::from(self.replica.drop_present(self.now, &gone));
     }
 
@@ -146,7 +155,7 @@ impl Node {
         }
         self.revisions.roster += 1;
         for peer in self.peers.values_mut().filter(|peer| !(peer.is_upstream && from_above)) {
-            let by = if peer.is_upstream { now } else { now + PERIODS_DOWN.0 };
+            let by = if peer.is_upstream { now } else { now + PERIODS_DOWN.1 };
             peer.exchange.iter_mut().for_each(|exchange| exchange.roll.hurry(by));
             peer.wake_at = peer.wake_at.min(by);
         }

@@ -6,8 +6,12 @@ use serde::{Deserialize, Serialize};
 use super::{PRESENT_FOR, Sightings};
 
 /// These keep a report within a frame. What is left over goes in the next.
-const TOGGLED_RUNS_MAX: usize = 16;
+const TOGGLED_RUNS_MAX: usize = 24;
 const OTHER_RUNS_MAX: usize = 8;
+/// How far behind the usual a device may be to join the list, and to stay on it. The list is as old as its oldest, but
+/// without a wide margin, the changes of a whole division would not fit the reports.
+const JOINS_WITHIN: Time = 5 * SECOND;
+const STAYS_WITHIN: Time = 9 * SECOND;
 /// A device that the list does not cover is named once we know this much more than the peer.
 const WORTH_TELLING: Time = 6 * SECOND;
 
@@ -69,9 +73,9 @@ impl Teller {
     /// The peer has no use for proofs from before the link became steady.
     pub fn report(&mut self, now: Time, seen: &Sightings, steady_since: Time) -> Report {
         if self.toggled.is_empty() {
-            let usual = seen.usual(now);
+            let within = |margin| seen.usual(now).map(|usual| seen.since(usual - margin)).unwrap_or_default();
             // Those that leave go first, as they hold back the date of the rest.
-            let (leaving, joining) = (self.list.minus(&usual), usual.minus(&self.list));
+            let (leaving, joining) = (self.list.minus(&within(STAYS_WITHIN)), within(JOINS_WITHIN).minus(&self.list));
             self.toggled = leaving.runs().chain(joining.runs()).take(TOGGLED_RUNS_MAX).collect();
             if !self.toggled.is_empty() {
                 (self.list, self.version) = (toggle(&self.list, &self.toggled), self.version.wrapping_add(1));

@@ -8,8 +8,6 @@ use echelon_crdt::{IdSet, Join, MILLISECOND, SECOND, Time};
 const STEP: Time = 500 * MILLISECOND;
 /// A group that has had no news for this long is no longer one of those that are keeping up.
 const KEEPING_UP_FOR: Time = 12 * SECOND;
-/// How far behind the usual a device may be before it counts as a straggler.
-const SLACK: Time = 4 * SECOND;
 
 struct Group {
     devices: IdSet,
@@ -67,15 +65,15 @@ impl Sightings {
         })
     }
 
-    /// The devices seen about as lately as most are, or later. One time can stand for them all at little loss.
-    pub fn usual(&self, now: Time) -> IdSet {
+    /// When half of the devices that are keeping up were last seen.
+    pub fn usual(&self, now: Time) -> Option<Time> {
         let current = || self.0.iter().filter(|(_, group)| now - group.learned_at < KEEPING_UP_FOR);
         let mut half = current().map(|(_, group)| group.devices.len()).sum::<u64>().div_ceil(2);
         let median = current().find(|(_, group)| {
             half = half.saturating_sub(group.devices.len());
             half == 0
         });
-        median.map(|(&at, _)| self.since(at - SLACK)).unwrap_or_default()
+        median.map(|(&at, _)| at)
     }
 }
 
@@ -97,7 +95,7 @@ mod tests {
         seen.record(30 * SECOND, 10 * SECOND, &(8..12).into());
         assert_eq!(seen.oldest_of(&(0..10).into()), Some(28 * SECOND));
         assert_eq!((seen.oldest_of(&(0..12).into()), seen.oldest_of(&(0..13).into())), (Some(10 * SECOND), None));
-        assert_eq!(seen.usual(30 * SECOND), (0..10).into());
+        assert_eq!(seen.usual(30 * SECOND), Some(28 * SECOND));
         assert_eq!(seen.drop_before(20 * SECOND), (10..12).into());
     }
 }
