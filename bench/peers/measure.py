@@ -16,6 +16,8 @@ from bench.peers.result import DEADLINE_S, Result
 from bench.stats import quantile
 
 ATTEMPTS, CONNECT_S, SETTLE_S, WARM_UP_S = 5, 30, 15, 20
+# Probes go on this long without loss, so that every TCP connection starts with a settled retransmission timer.
+PROBE_S = 60
 CUT_LINK, CUT_S, AFTER_CUT_S = 1, 120, 120
 
 
@@ -118,4 +120,5 @@ def measure(system: System, case: str, chain_count: int, seconds: int, folder: P
             for number, namespaces in enumerate(network.chains)
         ]
         connect(network, chains)
+        network.run_until(time.monotonic() + PROBE_S)
         return play(network, chains, case, seconds)
