@@ -4,7 +4,7 @@ mod support;
 
 use std::sync::Arc;
 
-use echelon_api::{EntryType, NewCommand};
+use echelon_api::{CommandKind, EntryType, NewCommand};
 use echelon_crdt::{Action, Body, Card, CommandId, Header, IdSet, Receipts, Register, Totals};
 use echelon_incident::{Authority, Credentials, NodeId};
 use echelon_node::wire::{Advert, Age, Ago, Attachment, Item, Report, Signed, Statement};
@@ -31,7 +31,9 @@ fn assert_refused(cluster: &mut Cluster, captured: &mut Captured, by: &str, coun
 fn capture_with_order(cluster: &mut Cluster, name: &str, above: &str) -> (Captured, String, (CommandId, Header, Body)) {
     let mut captured = Captured::take(cluster, name);
     captured.link(cluster, above);
-    let order = cluster.at("ic").issue(NewCommand { expires_s: Some(3_600), ..evacuation("ic") });
+    // An evacuation would come in its short form.
+    let notice = NewCommand { kind: CommandKind::Notice, expires_s: Some(3_600), ..evacuation("ic") };
+    let order = cluster.at("ic").issue(notice);
     let find = |captured: &Captured| {
         captured.heard.iter().find_map(|(_, item)| match item {
             Item::Command { id, header, signed: Signed::Body(body), .. } => {
@@ -301,7 +303,7 @@ fn a_captured_relay_cannot_forge_alter_or_cancel_a_command_from_above() {
         relay.evacuation(strike, device),
         command_item(id, header.clone(), relay.body(id, &header, Action::Notice, "stay")),
         command_item(id, header.clone(), signed(Body { text: "stay".to_owned(), ..body.clone() })),
-        command_item(id, header.clone(), signed(Body { action: Action::Notice, ..body.clone() })),
+        command_item(id, header.clone(), signed(Body { action: Action::Evacuate, ..body.clone() })),
         command_item(id, Header { target: device, ..header.clone() }, signed(body.clone())),
         command_item(id, Header { expires_s: Some(1), ..header.clone() }, signed(body.clone())),
         // The genuine order again, as a new one.
