@@ -10,7 +10,7 @@ use super::{Exchange, Peer};
 use crate::replica::{Interest, Published};
 use crate::signing::Statement;
 use crate::sync::{Age, Item, Message, Signed};
-use crate::telemetry::{Malformed, Watermark, decode_samples};
+use crate::telemetry::{Malformed, Received, Watermark, decode_samples};
 use crate::{Node, Output, signing};
 
 /// Messages arrive nearly in order, so an honest peer leaves few gaps.
@@ -269,13 +269,14 @@ impl Node {
             return Ok(());
         };
         let only = Some(origin.peer).filter(|&peer| self.incident.tree.is_device(peer));
-        let (updates, is_overtaken) =
+        let Received { updates, summaries, is_overtaken } =
             exchange.readings.decode(&self.incident, origin.built_at, origin.frame, bytes, only)?;
         if let Some((number, session)) =
             origin.frame.filter(|_| is_overtaken).zip(self.endpoint.session_mut(origin.peer))
         {
             session.disown(number);
         }
+        summaries.into_iter().for_each(|(unit, summary)| self.merge_summary(unit, summary));
         for update in updates {
             self.merge_update(update, Some(origin.peer));
         }

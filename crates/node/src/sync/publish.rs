@@ -65,7 +65,11 @@ impl Node {
                         // Nor for a frame to ride on.
                         exchange.repeat_at = Some(now);
                     }
-                    exchange.outbox.mark(Class::Roster, Key::Summary(unit));
+                    if way == Way::Up && exchange.telemetry.is_crowded() {
+                        exchange.telemetry.summaries.mark(unit);
+                    } else {
+                        exchange.outbox.mark(Class::Roster, Key::Summary(unit));
+                    }
                     any = true;
                 }
             }

@@ -44,6 +44,7 @@ pub enum Step {
 
 #[derive(Debug, Clone, Copy, Default)]
 pub struct Head {
+    /// Or a unit, for its summary.
     pub device: NodeId,
     pub parity: bool,
     pub step: Step,
@@ -101,7 +102,7 @@ struct Neighbours {
 #[derive(Clone)]
 pub struct Coder<'a, C> {
     pub channel: C,
-    catalogue: &'a Catalogue,
+    pub catalogue: &'a Catalogue,
     /// Ages count back from here: the sender's now, and the receiver's bound on it.
     now: Time,
     /// That moment on the sender's clock, by which both ends measure the same spans between events.
@@ -170,6 +171,11 @@ impl<'a, C: Channel> Coder<'a, C> {
         }
         let steps = age(&mut self.channel, steps.unwrap_or(0))?;
         Ok(Some((self.now - Time::from(steps) * step, steps.wrapping_mul(ticks))))
+    }
+
+    pub fn time(&mut self, at: Option<Time>) -> Coded<Option<Time>> {
+        let moment = self.moment(at, 1, |channel, age| channel.unsigned(Spread::roughly(10.0), age))?;
+        Ok(moment.map(|(at, _)| at))
     }
 
     /// The ticks from `last`, which it moves on. Bounds on times may fall a little out of order, and that is no span.

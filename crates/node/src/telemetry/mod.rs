@@ -8,6 +8,7 @@ mod predict;
 mod receiver;
 mod recent;
 mod sender;
+mod summaries;
 #[cfg(test)]
 mod tests;
 pub mod text;
@@ -16,7 +17,7 @@ mod watermark;
 pub use codec::{decode_samples, encode_samples};
 use echelon_crdt::Values;
 use echelon_incident::Catalogue;
-pub use receiver::{Receiver, Update};
+pub use receiver::{Received, Receiver, Update};
 pub use recent::Recent;
 pub use sender::Sender;
 pub use watermark::{Watermark, Watermarks};

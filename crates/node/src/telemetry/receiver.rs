@@ -6,7 +6,9 @@ use rustc_hash::FxHashMap;
 
 use super::codec::{Base, Coder, Head, NO_SAMPLES, Step};
 use super::entropy::Reader;
+use super::summaries::SummaryBase;
 use super::{ENTRIES_MAX, Malformed, badness};
+use crate::replica::Published;
 
 /// A delta of one track. `samples` are whole events, the last of them the snapshot's newest.
 pub struct Update {
@@ -15,24 +17,49 @@ pub struct Update {
     pub samples: Vec<Sample>,
 }
 
+#[derive(Default)]
+pub struct Received {
+    pub updates: Vec<Update>,
+    pub summaries: Vec<(NodeId, Published)>,
+    /// Whether a later frame came first, so that this one could not be read to its end.
+    pub is_overtaken: bool,
+}
+
 /// The sender codes against the last state that it knows us to have. That is `base` until it flips its parity, to
 /// say that it has heard our acknowledgment of `latest`.
-#[derive(Default)]
-struct Known {
-    /// The last frame that carried this device. An earlier one can no longer be decoded.
+struct Known<T> {
+    /// The last frame that carried it. An earlier one can no longer be decoded.
     frame: u64,
     parity: bool,
-    base: Option<Base>,
-    latest: Option<Base>,
+    base: Option<T>,
+    latest: Option<T>,
+}
+
+impl<T> Default for Known<T> {
+    fn default() -> Self {
+        Self { frame: 0, parity: false, base: None, latest: None }
+    }
+}
+
+impl<T> Known<T> {
+    /// Settles which base an entry is coded against. `None` if its frame has been overtaken.
+    fn admit(&mut self, frame: Option<u64>, parity: bool) -> Option<&mut Self> {
+        self.frame = Some(frame.unwrap_or(self.frame)).filter(|&frame| frame >= self.frame)?;
+        if parity != self.parity {
+            (self.parity, self.base) = (parity, self.latest.take());
+        }
+        Some(self)
+    }
 }
 
 #[derive(Default)]
 pub struct Receiver {
-    known: FxHashMap<NodeId, Box<Known>>,
+    devices: FxHashMap<NodeId, Box<Known<Base>>>,
+    units: FxHashMap<NodeId, Known<SummaryBase>>,
 }
 
 impl Receiver {
-    /// `only` is the sender, if it is a device. Also returns whether the frame was overtaken, and so not read to its end.
+    /// `only` is the sender, if it is a device.
     pub fn decode(
         &mut self,
         incident: &Incident,
@@ -40,25 +67,31 @@ impl Receiver {
         frame: Option<u64>,
         bytes: &[u8],
         only: Option<NodeId>,
-    ) -> Result<(Vec<Update>, bool), Malformed> {
-        let catalogue = &incident.settings.catalogue;
+    ) -> Result<Received, Malformed> {
+        let (tree, catalogue) = (&incident.tree, &incident.settings.catalogue);
         let mut coder = Coder::for_entries(Reader::new(bytes)?, catalogue, built_at)?;
-        let mut updates = Vec::new();
+        let mut received = Received::default();
         while let Some(Head { device, parity, step }) = coder.head(None)? {
-            if updates.len() == ENTRIES_MAX {
+            let is_spoken_for = tree.has(device) && only.is_none_or(|sender| sender == device);
+            if !is_spoken_for || received.updates.len() + received.summaries.len() == ENTRIES_MAX {
                 return Err(Malformed);
             }
-            if !incident.tree.is_device(device) || only.is_some_and(|sender| sender != device) {
-                return Err(Malformed);
+            if tree.is_unit(device) {
+                let Some(known) = self.units.entry(device).or_default().admit(frame, parity) else {
+                    return Ok(Received { is_overtaken: true, ..received });
+                };
+                let mut state = if step == Step::Start {
+                    SummaryBase::new(catalogue)
+                } else {
+                    known.base.clone().ok_or(Malformed)?
+                };
+                state.code(&mut coder, None)?;
+                received.summaries.push((device, known.latest.insert(state).summary.clone()));
+                continue;
             }
-            let known = self.known.entry(device).or_default();
-            if frame.is_some_and(|frame| frame < known.frame) {
-                return Ok((updates, true));
-            }
-            known.frame = frame.unwrap_or(known.frame);
-            if parity != known.parity {
-                (known.parity, known.base) = (!known.parity, known.latest.take());
-            }
+            let Some(known) = self.devices.entry(device).or_default().admit(frame, parity) else {
+                return Ok(Received { is_overtaken: true, ..received });
+            };
             let (mut samples, mut worst) = (Vec::new(), Values::default());
             let mut state =
                 if step == Step::Start { coder.start([0; 4])? } else { known.base.clone().ok_or(Malformed)? };
@@ -69,9 +102,9 @@ impl Receiver {
                 worst = coder.leap(&mut state, 0, &Snapshot::default(), &worst)?;
             }
             let track = Track { rank: state.rank, snapshot: state.snapshot.clone(), worst, ..Track::default() };
-            updates.push(Update { id: TrackId { device, incarnation: state.incarnation }, track, samples });
+            received.updates.push(Update { id: TrackId { device, incarnation: state.incarnation }, track, samples });
             known.latest = Some(state);
         }
-        Ok((updates, false))
+        Ok(received)
     }
 }

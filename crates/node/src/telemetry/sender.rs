@@ -14,6 +14,7 @@ use super::codec::{Coder, RUN_EVENTS_MAX};
 use super::cursor::Cursor;
 use super::entropy::Writer;
 use super::owed::Owed;
+use super::summaries::SummarySender;
 use super::watermark::Tide;
 use super::{ENTRIES_MAX, Recent, Watermark};
 use crate::replica::Replica;
@@ -47,6 +48,7 @@ pub struct Sender {
     /// Whether the sweep last came to news that had waited past `PATIENCE`.
     is_behind: bool,
     owed: Owed,
+    pub summaries: SummarySender,
     tide: Tide,
     /// Whether it is given only the telemetry that a unit below `ic` needs.
     pub is_confined: bool,
@@ -109,7 +111,16 @@ impl Sender {
 
     /// Drops all that is owed. The cursors stay, as the receiver's do.
     pub fn clear(&mut self) {
-        *self = Self { cursors: std::mem::take(&mut self.cursors), ..Self::default() };
+        *self = Self {
+            cursors: std::mem::take(&mut self.cursors),
+            summaries: std::mem::take(&mut self.summaries),
+            ..Self::default()
+        };
+    }
+
+    /// Whether it carries many devices, and can't keep up with them.
+    pub fn is_crowded(&self) -> bool {
+        self.news.len() >= CROWD || (self.is_behind && self.cursors.len() >= CROWD)
     }
 
     fn is_free(&self, id: &TrackId) -> bool {
@@ -118,7 +129,7 @@ impl Sender {
 
     /// How many tracks could go now, counting no further than `enough`.
     pub fn ready(&self, enough: usize) -> usize {
-        self.news.keys().filter(|id| self.is_free(id)).take(enough).count()
+        self.news.keys().filter(|id| self.is_free(id)).take(enough).count() + self.summaries.due().count()
     }
 
     /// The stalest of the tracks that could go now, in order of id from where the sweep left off.
@@ -136,13 +147,13 @@ impl Sender {
     }
 
     /// The tracks to try, in order, each with whether it is the sweep's.
-    fn turn(&self) -> Vec<(TrackId, bool)> {
+    fn turn(&self, count: usize) -> Vec<(TrackId, bool)> {
         let hurried = self.hurried.iter().map(|(_, id)| id).filter(|_| !self.items.is_multiple_of(SWEEP_FLOOR));
         let first = self.retries.iter().chain(hurried).filter(|id| self.is_free(id)).map(|&id| (id, false));
-        first.chain(self.sweep().map(|id| (id, true))).take(ENTRIES_MAX).collect()
+        first.chain(self.sweep().map(|id| (id, true))).take(count).collect()
     }
 
-    /// An item of at most `room` bytes and the devices in it, or one entry of any size if `must`.
+    /// An item of at most `room` bytes and the devices and units in it, or one entry of any size if `must`.
     pub fn encode(
         &mut self,
         replica: &Replica,
@@ -151,21 +162,28 @@ impl Sender {
         room: usize,
         must: bool,
     ) -> Option<(Vec<u8>, Vec<NodeId>)> {
-        if self.news.is_empty() {
+        if self.ready(1) == 0 {
             return None;
         }
         let mut coder = Coder::for_entries(Writer::default(), &replica.incident.settings.catalogue, now).ok()?;
         let (mut devices, mut longest_wait) = (Vec::new(), None);
-        let is_crowded = self.news.len().max(self.cursors.len()) >= CROWD;
-        for (id, is_swept) in self.turn() {
+        let is_crowded = self.is_crowded();
+        let fits = |coder: &Coder<Writer>| coder.channel.size() + END_BYTES <= room;
+        for unit in self.summaries.due().take(ENTRIES_MAX).collect::<Vec<_>>() {
+            let goes = |coder: &Coder<Writer>| fits(coder) || (must && devices.is_empty());
+            if self.summaries.write(&mut coder, unit, replica.summaries.get(&unit), goes) {
+                devices.push(unit);
+            }
+        }
+        for (id, is_swept) in self.turn(ENTRIES_MAX.saturating_sub(devices.len())) {
             let Some(&since) = self.news.get(&id).filter(|_| self.is_free(&id)) else { continue };
             longest_wait = longest_wait.max(is_swept.then_some(now - since));
-            let is_behind = self.is_behind || self.news.len() >= CROWD || longest_wait >= Some(PATIENCE);
+            let is_behind = self.is_behind || is_crowded || longest_wait >= Some(PATIENCE);
             let (cursor, track) = (self.cursors.entry(id.device).or_default(), &replica.tracks()[&id]);
             if cursor.turn_to(id, track) {
                 self.owed.pass(id, 0..0, u32::MAX);
             } else {
-                let may_round = is_crowded && is_behind && !self.hurried.contains(&(since, id));
+                let may_round = is_crowded && !self.hurried.contains(&(since, id));
                 // One event costs little more than a leap over it, unless it has a first position.
                 let most = if is_behind { u32::from(!may_round || cursor.is_located()) } else { RUN_EVENTS_MAX };
                 let run = cursor.whole_run(id, track, recent, most);
@@ -173,7 +191,7 @@ impl Sender {
                     let mut coder = coder.clone();
                     cursor.write(&mut coder, id, track, run, may_round).ok().map(|flight| (coder, flight))
                 };
-                let fitting = written(&run).filter(|(coder, _)| coder.channel.size() + END_BYTES <= room);
+                let fitting = written(&run).filter(|(coder, _)| fits(coder));
                 let Some((longer, flight)) = fitting.or_else(|| (must && devices.is_empty()).then(|| written(&[]))?)
                 else {
                     break;
@@ -195,7 +213,7 @@ impl Sender {
     }
 
     pub fn settle(&mut self, now: Time, device: NodeId, delivered: bool) {
-        let Some(cursor) = self.cursors.get_mut(&device) else { return };
+        let Some(cursor) = self.cursors.get_mut(&device) else { return self.summaries.settle(device, delivered) };
         let Some(flight) = cursor.flight.take() else { return };
         let id = TrackId { device, incarnation: cursor.incarnation };
         if delivered {

@@ -1,12 +1,14 @@
 //! The two ends of the codec must stay in step whatever is reported, as a reader that strays reads nonsense.
 
-use echelon_crdt::{Fix, Note, Point, SECOND, Sample, Snapshot, Time, Values};
+use echelon_crdt::{Fix, Note, Point, SECOND, Sample, Snapshot, Stat, Time, Totals, Values};
 use echelon_incident::Catalogue;
 use proptest::prelude::*;
 
 use super::codec::{Base, Coder, NO_SAMPLES};
 use super::entropy::{Reader, Writer};
+use super::summaries::SummaryBase;
 use super::{badness, decode_samples, encode_samples};
+use crate::replica::Published;
 
 const NOW: Time = 1_000 * SECOND;
 
@@ -33,7 +35,33 @@ fn undated(mut snapshot: Snapshot) -> Snapshot {
     snapshot
 }
 
+fn summary() -> impl Strategy<Value = Published> {
+    let sum = || prop_oneof![number().prop_map(i64::from), any::<i64>()];
+    let stat = (number(), sum(), number(), number());
+    let stat = stat.prop_map(|(count, sum, min, max)| Stat { count: count as u32, sum, min, max });
+    let lists = (proptest::collection::vec(sum(), 4), proptest::collection::vec(stat, 7));
+    (lists, any::<[u32; 3]>(), any::<[u64; 3]>(), any::<bool>()).prop_map(|(lists, words, longs, is_settled)| {
+        let ((capabilities, readings), [devices, present, members], [events, roster_digest, commands_digest]) =
+            (lists, words, longs);
+        let totals = Totals { devices, present, events, capabilities, readings, roster_digest, commands_digest };
+        Published { at: Some(NOW - SECOND), oldest: None, totals, members, is_settled }
+    })
+}
+
 proptest! {
+    #[test]
+    fn summaries_cross_exactly(summaries in proptest::collection::vec(summary(), 1..5)) {
+        let catalogue = Catalogue::default();
+        let [mut ours, mut theirs] = [(); 2].map(|()| SummaryBase::new(&catalogue));
+        for summary in summaries.iter().flat_map(|summary| [summary, summary]) {
+            let mut writer = Coder::for_entries(Writer::default(), &catalogue, NOW).unwrap();
+            ours.code(&mut writer, Some(summary)).unwrap();
+            let bytes = writer.channel.into_bytes();
+            theirs.code(&mut Coder::for_entries(Reader::new(&bytes).unwrap(), &catalogue, NOW).unwrap(), None).unwrap();
+            prop_assert_eq!(&theirs.summary, summary);
+        }
+    }
+
     #[test]
     fn events_cross_whole(samples in proptest::collection::vec(sample(), 1..8)) {
         let catalogue = Catalogue::default();
