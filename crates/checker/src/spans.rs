@@ -1,15 +1,17 @@
 //! Sets of times, or of event numbers.
 
+use smallvec::SmallVec;
+
 /// Later than every time.
 pub const NEVER: u64 = u64::MAX;
 
-/// Sorted half-open ranges, none empty and no two touching.
+/// Sorted half-open ranges, none empty and no two touching. Nearly every set is one range, which needs no allocation.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
-pub struct Spans(Vec<(u64, u64)>);
+pub struct Spans(SmallVec<[(u64, u64); 1]>);
 
 impl Spans {
     pub fn of(start: u64, end: u64) -> Self {
-        Self(if start < end { vec![(start, end)] } else { Vec::new() })
+        Self((start < end).then_some((start, end)).into_iter().collect())
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (u64, u64)> + '_ {
@@ -36,7 +38,12 @@ impl Spans {
         let from = self.0.partition_point(|span| span.1 < start);
         let to = self.0.partition_point(|span| span.0 <= end);
         let merged = self.0[from..to].iter().fold((start, end), |all, span| (all.0.min(span.0), all.1.max(span.1)));
-        self.0.splice(from..to, [merged]);
+        if from == to {
+            self.0.insert(from, merged);
+        } else {
+            self.0[from] = merged;
+            self.0.drain(from + 1..to);
+        }
     }
 
     /// Includes, or leaves out, everything from `at` on. `at` must not be before an earlier call's.

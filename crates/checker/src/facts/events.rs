@@ -1,10 +1,11 @@
 //! Every event that a device was asked to save. There may be a hundred million, so each is small.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use echelon_api::{Emitted, EventClass, NewEvent, Position, Readings};
 use echelon_incident::{Catalogue, NodeId};
+use smallvec::SmallVec;
 
 use super::shown::Holding;
 use super::{Call, Fate, Setup};
@@ -45,10 +46,18 @@ impl std::fmt::Display for Spot {
     }
 }
 
-/// Readings as their place in the catalogue and their steps, in catalogue order. Others are left out.
-pub fn quantise(catalogue: &Catalogue, readings: &Readings) -> Vec<(usize, i32)> {
-    let kinds = catalogue.readings.iter().enumerate();
-    kinds.filter_map(|(index, kind)| Some((index, kind.quantise(*readings.get(&kind.name)?)?))).collect()
+/// Readings as their place in the catalogue and their steps, in catalogue order.
+pub type Steps = SmallVec<[(usize, i32); 4]>;
+
+/// Readings that the catalogue lacks are left out.
+pub fn quantise(catalogue: &Catalogue, readings: &Readings) -> Steps {
+    let known = readings.iter().filter_map(|(name, &value)| {
+        let index = usize::from(catalogue.reading(name)?);
+        Some((index, catalogue.readings[index].quantise(value)?))
+    });
+    let mut steps: Steps = known.collect();
+    steps.sort_unstable();
+    steps
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -207,20 +216,13 @@ impl Log {
 
 pub struct Events {
     devices: Vec<Emissions>,
-    /// The place of each of a device's logs in its list.
-    log_places: Vec<HashMap<String, [Option<usize>; 2]>>,
     pub saved: u64,
     pub refused: u64,
 }
 
 impl Events {
     pub fn new(nodes: usize) -> Self {
-        Self {
-            devices: vec![Emissions::default(); nodes],
-            log_places: vec![HashMap::new(); nodes],
-            saved: 0,
-            refused: 0,
-        }
+        Self { devices: vec![Emissions::default(); nodes], saved: 0, refused: 0 }
     }
 
     pub fn of(&self, device: NodeId) -> &Emissions {
@@ -233,12 +235,10 @@ impl Events {
 
     /// The place of a log in its device's list, to which it is added if it is new.
     pub fn log(&mut self, device: NodeId, name: &str, class: EventClass) -> usize {
-        let places = &mut self.log_places[device.0 as usize];
-        if let Some(place) = places.get(name).and_then(|places| places[class as usize]) {
+        let logs = &mut self.devices[device.0 as usize].logs;
+        if let Some(place) = logs.iter().rposition(|log| log.class == class && log.name == name) {
             return place;
         }
-        let logs = &mut self.devices[device.0 as usize].logs;
-        places.entry(name.to_owned()).or_default()[class as usize] = Some(logs.len());
         logs.push(Log { name: name.to_owned(), class, samples: Rows::default(), holdings: Vec::new() });
         logs.len() - 1
     }

@@ -182,7 +182,7 @@ impl Pictures {
             let (spot, fingerprint) = (Spot::new(Position { lat, lon }), hash_of(&readings) as u32);
             kept.sightings.push(Sighting { device, spot, age_ms, fingerprint });
             if read.is_final {
-                kept.readings.insert(device, readings);
+                kept.readings.insert(device, readings.into_vec());
             }
         }
         each_once(setup, read, &mut kept.sightings, |sighting| sighting.device, findings);

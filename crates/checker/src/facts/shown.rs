@@ -1,6 +1,7 @@
 //! The events that nodes showed. Each entry is compared with what was saved, and then only its range is kept.
 
 use std::collections::{HashMap, HashSet};
+use std::iter::repeat;
 
 use echelon_api::{self as api, Event, EventClass, EventsQuery};
 use echelon_incident::NodeId;
@@ -119,10 +120,13 @@ impl Shown {
         findings: &mut Findings,
     ) {
         let pass = self.pass(read, query, page.more);
-        for event in &page.events {
+        // A device's entries mostly come in runs, so its name is looked up once for each.
+        let runs = page.events.chunk_by(|one, next| one.origin == next.origin);
+        let entries = runs.flat_map(|run| repeat(setup.device(&run[0].origin)).zip(run));
+        for (origin, event) in entries {
             let (first, last, promise) = (event.first, event.last, promise(event.class));
             let called = |&device: &NodeId| (1..=last).contains(&first) && last <= events.of(device).count() as u64;
-            let Some(device) = setup.device(&event.origin).filter(called) else {
+            let Some(device) = origin.filter(called) else {
                 findings.fail(promise, || format!("{}, which no client sent", describe(setup, read, event)));
                 continue;
             };
@@ -222,7 +226,7 @@ fn compare(setup: &Setup, emissions: &Emissions, log: usize, read: Read, event: 
             });
         }
     }
-    for (name, highest) in WORST {
+    for (name, highest) in WORST.into_iter().filter(|_| event.first < event.last) {
         let catalogue = &setup.header.catalogue;
         let Some(kind) = catalogue.reading(name).map(usize::from) else { continue };
         if emissions.mask >> kind & 1 == 0 {
