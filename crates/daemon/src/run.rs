@@ -90,11 +90,17 @@ async fn serve(folder: &NodeFolder, overrides: &Overrides) -> Result<(), RunErro
     }
     info!(node = %name, listen = %bound.listen, api = %bound.api, "running");
 
+    // On a task of their own, the signals are not looked at each time that the driver wakes.
+    let mut stop = tokio::spawn(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    });
     loop {
         let damage = tokio::select! {
             damage = driver.drive(node, writer) => damage?,
-            _ = terminate.recv() => break,
-            _ = interrupt.recv() => break,
+            _ = &mut stop => break,
         };
         (node, writer) = boot.start_empty(&damage)?;
     }

@@ -33,11 +33,20 @@ impl Corpus {
     /// Each byte that has followed the end of `context`, with how many letters of it matched.
     fn followers<'a>(&'a self, context: &'a [u8]) -> impl Iterator<Item = (usize, u8)> + 'a {
         let places = context.last().and_then(|last| self.after.get(last)).into_iter().flatten();
+        let (wanted, depth_max) = (ending(context), DEPTH.min(context.len()));
         places.map(move |&place| {
             let (before, rest) = self.bytes.split_at(place.into());
-            let pairs = before.iter().rev().zip(context.iter().rev()).take(DEPTH);
-            (pairs.take_while(|(one, other)| one == other).count(), rest[0])
+            let matched = (ending(before) ^ wanted).trailing_zeros() as usize / 8;
+            (matched.min(depth_max).min(before.len()), rest[0])
         })
+    }
+}
+
+/// The last eight bytes, the very last lowest, so that two endings are compared at once.
+fn ending(bytes: &[u8]) -> u64 {
+    match bytes.last_chunk() {
+        Some(&last) => u64::from_be_bytes(last),
+        None => bytes.iter().fold(0, |word, &byte| word << 8 | u64::from(byte)),
     }
 }
 
@@ -61,13 +70,15 @@ static KNOWN: LazyLock<(Corpus, [f32; SYMBOLS])> = LazyLock::new(|| {
 /// For each character, the chance that the next is below it.
 fn predict(text: &Corpus) -> [f32; SYMBOLS] {
     let (primer, mut chances) = (&KNOWN.0, KNOWN.1);
-    let (mut counts, mut totals) = ([[0u16; SYMBOLS]; DEPTH], [0u16; DEPTH]);
-    for (depth, byte) in primer.followers(&text.bytes).chain(text.followers(&text.bytes)) {
-        for depth in 0..depth {
-            counts[depth][usize::from(byte)] += 1;
-            totals[depth] += 1;
-        }
+    let mut counts = [[0u16; SYMBOLS]; DEPTH];
+    let followers = primer.followers(&text.bytes).chain(text.followers(&text.bytes));
+    followers.for_each(|(depth, byte)| counts[depth - 1][usize::from(byte)] += 1);
+    // What matches a longer context also matches every shorter one.
+    for depth in (1..DEPTH).rev() {
+        let longer = counts[depth];
+        counts[depth - 1].iter_mut().zip(longer).for_each(|(count, more)| *count += more);
     }
+    let totals = counts.each_ref().map(|counts| counts.iter().sum::<u16>());
     for (counts, total) in counts.iter().zip(totals).take_while(|&(_, total)| total > 0) {
         let doubt = DOUBT + f32::from(total) / 8.0;
         let scale = 1.0 / (f32::from(total) + doubt);
