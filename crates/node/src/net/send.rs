@@ -96,6 +96,8 @@ impl Node {
             tells_presence: !is_device && (peer.is_upstream || peer.is_attached() || peer.is_watched),
             is_alive: peer.is_alive,
             vigilance: peer.vigilance(),
+            // Three are back to back on a short link. A device's battery counts for more, and its frames are short.
+            copies: if is_device { 2 } else { 3 },
             readings_period: if is_device { DEVICE_READINGS_PERIOD } else { UNIT_READINGS_PERIOD },
         };
         let (exchange, session) = (peer.exchange.as_mut()?, self.endpoint.session_mut(id)?);

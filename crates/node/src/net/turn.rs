@@ -43,6 +43,8 @@ pub struct Role {
     /// How long it may go unconfirmed before it is probed, and how long between probes.
     pub vigilance: Option<(Time, Time)>,
     pub readings_period: Time,
+    /// How many copies of something urgent may go in each round trip.
+    pub copies: Time,
 }
 
 /// What a link has sent lately.
@@ -137,7 +139,8 @@ impl Turn {
 
         let is_silent = is_silent && !(is_faint && role.is_in_tree);
         let fresh = exchange.fresh_work(now, role);
-        let repeats = exchange.repeats(now, session, is_faint, &fresh);
+        let spacing = if is_faint { 0 } else { session.round_trip().unwrap_or(0) / role.copies };
+        let repeats = exchange.repeats(now, spacing, is_faint, &fresh);
         let mut agenda: ByClass<_> = std::array::from_fn(|class| fresh[class].into_iter().chain(repeats[class]).min());
         let (probe_at, unconfirmed_at) = exchange.probe_times(role, session, is_silent.then_some(&agenda), is_faint);
         if is_silent {
@@ -209,14 +212,12 @@ impl Exchange {
     fn repeats(
         &mut self,
         now: Time,
-        session: &Session,
+        spacing: Time,
         is_faint: bool,
         fresh: &ByClass<Option<Time>>,
     ) -> ByClass<Option<Time>> {
         let Self { outbox, rhythm, .. } = self;
         self.repeat_at = self.repeat_at.filter(|_| outbox.has_any(Class::Roster, |_| true));
-        // Three copies in each round trip at most. On a short link that is back to back.
-        let spacing = if is_faint { 0 } else { session.round_trip().unwrap_or(0) / 3 };
         let is_idle = fresh.iter().flatten().all(|&at| at > now);
         Class::ALL.map(|class| {
             let spaced = Some(rhythm.sent_at[class as usize] + spacing);

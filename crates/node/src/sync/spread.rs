@@ -110,7 +110,7 @@ impl Node {
                 // If its crew has just died, only this can tell a device, after a lost disk, what it had applied.
                 Way::Spare if backup == Some(peer) => {
                     exchange.spare_until = Some(now + FRESH_FOR);
-                    (class_up, devices.clone())
+                    (Class::Roster, devices.clone())
                 }
                 Way::Up if gathers => {
                     exchange.outbox.gather_receipts(id, rung, devices);
