@@ -1,6 +1,6 @@
 //! Joins deltas of devices' tracks and their events, and passes on and saves what was new.
 
-use echelon_crdt::{IdSet, Sample, Track, TrackId};
+use echelon_crdt::{IdSet, SECOND, Sample, Time, Track, TrackId};
 use echelon_incident::NodeId;
 
 use super::onward::Links;
@@ -11,6 +11,8 @@ use crate::telemetry::Update;
 
 /// Past this many gaps in a track's whole events, the oldest are no longer filled in.
 const WHOLE_RUNS_MAX: usize = 64;
+/// An older critical event is part of some outage's backlog, which must not hold up the picture or the next mayday.
+const URGENT_FOR: Time = 15 * SECOND;
 
 impl Node {
     pub(crate) fn merge_update(&mut self, Update { id, track, samples }: Update, source: Source) {
@@ -94,6 +96,7 @@ impl Node {
         if known.is_some_and(|track| track.criticals.contains(number)) {
             return;
         }
+        let class = if sample.at.is_some_and(|at| self.now - at > URGENT_FOR) { Class::Repair } else { Class::Urgent };
         if source.is_some() {
             if id.device == self.me {
                 self.doubt_own_disk();
@@ -106,7 +109,7 @@ impl Node {
         }
         self.replica.holdings_mut(id).1.insert(number);
         let numbers = IdSet::of(number);
-        self.spread_events(id.device, source, |exchange| exchange.outbox.owe_criticals(Class::Urgent, id, &numbers));
+        self.spread_events(id.device, source, |exchange| exchange.outbox.owe_criticals(class, id, &numbers));
     }
 
     /// What only a device itself may put right after a lost disk, once it has caught up.
