@@ -8,7 +8,7 @@ the card's version says which crew it is in, and totals come from the rows. That
 The rows' readings at `ic` lag by 12 s or more, as the uplink takes that long to sweep a division. `ic` therefore uses the
 division's own summary for readings, but only while its roster digest equals the one from `ic`'s rows. We expected that to
 hold nearly always. In `division.toml` the summary's age has a median of 1.2 to 1.5 s but a p99 of 17 to 18 s, so it falls
-back on the rows more than 1% of the time. Correcting the summary by the differing rows is the next thing to try.
+back on the rows more than 1% of the time. It is now corrected by the differing rows: see [readings.md](readings.md).
 
 ## Presence
 
