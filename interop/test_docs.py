@@ -12,7 +12,10 @@ from pathlib import Path
 ROOT = Path(__file__).parent.parent
 PAGES = [
     "README.md",
-    *(f"docs/{name}.md" for name in ["api", "cli", "console", "field", "operations", "security", "tak"]),
+    *(
+        f"docs/{name}.md"
+        for name in ["api", "cli", "console", "field", "formats", "operations", "security", "tak"]
+    ),
 ]
 BLOCK = re.compile(r"^```(\w+) ?(\S*)\n(.*?)^```$", re.MULTILINE | re.DOTALL)
 # It only keeps a failure from hanging.

@@ -8,7 +8,7 @@ were built; the others were ruled out by argument.
 ## A process of its own, with nothing on disk
 
 The node has 4 MiB and must not stall, and a gateway parses strangers' XML and TLS. As a client of the API it can do
-nothing that the token does not allow, and costs a node that has none only the code's relocations (100 KiB).
+nothing that the token does not allow, and costs a node that has none only the code's relocations (under 100 KiB).
 
 It keeps no state of its own, because a second store could disagree with the node's:
 
