@@ -35,13 +35,19 @@ pub struct Presence {
     below: Sightings,
 }
 
+/// A proof that counts once the link has been confirmed after it came.
+struct Waiting {
+    came_at: Time,
+    at: Time,
+    devices: IdSet,
+}
+
 /// One link's part in it.
 #[derive(Default)]
 pub struct Roll {
     teller: Teller,
     listener: Listener,
-    /// Proofs from after the link was last confirmed.
-    waiting: Vec<(Time, IdSet)>,
+    waiting: Vec<Waiting>,
     rides_at: Time,
     pub due_at: Time,
     first_heard_at: Option<Time>,
@@ -117,27 +123,47 @@ impl Node {
         self.revisions.roster += u64::from(self.replica.drop_present(self.now, &gone));
     }
 
+    /// A path to the peer was a path to us only if this link worked at the time.
     pub(crate) fn receive_presence(&mut self, id: NodeId, built_at: Time, report: Report) {
         let now = self.now;
         let Some(session) = self.endpoint.session(id) else { return };
         let (steady_since, confirmed_at) = (session.steady_since(now), session.confirmed_at());
         let Some(peer) = self.peers.get_mut(&id) else { return };
-        let (from_above, Some(exchange)) = (peer.is_upstream, &mut peer.exchange) else { return };
-        let mut proofs = exchange.roll.listener.read(built_at, report);
-        // A path to the peer was a path to us only if this link worked at the time.
+        let (from_above, Some(Exchange { roll, .. })) = (peer.is_upstream, peer.exchange.as_deref_mut()) else {
+            return;
+        };
+        let mut proofs = roll.listener.read(built_at, report);
         let holds = |at: Time| steady_since.is_some_and(|since| at >= since);
-        let waited = now - *exchange.roll.first_heard_at.get_or_insert(now) > AWAITED_FOR;
-        exchange.roll.is_called |= waited || proofs.first().is_some_and(|(at, list)| holds(*at) || list.is_empty());
-        // It may have just failed one way, so proofs wait for it to be confirmed after them.
-        let is_new = |(at, _): &mut (Time, IdSet)| *at > confirmed_at;
-        let unconfirmed: Vec<_> = proofs.extract_if(.., is_new).collect();
-        let waiting = &mut exchange.roll.waiting;
-        proofs.extend(waiting.extract_if(.., |proof| !is_new(proof)));
-        waiting.extend(unconfirmed.into_iter().take(WAITING_MAX.saturating_sub(waiting.len())));
-        for (_, devices) in proofs.iter_mut().filter(|(at, _)| !holds(*at)) {
-            // Of those that are not under us we show what the nodes above us show.
-            *devices = if from_above { devices.minus(&self.replica.members(self.me)) } else { IdSet::default() };
+        let is_told = proofs.first().is_some_and(|(at, list)| holds(*at) || list.is_empty());
+        for (at, devices) in &mut proofs {
+            let doubtful = match () {
+                // Of those that are not under us we show what the nodes above us show.
+                () if from_above && holds(*at) && *at <= confirmed_at => continue,
+                () if from_above => devices.intersection(&self.replica.members(self.me)),
+                // The link may have just failed one way, and an absent device may have come back at any time since.
+                () if holds(*at) && *at <= confirmed_at => self.replica.absent_among(devices),
+                () => devices.clone(),
+            };
+            *devices = devices.minus(&doubtful);
+            if holds(*at) && !doubtful.is_empty() && roll.waiting.len() < WAITING_MAX {
+                roll.waiting.push(Waiting { came_at: now, at: *at, devices: doubtful });
+            }
         }
+        let waited = now - *roll.first_heard_at.get_or_insert(now) > AWAITED_FOR;
+        roll.is_called |= waited || (is_told && roll.waiting.is_empty());
+        self.sight(proofs, from_above);
+    }
+
+    /// After each frame. Takes the proofs that came before the link was last confirmed.
+    pub(crate) fn confirm_presence(&mut self, id: NodeId) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        let (from_above, Some(Exchange { roll, .. })) = (peer.is_upstream, peer.exchange.as_deref_mut()) else {
+            return;
+        };
+        let Some(session) = self.endpoint.session(id).filter(|_| !roll.waiting.is_empty()) else { return };
+        let confirmed = roll.waiting.extract_if(.., |proof| proof.came_at <= session.confirmed_at());
+        let held = confirmed.filter(|proof| session.steady_since(self.now).is_some_and(|since| proof.at >= since));
+        let proofs = held.map(|proof| (proof.at, proof.devices)).collect();
         self.sight(proofs, from_above);
     }
 
