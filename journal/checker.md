@@ -15,7 +15,7 @@ Only the last was built, so the others have no measurements.
 | --- | --- |
 | judge each record as it comes | each rule needs its own queue of undecided cases |
 | keep every record, and judge at the end | a reply alone is 304 B before its strings and maps: tens of GB for the full incident |
-| keep a compact form, and judge at the end | chosen. An event is 32 B plus its readings, and roll calls are differences. Entries of event reads, the other large stream, are compared as they come and kept as ranges |
+| keep a compact form, and judge at the end | chosen. An event is a row of bits, and roll calls are differences. Entries of event reads, the other large stream, are compared as they come and kept as ranges |
 
 So a breach in mid-run is found, with its time, but reported only at the end.
 
@@ -31,8 +31,19 @@ throwaway and is not in the repository. Memory is the whole process's peak.
 | `20x40x5x10`, 210 s | 8.4 million | 37 s | 11 s | 1.1 GiB |
 | `20x40x5x10`, 2,100 s | 84 million | 268 s | 160 s | 5.7 GiB |
 
-I had guessed 4.7 GB for the last. It takes over a quarter of the simulator's 20 GiB. If that is too much, the next step
-is to fold a device's old events into ranges once every ancestor has shown them.
+I had guessed 4.7 GB for the last. It took over a quarter of the simulator's 20 GiB, so events are now bit-packed.
+
+| way to shrink it | why not, or why |
+| --- | --- |
+| fold a device's old events into ranges once every ancestor has shown them | not built: a position or a coarsened range read at the end may name any old event, so the checker would be less strict |
+| pack while feeding, and unpack all for judging | not built: the final reads need old events at random while the simulator still holds its memory |
+| blocks of 32 rows, each column as a least value and a few bits | chosen. Any row is read without the others, and the judge's rules did not change |
+
+An event took 46 B in a heap profile, and takes about 14 B by the widths of its columns. The reports of 63 scenarios, broken
+promises included, were the same byte for byte before and after. A roster that equals its unit's last one shares its rows.
+
+Rosters, positions, summaries and writes are judged on four threads. Each has its own memo of paths, and findings are put
+together in a fixed order, so the report doesn't depend on the threads. Feeding is still one thread's work.
 
 ## Readings that took a decision
 

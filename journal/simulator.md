@@ -13,24 +13,27 @@ outcomes. A driver only carries them out, so a difference between the two report
 
 **Conservative windows.** The quickest packet on a reference link takes 31 ms (11 ms of air for its headers, and 20 ms
 of delay), so nodes can run side by side for that long. Optimistic stepping was not tried: it needs a node that can be
-rolled back. Nodes are dealt into shards whose number depends on the tree alone, and every node and link has its own
-random stream, so threads can't affect the order of anything. A test compares whole histories from one thread and three.
+rolled back. Shards depend on the tree alone, and every node and link has its own random stream, so threads can't affect
+the order of anything. A test compares whole histories from one thread and three.
 
-**A link lives in one shard,** with both its directions. A copy at each end would spare a hand-over, but in half duplex
-the ends share air time. A node learns nothing from sending, so its packets can be put on the air a window later.
+**A shard is a few whole strike teams.** At first nodes were dealt out in turn, so nearly every packet crossed shards,
+through one thread and a window late, which also halved the longest window. Now a shard carries its own packets, and one
+thread carries the few between shards. A link lives in one place with both its directions, as in half duplex they share
+air time. [Scale](scale.md) has the measurements.
 
 **Clients get no lookahead.** A long-poll would be answered and renewed within one instant. Giving calls a latency of a
 window would have added that to every measure. Instead a reply is stamped with its true time, clients react when the
 window ends, and the recorder holds records for a second to sort them. `drill` needs that sorting too. The window is
-capped at 10 ms to keep polls on the line.
+capped at 10 ms to keep polls on the line, and at 30 ms where there are many shards. That can only make a confirmation or
+a mayday look later, by less than a window.
 
 **Links follow what a device has saved,** not what it was asked to do, or a refused move would strand it. A device with
 a lost disk names a crew that it can't reach. Moving its links there would teleport it, so its user places it again.
 
 **Disks are sorted 1 KiB pages,** with 6 bytes of overhead for each entry. This was reasoned, not measured: a map of two
-vectors takes about 100.
+vectors takes about 100. Disks in one shard share the pages that come out the same.
 
-## Measurements
+## First measurements
 
 The real node did not exist yet. These runs used a throwaway node that saves each event, sends one frame for it and a
 heartbeat each second, and floods orders by blind repetition. It has no crypto and refuses reads of rosters, positions
@@ -64,15 +67,11 @@ few hundred events, and waking a thread in this VM costs more. The default is no
 
 The first version was bound by its one serial thread, whose time went to cache misses spread over the links, the heaps,
 the load generator and the checker. I guessed that glibc lost its time on the checker's thread freeing the conductor's
-records. Handing them back changed nothing, and was taken out. The cause is still open.
+records. Handing them back changed nothing, and was taken out.
 
 Peak memory was 1.0 GiB after 60 s of load and 1.8 GiB after 240 s. That is 116 B an event, which extrapolates to
 10 GiB for all of `reference.toml`. A quarter or so is the throwaway node's disk.
 
 2,000 swarm seeds took 4.8 s on 12 threads, with no failure of the bench itself.
 
-## Open
-
-- The full `reference.toml` has not been run, and nothing here has been measured on the real node.
-- With glibc the load ran a little slower than real time at full size; with mimalloc, three times faster than it.
-- Eight threads beat 32 with so light a node. Measure again with the real one before changing the default.
+[Scale](scale.md) goes on from here, with the real node.
