@@ -16,6 +16,10 @@ const PERIOD_ONCE_SETTLED: Time = 2 * SECOND;
 impl Node {
     /// Tells the upstream how far its rows of the units on our side are whole.
     fn publish_watermark(&mut self) {
+        // Until then it may hold less than it did before a restart.
+        if !self.progress.ready {
+            return;
+        }
         let (me, now) = (self.me, self.now);
         let ours = self.replica.watermarks.reached(me, now, |id| self.peers.get(&id).is_some_and(|peer| peer.is_alive));
         self.each_onward(None, |_, _, way, exchange| {
