@@ -19,18 +19,19 @@ Routes are path vectors. A detour waits 4 s: when a parent dies, its other child
 Failing over takes a unit about 15 s, far too long for an order. So fresh commands don't wait for routing: they go over the
 standby links as well, every time.
 
-## Finding a slow link
+## What `failover.toml` showed
 
-The first pacer slowed by half again whenever a round trip was long. A pause, jitter or a longer delay all look the same,
-and it slowed to a sixteenth and stayed there. The second runs an experiment: stop for one trip's time, and look again. Its
-first version refilled the queue before the answer came, and dropped 23 to 88% of frames on links of 15 to 2.4 kbps; it now
-sends at its slowest until then, and drops none.
+We believed that this covered a dead relay, and it did for an order to everyone. An order to the dead unit itself went only
+towards that unit, so its standby never had it. Receipts and maydays waited for the detour. Simulated p99s, in ms:
 
-With 10% of packets corrupted, each damaged one asked its sender to start a new session. It now takes four in a row.
+| dead relay | applied, before | with the standby told | confirmed, then | with the bypass |
+| --- | ---: | ---: | ---: | ---: |
+| crew | 1,059 | 913 | 1,298 | 1,273 |
+| strike team | 37,172 | 643 | 26,662 | 1,970 |
+| division | 32,936 | 715 | 32,010 | 1,833 |
 
-## What is still open
+The *bypass* copies whatever is urgent to the standby link at each tick while the upstream is overdue. It costs nothing
+otherwise, and took critical events in that scenario from 14,567 to 2,400. Orders were also made shorter between the first
+two columns, and the last three come from its first 500 s.
 
-Most of the random scenarios that break a promise have a link that loses 95% or runs at 2.4 kbps. We guessed that
-acknowledgments there come after their frames have been given up. Commit 3130911 waits 6 s longer on such links and repeats
-more. It passed 568 of 600 scenarios against 565, which is within what any change does to them, so it was taken out.
-Repeating a handshake's answer unasked, and fewer round trips before a device may apply, are the next things to try.
+[links.md](links.md) is about links that are slow or nearly useless.

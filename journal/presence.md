@@ -1,39 +1,52 @@
-# Counting once, and presence
-
-## Counting once
-
-A sum that arrives from a child can't be corrected for a mover afterwards. So every ancestor keeps a row for each device,
-the card's version says which crew it is in, and totals come from the rows. That is 40,000 rows at `ic`.
-
-The rows' readings at `ic` lag by 12 s or more, as the uplink takes that long to sweep a division. `ic` therefore uses the
-division's own summary for readings, but only while its roster digest equals the one from `ic`'s rows. We expected that to
-hold nearly always. In `division.toml` the summary's age has a median of 1.2 to 1.5 s but a p99 of 17 to 18 s, so it falls
-back on the rows more than 1% of the time. It is now corrected by the differing rows: see [readings.md](readings.md).
-
 ## Presence
 
-A flag for each device would make a team behind a ridge 50 changes. Instead each crew lists whom it hears, and each node
-knows the set of units in reach. A device is present if a crew in reach lists it.
+Promise 10: absent after 60 s without a path, present after 60 s with one. A flag for each device would make a team behind a
+ridge 50 changes, so the question was always how to say it in a few bytes.
 
-That was exact and broke promise 10: 89 violations in `faults.toml`, and 6 in `division.toml`. At a move the old crew drops
-the device before the new one lists it, and at a detour the reach has a hole for several seconds. The device had a path
-throughout. The promise allows 60 s to show absence, so presence lingers, and links are declared dead after
-10 s instead of 14 to leave room for failures in a row.
+### First: lists, reach and a linger (up to `8766390`)
 
-Lingering made every brief false sighting last, which exposed three races.
+Each crew listed whom it heard, each node knew the units in reach, and a device was present if a crew in reach listed it.
+That was exact, and broke the promise 89 times in `faults.toml`: at a move or a detour there is a hole of some seconds. So
+presence lingered for 32 s. Lingering made every brief false sighting last, which exposed four races, each of which got a
+patch: units withheld until their lists were acknowledged, a count of outages echoed back, a list carried with a card, and a
+probation of 14 s.
 
-| race | cure |
+Over 10,000 random scenarios it still showed a device present with no path in 34, and absent with one in 250. Both came from
+judging hop by hop. Each hop takes up to 10 s to notice a death, and relays that die one after another add those up. And a
+flapping link had to get through a handshake of several round trips before anything behind it counted.
+
+### Options for the second try
+
+| option | why not |
 | --- | --- |
-| a team returns, and its crews count as in reach before their lists are current | a child withholds units until those lists are acknowledged, and echoes its upstream's count of outages |
-| a mover's card arrives before its new crew's list | the card carries the list while that is unacknowledged |
-| after a pause, a node believes its parent's old echo of its own subtree | a parent leaves the child's side out of what it tells it |
+| a dated list from each crew, flooded | about 100 B/s on a division's uplink and on every device's link |
+| `ic` calls the roll every 15 s, and answers are rolled up | exact, but it needs a round trip across four lossy hops, and another caller when `ic` is away |
+| send the whole set with one date | after a season of moves a division is hundreds of runs, over 1 kB each time |
+| **a list that both ends of a link keep, changed by toggles, and one byte for its age** | built |
 
-A fourth made `faults.toml` fail one real run in two. A device died at the moment that its team's cut healed. Its crew listed
-it for 10 s more, so `ic` showed it although no path to it had existed. Having every returning subtree confirm itself
-afresh would be exact, but would rewrite every crew's list after any restart above it. Instead the observer waits: a device
-that had lapsed counts again once it sends an event, or after 14 s.
+None of the first three was built; the figures are sums. The one that was built has no record, no resync and no disk row, and
+all four patches went. Any one frame that gets through renews it.
 
-With that in, the linger went from 22 s to 32 s, as faults in a row had left gaps of 23 s. The budget is then 10 s to lose
-the device, 11 s to lose its crew just before it reports that, and 32. `faults.toml` went from failing 4 of 13 simulated
-seeds to none of 100, together with the ordering of streams in [incarnations.md](incarnations.md). Longer chains of faults
-can still break the promise either way.
+A proof is a time since which a device has had a path to the sender. It holds for the receiver only if their link worked then.
+So a link remembers its last gap in confirmations of over 7 s, and refuses older proofs. That is the probation, made exact.
+
+On the 141 scenarios that had failed on ordinary links, false presence went from 30 to none, and false absence from 46 to 4.
+
+### What we got wrong
+
+- **A lower bound is not a time.** A report dated before a link failed one way can hold a device that came back after. Seed
+  524 found it twice. A device that was absent now counts only once the link is confirmed after the report came.
+- **The list churned.** It held those within 4 s of the median, which suits 36 devices. In a division, teams' ages spread
+  over 3 to 9 s, so whole teams went on and off it faster than 16 runs a report could say, and the ages piled up on the way
+  down. The random scenarios are too small to show that. On 44,821 real processes, two crews had half their division absent;
+  a division in the simulator then showed 4,135 lapses in 160 s. With a margin to join (5 s), a wider one to stay (9 s), and
+  reports to devices acknowledged, it showed none. The oldest proof on a device was 44 s, so devices, which are no one's
+  ancestor, now keep proofs for 75 s.
+- **A return waited for its slowest member,** as the list is as old as its oldest: 15 to 19 s until `ic` had the picture.
+  Just after a return, fresher devices are now named apart, which gives 8.5 to 10.6 s.
+- **A detour started its clock late.** A spare link is confirmed every 25 s, which counts as a gap. It is now watched from
+  when the upstream first goes silent, and for 40 s after it was last needed.
+
+### What is left
+
+An outage shorter than a link's usual gap can't be seen. And a link that passes 15 B/s may go 53 s without a usable proof.
