@@ -129,6 +129,17 @@ pub struct Header {
     pub catalogue: Catalogue,
     pub telemetry_cap_kib: u32,
     pub seed: u64,
+    #[serde(default)]
+    pub clocks: Clocks,
+}
+
+/// How far the history's times may be from those that the nodes keep. On one machine they are the same.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Clocks {
+    /// The most that two clients' clocks differ by.
+    pub error_us: Micros,
+    /// The most that a node's clock runs slow by, in millionths.
+    pub drift_ppm: u64,
 }
 
 /// What decides a link's goodput.

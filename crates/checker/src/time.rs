@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::history::Micros;
+use crate::history::{Clocks, Micros};
 
 pub const MILLISECOND: Micros = 1_000;
 pub const SECOND: Micros = 1_000_000;
@@ -21,8 +21,23 @@ impl fmt::Display for Secs {
     }
 }
 
-/// The earliest moment that data shown with this age, by a read sent at `sent`, may date from. Ages are whole
-/// milliseconds, so one more is allowed.
-pub fn dated(sent: Micros, age_ms: u64) -> Micros {
-    sent.saturating_sub(age_ms.saturating_add(1).saturating_mul(MILLISECOND))
+impl Clocks {
+    /// The earliest moment that data shown with this age, by a read sent at `sent`, may date from. Ages are whole
+    /// milliseconds, so one more is allowed.
+    pub(crate) fn dated(self, sent: Micros, age_ms: u64) -> Micros {
+        let doubt = self.error_us.saturating_add(age_ms.saturating_mul(self.drift_ppm) / MILLISECOND);
+        sent.saturating_sub(age_ms.saturating_add(1).saturating_mul(MILLISECOND)).saturating_sub(doubt)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_age_may_be_short_by_its_rounding_and_the_clocks_doubt_alone() {
+        assert_eq!(Clocks::default().dated(500 * SECOND, 400_000), 100 * SECOND - MILLISECOND);
+        let clocks = Clocks { error_us: 3 * MILLISECOND, drift_ppm: 100 };
+        assert_eq!(clocks.dated(500 * SECOND, 400_000), 100 * SECOND - (1 + 3 + 40) * MILLISECOND);
+    }
 }

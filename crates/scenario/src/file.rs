@@ -115,7 +115,7 @@ impl Scenario {
     pub fn header(&self, telemetry_cap_kib: u32) -> Header {
         let &Self { shape, neighbours, seed, .. } = self;
         let (link, catalogue) = (goodput_terms(&self.link), self.settings().catalogue);
-        Header { shape, neighbours, link, catalogue, telemetry_cap_kib, seed }
+        Header { shape, neighbours, link, catalogue, telemetry_cap_kib, seed, clocks: history::Clocks::default() }
     }
 
     /// Parsing does this already. It is for a scenario that was built or changed in code.

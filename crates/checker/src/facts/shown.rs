@@ -12,7 +12,7 @@ use crate::findings::Findings;
 use crate::history::Micros;
 use crate::report::Promise;
 use crate::spans::Spans;
-use crate::time::{Secs, dated};
+use crate::time::Secs;
 
 /// The readings whose extremes must outlive coarsening, and whether it is the highest that counts.
 const WORST: [(&str, bool); 2] = [("wind_kph", true), ("humidity_pct", false)];
@@ -220,7 +220,7 @@ fn compare(setup: &Setup, emissions: &Emissions, log: usize, read: Read, event: 
             });
         }
         if let Some(age_ms) = event.age_ms {
-            findings.check(Promise::TrueAge, dated(read.sent, age_ms) <= sample.done(), || {
+            findings.check(Promise::TrueAge, setup.header.clocks.dated(read.sent, age_ms) <= sample.done(), || {
                 let saved = Secs(sample.done());
                 format!("{} as {age_ms} ms old, but the last was saved by {saved}", describe(setup, read, event))
             });

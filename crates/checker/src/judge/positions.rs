@@ -10,7 +10,7 @@ use crate::facts::{Fate, Read};
 use crate::findings::Findings;
 use crate::history::Micros;
 use crate::report::{Promise, Spread};
-use crate::time::{GRACE, Secs, dated};
+use crate::time::{GRACE, Secs};
 use crate::truth::Truth;
 use crate::waits::Waits;
 
@@ -83,7 +83,7 @@ fn identify(truth: &Truth, read: Read, sighting: &Sighting, findings: &mut Findi
     let what =
         || format!("{} placed {} at {}", truth.facts.setup.shown(read), truth.name(sighting.device), sighting.spot);
     let by_age = sighting.age_ms().and_then(|age_ms| {
-        let since = dated(read.sent, age_ms);
+        let since = truth.facts.setup.header.clocks.dated(read.sent, age_ms);
         let mut allowed = saved_within(emissions, since, read.at);
         allowed.clone().take(EXACT_SEARCH_MAX).find(is_exact).or_else(|| allowed.find(is_near))
     });
@@ -95,7 +95,13 @@ fn identify(truth: &Truth, read: Read, sighting: &Sighting, findings: &mut Findi
         .check(Promise::Telemetry, sample.is_some(), || format!("{}, over 10 m from all that it had reported", what()));
     if let Some((sample, age_ms)) = sample.zip(sighting.age_ms()) {
         // A place that a device keeps reporting can't be dated by its samples, but can by when it was last in touch.
-        let is_true = by_age.is_some() && truth.has_news(sighting.device, read.node, dated(read.sent, age_ms), read.at);
+        let is_true = by_age.is_some()
+            && truth.has_news(
+                sighting.device,
+                read.node,
+                truth.facts.setup.header.clocks.dated(read.sent, age_ms),
+                read.at,
+            );
         findings.check(Promise::TrueAge, is_true, || {
             let in_touch = truth.news(sighting.device, read.node, read.at);
             format!(

@@ -11,7 +11,7 @@ use crate::findings::Findings;
 use crate::history::Micros;
 use crate::report::{Promise, Spread};
 use crate::spans::{NEVER, Spans};
-use crate::time::{GRACE, SECOND, Secs, dated};
+use crate::time::{GRACE, SECOND, Secs};
 use crate::truth::Truth;
 use crate::waits::Waits;
 
@@ -119,7 +119,9 @@ fn judge_age(truth: &Truth, summary: &Summary, findings: &mut Findings) {
     let is_above = truth.tree.contains(read.node, unit);
     let devices = truth.placements.visitors(&unit).iter().copied().filter(|_| is_above);
     let makers = || truth.tree.lineage(unit).filter(|&maker| maker == unit || !is_above).chain(devices.clone());
-    let is_true = makers().any(|maker| truth.has_news(maker, read.node, dated(read.sent, age_ms), read.at));
+    let is_true = makers().any(|maker| {
+        truth.has_news(maker, read.node, truth.facts.setup.header.clocks.dated(read.sent, age_ms), read.at)
+    });
     findings.check(Promise::TrueAge, is_true, || {
         let last = makers().map(|maker| truth.news(maker, read.node, read.at)).max().unwrap_or(0);
         format!("{} gave the age as {age_ms} ms, but had no news of it after {}", heading(truth, summary), Secs(last))
@@ -137,7 +139,7 @@ fn survey(truth: &Truth, summary: &Summary, findings: &mut Findings) {
         return;
     }
     if let Some(unheard_ms) = body.oldest_ms.zip(body.age_ms).map(|(oldest, age)| oldest.saturating_add(age)) {
-        let since = dated(read.sent, unheard_ms.saturating_add(1));
+        let since = truth.facts.setup.header.clocks.dated(read.sent, unheard_ms.saturating_add(1));
         let silent = devices.iter().find(|&&device| {
             !truth.path(device, read.node).contains(read.at)
                 && !truth.has_news(device, read.node, since, read.at)
@@ -179,14 +181,18 @@ fn date_by_tally(
     if let Some((age_ms, newer)) =
         body.age_ms.zip(own.get(place + 1)).filter(|_| !bounds.unsettled.touches(shown_at, read.at))
     {
-        findings.check(Promise::TrueAge, dated(read.sent, age_ms) <= newer.read.at, || {
-            let (more, at) = (newer.body.events, Secs(newer.read.at));
-            format!(
-                "{} had {} events as of {age_ms} ms before, but the unit itself had {more} at {at}",
-                heading(truth, summary),
-                body.events
-            )
-        });
+        findings.check(
+            Promise::TrueAge,
+            truth.facts.setup.header.clocks.dated(read.sent, age_ms) <= newer.read.at,
+            || {
+                let (more, at) = (newer.body.events, Secs(newer.read.at));
+                format!(
+                    "{} had {} events as of {age_ms} ms before, but the unit itself had {more} at {at}",
+                    heading(truth, summary),
+                    body.events
+                )
+            },
+        );
     }
     Some(shown_at)
 }

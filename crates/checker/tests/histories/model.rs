@@ -74,7 +74,15 @@ struct Model {
 pub fn story() -> Vec<Record> {
     let shape = "2x2x2x2".parse().unwrap();
     let (link, catalogue) = (LinkConditions::default(), Catalogue::default());
-    let header = Header { shape, neighbours: true, link, catalogue, telemetry_cap_kib: 1024, seed: 1 };
+    let header = Header {
+        shape,
+        neighbours: true,
+        link,
+        catalogue,
+        telemetry_cap_kib: 1024,
+        seed: 1,
+        clocks: Default::default(),
+    };
     let (events, inboxes) = (BTreeMap::new(), BTreeMap::new());
     let mut model = Model { tree: Tree::from_shape(shape), records: Vec::new(), events, inboxes, standing: Vec::new() };
     model.note(0, Entry::Header(header));

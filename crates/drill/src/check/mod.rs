@@ -6,13 +6,16 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
-use echelon_checker::history::{Entry, Phase, Record};
+use echelon_checker::history::{Clocks, Entry, Header, Phase, Record};
 use echelon_checker::{Checker, Report, check_file};
 use echelon_scenario::{Micros, Progress, ProgressView, SECOND, Stage};
 use serde::Serialize;
 use survey::Survey;
 
 use crate::history::{Life, find_lives, merge};
+
+/// Nodes tell ages by their own machine's quartz, and the history by the first host's. Each is good to 50 in a million.
+const DRIFT_PPM: u64 = 100;
 
 #[derive(Debug, Clone, clap::Args)]
 pub struct CheckArgs {
@@ -51,7 +54,9 @@ pub fn run(args: &CheckArgs) -> Result<ExitCode> {
 }
 
 fn judge(hosts: &[Vec<Life>]) -> Result<Verdict> {
-    let header = hosts.first().and_then(|lives| lives.first()).context("the run has no hosts")?.opening.header.clone();
+    let first = hosts.first().and_then(|lives| lives.first()).context("the run has no hosts")?;
+    let clocks = Clocks { error_us: 2 * survey::largest_offset_us(hosts), drift_ppm: DRIFT_PPM };
+    let header = Header { clocks, ..first.opening.header.clone() };
     let mut checker = Checker::new(&Record { at_us: 0, entry: Entry::Header(header) })?;
     let total = hosts.iter().flatten().map(Life::last_alive).max().unwrap_or(0) / SECOND;
     let (mut view, mut done) = (ProgressView::default(), 0);
@@ -75,5 +80,5 @@ fn judge(hosts: &[Vec<Life>]) -> Result<Verdict> {
         eprintln!("The nodes were read before a backlog's extension ended, which is stricter than the promises.");
         eprintln!("To allow for it, run the drill with --quiet-s {needed}.");
     }
-    Ok(Verdict { report: checker.finish(), hosts: Some(Survey::new(hosts, load..check)) })
+    Ok(Verdict { report: checker.finish(), hosts: Some(Survey::new(hosts, load..check, clocks)) })
 }

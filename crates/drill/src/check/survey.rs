@@ -4,11 +4,12 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::ops::Range;
 
-use echelon_checker::history::Disk;
+use echelon_checker::history::{Clocks, Disk};
 use echelon_scenario::{HostId, Micros};
 use serde::Serialize;
 
 use crate::history::{Life, Machine, Note};
+use crate::hosts::{Reading, Timekeeper};
 
 #[derive(Serialize)]
 pub(super) struct Survey {
@@ -16,6 +17,8 @@ pub(super) struct Survey {
     clock_offset_ms: [f64; 3],
     /// The same with half the round trip added, which the true error can't have exceeded.
     clock_error_bound_ms: [f64; 3],
+    /// What the checker allowed ages to be short by.
+    clocks_allowed: Clocks,
     faults: Vec<Fault>,
     /// By host.
     machines: Vec<Machine>,
@@ -41,7 +44,7 @@ enum Kind {
 
 impl Survey {
     /// Only what bears on `span` counts.
-    pub fn new(hosts: &[Vec<Life>], span: Range<Micros>) -> Self {
+    pub fn new(hosts: &[Vec<Life>], span: Range<Micros>, clocks_allowed: Clocks) -> Self {
         let (mut offsets, mut bounds, mut faults) = (Vec::new(), Vec::new(), Vec::new());
         let mut fault = |kind, host, from_us, to_us| faults.push(Fault { kind, from_us, to_us, hosts: [host].into() });
         for life in hosts.iter().flatten() {
@@ -75,8 +78,27 @@ impl Survey {
         });
         faults.sort_by_key(|fault| fault.from_us);
         let machines = hosts.iter().filter_map(|lives| lives.last()?.machine().cloned()).collect();
-        Self { clock_offset_ms: quantiles(offsets), clock_error_bound_ms: quantiles(bounds), faults, machines }
+        Self {
+            clock_offset_ms: quantiles(offsets),
+            clock_error_bound_ms: quantiles(bounds),
+            clocks_allowed,
+            faults,
+            machines,
+        }
     }
+}
+
+/// The furthest that any host found its clock from the first host's, by round trips that were quick enough to steer by.
+pub(super) fn largest_offset_us(hosts: &[Vec<Life>]) -> Micros {
+    let largest = |life: &Life| {
+        let mut keeper = Timekeeper::default();
+        let readings = life.notes.iter().filter_map(|note| match *note {
+            Note::Clock { offset_us, round_trip_us, .. } => Some(Reading { offset_us, round_trip_us }),
+            _ => None,
+        });
+        readings.filter(|&reading| keeper.aim(reading)).map(|reading| reading.offset_us.unsigned_abs()).max()
+    };
+    hosts.iter().flatten().filter_map(largest).max().unwrap_or(0)
 }
 
 /// The median, p99 and largest, by nearest rank.
@@ -107,6 +129,8 @@ impl fmt::Display for Survey {
         for (name, [p50, p99, max]) in clocks {
             writeln!(f, "  clock {name}: {p50:.2} ms (p50), {p99:.2} ms (p99), {max:.2} ms (max)")?;
         }
+        let Clocks { error_us, drift_ppm } = self.clocks_allowed;
+        writeln!(f, "  ages may be short by {:.2} ms and {drift_ppm} in a million", error_us as f64 / 1e3)?;
         for Fault { kind, from_us, to_us, hosts } in &self.faults {
             let what = match kind {
                 Kind::Restarted => "down, and back with its disk",

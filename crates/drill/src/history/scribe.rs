@@ -18,15 +18,17 @@ const COMPRESSION_LEVEL: i32 = 1;
 
 /// A compressed file that is readable up to its last flush, whatever then becomes of the process.
 struct Lines {
+    /// Whether a flush reaches the disk.
+    sync: bool,
     encoder: zstd::Encoder<'static, File>,
     text: Vec<u8>,
 }
 
 impl Lines {
-    fn create(path: &Path) -> io::Result<Self> {
+    fn create(path: &Path, sync: bool) -> io::Result<Self> {
         let mut encoder = zstd::Encoder::new(File::create_new(path)?, COMPRESSION_LEVEL)?;
         encoder.include_checksum(true)?;
-        Ok(Self { encoder, text: Vec::new() })
+        Ok(Self { sync, encoder, text: Vec::new() })
     }
 
     fn append(&mut self, records: impl IntoIterator<Item = Record>) -> io::Result<()> {
@@ -39,6 +41,11 @@ impl Lines {
         Ok(())
     }
 
+    fn flush(&mut self) -> io::Result<()> {
+        self.encoder.flush()?;
+        if self.sync { self.encoder.get_ref().sync_data() } else { Ok(()) }
+    }
+
     fn close(self) -> io::Result<()> {
         self.encoder.finish()?.sync_all()
     }
@@ -46,7 +53,6 @@ impl Lines {
 
 pub struct Scribe {
     folder: PathBuf,
-    sync: bool,
     writes: Lines,
     reads: SyncSender<Vec<Record>>,
     reads_thread: JoinHandle<io::Result<()>>,
@@ -55,19 +61,20 @@ pub struct Scribe {
 }
 
 impl Scribe {
-    /// With `sync`, notes and writes are on the disk before anything follows from them.
+    /// With `sync`, writes are on the disk before they are made, and reads and notes soon after they come.
     pub fn start(parent: &Path, opening: Opening, notes: (Sender<Note>, Receiver<Note>), sync: bool) -> Result<Self> {
         let folder = parent.join(format!("run-{:016x}-host-{}-at-{}", opening.run, opening.host, opening.at_us));
         let start = || -> io::Result<Self> {
             fs::create_dir_all(&folder)?;
-            let (writes, read_lines) = (Lines::create(&folder.join(WRITES))?, Lines::create(&folder.join(READS))?);
+            let (writes, read_lines) =
+                (Lines::create(&folder.join(WRITES), sync)?, Lines::create(&folder.join(READS), sync)?);
             let mut note_file = File::create_new(folder.join(NOTES))?;
             write_note(&mut note_file, &Note::Opening(Box::new(opening)), true)?;
             [&folder, parent].into_iter().try_for_each(|path| File::open(path)?.sync_all())?;
             let ((reads, batches), (notes, note_queue)) = (mpsc::sync_channel(BATCHES_MAX), notes);
             let reads_thread = thread::spawn(move || write_reads(read_lines, &batches));
             let notes_thread = thread::spawn(move || write_notes(note_file, &note_queue, sync));
-            Ok(Self { folder: folder.clone(), sync, writes, reads, reads_thread, notes, notes_thread })
+            Ok(Self { folder: folder.clone(), writes, reads, reads_thread, notes, notes_thread })
         };
         start().with_context(|| failure(&folder))
     }
@@ -87,13 +94,11 @@ impl Scribe {
         }
         let write = || {
             // A flush takes as much room as a record. An outcome can wait for the next: at worst it counts as unknown.
-            let is_urgent = writes.iter().any(|record| self.sync || !matches!(record.entry, Entry::Return { .. }));
+            let is_urgent =
+                writes.iter().any(|record| self.writes.sync || !matches!(record.entry, Entry::Return { .. }));
             self.writes.append(writes)?;
             if is_urgent {
-                self.writes.encoder.flush()?;
-                if self.sync {
-                    self.writes.encoder.get_ref().sync_data()?;
-                }
+                self.writes.flush()?;
             }
             let has_failed = self.notes_thread.is_finished() || (!reads.is_empty() && self.reads.send(reads).is_err());
             if has_failed {
@@ -127,7 +132,7 @@ fn write_reads(mut lines: Lines, batches: &Receiver<Vec<Record>>) -> io::Result<
     while let Ok(first) = batches.recv() {
         let waiting = batches.try_iter().take(BATCHES_MAX).flatten();
         lines.append(first.into_iter().chain(waiting).map(|record| rolls.shorten(&record).unwrap_or(record)))?;
-        lines.encoder.flush()?;
+        lines.flush()?;
     }
     lines.close()
 }

@@ -17,6 +17,7 @@ use echelon_incident::{Authority, Settings, Tree};
 use echelon_scenario::{HostId, Share};
 pub(crate) use mesh::{Mesh, Radio};
 pub(crate) use pulse::{Pulse, Run, Standing};
+pub(crate) use timekeeper::{Reading, Timekeeper};
 
 const HOSTS_MAX: usize = 1000;
 const SECRET_BYTES_MIN: usize = 32;

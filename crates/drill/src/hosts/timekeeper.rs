@@ -11,7 +11,7 @@ const NUDGE_MAX_US: i64 = 100;
 
 /// One round trip. The true offset is within half of it of the estimate.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) struct Reading {
+pub struct Reading {
     /// How far the other clock is ahead.
     pub offset_us: i64,
     pub round_trip_us: Micros,
@@ -26,7 +26,7 @@ impl Reading {
 }
 
 #[derive(Default)]
-pub(super) struct Timekeeper {
+pub struct Timekeeper {
     /// When the window's first reading came, and its best one.
     window: Option<(Micros, Reading)>,
     quickest: Option<Micros>,
@@ -47,12 +47,15 @@ impl Timekeeper {
     }
 
     /// Aims the clock by a window's reading, unless the network was so slow that it would do more harm than drift.
-    pub fn aim(&mut self, reading: Reading) {
+    /// Says whether it did.
+    pub fn aim(&mut self, reading: Reading) -> bool {
         let quickest = self.quickest.unwrap_or(Micros::MAX).min(reading.round_trip_us);
         self.quickest = Some(quickest);
-        if reading.round_trip_us <= 2 * quickest + MILLISECOND {
+        let is_quick = reading.round_trip_us <= 2 * quickest + MILLISECOND;
+        if is_quick {
             self.owed_us = reading.offset_us;
         }
+        is_quick
     }
 
     pub fn steer(&mut self, clock: &Stopwatch) {
