@@ -32,6 +32,8 @@ const STALEST_OF: usize = 12;
 const STALEST_MIN: usize = 96;
 /// One item in this many is the sweep's, however many devices are back.
 const SWEEP_FLOOR: u8 = 4;
+/// A shorter item is mostly overhead, and yet would count as the readings' turn on the link.
+const CROWDED_ITEM_BYTES_MIN: usize = 64;
 /// What ending an item can add to it.
 const END_BYTES: usize = 2;
 
@@ -162,7 +164,7 @@ impl Sender {
         room: usize,
         must: bool,
     ) -> Option<(Vec<u8>, Vec<NodeId>)> {
-        if self.ready(1) == 0 {
+        if self.ready(1) == 0 || (room < CROWDED_ITEM_BYTES_MIN && !must && self.is_crowded()) {
             return None;
         }
         let mut coder = Coder::for_entries(Writer::default(), &replica.incident.settings.catalogue, now).ok()?;
