@@ -27,6 +27,7 @@ STYLES = {
     "kcp_relay": ("KCP", "#8c6d31", "-"),
     "kcp_relay:copies=6": ("KCP, six copies", "#e69f00", "--"),
     "kcp_relay:copies=6,signature=64": ("KCP, six copies, signed", "#e69f00", "-"),
+    "kcp_relay:copies=8,signature=64": ("KCP, eight copies, signed", "#555555", "-"),
 }
 
 
@@ -62,7 +63,7 @@ def draw_peers(panels: list[Axes], results: list[result.Result]) -> None:
         axes.set_yticks([1, 0.5, 0.1, 0.01], ["100%", "50%", "10%", "1%"])
         seconds_axis(axes, title)
     _, waits_ms = floor(CHAIN, Link(), ORDER_BYTES + SIGNATURE_BYTES)
-    draw_tail(panels[0], [wait / 1000 for wait in waits_ms], ("floor for a signed order", "black", ":"))
+    draw_tail(panels[0], [wait / 1000 for wait in waits_ms], ("floor, with a whole signature", "black", ":"))
 
 
 def draw_scenarios(axes: Axes, reports: list[Path]) -> None:
@@ -79,7 +80,7 @@ def draw_scenarios(axes: Axes, reports: list[Path]) -> None:
             axes.plot(times[0], name, "|", color="black", markersize=11, markeredgewidth=2)
             axes.plot(times[1], name, "o", color=RED)
     axes.invert_yaxis()
-    seconds_axis(axes, "Scenarios: p99 to the inbox (dot), and floor (bar)")
+    seconds_axis(axes, "p99 to the inbox (dot), and modelled floor (bar)")
 
 
 def main() -> None:
