@@ -20,13 +20,6 @@ fn cluster() -> Cluster {
     Cluster::ready("1x1x2x2", 1)
 }
 
-#[track_caller]
-fn assert_refused(cluster: &mut Cluster, captured: &mut Captured, by: &str, counter: &str, item: Item) {
-    let before = cluster.at(by).counter(counter);
-    captured.say(cluster, by, std::slice::from_ref(&item));
-    assert_eq!(cluster.at(by).counter(counter), before + 1, "{counter} on {by}, after {item:?}");
-}
-
 /// Captures a node once it has heard an order for everyone. Gives the order's name, and its parts as on the wire.
 fn capture_with_order(cluster: &mut Cluster, name: &str, above: &str) -> (Captured, String, (CommandId, Header, Body)) {
     let mut captured = Captured::take(cluster, name);

@@ -9,7 +9,7 @@ use echelon_link::{Ask, Endpoint, Incoming, Time, Transmit};
 use echelon_node::wire::{Age, Item, Signed, Statement, encode_samples};
 use echelon_sim::{Cluster, Datagram, MILLISECOND, Micros};
 
-use super::{Outsider, address, destination};
+use super::{Client, Drive, Outsider, address, destination};
 
 /// How often it dials, and keeps its links alive.
 const BEAT: Micros = 200 * MILLISECOND;
@@ -131,6 +131,13 @@ impl Outsider for Captured {
         }
         out.into_iter().map(|Transmit { peer, heard_at, bytes }| (destination(peer, heard_at), bytes)).collect()
     }
+}
+
+#[track_caller]
+pub fn assert_refused(cluster: &mut Cluster, captured: &mut Captured, by: &str, counter: &str, item: Item) {
+    let before = cluster.at(by).counter(counter);
+    captured.say(cluster, by, std::slice::from_ref(&item));
+    assert_eq!(cluster.at(by).counter(counter), before + 1, "{counter} on {by}, after {item:?}");
 }
 
 pub fn encode(item: &Item) -> Vec<u8> {
