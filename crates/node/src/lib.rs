@@ -3,12 +3,14 @@
 //! - `replica`: what the node knows, and what follows from it.
 //! - `sync`: what each neighbour lacks, and the items that bring it.
 //! - `telemetry`: the compact, newest-first way in which readings cross a link.
+//! - `coding`: range coding of numbers and text.
 //! - `presence`: which devices have lately had a path to it.
 //! - `net`: neighbours, the choice of an upstream, and frames in and out.
 //! - `disk`: what is saved, and how it is read back.
 //! - `api`: clients' reads and writes.
 
 mod api;
+mod coding;
 mod compact;
 mod counters;
 mod disk;
@@ -41,8 +43,7 @@ use crate::net::{Peer, Route, Sent};
 use crate::presence::Presence;
 use crate::progress::Progress;
 use crate::replica::Replica;
-use crate::sync::Preludes;
-use crate::sync::UnfoundedReceipts;
+use crate::sync::{Preludes, UnfoundedReceipts};
 use crate::telemetry::Recent;
 
 /// How often the node looks at everything that is not worth a timer of its own.

@@ -14,9 +14,9 @@ use serde::{Deserialize, Serialize};
 use super::spread::{Way, backs_up};
 use super::{Age, Class, Item, Key, Signed};
 use crate::Node;
+use crate::coding::text::packed;
 use crate::net::Exchange;
 use crate::signing::{Nonce, Statement};
-use crate::telemetry::text::packed;
 
 /// By then the last order and its receipts are out of the way.
 const RENEWED_AFTER: Time = SECOND;

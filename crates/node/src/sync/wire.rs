@@ -188,7 +188,7 @@ mod packed_body {
     #[serde(remote = "Body")]
     struct Packed {
         action: echelon_crdt::Action,
-        #[serde(with = "crate::telemetry::text::packed")]
+        #[serde(with = "crate::coding::text::packed")]
         text: String,
         signature: Signature,
     }

@@ -8,9 +8,9 @@ use echelon_api::{KIND_BYTES_MAX, TEXT_BYTES_MAX};
 use echelon_crdt::{Fix, Incarnation, MILLISECOND, Note, Point, Sample, Snapshot, Time, Values};
 use echelon_incident::{Catalogue, NodeId};
 
-use super::entropy::{Channel, Coded, Odds, Reader, Spread, Writer};
+use super::badness;
 use super::predict::{Model, Size};
-use super::{Malformed, badness, text};
+use crate::coding::{Channel, Coded, Malformed, Odds, Reader, Spread, Writer, text};
 
 pub const RUN_EVENTS_MAX: u32 = 32;
 const TICK: Time = 125 * MILLISECOND;

@@ -6,7 +6,7 @@ use echelon_crdt::{Incarnation, Join, Sample, Snapshot, Time, Track, TrackId, Va
 
 use super::Recent;
 use super::codec::{Base, Coder, Head, Step};
-use super::entropy::{Coded, Writer};
+use crate::coding::{Coded, Writer};
 
 const ROUNDED_FROM_EVENTS: u64 = 2;
 

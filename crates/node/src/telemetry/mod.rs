@@ -2,7 +2,6 @@
 
 mod codec;
 mod cursor;
-mod entropy;
 mod owed;
 mod predict;
 mod receiver;
@@ -11,7 +10,6 @@ mod sender;
 mod summaries;
 #[cfg(test)]
 mod tests;
-pub mod text;
 mod watermark;
 
 pub use codec::{decode_samples, encode_samples};
@@ -24,10 +22,6 @@ pub use watermark::{Watermark, Watermarks};
 
 /// The most entries in one item.
 const ENTRIES_MAX: usize = 160;
-
-/// The bytes can't be what they claim to be.
-#[derive(Debug)]
-pub struct Malformed;
 
 /// The readings that have a bad direction, signed so that higher is worse. Applied twice, it gives the values back.
 pub fn badness(catalogue: &Catalogue, readings: &Values) -> Values {

@@ -4,7 +4,7 @@
 
 use smallvec::SmallVec;
 
-use super::entropy::{Channel, Coded, Spread};
+use crate::coding::{Channel, Coded, Spread};
 
 /// A trend is that of about this many ticks, and an error's size that of about this many reports.
 const TREND_TICKS: f32 = 200.0;

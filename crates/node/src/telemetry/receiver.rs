@@ -5,9 +5,9 @@ use echelon_incident::{Incident, NodeId};
 use rustc_hash::FxHashMap;
 
 use super::codec::{Base, Coder, Head, NO_SAMPLES, Step};
-use super::entropy::Reader;
 use super::summaries::SummaryBase;
-use super::{ENTRIES_MAX, Malformed, badness};
+use super::{ENTRIES_MAX, badness};
+use crate::coding::{Malformed, Reader};
 use crate::replica::Published;
 
 /// A delta of one track. `samples` are whole events, the last of them the snapshot's newest.

@@ -12,11 +12,11 @@ use rustc_hash::FxHashMap;
 
 use super::codec::{Coder, RUN_EVENTS_MAX};
 use super::cursor::Cursor;
-use super::entropy::Writer;
 use super::owed::Owed;
 use super::summaries::SummarySender;
 use super::watermark::Tide;
 use super::{ENTRIES_MAX, Recent, Watermark};
+use crate::coding::Writer;
 use crate::replica::Replica;
 
 /// News that has waited this long shows a link without room for whole events.

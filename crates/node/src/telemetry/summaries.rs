@@ -7,8 +7,8 @@ use echelon_crdt::{Stat, Totals};
 use echelon_incident::{Catalogue, NodeId};
 
 use super::codec::{Coder, Head, Step};
-use super::entropy::{Channel, Coded, Odds, Writer};
 use super::predict::Series;
+use crate::coding::{Channel, Coded, Odds, Writer};
 use crate::replica::Published;
 
 /// The last summary that crossed, and what is expected of each of its numbers.

@@ -5,9 +5,9 @@ use echelon_incident::Catalogue;
 use proptest::prelude::*;
 
 use super::codec::{Base, Coder, NO_SAMPLES};
-use super::entropy::{Reader, Writer};
 use super::summaries::SummaryBase;
 use super::{badness, decode_samples, encode_samples};
+use crate::coding::{Reader, Writer};
 use crate::replica::Published;
 
 const NOW: Time = 1_000 * SECOND;

@@ -4,8 +4,7 @@
 use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
-use super::Malformed;
-use super::entropy::{Channel, Coded, Odds, Spread};
+use super::{Channel, Coded, Malformed, Odds, Spread};
 
 /// Part of the wire format: both ends must have the same.
 const PRIMER: &str = include_str!("primer.txt");
@@ -141,7 +140,7 @@ pub mod packed {
     use echelon_api::TEXT_BYTES_MAX;
     use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-    use super::super::entropy::{Reader, Writer};
+    use crate::coding::{Reader, Writer};
 
     thread_local! {
         /// An order goes out on every link at once, and comes in several times. Each way, the last result is kept.

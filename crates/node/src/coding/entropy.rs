@@ -1,6 +1,6 @@
 //! Range coding, in which a value costs as many bits as it is unlikely, fractions included.
 //!
-//! Both ends must work out the very same chances. So floats meet only `+ - * /` and `sqrt`, here and in `predict`:
+//! Both ends must work out the very same chances. So floats meet only `+ - * /` and `sqrt`, here and in each predictor:
 //! IEEE 754 fixes those results on every machine, as it doesn't those of `exp` or `powi`.
 
 use std::borrow::Borrow;
