@@ -1,18 +1,17 @@
-//! Fills one frame from the replica as it is at this moment.
+//! Chooses what goes in one frame.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use echelon_crdt::{Action, CommandId, Entry, IdSet, IssuedAt, Time, TrackId};
+use echelon_crdt::{Action, CommandId, Entry, IdSet, Time, TrackId};
 use echelon_incident::NodeId;
 use echelon_link::{Ask, Session};
 
 use super::Exchange;
-use crate::disk::Saver;
+use super::records::Records;
 use crate::presence::Report;
-use crate::replica::Replica;
-use crate::sync::{Age, Class, Item, Key, Part, Preludes, Signed, dates_item};
-use crate::telemetry::{Recent, encode_samples};
+use crate::sync::{Class, Item, Key, Part};
+use crate::telemetry::encode_samples;
 
 /// An order may have to wait behind one whole frame: 100 ms at 20 kbps.
 const FRAME_BYTES: usize = 256;
@@ -23,7 +22,6 @@ const PIECE_OVERHEAD_BYTES: usize = 18;
 /// The most messages queued before another long item is cut into pieces.
 const MESSAGES_MAX: usize = 48;
 const REPEATED_CRITICALS_MAX: usize = 2;
-const RECEIPT_RUNS_MAX: usize = 40;
 
 /// What a frame carried, to be settled when its fate is known.
 #[derive(Debug)]
@@ -49,16 +47,11 @@ enum Placed {
 }
 
 pub struct Composer<'a> {
-    replica: &'a Replica,
-    recent: &'a Recent,
-    saver: &'a Saver,
-    preludes: &'a Preludes,
+    records: Records<'a>,
     exchange: &'a mut Exchange,
-    now: Time,
     frame: u64,
-    pub is_upstream: bool,
     /// Whether the leading class may send again what is still on its way.
-    pub may_repeat: bool,
+    may_repeat: bool,
     capacity: usize,
     payload: Vec<u8>,
     sent: Vec<Sent>,
@@ -66,49 +59,29 @@ pub struct Composer<'a> {
     last_class: Option<Class>,
 }
 
-impl<'a> Composer<'a> {
-    pub fn new(
-        replica: &'a Replica,
-        recent: &'a Recent,
-        saver: &'a Saver,
-        preludes: &'a Preludes,
-        exchange: &'a mut Exchange,
-        now: Time,
-        frame: u64,
-    ) -> Self {
-        let (payload, sent) = (Vec::new(), Vec::new());
-        let mut composer = Self {
-            replica,
-            recent,
-            saver,
-            preludes,
-            exchange,
-            now,
-            frame,
-            is_upstream: false,
-            may_repeat: false,
-            capacity: 0,
-            payload,
-            sent,
-            first_class: None,
-            last_class: None,
-        };
-        composer.capacity = composer.capacity_within(FRAME_BYTES);
-        composer
-    }
+/// The room for items in a frame of this size, or in the largest that the radio takes.
+fn capacity_within(records: &Records, frame_bytes: usize) -> usize {
+    frame_bytes.min(records.replica.incident.settings.radio.mtu.into()) - Session::<()>::OVERHEAD_BYTES
+}
 
-    fn capacity_within(&self, frame_bytes: usize) -> usize {
-        frame_bytes.min(self.replica.incident.settings.radio.mtu.into()) - Session::<()>::OVERHEAD_BYTES
+impl<'a> Composer<'a> {
+    pub fn new(records: Records<'a>, exchange: &'a mut Exchange, frame: u64, may_repeat: bool) -> Self {
+        let (capacity, payload, sent) = (capacity_within(&records, FRAME_BYTES), Vec::new(), Vec::new());
+        Self { records, exchange, frame, may_repeat, capacity, payload, sent, first_class: None, last_class: None }
     }
 
     /// It goes first, and fits any frame. Most ask for no acknowledgment.
     pub fn add_presence(&mut self, report: Report) {
-        let is_tracked =
-            self.exchange.roll.sent(self.now, self.is_upstream, self.exchange.interest.is_device(), &report);
+        let is_tracked = self.exchange.roll.sent(
+            self.records.now,
+            self.records.is_upstream,
+            self.exchange.interest.is_device(),
+            &report,
+        );
         let item = Item::Presence(report.clone());
         if is_tracked {
             self.place(Class::Roster, &item);
-            self.sent.push(Sent::Presence(self.now, report));
+            self.sent.push(Sent::Presence(self.records.now, report));
         } else {
             self.payload = postcard::to_stdvec(&item).expect("an item serialises");
         }
@@ -173,7 +146,7 @@ impl<'a> Composer<'a> {
         let outbox = &self.exchange.outbox;
         let command = |key| if let Key::Command(id, part) = key { Some((id, part)) } else { None };
         let is_evacuation = |&(id, part): &(CommandId, Part)| {
-            let body = self.replica.commands().get(&id).and_then(Entry::standing);
+            let body = self.records.replica.commands().get(&id).and_then(Entry::standing);
             part == Part::Body && body.is_some_and(|body| body.action == Action::Evacuate)
         };
         let commands = || outbox.queued(Class::Orders).filter_map(command);
@@ -191,7 +164,7 @@ impl<'a> Composer<'a> {
         // Padding a backlog with repeats would keep the radio busy when the next of it comes.
         let repeats =
             if self.may_repeat && (waiting.is_empty() || in_flight.len() == 1) { in_flight } else { Vec::new() };
-        self.capacity = self.capacity_within(ORDERS_FRAME_BYTES);
+        self.capacity = capacity_within(&self.records, ORDERS_FRAME_BYTES);
         let messages = self.exchange.outbox.message_count();
         for key in waiting.into_iter().chain(repeats) {
             // Once a long command has been cut, its pieces go before another is.
@@ -233,11 +206,11 @@ impl<'a> Composer<'a> {
 
     /// Returns whether there may be room for more.
     fn add_key(&mut self, class: Class, key: Key) -> bool {
-        let Some(item) = self.item(key) else {
+        let Some(item) = self.records.item(self.exchange, key) else {
             self.exchange.outbox.forget(key);
             return true;
         };
-        let item = self.preludes.shorten(self.exchange, item, self.capacity);
+        let item = self.records.preludes.shorten(self.exchange, item, self.capacity);
         let placed = self.place(class, &item);
         let outbox = &mut self.exchange.outbox;
         match (placed, item) {
@@ -266,97 +239,13 @@ impl<'a> Composer<'a> {
             return Placed::InFrame;
         }
         // Pieces are cut for the smallest frame, so that any frame can take one.
-        let smallest = self.capacity_within(FRAME_BYTES);
+        let smallest = capacity_within(&self.records, FRAME_BYTES);
         let has_room = class == Class::Orders || self.exchange.outbox.message_count() < MESSAGES_MAX;
         if bytes.len() <= self.capacity.max(smallest) || !self.payload.is_empty() || !has_room {
             return Placed::NoRoom;
         }
-        self.exchange.outbox.post_in_pieces(self.now, class, &bytes, smallest - PIECE_OVERHEAD_BYTES);
+        self.exchange.outbox.post_in_pieces(self.records.now, class, &bytes, smallest - PIECE_OVERHEAD_BYTES);
         Placed::InPieces
-    }
-
-    /// `None` if the record is gone, or no longer worth sending.
-    fn item(&self, key: Key) -> Option<Item> {
-        let Self { replica, now, .. } = *self;
-        let age = |at: Option<Time>| at.map(|at| Age::at_least(now - at));
-        Some(match key {
-            Key::Advert => Item::Advert { version: self.exchange.ours.0, advert: self.exchange.ours.1.clone() },
-            Key::Message(serial) => Item::Message { serial, message: self.exchange.outbox.message(now, serial)? },
-            Key::Prelude(slot) => Item::Prelude(self.preludes.get(slot)?),
-            Key::Command(id, part) => self.command(id, part)?,
-            Key::Receipts(id, rung) => Item::Receipts { id, rung, devices: self.receipts(id, rung)? },
-            Key::Critical(track, number) => {
-                let sample = self.saver.critical(track, number).ok().flatten()?;
-                Item::Critical {
-                    track,
-                    number,
-                    sample: encode_samples(&replica.incident.settings.catalogue, now, &[&sample]),
-                }
-            }
-            Key::Card(device) => Item::Card { device, card: replica.cards().get(&device)?.clone() },
-            Key::Holdings(track, is_answer) => {
-                let held = replica
-                    .tracks()
-                    .get(&track)
-                    .map(|track| track.criticals.runs().take(4 * RECEIPT_RUNS_MAX).collect());
-                Item::Holdings { track, criticals: held.unwrap_or_default(), is_answer }
-            }
-            Key::Watermark => {
-                let watermark = self.exchange.telemetry.watermark()?;
-                Item::Watermark { units: watermark.units.clone(), age: Age::at_least(now - watermark.at) }
-            }
-            Key::Summary(unit) => {
-                let summary = replica.summaries.get(&unit)?;
-                Item::Summary {
-                    unit,
-                    age: age(summary.at),
-                    oldest: age(summary.oldest),
-                    totals: summary.totals.clone(),
-                    members: summary.members,
-                    is_settled: summary.is_settled,
-                }
-            }
-            Key::Amendment(id) => Item::Amendment(replica.amendments.records().get(&id)?.clone()),
-            Key::Dates(stream, is_question) => dates_item(replica, now, stream, is_question),
-            Key::Sweep(stream) => Item::Sweep { stream, sweep: replica.sweeps().get(&stream)?.clone() },
-            Key::Track(_) | Key::Past(..) => return None,
-        })
-    }
-
-    fn command(&self, id: CommandId, part: Part) -> Option<Item> {
-        let entry = self.replica.commands().get(&id)?;
-        let signed = match part {
-            Part::Header => Signed::Nothing,
-            // In a dead command's place goes its header, so that later ones don't wait for it.
-            Part::Body if entry.cancel.is_some() || (entry.expired && !self.is_upstream) => Signed::Nothing,
-            Part::Body => Signed::Body(entry.body.clone()?),
-            Part::Cancel => Signed::Cancel(entry.cancel.clone()?),
-            Part::Release => Signed::Release(entry.release.clone()?),
-        };
-        let mut span = self.now - entry.issued.time();
-        if let Some(expires_at) = entry.expires_at().filter(|_| entry.expired) {
-            span = span.max(expires_at - entry.issued.time());
-        }
-        let (dated, age) = match entry.issued {
-            IssuedAt::Known(_) => (true, Age::at_least(span)),
-            IssuedAt::Before(_) => (false, Age::at_most(span)),
-        };
-        let least = self.now - self.replica.issued_by(id, self.now);
-        Some(Item::Command {
-            id,
-            header: entry.header.clone(),
-            dated,
-            age,
-            slack: Age::at_least(age.span() - least),
-            signed,
-        })
-    }
-
-    /// Going up, what is owed is widened to the whole runs that we hold, which join up as a roll call fills.
-    fn receipts(&self, id: CommandId, rung: u8) -> Option<IdSet> {
-        let owed = self.exchange.outbox.owed_receipts(id, rung)?.runs().take(RECEIPT_RUNS_MAX);
-        let held = self.replica.receipts.get(&id)?.rung(rung)?;
-        Some(if self.is_upstream { owed.flat_map(|run| held.runs_meeting(run)).collect() } else { owed.collect() })
     }
 
     fn add_readings(&mut self) {
@@ -366,9 +255,10 @@ impl<'a> Composer<'a> {
         // The item's tag and length take three bytes at most.
         let room = (self.capacity - self.payload.len()).saturating_sub(3);
         let must = self.payload.is_empty() && self.exchange.outbox.message_count() < MESSAGES_MAX;
-        let encoded = self.exchange.telemetry.encode(self.replica, self.recent, self.now, room, must);
+        let encoded =
+            self.exchange.telemetry.encode(self.records.replica, self.records.recent, self.records.now, room, must);
         let Some((bytes, devices)) = encoded else { return };
-        self.exchange.telemetry.sent_at = self.now;
+        self.exchange.telemetry.sent_at = self.records.now;
         match self.place(Class::Readings, &Item::Readings(bytes)) {
             Placed::InFrame => self.sent.push(Sent::Readings(devices)),
             Placed::InPieces => self.exchange.readings_in_pieces = devices,
@@ -377,15 +267,15 @@ impl<'a> Composer<'a> {
     }
 
     fn add_backfill(&mut self) {
-        let catalogue = &self.replica.incident.settings.catalogue;
+        let catalogue = &self.records.replica.incident.settings.catalogue;
         while self.capacity - self.payload.len() > 32
             && self.exchange.outbox.has_room_for_backfill()
-            && let Some((track, first, samples)) = self.exchange.telemetry.take_backfill(self.recent)
+            && let Some((track, first, samples)) = self.exchange.telemetry.take_backfill(self.records.recent)
         {
             let end = first + samples.len() as u32;
             let mut count = samples.len();
             let item = loop {
-                let bytes = encode_samples(catalogue, self.now, &samples[samples.len() - count..]);
+                let bytes = encode_samples(catalogue, self.records.now, &samples[samples.len() - count..]);
                 let fits = self.payload.len() + bytes.len() + 16 <= self.capacity;
                 if fits || count == 1 {
                     break Item::Backfill { track, first: end - count as u32, samples: bytes };

@@ -3,6 +3,7 @@
 mod compose;
 mod peer;
 mod receive;
+mod records;
 mod route;
 mod send;
 mod turn;

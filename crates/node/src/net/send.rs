@@ -6,6 +6,7 @@ use echelon_link::{Ask, Fate};
 
 use super::Peer;
 use super::compose::{Composer, Sent};
+use super::records::Records;
 use super::turn::{Carries, Role, Turn};
 use crate::Node;
 use crate::sync::{Class, Key};
@@ -111,17 +112,9 @@ impl Node {
 
         let up = leads_up.then(|| session.steady_since(now).unwrap_or(now));
         let report = turn.has_presence.then(|| self.presence.report(&self.replica, now, exchange, up, turn.is_faint));
-        let mut composer = Composer::new(
-            &self.replica,
-            &self.recent,
-            &self.saver,
-            &self.preludes,
-            exchange,
-            now,
-            session.next_number(),
-        );
-        composer.is_upstream = role.is_upstream;
-        composer.may_repeat = turn.may_repeat;
+        let (replica, recent, saver, preludes) = (&self.replica, &self.recent, &self.saver, &self.preludes);
+        let records = Records { replica, recent, saver, preludes, now, is_upstream: role.is_upstream };
+        let mut composer = Composer::new(records, exchange, session.next_number(), turn.may_repeat);
         report.flatten().into_iter().for_each(|report| composer.add_presence(report));
         match turn.carries {
             Carries::Nothing => {}

@@ -1,0 +1,108 @@
+//! Turns a queued key into its item, from the record as it is at this moment.
+
+use echelon_crdt::{CommandId, IdSet, IssuedAt, Time};
+
+use super::Exchange;
+use crate::disk::Saver;
+use crate::replica::Replica;
+use crate::sync::{Age, Item, Key, Part, Preludes, Signed, dates_item};
+use crate::telemetry::{Recent, encode_samples};
+
+const RECEIPT_RUNS_MAX: usize = 40;
+
+/// What a frame for one neighbour is filled from.
+pub struct Records<'a> {
+    pub replica: &'a Replica,
+    pub recent: &'a Recent,
+    pub saver: &'a Saver,
+    pub preludes: &'a Preludes,
+    pub now: Time,
+    /// Whether that neighbour is our upstream.
+    pub is_upstream: bool,
+}
+
+impl Records<'_> {
+    /// `None` if the record is gone, or no longer worth sending.
+    pub fn item(&self, exchange: &Exchange, key: Key) -> Option<Item> {
+        let Self { replica, now, .. } = *self;
+        let age = |at: Option<Time>| at.map(|at| Age::at_least(now - at));
+        Some(match key {
+            Key::Advert => Item::Advert { version: exchange.ours.0, advert: exchange.ours.1.clone() },
+            Key::Message(serial) => Item::Message { serial, message: exchange.outbox.message(now, serial)? },
+            Key::Prelude(slot) => Item::Prelude(self.preludes.get(slot)?),
+            Key::Command(id, part) => self.command(id, part)?,
+            Key::Receipts(id, rung) => Item::Receipts { id, rung, devices: self.receipts(exchange, id, rung)? },
+            Key::Critical(track, number) => {
+                let sample = self.saver.critical(track, number).ok().flatten()?;
+                Item::Critical {
+                    track,
+                    number,
+                    sample: encode_samples(&replica.incident.settings.catalogue, now, &[&sample]),
+                }
+            }
+            Key::Card(device) => Item::Card { device, card: replica.cards().get(&device)?.clone() },
+            Key::Holdings(track, is_answer) => {
+                let held = replica
+                    .tracks()
+                    .get(&track)
+                    .map(|track| track.criticals.runs().take(4 * RECEIPT_RUNS_MAX).collect());
+                Item::Holdings { track, criticals: held.unwrap_or_default(), is_answer }
+            }
+            Key::Watermark => {
+                let watermark = exchange.telemetry.watermark()?;
+                Item::Watermark { units: watermark.units.clone(), age: Age::at_least(now - watermark.at) }
+            }
+            Key::Summary(unit) => {
+                let summary = replica.summaries.get(&unit)?;
+                Item::Summary {
+                    unit,
+                    age: age(summary.at),
+                    oldest: age(summary.oldest),
+                    totals: summary.totals.clone(),
+                    members: summary.members,
+                    is_settled: summary.is_settled,
+                }
+            }
+            Key::Amendment(id) => Item::Amendment(replica.amendments.records().get(&id)?.clone()),
+            Key::Dates(stream, is_question) => dates_item(replica, now, stream, is_question),
+            Key::Sweep(stream) => Item::Sweep { stream, sweep: replica.sweeps().get(&stream)?.clone() },
+            Key::Track(_) | Key::Past(..) => return None,
+        })
+    }
+
+    fn command(&self, id: CommandId, part: Part) -> Option<Item> {
+        let entry = self.replica.commands().get(&id)?;
+        let signed = match part {
+            Part::Header => Signed::Nothing,
+            // In a dead command's place goes its header, so that later ones don't wait for it.
+            Part::Body if entry.cancel.is_some() || (entry.expired && !self.is_upstream) => Signed::Nothing,
+            Part::Body => Signed::Body(entry.body.clone()?),
+            Part::Cancel => Signed::Cancel(entry.cancel.clone()?),
+            Part::Release => Signed::Release(entry.release.clone()?),
+        };
+        let mut span = self.now - entry.issued.time();
+        if let Some(expires_at) = entry.expires_at().filter(|_| entry.expired) {
+            span = span.max(expires_at - entry.issued.time());
+        }
+        let (dated, age) = match entry.issued {
+            IssuedAt::Known(_) => (true, Age::at_least(span)),
+            IssuedAt::Before(_) => (false, Age::at_most(span)),
+        };
+        let least = self.now - self.replica.issued_by(id, self.now);
+        Some(Item::Command {
+            id,
+            header: entry.header.clone(),
+            dated,
+            age,
+            slack: Age::at_least(age.span() - least),
+            signed,
+        })
+    }
+
+    /// Going up, what is owed is widened to the whole runs that we hold, which join up as a roll call fills.
+    fn receipts(&self, exchange: &Exchange, id: CommandId, rung: u8) -> Option<IdSet> {
+        let owed = exchange.outbox.owed_receipts(id, rung)?.runs().take(RECEIPT_RUNS_MAX);
+        let held = self.replica.receipts.get(&id)?.rung(rung)?;
+        Some(if self.is_upstream { owed.flat_map(|run| held.runs_meeting(run)).collect() } else { owed.collect() })
+    }
+}
