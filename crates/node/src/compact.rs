@@ -19,9 +19,10 @@ impl Node {
         }
         self.compact_at = self.now + PERIOD;
         let is_level = self.me == NodeId::IC
-            || self.peers.values().any(|peer| {
-                peer.is_upstream && peer.is_alive && peer.exchange.as_ref().is_some_and(|with| with.resync.is_level)
-            });
+            || self
+                .peers
+                .live_upstreams()
+                .any(|(_, peer)| peer.exchange.as_ref().is_some_and(|with| with.resync.is_level));
         self.fold_tracks(is_level);
         if is_level {
             self.drop_foreign_roster();
@@ -38,8 +39,7 @@ impl Node {
     }
 
     fn is_at_rest(&self, row: Row, key: Key) -> bool {
-        let mut exchanges = self.peers.values().filter_map(|peer| peer.exchange.as_ref());
-        !self.saver.is_dirty(row) && !exchanges.any(|exchange| exchange.is_pending(key))
+        !self.saver.is_dirty(row) && !self.peers.is_pending(key)
     }
 
     fn fold_tracks(&mut self, may_drop: bool) {

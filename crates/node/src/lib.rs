@@ -23,7 +23,7 @@ mod signing;
 mod sync;
 mod telemetry;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -39,7 +39,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::api::{HeldReads, LinkRates, MaydayIndex, Own};
 use crate::counters::Counters;
 use crate::disk::Saver;
-use crate::net::{Peer, Route, Sent};
+use crate::net::{Peers, Route, Sent};
 use crate::presence::Presence;
 use crate::progress::Progress;
 use crate::replica::Replica;
@@ -75,7 +75,7 @@ pub struct Node {
     saver: Saver,
 
     endpoint: Endpoint<Vec<Sent>>,
-    peers: BTreeMap<NodeId, Peer>,
+    peers: Peers,
     route: Route,
 
     held_reads: HeldReads,
@@ -122,7 +122,7 @@ impl Node {
             progress: Progress::new(me, found.saver.meta.filled),
             saver: found.saver,
             endpoint: Endpoint::new(incident.clone(), &credentials, blake3::derive_key("echelon 1 links", &seed)),
-            peers: BTreeMap::new(),
+            peers: Peers::default(),
             route: Route::default(),
             held_reads: HeldReads::default(),
             mayday_index: MaydayIndex::default(),
@@ -179,8 +179,12 @@ impl Node {
             self.endpoint.encore_due(),
             self.route.is_stale.then_some(self.now),
         ];
-        let earliest =
-            self.peers.values().map(Peer::wake_at).chain(timers.into_iter().flatten()).fold(self.tick_at, Time::min);
+        let earliest = self
+            .peers
+            .values()
+            .map(|peer| peer.wake_at)
+            .chain(timers.into_iter().flatten())
+            .fold(self.tick_at, Time::min);
         (earliest.max(self.now) - self.clock_offset) as Micros
     }
 

@@ -86,7 +86,7 @@ impl Node {
             return;
         }
         let waited = self.now - self.started_at > GRACE;
-        if waited && !self.peers.values().any(|peer| peer.is_upstream && peer.is_alive) {
+        if waited && self.peers.live_upstreams().next().is_none() {
             self.set_standing(Standing { informed: [true; 2], ..self.progress.standing });
         }
         let has_given = |id: NodeId| self.peers.get(&id).is_some_and(|peer| peer.has_given_all());

@@ -2,6 +2,7 @@
 
 mod compose;
 mod peer;
+mod peers;
 mod receive;
 mod records;
 mod route;
@@ -10,4 +11,5 @@ mod turn;
 
 pub use compose::Sent;
 pub use peer::{Exchange, Peer};
+pub use peers::Peers;
 pub use route::Route;

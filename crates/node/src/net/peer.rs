@@ -141,10 +141,6 @@ impl Peer {
         self.wake_at = Time::MIN;
     }
 
-    pub fn wake_at(&self) -> Time {
-        self.wake_at
-    }
-
     /// How long the link may go unconfirmed before it is probed, and how long between probes.
     pub fn vigilance(&self) -> Option<(Time, Time)> {
         if self.is_upstream || self.is_watched {

@@ -244,7 +244,7 @@ impl Node {
     }
 
     fn receive_message(&mut self, origin: Origin, serial: u32, message: Message) {
-        let Some(exchange) = self.peers.get_mut(&origin.peer).and_then(|peer| peer.exchange.as_mut()) else { return };
+        let Some(exchange) = self.peers.exchange_mut(origin.peer) else { return };
         if !exchange.messages_seen.insert(serial) {
             return;
         }
@@ -267,7 +267,7 @@ impl Node {
     }
 
     fn receive_readings(&mut self, origin: Origin, bytes: &[u8]) -> Result<(), Malformed> {
-        let Some(exchange) = self.peers.get_mut(&origin.peer).and_then(|peer| peer.exchange.as_mut()) else {
+        let Some(exchange) = self.peers.exchange_mut(origin.peer) else {
             return Ok(());
         };
         let only = Some(origin.peer).filter(|&peer| self.incident.tree.is_device(peer));

@@ -19,6 +19,7 @@ const DETOUR_AFTER: Time = 4 * SECOND;
 /// A start is given longer, as the parent may only be starting too.
 const DETOUR_AFTER_START: Time = 10 * SECOND;
 
+/// How long a device's link to its crew may go unconfirmed before any other crew looks better.
 const LOSING_AFTER: Time = 6 * SECOND;
 
 #[derive(Default)]
@@ -57,7 +58,7 @@ impl Node {
         }
         let upstreams = self.choose_upstreams();
         let mut fresh = Vec::new();
-        for (&id, peer) in &mut self.peers {
+        for (&id, peer) in self.peers.iter_mut() {
             let was_upstream = std::mem::replace(&mut peer.is_upstream, upstreams.contains(&id));
             if let Some(exchange) = peer.exchange.as_mut().filter(|_| was_upstream != peer.is_upstream) {
                 exchange.drop_records();
@@ -123,7 +124,7 @@ impl Node {
         };
         let is_usual = chosen.is_some_and(|offer| !offer.is_detour && !offer.is_poor);
         self.route.is_unsettled = !is_usual || self.route.detour_wanted_since.is_some();
-        for (&id, peer) in &mut self.peers {
+        for (&id, peer) in self.peers.iter_mut() {
             if id == parent || better.contains(&id) || best.is_some_and(|best| best.via == id) {
                 peer.watched_until = self.now + WATCHED_FOR;
             }
@@ -163,7 +164,7 @@ impl Node {
             let is_device = self.is_device();
             self.route.interest =
                 if is_device { Interest::of_device(me, tops[0]) } else { Interest::of_units(&self.replica, tops) };
-            for exchange in self.peers.values_mut().filter_map(|peer| peer.exchange.as_mut()) {
+            for exchange in self.peers.exchanges_mut() {
                 if is_device { exchange.resync.restart() } else { exchange.resync.again() }
             }
         }
@@ -181,15 +182,15 @@ impl Node {
     fn advertise(&mut self) {
         let (tree, me) = (&self.incident.tree, self.me);
         let is_device = self.is_device();
-        let mut upstreams = self.peers.values().filter(|peer| peer.is_upstream && peer.is_alive);
-        let mut path = upstreams.find_map(Peer::advert).map(|advert| advert.path.clone()).unwrap_or_default();
+        let above = self.peers.live_upstreams().find_map(|(_, peer)| peer.advert());
+        let mut path = above.map(|advert| advert.path.clone()).unwrap_or_default();
         if path.contains(&me) || path.len() >= Advert::PATH_MAX || path.first() > Some(&me) {
             path.clear();
         }
         path.push(me);
         self.route.is_direct = path.iter().rev().copied().eq(tree.lineage(me));
 
-        for (&id, peer) in &mut self.peers {
+        for (&id, peer) in self.peers.iter_mut() {
             let is_attached = peer.is_attached();
             let Some(exchange) = &mut peer.exchange else { continue };
             let mut view = IdSet::default();
@@ -204,16 +205,14 @@ impl Node {
             }
             let has_given_all = self.progress.gathered && exchange.resync.is_level;
             let attachment = peer.is_upstream.then(|| Attachment { below: self.route.below.clone(), has_given_all });
+            let told = match (is_device, tree.is_device(id)) {
+                (true, _) => &[],
+                (false, true) => &path[..1],
+                (false, false) => &path[..],
+            };
             let advert = Advert {
                 incarnation: self.incarnation,
-                path: path[..if is_device {
-                    0
-                } else if tree.is_device(id) {
-                    1
-                } else {
-                    path.len()
-                }]
-                    .to_vec(),
+                path: told.to_vec(),
                 crew: is_device.then(|| self.replica.crew_of(me)),
                 attachment,
                 standing: if is_attached { self.progress.standing } else { Standing::default() },

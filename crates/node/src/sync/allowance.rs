@@ -62,8 +62,7 @@ impl Node {
         let Some(((_, latest), earlier)) = held.split_last().filter(|_| held.len() >= STARTS_MAX) else { return true };
         let &(least_id, least) = earlier.iter().min_by_key(|(_, track)| worth(track)).expect("there are many");
         let is_worth_it = news.is_none_or(|track| track.rank > latest.rank || worth(track) > worth(least));
-        let mut exchanges = self.peers.values().filter_map(|peer| peer.exchange.as_ref());
-        let has_room = is_worth_it && !exchanges.any(|exchange| exchange.is_pending(Key::Track(least_id)));
+        let has_room = is_worth_it && !self.peers.is_pending(Key::Track(least_id));
         self.counters.starts_dropped += 1;
         if has_room {
             self.replica.drop_track(least_id);

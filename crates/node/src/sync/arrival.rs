@@ -30,7 +30,7 @@ impl Node {
         let Some(arrival) = self.progress.arrival.as_mut().filter(|_| self.replica.parent() == Some(id)) else {
             return;
         };
-        let Some(exchange) = self.peers.get_mut(&id).and_then(|peer| peer.exchange.as_mut()) else { return };
+        let Some(exchange) = self.peers.exchange_mut(id) else { return };
         if let Some(from) = arrival.untold_from.take() {
             let last_of = |issuer| self.replica.commands().range(CommandId::all_of(issuer)).next_back();
             let lasts = self.replica.units_above().filter_map(last_of).map(|(&id, _)| id).collect();
@@ -42,7 +42,7 @@ impl Node {
     /// need of, which the later ones wait for. The comparison brings the rest.
     pub(crate) fn receive_arrival(&mut self, device: NodeId, from: NodeId, lasts: &[CommandId]) {
         let (replica, tree) = (&self.replica, &self.incident.tree);
-        let Some(exchange) = self.peers.get_mut(&device).and_then(|peer| peer.exchange.as_mut()) else { return };
+        let Some(exchange) = self.peers.exchange_mut(device) else { return };
         if !tree.is_device(device) || !tree.is_crew(from) || !self.progress.standing.can_answer(Section::Orders) {
             return;
         }

@@ -158,7 +158,7 @@ impl Node {
         if self.is_device() {
             return self.take_answer(hearing);
         }
-        let upstream = self.peers.iter().find(|(_, peer)| peer.is_upstream && peer.is_alive).map(|(&id, _)| id);
+        let upstream = self.peers.live_upstreams().next().map(|(id, _)| id);
         let (mut memory, mut witnesses) = match (hearing.stage.clone(), upstream) {
             (Stage::Question { climbs: true }, Some(id)) if !hearing.trail.contains(&id) => {
                 hearing.trail.push(self.me);

@@ -20,7 +20,7 @@ const RELEASES_MAX: usize = 64;
 impl Node {
     /// Keeps the link to `source` from sending a record that it has just brought, or has it answer an older copy.
     pub(super) fn answer_source(&mut self, source: Source, key: Key, ours_is_newer: bool) {
-        let Some(exchange) = source.and_then(|id| self.peers.get_mut(&id)?.exchange.as_mut()) else { return };
+        let Some(exchange) = source.and_then(|id| self.peers.exchange_mut(id)) else { return };
         if ours_is_newer { exchange.outbox.mark(Class::Roster, key) } else { exchange.outbox.forget(key) }
     }
 
@@ -55,7 +55,7 @@ impl Node {
         let crew = self.replica.crew_of(device);
         let tree = &self.incident.tree;
         self.route.interest.follow_move(tree, device, crew);
-        for exchange in self.peers.values_mut().filter_map(|peer| peer.exchange.as_mut()) {
+        for exchange in self.peers.exchanges_mut() {
             exchange.interest.follow_move(tree, device, crew);
         }
         self.revisions.roll_calls += 1;
@@ -201,7 +201,7 @@ impl Node {
     }
 
     pub(crate) fn merge_receipts(&mut self, id: CommandId, rung: u8, devices: &IdSet, source: Source) {
-        if let Some(exchange) = source.and_then(|id| self.peers.get_mut(&id)?.exchange.as_mut()) {
+        if let Some(exchange) = source.and_then(|id| self.peers.exchange_mut(id)) {
             exchange.outbox.receipts_delivered(id, rung, devices);
         }
         if self.refuses_as_swept(id, source) {

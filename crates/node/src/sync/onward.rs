@@ -13,8 +13,7 @@ pub type Links = SmallVec<[NodeId; 2]>;
 impl Node {
     /// Those towards its ancestors: the way up, and any link down with one of them on its side.
     pub(super) fn links_for_telemetry(&self, device: NodeId, source: Source) -> Links {
-        let from_above =
-            source.is_some_and(|id| self.is_device() || self.peers.get(&id).is_some_and(|peer| peer.is_upstream));
+        let from_above = self.is_from_above(source);
         let goes = |id: &NodeId| match self.peers.get(id).filter(|_| Some(*id) != source) {
             Some(Peer { is_upstream: true, exchange: Some(exchange), .. }) => {
                 !from_above && (!exchange.telemetry.is_confined || self.has_ancestor_beyond(device))

@@ -159,7 +159,7 @@ impl Node {
     fn hold_prelude(&mut self, prelude: Prelude) {
         let slot = self.incident.tree.tier(prelude.issuer) as usize;
         self.preludes.held[slot] = Some(prelude);
-        for exchange in self.peers.values_mut().filter_map(|peer| peer.exchange.as_mut()) {
+        for exchange in self.peers.exchanges_mut() {
             exchange.preludes.offered[slot] = false;
         }
     }

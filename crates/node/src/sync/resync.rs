@@ -89,7 +89,7 @@ impl Node {
     }
 
     fn drive_round(&mut self, id: NodeId) {
-        let Some(exchange) = self.peers.get_mut(&id).and_then(|peer| peer.exchange.as_mut()) else { return };
+        let Some(exchange) = self.peers.exchange_mut(id) else { return };
         if exchange.root() == Some(NodeId::IC) {
             exchange.resync.urgent |= std::mem::take(&mut exchange.resync.awaits_ic);
         }
@@ -140,7 +140,7 @@ impl Node {
 
     pub(crate) fn receive_verdict(&mut self, id: NodeId, verdict: Verdict) {
         let is_device = self.is_device();
-        let Some(exchange) = self.peers.get_mut(&id).and_then(|peer| peer.exchange.as_mut()) else { return };
+        let Some(exchange) = self.peers.exchange_mut(id) else { return };
         let reaches_ic = exchange.root() == Some(NodeId::IC);
         let Some(round) = &mut exchange.resync.round else { return };
         let Some(probe) = round.asked.remove(&verdict.probe).filter(|_| verdict.differs != 0) else { return };
@@ -182,7 +182,7 @@ impl Node {
 
     pub(crate) fn receive_probe(&mut self, id: NodeId, serial: u32, probe: Message) {
         let Message::Probe { section, leaf, from, ranges } = probe else { return };
-        let Some(exchange) = self.peers.get_mut(&id).and_then(|peer| peer.exchange.as_mut()) else { return };
+        let Some(exchange) = self.peers.exchange_mut(id) else { return };
         // A peer that asks far more than a round ever does, and acknowledges nothing, must not fill our memory.
         if exchange.resync.verdicts.len() + exchange.outbox.message_count() > 32 * PROBES_MAX {
             self.counters.items_unauthorised += 1;
@@ -193,7 +193,7 @@ impl Node {
         let (verdict, owed) = probe.answer(serial, &records);
         let owed: Vec<Key> = owed.into_iter().flat_map(|record| self.spell_out(record.key)).collect();
         owed.iter().for_each(|&key| self.repair(id, key));
-        if let Some(exchange) = self.peers.get_mut(&id).and_then(|peer| peer.exchange.as_mut()) {
+        if let Some(exchange) = self.peers.exchange_mut(id) {
             exchange.resync.verdicts.push((Message::Verdict(verdict), owed));
         }
     }

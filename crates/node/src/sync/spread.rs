@@ -40,6 +40,11 @@ pub(super) fn backs_up(tree: &Tree, me: NodeId, peer: NodeId, exchange: &Exchang
 }
 
 impl Node {
+    /// A device is below all its neighbours.
+    pub(super) fn is_from_above(&self, source: Source) -> bool {
+        source.is_some_and(|id| self.is_device() || self.peers.get(&id).is_some_and(|peer| peer.is_upstream))
+    }
+
     /// Visits the links that a delta from `source` might take. All that does not come from above goes up, so `ic` has
     /// everything. `visit` says whether it queued anything.
     pub(super) fn each_onward(
@@ -47,8 +52,7 @@ impl Node {
         source: Source,
         mut visit: impl FnMut(&Replica, NodeId, Way, &mut Exchange) -> bool,
     ) {
-        let from_above =
-            source.is_some_and(|id| self.is_device() || self.peers.get(&id).is_some_and(|peer| peer.is_upstream));
+        let from_above = self.is_from_above(source);
         for (&id, peer) in self.peers.iter_mut().filter(|&(&id, _)| Some(id) != source) {
             let way = match (peer.is_upstream, peer.is_attached()) {
                 (true, _) if from_above => continue,
@@ -166,7 +170,7 @@ impl Node {
 
     /// Gives a new upstream every device's newest state, and then the recent events behind it.
     pub(crate) fn introduce_to(&mut self, id: NodeId) {
-        let Some(exchange) = self.peers.get_mut(&id).and_then(|peer| peer.exchange.as_mut()) else { return };
+        let Some(exchange) = self.peers.exchange_mut(id) else { return };
         // A move must not wait for a comparison, or the device would seem to have vanished from its old crew.
         if self.incident.tree.tier(self.me) > Tier::Division {
             let members = self.route.interest.members().iter().map(NodeId);

@@ -59,7 +59,7 @@ impl Node {
         for (id, entry) in ended {
             self.saver.mark(self.now, Row::Command(id));
             self.saver.mark(self.now, Row::Receipts(id));
-            for exchange in self.peers.values_mut().filter_map(|peer| peer.exchange.as_mut()) {
+            for exchange in self.peers.exchanges_mut() {
                 exchange.outbox.forget_command(id);
             }
             self.own.command_was_swept(id, entry, &self.replica);
