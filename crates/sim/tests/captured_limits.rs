@@ -1,10 +1,12 @@
-//! A captured device can't make its ancestors keep more and more.
+//! A captured node can't make its ancestors keep more and more.
 
 mod support;
 
-use echelon_crdt::{IdSet, StreamId, TrackId};
+use std::sync::Arc;
+
+use echelon_crdt::{IdSet, StreamId, Sweep, TrackId};
 use echelon_incident::NodeId;
-use echelon_node::wire::Item;
+use echelon_node::wire::{Age, Item, Message, Statement};
 use echelon_sim::{Cluster, SECOND, StartDisk};
 use support::*;
 
@@ -67,4 +69,27 @@ fn a_device_that_crashes_in_a_loop_loses_no_event_and_is_still_heard() {
     cluster.run_for(30 * MINUTE);
     assert_eq!(cluster.at("ic").summary("ic").events, 2);
     assert!(cluster.at(DEVICE).counter("starts_dropped") > 0);
+}
+
+#[test]
+fn an_item_too_long_to_pass_on_is_refused_and_one_within_the_limit_is_not() {
+    let mut cluster = Cluster::ready("1x1x2x1", 4);
+    let mut relay = Captured::take(&mut cluster, "d1-s1-c2");
+    relay.link(&mut cluster, STRIKE);
+    let stream = StreamId { issuer: relay.id(), epoch: 1, incarnation: [1; 4] };
+    let mut serials = 0..;
+    for (runs, refused) in [(16_000, 0), (30_000, 1)] {
+        let numbers: IdSet = (1..runs).map(|run| 2 * run).collect();
+        let signature = Statement::Sweep(stream, &numbers).sign(&relay.credentials.signing_key());
+        let bytes = encode(&Item::Sweep { stream, sweep: Arc::new(Sweep { numbers, signature }) });
+        let pieces = bytes.chunks(1_000);
+        let count = pieces.len() as u8;
+        for ((index, piece), serial) in (0..).zip(pieces).zip(&mut serials) {
+            let message = Message::Piece { index, count, held: Age::at_most(0), bytes: piece.to_vec() };
+            relay.say(&mut cluster, STRIKE, &[Item::Message { serial, message }]);
+        }
+        relay.run_for(&mut cluster, 2 * MINUTE);
+        assert_eq!(cluster.at(STRIKE).counter("items_malformed"), refused, "{} B", bytes.len());
+    }
+    cluster.expect_service(DEVICE);
 }

@@ -108,7 +108,8 @@ impl Node {
 
     fn receive_items(&mut self, origin: Origin, mut bytes: &[u8]) {
         while !bytes.is_empty() {
-            let Ok((item, rest)) = postcard::take_from_bytes::<Item>(bytes) else {
+            let taken = postcard::take_from_bytes::<Item>(bytes).ok();
+            let Some((item, rest)) = taken.filter(|(_, rest)| bytes.len() - rest.len() <= Item::BYTES_MAX) else {
                 self.counters.items_malformed += 1;
                 return;
             };

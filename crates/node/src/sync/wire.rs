@@ -212,6 +212,9 @@ impl Message {
 }
 
 impl Item {
+    /// No honest item comes near this. One within it can be passed on in 255 pieces, over any radio.
+    pub const BYTES_MAX: usize = 32 << 10;
+
     /// Whether it names only nodes and catalogue entries that exist, each in a role that it can have.
     pub fn is_well_formed(&self, incident: &Incident) -> bool {
         let (tree, catalogue) = (&incident.tree, &incident.settings.catalogue);
