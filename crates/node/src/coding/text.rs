@@ -86,10 +86,12 @@ fn predict(text: &Corpus) -> [f32; SYMBOLS] {
             .zip(counts)
             .for_each(|(chance, &count)| *chance = (f32::from(count) + doubt * *chance) * scale);
     }
-    let mut below = 0.0f32;
+    // A running sum never falls, however it rounds. If it could, some character might have no share of the code.
+    let mut sum = 0.0f32;
     chances.map(|chance| {
-        below += chance;
-        (below - chance).min(1.0)
+        let below = sum.min(1.0);
+        sum += chance;
+        below
     })
 }
 
