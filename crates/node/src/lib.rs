@@ -242,9 +242,3 @@ pub mod wire {
     pub use crate::sync::{Advert, Age, Attachment, Item, Message, Section, Signed};
     pub use crate::telemetry::encode_samples;
 }
-
-/// Designs under comparison, chosen by the environment variable `TRY`.
-pub(crate) fn trying(name: &str) -> bool {
-    static TRY: std::sync::LazyLock<String> = std::sync::LazyLock::new(|| std::env::var("TRY").unwrap_or_default());
-    *TRY == name
-}

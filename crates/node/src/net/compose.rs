@@ -292,11 +292,3 @@ impl<'a> Composer<'a> {
         }
     }
 }
-
-fn frame_bytes() -> usize {
-    match () {
-        () if crate::trying("frame-384") => 384,
-        () if crate::trying("frame-512") => 512,
-        () => FRAME_BYTES,
-    }
-}

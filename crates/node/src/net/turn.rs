@@ -222,7 +222,7 @@ impl Exchange {
         Class::ALL.map(|class| {
             let spaced = Some(rhythm.sent_at[class as usize] + spacing);
             match class {
-                _ if !outbox.has_any(class, |_| true) || crate::trying("timeouts") => None,
+                _ if !outbox.has_any(class, |_| true) => None,
                 Class::Orders if rhythm.orders_since.is_some_and(|since| now - since < EAGER_FOR) => Some(now),
                 Class::Orders => spaced,
                 Class::Urgent if is_idle || outbox.has_any(class, |key| matches!(key, Key::Receipts(..))) => spaced,

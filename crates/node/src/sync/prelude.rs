@@ -119,9 +119,7 @@ impl Node {
         let statement = Statement::Command(id, header, action, text);
         let size = |node| self.replica.members(node).len();
         let (reached, all) = (size(header.target), size(self.me));
-        let is_worth_it = !crate::trying("no-prelude")
-            && action == Action::Evacuate
-            && all - reached.min(all) <= reached.max(BYSTANDERS_MAX);
+        let is_worth_it = action == Action::Evacuate && all - reached.min(all) <= reached.max(BYSTANDERS_MAX);
         let Some(nonce) = is_worth_it.then(|| self.preludes.nonce.take()).flatten() else {
             return statement.sign(&self.signing_key);
         };

@@ -36,11 +36,7 @@ pub(super) fn backs_up(tree: &Tree, me: NodeId, peer: NodeId, exchange: &Exchang
         (tree.parent(peer), tree.standby(peer))
     };
     let across = is_evacuation && tree.tier(me) == Tier::Division && tree.tier(peer) == Tier::Division;
-    if crate::trying("one-path") {
-        return parent == Some(me);
-    }
-    let is_any = crate::trying("every-path") && is_evacuation && tree.tier(peer) >= tree.tier(me);
-    parent == Some(me) || spare_parent == Some(me) || across || is_any
+    parent == Some(me) || spare_parent == Some(me) || across
 }
 
 impl Node {
