@@ -6,12 +6,15 @@ from audit.checks import (
     ages,
     calls,
     caught_up,
+    console,
     converged,
     events,
     exact,
+    maydays,
     orders,
     presence,
     roll_calls,
+    roster,
     telemetry,
 )
 from audit.checks.verdict import Verdict
@@ -47,7 +50,15 @@ CHECKS: dict[str, list[Callable[[Facts, Verdict], None]]] = {
     "true age": [ages.positions_show_their_age, ages.summaries_show_their_age],
     "caught up": [calls.writes_succeed, caught_up.alone_stays_catching_up, caught_up.current_means_caught_up],
     "authentic": [calls.air_is_private, events.events_are_true, orders.commands_are_true],
+    "roster": [
+        roster.enrolled_count_at_once,
+        roster.revoked_stay_uncounted,
+        roster.revoked_are_shut_out,
+        roster.their_events_stay,
+    ],
+    "maydays": [maydays.maydays_are_true, maydays.maydays_stay_up, maydays.maydays_settle],
     "API": [
+        console.console_reads_agree,
         calls.retries_repeat,
         calls.refusals_match,
         calls.reads_succeed,

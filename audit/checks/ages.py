@@ -20,7 +20,8 @@ def positions_show_their_age(facts: Facts, verdict: Verdict) -> None:
             device, lat = feature["properties"]["device"], feature["geometry"]["coordinates"][1]
             sources = [
                 event
-                for event in facts.writes.saved(device, "events")
+                for radio in facts.tree.radios_of(device)
+                for event in facts.writes.saved(radio, "events")
                 if "position" in event.body and abs(event.body["position"]["lat"] - lat) <= SAME_PLACE_DEGREES
             ]
             if verdict.expect(sources, call, "shows", device, "where it never was"):
@@ -30,7 +31,8 @@ def positions_show_their_age(facts: Facts, verdict: Verdict) -> None:
 def summaries_show_their_age(facts: Facts, verdict: Verdict) -> None:
     for call in facts.reads("summary"):
         unit, span = call.reply["unit"], (call.start, call.end)
-        members = [device for device in facts.tree.devices if facts.stayed_in(device, unit, 0, call.end)]
+        founders = (device for device in facts.tree.devices if device not in facts.tree.late)
+        members = [device for device in founders if facts.stayed_in(device, unit, 0, call.end)]
         silences = [facts.paths.unheard_since(device, call.node, span) for device in members]
         _expect_age(
             verdict, call, "its oldest member", call.reply["oldest_ms"], min(silences, default=call.start)
@@ -38,7 +40,7 @@ def summaries_show_their_age(facts: Facts, verdict: Verdict) -> None:
         # A summary may be worked out from the members' own word, so it is as old as the freshest source.
         sources = [
             unit,
-            *(device for device in facts.tree.devices if facts.visited(device, unit, 0, call.end)),
+            *(device for device in facts.tree.radios if facts.visited(device, unit, 0, call.end)),
         ]
         newest = max(facts.paths.unheard_since(source, call.node, span) for source in sources)
         _expect_age(verdict, call, "the summary", call.reply["age_ms"], newest)

@@ -5,7 +5,7 @@ from collections import Counter
 
 from audit.checks.verdict import Verdict
 from audit.model.facts import Facts
-from audit.record import Fault
+from audit.record import Call, Fault
 
 
 def _full_disks(facts: Facts, node: str) -> list[Fault]:
@@ -15,13 +15,24 @@ def _full_disks(facts: Facts, node: str) -> list[Fault]:
 def full_disk_refuses(facts: Facts, verdict: Verdict) -> None:
     for call in facts.writes.answered:
         during = any(f.start < call.start and call.end < f.end for f in _full_disks(facts, call.node))
-        if during and call.route in ("/v1/events", "/v1/commands"):
+        if during and call.route in ("/v1/events", "/v1/commands", "/v1/enrolments", "/v1/revocations"):
             verdict.expect(not call.ok, call, "succeeded on a disk that takes no writes")
 
 
 def second_process_refused(facts: Facts, verdict: Verdict) -> None:
     status = facts.record.notes["second process"].value
     verdict.expect(status == 1, "a second process on one folder ended with status", status)
+
+
+def _may_not_know(facts: Facts, call: Call, device: str) -> bool:
+    """Whether a node may lack the enrolment of a call sign: it has not listed it on its present disk."""
+    return facts.tree.changes.get(device) in ("enrol", "reissue") and not any(
+        read.node == call.node
+        and read.end < call.start
+        and facts.disks.lost_at(call.node, read.end) > call.end
+        and device in map(facts.radios.in_row, read.reply["members"])
+        for read in facts.reads("roster")
+    )
 
 
 def writes_succeed(facts: Facts, verdict: Verdict) -> None:
@@ -34,14 +45,29 @@ def writes_succeed(facts: Facts, verdict: Verdict) -> None:
             verdict.expect(not own or facts.expires_near_end(command), call, "was refused:", call.reply)
         elif call.status == 403 and call.route == "/v1/commands" and call.body["target"] in facts.inboxes:
             # The issuer rightly refuses to command a device that it believes to be elsewhere.
-            stayed = facts.stayed_in(call.body["target"], call.node, 0, call.end)
+            radios = facts.tree.radios_of(call.body["target"])
+            stayed = all(facts.stayed_in(radio, call.node, 0, call.end) for radio in radios)
             verdict.expect(not stayed, call, "was refused:", call.reply)
+        elif call.status == 404 and call.route == "/v1/commands":
+            verdict.expect(_may_not_know(facts, call, call.body["target"]), call, "was refused:", call.reply)
+        elif call.status in (403, 404, 503) and call.route.endswith("/clear"):
+            # Since the node listed the mayday, the device may have left it, or the node lost its disk.
+            mayday = next(
+                e for e in facts.writes.events.values() if e.reply["id"] == call.route.split("/")[3]
+            )
+            stayed = call.node == mayday.node or facts.stayed_in(mayday.node, call.node, 0, call.end)
+            lost = facts.disks.lost_between(call.node, mayday.start, call.end)
+            verdict.expect(lost or not stayed, call, "was refused:", call.reply)
+        elif call.status == 503 and call.route in ("/v1/enrolments", "/v1/revocations"):
+            verdict.expect(call.boot > 1, call, "was refused by an `ic` that had caught up:", call.reply)
         elif call.status == 507:
             full = any(f.start < call.end and call.start < f.end for f in _full_disks(facts, call.node))
             verdict.expect(full, call, "was refused with room on the disk:", call.reply)
         else:
             verdict.expect(call.ok, call, "was refused:", call.reply)
-    ids = Counter(call.reply["id"] for call in facts.writes.answered if call.status == 201)
+    ids = Counter(
+        call.reply["id"] for call in facts.writes.answered if call.status == 201 and "id" in call.reply
+    )
     for name, uses in ids.items():
         verdict.expect(uses == 1, name, "was given to", uses, "writes")
 
@@ -49,7 +75,7 @@ def writes_succeed(facts: Facts, verdict: Verdict) -> None:
 def retries_repeat(facts: Facts, verdict: Verdict) -> None:
     first = {call.key: call for call in facts.writes.answered}
     for call in facts.record.calls:
-        if call.purpose == "repeat":
+        if call.purpose == "repeat" and call.status:
             was = first[call.key]
             same = (call.status, call.reply) == (was.status, was.reply)
             verdict.expect(same, call, "gave", call.reply, "after", was.reply)
@@ -63,10 +89,10 @@ def refusals_match(facts: Facts, verdict: Verdict) -> None:
 
 
 def reads_succeed(facts: Facts, verdict: Verdict) -> None:
-    """Only a kill may leave a read unanswered, and only the documented errors may refuse one."""
+    """Only a kill may leave a read or a repeat unanswered, and only documented errors may refuse a read."""
     kills = [fault for fault in facts.record.faults if fault.kind == "kill"]
     for call in facts.record.calls:
-        if call.method != "GET" or call.purpose not in ("watch", "final"):
+        if call.purpose not in ("watch", "final") and (call.purpose, call.status) != ("repeat", 0):
             continue
         if call.status == 0:
             killed = any(k.nodes == [call.node] and call.start < k.end and k.start < call.end for k in kills)

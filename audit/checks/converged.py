@@ -24,7 +24,10 @@ def devices_keep_their_word(facts: Facts, verdict: Verdict) -> None:
         verdict.expect(
             facts.final_crews[device] in crews, device, "is in", facts.final_crews[device], "not", crews
         )
-        changes = facts.changes({}, [(c.body, c) for c in facts.writes.saved(device, "capabilities")])
+        changes = facts.changes(
+            facts.radios.rows[device]["capabilities"],
+            [(c.body, c) for c in facts.writes.saved(device, "capabilities")],
+        )
         allowed: list[Json] = possible(changes, facts.final_at, facts.end)
         verdict.expect(own[device] in allowed, device, "can do", own[device], "not one of", allowed)
 
@@ -43,16 +46,17 @@ def views_are_held(facts: Facts, verdict: Verdict) -> None:
 
 
 def rosters_are_true(facts: Facts, verdict: Verdict) -> None:
-    own = capabilities(facts)
+    own, signs = capabilities(facts), facts.record.notes["roster"].value["signs"]
     for call in facts.final_reads("roster"):
         true = [
             {
                 "device": device,
                 "crew": facts.final_crews[device],
                 "present": True,
+                "kind": facts.radios.rows[device]["kind"],
                 "capabilities": own[device],
             }
-            for device in sorted(facts.members(call.query["unit"]))
+            for device in sorted(facts.members(call.query["unit"]), key=lambda device: str(signs[device]))
         ]
         rows = call.reply["members"]
         extra, lacking = [row for row in rows if row not in true], [row for row in true if row not in rows]
@@ -97,8 +101,10 @@ def command_lists_are_true(facts: Facts, verdict: Verdict) -> None:
         if not dead and facts.expires_near_end(command):
             continue
         stands = facts.must_stand(command) or (not dead and command.id in standing_at_ic)
-        # The manual does not say where a command is listed once its device has left the issuer's unit.
+        # The manual does not say where a command is listed once its device has left the issuer's unit,
+        # or has been revoked.
         left = tier(command.target) == "device" and command.issuer not in facts.final_chain(command.target)
+        left |= command.target not in facts.tree.nodes
         wrongly_listed, lacking = set(), set()
         for call in facts.final_reads("commands"):
             listed = any(item["id"] == command.id for item in call.reply["commands"])

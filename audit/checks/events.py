@@ -6,7 +6,7 @@ from audit.checks.verdict import Verdict
 from audit.model.facts import Facts
 from audit.model.paths import PATH_S
 from audit.record import Call, Json
-from audit.tree import chain
+from audit.tree import chain, sign
 
 Key = tuple[str, int]
 
@@ -26,7 +26,7 @@ def crews_around(facts: Facts, event: Call) -> set[str]:
 
 
 def origin_keeps(facts: Facts, verdict: Verdict) -> None:
-    holdings = {device: held(facts, device) for device in facts.tree.devices}
+    holdings = {device: held(facts, device) for device in facts.tree.radios}
     for key, event in facts.writes.events.items():
         if facts.disks.keeps(event):
             verdict.expect(key in holdings[event.node], event.node, "no longer has its event", key)
@@ -34,30 +34,37 @@ def origin_keeps(facts: Facts, verdict: Verdict) -> None:
 
 def events_are_true(facts: Facts, verdict: Verdict) -> None:
     """No node shows an event that was not saved, changes a whole one, or lists one twice."""
+    clearings: dict[str, set[Key]] = defaultdict(set)
     for call in facts.reads("events"):
         for entry in call.reply["events"]:
+            if entry["class"] == "critical" and not verdict.expect(
+                entry["whole"], call, "coarsened", entry["id"]
+            ):
+                continue
+            if entry["kind"] == "clear":
+                clearings[entry["origin"]].update(keys(entry))
+                continue
             known = all(key in facts.writes.events for key in keys(entry))
             if verdict.expect(known, call, "shows what no one saved:", entry) and entry["whole"]:
                 event = facts.writes.events[entry["log"], entry["last"]]
                 saved = {"position": None, "readings": {}, "kind": None, "text": None, **event.body}
-                saved |= {"origin": event.node, "first": event.reply["number"], "id": event.reply["id"]}
+                saved |= {"origin": sign(event.node), "first": event.reply["number"], "id": event.reply["id"]}
                 verdict.expect(saved == {name: entry[name] for name in saved}, call, entry, "is not", saved)
+    for device, shown in clearings.items():
+        verdict.expect(
+            len(shown) <= len(facts.writes.saved(device, "clear")), device, "did not clear all of", shown
+        )
     for node, entries in facts.final_events.items():
         for name, times in Counter(entry["id"] for entry in entries if entry["whole"]).items():
             verdict.expect(times == 1, node, "lists", name, times, "times")
 
 
 def criticals_arrive(facts: Facts, verdict: Verdict) -> None:
-    sightings: dict[Key, list[Call]] = defaultdict(list)
-    for call in facts.reads("events"):
-        for entry in call.reply["events"]:
-            if entry["class"] == "critical" and verdict.expect(
-                entry["whole"], call, "coarsened", entry["id"]
-            ):
-                sightings[entry["log"], entry["last"]].append(call)
     for key, event in facts.writes.events.items():
-        if event.body["class"] == "critical" and _must_survive(facts, event, sightings[key]):
-            _check_ancestors(facts, verdict, event, sightings[key])
+        sightings = facts.critical_sightings[key]
+        counts = event.body["class"] == "critical" and event.node not in facts.tree.retired
+        if counts and _must_survive(facts, event, sightings):
+            _check_ancestors(facts, verdict, event, sightings)
 
 
 def _must_survive(facts: Facts, event: Call, sightings: list[Call]) -> bool:

@@ -47,7 +47,11 @@ def summaries_are_exact(facts: Facts, verdict: Verdict) -> None:
         true = {"devices": len(members), "present": len(members), "capabilities": dict(totals)}
         true["readings"] = _aggregate([readings[device] for device in members])
         events = [event for device in members for event in facts.writes.saved(device, "events")]
-        least = sum(map(facts.disks.keeps, events))
+        # A device's clearing is an event too, unless another had come first.
+        clears = [clear for device in members for clear in facts.writes.saved(device, "clear")]
+        events += clears
+        repeated = [clear for clear in clears if len(facts.writes.clears[clear.reply["id"]]) > 1]
+        least = sum(facts.disks.keeps(event) for event in events if event not in repeated)
         calls = [call for call in facts.final_reads("summary") if call.query["unit"] == unit]
         for call in calls:
             wrong = {

@@ -4,7 +4,7 @@ from audit.checks.verdict import Verdict
 from audit.model.facts import EXPIRY_SLACK_S, Facts
 from audit.model.inboxes import Entry
 from audit.model.writes import Command
-from audit.tree import tier
+from audit.tree import sign, tier
 
 
 def _entries(facts: Facts) -> list[tuple[str, Entry, Command]]:
@@ -46,13 +46,15 @@ def commands_are_true(facts: Facts, verdict: Verdict) -> None:
             inside = facts.visited(
                 device, command.target, max(entry.after, command.issue.start), entry.seen.end
             )
-            verdict.expect(device == command.target or inside, device, "took", command, "but is no target")
+            verdict.expect(
+                sign(device) == command.target or inside, device, "took", command, "but is no target"
+            )
 
 
 def commands_arrive(facts: Facts, verdict: Verdict) -> None:
     for command in filter(facts.must_stand, facts.commands.values()):
-        for device, inbox in facts.inboxes.items():
-            taken = inbox.taken(command.id)
+        for device in facts.tree.devices:
+            taken = facts.inboxes[device].taken(command.id)
             in_unit = tier(command.target) != "device" and command.target in facts.final_chain(device)
             if in_unit or _bound(facts, command, device, facts.final_at, facts.end):
                 verdict.expect(taken, device, "never took", command)
@@ -87,6 +89,7 @@ def repeats_have_cause(facts: Facts, verdict: Verdict) -> None:
             if who == device and earlier.type == "applied" and earlier.seen.end <= seen
         )
         newcomer = tier(command.target) != "device" and not facts.stayed_in(device, command.target, 0, seen)
+        newcomer |= device in facts.tree.late
         lost_disk = any(facts.disks.lost_between(node, 0, seen) for node in (device, command.issuer))
         verdict.expect((newcomer and later_applied) or lost_disk, device, "has no cause to repeat", command)
 
@@ -95,7 +98,9 @@ def expired_are_skipped(facts: Facts, verdict: Verdict) -> None:
     """A node that was off may not know for how long, so the deadline runs from the last start."""
     for device, entry, command in _entries(facts):
         if entry.type != "cancelled":
-            starts = [f.end for f in facts.record.faults if f.kind == "kill" and f.end < entry.seen.end]
+            starts = [
+                f.end for f in facts.record.faults if f.kind == "kill" and f.start and f.end < entry.seen.end
+            ]
             last = max([command.issue.end, *starts]) + command.lifetime_s + EXPIRY_SLACK_S
             verdict.expect(entry.after <= last, device, "took", command, f"after {entry.after:.1f}, expired")
 
@@ -117,6 +122,6 @@ def cancel_wins(facts: Facts, verdict: Verdict) -> None:
             )
     for command in facts.commands.values():
         if facts.survives(command.cancels + command.shown_cancelled) and not facts.expires_near_end(command):
-            for device, inbox in facts.inboxes.items():
-                if types := [entry.type for entry in inbox.last if entry.id == command.id]:
+            for device in facts.tree.devices:
+                if types := [entry.type for entry in facts.inboxes[device].last if entry.id == command.id]:
                     verdict.expect(types[-1] == "cancelled", device, "was never told of cancelled", command)

@@ -19,11 +19,14 @@ def never_false(facts: Facts, verdict: Verdict) -> None:
         adds_up = counts == (len(names), len(applied), len(roll["accepted_names"]))
         verdict.expect(adds_up and len(set(names)) == len(names), call, "does not add up:", roll)
         for device in applied:
-            taken = facts.inboxes[device].taken(command)
-            verdict.expect(taken and taken[0].after < call.end, call, "falsely names", device, "as applied")
+            taken = [e for r in facts.radios.counted(device, call) for e in facts.inboxes[r].taken(command)]
+            verdict.expect(
+                any(entry.after < call.end for entry in taken), call, "falsely names", device, "as applied"
+            )
         for word, devices in (("accepted", roll["accepted_names"]), ("unable", roll["unable"])):
             for device in devices:
-                said = [a.body["reply"] for a in _answers(facts, device, command) if a.start < call.end]
+                answers = (a for r in facts.radios.counted(device, call) for a in _answers(facts, r, command))
+                said = [a.body["reply"] for a in answers if a.start < call.end]
                 verdict.expect(word in said, call, "falsely names", device, "as", word)
 
 
@@ -34,8 +37,8 @@ def complete_at_end(facts: Facts, verdict: Verdict) -> None:
             continue
         roll = call.reply
         verdict.expect(not roll["pending"], command, "is still pending for", roll["pending"])
-        for device, inbox in facts.inboxes.items():
-            if any(entry.id == command.id for entry in inbox.last):
+        for device in facts.tree.devices:
+            if any(entry.id == command.id for entry in facts.inboxes[device].last):
                 verdict.expect(
                     device in roll["applied_names"], command, "does not name", device, "as applied"
                 )

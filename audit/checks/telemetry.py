@@ -15,7 +15,7 @@ WORST = {"wind_kph": 1, "humidity_pct": -1}
 
 
 def _kept_telemetry(facts: Facts) -> dict[Key, Call]:
-    events = facts.writes.events.items()
+    events = ((key, e) for key, e in facts.writes.events.items() if e.node not in facts.tree.retired)
     return {key: e for key, e in events if e.body["class"] == "telemetry" and facts.disks.keeps(e)}
 
 

@@ -7,10 +7,11 @@ from typing import TypeVar
 from audit.model.disks import Disks
 from audit.model.inboxes import read_inbox
 from audit.model.paths import Paths
+from audit.model.radios import Radios
 from audit.model.registers import Change, possible
 from audit.model.writes import Command, Writes
 from audit.record import Call, Json, Record
-from audit.tree import Tree, chain, parent, tier, within
+from audit.tree import Tree, chain, parent, sign, tier, within
 
 T = TypeVar("T")
 EXPIRY_SLACK_S = 60
@@ -19,12 +20,13 @@ EXPIRY_SLACK_S = 60
 class Facts:
     def __init__(self, record: Record) -> None:
         self.record = record
-        self.tree = Tree(record.notes["plan"].value["shape"])
+        self.tree = Tree(record.notes["plan"].value["shape"], record.notes["plan"].value["changes"])
         self.final_at = record.notes["final"].at
         self.end = record.calls[-1].end
         self.disks = Disks(record.faults)
         self.writes = Writes(record.calls)
         self.commands = self.writes.commands
+        self.radios = Radios(self.tree, record.notes["roster"].value["rows"], self.writes, self.disks)
         self._reads: dict[str, list[Call]] = defaultdict(list)
         for call in record.calls:
             if call.method == "GET" and call.ok and call.route.startswith("/v1/"):
@@ -36,12 +38,20 @@ class Facts:
             self.final_events[call.node] += call.reply["events"]
         self.inboxes = {
             device: read_inbox(device, [c for c in self.reads("inbox") if c.node == device], self.disks)
-            for device in self.tree.devices
+            for device in self.tree.radios
         }
+        self.critical_sightings: dict[tuple[str, int], list[Call]] = defaultdict(list)
         self._note_sightings()
-        self.moves = {device: self._find_moves(device) for device in self.tree.devices}
+        self.moves = {device: self._find_moves(device) for device in self.tree.radios}
         self.final_crews = {call.node: call.reply["parent"] for call in self.final_reads("status")}
         self.paths = Paths(self.tree, record.faults, (record.notes["load"].at, self.end), self.crews)
+        for radio, revocation in self.radios.revocations.items():
+            self.final_crews.setdefault(sign(radio), self.final_crews[radio])
+            for call in self.reads("roster"):
+                if call.end > revocation.start:
+                    self.radios.note_roster(
+                        call, radio, self.stayed_in(radio, call.reply["unit"], 0, call.end)
+                    )
 
     def reads(self, part: str) -> list[Call]:
         """Successful reads of `status`, `events`, `roll_call` and so on, in the order of their replies."""
@@ -100,10 +110,15 @@ class Facts:
                 command.shown.append(call)
                 if "cancelled" in (item.get("state"), item.get("type")):
                     command.shown_cancelled.append(call)
+        for call in self.reads("events"):
+            for entry in call.reply["events"]:
+                if entry["class"] == "critical":
+                    self.critical_sightings[entry["log"], entry["last"]].append(call)
 
     def _find_moves(self, device: str) -> list[Change[str]]:
         asked = [(call.body["crew"], call) for call in self.writes.saved(device, "placement")]
-        moves = self.changes(parent(device), asked)
+        enrolment = self.radios.enrolments.get(device)
+        moves = self.changes(enrolment.reply["crew"] if enrolment else parent(device), asked)
         for entry in self.inboxes[device].ever:
             command = self.commands.get(entry.id)
             if not command or entry.type == "cancelled" or "to" not in command.issue.body:

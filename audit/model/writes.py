@@ -4,6 +4,7 @@ from collections import defaultdict
 from dataclasses import dataclass, field, replace
 
 from audit.record import Call
+from audit.tree import sign
 
 
 @dataclass
@@ -52,9 +53,22 @@ class Writes:
         saved = [call for call in self.answered if call.ok]
         self.events = {(c.reply["log"], c.reply["number"]): c for c in saved if c.route == "/v1/events"}
         self.commands = {c.reply["id"]: Command(c) for c in saved if c.route == "/v1/commands"}
+        self.clears: dict[str, list[Call]] = defaultdict(list)
+        """By the id of the mayday."""
         for call in saved:
+            if call.route.endswith("/clear"):
+                self._note_clear(call)
             if call.route.endswith("/cancel"):
                 self.commands[call.reply["id"]].cancels.append(call)
+
+    def _note_clear(self, call: Call) -> None:
+        """A unit clears with a notice to the device, in words of its own."""
+        mayday, notice = call.reply["id"], call.reply["notice"]
+        self.clears[mayday].append(call)
+        if notice:
+            origin = next(event.node for event in self.events.values() if event.reply["id"] == mayday)
+            issue = replace(call, body={"kind": "notice", "target": sign(origin)}, reply={"id": notice})
+            self.commands.setdefault(notice, Command(issue))
 
     def saved(self, node: str, what: str) -> list[Call]:
         """A node's successful writes in order, by the last word of their path."""

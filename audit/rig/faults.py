@@ -4,7 +4,8 @@ import asyncio
 import random
 import resource
 import signal
-from contextlib import ExitStack
+from collections.abc import Awaitable
+from contextlib import ExitStack, nullcontext
 
 from audit.record import Fault
 from audit.rig.incident import Incident
@@ -20,7 +21,10 @@ class Faults:
     def __init__(self, incident: Incident, load: Load) -> None:
         self._incident = incident
         self._load = load
-        self._turns = {name: asyncio.Lock() for name in incident.nodes}
+        self.turns = {name: asyncio.Lock() for name in incident.nodes}
+        """Held while something is done to a node's process or disk."""
+        self.roster_spreading = asyncio.Lock()
+        """Held until a change to the roster has left `ic`, which would lose it with its disk."""
 
     async def run(self) -> None:
         incident = self._incident
@@ -58,13 +62,14 @@ class Faults:
         elif kind == "uplink":
             await self._cut_uplink(node.name, 4 * for_s, rng)
         else:
-            async with self._turns[node.name]:
+            await node.running.wait()
+            async with self.turns[node.name]:
                 if kind == "pause":
                     await self._pause(node, for_s)
                 elif kind == "full":
                     await self._fill_disk(node, for_s, rng)
                 elif kind == "kept":
-                    await self._crash(node, for_s, rng)
+                    await self.crash(node, for_s, rng)
                 else:
                     await self._lose_disk(node, kind, for_s, rng)
 
@@ -96,9 +101,11 @@ class Faults:
             node.limit_files(resource.RLIM_INFINITY)
             recorder.write(Fault("full", [node.name], start, recorder.now()))
 
-    async def _crash(self, node: Node, for_s: float, rng: random.Random) -> None:
+    async def crash(self, node: Node, for_s: float, rng: random.Random) -> None:
+        await self.interrupt(node, asyncio.create_task(self._load.write_something(node, rng)), for_s, rng)
+
+    async def interrupt(self, node: Node, write: Awaitable[object], for_s: float, rng: random.Random) -> None:
         """Kills a node in the middle of a write, which its client then repeats."""
-        write = asyncio.create_task(self._load.write_something(node, rng))
         await asyncio.sleep(rng.uniform(0, 0.004))
         fault = self._kill(node)
         await self._incident.rest(for_s)
@@ -117,7 +124,7 @@ class Faults:
                     copied = incident.recorder.now()
                     await node.copy_disk()
             await incident.rest(rng.uniform(5, 30))
-        async with node.writing:
+        async with self.roster_spreading if node.name == "ic" else nullcontext(), node.writing:
             with incident.relay.blocking("cut", [node.name]):
                 await self._last_look(node)
                 fault = self._kill(node)

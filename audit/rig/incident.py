@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 from audit.record import Recorder
 from audit.rig.node import Node
 from audit.rig.relay import Relay
+from audit.rig.roster import Roster
 from audit.tree import Tree, parent, within
 
 
@@ -17,10 +18,17 @@ class Plan:
     ridge_s: float
     """How long one strike team is cut off; 0 for never."""
     faults_per_tier: int
+    changes: tuple[str, ...] = ("enrol", "replace", "revoke")
 
 
 PLANS = {
-    "full": Plan("2x3x2x4", load_s=240, ridge_s=100, faults_per_tier=8),
+    "full": Plan(
+        "2x3x2x4",
+        load_s=240,
+        ridge_s=100,
+        faults_per_tier=8,
+        changes=("enrol", "replace", "revoke", "reissue", "replace"),
+    ),
     "short": Plan("2x2x2x3", load_s=75, ridge_s=68, faults_per_tier=3),
     "calm": Plan("1x1x2x2", load_s=12, ridge_s=0, faults_per_tier=0),
 }
@@ -31,6 +39,7 @@ class Incident:
     plan: Plan
     seed: int
     tree: Tree
+    roster: Roster
     nodes: dict[str, Node]
     relay: Relay
     recorder: Recorder
@@ -58,4 +67,4 @@ class Incident:
     def subtree(self, top: str) -> list[str]:
         """A node and all that is below it now."""
         units = [unit for unit in self.tree.units if within(unit, top)]
-        return units + [d for d in self.tree.devices if d == top or within(self.crew_of(d), top)]
+        return units + [d for d in self.tree.radios if d == top or within(self.crew_of(d), top)]

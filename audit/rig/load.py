@@ -8,14 +8,14 @@ from audit.record import Call, Json
 from audit.rig.incident import Incident
 from audit.rig.node import Node
 from audit.rig.relay import CANARY
-from audit.tree import chain, tier, within
+from audit.rig.roster import CAPABILITIES
+from audit.tree import TIERS, chain, sign, tier, within
 
 URGENT_BYTES = 48_000
 """All critical events, commands and cancellations of a run, priced as the promises price them, stay
 under 30 s of one link's goodput (52,500 B). So no deadline is ever extended."""
 
 SENSORS = (["battery_pct"], ["water_l"], ["humidity_pct", "wind_kph", "temperature_c"])
-CAPABILITIES = ("medic", "sawyer", "thermal_camera", "pump_lpm")
 LETTERS = string.ascii_letters + '   "\\\né火🔥'
 
 
@@ -23,28 +23,28 @@ class Load:
     def __init__(self, incident: Incident) -> None:
         self._incident = incident
         self._spent = 0
-        self._steps = dict.fromkeys(incident.tree.devices, 0)
+        self._steps = dict.fromkeys(map(sign, incident.tree.radios), 0)
         self._saved: dict[str, list[Call]] = {name: [] for name in incident.nodes}
 
     async def run(self) -> None:
         """Returns when the load has ended and every write has been answered."""
         incident = self._incident
-        devices = incident.rng("ranks").sample(incident.tree.devices, len(incident.tree.devices))
+        devices = incident.rng("ranks").sample(incident.tree.radios, len(incident.tree.radios))
         weights = [1 / rank**0.8 for rank in range(1, len(devices) + 1)]
         async with asyncio.TaskGroup() as tasks:
             for device, weight in zip(devices, weights, strict=True):
                 tasks.create_task(self._report(incident.nodes[device], weight / sum(weights) * len(devices)))
             rng = incident.rng("actions")
-            actions = [self._command, self._critical, self._move, self._equip, self._answer]
-            mean_gap_s = incident.plan.load_s / 280
+            actions = [self._command, self._critical, self._move, self._equip, self._answer, self._clear]
+            mean_gap_s = incident.plan.load_s / 317
             while await incident.rest(rng.expovariate(1 / mean_gap_s)):
-                (action,) = rng.choices(actions, [6, 7, 1.5, 3, 5])
+                (action,) = rng.choices(actions, [6, 7, 1.5, 3, 5, 3])
                 tasks.create_task(action(random.Random(rng.random())))
 
     async def write_something(self, node: Node, rng: random.Random) -> None:
         """Saves an event or a command, whichever the node can."""
         if tier(node.name) == "device":
-            await self._post(node, "/v1/events", self._telemetry(node.name, rng, every_reading=True))
+            await self.post(node, "/v1/events", self._telemetry(node.name, rng, every_reading=True))
         else:
             await self._issue(node, rng)
 
@@ -52,13 +52,13 @@ class Load:
         """Sends the last few answered writes again under their keys, as a forgetful client would."""
         async with node.writing:
             for call in self._saved[node.name][-3:]:
-                await node.call(call.method, call.path, "repeat", call.body, call.key)
+                await node.insist(call.method, call.path, "repeat", call.body, call.key)
 
     def forget_writes(self, node: Node) -> None:
         """A lost disk takes its idempotency keys with it."""
         self._saved[node.name].clear()
 
-    async def _post(self, node: Node, path: str, body: Json = None) -> Call:
+    async def post(self, node: Node, path: str, body: Json = None) -> Call:
         call = await node.write("POST", path, body)
         if call.ok:
             self._saved[node.name].append(call)
@@ -80,7 +80,8 @@ class Load:
 
     def _telemetry(self, device: str, rng: random.Random, every_reading: bool = False) -> Json:
         """Each position is over 20 m from the device's others, so that it names its event."""
-        index = self._incident.tree.devices.index(device)
+        device = sign(device)
+        index = list(self._steps).index(device)
         self._steps[device] += 1
         position = {
             "lat": (3_900_000 + 25 * self._steps[device] + rng.randint(0, 3)) / 1e5,
@@ -94,15 +95,32 @@ class Load:
         rng = self._incident.rng(node.name)
         while await self._incident.rest(rng.expovariate(per_s)):
             for _ in range(20 if rng.random() < 0.003 else 1):
-                await self._post(node, "/v1/events", self._telemetry(node.name, rng))
+                await self.post(node, "/v1/events", self._telemetry(node.name, rng))
 
     async def _critical(self, rng: random.Random) -> None:
-        node, text = self._device(rng), self._text(rng)
+        await self.raise_mayday(self._device(rng), rng, rng.choice(["mayday", "mayday", "spot_fire"]))
+
+    async def raise_mayday(self, node: Node, rng: random.Random, kind: str = "mayday") -> None:
+        text = self._text(rng)
         body = self._telemetry(node.name, rng) if rng.random() < 0.3 else {}
         if self._afford(60 + len(text.encode())):
-            await self._post(
-                node, "/v1/events", {**body, "class": "critical", "kind": "mayday", "text": text}
-            )
+            await self.post(node, "/v1/events", {**body, "class": "critical", "kind": kind, "text": text})
+
+    async def _clear(self, rng: random.Random) -> None:
+        """Clears a mayday on its device or on a unit above it. A unit may then think better of it."""
+        incident = self._incident
+        node = incident.nodes[rng.choice(incident.tree.of_tier(rng.choice([*TIERS, "device", "device"])))]
+        listed = await node.get("/v1/maydays")
+        maydays = listed.reply["maydays"] if listed.ok else []
+        maydays = [m for m in maydays if tier(node.name) != "device" or m["device"] == node.name]
+        undo = rng.random() < 0.25
+        if not maydays or not self._afford(200 + 130 * undo):
+            return
+        cleared = await self.post(node, f"/v1/maydays/{rng.choice(maydays)['id']}/clear", {"text": CANARY})
+        if cleared.ok and (notice := cleared.reply["notice"]):
+            incident.commands.append((node.name, notice))
+            if undo and await incident.rest(rng.uniform(0, 10)):
+                await self.post(node, f"/v1/commands/{notice}/cancel")
 
     async def _equip(self, rng: random.Random) -> None:
         names = rng.sample(CAPABILITIES, rng.randint(0, 3))
@@ -118,11 +136,13 @@ class Load:
         self._incident.crews[node.name] = crew
 
     async def _answer(self, rng: random.Random) -> None:
-        node = self._device(rng)
+        await self.answer(self._device(rng), rng)
+
+    async def answer(self, node: Node, rng: random.Random) -> None:
         inbox = await node.get("/v1/inbox")
         if inbox.ok and inbox.reply["entries"]:
             command = rng.choice(inbox.reply["entries"])["id"]
-            await self._post(
+            await self.post(
                 node, f"/v1/commands/{command}/reply", {"reply": rng.choice(["accepted", "unable"])}
             )
 
@@ -132,7 +152,7 @@ class Load:
 
     async def _issue(self, node: Node, rng: random.Random) -> None:
         incident = self._incident
-        below = incident.subtree(node.name)
+        below = [name for name in incident.subtree(node.name) if name not in incident.tree.retired]
         units = [name for name in below if tier(name) != "device"]
         target = rng.choice(rng.choice([[node.name], units, below, below]))
         body: Json = {"kind": rng.choice(["evacuate", "notice"]), "target": target, "text": self._text(rng)}
@@ -144,10 +164,10 @@ class Load:
         cancel = rng.random() < 0.25
         if not self._afford(130 * (1 + cancel) + len(body["text"].encode())):
             return
-        issued = await self._post(node, "/v1/commands", body)
+        issued = await self.post(node, "/v1/commands", body)
         if not issued.ok:
             return
         incident.commands.append((node.name, issued.reply["id"]))
         if cancel and await incident.rest(rng.choice([0, 0.3, rng.uniform(1, 30)])):
             canceller = rng.choice([node.name, rng.choice(chain(node.name))])
-            await self._post(incident.nodes[canceller], f"/v1/commands/{issued.reply['id']}/cancel")
+            await self.post(incident.nodes[canceller], f"/v1/commands/{issued.reply['id']}/cancel")

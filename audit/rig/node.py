@@ -9,11 +9,13 @@ import signal
 import subprocess
 import tomllib
 import uuid
+from functools import cached_property
 from pathlib import Path
 
 from audit.record import Call, Json, Recorder
 from audit.rig.http import Address, request
 from audit.rig.relay import Relay
+from audit.rig.roster import Roster
 
 START_S = 30
 _PR_SET_PDEATHSIG = 1
@@ -34,13 +36,23 @@ def _address(text: str) -> Address:
 
 
 class Node:
-    def __init__(self, binary: Path, folder: Path, units: list[str], relay: Relay, recorder: Recorder):
-        self.name = folder.name
+    def __init__(
+        self,
+        name: str,
+        binary: Path,
+        folders: Path,
+        units: list[str],
+        roster: Roster,
+        relay: Relay,
+        recorder: Recorder,
+    ):
+        folder = folders / roster.folder(name)
+        self.name = name
         self.boot = 0
         self.running = asyncio.Event()
         self.writing = asyncio.Lock()
         """Held until a write is answered, so each node's writes have one order."""
-        self.token = (folder / "api.token").read_text().strip()
+        self._roster = roster
         self._folder = folder
         self._data = folder / "data"
         self._relay = relay
@@ -48,7 +60,19 @@ class Node:
         self._process: subprocess.Popen[bytes] | None = None
         self._api: Address = ("127.0.0.1", 0)
         self._command = [str(binary), "node", str(folder), "--listen=127.0.0.1:0", "--api=127.0.0.1:0"]
-        self._command += [f"--peer={unit}={relay.address_of(unit)}" for unit in units if unit != self.name]
+        self._command += [f"--peer={roster.signs[u]}={relay.address_of(u)}" for u in units if u != name]
+
+    @cached_property
+    def token(self) -> str:
+        return (self._folder / "api.token").read_text().strip()
+
+    def make_folder(self, like: "Node", key: str) -> None:
+        """Makes an enrolled radio's folder from the key that `ic` gave."""
+        self._folder.mkdir()
+        for name in ("node.toml", "settings.toml", "addresses.txt", "directory.bin"):
+            shutil.copy(like._folder / name, self._folder)
+        (self._folder / "node.key").write_text(key)
+        (self._folder / "api.token").write_text(uuid.uuid4().hex)
 
     def spawn(self) -> subprocess.Popen[bytes]:
         """Starts a process on this node's folder, which dies with the audit even after a SIGKILL."""
@@ -123,8 +147,11 @@ class Node:
         headers = {"Authorization": f"Bearer {token or self.token}"}
         if key:
             headers["Idempotency-Key"] = key
-        boot, start = self.boot, self._recorder.now()
-        status, reply = await request(self._api, method, path, headers, body)
+        boot, start, roster = self.boot, self._recorder.now(), self._roster
+        status, reply = await request(
+            self._api, method, roster.path_to_send(path), headers, roster.to_send(body)
+        )
+        reply = roster.to_record(reply)
         call = Call(
             self.name, boot, method, path, body, key, purpose, start, self._recorder.now(), status, reply
         )
@@ -135,10 +162,13 @@ class Node:
         return await self.call("GET", path, purpose)
 
     async def write(self, method: str, path: str, body: Json = None) -> Call:
-        """Repeats a write under one key until it is answered, across restarts."""
         key = uuid.uuid4().hex if method == "POST" else None
         async with self.writing:
-            while (call := await self.call(method, path, "write", body, key)).status == 0:
-                await asyncio.sleep(0.1)
-                self.raise_if_exited()
-            return call
+            return await self.insist(method, path, "write", body, key)
+
+    async def insist(self, method: str, path: str, purpose: str, body: Json, key: str | None) -> Call:
+        """Repeats a call under one key until it is answered, across restarts."""
+        while (call := await self.call(method, path, purpose, body, key)).status == 0:
+            await asyncio.sleep(0.1)
+            self.raise_if_exited()
+        return call

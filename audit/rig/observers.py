@@ -59,7 +59,8 @@ async def _sample(incident: Incident, node: Node) -> None:
         await asyncio.sleep(rng.uniform(0, 16 if is_device else 2 if node.name == "ic" else 6))
         home = incident.crew_of(node.name) if is_device else node.name
         unit = rng.choice(chain(home) + [name for name in incident.subtree(home) if tier(name) != "device"])
-        paths = ["roster", "summary", f"summary?unit={unit}", "positions", "commands?state=all"]
+        paths = ["roster", "summary", f"summary?unit={unit}", "positions", "commands?state=all", "maydays"]
+        paths += [f"roster?unit={chain(home)[-2]}"] if tier(node.name) == "crew" else []
         issued = [command for issuer, command in incident.commands if issuer == node.name]
         paths += [f"commands/{command}?names=true" for command in issued[-3:]]
         for path in paths:
@@ -74,10 +75,14 @@ async def read_stream(node: Node) -> None:
 
 
 async def read_everything(incident: Incident, node: Node) -> None:
-    paths = ["status", "positions"]
-    paths += [
-        f"{part}?unit={unit}" for unit in incident.tree.units for part in ("roster", "summary", "commands")
-    ]
+    paths = ["status"]
+    if node.name not in incident.tree.retired:
+        paths += ["positions", "maydays", "whereabouts", "summaries", "tallies"]
+        paths += [
+            f"{part}?unit={unit}"
+            for unit in incident.tree.units
+            for part in ("roster", "summary", "commands")
+        ]
     paths += [
         f"commands/{command}?names=true" for issuer, command in incident.commands if issuer == node.name
     ]

@@ -19,6 +19,12 @@ async def try_refused_calls(incident: Incident) -> None:
     await device.call("POST", "/v1/events", "refused 400 bad_request", {**event, "colour": "red"})
     await device.call("POST", "/v1/events", "refused 400 bad_request", {**event, "readings": {"mood": 1}})
     await crew.get("/v1/roster?unit=ic", "refused 404 out_of_view")
+    ic = incident.nodes["ic"]
+    await ic.call(
+        "POST", "/v1/enrolments", "refused 409 conflict", {"device": device.name, "crew": crew.name}
+    )
+    await ic.call("POST", "/v1/revocations", "refused 404 not_found", {"device": "No One"})
+    await crew.call("POST", "/v1/revocations", "refused 409 wrong_tier", {"device": device.name})
     saved = await device.write("POST", "/v1/events", {"class": "critical", "text": "first body"})
     await device.call("POST", "/v1/events", "refused 409 conflict", event, saved.key)
 

@@ -7,6 +7,7 @@ import subprocess
 from pathlib import Path
 
 from audit.record import Recorder
+from audit.rig.check_in import CheckIn
 from audit.rig.faults import Faults
 from audit.rig.incident import Incident, Plan
 from audit.rig.load import Load
@@ -14,16 +15,18 @@ from audit.rig.node import Node
 from audit.rig.observers import read_everything, read_stream, watch
 from audit.rig.refusals import try_refused_calls, try_second_process
 from audit.rig.relay import Relay
+from audit.rig.roster import Roster
 from audit.tree import Tree
 
 START_UP_S = 120
 QUIET_S = 60
+THIEF_STOPS_S = 10
+"""How long before the final reads a stolen radio stops writing, so that what it wrote has time to show."""
 HUNG_S = 45
 """How long the last writes, or the final reads, may take before a node counts as hung."""
 
 
 def run(binary: Path, plan: Plan, seed: int, folder: Path, recorder: Recorder) -> None:
-    subprocess.run([binary, "init", folder, "--shape", plan.shape], check=True, stdout=subprocess.DEVNULL)
     asyncio.run(_run(binary, plan, seed, folder, recorder))
 
 
@@ -31,12 +34,25 @@ async def _run(binary: Path, plan: Plan, seed: int, folder: Path, recorder: Reco
     task = asyncio.current_task()
     assert task
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
-    recorder.note("plan", {**vars(plan), "seed": seed})
-    tree = Tree(plan.shape)
-    relay = Relay(tree.nodes, recorder, random.Random(seed))
-    nodes = {name: Node(binary, folder / "nodes" / name, tree.units, relay, recorder) for name in tree.nodes}
+    rng = random.Random(seed)
+    crews = Tree(plan.shape, {}).crews
+    tree = Tree(plan.shape, {f"{rng.choice(crews)}-x{n}": change for n, change in enumerate(plan.changes)})
+    roster, sheet = Roster(tree, rng), folder.with_name("roster.csv")
+    recorder.note("plan", {**vars(plan), "seed": seed, "changes": tree.changes})
+    recorder.note("roster", {"signs": roster.signs, "rows": roster.rows})
+    roster.save(sheet)
+    init = await asyncio.create_subprocess_exec(
+        binary, "init", folder, "--roster", sheet, stdout=subprocess.DEVNULL
+    )
+    if await init.wait():
+        raise RuntimeError(f"init refused {sheet}")
+    names = tree.nodes + tree.retired
+    relay = Relay(names, recorder, rng)
+    nodes = {
+        name: Node(name, binary, folder / "nodes", tree.units, roster, relay, recorder) for name in names
+    }
     try:
-        await _play(Incident(plan, seed, tree, nodes, relay, recorder))
+        await _play(Incident(plan, seed, tree, roster, nodes, relay, recorder))
         recorder.note("air", relay.tally)
     finally:
         for node in nodes.values():
@@ -49,9 +65,10 @@ async def _play(incident: Incident) -> None:
     async with asyncio.TaskGroup() as tasks:
         watchers = [tasks.create_task(_watch_for_exits(incident))]
         async with asyncio.timeout(START_UP_S):
-            for node in nodes:
+            first = [node for node in nodes if node.name not in incident.tree.late]
+            for node in first:
                 await node.start()
-            await asyncio.gather(*map(_until_ready, nodes))
+            await asyncio.gather(*map(_until_ready, first))
             await try_refused_calls(incident)
             await try_second_process(incident)
         watchers += [tasks.create_task(watch(incident, node)) for node in nodes]
@@ -59,11 +76,15 @@ async def _play(incident: Incident) -> None:
         recorder.note("load")
         incident.load_ends = recorder.now() + incident.plan.load_s
         load = Load(incident)
+        faults = Faults(incident, load)
+        check_in = CheckIn(incident, load, faults)
+        until = incident.load_ends + QUIET_S - THIEF_STOPS_S
+        thieves = [tasks.create_task(check_in.misuse(radio, until)) for radio in incident.tree.retired]
         async with asyncio.timeout(incident.plan.load_s + HUNG_S):
-            await asyncio.gather(load.run(), Faults(incident, load).run())
+            await asyncio.gather(load.run(), faults.run(), check_in.run())
 
         recorder.note("healed")
-        await asyncio.gather(asyncio.sleep(QUIET_S), *map(read_stream, nodes))
+        await asyncio.gather(asyncio.sleep(QUIET_S), *map(read_stream, nodes), *thieves)
 
         recorder.note("final")
         async with asyncio.timeout(HUNG_S):

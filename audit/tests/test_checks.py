@@ -1,38 +1,15 @@
-"""Each check accepts a real record, and rejects it once one thing in it is doctored.
+"""Each check accepts a real record, and rejects it once one thing in it is doctored."""
 
-`calm.jsonl.xz` is the record of `python3 -m audit --binary PATH --plan calm --keep`, packed with `xz`.
-"""
-
-import lzma
-import unittest
 from collections.abc import Iterator
 from dataclasses import replace
-from pathlib import Path
 
-from audit.checks import judge
-from audit.model.facts import Facts
-from audit.record import Call, Fault, Json, Record
+from audit.record import Call, Fault, Json
+from audit.tests.doctor import Doctored
 
-LINES = lzma.decompress(Path(__file__).with_name("calm.jsonl.xz").read_bytes()).decode().splitlines()
 DEVICE = "d1-s1-c1-u1"
 
 
-class DoctoredRecords(unittest.TestCase):
-    def setUp(self) -> None:
-        self.record = Record.parse(LINES)
-        self.facts = Facts(self.record)
-
-    def broken(self) -> set[str]:
-        return {check for (_, check), verdict in judge(self.record).items() if verdict.violations}
-
-    def final(self, node: str, path: str) -> Json:
-        return self.facts.final[node, f"/v1/{path}"].reply
-
-    def final_events(self, node: str, of_class: str) -> tuple[list[Json], Json]:
-        """A node's last list of events, and the first of one class in it."""
-        events = self.final(node, "events?after=")["events"]
-        return events, next(event for event in events if event["class"] == of_class)
-
+class Promises(Doctored):
     def inboxes(self) -> Iterator[list[Json]]:
         reads = (call for call in self.facts.reads("inbox") if call.node == DEVICE)
         return (call.reply["entries"] for call in reads if "after" not in call.query)
@@ -130,6 +107,9 @@ class DoctoredRecords(unittest.TestCase):
     def test_all_nodes_agree_on_a_wrong_count(self) -> None:
         for call in self.facts.final_reads("summary"):
             call.reply["events"] += 1
+        for call in self.facts.final_reads("summaries"):
+            for summary in call.reply["summaries"]:
+                summary["events"] += 1
         self.assertEqual(self.broken(), {"summaries_are_exact"})
 
     def test_a_position_looks_fresh(self) -> None:

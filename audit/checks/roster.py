@@ -1,0 +1,75 @@
+"""Enrolled radios count at once, and revoked ones are shut out and uncounted."""
+
+from audit.checks.events import held, keys
+from audit.checks.verdict import Verdict
+from audit.model.facts import Facts
+from audit.model.paths import PATH_S
+from audit.tree import OLD, sign, tier
+
+
+def enrolled_count_at_once(facts: Facts, verdict: Verdict) -> None:
+    """`ic` lists a new radio from its enrolment on, and a replacement starts where the old radio was."""
+    for device, enrolment in facts.radios.enrolments.items():
+        replaces = bool(enrolment.body.get("replace"))
+        crews = facts.crews(device + OLD, 0, enrolment.end) if replaces else {enrolment.body["crew"]}
+        verdict.expect(enrolment.reply["crew"] in crews, enrolment, "put it in", enrolment.reply["crew"])
+        lost = facts.disks.lost_at("ic", enrolment.end)
+        for call in facts.reads("roster"):
+            if call.node == call.reply["unit"] == "ic" and enrolment.end < call.start and call.end < lost:
+                listed = device in map(facts.radios.in_row, call.reply["members"])
+                verdict.expect(listed, call, "does not list the enrolled", device)
+
+
+def revoked_stay_uncounted(facts: Facts, verdict: Verdict) -> None:
+    """Once a node knows, the radio is in none of its rosters or roll calls. By the end all know."""
+    for call in facts.reads("roster"):
+        for row in call.reply["members"]:
+            if (radio := facts.radios.in_row(row)) in facts.radios.revocations:
+                verdict.expect(radio in facts.radios.counted(sign(radio), call), call, "lists", radio)
+    gone = [sign(radio) for radio in facts.tree.retired if sign(radio) not in facts.tree.devices]
+    for call in facts.reads("roll_call"):
+        parts = ("applied_names", "accepted_names", "unable", "pending", "left")
+        for device in gone:
+            named = any(device in call.reply[part] for part in parts)
+            verdict.expect(not named or facts.radios.counted(device, call), call, "names the revoked", device)
+
+
+def _shut_out_since(facts: Facts, radio: str) -> float:
+    """When every crew that the radio could reach had shown that it knew, for good."""
+    crews = {c for crew in facts.crews(radio, 0, facts.end) for c in facts.tree.siblings(crew)}
+    return max(facts.radios.knew_since(crew, radio, facts.end) for crew in crews)
+
+
+def revoked_are_shut_out(facts: Facts, verdict: Verdict) -> None:
+    """From then on nothing passes to or from the radio, and within 60 s it has no link."""
+    shown = {
+        key: call
+        for call in facts.reads("events")
+        if tier(call.node) != "device"
+        for entry in call.reply["events"]
+        for key in keys(entry)
+    }
+    for radio in facts.tree.retired:
+        since = _shut_out_since(facts, radio)
+        for key, event in facts.writes.events.items():
+            if event.node == radio and event.start > since:
+                verdict.expect(
+                    key not in shown, shown.get(key), "has", key, f"of {radio}, shut out at {since:.1f}"
+                )
+        for command in facts.commands.values():
+            if command.issue.start > since:
+                verdict.expect(not facts.inboxes[radio].taken(command.id), radio, "still got", command)
+        if since + PATH_S < facts.final_at:
+            up = [link["peer"] for link in facts.final[radio, "/v1/status"].reply["links"] if link["up"]]
+            verdict.expect(not up, radio, "still has a link to", up)
+
+
+def their_events_stay(facts: Facts, verdict: Verdict) -> None:
+    """A revoked radio's critical event stays on each disk that had it, and reaches `ic` from there."""
+    holdings = {unit: held(facts, unit) for unit in facts.tree.units}
+    for key, event in facts.writes.events.items():
+        if event.node in facts.tree.retired and event.body["class"] == "critical":
+            holders = {call.node for call in facts.critical_sightings[key] if facts.disks.keeps(call)}
+            holders.discard(event.node)
+            for unit in holders and holders | {"ic"}:
+                verdict.expect(key in holdings[unit], unit, "lacks", key, "of the revoked", event.node)

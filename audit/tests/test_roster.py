@@ -1,0 +1,141 @@
+"""The checks of enrolments, revocations, maydays and the console's reads can each fail."""
+
+from audit.record import Call, Json
+from audit.tests.doctor import Doctored
+from audit.tree import OLD
+
+
+class Roster(Doctored):
+    def device(self, change: str) -> str:
+        return next(device for device, fate in self.facts.tree.changes.items() if fate == change)
+
+    def last_of(self, radio: str) -> Call:
+        return self.facts.writes.saved(radio, "events")[-1]
+
+    def first_roster_after(self, change: Call) -> list[Json]:
+        reads = (c for c in self.facts.reads("roster") if c.node == "ic" and c.start > change.end)
+        rows: list[Json] = next(reads).reply["members"]
+        return rows
+
+    def test_an_enrolled_device_does_not_count_yet(self) -> None:
+        device = self.device("enrol")
+        rows = self.first_roster_after(self.facts.radios.enrolments[device])
+        rows[:] = [row for row in rows if row["device"] != device]
+        self.assertEqual(self.broken(), {"enrolled_count_at_once"})
+
+    def test_a_kind_is_not_the_sheets(self) -> None:
+        rows = self.final("ic", "roster?unit=ic")["members"]
+        next(row for row in rows if row["device"] not in self.facts.tree.late)["kind"] = "boat"
+        self.assertEqual(self.broken(), {"rosters_are_true"})
+
+    def test_a_revoked_radio_is_still_on_the_roster(self) -> None:
+        device = self.device("revoke")
+        rows = self.first_roster_after(self.facts.radios.revocations[device + OLD])
+        rows.append({**rows[0], **self.facts.radios.rows[device + OLD], "device": device})
+        self.assertEqual(self.broken(), {"revoked_stay_uncounted"})
+
+    def test_a_revoked_radio_is_in_a_roll_call(self) -> None:
+        roll = self.facts.final_reads("roll_call")[0].reply
+        roll["left"].append(self.device("revoke"))
+        roll["targets"] += 1
+        self.assertIn("revoked_stay_uncounted", self.broken())
+
+    def test_a_replacement_inherits_an_answer(self) -> None:
+        device = self.device("replace")
+        own = {call.reply["id"] for call in self.facts.writes.saved(device, "reply")}
+        answers = self.facts.writes.saved(device + OLD, "reply")
+        answer = next(a.reply for a in answers if a.reply["reply"] == "unable" and a.reply["id"] not in own)
+        issuer = self.facts.commands[answer["id"]].issuer
+        self.final(issuer, f"commands/{answer['id']}?names=true")["unable"].append(device)
+        self.assertIn("never_false", self.broken())
+
+    def test_a_thief_is_heard(self) -> None:
+        stolen = self.last_of(self.device("replace") + OLD).reply
+        events, event = self.final_events("d1", "telemetry")
+        events.append(
+            {
+                **event,
+                "whole": False,
+                "log": stolen["log"],
+                "first": stolen["number"],
+                "last": stolen["number"],
+            }
+        )
+        self.assertIn("revoked_are_shut_out", self.broken())
+
+    def test_a_thief_gets_an_order(self) -> None:
+        radio = self.device("revoke") + OLD
+        last = max(self.facts.commands.values(), key=lambda command: command.issue.start)
+        for call in self.record.calls:
+            if call.purpose == "write" and call.key == last.issue.key:
+                call.start = call.end = self.facts.final_at
+        self.final(radio, "inbox")["entries"].append({"type": "applied", "id": last.id, "to": None})
+        self.assertIn("revoked_are_shut_out", self.broken())
+
+    def test_a_thief_keeps_a_link(self) -> None:
+        self.final(self.device("revoke") + OLD, "status")["links"].append({"peer": "d1-s1-c1", "up": True})
+        self.assertEqual(self.broken(), {"revoked_are_shut_out"})
+
+    def test_a_revocation_takes_events_with_it(self) -> None:
+        events, _ = self.final_events("ic", "critical")
+        events[:] = [event for event in events if event["origin"] != self.device("revoke")]
+        self.assertEqual(self.broken(), {"their_events_stay"})
+
+    def test_a_repeated_enrolment_gives_another_key(self) -> None:
+        calls = (c for c in self.record.calls if c.purpose == "repeat" and c.route == "/v1/enrolments")
+        next(calls).reply["key"] = "another"
+        self.assertEqual(self.broken(), {"retries_repeat"})
+
+
+class Maydays(Doctored):
+    def never_cleared(self) -> Json:
+        listed = self.final("ic", "maydays")["maydays"]
+        return next(m for m in listed if not self.facts.writes.clears[m["id"]])
+
+    def drop(self, reply: Json, mayday: Json) -> None:
+        reply["maydays"] = [other for other in reply["maydays"] if other["id"] != mayday["id"]]
+        reply["total"] = len(reply["maydays"])
+
+    def test_a_mayday_is_shown_under_another_name(self) -> None:
+        self.never_cleared()["device"] = "No One"
+        self.assertEqual(self.broken(), {"maydays_are_true"})
+
+    def test_a_mayday_looks_fresh(self) -> None:
+        self.never_cleared()["age_ms"] = 1000
+        self.assertEqual(self.broken(), {"maydays_are_true"})
+
+    def test_a_mayday_drops_out_for_a_moment(self) -> None:
+        reads = [c for c in self.facts.reads("maydays") if c.node == "ic" and c.purpose == "watch"]
+        self.drop(reads[-1].reply, self.never_cleared())
+        self.assertEqual(self.broken(), {"maydays_stay_up"})
+
+    def test_a_mayday_closes_by_itself(self) -> None:
+        self.drop(self.final("ic", "maydays"), self.never_cleared())
+        self.assertEqual(self.broken(), {"maydays_stay_up", "maydays_settle"})
+
+    def test_a_cleared_mayday_stays_open(self) -> None:
+        reply = self.final("ic", "maydays")
+        ever = {m["id"]: m for call in self.facts.reads("maydays") for m in call.reply["maydays"]}
+        reply["maydays"] = [{**mayday, "age_ms": None} for mayday in ever.values()]
+        reply["total"] = len(ever)
+        self.assertEqual(self.broken(), {"maydays_settle"})
+
+    def test_a_clearing_that_no_one_sent(self) -> None:
+        events, event = self.final_events("ic", "critical")
+        events.append({**event, "id": "forged", "kind": "clear", "first": 900, "last": 999})
+        self.assertEqual(self.broken(), {"events_are_true"})
+
+
+class Console(Doctored):
+    def test_the_map_shows_a_device_out_of_contact(self) -> None:
+        self.final("ic", "whereabouts")["devices"]["present"][0] = False
+        self.assertEqual(self.broken(), {"console_reads_agree"})
+
+    def test_the_tree_counts_a_device_too_many(self) -> None:
+        self.final("ic", "summaries")["summaries"][-1]["devices"] += 1
+        self.assertEqual(self.broken(), {"console_reads_agree"})
+
+    def test_a_tally_is_ahead_of_its_roll_call(self) -> None:
+        for tally in self.final("ic", "tallies")["tallies"]:
+            tally["accepted"] += 1
+        self.assertEqual(self.broken(), {"console_reads_agree"})
