@@ -226,3 +226,29 @@ fn a_crew_takes_its_share_of_enrolments_and_no_more() {
     assert_eq!(cluster.at("ic").refusal(enrolment(newcomer("one more", CREW))), ErrorCode::Conflict);
     cluster.expect("the device has them all", |cluster| cluster.at(DEVICE).roster(CREW).members.len() == 257);
 }
+
+#[test]
+fn no_unit_shows_a_newcomers_events_before_it_knows_its_name() {
+    const AWAY: &str = "d2-s1-c1";
+    for seed in 0..4 {
+        let mut cluster = Cluster::ready("2x1x1x1", seed);
+        let credentials = enrol(&mut cluster, newcomer(ENGINE, CREW));
+        let mut radio = switch_on(&cluster, credentials);
+        radio.call(place(AWAY)).unwrap();
+        for emptied in [None, Some("ic"), Some("d2")] {
+            emptied.into_iter().for_each(|unit| cluster.restart(unit, StartDisk::Empty));
+            radio.emit(fix(34.5));
+            let mayday = radio.mayday("help");
+            for _ in 0..300 {
+                radio.run_for(&mut cluster, SECOND / 10);
+                for unit in [AWAY, "d2-s1", "d2", "ic"] {
+                    let Ok(Reply::Events(page)) = cluster.call(unit, Request::Events(EventsQuery::default())) else {
+                        panic!("{unit} gave no events")
+                    };
+                    assert!(page.events.iter().all(|event| event.origin == ENGINE), "{unit}: {page:?}");
+                }
+            }
+            assert!(cluster.at("ic").has_critical(&mayday));
+        }
+    }
+}

@@ -110,25 +110,29 @@ impl Node {
             self.parse_cursor(query.after.as_deref(), |counts| [counts.criticals, counts.chunks])?;
         let ledger = self.saver.meta.ledger;
         let (mut events, mut looked_at, mut more) = (Vec::new(), 0, false);
+        // A page ends before an event whose origin has no name yet, as a client is never given it again.
+        let is_held = |id: TrackId| self.awaits_name(id.device);
         let has_room = |found: usize, looked_at: usize| found < limit as usize && looked_at < LOOKED_AT_MAX;
 
         if query.class != Some(EventClass::Telemetry) {
-            let mut found = Vec::new();
+            let (mut found, mut stopped) = (Vec::new(), false);
             critical = self.saver.scan(
                 Table::CriticalOrder,
                 critical,
                 ledger.counts.criticals,
                 |(id, number): (TrackId, u32)| {
-                    found.extend(is_wanted(id).then_some((id, number)));
+                    stopped = is_held(id);
+                    found.extend((is_wanted(id) && !stopped).then_some((id, number)));
                     looked_at += 1;
-                    has_room(found.len(), looked_at)
+                    !stopped && has_room(found.len(), looked_at)
                 },
             )?;
+            critical -= u64::from(stopped);
             for (id, number) in found {
                 let sample = self.saver.critical(id, number)?;
                 events.extend(sample.map(|sample| self.event(EventClass::Critical, Logged::whole(id, number, sample))));
             }
-            more = critical < ledger.counts.criticals;
+            more = !stopped && critical < ledger.counts.criticals;
         }
         if query.class != Some(EventClass::Critical) && !more {
             if chunk < ledger.first_chunk {
@@ -140,20 +144,23 @@ impl Node {
                     events.extend(all.map(|all| self.event(EventClass::Telemetry, all)));
                 })?;
             }
+            let mut stopped = false;
             chunk = self.saver.scan(
                 Table::History,
                 chunk,
                 ledger.counts.chunks,
                 |(by, entries): (Incarnation, Vec<Logged>)| {
                     looked_at += entries.len();
-                    for mut entry in entries.into_iter().filter(|entry| is_wanted(entry.track)) {
+                    stopped = entries.iter().any(|entry| is_held(entry.track));
+                    for mut entry in entries.into_iter().filter(|entry| !stopped && is_wanted(entry.track)) {
                         entry.sample.at = entry.sample.at.filter(|_| self.saver.is_this_start(by));
                         events.push(self.event(EventClass::Telemetry, entry));
                     }
-                    has_room(events.len(), looked_at)
+                    !stopped && has_room(events.len(), looked_at)
                 },
             )?;
-            more = chunk < ledger.counts.chunks;
+            chunk -= u64::from(stopped);
+            more = !stopped && chunk < ledger.counts.chunks;
         }
         Ok(Events { events, next: self.cursor(&[critical, chunk]), more })
     }

@@ -130,6 +130,7 @@ impl Node {
         let noticed: BTreeSet<MaydayId> = self.clearing_notices().map(|(mayday, _)| mayday).collect();
         let open = self.mayday_index.open.iter();
         let open = open.filter(|(id, _)| members.contains(id.0.device.0) && !noticed.contains(id));
+        let open = open.filter(|(id, _)| !self.awaits_name(id.0.device));
         let mut open: Vec<(u64, MaydayId)> = open.map(|(&id, &place)| (place, id)).collect();
         let next = format!("{:016x}", fingerprint(&(&open, stale)));
         if may_wait && is_whole && query.after.as_ref() == Some(&next) {

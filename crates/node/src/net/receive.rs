@@ -254,6 +254,7 @@ impl Node {
             Message::Probe { .. } => self.receive_probe(origin.peer, serial, message),
             Message::Hearing(hearing) => self.receive_hearing(hearing),
             Message::Arrival { from, lasts } => self.receive_arrival(origin.peer, from, &lasts),
+            Message::WhoIs(device) => self.tell_name(device, origin.peer),
             Message::Verdict(verdict) => self.receive_verdict(origin.peer, verdict),
             Message::Piece { index, count, held, bytes } if origin.frame.is_some() => {
                 if let Some(item) = exchange.pieces.add(serial, index, count, bytes) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use echelon_crdt::IdSet;
+use echelon_crdt::{IdSet, Time};
 use echelon_incident::{Amendment, AmendmentId, Listing, Newcomer, NodeId, name};
 
 use super::Replica;
@@ -16,6 +16,8 @@ pub struct Amendments {
     retired: IdSet,
     /// For each radio that was replaced, the latest one to have its name.
     heirs: BTreeMap<NodeId, NodeId>,
+    /// The radios whose events came ahead of their enrolment: when first, and when we last asked for it.
+    pub awaited: BTreeMap<NodeId, (Time, Time)>,
 }
 
 impl Amendments {
@@ -68,6 +70,7 @@ impl Amendments {
         amendment.retires().iter().for_each(|device| _ = self.retired.insert(device.0));
         let Some(Newcomer { device, replaces, .. }) = amendment.newcomer() else { return };
         self.enrolled.insert(device.0);
+        self.awaited.remove(device);
         for &earlier in replaces {
             if self.heirs.get(&earlier).is_none_or(|&known| self.generation(known) < self.generation(*device)) {
                 self.heirs.insert(earlier, *device);
@@ -107,6 +110,10 @@ impl Replica {
     pub fn is_on_roster(&self, device: NodeId) -> bool {
         let Amendments { enrolled, retired, .. } = &self.amendments;
         !retired.contains(device.0) && (device.0 < self.tree().node_count() || enrolled.contains(device.0))
+    }
+
+    pub fn lacks_enrolment(&self, device: NodeId) -> bool {
+        device.0 >= self.tree().node_count() && !self.amendments.enrolled.contains(device.0)
     }
 
     /// Leaves out those that have been retired, and those of whose enrolment this node has yet to hear.

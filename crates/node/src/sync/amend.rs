@@ -5,13 +5,18 @@
 
 use std::sync::Arc;
 
+use echelon_crdt::{SECOND, Time};
 use echelon_incident::{Amendment, AmendmentId, NodeId, Tier};
 
 use super::spread::Way;
-use super::{Class, Key, Section, Source};
+use super::{Class, Key, Message, Section, Source};
 use crate::Node;
 use crate::disk::Row;
 use crate::replica::{Interest, Replica};
+
+/// How long clients are kept from a radio's events for want of its name. After that its code is better than silence.
+const NAME_WAIT: Time = 20 * SECOND;
+const ASK_PERIOD: Time = 2 * SECOND;
 
 impl Interest {
     /// The section in which that side compares an amendment, if it needs it. Other divisions' revocations change no
@@ -38,6 +43,8 @@ impl Node {
     pub(crate) fn merge_amendment(&mut self, amendment: &Arc<Amendment>, source: Source) {
         let id = amendment.id();
         self.answer_source(source, Key::Amendment(id), false);
+        let class =
+            if self.replica.amendments.awaited.contains_key(&id.device) { Class::Urgent } else { Class::Roster };
         if !self.replica.join_amendment(amendment) {
             return;
         }
@@ -46,18 +53,45 @@ impl Node {
         self.revisions.readings += 1;
         self.revisions.roll_calls += 1;
         self.revisions.commands += 1;
+        self.revisions.events += 1;
         amendment.retires().iter().for_each(|&device| _ = self.shuts_out(device));
         self.each_onward(source, |replica, _, way, exchange| {
             let goes =
                 way == Way::Up || (way == Way::Down && exchange.interest.section_of(replica, amendment).is_some());
             if goes {
-                exchange.outbox.mark(Class::Roster, Key::Amendment(id));
+                exchange.outbox.mark(class, Key::Amendment(id));
             }
             goes
         });
         if amendment.newcomer().is_some() && id.device != self.me {
             // It becomes a member of its units, and its predecessors' commands follow it there.
             self.follow_move(id.device, &[]);
+        }
+    }
+
+    /// Events are passed on at once, so they can overtake their radio's enrolment. Whoever sent them is asked for it.
+    pub(super) fn ask_name(&mut self, device: NodeId, source: Source) {
+        let Some(peer) = source.filter(|_| self.replica.lacks_enrolment(device)) else { return };
+        let (_, asked_at) = self.replica.amendments.awaited.entry(device).or_insert((self.now, Time::MIN));
+        let exchange = self.peers.get_mut(&peer).and_then(|peer| peer.exchange.as_mut());
+        if let Some(exchange) = exchange.filter(|_| self.now >= asked_at.saturating_add(ASK_PERIOD)) {
+            *asked_at = self.now;
+            exchange.outbox.post(self.now, Class::Urgent, Message::WhoIs(device));
+        }
+    }
+
+    /// If we lack it too, it is passed on when it comes.
+    pub(crate) fn tell_name(&mut self, device: NodeId, peer: NodeId) {
+        let Some(exchange) = self.peers.get_mut(&peer).and_then(|peer| peer.exchange.as_mut()) else { return };
+        for amendment in self.replica.amendments.of(device) {
+            exchange.outbox.mark(Class::Urgent, Key::Amendment(amendment.id()));
+        }
+    }
+
+    pub(crate) fn awaits_name(&self, device: NodeId) -> bool {
+        self.replica.lacks_enrolment(device) && {
+            let awaited = self.replica.amendments.awaited.get(&device);
+            self.now - awaited.map_or(self.started_at, |&(since, _)| since) < NAME_WAIT
         }
     }
 

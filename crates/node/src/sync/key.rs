@@ -44,7 +44,7 @@ impl Key {
         match self {
             Self::Message(_) => &Class::ALL,
             Self::Command(..) => &[Class::Orders, Class::Roster, Class::Repair, Class::Backfill],
-            Self::Receipts(..) => &[Class::Urgent, Class::Roster],
+            Self::Receipts(..) | Self::Amendment(_) => &[Class::Urgent, Class::Roster],
             Self::Critical(..) => &[Class::Urgent, Class::Repair],
             _ => &[Class::Roster],
         }

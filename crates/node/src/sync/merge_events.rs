@@ -16,6 +16,7 @@ const URGENT_FOR: Time = 15 * SECOND;
 
 impl Node {
     pub(crate) fn merge_update(&mut self, Update { id, track, samples }: Update, source: Source) {
+        self.ask_name(id.device, source);
         if (id == self.own_track() && source.is_some()) || !self.admit_start(id, Some(&track)) {
             return;
         }
@@ -56,6 +57,7 @@ impl Node {
 
     /// Takes whole events, numbered from `first`, that were counted as coarsened before.
     pub(crate) fn merge_backfill(&mut self, id: TrackId, first: u32, samples: Vec<Sample>, source: Source) {
+        self.ask_name(id.device, source);
         if self.admit_start(id, None) {
             let links = self.links_for_telemetry(id.device, source);
             self.merge_whole(id, (first..u32::MAX).zip(samples), u32::MAX, source, &links);
@@ -89,6 +91,7 @@ impl Node {
     }
 
     pub(crate) fn merge_critical(&mut self, id: TrackId, number: u32, sample: Sample, source: Source) {
+        self.ask_name(id.device, source);
         if !self.admit_start(id, None) {
             return;
         }

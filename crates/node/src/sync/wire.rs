@@ -89,6 +89,8 @@ pub enum Message {
         bytes: Vec<u8>,
     },
     Hearing(Hearing),
+    /// Asks for a radio's enrolment.
+    WhoIs(NodeId),
     /// From a device that has joined this crew: the last command that it has of each unit above.
     Arrival {
         from: NodeId,
