@@ -8,10 +8,10 @@ use echelon_link::{Frame, Incoming, Refusal, Transmit};
 
 use super::{Exchange, Peer};
 use crate::coding::Malformed;
-use crate::replica::{Interest, Published};
+use crate::replica::{Interest, Published, Watermark};
 use crate::signing::Statement;
 use crate::sync::{Age, Item, Message, Signed};
-use crate::telemetry::{Received, Watermark, decode_samples};
+use crate::telemetry::{Received, decode_samples};
 use crate::{Node, Output, signing};
 
 /// Messages arrive nearly in order, so an honest peer leaves few gaps.

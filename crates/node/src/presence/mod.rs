@@ -21,6 +21,7 @@ const PRESENT_ON_DEVICE_FOR: Time = 75 * SECOND;
 /// How long a new neighbour's reports may be too old to use before the picture is given without them.
 const AWAITED_FOR: Time = 15 * SECOND;
 
+/// The most proofs that wait on one link. Later reports make up for those that are dropped.
 const WAITING_MAX: usize = 16;
 
 /// How soon a report may ride on a frame after the last, and how soon it is worth a frame of its own.
@@ -60,12 +61,13 @@ impl Roll {
         if delivered { self.teller.delivered(sent_at, report) } else { self.hurry(now) }
     }
 
-    /// The report has found room in a frame. Returns whether we must learn its fate: those to a device are too few to lose.
+    /// The report has found room in a frame. Returns whether we must learn its fate: those to a device are too few to
+    /// lose.
     pub fn sent(&mut self, now: Time, is_upstream: bool, is_device: bool, report: &Report) -> bool {
-        let (ride, own) = match () {
-            () if is_device => PERIODS_TO_DEVICE,
-            () if is_upstream => PERIODS_UP,
-            () => PERIODS_DOWN,
+        let (ride, own) = match (is_device, is_upstream) {
+            (true, _) => PERIODS_TO_DEVICE,
+            (false, true) => PERIODS_UP,
+            (false, false) => PERIODS_DOWN,
         };
         (self.rides_at, self.due_at) = (now + ride, now + if report.has_news() { ride } else { own });
         is_device || report.has_news()
@@ -77,7 +79,7 @@ impl Roll {
 }
 
 impl Presence {
-    /// `None` if the last went too lately. A poor link loses most, so it takes every one. A link that leads up gives
+    /// `None` if the last went too lately. A faint link loses most, so it takes every one. A link that leads up gives
     /// since when it has been steady.
     pub fn report(
         &self,
@@ -85,9 +87,9 @@ impl Presence {
         now: Time,
         link: &mut Exchange,
         up: Option<Time>,
-        poor: bool,
+        is_faint: bool,
     ) -> Option<Report> {
-        if now < link.roll.rides_at && !poor {
+        if now < link.roll.rides_at && !is_faint {
             return None;
         }
         if let Some(steady_since) = up {

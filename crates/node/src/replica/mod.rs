@@ -6,6 +6,7 @@ mod commands;
 mod interest;
 mod past;
 mod summary;
+mod watermarks;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -20,8 +21,8 @@ use echelon_incident::{Incident, NodeId, Tier, Tree};
 pub use interest::Interest;
 use past::Past;
 pub use summary::Published;
-
-use crate::telemetry::Watermarks;
+pub use watermarks::Watermark;
+use watermarks::Watermarks;
 
 /// A device that shows as present was heard at most this long ago.
 const PRESENCE_LAG: Time = 60 * SECOND;

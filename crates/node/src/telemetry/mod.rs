@@ -10,7 +10,7 @@ mod sender;
 mod summaries;
 #[cfg(test)]
 mod tests;
-mod watermark;
+mod tide;
 
 pub use codec::{decode_samples, encode_samples};
 use echelon_crdt::Values;
@@ -18,7 +18,6 @@ use echelon_incident::Catalogue;
 pub use receiver::{Received, Receiver, Update};
 pub use recent::Recent;
 pub use sender::Sender;
-pub use watermark::{Watermark, Watermarks};
 
 /// The most entries in one item.
 const ENTRIES_MAX: usize = 160;

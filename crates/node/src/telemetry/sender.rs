@@ -14,10 +14,10 @@ use super::codec::{Coder, RUN_EVENTS_MAX};
 use super::cursor::Cursor;
 use super::owed::Owed;
 use super::summaries::SummarySender;
-use super::watermark::Tide;
-use super::{ENTRIES_MAX, Recent, Watermark};
+use super::tide::Tide;
+use super::{ENTRIES_MAX, Recent};
 use crate::coding::Writer;
-use crate::replica::Replica;
+use crate::replica::{Replica, Watermark};
 
 /// News that has waited this long shows a link without room for whole events.
 const PATIENCE: Time = 2_000 * MILLISECOND;

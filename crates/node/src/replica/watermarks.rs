@@ -5,8 +5,6 @@ use std::collections::BTreeMap;
 use echelon_crdt::{IdSet, Join, SECOND, Time};
 use echelon_incident::NodeId;
 
-/// How often a link claims one, at most.
-const PERIOD: Time = 5 * SECOND;
 /// A peer's that is older than this is left out of ours, which it would hold back.
 const LAG_MAX: Time = 60 * SECOND;
 
@@ -49,21 +47,5 @@ impl Watermarks {
             ours.at = ours.at.min(theirs.at);
         }
         ours
-    }
-}
-
-/// A watermark that held for this node at some time holds for its peer once all news up to that time is acknowledged.
-#[derive(Default)]
-pub struct Tide {
-    rising: Option<(Time, Watermark)>,
-    pub reached: Option<Watermark>,
-}
-
-impl Tide {
-    /// Returns whether a new one has been reached.
-    pub fn advance(&mut self, now: Time, owes_from: impl Fn(Time) -> bool, ours: impl Fn() -> Watermark) -> bool {
-        let reached = self.rising.take_if(|(since, _)| now - *since >= PERIOD && !owes_from(*since));
-        self.rising.get_or_insert_with(|| (now, ours()));
-        reached.map(|(_, watermark)| self.reached = Some(watermark)).is_some()
     }
 }
