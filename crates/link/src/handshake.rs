@@ -1,4 +1,4 @@
-//! Noise IK. The dialler knows the unit's key in advance, and proves its own with the authority's certificate.
+//! Noise IK. The dialler knows the unit's key in advance, and proves its own with its certificate.
 
 use std::sync::Arc;
 

@@ -1,6 +1,6 @@
 //! Encrypted, paced and acknowledged frames over a lossy radio.
 //!
-//! Nothing is ever sent again from here. The caller hands in a token with each frame, and gets it back marked as
+//! No frame is ever sent again from here. The caller hands in a token with each, and gets it back marked as
 //! delivered or lost; it then decides what, by now, is worth sending.
 
 mod cipher;

@@ -1,12 +1,20 @@
-//! All of a node's neighbours, and the questions that are asked of them together.
+//! Which neighbours a node keeps, and which of them are alive.
 
 use std::collections::BTreeMap;
 use std::ops::{Deref, DerefMut};
 
+use echelon_crdt::{SECOND, Time};
 use echelon_incident::NodeId;
+use rand::Rng;
 
 use super::{Exchange, Peer};
+use crate::Node;
 use crate::sync::Key;
+
+/// A link is dead once nothing sent in this time has been acknowledged. By then over a dozen probes have failed.
+const DEAD_AFTER: Time = 10 * SECOND;
+/// A neighbour that is not ours to keep is dropped after this much silence. If it comes back, it dials again.
+const FORGOTTEN_AFTER: Time = 300 * SECOND;
 
 #[derive(Default)]
 pub struct Peers(BTreeMap<NodeId, Peer>);
@@ -42,5 +50,82 @@ impl Deref for Peers {
 impl DerefMut for Peers {
     fn deref_mut(&mut self) -> &mut Self::Target {
         &mut self.0
+    }
+}
+
+impl Node {
+    /// Dials the neighbours that this node's place in the tree gives it.
+    pub(crate) fn choose_neighbours(&mut self) {
+        let (tree, me) = (&self.incident.tree, self.me);
+        let parent = self.replica.parent();
+        let mut wanted: Vec<NodeId> = parent.into_iter().chain(self.route.guide).collect();
+        if self.is_device() {
+            wanted
+                .extend(parent.and_then(|crew| tree.parent(crew)).into_iter().flat_map(|strike| tree.children(strike)));
+        } else if self.incident.settings.neighbours {
+            // In a ring of two, each names the other.
+            wanted.extend(tree.ring_next(me).filter(|&next| next > me || tree.ring_next(next) != Some(me)));
+            wanted.extend(tree.standby(me));
+        }
+        for (id, _) in self.peers.extract_if(.., |id, peer| peer.is_dialled && !wanted.contains(id)) {
+            self.endpoint.forget(id);
+        }
+        for id in wanted {
+            let delay = if Some(id) == parent { 0 } else { self.random.random_range(0..2 * SECOND) };
+            let peer = self.peers.entry(id).or_default();
+            if !std::mem::replace(&mut peer.is_dialled, true) {
+                peer.hello = Some((self.now + delay, 0));
+            }
+            peer.wake();
+        }
+        self.route.is_stale = true;
+    }
+
+    pub(crate) fn review_peers(&mut self) {
+        let (tree, me, now) = (&self.incident.tree, self.me, self.now);
+        let is_gone = |&id: &NodeId, peer: &mut Peer| {
+            if peer.is_dialled || peer.is_alive {
+                return false;
+            }
+            let silence = now - self.endpoint.session(id).map_or(now, |session| session.heard_at());
+            let unit = self.replica.unit_of(id);
+            let is_child = self.replica.parent_of(id) == Some(me);
+            let has_walked_off = unit != id && tree.parent(unit) != tree.parent(me);
+            !is_child && silence > if has_walked_off { 2 * DEAD_AFTER } else { FORGOTTEN_AFTER }
+        };
+        for (id, _) in self.peers.extract_if(.., is_gone).collect::<Vec<_>>() {
+            self.endpoint.forget(id);
+            self.route.is_stale = true;
+        }
+        // Only a frame brings a link back to life.
+        for id in self.peers.iter().filter(|(_, peer)| peer.is_alive).map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.review_liveness(id);
+        }
+        self.bypass_silent_upstream();
+        for peer in self.peers.values_mut().filter(|peer| peer.is_upstream) {
+            peer.exchange.iter_mut().for_each(|exchange| exchange.outbox.release_receipts());
+            // Rounds of resync also start from `poll_peers`.
+            peer.wake();
+        }
+        self.route.is_stale |=
+            self.route.is_unsettled || self.replica.parent().is_some_and(|crew| self.is_losing_crew(crew));
+    }
+
+    pub(super) fn review_liveness(&mut self, id: NodeId) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        let is_alive = self.endpoint.session(id).is_some_and(|session| self.now - session.confirmed_at() < DEAD_AFTER);
+        if std::mem::replace(&mut peer.is_alive, is_alive) == is_alive {
+            return;
+        }
+        if peer.is_spare() {
+            return;
+        }
+        self.route.is_stale = true;
+        self.revisions.status += 1;
+        if let Some(exchange) = peer.exchange.as_mut().filter(|_| is_alive) {
+            exchange.resync.resume(self.now);
+            // What an outage held back must not hold up the picture, or the next mayday.
+            exchange.outbox.demote_backlog(peer.is_upstream);
+        }
     }
 }

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use echelon_crdt::{CommandId, Entry, Header, IssuedAt, Time};
 use echelon_incident::NodeId;
-use echelon_link::{Frame, Incoming, Refusal, Transmit};
+use echelon_link::{Frame, Incoming, Refusal};
 
 use super::{Exchange, Peer};
 use crate::coding::Malformed;
@@ -12,7 +12,7 @@ use crate::replica::{Interest, Published, Watermark};
 use crate::signing::Statement;
 use crate::sync::{Age, Item, Message, Signed};
 use crate::telemetry::{Received, decode_samples};
-use crate::{Node, Output, signing};
+use crate::{Node, signing};
 
 /// Messages arrive nearly in order, so an honest peer leaves few gaps.
 const MESSAGE_RUNS_MAX: usize = 256;
@@ -28,10 +28,6 @@ struct Origin {
 }
 
 impl Node {
-    pub(crate) fn transmit(&mut self, Transmit { peer, heard_at, bytes }: Transmit) {
-        self.outputs.push_back(Output::Send { peer, heard_at, bytes });
-    }
-
     pub(crate) fn receive_datagram(&mut self, from: SocketAddr, bytes: &[u8]) {
         match self.endpoint.receive(self.now, from, bytes) {
             Incoming::Frame { peer, opened, frame } => {

@@ -2,21 +2,26 @@
 
 use echelon_crdt::{MILLISECOND, SECOND, Time};
 use echelon_incident::NodeId;
-use echelon_link::{Ask, Fate};
+use echelon_link::{Ask, Fate, Transmit};
 
 use super::Peer;
 use super::compose::{Composer, Sent};
 use super::records::Records;
 use super::turn::{Carries, Role, Turn};
-use crate::Node;
 use crate::sync::{Class, Key};
+use crate::{Node, Output};
 
+/// Five minutes of them.
 const HURRIED_HELLOS: u32 = 2_000;
 /// Readings gather for this long, as a frame's overhead is five times a reading.
 const DEVICE_READINGS_PERIOD: Time = 700 * MILLISECOND;
 const UNIT_READINGS_PERIOD: Time = 300 * MILLISECOND;
 
 impl Node {
+    pub(super) fn transmit(&mut self, Transmit { peer, heard_at, bytes }: Transmit) {
+        self.outputs.push_back(Output::Send { peer, heard_at, bytes });
+    }
+
     pub(crate) fn poll_peers(&mut self) {
         let now = self.now;
         while let Some(answer) = self.endpoint.poll_encore(now) {

@@ -246,15 +246,12 @@ impl Exchange {
         let asked_at = self.rhythm.asked_at;
         let unconfirmed_at = vigilance.map(|(quiet, _)| session.confirmed_at() + quiet);
         let watching = vigilance.zip(unconfirmed_at).map(|((_, period), at)| at.max(asked_at + period));
-        let waiting = held_back.and_then(|agenda| match () {
-            () if Class::ALL[..2]
-                .iter()
-                .any(|&class| self.outbox.has_any(class, |_| true) || agenda[class as usize].is_some()) =>
-            {
-                Some(URGENT_PROBE_PERIOD)
+        let waiting = held_back.and_then(|agenda| {
+            let has_work = |class: Class| self.outbox.has_any(class, |_| true) || agenda[class as usize].is_some();
+            if has_work(Class::Orders) || has_work(Class::Urgent) {
+                return Some(URGENT_PROBE_PERIOD);
             }
-            () if agenda.iter().all(Option::is_none) => None,
-            () => Some(if role.is_alive { PROBE_PERIOD } else { 6 * PROBE_PERIOD }),
+            agenda.iter().any(Option::is_some).then_some(if role.is_alive { PROBE_PERIOD } else { 6 * PROBE_PERIOD })
         });
         (watching.into_iter().chain(waiting.map(|period| asked_at + period)).min(), unconfirmed_at)
     }

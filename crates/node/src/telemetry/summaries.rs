@@ -44,7 +44,7 @@ impl SummaryBase {
             (&mut totals.commands_digest, to.totals.commands_digest),
         ] {
             if channel.flag(&mut { Odds::EVEN }, *digest != to)? {
-                *digest = u64::from(channel.raw(32, (to >> 32) as u32)?) << 32 | u64::from(channel.raw(32, to as u32)?);
+                *digest = wide(channel, to)?;
             }
         }
 
@@ -53,9 +53,7 @@ impl SummaryBase {
         let mut number = |from: i64, to: i64| -> Coded<i64> {
             let (series, change) = (series.next().expect("there is one for each number"), to.wrapping_sub(from));
             if channel.flag(&mut is_huge, i32::try_from(change).is_err())? {
-                return Ok(
-                    i64::from(channel.raw(32, (to >> 32) as u32)?) << 32 | i64::from(channel.raw(32, to as u32)?)
-                );
+                return Ok(wide(channel, to as u64)? as i64);
             }
             // A first value is no guide to later changes.
             let mut unused = Series::default();
@@ -83,6 +81,10 @@ impl SummaryBase {
 
 /// The ticks between summaries, roughly.
 const SPAN: u32 = 8;
+
+fn wide(channel: &mut impl Channel, value: u64) -> Coded<u64> {
+    Ok(u64::from(channel.raw(32, (value >> 32) as u32)?) << 32 | u64::from(channel.raw(32, value as u32)?))
+}
 
 fn word(channel: &mut impl Channel, from: u32, to: u32) -> Coded<u32> {
     if channel.flag(&mut { Odds::UNLIKELY }, from != to)? { channel.raw(32, to) } else { Ok(from) }
