@@ -35,6 +35,7 @@ impl Node {
         }
         self.sweep_own_commands();
         self.unfounded = UnfoundedReceipts::recount(&self.replica);
+        self.replica.repack_commands();
         self.renew_worn_sessions();
     }
 

@@ -83,6 +83,18 @@ impl Replica {
         Some(before)
     }
 
+    /// Commands come in order, which leaves a B-tree's nodes half empty. One that is built at a go has them full.
+    pub fn repack_commands(&mut self) {
+        fn repack<T: Default + IntoIterator + FromIterator<T::Item>>(tree: &mut T) {
+            *tree = std::mem::take(tree).into_iter().collect();
+        }
+        repack(&mut self.commands);
+        repack(&mut self.issued_by);
+        repack(&mut self.expiries);
+        repack(&mut self.receipts);
+        repack(&mut self.standing);
+    }
+
     pub fn sweeps(&self) -> &Sweeps {
         &self.sweeps
     }
