@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use echelon_incident::NodeId;
+use rayon::prelude::*;
 
 use super::roster::presence;
 use super::totals::Members;
@@ -17,6 +18,8 @@ use crate::waits::Waits;
 
 /// Checks that go over every member are made this often for each node and unit.
 const SURVEY_EVERY: Micros = 4 * SECOND;
+/// Fewer are not worth handing to another thread.
+const DEVICES_PER_THREAD: usize = 250;
 
 /// What bounds the summaries of one unit.
 struct Bounds {
@@ -131,7 +134,8 @@ fn judge_age(truth: &Truth, summary: &Summary, findings: &mut Findings) {
 fn survey(truth: &Truth, summary: &Summary, findings: &mut Findings) {
     let Summary { read, unit, ref body } = *summary;
     let devices = truth.placements.visitors(&unit);
-    let sent: usize = devices.iter().map(|&device| truth.facts.events.of(device).sent_by(read.at)).sum();
+    let sent_by = |&device: &NodeId| truth.facts.events.of(device).sent_by(read.at);
+    let sent: usize = devices.par_iter().with_min_len(DEVICES_PER_THREAD).map(sent_by).sum();
     findings.check(Promise::CountedOnce, body.events <= sent as u64, || {
         format!("{} counted {} events, where {sent} had been sent", heading(truth, summary), body.events)
     });
