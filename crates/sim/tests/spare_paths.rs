@@ -58,3 +58,17 @@ fn an_evacuation_is_shorter_for_its_prelude_and_arrives_without_one_too() {
         assert_eq!(cluster.at(node).counter("signatures_refused"), 0, "{node}");
     }
 }
+
+#[test]
+fn a_link_comes_back_although_its_last_packet_came_by_way_of_a_stranger() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    let ends = (cluster.id("ic"), cluster.id("d1"));
+    let fault = cluster.cut("d1");
+    let lost = cluster.capture(|cluster| cluster.run_for(10 * SECOND));
+    let last = lost.iter().rfind(|lost| (lost.from, lost.to) == ends).expect("ic has called");
+    cluster.inject(ELSEWHERE, last.to, last.bytes.clone());
+    cluster.restart("ic", StartDisk::Kept);
+    cluster.mend(fault);
+    let mayday = cluster.at(DEVICE).mayday("trapped");
+    assert!(cluster.run_until(MINUTE, |cluster| cluster.at("ic").has_critical(&mayday)));
+}

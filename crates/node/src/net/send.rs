@@ -12,6 +12,8 @@ use crate::sync::{Class, Key};
 use crate::{Node, Output};
 
 /// Five minutes of them.
+/// After this much silence, a unit is sought where it was dialled. Its last packet may have been passed on by a stranger.
+const ADDRESS_KEPT_FOR: Time = 5 * SECOND;
 const HURRIED_HELLOS: u32 = 2_000;
 /// Readings gather for this long, as a frame's overhead is five times a reading.
 const DEVICE_READINGS_PERIOD: Time = 700 * MILLISECOND;
@@ -95,7 +97,7 @@ impl Node {
     fn send_frame(&mut self, id: NodeId) -> Option<Time> {
         let (now, is_device) = (self.now, self.is_device());
         let peer = self.peers.get_mut(&id)?;
-        let leads_up = !peer.is_attached();
+        let (leads_up, is_dialled) = (!peer.is_attached(), peer.is_dialled);
         let role = Role {
             is_upstream: peer.is_upstream,
             is_in_tree: peer.is_upstream || peer.is_attached() || (peer.advert().is_none() && !peer.is_dialled),
@@ -135,10 +137,12 @@ impl Node {
         let carried = |class: Class| token.iter().any(|sent| sent.class() == Some(class));
         exchange.rhythm.sent(now, ask, Class::ALL.map(carried));
         let bytes = session.seal(now, &payload, ask, token);
-        let free_at = session.urgent_free_at();
+        let (free_at, is_lost) = (session.urgent_free_at(), now - session.heard_at() > ADDRESS_KEPT_FOR);
         let wake_at = if free_at > now { Turn::take(now, role, exchange, session).err() } else { None };
         self.counters.frames_sent += 1;
-        self.transmit(self.endpoint.transmit(id, bytes));
+        let mut frame = self.endpoint.transmit(id, bytes);
+        frame.heard_at.take_if(|_| is_dialled && is_lost);
+        self.transmit(frame);
         wake_at.unwrap_or(Some(free_at))
     }
 }
