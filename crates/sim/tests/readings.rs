@@ -45,6 +45,27 @@ fn a_move_between_divisions_never_counts_a_reading_twice() {
     }
 }
 
+/// In steps.
+fn latitudes(cluster: &mut Cluster, node: &str) -> Vec<i32> {
+    let Ok(Reply::Positions(positions)) = cluster.call(node, Request::Positions(unit(node))) else { return Vec::new() };
+    positions.features.iter().map(|feature| (feature.geometry.coordinates[1] * 1e5).round() as i32).collect()
+}
+
+#[test]
+fn a_crowded_uplink_comes_to_rest_though_each_device_has_two_tracks() {
+    let mut cluster = Cluster::ready("1x8x7x10", 1);
+    let devices: Vec<String> = cluster.names().into_iter().filter(|name| name.contains("-u")).collect();
+    cluster.kill("ic");
+    for lat in [34.00001, 35.00001] {
+        devices.iter().for_each(|device| cluster.restart(device, StartDisk::Kept));
+        devices.iter().chain(&devices).for_each(|device| _ = cluster.begin_call(device, emit(fix(lat))));
+        cluster.run_for(15 * SECOND);
+    }
+    cluster.start("ic", StartDisk::Empty);
+    cluster.run_for(30 * SECOND);
+    cluster.expect("every position is exact", |cluster| latitudes(cluster, "ic") == vec![3_500_001; devices.len()]);
+}
+
 #[test]
 fn a_crowded_uplink_rounds_positions_and_makes_them_exact_once_quiet() {
     let mut cluster = Cluster::ready("1x8x7x10", 1);
@@ -54,10 +75,6 @@ fn a_crowded_uplink_rounds_positions_and_makes_them_exact_once_quiet() {
         devices.iter().for_each(|device| _ = cluster.begin_call(device, emit(fix(lat))));
         cluster.run_for(3 * SECOND);
     }
-    let latitudes = |cluster: &mut Cluster, node| -> Vec<i32> {
-        let Ok(Reply::Positions(positions)) = cluster.call(node, Request::Positions(unit(node))) else { panic!() };
-        positions.features.iter().map(|feature| (feature.geometry.coordinates[1] * 1e5).round() as i32).collect()
-    };
     let newest = vec![3_400_003; devices.len()];
     cluster.expect("the division has them all", |cluster| latitudes(cluster, "d1") == newest);
     cluster.mend(ridge);

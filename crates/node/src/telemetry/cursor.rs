@@ -98,7 +98,11 @@ impl Cursor {
         } else {
             let mut to = track.snapshot.clone();
             // A rounded position must be followed by an exact one, which is a saving only if another is due anyway.
-            if may_round && (!self.is_located() || to.events() >= state.snapshot.events() + ROUNDED_FROM_EVENTS) {
+            // Nor is a start rounded: two tracks of one device would then put each other out of the cursor for ever.
+            if may_round
+                && step == Step::Leap
+                && (!self.is_located() || to.events() >= state.snapshot.events() + ROUNDED_FROM_EVENTS)
+            {
                 to.fix.iter_mut().for_each(|fix| fix.point = fix.point.rounded());
             }
             coder.leap(&mut state, track.rank, &to, if step == Step::Start { &track.worst } else { &self.worst })?;
