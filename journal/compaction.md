@@ -54,8 +54,15 @@ could hide both a peak and one node's growth.
 The load is light: one event a minute for each device. Counting peaks found that a device read 1,500 chunks of history into
 memory at each start before it threw nearly all away, which took it from 46 kB to 390 kB.
 
+Over 60 days, the peaks of a rebooting device and its ancestors doubled, from 62–86 kB on day 2 to 142–179 kB. Each new start
+brought all 240 earlier ones back from disk, and the device then offered them all again. A start that outranks the rest now
+leaves a long past where it is, and a comparison looks into one only if it still differs 20 s later. After 240 quick reboots
+the ancestors' peaks are within 5% of those after 12. The 60 days have not been run again.
+
 ## What is still open
 
+- A device reads all its starts once as it boots, so that peak grows by about 70 B for each. An ancestor does likewise, and
+  also when a mayday comes ahead of its start's track.
 - A captured device can fill its ancestors' disks with critical events, which are never dropped, until it is revoked.
 - If an issuer loses its disk, a command whose body no unit holds is never swept. Its header stays, at about 100 B.
 - A link carries one start of a device in each round trip, so an empty disk takes minutes to get hundreds of them.

@@ -56,7 +56,8 @@ holds by then.
 
 With no answer, the choice is between a needless repeat and an order that no one sees. Waiting for a path to the issuer
 would satisfy the promises, as no deadline runs without one. We wait 20 s, or 5 s if an evacuation is among those held, and
-then show a repeat.
+then show a repeat. An open question is saved as a doubt, since the next start might find nothing to ask about. That costs a
+needless repeat when a device restarts twice out of touch (seed 14897).
 
 A later change sent receipts of old commands at low priority, to speed a team's return. Seed 283 at once applied a command
 twice: the receipt was still on the device 380 ms later, when it was killed. A device's own receipts are now always urgent.

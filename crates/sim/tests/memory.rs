@@ -97,7 +97,7 @@ fn peaks(span: impl FnOnce()) -> [usize; NODES] {
 }
 
 #[track_caller]
-fn assert_within_a_tenth(before: [usize; NODES], after: [usize; NODES]) {
+fn assert_within_a_tenth(before: &[usize], after: &[usize]) {
     println!("peak bytes of each node: {before:?}, then {after:?}");
     assert!(before.iter().zip(after).all(|(before, after)| after * 10 <= before * 11), "{before:?}, then {after:?}");
 }
@@ -114,7 +114,7 @@ fn twelve_hours_behind_a_ridge_take_no_more_than_half_an_hour() {
             work(&mut cluster, HOUR / 6);
         })
     });
-    assert_within_a_tenth(short, long);
+    assert_within_a_tenth(&short, &long);
 }
 
 #[test]
@@ -133,5 +133,27 @@ fn a_season_of_moves_reboots_and_commands_ends_as_its_second_day_did() {
         assert!(history <= (CAP_KIB as usize + 1) << 10, "{history} bytes of telemetry on disk");
     };
     let by_day: Vec<_> = (0..days).map(|_| peaks(&mut day)).collect();
-    assert_within_a_tenth(by_day[1], by_day[days - 1]);
+    assert_within_a_tenth(&by_day[1], &by_day[days - 1]);
+}
+
+#[test]
+fn a_reboot_after_a_seasons_worth_costs_its_ancestors_no_more_memory_and_holds_up_no_order() {
+    let [few, many] = [12, 240].map(|reboots| {
+        let mut cluster = cluster();
+        for _ in 0..reboots {
+            cluster.restart(DEVICES[1], StartDisk::Kept);
+            cluster.run_for(MINUTE / 6);
+        }
+        work(&mut cluster, 3 * HOUR);
+        peaks(|| {
+            for _ in 0..4 {
+                cluster.restart(DEVICES[1], StartDisk::Kept);
+                let order = cluster.at("ic").issue(NewCommand { expires_s: Some(600), ..evacuation(DEVICES[1]) });
+                cluster.expect_delivery(DEVICES[1], &order);
+                work(&mut cluster, HOUR / 4);
+            }
+        })
+    });
+    // The device itself, which is the last, reads all its starts once as it boots.
+    assert_within_a_tenth(&few[..NODES - 1], &many[..NODES - 1]);
 }

@@ -1,6 +1,8 @@
 //! A device's earlier starts, folded into one record. Their tracks stay on disk, and come back when they are needed.
 
-use echelon_crdt::{Snapshot, Track, TrackId, fingerprint};
+use std::ops::Range;
+
+use echelon_crdt::{SECOND, Snapshot, Time, Track, TrackId, fingerprint};
 use echelon_incident::NodeId;
 
 use super::Replica;
@@ -12,10 +14,19 @@ pub struct Past {
     pub latest: Snapshot,
     /// Of the tracks, and of the critical events held.
     pub digests: [u64; 2],
+    starts: usize,
+    /// When a comparison first found it to differ, lately.
+    differed_at: Option<Time>,
 }
+
+/// A past of this many starts is dear to bring back: a link takes one in each round trip.
+const LONG_PAST: usize = 8;
+/// A difference that is found again after such a time was not just a track on its way.
+const LASTING: Range<Time> = 20 * SECOND..150 * SECOND;
 
 impl Past {
     pub(super) fn add(&mut self, snapshot: &Snapshot) {
+        self.starts += 1;
         self.events += snapshot.events();
         self.latest.at = self.latest.at.max(snapshot.at);
         self.latest.fix = snapshot.fix.or(self.latest.fix);
@@ -43,6 +54,18 @@ impl Replica {
             past.digests = [0, 1].map(|part| past.digests[part].wrapping_add(hashes[part]));
         }
         past
+    }
+
+    /// How many starts are on disk alone, if that is many.
+    pub fn long_past(&self, device: NodeId) -> Option<usize> {
+        self.pasts.get(&device).map(|past| past.starts).filter(|&starts| starts >= LONG_PAST)
+    }
+
+    /// A comparison has found the device's past to differ. Says whether to look beyond the tracks in memory.
+    pub fn past_differs(&mut self, device: NodeId, now: Time) -> bool {
+        let Some(past) = self.pasts.get_mut(&device).filter(|past| past.starts >= LONG_PAST) else { return true };
+        past.differed_at.take_if(|at| now - *at >= LASTING.end);
+        LASTING.contains(&(now - *past.differed_at.get_or_insert(now)))
     }
 
     /// The tracks must have been saved.

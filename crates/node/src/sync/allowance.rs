@@ -49,10 +49,21 @@ fn worth(track: &Track) -> (bool, u32) {
 }
 
 impl Node {
+    /// Whether it is just the next start, with room to spare, so that the earlier ones can stay on disk.
+    fn follows_long_past(&self, id: TrackId, track: &Track) -> bool {
+        self.replica.long_past(id.device).is_some_and(|folded| {
+            let held = self.replica.tracks_in_order(id.device);
+            let is_unsaved = || matches!(self.saver.get::<(TrackId, Track)>(&Row::Track(id).key()), Ok(None));
+            folded + held.len() < STARTS_MAX
+                && held.last().is_some_and(|(_, latest)| track.rank > latest.rank)
+                && (id == self.own_track() || is_unsaved())
+        })
+    }
+
     /// Brings a start into memory if it is on disk, and says whether it may be held. Of a device with too many, every
     /// node keeps the latest and those worth most. `news` is `None` for an event that comes ahead of its track.
     pub(crate) fn admit_start(&mut self, id: TrackId, news: Option<&Track>) -> bool {
-        if self.replica.tracks().contains_key(&id) {
+        if self.replica.tracks().contains_key(&id) || news.is_some_and(|track| self.follows_long_past(id, track)) {
             return true;
         }
         self.unfold_tracks(id.device);

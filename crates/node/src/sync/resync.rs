@@ -12,6 +12,7 @@ use rand::Rng;
 
 use super::probe::{PROBES_MAX, Probe, within};
 use super::shared::{Record, shared};
+use super::spread::MANY_STARTS;
 use super::{Class, Key, Message, Section, Verdict};
 use crate::Node;
 
@@ -175,7 +176,7 @@ impl Node {
         // The upstream may have got it since it looked.
         exchange.resync.urgent |= !disowned.is_empty();
         for key in lacked {
-            self.spell_out(key).into_iter().for_each(|key| self.repair(id, key));
+            self.spell_out(id, key).into_iter().for_each(|key| self.repair(id, key));
         }
         disowned.into_iter().for_each(|device| self.disown(device));
     }
@@ -191,10 +192,17 @@ impl Node {
         let probe = Probe::from_wire(section, leaf, from, ranges);
         let records = shared(&self.replica, &exchange.interest, section, probe.span());
         let (verdict, owed) = probe.answer(serial, &records);
-        let owed: Vec<Key> = owed.into_iter().flat_map(|record| self.spell_out(record.key)).collect();
-        owed.iter().for_each(|&key| self.repair(id, key));
+        let mut awaited = Vec::new();
+        for record in owed {
+            let keys = self.spell_out(id, record.key);
+            keys.iter().for_each(|&key| self.repair(id, key));
+            // A verdict that waited for them all would hold up the device's orders.
+            if keys.len() <= MANY_STARTS {
+                awaited.extend(keys);
+            }
+        }
         if let Some(exchange) = self.peers.exchange_mut(id) {
-            exchange.resync.verdicts.push((Message::Verdict(verdict), owed));
+            exchange.resync.verdicts.push((Message::Verdict(verdict), awaited));
         }
     }
 }

@@ -13,6 +13,8 @@ pub type Source = Option<NodeId>;
 
 /// How long a command is worth sending over spare links as well. That rides out a fade or a dead relay.
 pub(super) const FRESH_FOR: Time = 4 * SECOND;
+/// A link takes one start of a device in each round trip, so more than these take long to cross.
+pub(super) const MANY_STARTS: usize = 16;
 /// How long after issuing a routine command someone is likely to be watching its roll call.
 const AWAITED_FOR: Time = 30 * SECOND;
 
@@ -189,9 +191,17 @@ impl Node {
     }
 
     /// The keys that a comparison's record stands for.
-    pub(super) fn spell_out(&mut self, key: Key) -> Vec<Key> {
+    pub(super) fn spell_out(&mut self, peer: NodeId, key: Key) -> Vec<Key> {
         let Key::Past(device, is_holdings) = key else { return vec![key] };
-        self.unfold_tracks(device);
+        // Queueing many starts again before they have crossed would keep sending the first few.
+        let Some(exchange) = self.peers.exchange_mut(peer) else { return Vec::new() };
+        let is_pending = |&(&id, _): &(&TrackId, _)| exchange.is_pending(Key::Track(id));
+        if self.replica.tracks().range(TrackId::all_of(device)).filter(is_pending).count() > MANY_STARTS {
+            return Vec::new();
+        }
+        if self.replica.past_differs(device, self.now) {
+            self.unfold_tracks(device);
+        }
         let tracks = self.replica.tracks_in_order(device).into_iter();
         let wanted = tracks.filter(|(_, track)| !is_holdings || !track.criticals.is_empty());
         wanted.map(|(id, _)| if is_holdings { Key::Holdings(id, false) } else { Key::Track(id) }).collect()
