@@ -50,6 +50,9 @@ def writes_succeed(facts: Facts, verdict: Verdict) -> None:
             verdict.expect(not stayed, call, "was refused:", call.reply)
         elif call.status == 404 and call.route == "/v1/commands":
             verdict.expect(_may_not_know(facts, call, call.body["target"]), call, "was refused:", call.reply)
+        elif call.status == 409 and call.route.endswith("/clear"):
+            earlier = (clear.start < call.end for clear in facts.writes.clears[call.route.split("/")[3]])
+            verdict.expect(any(earlier), call, "was refused, but no one had cleared it:", call.reply)
         elif call.status in (403, 404, 503) and call.route.endswith("/clear"):
             # Since the node listed the mayday, the device may have left it, or the node lost its disk.
             mayday = next(

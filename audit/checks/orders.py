@@ -90,6 +90,9 @@ def repeats_have_cause(facts: Facts, verdict: Verdict) -> None:
         )
         newcomer = tier(command.target) != "device" and not facts.stayed_in(device, command.target, 0, seen)
         newcomer |= device in facts.tree.late
+        # No one owes a revoked radio an answer about its disk.
+        if (revocation := facts.radios.revocations.get(device)) and revocation.start < seen:
+            continue
         lost_disk = any(facts.disks.lost_between(node, 0, seen) for node in (device, command.issuer))
         verdict.expect((newcomer and later_applied) or lost_disk, device, "has no cause to repeat", command)
 

@@ -120,6 +120,11 @@ class Maydays(Doctored):
         reply["total"] = len(ever)
         self.assertEqual(self.broken(), {"maydays_settle"})
 
+    def test_the_first_clearing_is_refused_as_a_second(self) -> None:
+        path = f"/v1/maydays/{self.never_cleared()['id']}/clear"
+        self.record.calls.insert(0, Call("ic", 1, "POST", path, None, "key", "write", 0, 0, 409, {}))
+        self.assertEqual(self.broken(), {"writes_succeed"})
+
     def test_a_clearing_that_no_one_sent(self) -> None:
         events, event = self.final_events("ic", "critical")
         events.append({**event, "id": "forged", "kind": "clear", "first": 900, "last": 999})
