@@ -41,9 +41,8 @@ impl Replica {
     fn summarise_rows(&mut self, unit: NodeId, now: Time) -> Option<Published> {
         let (totals, [absent, present]) = self.rollup.totals(&self.incident.tree, unit)?;
         let lately = Some(self.reviewed_at - PRESENCE_LAG);
-        // A row is whole up to its last event. An older time may come from presence, which says nothing of events.
-        let heard = present.min(absent).filter(|&heard| totals.devices > 0 && Some(heard) > lately);
-        let at = if unit == self.me { Some(now) } else { heard.max(self.watermarks.of(unit)) };
+        // The rows' own times would be fresher, but a whole earlier start of a device may still be on its way.
+        let at = if unit == self.me { Some(now) } else { self.watermarks.of(unit) };
         let oldest = absent.min(present.max(lately)).min(Some(now));
         Some(Published { at, oldest, totals: totals.clone(), members: self.borders.digest(unit), is_settled: false })
     }

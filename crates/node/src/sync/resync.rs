@@ -18,6 +18,8 @@ use crate::Node;
 
 const PERIOD: Range<Time> = 40 * SECOND..50 * SECOND;
 const BACKLOG_PATIENCE: Time = 30 * SECOND;
+/// A link's first round meets records that change under it, as when a device's new start arrives, and may miss some.
+const SECOND_ROUND_AFTER: Time = 15 * SECOND;
 /// Time for what an outage held back to cross, or to show as a backlog.
 const SETTLING: Time = 5 * SECOND;
 const EVERYTHING: Range<u64> = 0..u64::MAX;
@@ -30,6 +32,7 @@ struct Round {
     /// Commands and roster records that the upstream lacked and has not yet acknowledged.
     pushed: Vec<Key>,
     finished: Vec<Section>,
+    is_first: bool,
 }
 
 #[derive(Default)]
@@ -105,7 +108,7 @@ impl Node {
                 self.counters.resync_rounds += 1;
                 let split = std::mem::take(&mut exchange.resync.urgent) && !exchange.resync.is_level;
                 let unasked = Section::ALL.map(|section| (section, EVERYTHING.start, EVERYTHING.end, split));
-                Round { unasked: unasked.into(), ..Round::default() }
+                Round { unasked: unasked.into(), is_first: !exchange.resync.is_level, ..Round::default() }
             }
         };
         let standing = exchange.advert().map(|advert| advert.standing).unwrap_or_default();
@@ -132,7 +135,8 @@ impl Node {
             self.route.is_stale = true;
         }
         if is_level && round.finished.len() == Section::ALL.len() {
-            exchange.resync.due = self.now + self.random.random_range(PERIOD);
+            exchange.resync.due =
+                self.now + if round.is_first { SECOND_ROUND_AFTER } else { self.random.random_range(PERIOD) };
         } else {
             exchange.resync.round = Some(round);
         }
