@@ -11,9 +11,9 @@ use super::turn::{Carries, Role, Turn};
 use crate::sync::{Class, Key};
 use crate::{Node, Output};
 
-/// Five minutes of them.
 /// After this much silence, a unit is sought where it was dialled. Its last packet may have been passed on by a stranger.
 const ADDRESS_KEPT_FOR: Time = 5 * SECOND;
+/// Five minutes of them.
 const HURRIED_HELLOS: u32 = 2_000;
 /// Readings gather for this long, as a frame's overhead is five times a reading.
 const DEVICE_READINGS_PERIOD: Time = 700 * MILLISECOND;

@@ -73,7 +73,7 @@ impl Node {
     pub(super) fn ask_name(&mut self, device: NodeId, source: Source) {
         let Some(peer) = source.filter(|_| self.replica.lacks_enrolment(device)) else { return };
         let (_, asked_at) = self.replica.amendments.awaited.entry(device).or_insert((self.now, Time::MIN));
-        let exchange = self.peers.get_mut(&peer).and_then(|peer| peer.exchange.as_mut());
+        let exchange = self.peers.exchange_mut(peer);
         if let Some(exchange) = exchange.filter(|_| self.now >= asked_at.saturating_add(ASK_PERIOD)) {
             *asked_at = self.now;
             exchange.outbox.post(self.now, Class::Urgent, Message::WhoIs(device));
@@ -82,7 +82,7 @@ impl Node {
 
     /// If we lack it too, it is passed on when it comes.
     pub(crate) fn tell_name(&mut self, device: NodeId, peer: NodeId) {
-        let Some(exchange) = self.peers.get_mut(&peer).and_then(|peer| peer.exchange.as_mut()) else { return };
+        let Some(exchange) = self.peers.exchange_mut(peer) else { return };
         for amendment in self.replica.amendments.of(device) {
             exchange.outbox.mark(Class::Urgent, Key::Amendment(amendment.id()));
         }
