@@ -159,6 +159,8 @@ impl Node {
             }
             let records = within(&records, range);
             let is_all_unchanged = finding.is_about(records);
+            // A device's new start has moved these critical events into its past, which may have been compared already.
+            exchange.resync.urgent |= probe.section == Section::History && records.is_empty() && !is_all_unchanged;
             for record @ &Record { key, .. } in records {
                 // Others may have come into its range since.
                 let is_unchanged = is_all_unchanged || finding.is_about(&[*record]);
