@@ -17,6 +17,8 @@ use crate::replica::{Interest, Replica};
 /// How long clients are kept from a radio's events for want of its name. After that its code is better than silence.
 const NAME_WAIT: Time = 20 * SECOND;
 const ASK_PERIOD: Time = 2 * SECOND;
+/// A peer that names many radios and acknowledges nothing must not fill our memory with questions.
+const QUEUED_MAX: usize = 128;
 
 impl Interest {
     /// The section in which that side compares an amendment, if it needs it. Other divisions' revocations change no
@@ -73,7 +75,7 @@ impl Node {
     pub(super) fn ask_name(&mut self, device: NodeId, source: Source) {
         let Some(peer) = source.filter(|_| self.replica.lacks_enrolment(device)) else { return };
         let (_, asked_at) = self.replica.amendments.awaited.entry(device).or_insert((self.now, Time::MIN));
-        let exchange = self.peers.exchange_mut(peer);
+        let exchange = self.peers.exchange_mut(peer).filter(|to| to.outbox.message_count() < QUEUED_MAX);
         if let Some(exchange) = exchange.filter(|_| self.now >= asked_at.saturating_add(ASK_PERIOD)) {
             *asked_at = self.now;
             exchange.outbox.post(self.now, Class::Urgent, Message::WhoIs(device));
