@@ -49,6 +49,12 @@ exact point that is on the grid rounds to itself. Rounding twice changes nothing
 Only a link that is behind with 500 devices or more rounds, so the exact position is always on several disks below it. A
 rounded entry leaves its device marked, and if there has been no new event by its next turn, the exact one goes.
 
+That last rule had a bug, which only a run on real machines showed. A link has one cursor for each device. After a device's
+restart it has two tracks, each rounded, each so marked, and each putting the other out of the cursor: both started afresh for
+ever, at 100 bits and ahead of everyone else. A division that came back empty with 400 such devices never caught up. A track's
+first entry is now exact. No seed of the swarm could have found it, as none has 500 devices. Such a division still needs 55 s
+to introduce its 2,400 tracks again, although `ic` knows them.
+
 Readings take 10 of the 25 bits: 24.2 with them and 14.2 without, in rounds of 7 s. Sending them every other round would save
 a fifth. We didn't build that, or rounding of readings. One age would no longer be true of a device's whole row, and a
 catalogue's reading may be a status code, for which no rounding is safe.
@@ -77,6 +83,8 @@ What is left of the p99 in `division.toml` is its first 30 s, when every positio
   slow reporter's second position missed it and waited a round.
 - Old critical events were a backlog only on the link that came back. At the division they were urgent again, and for 12 s the
   uplink carried 20 positions a second. They are now a backlog by their age, and share the link evenly with readings.
+- At first readings got a quarter, as a few of them in a frame's corner counted as their turn. With three teams back in one
+  division, an even share took the picture's p99 from 10.4 s to 9.4, and that of the old critical events from 17 s to 24.
 
 ## Tried and dropped
 
@@ -118,6 +126,21 @@ The divisions' ways up then all end at `d1`, which was sent every division's tel
 devices, and a new upstream is given every newest state anyway. It filled the ring links and `d1`'s history. Telemetry now leaves
 a division only if `ic` is in reach, or one of the device's own units lies that way. Critical events still go, as further copies.
 `d1` is still given one state of each track and the recent events when a division attaches, so its memory grows by that.
+
+## Where it ended
+
+P99s in seconds, on seeds that played no part in the tuning. The last row is one division of `reference.toml`, at its full length
+and with two teams behind the ridge, run just before the fix for two tracks.
+
+| run | position | summary | picture after a return | its critical events | a device's air, B/s |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| baseline, `division.toml`, seed 1 | 31.1 | 17.5 | 25.5 | 2.2 | 670 |
+| `division.toml`, seed 101 | 12.6 | 2.4 | 5.9 | 2.6 | 608 |
+| seed 102 | 14.2 | 2.5 | 7.0 | 4.4 | 600 |
+| seed 103 | 13.2 | 2.3 | 6.3 | 2.5 | 614 |
+| one division for 35 minutes, seed 104 | 11.8 | 2.6 | 8.7 | 19.0 | 331 |
+
+The returning teams' critical events pay for the picture. In the last row their goal works out at 17.7 s.
 
 ## Memory
 
