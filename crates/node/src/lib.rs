@@ -210,6 +210,7 @@ impl Node {
         self.review_progress();
         self.publish_summaries();
         self.review_preludes();
+        self.review_names();
         self.measure_links();
         if self.now >= self.compact_at {
             self.compact();

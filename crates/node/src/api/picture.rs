@@ -174,7 +174,9 @@ impl Node {
             let entry = &replica.commands()[&id];
             let scope = replica.scope(id.issuer(), &entry.header)?;
             let binds = tree.contains(unit, scope) || (tree.is_unit(entry.header.target) && tree.contains(scope, unit));
-            Some((id, entry, entry.body.as_deref()?)).filter(|_| binds && view.wants_body(replica, id, entry))
+            let is_named = !self.awaits_name(entry.header.target);
+            Some((id, entry, entry.body.as_deref()?))
+                .filter(|_| binds && is_named && view.wants_body(replica, id, entry))
         };
         let mut commands: Vec<_> = replica.standing().filter_map(listed).collect();
         if query.state == Some(StateFilter::All) {

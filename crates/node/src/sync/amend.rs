@@ -71,7 +71,7 @@ impl Node {
         }
     }
 
-    /// Events are passed on at once, so they can overtake their radio's enrolment. Whoever sent them is asked for it.
+    /// Events and commands are passed on at once, so they can overtake their radio's enrolment. Whoever sent them is asked for it.
     pub(super) fn ask_name(&mut self, device: NodeId, source: Source) {
         let Some(peer) = source.filter(|_| self.replica.lacks_enrolment(device)) else { return };
         let (_, asked_at) = self.replica.amendments.awaited.entry(device).or_insert((self.now, Time::MIN));
@@ -94,6 +94,23 @@ impl Node {
         self.replica.lacks_enrolment(device) && {
             let awaited = self.replica.amendments.awaited.get(&device);
             self.now - awaited.map_or(self.started_at, |&(since, _)| since) < NAME_WAIT
+        }
+    }
+
+    /// At every tick. A read that is held must look again once a name is no longer waited for.
+    pub(crate) fn review_names(&mut self) {
+        let has_just_ended = |since: Time| (NAME_WAIT..NAME_WAIT + 2 * SECOND).contains(&(self.now - since));
+        if self
+            .replica
+            .amendments
+            .awaited
+            .values()
+            .map(|&(since, _)| since)
+            .chain([self.started_at])
+            .any(has_just_ended)
+        {
+            self.revisions.events += 1;
+            self.revisions.commands += 1;
         }
     }
 

@@ -145,6 +145,9 @@ impl Node {
             return;
         }
         self.command_changed(id);
+        if entry.body.is_some() {
+            self.ask_name(entry.header.target, source);
+        }
         if source.is_some() && id.issuer() == self.me {
             self.own.lost_since.get_or_insert(self.now);
         }
