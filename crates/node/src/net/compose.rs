@@ -21,6 +21,8 @@ const ORDERS_FRAME_BYTES: usize = 320;
 const PIECE_OVERHEAD_BYTES: usize = 18;
 /// The most messages queued before another long item is cut into pieces.
 const MESSAGES_MAX: usize = 48;
+/// More commands than the next two frames would take.
+const BACKLOG_MIN: usize = 5;
 const REPEATED_CRITICALS_MAX: usize = 2;
 
 /// What a frame carried, to be settled when its fate is known.
@@ -164,11 +166,16 @@ impl<'a> Composer<'a> {
         // Padding a backlog with repeats would keep the radio busy when the next of it comes.
         let repeats =
             if self.may_repeat && (waiting.is_empty() || in_flight.len() == 1) { in_flight } else { Vec::new() };
+        // Sweeps follow the head of a backlog, so that the peer drops what is over before it takes in the rest.
+        let is_sweep = |key: &Key| matches!(key, Key::Sweep(_)) && waiting.len() >= BACKLOG_MIN;
+        let sweeps: Vec<Key> = outbox.waiting(Class::Roster).filter(is_sweep).collect();
+        let mut orders = waiting.into_iter().chain(repeats).map(|key| (Class::Orders, key));
+        let keys = orders.next().into_iter().chain(sweeps.into_iter().map(|key| (Class::Roster, key))).chain(orders);
         self.capacity = capacity_within(&self.records, ORDERS_FRAME_BYTES);
         let messages = self.exchange.outbox.message_count();
-        for key in waiting.into_iter().chain(repeats) {
+        for (class, key) in keys {
             // Once a long command has been cut, its pieces go before another is.
-            if !self.add_key(Class::Orders, key) || self.exchange.outbox.message_count() > messages {
+            if !self.add_key(class, key) || self.exchange.outbox.message_count() > messages {
                 break;
             }
         }
