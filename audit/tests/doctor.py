@@ -1,7 +1,6 @@
 """A real record to doctor.
 
 `calm.jsonl.xz` is the record of `python3 -m audit --binary PATH --plan calm --keep`, packed with `xz`.
-Six of its replies named an enrolled device by an inner id, and were corrected so that it passes.
 """
 
 import lzma

@@ -57,7 +57,8 @@ class Promises(Doctored):
     def test_a_gust_is_folded_away_on_a_link_with_room(self) -> None:
         events, _ = self.final_events("ic", "telemetry")
         events[:] = [event for event in events if event["whole"]]
-        gusty = next(e for e in events if e["class"] == "telemetry" and "wind_kph" in e["readings"])
+        founders = (e for e in events if e["origin"] not in self.facts.tree.changes)
+        gusty = next(e for e in founders if e["class"] == "telemetry" and "wind_kph" in e["readings"])
         gusty["whole"] = False
         gusty["readings"]["wind_kph"] -= 0.1
         self.assertEqual(self.broken(), {"short_outages_fill_in", "worst_values_survive"})

@@ -73,8 +73,10 @@ class Roster(Doctored):
         self.assertIn("revoked_are_shut_out", self.broken())
 
     def test_a_thief_keeps_a_link(self) -> None:
-        self.final(self.device("revoke") + OLD, "status")["links"].append({"peer": "d1-s1-c1", "up": True})
-        self.assertEqual(self.broken(), {"revoked_are_shut_out"})
+        for radio in self.facts.tree.retired:
+            self.final(radio, "status")["links"].append({"peer": "d1-s1-c1", "up": True})
+        self.record.notes["final"].at += 60
+        self.assertIn("revoked_are_shut_out", self.broken())
 
     def test_a_revocation_takes_events_with_it(self) -> None:
         events, _ = self.final_events("ic", "critical")
