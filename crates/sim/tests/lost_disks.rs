@@ -150,3 +150,18 @@ fn nodes_that_restart_together_learn_every_age_without_being_sent_the_commands()
     cluster.run_for(MINUTE + 5 * SECOND);
     assert_eq!(stopped.map(|node| cluster.at(node).standing().len()), [0; 3]);
 }
+
+#[test]
+fn a_division_vouches_for_a_sound_disk_although_ic_has_just_died() {
+    let mut cluster = Cluster::ready("1x1x2x2", 1);
+    cluster.kill(DEVICE);
+    let order = cluster.at("d1").evacuate("d1");
+    cluster.run_for(10 * SECOND);
+    cluster.kill(CREW);
+    cluster.start(DEVICE, StartDisk::Kept);
+    // It turns to the other crew after 10 s.
+    cluster.run_for(9 * SECOND);
+    cluster.kill("ic");
+    cluster.run_for(MINUTE);
+    assert_eq!(cluster.at(DEVICE).entries_for(&order), [Applied]);
+}

@@ -161,8 +161,10 @@ impl Node {
         let upstream = self.peers.live_upstreams().next().map(|(id, _)| id);
         let (mut memory, mut witnesses) = match (hearing.stage.clone(), upstream) {
             (Stage::Question { climbs: true }, Some(id)) if !hearing.trail.contains(&id) => {
-                hearing.trail.push(self.me);
-                return self.post_hearing(id, hearing);
+                let trail = [hearing.trail.as_slice(), &[self.me]].concat();
+                self.post_hearing(id, Hearing { trail, ..hearing.clone() });
+                // The next unit may have just died, and our own word is enough for our own commands.
+                Default::default()
             }
             (Stage::Question { .. }, _) => Default::default(),
             (Stage::Answer { memory, witnesses }, _) => (memory, witnesses),
