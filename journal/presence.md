@@ -35,7 +35,8 @@ On the 141 scenarios that had failed on ordinary links, false presence went from
 ### What we got wrong
 
 - **A lower bound is not a time.** A report dated before a link failed one way can hold a device that came back after. Seed
-  524 found it twice. A device that was absent now counts only once the link is confirmed after the report came.
+  524 found it three times, as each of the first two cures passed it by chance. A device that has been away for longer than the
+  link's usual gap now counts only once the link is confirmed after the report came.
 - **The list churned.** It held those within 4 s of the median, which suits 36 devices. In a division, teams' ages spread
   over 3 to 9 s, so whole teams went on and off it faster than 16 runs a report could say, and the ages piled up on the way
   down. The random scenarios are too small to show that. On 44,821 real processes, two crews had half their division absent;

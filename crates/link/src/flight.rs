@@ -199,9 +199,12 @@ impl<T> Flight<T> {
     }
 
     pub fn steady_since(&self, now: Time, is_troubled: bool) -> Option<Time> {
-        let kind = usize::from(is_troubled);
-        let usual_gap = GAPS[kind] + 2 * self.round_trip.unwrap_or(0);
-        (now - self.last_confirmation < usual_gap).then_some(self.steady_since[kind])
+        (now - self.last_confirmation < self.blind_spot(is_troubled))
+            .then_some(self.steady_since[usize::from(is_troubled)])
+    }
+
+    pub fn blind_spot(&self, is_troubled: bool) -> Time {
+        GAPS[usize::from(is_troubled)] + 2 * self.round_trip.unwrap_or(0)
     }
 
     fn time_trip(&mut self, trip: Time) {

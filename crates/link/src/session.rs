@@ -195,6 +195,11 @@ impl<T> Session<T> {
         self.flight.steady_since(now, self.is_troubled())
     }
 
+    /// The longest outage that [`Self::steady_since`] can miss.
+    pub fn blind_spot(&self) -> Time {
+        self.flight.blind_spot(self.is_troubled())
+    }
+
     /// How long past its usual wait the peer has left our frames unanswered.
     pub fn overdue(&self, now: Time) -> Time {
         self.flight.unanswered_since.map_or(0, |since| now - since - self.flight.patience())

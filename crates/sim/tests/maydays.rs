@@ -154,3 +154,17 @@ fn a_held_read_returns_when_one_is_raised_and_when_it_is_cleared() {
     };
     assert_eq!(total_after(&clear_at_crew), 0);
 }
+
+#[test]
+fn an_old_team_that_clears_a_mayday_and_takes_that_back_does_not_hide_it_from_the_new() {
+    let mut cluster = Cluster::ready("1x2x1x2", 1);
+    let mayday = cluster.at(DEVICE).emit(critical("mayday", "trapped"));
+    expect_open(&mut cluster, &ANCESTORS, &[&mayday]);
+    let notice = clear(&mut cluster, STRIKE, &mayday).unwrap();
+    // The new team stands by for the old, so it is handed the notice.
+    cluster.walk(DEVICE, "d1-s2-c1");
+    cluster.at(DEVICE).call(place("d1-s2-c1")).unwrap();
+    cluster.run_for(MINUTE);
+    cluster.at(STRIKE).call(cancel(&notice)).unwrap();
+    expect_open(&mut cluster, &["d1-s2-c1", "d1-s2", "d1", "ic"], &[&mayday]);
+}

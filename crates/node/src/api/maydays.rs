@@ -92,8 +92,13 @@ impl Node {
         }
     }
 
+    /// Leaves out any that is only passing through, whose cancellation would never come here.
     fn clearing_notices(&self) -> impl Iterator<Item = (MaydayId, CommandId)> + '_ {
-        self.replica.standing().filter_map(|id| Some((cleared_by(&self.replica.commands()[&id])?, id)))
+        let view = self.own_interest();
+        self.replica.standing().filter_map(move |id| {
+            let entry = &self.replica.commands()[&id];
+            Some((cleared_by(entry)?, id)).filter(|_| view.wants_cancel(&self.replica, id, entry))
+        })
     }
 
     /// Returns whether the index now covers the whole disk.

@@ -111,7 +111,7 @@ impl Node {
     }
 
     /// What this node needs by its place in the tree, whoever it carries.
-    fn own_interest(&self) -> Interest {
+    pub(super) fn own_interest(&self) -> Interest {
         Interest::of_bystander(self.me, self.replica.unit_of(self.me))
     }
 

@@ -130,6 +130,7 @@ impl Node {
         let now = self.now;
         let Some(session) = self.endpoint.session(id) else { return };
         let (steady_since, confirmed_at) = (session.steady_since(now), session.confirmed_at());
+        let blind_spot = session.blind_spot();
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let (from_above, Some(Exchange { roll, .. })) = (peer.is_upstream, peer.exchange.as_deref_mut()) else {
             return;
@@ -142,8 +143,8 @@ impl Node {
                 // Of those that are not under us we show what the nodes above us show.
                 () if from_above && holds(*at) && *at <= confirmed_at => continue,
                 () if from_above => devices.intersection(&self.replica.members(self.me)),
-                // The link may have just failed one way, and an absent device may have come back at any time since.
-                () if holds(*at) && *at <= confirmed_at => self.replica.absent_among(devices),
+                // The link may have just failed one way, and a device that was away may have come back at any time since.
+                () if holds(*at) && *at <= confirmed_at => devices.minus(&self.presence.all.since(*at - blind_spot)),
                 () => devices.clone(),
             };
             *devices = devices.minus(&doubtful);

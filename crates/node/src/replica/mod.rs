@@ -201,13 +201,9 @@ impl Replica {
         device == self.me || self.present.contains(device.0)
     }
 
-    pub fn absent_among(&self, devices: &IdSet) -> IdSet {
-        devices.minus(&self.present)
-    }
-
     /// Returns whether any was absent.
     pub fn add_present(&mut self, devices: &IdSet) -> bool {
-        let new = self.absent_among(devices);
+        let new = devices.minus(&self.present);
         self.present.join(&new);
         new.iter().for_each(|device| self.recount(NodeId(device)));
         !new.is_empty()
