@@ -66,3 +66,7 @@ the client's time went on escaping the text twice, a character at a time; plain 
 
 A page of events is read from the disk in one go. Four clients asking for pages of 10,000 delay an order by 15 ms at the
 median and 80 ms at worst. At the default of 1,000 no delay shows.
+
+Since those runs, the table that `echelon orders ID` prints also says where each missing device was last seen. That is
+a second read of every device, and with all 40,000 missing it takes the verb well past 50 ms. The counts are printed
+before it starts.

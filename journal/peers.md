@@ -69,3 +69,17 @@ now dies if that happens, so the row fails and is not scored.
 The waits come in steps. With a whole signature a frame is 178 bytes, so an order takes 365 ms and 71 ms more for each
 frame lost, and the p99 is six losses. Signed KCP has frames of 176 bytes, and ties. Nothing but fewer bytes or coded
 pieces can move that: the model gives 0.80 for such an order whole, 0.73 in two pieces and 0.67 in three.
+
+Half a signature goes ahead only for an evacuation that leaves out few devices, which on this chain is every one. An
+order to one device of a large incident has a whole signature, and the 0.82 above.
+
+In the run that [performance.md](../docs/performance.md#beside-other-systems) shows, `baseline` ran alongside and gave
+0.95 / 1.26 with 5% of the top link's telemetry, against 0.74 / 1.24 with all of it. An earlier run of the cut, with 100
+chains and before the timers were settled, gave Echelon 1.19, Zenoh 3.59, Mosquitto 3.63 and NATS 4.84.
+
+## What is missed
+
+Against the peers as first tuned, Echelon is at under half on all three counts. Against the peers with settled timers it
+is at 0.58 of the best for delivery and 0.61 for confirmation. Half would be 0.64 for delivery, just under the 0.67 that
+ideal pieces allow with a whole signature. Pieces together with half a signature might reach it, and were not measured
+on this chain.
