@@ -83,3 +83,6 @@ Against the peers as first tuned, Echelon is at under half on all three counts. 
 is at 0.58 of the best for delivery and 0.61 for confirmation. Half would be 0.64 for delivery, just under the 0.67 that
 ideal pieces allow with a whole signature. Pieces together with half a signature might reach it, and were not measured
 on this chain.
+
+Confirmation after a cut got worse, and the cause is not traced. Its median was 0.68 at `baseline` and 0.73 in the earlier
+run, and is now 2.04, behind the peers' 1.5 to 1.8. The order itself comes as soon as before.
