@@ -85,8 +85,10 @@ class CheckIn:
             for issuer, command in self._incident.commands:
                 if issuer == "ic":
                     await self._ic.get(f"/v1/commands/{command}?names=true")
-            crew = call.reply.get("crew") or self._incident.crew_of(device + OLD)
-            await self._until_shown(chain(crew)[-2], device, body.get("kind"))
+            # A revocation shows only as an absence, and the radio may have moved to any division.
+            crews = [call.reply["crew"]] if "crew" in call.reply else self._incident.tree.crews
+            for division in sorted({chain(crew)[-2] for crew in crews}):
+                await self.until_shown(division, device, body.get("kind"))
         return call
 
     async def _until_taken(self, path: str, body: Json) -> Call:
@@ -96,7 +98,8 @@ class CheckIn:
             raise RuntimeError(f"{call} was refused: {call.reply}")
         return call
 
-    async def _until_shown(self, division: str, device: str, kind: str | None) -> None:
+    async def until_shown(self, division: str, device: str, kind: str | None) -> None:
+        """Waits past the end of the load too, since a loss of `ic`'s disk may still be to come."""
         incident = self._incident
         units = [incident.nodes[unit] for unit in incident.tree.units if within(unit, division)]
         while True:
@@ -105,7 +108,7 @@ class CheckIn:
             ]
             reads = await asyncio.gather(*(node.get(f"/v1/roster?unit={division}") for node in running))
             kinds = [{row["device"]: row["kind"] for row in r.reply["members"]} for r in reads if r.ok]
-            if sum(shown.get(device) == kind for shown in kinds) >= WITNESSES or not incident.left_s():
+            if sum(shown.get(device) == kind for shown in kinds) >= WITNESSES:
                 return
             await asyncio.sleep(0.5)
 
