@@ -52,7 +52,9 @@ checker would find events that no one had sent. Now a write's record reaches the
 the merge does the sorting.
 
 Reads have their own file and thread. At `ic` one read of positions is megabytes, and an order behind it would be late.
-Losing the last reads loses evidence, but can't make a false alarm.
+I thought that losing reads could only lose evidence, and synced the writes alone. The first real power cut left a reads
+file of zero bytes. That machine was then replaced, so its inboxes could not be read again, and the checker reported
+4,562 orders as late. `--sync-history` now covers reads.
 
 Sending histories to a collector would protect them from a replaced machine with no copying. It fails in a partition,
 though: the host must either stop its load or hold records that a power cut can take. A file on storage of the
@@ -79,3 +81,43 @@ times in the merge would serve the history, but packets also carry the time when
 simultaneous. So each host steers its own clock to host 0's, by the quickest of 20 round trips, at most 100 µs a tick.
 What it still finds each time is the error that `check` states. Host 0 has no special state: after a restart it takes
 the clock and the run from any other host.
+
+Offsets were 0.06 ms at the median over 101 machines, and 0.66 ms at most. I took that to be the end of it, and was
+wrong. The steering showed that the machines' quartz differs by up to 26 in a million, and a node tells ages by its own.
+On a machine that was slower than host 0, events 480 s old looked 2 to 3 ms too fresh: 148,405 violations of `true_age`
+in one run. The run before it had none, as its host 0 happened to be nearly the slowest. Host 0's quartz is no truer than
+the node's, so the rule was at fault. For histories from several hosts it now allows 100 in a million and twice the
+largest offset. The same history then had none. On one machine the allowance is zero.
+
+## Checking the bench
+
+- On five hosts in a network namespace: two hosts killed, a 90 s partition, a 70 s pause, an empty disk and a one-way
+  partition. Every promise held on two seeds, and each fault was listed within half a second of when it was made.
+- The same bench must be able to fail. With one host's `data/` folders removed behind its back, `check` reported 43
+  violations of `saved`, and broke three more promises.
+- One run had no verdict, because my script copied the wrong folder before a machine was replaced. `check` refuses a host
+  that rejoined and has no earlier history.
+
+## What the machines showed
+
+**The emulator starved.** With 449 nodes on each host, an order wakes hundreds of processes at once. At 10 more `nice`
+their weights still added up to 27 times the emulator's. It ran late, beacons went unanswered, and the report listed a
+partition at every order. With the nodes at the lowest priority and the drill at -10, there were none. Lateness at p99:
+
+| cores for 449 nodes | nodes at 10 | nodes at 19, drill at -10 |
+| ---: | ---: | ---: |
+| 2 | 2,687 to 3,785 ms | not run |
+| 3 | 1,335 ms | 4.8 ms |
+| 4 | 184 ms | 3.3 ms |
+
+**An order costs CPU all at once.** 449 nodes took 1.0 to 1.4 cores between orders, and filled four for 0.8 to 1.2 s at
+each. The profile is flat: waking for a packet, `malloc` and the runtime, all with cold caches. A real device has a
+processor to itself, so this wait belongs to the bench.
+
+**Presence at full size.** In the first run of 44,821 processes, 2 of 4,000 crews showed 851 and 1,261 of their
+division's devices as absent at the check. No smaller run had shown it. The division's list of present devices was
+churning on its way down, and is now kept steady.
+
+**The check is bound by one thread.** For 7.2 million events it took 137 s on eight cores, of which parsing had all that
+it wanted. The checker's thread spent its time on cache misses. Huge pages (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`) and
+fewer look-ups brought it to 99 s.
