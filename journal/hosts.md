@@ -121,3 +121,34 @@ churning on its way down, and is now kept steady.
 **The check is bound by one thread.** For 7.2 million events it took 137 s on eight cores, of which parsing had all that
 it wanted. The checker's thread spent its time on cache misses. Huge pages (`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`) and
 fewer look-ups brought it to 99 s.
+
+**A division's uplink stuck after machine faults.** In two runs of 4,000 devices, 11,600 logs at `ic` lacked their newest
+events at the check, and positions were up to 325 s old. Killing the same nodes in the simulator gave the same failure,
+though killing eight strike teams' nodes of a small incident did not. Two tracks of one device were restarting each other
+on the crowded link. With `121b882` the same faults broke nothing.
+
+## The full-size runs
+
+[Performance](../docs/performance.md#the-whole-incident-on-101-machines) has the figures.
+
+| run | commit | result |
+| --- | --- | --- |
+| `growth.toml` | `4b05022` | `converged` broken by the presence bug; applied p99 1,502 ms |
+| `reference.toml` | `4d1afd0` | stopped unjudged after 15 minutes, as it had that bug |
+| `reference.toml` | `c10ece0` | every promise held; applied p99 1,781 ms |
+| `growth.toml` | `f45ade1` | every promise held; applied p99 1,446 ms |
+| `machines.toml` | `f45ade1` | `critical` and `counted_once` broken |
+
+I had planned on two or three cores for each 450 nodes, from the mean load on a faster machine. The mean was the wrong
+thing to size by. Spread over five times the cores, the same 2,000 devices went from 1,492 ms to 418 ms at p99. The
+whole incident at that density needs 2,000 cores, and was not run.
+
+## Open
+
+- Four critical events of `d1` were sent between 95.4 and 95.8 s. `ic` lost power at about 95.1 s and `d1` within the
+  second after; both were back at 125 s. The events reached `ic` at 234 to 236 s. My guess is that `d1` had acknowledged
+  them, and lost them or its debt to `ic`, so that they waited for a later comparison.
+- At 300 s of that run, 60 s after the partition, `ic` had devices of `d7-s32` as absent. Their strike team's node had been
+  on the far side. The report gives ten of the 1,501 cases, so I don't know whether all are alike.
+- In that run `confirmed_ms` was 66 s at p99, and a returning unit's picture 95 s.
+- A pause of a whole machine ends, in the history, any `pause` step that was in force on its nodes.
