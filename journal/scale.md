@@ -36,7 +36,14 @@ each event (10%), and the simulated disk (6%). Start-up costs 20 ms for each nod
 the rest the division's 2,000 cards.
 
 A stepped simulator suffers more than its share on a busy machine, as each window waits for the thread that was last
-pushed off its core. The first whole run took 70 minutes there.
+pushed off its core. The first whole run took 70 minutes there: 20,400 core-seconds and
+25 GiB, with only the cards, disks and checker shrunk. It broke `converged`: 3,112 of the 4,800 strike teams and crews ended
+with a live device of another team shown as absent. Presence had just been rewritten, and a fault with that sign was
+mended while the run went on.
+
+At 448,201 nodes the conductor's thread is alone for 45% of the time, against 22% at 44,821. The largest part is the
+recorder, which inserts each reply into a sorted queue, behind a whole window of later calls. Sorting once at release
+would mend that, and is not done.
 
 ## Memory
 
