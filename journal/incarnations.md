@@ -88,3 +88,11 @@ with no age. An earlier command's age now counts for all that follow it.
 - An issuer starts on an old or empty disk, issues, and restarts before it meets anyone (seeds 2568 and 7855). Its disk is
   then just what a restored copy from *before* the other start would be. Guessing would sometimes apply commands out of
   order, so the device shows a repeat. Promise 5 allows that only when a gap was released, and the checker counts it.
+
+## A device that moved unasked
+
+The cure for seed 1156 let a device join any crew that was the only one that it heard. The outside audit, whose radios reach
+further than the simulator's, then saw devices undo a reassignment, or join a crew that had only beckoned them, while their own
+team was behind a ridge. A device now rejoins only the crew that its disk named, and only when the move away was news to it.
+That can still undo a real move. Never moving would be safer for the roster, but leaves the device of seed 1156 without its
+team's orders. Having any crew fetch a guest's orders would end the need for either.

@@ -35,6 +35,8 @@ pub struct Own {
     pub inquiry: Option<Inquiry>,
     /// Since when it has heard its guide alone.
     astray_since: Option<Time>,
+    /// The crew that the disk named, until a neighbour told of a move from it that the disk did not hold.
+    left_unawares: Option<NodeId>,
     /// What this device has written that is newer than anything its neighbours hold, whatever the versions say.
     crew: Option<NodeId>,
     capabilities: Option<Values>,
@@ -131,13 +133,14 @@ impl Node {
         }
         // The card may be from before a move back, which went with the disk. So the crew that told of it is kept.
         self.route.guide = source.filter(|&crew| self.incident.tree.parent(crew) != team);
-        self.own.astray_since = None;
+        (self.own.astray_since, self.own.left_unawares) = (None, source.map(|_| from));
         self.own.inbox_may_grow = true;
         self.revisions.status += 1;
         self.choose_neighbours();
     }
 
-    /// A device that hears no crew of the team that its card names, but does hear its guide, is with its guide.
+    /// A device that hears no crew of the team that its card names, but does hear its guide, is with its guide. It
+    /// says so only if its own disk did too: otherwise its team may just be behind a ridge, and no one has asked it to move.
     pub(crate) fn review_guide(&mut self) {
         let Some(guide) = self.route.guide else { return };
         let mut heard = self.peers.iter().filter(|(_, peer)| peer.is_alive).map(|(&id, _)| id).peekable();
@@ -146,7 +149,10 @@ impl Node {
         } else if heard.any(|crew| crew != guide) {
             self.route.guide = None;
             self.choose_neighbours();
-        } else if self.now - *self.own.astray_since.get_or_insert(self.now) >= ASTRAY_MAX && self.own.crew.is_none() {
+        } else if self.now - *self.own.astray_since.get_or_insert(self.now) >= ASTRAY_MAX
+            && self.own.crew.is_none()
+            && self.own.left_unawares == Some(guide)
+        {
             let mut card = self.replica.card(self.me);
             card.crew.write(guide);
             self.merge_card(self.me, &card, None);
