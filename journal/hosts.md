@@ -147,7 +147,8 @@ whole incident at that density needs 2,000 cores, and was not run.
 
 - Four critical events of `d1` were sent between 95.4 and 95.8 s. `ic` lost power at about 95.1 s and `d1` within the
   second after; both were back at 125 s. The events reached `ic` at 234 to 236 s. My guess is that `d1` had acknowledged
-  them, and lost them or its debt to `ic`, so that they waited for a later comparison.
+  them, and lost them or its debt to `ic`, so that they waited for a later comparison. Killing `ic` and then `d1`
+  0.9 s apart in the simulator (`2x10x5x10`, eight seeds, `969ee2a`) did not bring it back.
 - At 300 s of that run, 60 s after the partition, `ic` had devices of `d7-s32` as absent. Their strike team's node had been
   on the far side. The report gives ten of the 1,501 cases, so I don't know whether all are alike.
 - In that run `confirmed_ms` was 66 s at p99, and a returning unit's picture 95 s.
