@@ -52,5 +52,5 @@ also broke `converged`, by a fault in presence that has since been fixed.
   | the drill's own | 455 | 584 | 1,141 | 25 |
   | the lowest | 514 | 673 | 1,262 | 2 |
 
-  The full runs above have the lowest, so it stays until both have been run in full. Putting `CROWDED_NODES_PER_CORE` back
-  to 100 is the first thing to try, and then a lower priority for devices alone.
+  The full runs above have the lowest. On the strength of that one pair, `CROWDED_NODES_PER_CORE` is back at 100. Full runs of
+  both are the first thing to do, and then a lower priority for devices alone.

@@ -34,7 +34,7 @@ const WORKERS_MAX: usize = 8;
 const BLOCKING_THREADS_MAX: usize = 16;
 /// Past this, the emulator's fair share of a core is too little in a burst. It would delay packets, the nodes would
 /// send more, and its share would fall further. So the nodes then give way to it.
-const CROWDED_NODES_PER_CORE: usize = 20;
+const CROWDED_NODES_PER_CORE: usize = 100;
 /// The lowest priority, whatever the drill's own. An order wakes hundreds of nodes at once, and their weights add up.
 const CROWDED_NICER: i32 = 39;
 
