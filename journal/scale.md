@@ -63,6 +63,12 @@ memory peaks. And the resident size is about a quarter above the live heap.
 
 Sharing cards between nodes would have saved more, but only in the simulator, and by changing what the node is.
 
+## 400,000 devices
+
+`tenfold.toml` kept every promise on its first whole run, in 75.5 GiB and 27,500 core-seconds, nearly half of them in
+start-up. An order's p99 was 367 ms, the same as at 40,000. Confirmations grew from 987 to 1,266 ms; the observer rests
+1 µs for each name between polls, which is 400 ms here, so that is probably the measure's own doing.
+
 ## What would break first at four million
 
 That is 2,000 divisions, and this is reasoned, not run. A shape of over a million devices is refused today. Below a
@@ -72,8 +78,8 @@ division nothing knows how large the incident is, but for the first point.
    for. Orders to single teams at the rate of `reference.toml`, scaled up, are 10 a second. At about 70 B a frame, and
    two or three copies, they would fill every link in the incident. Each is also kept for two hours, at over 150 B: more
    than 10 MB on a device that has 4. The cure is a stream of numbers for each division.
-2. **`ic` is one thread.** It holds a row and a track for every device. With its observers it took 29% of a slow core and
-   85 MiB for 40,000 real devices, so it fills that core at about 140,000, and would need 8 GiB at four million. The
+2. **`ic` is one thread.** It holds a row and a track for every device. With its observers it took 37% of a slow core and
+   113 MiB for 40,000 real devices, so it fills that core at about 110,000, and would need 11 GiB at four million. The
    simulator doesn't show this, as computing takes no time there. `ic` would have to keep only divisions' summaries, and
    ask for names.
 3. **`ic` needs a radio for each division.** It also walks all its links at every packet, so that cost grows with the
