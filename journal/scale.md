@@ -63,6 +63,13 @@ memory peaks. And the resident size is about a quarter above the live heap.
 
 Sharing cards between nodes would have saved more, but only in the simulator, and by changing what the node is.
 
+## The second whole run
+
+On a new seed it took 18.7 GiB, and `converged` held. But 273 critical events of returning teams missed their 60 s. The
+ten that the report names are all of one team in one division. The cause is not traced. My guess is that the draw cut
+several teams of that division, and that their backlog gets too small a share of its uplink. The shorter scenarios cut
+teams for 70 s, which leaves almost no backlog, so they could not show it.
+
 ## 400,000 devices
 
 `tenfold.toml` kept every promise on its first whole run, in 75.5 GiB and 27,500 core-seconds, nearly half of them in
