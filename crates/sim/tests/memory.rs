@@ -137,7 +137,7 @@ fn a_season_of_moves_reboots_and_commands_ends_as_its_second_day_did() {
 }
 
 #[test]
-fn a_reboot_after_a_seasons_worth_costs_its_ancestors_no_more_memory_and_holds_up_no_order() {
+fn a_reboot_after_a_seasons_worth_costs_no_node_more_memory_and_holds_up_no_order() {
     let [few, many] = [12, 240].map(|reboots| {
         let mut cluster = cluster();
         for _ in 0..reboots {
@@ -154,6 +154,5 @@ fn a_reboot_after_a_seasons_worth_costs_its_ancestors_no_more_memory_and_holds_u
             }
         })
     });
-    // The device itself, which is the last, reads all its starts once as it boots.
-    assert_within_a_tenth(&few[..NODES - 1], &many[..NODES - 1]);
+    assert_within_a_tenth(&few, &many);
 }

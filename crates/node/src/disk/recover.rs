@@ -150,7 +150,7 @@ fn read_replica(disk: &dyn Disk, incident: &Arc<Incident>, me: NodeId, clock: Ti
                     .filter(|&last| last != id.device)
                     .into_iter()
                     .for_each(|last| replica.fold_past(last));
-                replica.join_track(id, &track);
+                replica.load_track(id, track);
             }
         },
     )?;

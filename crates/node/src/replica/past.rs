@@ -32,6 +32,19 @@ impl Past {
         self.latest.fix = snapshot.fix.or(self.latest.fix);
         self.latest.readings.overlay(&snapshot.readings);
     }
+
+    fn fold(&mut self, id: TrackId, track: &Track) {
+        self.add(&track.snapshot);
+        let holdings = if track.criticals.is_empty() { 0 } else { fingerprint(&(id, &track.criticals)) };
+        let hashes = [fingerprint(&(id, track.rank, track.snapshot.events())), holdings];
+        self.digests = [0, 1].map(|part| self.digests[part].wrapping_add(hashes[part]));
+    }
+
+    /// Whether it has a value for everything that the snapshot has one for.
+    fn covers(&self, snapshot: &Snapshot) -> bool {
+        (snapshot.fix.is_none() || self.latest.fix.is_some())
+            && snapshot.readings.places().all(|place| self.latest.readings.get(place).is_some())
+    }
 }
 
 impl Replica {
@@ -47,12 +60,7 @@ impl Replica {
         let mut past = self.pasts.get(&device).cloned().unwrap_or_default();
         let mut tracks = self.tracks_in_order(device);
         tracks.pop();
-        for (id, track) in tracks {
-            past.add(&track.snapshot);
-            let holdings = if track.criticals.is_empty() { 0 } else { fingerprint(&(id, &track.criticals)) };
-            let hashes = [fingerprint(&(id, track.rank, track.snapshot.events())), holdings];
-            past.digests = [0, 1].map(|part| past.digests[part].wrapping_add(hashes[part]));
-        }
+        tracks.into_iter().for_each(|(id, track)| past.fold(id, track));
         past
     }
 
@@ -76,6 +84,21 @@ impl Replica {
             self.pasts.insert(device, self.past(device));
             earlier.iter().for_each(|id| _ = self.tracks.remove(id));
         }
+    }
+
+    /// Takes a track from the disk, where a device's starts lie in no order. Only the values depend on their order, so a
+    /// start is folded as soon as later ones have replaced all of its values. That leaves one start for each value at most.
+    pub fn load_track(&mut self, id: TrackId, track: Track) {
+        self.tracks.insert(id, track);
+        let (mut later, mut replaced) = (Past::default(), Vec::new());
+        for (id, track) in self.tracks_in_order(id.device).into_iter().rev() {
+            replaced.extend((later.starts > 0 && later.covers(&track.snapshot)).then_some(id));
+            later.add(&track.snapshot);
+        }
+        for (id, track) in replaced.into_iter().filter_map(|id| self.tracks.remove_entry(&id)) {
+            self.pasts.entry(id.device).or_default().fold(id, &track);
+        }
+        self.recount(id.device);
     }
 
     /// For a device that is no longer below this node. The tracks must have been saved.
@@ -103,5 +126,47 @@ impl Replica {
             self.tracks.entry(id).or_insert(track);
         }
         self.recount(device);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use echelon_crdt::{Fix, IdSet, Point};
+    use echelon_incident::{Authority, Incident, Settings, Tier, Tree};
+    use rand::{Rng, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn starts_loaded_in_any_order_take_little_room_and_add_up_as_they_do_in_order() {
+        let tree = Tree::from_shape("1x1x1x1".parse().unwrap());
+        let incident = Arc::new(Incident::new(tree, Settings::default(), &Authority::from_seed([1; 32])).unwrap());
+        let device = incident.tree.below(NodeId::IC, Tier::Device).next().unwrap();
+        let mut random = ChaCha8Rng::seed_from_u64(1);
+        for _ in 0..200 {
+            let [mut loaded, mut whole] = [(); 2].map(|()| Replica::new(incident.clone(), NodeId::IC, 0));
+            for _ in 0..random.random_range(1..60) {
+                let fix = Fix { point: Point { lat: random.random_range(0..1_000), lon: 0 }, at: None };
+                let readings = (0..3).map(|place| (place, random.random())).filter(|(_, value)| value % 5 == 0);
+                let snapshot = Snapshot { readings: readings.collect(), telemetry: 1, ..Snapshot::default() };
+                let track = Track {
+                    rank: random.random_range(0..40),
+                    snapshot: Snapshot { fix: random.random_bool(0.2).then_some(fix), ..snapshot },
+                    criticals: IdSet::of(random.random_range(1..9)),
+                    ..Track::default()
+                };
+                let id = TrackId { device, incarnation: random.random() };
+                whole.join_track(id, &track);
+                loaded.load_track(id, track);
+                assert!(loaded.tracks().len() <= 5, "the latest, the position and three readings");
+            }
+            loaded.fold_past(device);
+            assert_eq!(loaded.latest(device), whole.latest(device));
+            assert_eq!(loaded.past(device).digests, whole.past(device).digests);
+            assert_eq!(loaded.tracks_in_order(device).pop(), whole.tracks_in_order(device).pop());
+        }
     }
 }
