@@ -1,13 +1,18 @@
 //! An Echelon node as a state machine with no IO, clock or randomness of its own.
 //!
-//! - `replica`: what the node knows, and what follows from it.
-//! - `sync`: what each neighbour lacks, and the items that bring it.
-//! - `telemetry`: the compact, newest-first way in which readings cross a link.
-//! - `coding`: range coding of numbers and text.
-//! - `presence`: which devices have lately had a path to it.
-//! - `net`: neighbours, the choice of an upstream, and frames in and out.
-//! - `disk`: what is saved, and how it is read back.
+//! [`Node`] holds the state, and `peer` that of each neighbour. The layers work on them, and each uses the types of
+//! those below it:
+//!
 //! - `api`: clients' reads and writes.
+//! - `net`: neighbours, the choice of an upstream, and frames in and out.
+//! - `sync`: what each neighbour lacks, and the items that bring it.
+//! - `presence`: which devices have lately had a path to it.
+//! - `disk`: what is saved, and where.
+//! - `telemetry`: the compact, newest-first way in which readings cross a link.
+//! - `replica`: what the node knows, and what follows from it.
+//! - `coding`: range coding of numbers and text.
+//!
+//! Three jobs cross the layers: `recover` at a start, `progress` in catching up, and `compact`.
 
 mod api;
 mod coding;
@@ -16,8 +21,10 @@ mod counters;
 mod disk;
 mod io;
 mod net;
+mod peer;
 mod presence;
 mod progress;
+mod recover;
 mod replica;
 mod signing;
 mod sync;
@@ -101,7 +108,7 @@ impl Node {
         }
         let mut random = ChaCha8Rng::from_seed(blake3::derive_key("echelon 1 timers", &seed));
         let incarnation = random.random();
-        let found = disk::recover(&incident, &credentials, disk, incarnation)?;
+        let found = recover::recover(&incident, &credentials, disk, incarnation)?;
         let started_at = found.clock;
         let mut node = Self {
             me,

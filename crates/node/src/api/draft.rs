@@ -7,9 +7,9 @@ use echelon_crdt::{Card, CommandId, Receipts, Track, fingerprint};
 
 use super::Outcome;
 use super::names::check_length;
-use crate::disk::{Effect, Ledger, Row, Table, put};
+use crate::disk::{Effect, Ledger, OwnWrites, Row, Table, put};
 use crate::telemetry::Update;
-use crate::{Node, RequestId, Write};
+use crate::{Node, Write};
 
 pub(super) const BATCH_WRITES_MAX: usize = 256;
 const KEY_BYTES_MAX: usize = 256;
@@ -19,15 +19,8 @@ const KEYS_KEPT: u64 = 100_000;
 type KeyHash = [u8; 32];
 
 #[derive(Default)]
-pub struct Draft {
-    pub ledger: Ledger,
-    pub writes: Vec<Write>,
-    pub effects: Vec<Effect>,
-    pub acknowledgments: Vec<(RequestId, Reply)>,
-    /// Whether the rest of the replica and the meta record must be saved with it.
-    pub needs_meta: bool,
-    /// Whether it writes the card's crew, and its capabilities.
-    pub card_written: [bool; 2],
+pub(super) struct Draft {
+    pub(super) own: OwnWrites,
     /// Whether it changes the roster.
     pub(super) amends: bool,
     pub(super) track: Option<Track>,
@@ -52,13 +45,13 @@ fn key_of(request: &Request) -> Option<&str> {
 
 impl Node {
     /// `is_first` is for the batch that records this start.
-    pub(crate) fn draft(&mut self, ledger: Ledger, is_first: bool) -> Draft {
-        let mut draft = Draft { ledger, ..Draft::default() };
+    pub(crate) fn draft(&mut self, ledger: Ledger, is_first: bool) -> OwnWrites {
+        let mut draft = Draft { own: OwnWrites { ledger, ..OwnWrites::default() }, ..Draft::default() };
         if is_first && self.is_device() {
             // Even a start that reports nothing leaves a track, by which its neighbours can tell it of a lost disk.
             let mut track = Track { rank: self.rank_of_this_start(), ..Track::default() };
             track.snapshot.at = Some(self.now);
-            draft.effects.push(Effect::Track(Update {
+            draft.own.effects.push(Effect::Track(Update {
                 id: self.own_track(),
                 track: track.clone(),
                 samples: Vec::new(),
@@ -70,7 +63,7 @@ impl Node {
         }
         let hash = |request: &Request| key_of(request).map(|key| KeyHash::from(blake3::hash(key.as_bytes())));
         // A retry waits for the batch that has its first try.
-        while draft.acknowledgments.len() < BATCH_WRITES_MAX
+        while draft.own.acknowledgments.len() < BATCH_WRITES_MAX
             && !draft.amends
             && let Some((id, request)) = self
                 .own
@@ -80,19 +73,19 @@ impl Node {
             match self.first_reply(&request, hash(&request)).transpose() {
                 Some(outcome) => self.reply(id, outcome),
                 None => match self.draft_keyed(&mut draft, &request, hash(&request)) {
-                    Ok(reply) => draft.acknowledgments.push((id, reply)),
+                    Ok(reply) => draft.own.acknowledgments.push((id, reply)),
                     refusal => self.reply(id, refusal),
                 },
             }
         }
         if let Some(track) = &draft.track {
-            draft.writes.push(put(Row::Track(self.own_track()).key(), &(self.own_track(), track)));
+            draft.own.writes.push(put(Row::Track(self.own_track()).key(), &(self.own_track(), track)));
         }
         if let Some(card) = draft.card.take() {
-            draft.writes.push(put(Row::Card(self.me).key(), &(self.me, &card)));
-            draft.effects.push(Effect::Card(card, draft.card_written));
+            draft.own.writes.push(put(Row::Card(self.me).key(), &(self.me, &card)));
+            draft.own.effects.push(Effect::Card(card, draft.own.card_written));
         }
-        draft
+        draft.own
     }
 
     /// What an earlier try of this request was told.
@@ -107,17 +100,17 @@ impl Node {
 
     fn draft_keyed(&self, draft: &mut Draft, request: &Request, key: Option<KeyHash>) -> Outcome<Reply> {
         let Some(key) = key else { return self.draft_write(draft, request) };
-        let count = draft.ledger.counts.replies;
+        let count = draft.own.ledger.counts.replies;
         let expired = count.checked_sub(KEYS_KEPT).map(|index| Table::ReplyOrder.nth(index));
         let expired_key: Option<KeyHash> = expired.as_ref().map(|order| self.saver.get(order)).transpose()?.flatten();
 
         let reply = self.draft_write(draft, request)?;
         let json = serde_json::to_string(&reply).expect("a reply serialises");
-        draft.writes.push(put(Table::Replies.key(&key), &(fingerprint(request), json)));
-        draft.writes.push(put(Table::ReplyOrder.nth(count), &key));
+        draft.own.writes.push(put(Table::Replies.key(&key), &(fingerprint(request), json)));
+        draft.own.writes.push(put(Table::ReplyOrder.nth(count), &key));
         let expired = expired.into_iter().chain(expired_key.map(|key| Table::Replies.key(&key)));
-        draft.writes.extend(expired.map(|key| Write::Delete { key }));
-        draft.ledger.counts.replies += 1;
+        draft.own.writes.extend(expired.map(|key| Write::Delete { key }));
+        draft.own.ledger.counts.replies += 1;
         draft.keys.insert(key);
         Ok(reply)
     }

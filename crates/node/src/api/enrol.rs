@@ -113,8 +113,8 @@ impl Node {
 
     fn draft_amendment(&self, draft: &mut Draft, change: Change) -> Arc<Amendment> {
         let amendment = Arc::new(Amendment::sign(change, &self.credentials));
-        draft.writes.push(put(Row::Amendment(amendment.id()).key(), &amendment));
-        draft.effects.push(Effect::Amendment(amendment.clone()));
+        draft.own.writes.push(put(Row::Amendment(amendment.id()).key(), &amendment));
+        draft.own.effects.push(Effect::Amendment(amendment.clone()));
         draft.amends = true;
         amendment
     }

@@ -75,14 +75,14 @@ impl Node {
     fn draft_delivery(&self, draft: &mut Draft, id: CommandId, entry_type: EntryType) {
         let body = self.replica.commands()[&id].body.as_deref().expect("a command that is due has its body");
         self.draft_line(draft, entry_type, id, body);
-        draft.effects.push(Effect::Receipt(id, Receipts::APPLIED));
+        draft.own.effects.push(Effect::Receipt(id, Receipts::APPLIED));
         let mut card = self.replica.card(self.me);
         if let Action::Reassign { to, moves } = body.action
             && (entry_type == EntryType::Applied || card.crew.version <= moves)
             && !self.replica.amendments.has_moved_on(self.replica.commands()[&id].header.target, moves)
             && card.crew.write(to)
         {
-            (draft.card, draft.card_written[0]) = (Some(card), true);
+            (draft.card, draft.own.card_written[0]) = (Some(card), true);
         }
     }
 
@@ -100,9 +100,9 @@ impl Node {
     fn draft_line(&self, draft: &mut Draft, entry_type: EntryType, id: CommandId, body: &Body) {
         let at = self.replica.issued_by(id, self.now);
         let line = InboxLine { entry_type, id, at, action: body.action, text: body.text.clone() };
-        draft.writes.push(put(Table::Inbox.nth(draft.ledger.counts.inbox), &line));
-        draft.effects.push(Effect::Inbox(line));
-        draft.ledger.counts.inbox += 1;
-        draft.needs_meta = true;
+        draft.own.writes.push(put(Table::Inbox.nth(draft.own.ledger.counts.inbox), &line));
+        draft.own.effects.push(Effect::Inbox(line));
+        draft.own.ledger.counts.inbox += 1;
+        draft.own.needs_meta = true;
     }
 }

@@ -16,13 +16,13 @@ mod picture;
 mod roll_call;
 mod writes;
 
-pub use draft::Draft;
 use echelon_api::{ApiError, ErrorCode, Reply, Request};
 pub use held::HeldReads;
 pub use link_rates::LinkRates;
 pub use maydays::MaydayIndex;
 pub use own::Own;
 
+use self::draft::Draft;
 use self::listing::Read;
 use crate::{DiskError, Node, Output, RequestId};
 

@@ -10,7 +10,7 @@ use echelon_link::Session;
 
 use super::{Outcome, bad_request};
 use crate::Node;
-use crate::net::Peer;
+use crate::peer::Peer;
 use crate::replica::{Interest, Published};
 
 /// The most cancelled and expired commands that a list shows.

@@ -46,7 +46,7 @@ impl Node {
     }
 
     fn draft_card<'a>(&self, draft: &'a mut Draft, part: usize) -> &'a mut Card {
-        (draft.card_written[part], draft.needs_meta) = (true, true);
+        (draft.own.card_written[part], draft.own.needs_meta) = (true, true);
         draft.card.get_or_insert_with(|| self.replica.card(self.me))
     }
 
@@ -73,9 +73,9 @@ impl Node {
                 delta.track.worst = badness(&self.incident.settings.catalogue, &sample.readings);
                 track.worst.join(&delta.track.worst);
                 track.whole.insert(number);
-                draft
-                    .writes
-                    .push(draft.ledger.append_history(self.incarnation, &[Logged::whole(id, number, sample.clone())]));
+                draft.own.writes.push(
+                    draft.own.ledger.append_history(self.incarnation, &[Logged::whole(id, number, sample.clone())]),
+                );
                 delta.samples.push(sample);
                 number
             }
@@ -83,13 +83,13 @@ impl Node {
                 track.snapshot.criticals += 1;
                 let number = track.snapshot.criticals;
                 track.criticals.insert(number);
-                draft.writes.extend(draft.ledger.append_critical(self.incarnation, id, number, &sample));
-                draft.effects.push(Effect::Critical(number, sample));
+                draft.own.writes.extend(draft.own.ledger.append_critical(self.incarnation, id, number, &sample));
+                draft.own.effects.push(Effect::Critical(number, sample));
                 number
             }
         };
         delta.track.snapshot = track.snapshot.clone();
-        draft.effects.push(Effect::Track(delta));
+        draft.own.effects.push(Effect::Track(delta));
         let log = self.log_name(id, event.class);
         Ok(Emitted { id: format!("{log}.{number}"), log, number: number.into() })
     }
@@ -186,16 +186,16 @@ impl Node {
             ApiError::new(ErrorCode::Conflict, "the answer to this command has been changed too often")
         })?;
         receipts.add(rung, &IdSet::of(self.me.0));
-        draft.writes.push(put(Row::Receipts(id).key(), &(id, Some(&receipts), None::<IdSet>)));
-        draft.effects.push(Effect::Receipt(id, rung));
+        draft.own.writes.push(put(Row::Receipts(id).key(), &(id, Some(&receipts), None::<IdSet>)));
+        draft.own.effects.push(Effect::Receipt(id, rung));
         Ok(Answered { id: self.command_name(id), reply })
     }
 }
 
 impl Draft {
     fn add_entry(&mut self, id: CommandId, entry: Entry) {
-        self.writes.push(put(Row::Command(id).key(), &(id, &entry)));
-        self.effects.push(Effect::Command(id, entry));
-        self.needs_meta = true;
+        self.own.writes.push(put(Row::Command(id).key(), &(id, &entry)));
+        self.own.effects.push(Effect::Command(id, entry));
+        self.own.needs_meta = true;
     }
 }

@@ -11,7 +11,6 @@ use echelon_crdt::{Card, CommandId, Entry, Incarnation, SECOND, Sample, Time, Tr
 use echelon_incident::Amendment;
 
 use super::schema::{FORMAT_VERSION, InboxLine, Ledger, Logged, Row, Table, critical_key, put};
-use crate::api::Draft;
 use crate::telemetry::Update;
 use crate::{DiskError, Node, Output, RequestId, Write};
 
@@ -30,6 +29,19 @@ pub enum Effect {
     Receipt(CommandId, u8),
     Inbox(InboxLine),
     Amendment(Arc<Amendment>),
+}
+
+/// The node's own part of a batch.
+#[derive(Default)]
+pub struct OwnWrites {
+    pub ledger: Ledger,
+    pub writes: Vec<Write>,
+    pub effects: Vec<Effect>,
+    pub acknowledgments: Vec<(RequestId, Reply)>,
+    /// Whether the rest of the replica and the meta record must be saved with it.
+    pub needs_meta: bool,
+    /// Whether it writes the card's crew, and its capabilities.
+    pub card_written: [bool; 2],
 }
 
 #[derive(Default)]
@@ -62,7 +74,7 @@ impl Node {
         let is_full = is_due || is_first || draft.needs_meta || draft.ledger.history_bytes > cap;
         let mut batch = Batch::default();
         let mut writes = if is_full { self.write_replica(&mut batch, &mut draft, cap) } else { Vec::new() };
-        let Draft { ledger, effects, acknowledgments, card_written, .. } = &mut draft;
+        let OwnWrites { ledger, effects, acknowledgments, card_written, .. } = &mut draft;
         if is_first {
             let Ledger { incarnation, counts, .. } = self.saver.meta.ledger;
             writes.push(put(Table::Format.key(&[]), &FORMAT_VERSION));
@@ -84,7 +96,7 @@ impl Node {
         self.outputs.push_back(Output::Persist(writes));
     }
 
-    fn write_replica(&mut self, batch: &mut Batch, draft: &mut Draft, history_cap: u64) -> Vec<Write> {
+    fn write_replica(&mut self, batch: &mut Batch, draft: &mut OwnWrites, history_cap: u64) -> Vec<Write> {
         let saver = &mut self.saver;
         saver.due = self.now + CLOCK_PERIOD;
         (batch.rows, batch.history) = (std::mem::take(&mut saver.dirty), std::mem::take(&mut saver.history));

@@ -1,12 +1,10 @@
-//! What is saved, and how it is read back.
+//! What is saved, and where.
 
 mod batch;
-mod recover;
 mod saver;
 mod schema;
-mod sound;
+pub mod sound;
 
-pub use batch::Effect;
-pub use recover::recover;
+pub use batch::{Effect, OwnWrites};
 pub use saver::Saver;
-pub use schema::{Counts, InboxLine, Ledger, Logged, Row, Table, put};
+pub use schema::{Counts, FORMAT_VERSION, InboxLine, Ledger, Logged, Meta, Row, Table, get, put};

@@ -38,7 +38,7 @@ pub struct Saver {
 }
 
 impl Saver {
-    pub(super) fn new(disk: Box<dyn Disk>, incarnation: Incarnation, meta: Meta, tier: Tier) -> Self {
+    pub fn new(disk: Box<dyn Disk>, incarnation: Incarnation, meta: Meta, tier: Tier) -> Self {
         Self {
             disk,
             incarnation,

@@ -7,8 +7,8 @@ use echelon_crdt::{Action, CommandId, Entry, IdSet, Time, TrackId};
 use echelon_incident::NodeId;
 use echelon_link::{Ask, Session};
 
-use super::Exchange;
 use super::records::Records;
+use crate::peer::Exchange;
 use crate::presence::Report;
 use crate::sync::{Class, Item, Key, Part};
 use crate::telemetry::encode_samples;

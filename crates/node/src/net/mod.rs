@@ -1,7 +1,6 @@
 //! Neighbours, the choice of an upstream among them, and frames in and out.
 
 mod compose;
-mod peer;
 mod peers;
 mod receive;
 mod records;
@@ -10,6 +9,6 @@ mod send;
 mod turn;
 
 pub use compose::Sent;
-pub use peer::{Exchange, Peer};
 pub use peers::Peers;
 pub use route::Route;
+pub use turn::Rhythm;

@@ -7,8 +7,8 @@ use echelon_crdt::{SECOND, Time};
 use echelon_incident::NodeId;
 use rand::Rng;
 
-use super::{Exchange, Peer};
 use crate::Node;
+use crate::peer::{Exchange, Peer};
 use crate::sync::Key;
 
 /// A link is dead once nothing sent in this time has been acknowledged. By then over a dozen probes have failed.

@@ -6,8 +6,8 @@ use echelon_crdt::{CommandId, Entry, Header, IssuedAt, Time};
 use echelon_incident::NodeId;
 use echelon_link::{Frame, Incoming, Refusal};
 
-use super::{Exchange, Peer};
 use crate::coding::Malformed;
+use crate::peer::{Exchange, Peer};
 use crate::replica::{Interest, Published, Watermark};
 use crate::signing::Statement;
 use crate::sync::{Age, Item, Message, Signed};

@@ -2,8 +2,8 @@
 
 use echelon_crdt::{CommandId, IdSet, IssuedAt, Time};
 
-use super::Exchange;
 use crate::disk::Saver;
+use crate::peer::Exchange;
 use crate::replica::Replica;
 use crate::sync::{Age, Item, Key, Part, Preludes, Signed, dates_item};
 use crate::telemetry::{Recent, encode_samples};

@@ -6,9 +6,8 @@ use echelon_crdt::{IdSet, Join, SECOND, Time};
 use echelon_incident::{NodeId, Tier};
 use echelon_link::Session;
 
-use super::Peer;
-use super::peer::WATCHED_FOR;
 use crate::Node;
+use crate::peer::{Peer, WATCHED_FOR};
 use crate::progress::Standing;
 use crate::replica::Interest;
 use crate::sync::{Advert, Attachment, Class, Key};

@@ -4,10 +4,10 @@ use echelon_crdt::{MILLISECOND, SECOND, Time};
 use echelon_incident::NodeId;
 use echelon_link::{Ask, Fate, Transmit};
 
-use super::Peer;
 use super::compose::{Composer, Sent};
 use super::records::Records;
 use super::turn::{Carries, Role, Turn};
+use crate::peer::Peer;
 use crate::sync::{Class, Key};
 use crate::{Node, Output};
 

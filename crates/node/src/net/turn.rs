@@ -3,7 +3,8 @@
 use echelon_crdt::{MILLISECOND, SECOND, Time};
 use echelon_link::Ask;
 
-use super::{Exchange, Sent};
+use super::Sent;
+use crate::peer::Exchange;
 use crate::sync::{Class, Key};
 
 type Session = echelon_link::Session<Vec<Sent>>;

@@ -11,7 +11,7 @@ use report::{Listener, Teller};
 use sightings::Sightings;
 
 use crate::Node;
-use crate::net::Exchange;
+use crate::peer::Exchange;
 use crate::replica::Replica;
 
 /// The promise allows 60 s. The rest is for an outage too short for a link to notice.

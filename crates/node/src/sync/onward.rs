@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 
 use super::Source;
 use crate::Node;
-use crate::net::Peer;
+use crate::peer::Peer;
 use crate::telemetry::Sender;
 
 pub type Links = SmallVec<[NodeId; 2]>;

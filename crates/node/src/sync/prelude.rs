@@ -15,7 +15,7 @@ use super::spread::{Way, backs_up};
 use super::{Age, Class, Item, Key, Signed};
 use crate::Node;
 use crate::coding::text::packed;
-use crate::net::Exchange;
+use crate::peer::Exchange;
 use crate::signing::{Nonce, Statement};
 
 /// By then the last order and its receipts are out of the way.

@@ -5,7 +5,7 @@ use echelon_incident::{NodeId, Tier, Tree};
 
 use super::{Class, Key, Part};
 use crate::Node;
-use crate::net::Exchange;
+use crate::peer::Exchange;
 use crate::replica::Replica;
 
 /// The neighbour that a delta came from, or `None` for this node itself.

@@ -9,9 +9,8 @@ use echelon_crdt::{
 };
 use echelon_incident::{Amendment, Credentials, Incident, NodeId};
 
-use super::schema::{FORMAT_VERSION, InboxLine, Ledger, Logged, Meta, Table, get};
-use super::{Saver, sound};
 use crate::api::Own;
+use crate::disk::{FORMAT_VERSION, InboxLine, Ledger, Logged, Meta, Saver, Table, get, sound};
 use crate::replica::{Published, Replica};
 use crate::telemetry::Recent;
 use crate::{Disk, DiskError, StartError};

@@ -1,11 +1,11 @@
-//! What a node keeps for each neighbour.
+//! What a node keeps for each neighbour. Like [`Node`](crate::Node), it has a part for each layer.
 
 use std::collections::BTreeMap;
 
 use echelon_crdt::{CommandId, IdSet, Incarnation, MILLISECOND, SECOND, Time};
 use echelon_incident::NodeId;
 
-use super::turn::Rhythm;
+use crate::net::Rhythm;
 use crate::presence::Roll;
 use crate::replica::Interest;
 use crate::sync::{Advert, Class, Key, Outbox, Part, Pieces, PreludesOnLink, Resync};
