@@ -46,7 +46,7 @@ A revocation is about 70 B and an enrolment about 90. Sending all to everyone wo
 a fresh device for 100 s. Enrolments go where cards go. Records that kill a key also go to every unit, but those of other
 divisions are compared with the history, so that no one waits for them to be ready. Units keep them for the whole incident.
 
-`CHURN_SEEDS=150 cargo test -p echelon-sim --test revoke` mixes 40 enrolments, revocations, moves, cuts and restarts on old
+`CHURN_SEEDS=150 cargo test -p echelon-sim --test cluster revoke::` mixes 40 enrolments, revocations, moves, cuts and restarts on old
 and empty disks for each seed, then compares every node's roster with the truth, before and after `ic` loses its disk. All 150
 passed. Its enrolled radios are never switched on; the other tests do that.
 

@@ -17,10 +17,7 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parent.parent
 SCRATCH = ROOT / "target" / "planted-bugs"
 TREE = SCRATCH / "tree"
-SUITES = [
-    f"--test={suite}"
-    for suite in ("field*", "authentic*", "api*", "hostile_wire", "lost_disks")
-]
+SUITES = ["field::", "field_", "authentic", "api_", "hostile_wire::", "lost_disks::"]
 
 
 @dataclass(frozen=True)
@@ -175,8 +172,8 @@ def cargo(*args: str, verdict: str) -> str:
 
 def failures(seeds: int, jobs: int) -> Failures:
     tests = cargo(
-        *("test", f"-j{jobs}", "-p", "echelon-sim", "--no-fail-fast", *SUITES),
-        *("--", f"--test-threads={jobs}"),
+        *("test", f"-j{jobs}", "-p", "echelon-sim", "--test=cluster"),
+        *("--", f"--test-threads={jobs}", *SUITES),
         verdict="test result:",
     )
     swarm = cargo(

@@ -2,6 +2,7 @@
 //!
 //! `ECHELON_SEASON_DAYS=60` runs the whole season.
 
+#[allow(dead_code, unused_imports, reason = "the other suites use the rest")]
 mod support;
 
 use std::alloc::{GlobalAlloc, Layout, System};

@@ -1,7 +1,5 @@
 //! What the suites share: typed calls, and parties that take part in a [`Cluster`] from outside it.
 
-#![allow(dead_code, unused_imports, reason = "each suite uses a part")]
-
 mod captured;
 mod client;
 mod enrolment;

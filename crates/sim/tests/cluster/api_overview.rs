@@ -1,10 +1,8 @@
 //! The reads that the console draws from agree with the plain ones.
 
-mod support;
-
+use crate::support::*;
 use echelon_api::*;
 use echelon_sim::{Cluster, SECOND};
-use support::*;
 
 fn tallies(cluster: &mut Cluster, node: &str) -> Vec<Tally> {
     let query = CommandsQuery { state: Some(StateFilter::All), ..CommandsQuery::default() };

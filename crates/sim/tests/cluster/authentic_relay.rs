@@ -1,13 +1,11 @@
 //! A captured relay may withhold orders from those who depend on it. It must not stop them elsewhere.
 
-mod support;
-
+use crate::support::*;
 use echelon_crdt::{Header, StreamId};
 use echelon_incident::NodeId;
 use echelon_node::wire::{Advert, Age, Attachment, Item, Signed};
 use echelon_scenario::CutDirection;
 use echelon_sim::{Cluster, SECOND, StartDisk};
-use support::*;
 
 const ELSEWHERE_IN_THE_TREE: &str = "d2-s1-c1-u1";
 

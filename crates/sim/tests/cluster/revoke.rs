@@ -1,10 +1,9 @@
 //! Shutting stolen radios out, and keeping every node's roster true through faults.
 
-mod support;
-
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use crate::support::*;
 use echelon_api::{Clearing, ErrorCode, EventClass, MaydaysQuery, NewDevice, NewEvent, Reply, Request};
 use echelon_incident::{Amendment, Change, NodeId};
 use echelon_node::wire::Item;
@@ -13,7 +12,6 @@ use echelon_sim::{Cluster, SECOND};
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use support::*;
 
 const FAR_CREW: &str = "d2-s1-c1";
 

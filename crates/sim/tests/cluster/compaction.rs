@@ -1,10 +1,8 @@
 //! What has ended leaves memory, and nothing that returns later brings it back.
 
-mod support;
-
+use crate::support::*;
 use echelon_api::{EntryType, NewCommand};
 use echelon_sim::{Cluster, Micros, StartDisk};
-use support::*;
 
 const HOUR: Micros = 60 * MINUTE;
 

@@ -1,12 +1,10 @@
 //! Adding devices to a running incident, and replacing lost radios.
 
-mod support;
-
+use crate::support::*;
 use echelon_api::{Answer, CommandKind, EntryType, ErrorCode, EventsQuery, NewCommand, NewDevice, Reply, Request};
 use echelon_incident::Tree;
 use echelon_scenario::StartDisk;
 use echelon_sim::{Cluster, SECOND};
-use support::*;
 
 const ENGINE: &str = "Engine 12";
 

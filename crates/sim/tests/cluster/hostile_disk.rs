@@ -1,7 +1,5 @@
 //! Fuzzes all that reads a disk. The store's checksums keep such records from a real node, so this is a second line.
 
-mod support;
-
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU32, Ordering};
 
@@ -10,8 +8,9 @@ use echelon_node::StartError;
 use echelon_sim::{Cluster, SECOND, StartDisk};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
-use support::fuzz::*;
-use support::*;
+
+use crate::support::fuzz::*;
+use crate::support::*;
 
 const UNITS: [&str; 4] = ["ic", "d1", STRIKE, CREW];
 

@@ -1,11 +1,9 @@
 //! What devices and issuers make of a disk that has gone back in time, when no one nearby can tell.
 
-mod support;
-
+use crate::support::*;
 use echelon_api::EntryType::{Applied, Repeat};
 use echelon_api::{CommandKind, NewCommand};
 use echelon_sim::{Cluster, Micros, SECOND, StartDisk};
-use support::*;
 
 const HOUR: Micros = 60 * MINUTE;
 const STRANGER: &str = "d2-s1-c1";

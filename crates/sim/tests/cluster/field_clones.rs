@@ -1,11 +1,9 @@
 //! Copied disk images give several radios one identity.
 
-mod support;
-
 use std::collections::BTreeSet;
 
+use crate::support::*;
 use echelon_sim::{Cluster, SECOND, StartDisk};
-use support::*;
 
 fn copy_of(cluster: &Cluster, name: &str) -> Guest {
     Guest::start(cluster, name, ELSEWHERE, cluster.disk(name), 0).unwrap()

@@ -1,10 +1,8 @@
 //! Presence rests on proof of a whole path, however the faults along it fall.
 
-mod support;
-
+use crate::support::*;
 use echelon_radio::LinkOverride;
 use echelon_sim::{Cluster, SECOND};
-use support::*;
 
 #[test]
 fn relays_that_die_one_after_another_do_not_keep_a_dead_device_present() {

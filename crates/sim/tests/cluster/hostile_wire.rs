@@ -1,7 +1,5 @@
 //! Fuzzes all that reads a datagram: from outside a session, and from inside one with a captured node's keys.
 
-mod support;
-
 use std::collections::HashSet;
 use std::mem::discriminant;
 use std::sync::Arc;
@@ -13,8 +11,9 @@ use echelon_node::wire::{Advert, Age, Ago, Attachment, Item, Message, Report, Si
 use echelon_sim::{Cluster, MILLISECOND, SECOND, StartDisk};
 use rand::Rng;
 use rand::seq::IndexedRandom;
-use support::fuzz::*;
-use support::*;
+
+use crate::support::fuzz::*;
+use crate::support::*;
 
 const SHAPE: &str = "2x1x2x2";
 const UNITS: [&str; 5] = ["ic", "d1", STRIKE, CREW, "d1-s1-c2"];

@@ -1,15 +1,13 @@
 //! What strangers and captured radios send is refused and counted, and changes nothing.
 
-mod support;
-
 use std::sync::Arc;
 
+use crate::support::*;
 use echelon_api::{CommandKind, EntryType, NewCommand};
 use echelon_crdt::{Action, Body, Card, CommandId, Header, IdSet, Receipts, Register, Totals};
 use echelon_incident::{Authority, Credentials, NodeId};
 use echelon_node::wire::{Advert, Age, Ago, Attachment, Item, Report, Signed, Statement};
 use echelon_sim::{Cluster, Datagram, SECOND, StartDisk};
-use support::*;
 
 const OTHER_CREW: &str = "d1-s1-c2";
 const FAR_DEVICE: &str = "d1-s1-c2-u1";

@@ -1,13 +1,11 @@
 //! What a captured relay can do by lying about where a device is.
 
-mod support;
-
+use crate::support::*;
 use echelon_api::NewDevice;
 use echelon_crdt::{Card, IdSet, Register};
 use echelon_node::wire::{Advert, Attachment, Item};
 use echelon_scenario::StartDisk;
 use echelon_sim::Cluster;
-use support::*;
 
 #[test]
 fn a_relay_cannot_move_a_device_of_another_division_out_of_its_reach() {

@@ -1,11 +1,9 @@
 //! Who may write what, answers, roll calls, retries and the largest writes.
 
-mod support;
-
+use crate::support::*;
 use echelon_api::*;
 use echelon_incident::{Catalogue, Radio, ReadingKind, Settings};
 use echelon_sim::{Cluster, SECOND, StartDisk};
-use support::*;
 
 const OTHER_CREW: &str = "d1-s1-c2";
 

@@ -1,10 +1,8 @@
 //! What is urgent does not wait for routes to be found again, and is kept short.
 
-mod support;
-
+use crate::support::*;
 use echelon_api::{EntryType, NewCommand};
 use echelon_sim::{Cluster, SECOND, StartDisk};
-use support::*;
 
 /// A link is given up only after 10 s.
 const BEFORE_ANY_DETOUR: u64 = 8 * SECOND;

@@ -1,13 +1,11 @@
 //! An evacuation in its short form is as hard to forge as one in full.
 
-mod support;
-
+use crate::support::*;
 use echelon_api::NewCommand;
 use echelon_crdt::Header;
 use echelon_incident::NodeId;
 use echelon_node::wire::Item;
 use echelon_sim::{Cluster, SECOND};
-use support::*;
 
 const BAD_SIGNATURE: &str = "signatures_refused";
 

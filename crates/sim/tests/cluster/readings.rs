@@ -1,13 +1,11 @@
 //! Readings and summaries, as they reach the nodes above.
 
-mod support;
-
 use std::collections::BTreeSet;
 
+use crate::support::*;
 use echelon_api::{EventClass, Reply, Request};
 use echelon_scenario::CutDirection;
 use echelon_sim::{Cluster, SECOND, StartDisk};
-use support::*;
 
 #[test]
 fn a_start_on_a_new_disk_is_later_than_a_lost_one_that_it_never_heard_of() {

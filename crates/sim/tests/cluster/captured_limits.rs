@@ -1,14 +1,12 @@
 //! A captured node can't make its ancestors keep more and more.
 
-mod support;
-
 use std::sync::Arc;
 
+use crate::support::*;
 use echelon_crdt::{IdSet, StreamId, Sweep, TrackId};
 use echelon_incident::NodeId;
 use echelon_node::wire::{Age, Item, Message, Statement};
 use echelon_sim::{Cluster, SECOND, StartDisk};
-use support::*;
 
 const ANCESTORS: [&str; 4] = [CREW, STRIKE, "d1", "ic"];
 const LIMIT: u64 = 1_024;

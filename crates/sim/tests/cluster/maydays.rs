@@ -1,11 +1,9 @@
 //! A mayday stays open at every ancestor until its device, or a unit above it, clears it.
 
-mod support;
-
+use crate::support::*;
 use echelon_api::*;
 use echelon_scenario::Outcome;
 use echelon_sim::{Cluster, SECOND, StartDisk};
-use support::*;
 
 const ANCESTORS: [&str; 4] = [CREW, STRIKE, "d1", "ic"];
 

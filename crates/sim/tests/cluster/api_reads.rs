@@ -1,13 +1,11 @@
 //! Views, catching up, cursors and held reads.
 
-mod support;
-
+use crate::support::*;
 use echelon_api::*;
 use echelon_incident::{Settings, Tree};
 use echelon_radio::LinkConditions;
 use echelon_scenario::Outcome;
 use echelon_sim::{Cluster, MILLISECOND, SECOND, StartDisk};
-use support::*;
 
 fn picture_reads(name: Option<&str>, stale: Option<Stale>) -> [Request; 4] {
     let query = UnitQuery { unit: name.map(str::to_owned), stale };

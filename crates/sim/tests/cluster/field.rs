@@ -1,16 +1,14 @@
 //! Faults that other systems for the field have had, each ruled out by a test.
 
-mod support;
-
 use std::collections::BTreeSet;
 
+use crate::support::*;
 use echelon_api::{EntryType, EventClass, NewCommand, Reply, Request};
 use echelon_incident::Settings;
 use echelon_node::wire::{Age, Item, Message};
 use echelon_radio::LinkOverride;
 use echelon_scenario::Outcome;
 use echelon_sim::{Cluster, MILLISECOND, Micros, SECOND, StartDisk};
-use support::*;
 
 const DAY: Micros = 24 * 60 * MINUTE;
 /// 49.7 days.

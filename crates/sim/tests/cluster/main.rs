@@ -1,0 +1,25 @@
+//! Whole nodes under faults and attacks, in virtual time. The suites share one binary, which is linked once.
+
+mod api_overview;
+mod api_reads;
+mod api_writes;
+mod authentic;
+mod authentic_brief;
+mod authentic_relay;
+mod authentic_roster;
+mod captured_limits;
+mod compaction;
+mod enrol;
+mod field;
+mod field_clones;
+mod hostile_disk;
+mod hostile_wire;
+mod lost_disks;
+mod maydays;
+mod presence;
+mod readings;
+mod revoke;
+mod spare_paths;
+#[path = "../support/mod.rs"]
+mod support;
+mod world;
