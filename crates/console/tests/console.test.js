@@ -86,7 +86,8 @@ after(() => rig.close());
 test("a page shows nothing without its node's token, and keeps the token out of its address", async () => {
   const page = await rig.open(new URL(link("ic")).origin);
   for (const node of ["Alpha", "ic"]) {
-    await page.getByLabel("Token").fill(readFileSync(join(rig.dir, "incident/nodes", node, "api.token"), "utf8"));
+    await page.getByLabel("Token").click();
+    await page.keyboard.insertText(readFileSync(join(rig.dir, "incident/nodes", node, "api.token"), "utf8"));
     await page.keyboard.press("Enter");
     await see(page, node === "ic" ? "Incident command" : "not the one for this address");
   }
@@ -170,6 +171,17 @@ test("a mayday stays up through a reload until its device, or a commander, clear
   }
   await see(ortiz, "A mayday of yours was cleared");
   assert.equal(json("maydays", "--node", "Valley").total, 0);
+});
+
+test("a report is shown in full, with its own position and readings", async () => {
+  const text = `${"Spot fire over the line. ".repeat(20)}Pulling back`;
+  const where = ["--position", "39.7,-121.5", "--reading", "wind_kph=70"];
+  rig.run("emit", "--node", "Ortiz", "--critical", "--kind", "spot_fire", "--text", text, ...where);
+  await ic.getByRole("tab", { name: "Reports" }).click();
+  const report = button(ic, /spot fire Ortiz.*wind \(km\/h\) 70.*39\.70000, -121\.50000/);
+  const words = report.locator(".words", { hasText: text });
+  assert.ok(await words.evaluate((element) => element.scrollHeight <= element.clientHeight), "the text is cut short");
+  await assertAccessible(ic);
 });
 
 test("an order is sent and cancelled by keyboard alone", async () => {

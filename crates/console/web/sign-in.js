@@ -39,7 +39,10 @@ function askForToken(advice, problem) {
   return new Promise((resolve) => {
     const onsubmit = (/** @type {SubmitEvent} */ event) => {
       event.preventDefault();
-      keepToken(String(new FormData(/** @type {HTMLFormElement} */ (event.target)).get("token")));
+      const form = /** @type {HTMLFormElement} */ (event.target);
+      keepToken(String(new FormData(form).get("token")));
+      // If it is wrong, the next must not be pasted onto its end.
+      form.reset();
       resolve();
     };
     const token = h("input", { name: "token", type: "password", required: true, autofocus: true });

@@ -77,7 +77,15 @@
  * @property {Position | null} position
  * @typedef {{maydays: Mayday[], total: number, next: string, stale: boolean}} Maydays
  *
- * @typedef {{id: string, origin: string, age_ms: number | null, kind: string | null, text: string | null}} Report
+ * @typedef {object} Report
+ * @property {string} id
+ * @property {string} origin
+ * @property {number | null} age_ms
+ * @property {string | null} kind
+ * @property {string | null} text
+ * @property {Position | null} position
+ * @property {Record<string, number>} readings
+ *
  * @typedef {{events: Report[], next: string}} Events
  */
 

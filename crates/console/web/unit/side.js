@@ -1,10 +1,11 @@
 // The tabs beside the map.
 
 import { button, h, quoted, redraw } from "../dom.js";
-import { ago, label, number } from "../words.js";
+import { number } from "../words.js";
 import { orderList, rollCall } from "./orders.js";
 import { People } from "./people.js";
 import { remembered } from "./picture.js";
+import { reports } from "./reports.js";
 
 /** @import { Desk, Tab } from "./desk.js" */
 /** @import { Picture } from "./picture.js" */
@@ -68,35 +69,10 @@ export function side(desk, picture) {
  * @param {string[]} absent
  */
 function missing(desk, picture, absent) {
-  if (absent.length === 0)
-    return [h("p.empty", { key: "all" }, "✓ Everyone in ", quoted(desk.unit), " is in contact.")];
+  const unit = desk.unit === "ic" ? "the incident" : quoted(desk.unit);
+  if (absent.length === 0) return [h("p.empty", { key: "all" }, "✓ Everyone in ", unit, " is in contact.")];
   return [
-    h(
-      "p.note.lead",
-      { key: "lead" },
-      "Out of contact in ",
-      quoted(desk.unit),
-      ", with each one's last position and its age.",
-    ),
+    h("p.note.lead", { key: "lead" }, "Out of contact in ", unit, ", and where each last was."),
     people.view(desk, picture, "Out of contact", absent),
   ];
-}
-
-/** @param {Desk} desk */
-function reports(desk) {
-  const all = desk.reports.value ?? [];
-  if (all.length === 0) return [h("p.empty", { key: "quiet" }, "No critical reports")];
-  const cards = all.map(({ id, origin, kind, text, age_ms, at }) =>
-    button(
-      "order",
-      [
-        h("span", {}, h("b.kind", {}, quoted(label(kind ?? "report"))), " ", quoted(origin)),
-        h("span.words", {}, quoted(text ?? "")),
-        h("small", {}, ago(at.aged(age_ms))),
-      ],
-      () => desk.choose(origin),
-      { key: id },
-    ),
-  );
-  return [h("div.scroll", { key: "reports" }, cards)];
 }
