@@ -42,7 +42,9 @@ what it did. `1,900` and `1.900` are refused, since each means two things.
 
 Of 67 machine-made variants of the sample, 31 gave the same incident, 19 were refused with a message that names the cause,
 and 17 had changed a name or a value. One of those curled the apostrophe in O'Brien, which nobody could then have typed, so
-lookups now straighten quotes and dashes.
+lookups now straighten quotes and dashes. Another put a full stop after a division's name, which made a second division without
+a word. Its one firefighter would have missed the first's evacuations. Units of one parent that differ only in spaces or
+punctuation are now refused. Merging them would be a guess, and dropping all punctuation would confuse `1-2` with `12`.
 
 Two things in the `csv` crate needed care. It skips empty lines, which a spreadsheet counts in its row numbers. And it
 accepts a quotation mark that is never closed, so one in a notes column swallowed all later rows without a word; a last row

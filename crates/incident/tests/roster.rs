@@ -78,6 +78,8 @@ fn a_refusal_names_the_row_and_the_cause() {
         ("", "A,S,C,E1\n\n\nB,T,D,E1", "row 6: device \"E1\" is a duplicate: row 3 has it"),
         ("", "A,S,C,Medic 1\nA,S,C,MEDIC 1", "row 4: device \"MEDIC 1\" is a duplicate: row 3 has it as \"Medic 1\""),
         ("", "A,S,Crew,E1\nA,S,crew,E2", "row 4: crew \"crew\" is \"Crew\" in row 3"),
+        ("", "Alpha,S,C,E1\nAlpha.,S,C,E2", "row 4: division \"Alpha.\" is \"Alpha\" in row 3"),
+        ("", "A,ST 2101C,C,E1\nA,ST-2101 C,C,E2", "row 4: strike_team \"ST-2101 C\" is \"ST 2101C\" in row 3"),
         ("", "A,S,C,\"E\n1\"\n,S,C,E2", "row 4: division is empty"),
         (
             "",
@@ -115,6 +117,12 @@ fn a_refusal_names_the_row_and_the_cause() {
             assert!(problem.contains(expected), "{rows:?}: {problem}");
         }
     }
+}
+
+#[test]
+fn units_whose_numbers_break_differently_are_two() {
+    let tree = read(format!("{HEADER}\nA,S,Crew 1-2,E1\nA,S,Crew 12,E2")).unwrap().tree;
+    assert_ne!(tree.find("Crew 1-2").unwrap(), tree.find("Crew 12").unwrap());
 }
 
 #[test]

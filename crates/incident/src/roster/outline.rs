@@ -27,8 +27,21 @@ const DEVICE_DEPTH: usize = TIERS.len();
 pub struct Outline {
     /// `ic` is the first.
     pub entries: Vec<Entry>,
-    /// By parent and folded name. A call sign is one device wherever it is listed, so those have no parent here.
+    /// Units by parent and spoken name. Devices by folded name alone, as a call sign is one device wherever it is listed.
     known: HashMap<(Option<usize>, String), usize>,
+}
+
+/// `ST 2101-C` and `st2101c.` sound alike. Taking such a slip for a second unit would leave its people out of the first's
+/// orders. A break between two digits counts, so `1-2` is not `12`.
+fn spoken(name: &str) -> String {
+    let mut spoken = String::new();
+    for word in name::fold(name).split([' ', '.', ',', '-', '_', '#', '\'']) {
+        if spoken.ends_with(char::is_numeric) && word.starts_with(char::is_numeric) {
+            spoken.push(' ');
+        }
+        spoken.push_str(word);
+    }
+    spoken
 }
 
 impl Outline {
@@ -41,7 +54,7 @@ impl Outline {
         let mut parent = 0;
         for (&name, depth) in path.iter().zip(1..) {
             let (tier, fresh) = (TIERS[depth - 1], self.entries.len());
-            let key = ((depth < DEVICE_DEPTH).then_some(parent), name::fold(name));
+            let key = if depth < DEVICE_DEPTH { (Some(parent), spoken(name)) } else { (None, name::fold(name)) };
             let index = *self.known.entry(key).or_insert(fresh);
             if index == fresh {
                 self.entries.push(Entry { name: name.to_owned(), row, depth, parent, ..Entry::default() });
@@ -55,7 +68,9 @@ impl Outline {
                 ));
             }
             if first != name {
-                return Err(format!("{tier} {name:?} is {first:?} in row {first_row}; spell it one way"));
+                return Err(format!(
+                    "{tier} {name:?} is {first:?} in row {first_row}; spell it one way, or give a second unit a distinct name"
+                ));
             }
             parent = index;
         }
