@@ -95,6 +95,7 @@ impl Node {
         let is_foreign = |&id: &CommandId| {
             !replica.commands().get(&id).is_some_and(|entry| interest.wants_header(replica, id, entry))
                 && !has_share(id)
+                && !self.peers.values().flat_map(|peer| &peer.exchange).any(|link| link.strays.awaits(id.stream))
                 && [Part::Body, Part::Cancel]
                     .iter()
                     .all(|&part| self.is_at_rest(Row::Command(id), Key::Command(id, part)))

@@ -8,7 +8,7 @@ use echelon_incident::NodeId;
 use crate::net::Rhythm;
 use crate::presence::Roll;
 use crate::replica::Interest;
-use crate::sync::{Advert, Class, Key, Outbox, Part, Pieces, PreludesOnLink, Resync};
+use crate::sync::{Advert, Class, Key, Outbox, Part, Pieces, PreludesOnLink, Resync, Strays};
 use crate::telemetry::{Receiver, Sender};
 
 /// A link that was needed lately may soon be needed again.
@@ -43,6 +43,7 @@ pub struct Exchange {
     pub interest: Interest,
     pub outbox: Outbox,
     pub resync: Resync,
+    pub strays: Strays,
     pub roll: Roll,
     pub preludes: PreludesOnLink,
     pub telemetry: Sender,

@@ -250,6 +250,8 @@ impl Node {
             Message::Probe { .. } => self.receive_probe(origin.peer, serial, message),
             Message::Hearing(hearing) => self.receive_hearing(hearing),
             Message::Arrival { from, lasts } => self.receive_arrival(origin.peer, from, &lasts),
+            Message::AskStock(stream) => self.tell_stock(origin.peer, stream),
+            Message::Stock(stream, stock) => self.receive_stock(origin.peer, stream, &stock),
             Message::WhoIs(device) => self.tell_name(device, origin.peer),
             Message::Verdict(verdict) => self.receive_verdict(origin.peer, verdict),
             Message::Piece { index, count, held, bytes } if origin.frame.is_some() => {

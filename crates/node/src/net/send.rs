@@ -33,6 +33,7 @@ impl Node {
         for id in due {
             self.settle_frames(id);
             self.drive_resync(id);
+            self.offer_strays(id);
             let hello_at = self.send_hello(id);
             let frame_at = self.send_frame(id);
             let fate_at = self.endpoint.session(id).and_then(|session| session.fate_due());

@@ -17,6 +17,7 @@ mod publish;
 mod resync;
 pub mod shared;
 mod spread;
+mod strays;
 mod sweep;
 mod wire;
 
@@ -30,4 +31,5 @@ pub use prelude::{Brief, Prelude, Preludes, PreludesOnLink};
 pub use resync::Resync;
 pub use shared::Section;
 pub use spread::Source;
+pub use strays::{Stock, Strays};
 pub use wire::{Advert, Age, Attachment, Item, Message, Signed, Verdict};

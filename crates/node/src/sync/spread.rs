@@ -78,7 +78,12 @@ impl Node {
         let is_fresh = part == Part::Cancel || entry.issued.time() > now - FRESH_FOR;
         let has_spares = self.incident.settings.neighbours;
         let is_evacuation = entry.body.as_ref().is_some_and(|body| body.action == Action::Evacuate);
+        let is_stray = self.route.interest.stray_part(&self.replica, id, &entry) == Some(part);
         self.each_onward(source, |replica, peer, way, exchange| {
+            if way == Way::Up && is_ours && is_stray {
+                exchange.strays.add(id.stream);
+                return true;
+            }
             let tree = replica.tree();
             // If the target's own node on the peer's tier is dead, the peer's standby links reach those under it.
             let stands_by = || {

@@ -11,7 +11,7 @@ use echelon_incident::{Amendment, Incident, NodeId};
 use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
 
-use super::{Brief, Hearing, Prelude, Section};
+use super::{Brief, Hearing, Prelude, Section, Stock};
 use crate::presence::Report;
 use crate::progress::Standing;
 
@@ -96,6 +96,9 @@ pub enum Message {
         from: NodeId,
         lasts: Vec<CommandId>,
     },
+    /// Asks what the upstream holds of a stream, of which the sender has strays.
+    AskStock(StreamId),
+    Stock(StreamId, Stock),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

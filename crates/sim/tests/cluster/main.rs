@@ -20,6 +20,7 @@ mod presence;
 mod readings;
 mod revoke;
 mod spare_paths;
+mod strays;
 #[path = "../support/mod.rs"]
 mod support;
 mod world;

@@ -1,0 +1,102 @@
+//! A move leaves commands on nodes that no longer need them, so no comparison covers those copies. After lost disks
+//! they may be the only ones. Each such *stray* is therefore handed to any upstream that lacks it.
+
+use std::collections::BTreeSet;
+
+use echelon_crdt::{CommandId, Entry, IdSet, Join, StreamId};
+use echelon_incident::NodeId;
+use serde::{Deserialize, Serialize};
+
+use super::probe::PROBES_MAX;
+use super::{Class, Message, Part};
+use crate::Node;
+use crate::replica::{Interest, Replica};
+
+/// The numbers of one stream for which a node has no use for a body, and for a cancellation.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stock {
+    bodies: IdSet,
+    cancels: IdSet,
+}
+
+/// On a link to an upstream, the streams that have strays.
+#[derive(Default)]
+pub struct Strays {
+    unasked: BTreeSet<StreamId>,
+    asked: BTreeSet<StreamId>,
+    /// Whether we have looked for them since the link became level. Until then, more may appear.
+    is_surveyed: bool,
+}
+
+impl Strays {
+    pub fn add(&mut self, stream: StreamId) {
+        self.unasked.insert(stream);
+    }
+
+    pub fn awaits(&self, stream: StreamId) -> bool {
+        self.unasked.contains(&stream) || self.asked.contains(&stream)
+    }
+}
+
+impl Interest {
+    /// The part of a command that we hold although this side does not need it.
+    pub fn stray_part(&self, replica: &Replica, id: CommandId, entry: &Entry) -> Option<Part> {
+        let part = if entry.cancel.is_some() { Part::Cancel } else { entry.standing().map(|_| Part::Body)? };
+        (!self.wants_part(replica, id, entry, part)).then_some(part)
+    }
+}
+
+impl Node {
+    pub(crate) fn offer_strays(&mut self, id: NodeId) {
+        let (replica, interest) = (&self.replica, &self.route.interest);
+        let Some(exchange) = self.peers.exchange_mut(id) else { return };
+        let (strays, is_level) = (&mut exchange.strays, exchange.resync.is_level);
+        if !std::mem::replace(&mut strays.is_surveyed, is_level) && is_level {
+            let held = replica.commands().iter();
+            let found = held.filter(|&(&id, entry)| interest.stray_part(replica, id, entry).is_some());
+            strays.unasked.extend(found.map(|(id, _)| id.stream));
+        }
+        while strays.asked.len() < PROBES_MAX
+            && let Some(stream) = strays.unasked.pop_first()
+        {
+            if strays.asked.insert(stream) {
+                exchange.outbox.post(self.now, Class::Roster, Message::AskStock(stream));
+            }
+        }
+    }
+
+    pub(crate) fn tell_stock(&mut self, id: NodeId, stream: StreamId) {
+        self.recall_sweep(stream);
+        let numbers = |that: fn(&Entry) -> bool| {
+            let held = self.replica.commands().range(stream.commands()).filter(|(_, entry)| that(entry));
+            let mut numbers: IdSet = held.map(|(id, _)| id.number..id.number + 1).collect();
+            self.replica.sweeps().get(&stream).into_iter().for_each(|sweep| _ = numbers.join(&sweep.numbers));
+            numbers
+        };
+        let stock = Stock {
+            bodies: numbers(|entry| entry.body.is_some() || entry.is_dead()),
+            cancels: numbers(|entry| entry.cancel.is_some()),
+        };
+        let Some(exchange) = self.peers.exchange_mut(id) else { return };
+        if exchange.outbox.message_count() > 32 * PROBES_MAX {
+            self.counters.items_unauthorised += 1;
+            return;
+        }
+        exchange.outbox.post(self.now, Class::Roster, Message::Stock(stream, stock));
+    }
+
+    pub(crate) fn receive_stock(&mut self, from: NodeId, stream: StreamId, stock: &Stock) {
+        let Some(peer) = self.peers.get_mut(&from) else { return };
+        let Some(exchange) = &mut peer.exchange else { return };
+        if !exchange.strays.asked.remove(&stream) || !peer.is_upstream {
+            return;
+        }
+        for (&id, entry) in self.replica.commands().range(stream.commands()) {
+            let held = |part| if part == Part::Cancel { &stock.cancels } else { &stock.bodies };
+            let stray = self.route.interest.stray_part(&self.replica, id, entry);
+            if let Some(part) = stray.filter(|&part| !held(part).contains(id.number)) {
+                exchange.queue_command(true, id, part);
+            }
+        }
+    }
+}

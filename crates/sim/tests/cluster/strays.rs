@@ -1,0 +1,62 @@
+//! Commands whose only copies are on nodes that a move has left with no need of them.
+
+use echelon_api::CommandState;
+use echelon_sim::{Cluster, SECOND, StartDisk};
+
+use crate::support::*;
+
+const ELSEWHERE: &str = "d1-s2-c1";
+
+fn walk_over(cluster: &mut Cluster, crew: &str) {
+    cluster.walk(DEVICE, crew);
+    cluster.at(DEVICE).call(place(crew)).unwrap();
+}
+
+/// The device leaves its team, and then every node outside that team loses its disk. `ic` gets `disk` for its own.
+fn strand(cluster: &mut Cluster, disk: StartDisk) {
+    walk_over(cluster, ELSEWHERE);
+    cluster.run_for(MINUTE);
+    let lost = ["d1", "d1-s2", ELSEWHERE, "d1-s2-c1-u1", "d1-s2-c1-u2", DEVICE];
+    lost.into_iter().for_each(|node| cluster.kill(node));
+    cluster.restart("ic", disk);
+    lost.into_iter().for_each(|node| cluster.start(node, StartDisk::Empty));
+    walk_over(cluster, ELSEWHERE);
+}
+
+#[test]
+fn a_command_follows_a_device_out_of_the_only_team_that_holds_it() {
+    let mut cluster = Cluster::ready("1x2x1x2", 1);
+    let id = cluster.at("ic").evacuate(DEVICE);
+    cluster.expect_delivery(DEVICE, &id);
+    strand(&mut cluster, StartDisk::Empty);
+    cluster.expect_delivery(DEVICE, &id);
+}
+
+#[test]
+fn a_cancellation_returns_to_its_issuer_from_there() {
+    let mut cluster = Cluster::ready("1x2x1x2", 1);
+    cluster.kill(DEVICE);
+    let id = cluster.at("ic").evacuate(DEVICE);
+    let old = cluster.snapshot("ic");
+    cluster.at("ic").call(cancel(&id)).unwrap();
+    cluster.run_for(10 * SECOND);
+    cluster.start(DEVICE, StartDisk::Kept);
+    strand(&mut cluster, old);
+    cluster.run_for(MINUTE);
+    assert_eq!(cluster.at("ic").roll_call(&id).command.state, CommandState::Cancelled);
+}
+
+#[test]
+fn a_device_brings_its_old_team_the_command_that_all_there_have_lost() {
+    let mut cluster = Cluster::ready("1x2x1x2", 1);
+    let ridge = cluster.cut(STRIKE);
+    cluster.kill(MATE);
+    let id = cluster.at(STRIKE).evacuate(STRIKE);
+    cluster.expect_delivery(DEVICE, &id);
+    [STRIKE, CREW].into_iter().for_each(|unit| cluster.kill(unit));
+    walk_over(&mut cluster, ELSEWHERE);
+    cluster.mend(ridge);
+    [STRIKE, CREW].into_iter().for_each(|unit| cluster.start(unit, StartDisk::Empty));
+    cluster.start(MATE, StartDisk::Kept);
+    cluster.expect_delivery(MATE, &id);
+}
