@@ -5,10 +5,11 @@ use std::path::Path;
 use std::sync::LazyLock;
 
 use echelon_node::{Disk, Write};
+use echelon_sim::Image;
 use echelon_store::{Load, Store};
 
-use crate::bench::Bench;
-use crate::past::{Image, PAST};
+use crate::bench::{call_everything, start};
+use crate::past::PAST;
 use crate::steps;
 
 const STORE_FILE: &str = "store/node.sqlite";
@@ -29,10 +30,10 @@ pub fn records(input: &[u8]) {
             overwrite(image.entry(key.clone()).or_default(), offset.into(), bytes);
         }
     }
-    let Ok(mut bench) = Bench::start(*id, image, 1) else { return };
+    let Ok(mut solo) = start(*id, image, 1) else { return };
     for now in [0, LATER, 2 * LATER] {
-        bench.now = now;
-        bench.call_everything();
+        solo.now = now;
+        call_everything(&mut solo);
     }
 }
 

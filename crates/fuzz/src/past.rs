@@ -1,14 +1,11 @@
 //! A small incident that has been run for a while, so that every input starts from disks with records of every kind.
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use echelon_api::{Answer, NewAnswer, Reply, Request};
 use echelon_incident::{Credentials, Incident, NodeId};
-use echelon_sim::{Cluster, SECOND, StartDisk};
+use echelon_sim::{Cluster, Image, SECOND, StartDisk};
 use serde_json::{from_value, json};
-
-pub type Image = BTreeMap<Vec<u8>, Vec<u8>>;
 
 pub const DEVICE: &str = "d1-s1-c1-u1";
 pub const CREW: &str = "d1-s1-c1";

@@ -1,15 +1,15 @@
 //! Neighbours with true keys, who say whatever the input does.
 
-use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use echelon_crdt::IdSet;
 use echelon_incident::NodeId;
 use echelon_link::{Ask, Endpoint, Incoming, Time};
-use echelon_node::Micros;
 use echelon_node::wire::{Advert, Attachment, Item, Signed, Statement};
+use echelon_node::{Micros, Output};
+use echelon_sim::{Solo, address};
 
-use crate::bench::Bench;
+use crate::bench::{call_everything, start};
 use crate::past::PAST;
 use crate::steps;
 
@@ -18,12 +18,9 @@ const PAUSES_MS: [Micros; 8] = [0, 1, 20, 100, 300, 2_000, 15_000, 700_000];
 
 struct Neighbour {
     id: NodeId,
+    /// The node under test.
+    peer: NodeId,
     endpoint: Endpoint<()>,
-}
-
-/// No socket is opened: it is only the name by which a node knows a sender.
-fn address(id: NodeId) -> SocketAddr {
-    (Ipv4Addr::LOCALHOST, id.0 as u16).into()
 }
 
 /// The first byte chooses a device, a crew or `ic`. Each step is a frame from its parent or a child, or a bare datagram.
@@ -31,38 +28,38 @@ fn address(id: NodeId) -> SocketAddr {
 pub fn wire(input: &[u8]) {
     let Some((&choice, input)) = input.split_first() else { return };
     let (id, image) = PAST.choose(choice);
-    let mut bench = Bench::start(*id, image.clone(), 1).expect("the disk is sound");
-    let mut neighbours = connect(&mut bench);
+    let mut solo = start(*id, image.clone(), 1).expect("the disk is sound");
+    let mut neighbours = connect(&mut solo, *id);
     for ([sender, pause], bytes) in steps(input) {
-        bench.now += 1_000 * PAUSES_MS[usize::from(pause) % PAUSES_MS.len()];
+        solo.now += 1_000 * PAUSES_MS[usize::from(pause) % PAUSES_MS.len()];
         let count = neighbours.len();
         let neighbour = &mut neighbours[usize::from(sender) % count];
         match sender {
-            ..0x80 => neighbour.say(&mut bench, &with_true_signatures(bytes)),
-            0x80..0xf0 => neighbour.say(&mut bench, bytes),
-            0xf0.. => bench.node.handle_datagram(bench.now, address(neighbour.id), bytes),
+            ..0x80 => neighbour.say(&mut solo, &with_true_signatures(bytes)),
+            0x80..0xf0 => neighbour.say(&mut solo, bytes),
+            0xf0.. => solo.node.handle_datagram(solo.now, address(neighbour.id), bytes),
         }
-        pump(&mut bench, &mut neighbours);
+        pump(&mut solo, &mut neighbours);
     }
-    bench.call_everything();
-    Bench::start(bench.id, bench.image(), 2).expect("the node refused a disk that it wrote itself");
+    call_everything(&mut solo);
+    start(*id, solo.image(), 2).expect("the node refused a disk that it wrote itself");
 }
 
 /// Opens a session with the node's parent and its first child, each in its usual role.
-fn connect(bench: &mut Bench) -> Vec<Neighbour> {
+fn connect(solo: &mut Solo, peer: NodeId) -> Vec<Neighbour> {
     let tree = &PAST.incident.tree;
-    let (parent, child) = (tree.parent(bench.id), tree.children(bench.id).next());
+    let (parent, child) = (tree.parent(peer), tree.children(peer).next());
     let endpoint =
         |id: NodeId| Endpoint::new(PAST.incident.clone(), &PAST.credentials[id.0 as usize], [id.0 as u8; 32]);
     let mut neighbours: Vec<_> =
-        parent.into_iter().chain(child).map(|id| Neighbour { id, endpoint: endpoint(id) }).collect();
+        parent.into_iter().chain(child).map(|id| Neighbour { id, peer, endpoint: endpoint(id) }).collect();
     for neighbour in neighbours.iter_mut().filter(|neighbour| Some(neighbour.id) == child) {
-        let (hello, _) = neighbour.endpoint.dial(0, bench.id).expect("a unit can be dialled");
-        bench.node.handle_datagram(0, address(neighbour.id), &hello.bytes);
+        let (hello, _) = neighbour.endpoint.dial(0, peer).expect("a unit can be dialled");
+        solo.node.handle_datagram(0, address(neighbour.id), &hello.bytes);
     }
     for _ in 0..3 {
-        pump(bench, &mut neighbours);
-        bench.now += 100_000;
+        pump(solo, &mut neighbours);
+        solo.now += 100_000;
     }
     for neighbour in &mut neighbours {
         let mut advert = Advert::default();
@@ -74,26 +71,28 @@ fn connect(bench: &mut Bench) -> Vec<Neighbour> {
             let below: IdSet = advert.path.last().map(|unit| unit.0).into_iter().collect();
             advert.attachment = Some(Attachment { below, ..Attachment::default() });
         }
-        neighbour.say(bench, &encode(&Item::Advert { version: 0, advert }));
+        neighbour.say(solo, &encode(&Item::Advert { version: 0, advert }));
     }
     neighbours
 }
 
 impl Neighbour {
-    fn say(&mut self, bench: &mut Bench, payload: &[u8]) {
-        let session = self.endpoint.session_mut(bench.id).expect("there is a session");
-        while session.poll_fate(bench.now as Time).is_some() {}
-        let frame = session.seal(bench.now as Time, payload, Ask::Now, ());
-        bench.node.handle_datagram(bench.now, address(self.id), &frame);
+    fn say(&mut self, solo: &mut Solo, payload: &[u8]) {
+        let session = self.endpoint.session_mut(self.peer).expect("there is a session");
+        while session.poll_fate(solo.now as Time).is_some() {}
+        let frame = session.seal(solo.now as Time, payload, Ask::Now, ());
+        solo.node.handle_datagram(solo.now, address(self.id), &frame);
     }
 }
 
 /// Gives the neighbours what the node has sent, so that their next frames acknowledge it.
-fn pump(bench: &mut Bench, neighbours: &mut [Neighbour]) {
-    for (to, bytes) in bench.drain() {
+fn pump(solo: &mut Solo, neighbours: &mut [Neighbour]) {
+    for output in solo.drain() {
+        let Output::Send { peer: to, bytes, .. } = output else { continue };
         let Some(neighbour) = neighbours.iter_mut().find(|neighbour| neighbour.id == to) else { continue };
-        if let Incoming::Answer(welcome) = neighbour.endpoint.receive(bench.now as Time, address(bench.id), &bytes) {
-            bench.node.handle_datagram(bench.now, address(to), &welcome.bytes);
+        if let Incoming::Answer(welcome) = neighbour.endpoint.receive(solo.now as Time, address(neighbour.peer), &bytes)
+        {
+            solo.node.handle_datagram(solo.now, address(to), &welcome.bytes);
         }
     }
 }

@@ -11,6 +11,7 @@ use echelon_scenario::{
     SnapshotId, StartDisk,
 };
 
+use crate::Image;
 use crate::station::Event;
 use crate::world::{Datagram, World};
 
@@ -205,7 +206,7 @@ impl Cluster {
     }
 
     /// The keys and values on the node's disk.
-    pub fn disk(&self, node: &str) -> BTreeMap<Vec<u8>, Vec<u8>> {
+    pub fn disk(&self, node: &str) -> Image {
         self.world.disk(self.id(node)).iter(&[]).map(|(key, value)| (key.to_vec(), value.to_vec())).collect()
     }
 

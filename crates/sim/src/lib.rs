@@ -11,6 +11,7 @@ mod play;
 mod running;
 mod seating;
 mod shard;
+mod solo;
 mod station;
 pub mod swarm;
 mod world;
@@ -20,6 +21,8 @@ pub use command::{Args, command};
 pub use echelon_scenario::{MILLISECOND, Micros, SECOND, StartDisk};
 pub use play::{Options, run};
 pub use running::running_node;
+pub use solo::{Image, Solo};
+pub use station::{address, node_at};
 pub use world::Datagram;
 
 /// A run that could not be judged. A broken promise is not an error: it is in the report.

@@ -24,11 +24,12 @@ const SPINS_MAX: u32 = 10_000;
 const FIRST_ADDRESS: u32 = Ipv4Addr::LOCALHOST.to_bits();
 
 /// No socket is opened: the address is only the name by which a node knows a sender.
-fn address(node: NodeId) -> SocketAddr {
+pub fn address(node: NodeId) -> SocketAddr {
     (Ipv4Addr::from_bits(FIRST_ADDRESS + node.0), 7400).into()
 }
 
-fn node_at(address: SocketAddr) -> NodeId {
+/// The inverse of [`address`].
+pub fn node_at(address: SocketAddr) -> NodeId {
     let SocketAddr::V4(address) = address else { panic!("it answered {address}, from which nothing came") };
     NodeId(address.ip().to_bits().wrapping_sub(FIRST_ADDRESS))
 }

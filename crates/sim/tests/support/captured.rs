@@ -7,9 +7,9 @@ use echelon_crdt::{Action, Body, Cancel, CommandId, Header, Note, Sample, Stream
 use echelon_incident::{Credentials, NodeId};
 use echelon_link::{Ask, Endpoint, Incoming, Time, Transmit};
 use echelon_node::wire::{Age, Item, Signed, Statement, encode_samples};
-use echelon_sim::{Cluster, Datagram, MILLISECOND, Micros};
+use echelon_sim::{Cluster, Datagram, MILLISECOND, Micros, address};
 
-use super::{Client, Drive, Outsider, address, destination};
+use super::{Client, Drive, Outsider, destination};
 
 /// How often it dials, and keeps its links alive.
 const BEAT: Micros = 200 * MILLISECOND;

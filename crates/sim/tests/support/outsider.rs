@@ -1,23 +1,18 @@
 //! Carries datagrams between a cluster and a party that the test runs itself. That link loses and limits nothing.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 
 use echelon_incident::NodeId;
-use echelon_sim::{Cluster, Datagram, MILLISECOND, Micros};
+use echelon_sim::{Cluster, Datagram, MILLISECOND, Micros, node_at};
 
 const STEP: Micros = 20 * MILLISECOND;
 
 /// The address of a radio that is no node of the tree.
 pub const ELSEWHERE: NodeId = NodeId(9_000);
 
-/// Only a name for a sender: no socket is opened.
-pub(super) fn address(node: NodeId) -> SocketAddr {
-    (Ipv4Addr::LOCALHOST, u16::try_from(node.0).unwrap()).into()
-}
-
 /// Where a datagram goes, given the peer that it is for and where that was last heard.
 pub(super) fn destination(peer: NodeId, heard_at: Option<SocketAddr>) -> NodeId {
-    heard_at.map_or(peer, |address| NodeId(address.port().into()))
+    heard_at.map_or(peer, node_at)
 }
 
 pub trait Outsider {
