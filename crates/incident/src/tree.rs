@@ -267,6 +267,12 @@ impl Tree {
         self.ring_next(self.parent(unit).filter(|_| self.is_unit(unit))?)
     }
 
+    /// The units that a unit dials besides its parent. In a ring of two each is the other's next, and the first dials.
+    pub fn spare_neighbours(&self, unit: NodeId) -> impl Iterator<Item = NodeId> + use<> {
+        let ring = self.ring_next(unit).filter(|&next| unit < next || self.ring_next(next) != Some(unit));
+        ring.into_iter().chain(self.standby(unit))
+    }
+
     pub fn name(&self, node: NodeId) -> String {
         self.listing(node).map_or_else(|| self.code(node), |listing| listing.name.to_owned())
     }

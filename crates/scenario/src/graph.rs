@@ -126,9 +126,7 @@ impl LinkGraph {
         if tree.is_device(lower) {
             return tree.children(tree.parent(parent).expect("a crew has a strike team")).collect();
         }
-        // A ring of two is one link, which belongs to the lower id.
-        let ring = tree.ring_next(lower).filter(|&next| lower < next || tree.ring_next(next) != Some(lower));
-        let spare = ring.into_iter().chain(tree.standby(lower)).filter(|_| self.neighbours);
+        let spare = tree.spare_neighbours(lower).filter(|_| self.neighbours);
         std::iter::once(parent).chain(spare).collect()
     }
 

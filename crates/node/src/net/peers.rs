@@ -63,9 +63,7 @@ impl Node {
             wanted
                 .extend(parent.and_then(|crew| tree.parent(crew)).into_iter().flat_map(|strike| tree.children(strike)));
         } else if self.incident.settings.neighbours {
-            // In a ring of two, each names the other.
-            wanted.extend(tree.ring_next(me).filter(|&next| next > me || tree.ring_next(next) != Some(me)));
-            wanted.extend(tree.standby(me));
+            wanted.extend(tree.spare_neighbours(me));
         }
         for (id, _) in self.peers.extract_if(.., |id, peer| peer.is_dialled && !wanted.contains(id)) {
             self.endpoint.forget(id);
