@@ -3,14 +3,13 @@
 //! After the tree's own ids come each crew's *spare* ids, for devices that are enrolled later. So any node can tell
 //! where such a device belongs, and pass its records on, before the news of its enrolment has come.
 
-use std::fmt::{self, Write};
+use std::fmt::Write;
 use std::ops::Range;
-use std::str::FromStr;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Listing, Listings, SettingError};
+use crate::{Listing, Listings, Shape};
 
 /// A node's place in a breadth-first walk of the tree, so all that is below a unit in one tier is a range.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Default, Serialize, Deserialize)]
@@ -39,59 +38,6 @@ impl Tier {
     }
 }
 
-/// Divisions, strike teams in each, crews in each, devices in each.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "String", into = "String")]
-pub struct Shape([u32; 4]);
-
-impl Shape {
-    pub const DEVICES_MAX: u64 = 1_000_000;
-
-    pub fn fan_outs(self) -> [u32; 4] {
-        self.0
-    }
-}
-
-impl FromStr for Shape {
-    type Err = SettingError;
-
-    fn from_str(text: &str) -> Result<Self, SettingError> {
-        let parts: Option<Vec<u32>> =
-            text.split(['x', 'X']).map(|n| n.trim().parse().ok().filter(|&n| n > 0)).collect();
-        let fan_outs: [u32; 4] = parts.and_then(|parts| parts.try_into().ok()).ok_or_else(|| {
-            SettingError(format!(
-                "shape {text:?} must be four numbers above zero, such as 2x2x5x10: \
-                 divisions, strike teams in each, crews in each, devices in each"
-            ))
-        })?;
-        if fan_outs.iter().fold(1u64, |product, &n| product.saturating_mul(n.into())) > Self::DEVICES_MAX {
-            return Err(SettingError(format!("shape {text} has more than {} devices", Self::DEVICES_MAX)));
-        }
-        Ok(Self(fan_outs))
-    }
-}
-
-impl TryFrom<String> for Shape {
-    type Error = SettingError;
-
-    fn try_from(text: String) -> Result<Self, SettingError> {
-        text.parse()
-    }
-}
-
-impl fmt::Display for Shape {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let [divisions, strikes, crews, devices] = self.0;
-        write!(f, "{divisions}x{strikes}x{crews}x{devices}")
-    }
-}
-
-impl From<Shape> for String {
-    fn from(shape: Shape) -> Self {
-        shape.to_string()
-    }
-}
-
 /// The letter that starts each tier's part of a code, from divisions down.
 const LETTERS: [char; 4] = ['d', 's', 'c', 'u'];
 const SPARE_LETTER: char = 'x';
@@ -113,7 +59,7 @@ impl Tree {
     pub const SPARES_PER_CREW: u32 = 256;
 
     pub fn from_shape(shape: Shape) -> Self {
-        Self::from_fan_outs(|tier| shape.0[tier as usize])
+        Self::from_fan_outs(|tier| shape.fan_outs()[tier as usize])
     }
 
     /// An uneven tree: `fan_out` is asked for each unit's number of children, breadth first.
@@ -376,12 +322,5 @@ mod tests {
         assert_eq!(tree.code(NodeId(spares.end - 1)), "d2-s2-c3-x256");
         assert_eq!((tree.find_code("d2-s2-c3-x256"), tree.find("d2-s2-c3-x256")), (Some(NodeId(spares.end - 1)), None));
         assert!(!tree.has(NodeId(spares.end)));
-    }
-
-    #[test]
-    fn bad_shapes_are_refused() {
-        for shape in ["2x2x5", "0x1x1x1", "axbxcxd", "9999x9999x9999x9999"] {
-            assert!(shape.parse::<Shape>().unwrap_err().0.contains(shape));
-        }
     }
 }

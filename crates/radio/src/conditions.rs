@@ -1,8 +1,6 @@
 //! What a link is like: the `[link]` table of a scenario, and the changes that a `link` step makes to it.
 
-use std::ops::RangeInclusive;
-
-use echelon_incident::{Duplex, Radio, SettingError, Settings};
+use echelon_incident::{Duplex, Radio, SettingError, Settings, within};
 use serde::{Deserialize, Serialize};
 
 /// An hour, which keeps every sum of times far from overflow.
@@ -70,11 +68,6 @@ impl LinkConditions {
         Radio { kbps: self.kbps, mtu: self.mtu, duplex: self.duplex }
     }
 
-    /// The bytes that get through each second in one direction, headers included, while the other is idle.
-    pub fn goodput_bytes_per_s(&self) -> f64 {
-        self.kbps * 125.0 * (1.0 - self.loss)
-    }
-
     /// These conditions, with whatever `changes` sets.
     #[must_use]
     pub fn with(&self, changes: &LinkOverride) -> Self {
@@ -90,13 +83,6 @@ impl LinkConditions {
             ..*self
         }
     }
-}
-
-fn within(key: &str, value: f64, range: RangeInclusive<f64>) -> Result<(), SettingError> {
-    if range.contains(&value) {
-        return Ok(());
-    }
-    Err(SettingError(format!("{key} is {value}; give a number from {} to {}", range.start(), range.end())))
 }
 
 /// The conditions that can change during a run. `mtu` and `duplex` belong to the hardware.

@@ -44,7 +44,6 @@ fn a_flooded_reference_link_delivers_1750_bytes_a_second() {
     assert_near(arrived as f64 * 100.0 / 1000.0, 1750.0, 25.0);
     assert_near(link.air_bytes(Up) as f64 / 1000.0, 2500.0, 4.0);
     assert_eq!(link.air_bytes(Down), 0);
-    assert_near(conditions.goodput_bytes_per_s(), 1750.0, 1e-9);
 }
 
 #[test]

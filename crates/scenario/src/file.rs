@@ -75,10 +75,7 @@ impl Load {
 }
 
 pub(crate) fn within(key: &str, value: f64, range: RangeInclusive<f64>) -> Result<(), String> {
-    if range.contains(&value) {
-        return Ok(());
-    }
-    Err(format!("{key} is {value}; give a number from {} to {}", range.start(), range.end()))
+    echelon_incident::within(key, value, range).map_err(|error| error.0)
 }
 
 #[derive(Deserialize)]

@@ -1,0 +1,90 @@
+//! The settings of an incident, and how a bad one is refused.
+
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Catalogue;
+
+/// A setting that can't be used. The message names it and says what would do.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct SettingError(pub String);
+
+/// Refuses a number that is out of its range, or is no number.
+pub fn within(key: &str, value: f64, range: RangeInclusive<f64>) -> Result<(), SettingError> {
+    if range.contains(&value) {
+        return Ok(());
+    }
+    Err(SettingError(format!("{key} is {value}; give a number from {} to {}", range.start(), range.end())))
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Default, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Duplex {
+    #[default]
+    Full,
+    Half,
+}
+
+/// The radios, as an operator reads them off the case.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Radio {
+    /// Counts each packet's UDP payload and 28 bytes of headers.
+    pub kbps: f64,
+    /// The largest packet, headers included.
+    pub mtu: u16,
+    pub duplex: Duplex,
+}
+
+impl Default for Radio {
+    fn default() -> Self {
+        Self { kbps: 20.0, mtu: 1280, duplex: Duplex::Full }
+    }
+}
+
+/// The part of an incident that people edit.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Settings {
+    /// Whether ring and standby links exist.
+    pub neighbours: bool,
+    /// How much telemetry history a node keeps on disk before it drops the oldest.
+    pub telemetry_cap_kib: u32,
+    pub radio: Radio,
+    pub catalogue: Catalogue,
+}
+
+impl Default for Settings {
+    fn default() -> Self {
+        Self {
+            neighbours: true,
+            telemetry_cap_kib: 64 * 1024,
+            radio: Radio::default(),
+            catalogue: Catalogue::default(),
+        }
+    }
+}
+
+impl Settings {
+    /// A handshake, and a frame with a full set of readings, must each fit one packet.
+    pub const MTU_MIN: u16 = 256;
+
+    pub fn validate(&self) -> Result<(), SettingError> {
+        let Radio { kbps, mtu, .. } = self.radio;
+        if !(1.0..=1e6).contains(&kbps) {
+            return Err(SettingError(format!("kbps is {kbps}; give a rate from 1 to 1000000")));
+        }
+        if mtu < Self::MTU_MIN {
+            return Err(SettingError(format!(
+                "mtu is {mtu}; Echelon needs packets of at least {} bytes",
+                Self::MTU_MIN
+            )));
+        }
+        if self.telemetry_cap_kib < 16 {
+            return Err(SettingError(format!("telemetry_cap_kib is {}; give at least 16", self.telemetry_cap_kib)));
+        }
+        self.catalogue.validate()
+    }
+}
