@@ -319,3 +319,14 @@ pub struct Revisions {
     pub inbox: u64,
     pub next: String,
 }
+
+/// A function that takes the body out of a [`Reply`] of this variant, and panics on any other.
+#[macro_export]
+macro_rules! body_of {
+    ($variant:ident) => {
+        |reply| match reply {
+            $crate::Reply::$variant(body) => body,
+            _ => unreachable!("each request has one kind of reply"),
+        }
+    };
+}

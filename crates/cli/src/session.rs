@@ -111,18 +111,14 @@ pub struct Session {
 /// Makes a call and unwraps the variant of `Reply` that goes with it.
 macro_rules! call {
     ($session:expr, $request:expr => $variant:ident) => {
-        $session.call($request).map(|reply| match reply {
-            echelon_api::Reply::$variant(value) => value,
-            _ => unreachable!("the client reads each reply as its request's"),
-        })
+        $session.call($request).map(echelon_api::body_of!($variant))
     };
 }
 pub(crate) use call;
 
 impl Session {
     pub fn call(&self, request: Request) -> Result<Reply> {
-        let result = self.runtime.block_on(async { tokio::time::timeout(PATIENCE, self.client.call(request)).await });
-        let result = result.unwrap_or_else(|_| Err(CallError::OutcomeUnknown(format!("waited {PATIENCE:?}"))));
+        let result = self.runtime.block_on(self.client.call_within(PATIENCE, request));
         let api = self.client.api();
         let advice = match &result {
             Err(CallError::Unreachable(_)) => format!("is `echelon up` or `echelon node` running it at {api}?"),

@@ -24,10 +24,7 @@ pub struct Node {
 /// Makes a call and unwraps the variant of `Reply` that goes with it.
 macro_rules! ask {
     ($node:expr, $request:expr => $variant:ident) => {
-        $node.call($request).await.map(|reply| match reply {
-            echelon_api::Reply::$variant(value) => value,
-            _ => unreachable!("the client reads each reply as its request's"),
-        })
+        $node.call($request).await.map(echelon_api::body_of!($variant))
     };
 }
 pub(crate) use ask;
@@ -39,8 +36,7 @@ impl Node {
 
     pub async fn call(&self, request: Request) -> Result<Reply, CallError> {
         let client = self.client.lock().expect("no holder panics").clone();
-        let result = tokio::time::timeout(PATIENCE, client.call(request)).await;
-        let result = result.unwrap_or_else(|_| Err(CallError::OutcomeUnknown(format!("waited {PATIENCE:?}"))));
+        let result = client.call_within(PATIENCE, request).await;
         // A node that has started again may be on another port, and another node on its old one.
         if let Err(error) = &result
             && code(error).is_none_or(|code| code == ErrorCode::Unauthorized)

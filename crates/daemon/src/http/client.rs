@@ -68,6 +68,11 @@ impl Client {
         }
     }
 
+    pub async fn call_within(&self, patience: Duration, request: Request) -> Result<Reply, CallError> {
+        let result = tokio::time::timeout(patience, self.call(request)).await;
+        result.unwrap_or_else(|_| Err(CallError::OutcomeUnknown(format!("waited {patience:?}"))))
+    }
+
     fn http_request(&self, call: Call) -> Result<hyper::Request<Full<Bytes>>, CallError> {
         let separator = if call.query.is_empty() { "" } else { "?" };
         let mut request = hyper::Request::builder()
