@@ -57,12 +57,25 @@ memory at each start before it threw nearly all away, which took it from 46 kB t
 Over 60 days, the peaks of a rebooting device and its ancestors doubled, from 62–86 kB on day 2 to 142–179 kB. Each new start
 brought all 240 earlier ones back from disk, and the device then offered them all again. A start that outranks the rest now
 leaves a long past where it is, and a comparison looks into one only if it still differs 20 s later. After 240 quick reboots
-the ancestors' peaks are within 5% of those after 12. The 60 days have not been run again.
+the ancestors' peaks are within 5% of those after 12.
+
+That left the device itself, at 80 kB on day 60 against 60 on day 2. At boot it read all its starts, which lie on disk in
+the order of their random names, and only then sorted and folded them.
+
+| option | verdict |
+| --- | --- |
+| save the folded past as a record | a second copy of the truth, to keep right through raised ranks, dropped starts and old disks; not built |
+| note with each folded value the rank that gave it | makes folding order-free, but costs `ic` those ranks for every device, for good; not built |
+| fold a start as it is read, once later ones have replaced all its values | chosen: tallies and digests are sums, so only the values need an order. One start for each value stays until the end |
+
+With `ECHELON_SEASON_DAYS=60` the device now peaks at 60,027 B on day 2 and 58,897 on day 60. The node that grew most, a crew,
+went from 71,790 to 76,970, and was at 78,757 on day 4. One node's peaks can be 15 kB higher from run to run, in both
+measures alike, probably because the first to code a text is charged for a table that the process shares.
 
 ## What is still open
 
-- A device reads all its starts once as it boots, so that peak grows by about 70 B for each. An ancestor does likewise, and
-  also when a mayday comes ahead of its start's track.
+- A node still reads all of one device's starts back, until its next compaction, when they differ from a neighbour's or a
+  mayday comes ahead of its start's track. The limit of 1,024 bounds that.
 - A captured device can fill its ancestors' disks with critical events, which are never dropped, until it is revoked.
 - If an issuer loses its disk, a command whose body no unit holds is never swept. Its header stays, at about 100 B.
 - A link carries one start of a device in each round trip, so an empty disk takes minutes to get hundreds of them.
