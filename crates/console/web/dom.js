@@ -38,7 +38,7 @@ const identity = (tag) => (tag ? `${tag.tag} ${tag.props.key ?? ""}` : "text");
  * @param {Element} parent
  * @param {Child[]} children
  */
-export function render(parent, children) {
+function render(parent, children) {
   /** @type {Map<string, Node[]>} */
   const spare = new Map();
   for (const node of parent.childNodes) {

@@ -21,7 +21,9 @@ export function reports(desk) {
  */
 function card(desk, { id, origin, kind, text, position, readings, age_ms, at }) {
   const title =
-    kind === "mayday" ? h("b.kind.mayday", {}, "▲ mayday") : h("b.kind", {}, quoted(label(kind ?? "report")));
+    kind?.toLowerCase() === "mayday"
+      ? h("b.kind.mayday", {}, "▲ mayday")
+      : h("b.kind", {}, quoted(label(kind ?? "report")));
   const figures = Object.entries(readings).map(([name, value]) => `${label(name)} ${number(value)}`);
   const lines = [
     h("span", {}, title, " ", quoted(origin)),
