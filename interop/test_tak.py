@@ -71,7 +71,8 @@ class GatewayTest(IncidentTest):
         for handset, (north, south) in zip(handsets, chats, strict=True):
             called_off = remarks(handset.expect_chat(f"CANCELLED: order {number(north)}"))
             self.assertTrue(called_off.endswith(f"Standing orders: {number(south)}."))
-        self.order("notice", "ic", "Brief", "--expires", "3")
+        # It must reach the handsets first, even on a slow disk.
+        self.order("notice", "ic", "Brief", "--expires", "15")
         for handset in handsets:
             handset.expect_chat("ENDED")
 
@@ -138,6 +139,8 @@ class GatewayTest(IncidentTest):
         self.start(DEVICE)
         self.gateway()
         handset = self.handset()
+        # A report that waits behind a slow write is dropped as stale, so each follows the last one's saving.
+        eventually(lambda: self.saved("telemetry"))
 
         def position_saved(report, battery):
             handset.send(report.replace(b'battery="80"', b'battery="%d"' % battery))
@@ -146,8 +149,8 @@ class GatewayTest(IncidentTest):
                 "position"
             ]
 
-        ridge, fix = {"lat": RIDGE[0], "lon": RIDGE[1]}, handset.position()
         self.assertIsNone(position_saved(handset.position(at=(0, 0)), 1))
+        ridge, fix = {"lat": RIDGE[0], "lon": RIDGE[1]}, handset.position()
         self.assertEqual(position_saved(fix, 2), ridge)
         self.assertIsNone(position_saved(fix, 3), "the same fix again")
         self.assertEqual(position_saved(handset.position(how="h-e"), 4), ridge)
