@@ -11,9 +11,12 @@ use crate::findings::Findings;
 use crate::history::Micros;
 use crate::report::Promise;
 use crate::spans::NEVER;
-use crate::time::{GRACE, Secs};
+use crate::time::{GRACE, SECOND, Secs};
 use crate::truth::Truth;
 use crate::truth::orders::Order;
+
+/// The time that a node needs to open a session and hear from its neighbour.
+const MEETING: Micros = 2 * SECOND;
 
 pub fn judge(truth: &Truth, findings: &mut Findings) {
     // A device's list of commands also shows that it has seen a cancellation.
@@ -128,10 +131,20 @@ impl<'a> Replay<'a> {
         let joined =
             truth.placements.surely_in(self.device, truth.reach(order)).around(entry.seen).map_or(NEVER, |span| span.0);
         let taken = self.taken.keys().filter(|&&id| id != order.id).filter_map(|&id| truth.orders.get(id));
-        let has_later = taken.into_iter().any(|other| other.issuer == order.issuer && other.done >= order.sent);
+        let taken = taken.filter(|other| other.issuer == order.issuer);
+        let has_later = taken.clone().any(|other| other.done >= order.sent);
         let newcomer = joined > 0 && unsettled(joined) && has_later;
         let in_doubt =
             faults.of(self.device).losses.iter().any(|loss| loss.started <= entry.seen && unsettled(loss.started));
-        newcomer || in_doubt || faults.of(order.issuer).lost_disk_within(order.sent, entry.seen)
+        // The issuer lost a command that the device has, issued this one, and stopped before it had met anyone.
+        // Its disk is then just what a restored copy from before the other would be.
+        let issuer = faults.of(order.issuer);
+        let stopped = issuer.dead.within(order.sent, entry.seen).first();
+        let unordered = issuer.losses.iter().filter(|loss| loss.started <= order.sent).any(|loss| {
+            let met_by = stopped.map(|stopped| stopped.saturating_sub(MEETING));
+            met_by.is_some_and(|by| by < loss.started || !truth.had_company(order.issuer, loss.started, by))
+                && taken.clone().any(|other| other.lost == loss.killed)
+        });
+        newcomer || in_doubt || unordered || issuer.lost_disk_within(order.sent, entry.seen)
     }
 }

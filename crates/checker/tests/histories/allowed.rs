@@ -103,6 +103,32 @@ fn a_repeat_doubles_no_entry_that_only_a_later_restore_brings_back() {
 }
 
 #[test]
+fn a_command_may_be_a_repeat_if_its_issuer_lost_its_disk_and_stopped_again_before_it_met_anyone() {
+    let with = |lost_at, as_of, stops_at: Option<u64>| {
+        let mut history = History::new();
+        history.restart("ic", s(lost_at), s(lost_at) + 1, Disk::Old { as_of_us: s(as_of) });
+        stops_at.into_iter().for_each(|at| history.restart("ic", s(at), s(at) + 1, Disk::Kept));
+        let mut entries = history.inbox(HIDDEN);
+        entries.last_mut().unwrap().1.entry_type = EntryType::Repeat;
+        history.set_inbox(HIDDEN, &entries);
+        history
+    };
+    with(149, 35, Some(151)).passes();
+    // It ran on, it was in touch for longer, or it lost nothing that the device has.
+    for history in [with(149, 35, None), with(148, 35, Some(151)), with(140, 35, Some(160)), with(149, 45, Some(151))] {
+        history.breaks(&[Promise::OnceInOrder], "no newcomer");
+    }
+
+    let mut alone = with(140, 35, Some(151));
+    for (at, up) in [(s(140), false), (s(150), true)] {
+        for (from, to) in ["d1", "d2"].into_iter().flat_map(|division| [("ic", division), (division, "ic")]) {
+            alone.note(at, Entry::Link { from: from.into(), to: to.into(), up });
+        }
+    }
+    alone.passes();
+}
+
+#[test]
 fn a_newcomer_may_get_an_earlier_command_as_a_repeat() {
     let mut history = History::new();
     let Request::Issue { command, .. } = history.write_at(s(50)).0 else { unreachable!() };
