@@ -46,12 +46,15 @@ fn an_evacuation_is_shorter_for_its_prelude_and_arrives_without_one_too() {
     // A prelude from before a restart is of no use, and does no harm.
     let old = cluster.snapshot("ic");
     cluster.run_for(10 * SECOND);
-    for disk in [StartDisk::Kept, old] {
+    // After a lost disk, the next header may name a command that has come back since.
+    for (disk, naming) in [(StartDisk::Kept, 0), (old, 14)] {
         cluster.restart("ic", disk);
         order_bytes(&mut cluster, evacuation("ic"));
         cluster.run_for(MINUTE);
-        assert!(order_bytes(&mut cluster, evacuation("ic")) + 32 <= full);
+        assert!(order_bytes(&mut cluster, evacuation("ic")) + 32 <= full + naming);
     }
+    cluster.run_for(5 * SECOND);
+    assert!(order_bytes(&mut cluster, evacuation("ic")) + 32 <= full);
     for node in ["d1", STRIKE, CREW, DEVICE] {
         assert_eq!(cluster.at(node).counter("signatures_refused"), 0, "{node}");
     }
