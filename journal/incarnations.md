@@ -54,13 +54,40 @@ The first draft sent the device's own record up, for each unit to judge. But a n
 question, and would then look like a forgotten one. So the evidence comes down, and the device compares it with what it
 holds by then.
 
-With no answer, the choice is between a needless repeat and an order that no one sees. Waiting for a path to the issuer
-would satisfy the promises, as no deadline runs without one. We wait 20 s, or 5 s if an evacuation is among those held, and
-then show a repeat. An open question is saved as a doubt, since the next start might find nothing to ask about. That costs a
-needless repeat when a device restarts twice out of touch (seed 14897).
+With no answer, the choice is between a needless repeat and an order that no one sees. At first we waited 20 s, or 5 s if an
+evacuation was among those held, and saved an open question as a doubt.
 
 A later change sent receipts of old commands at low priority, to speed a team's return. Seed 283 at once applied a command
 twice: the receipt was still on the device 380 ms later, when it was killed. A device's own receipts are now always urgent.
+
+## Fewer needless repeats
+
+The swarm met about one in 1,400 seeds, too few to study. Scenarios with up to 12 devices and half of their steps kills gave
+11 in 1,500. With the swarm's own, they had five causes.
+
+| cause | cure |
+| --- | --- |
+| the 20 s ran out while the issuer was out of reach, when no deadline runs | they count only with the issuer in reach, and 5 minutes is the limit |
+| a second restart turned an open question into a doubt (seeds 8125, 14897) | the disk keeps whose word is owed, and the next start asks on |
+| a device that changed crew as it started needed `ic`, though its old crew was next to it | one rule for all: the word of the crew that the disk names, or of any unit above that |
+| on links of 600 ms the question left only after the comparison, and took over 5 s (8359) | it leaves with the session's first frame |
+| a division that had never heard from `ic` could not speak even for its own orders (found by reading) | an issuer that has run since it issued them can |
+
+In 4,000 such scenarios one was left, from a command that had lost its age on a new session.
+
+The outside audit found another: a first start with crew and strike team both down. The crew that stands by gets a device's
+receipts, so its word now decides when the wait runs out. It does not end the wait, as it hears nothing else of the device.
+
+The swarm's runs end before any compaction. Of 150 scenarios of 15 to 130 minutes, four failed on one bug: a device that had
+been alone for ten minutes had paged out its earlier starts, and took its crew's memory of them for proof of a lost disk.
+
+Holding an evacuation until someone answers would keep promise 5 to the letter, and we refused it: the device would know of
+the order and not show it. Marking it `applied` after the 5 s is right more often, but gives up "at most once" on purpose.
+The limit of 5 minutes is a judgment: a notice can matter too, and a ridge can last an hour.
+
+Two of the 4,000 applied a command twice, each with the device and its crew both restored block by block. A crew could
+withhold its word after a restart until it had heard from above. But then every team that changes its batteries behind a
+ridge would wait 5 minutes for its notices, and a copied file is caught anyway.
 
 ## Ordering streams that don't name each other
 
@@ -84,10 +111,16 @@ with no age. An earlier command's age now counts for all that follow it.
 ## What can't be decided
 
 - A device applies a command, stops before any packet has left it, and is restored block by block. Every node is then in
-  the same state as after a crash just before the apply.
-- An issuer starts on an old or empty disk, issues, and restarts before it meets anyone (seeds 2568 and 7855). Its disk is
-  then just what a restored copy from *before* the other start would be. Guessing would sometimes apply commands out of
-  order, so the device shows a repeat. Promise 5 allows that only when a gap was released, and the checker counts it.
+  the same state as after a crash just before the apply. Telling the crew first only moves the gap: a crash between that word
+  and the fsync would give a needless repeat, and every order would wait for a lossy round trip. Calling all that the crew had
+  sent a repeat would mark every order issued in the 10 s after a device dies. The checker still counts it.
+- An issuer issues A, starts on an empty disk, issues X, and restarts before it has met anyone (seed 7855).
+  Compare: it issues X out of touch, a spare with an empty disk issues A, and the first is put back. Both disks hold X alone,
+  A names nothing, and X has no age, so every node is in the same state. The first history needs `applied`, and in the second
+  that is out of order. Only a repeat is safe in both, so the checker now allows one in just that case. Our first
+  wording also excused an issuer that had had company for up to 60 s, and a review refused it. It was right: in seed 2997 the
+  issuer had neighbours for 11 s, and learned nothing because it answers no comparison for 15 s while `ic` is away. Now each
+  neighbour hands it its last command as the session opens.
 
 ## A device that moved unasked
 

@@ -51,3 +51,10 @@ On the 141 scenarios that had failed on ordinary links, false presence went from
 ### What is left
 
 An outage shorter than a link's usual gap can't be seen. And a link that passes 15 B/s may go 53 s without a usable proof.
+
+### Hearsay
+
+A node takes its upstream's word about devices that are not under it, even for a time when the link was down, so that a
+roster fills at once after a restart. The card of such a device could then arrive and place it under that node, which showed
+a path that it never had (seeds 5472 and 6258). Dropping every newcomer's proof would make each move blink. So a node keeps
+the date of the latest such word, and drops a newcomer's proof only if it is no later.

@@ -92,8 +92,8 @@ BUGS = [
     Bug(
         "trust-a-strangers-word",
         "node/src/progress.rs",
-        "(!is_vouched_for).then_some(enough)",
-        "false.then_some(enough)",
+        "upstream.is_anchored.then_some(id)",
+        "upstream.is_anchored.then_some(NodeId::IC)",
     ),
     Bug(
         "leave-starts-unordered",

@@ -57,19 +57,11 @@ impl Node {
         standing.is_anchored |= section == Section::Orders && upstream.is_anchored;
         self.set_standing(standing);
         self.own.inbox_may_grow |= self.progress.arrival.take_if(|_| section == Section::Orders).is_some();
-        if section == Section::Orders && self.is_device() && !self.progress.may_apply {
-            // Only the crew that the disk names, and its team, are sure to have heard of a later past. For an empty disk
-            // that is home.
-            let has_stayed = !self.saver.meta.unsettled[0];
-            let is_vouched_for = has_stayed && self.replica.parent() == Some(id) && upstream.is_anchored;
-            let enough = self.replica.units_above().nth(1).filter(|_| has_stayed).unwrap_or(NodeId::IC);
+        if section == Section::Orders && self.is_device() {
             if let Some(inquiry) = &mut self.own.inquiry {
-                inquiry.set_terms(self.now, (!is_vouched_for).then_some(enough));
+                inquiry.compared(self.now, upstream.is_anchored.then_some(id));
             }
             self.progress.may_apply = true;
-            if !is_vouched_for {
-                self.saver.save_soon(self.now);
-            }
             self.settle_own_card();
             self.own.inbox_may_grow = true;
         }

@@ -12,6 +12,7 @@ use echelon_incident::{Amendment, Credentials, Incident, NodeId};
 use crate::api::Own;
 use crate::disk::{FORMAT_VERSION, InboxLine, Ledger, Logged, Meta, Saver, Table, get, sound};
 use crate::replica::{Published, Replica};
+use crate::sync::Inquiry;
 use crate::telemetry::Recent;
 use crate::{Disk, DiskError, StartError};
 
@@ -58,6 +59,10 @@ pub fn recover(
     )?;
     if incident.tree.is_device(me) {
         own.reassert(&replica.card(me), meta.unsettled);
+        // Release 0.1.0 saved only that the device had moved before it asked.
+        let mut owed = meta.unsettled[0].then_some(NodeId::IC);
+        Table::Guarantor.each(&*disk, |&unit| incident.tree.is_unit(unit), |unit| owed = Some(unit))?;
+        own.inquiry = Some(Inquiry::new(&incident.tree, replica.crew_of(me), owed));
     }
     own.lost_since = replica.commands().range(CommandId::all_of(me)).next().map(|_| meta.clock);
 

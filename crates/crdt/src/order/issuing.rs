@@ -53,6 +53,12 @@ impl<'a> Issuing<'a> {
         }
     }
 
+    /// Whether it has issued, and knows of no command of its own from another start.
+    pub fn has_no_earlier_start(self) -> bool {
+        self.last.is_some()
+            && stream_ends(self.log, self.issuer).all(|(id, _)| id.stream.incarnation == self.incarnation)
+    }
+
     /// The commands that it knows it issued, and neither holds nor has released.
     pub fn lost(self, sweeps: &'a Sweeps) -> impl Iterator<Item = CommandId> + 'a {
         let mut ends = BTreeMap::new();

@@ -9,23 +9,43 @@ use super::draft::BATCH_WRITES_MAX;
 use crate::Node;
 use crate::disk::{Effect, InboxLine, Table, put};
 
-/// How long an issuer's commands wait for the proof that would let them be applied, before they enter as repeats.
-const PROOF_WAIT: Time = 20 * SECOND;
+/// How long an issuer's commands wait for the proof that would let them be applied, before they enter as repeats: in
+/// all, and with the issuer in reach.
+const PROOF_WAIT: Time = 300 * SECOND;
+const PROOF_WAIT_IN_REACH: Time = 20 * SECOND;
 /// It matters more that an evacuation is seen than how it is marked.
 const EVACUATION_PROOF_WAIT: Time = 5 * SECOND;
+
+/// One issuer's commands, while they wait for proof.
+#[derive(Clone, Copy)]
+pub struct Hold {
+    since: Time,
+    in_reach_since: Option<Time>,
+    has_evacuation: bool,
+}
+
+impl Hold {
+    pub fn is_pressing(&self) -> bool {
+        self.has_evacuation || self.in_reach_since.is_some()
+    }
+
+    fn is_over(&self, now: Time) -> bool {
+        now - self.since >= if self.has_evacuation { EVACUATION_PROOF_WAIT } else { PROOF_WAIT }
+            || self.in_reach_since.is_some_and(|since| now - since >= PROOF_WAIT_IN_REACH)
+    }
+}
 
 impl Node {
     pub(super) fn draft_inbox(&mut self, draft: &mut Draft) {
         self.draft_cancellations(draft);
-        let held_since = std::mem::take(&mut self.own.held_since);
+        let holds = std::mem::take(&mut self.own.holds);
         if !self.progress.may_apply {
             return;
         }
         let mut drafted = Vec::new();
         let issuers: Vec<NodeId> = self.replica.units_above().collect();
         'issuers: for &issuer in issuers.iter().rev() {
-            let since = held_since.get(&issuer).copied().unwrap_or(self.now);
-            while let Some((id, entry_type)) = self.next_entry(issuer, since) {
+            while let Some((id, entry_type)) = self.next_entry(issuer, holds.get(&issuer)) {
                 self.draft_delivery(draft, id, entry_type);
                 self.own.inbox.entered.insert(id, self.replica.issued_by(id, self.now));
                 drafted.push(id);
@@ -39,8 +59,8 @@ impl Node {
         drafted.iter().for_each(|id| _ = self.own.inbox.entered.remove(id));
     }
 
-    /// `None` if nothing is due, or while the next is held. `since` is when such a hold began.
-    fn next_entry(&mut self, issuer: NodeId, since: Time) -> Option<(CommandId, EntryType)> {
+    /// `None` if nothing is due, or while the next is held. `hold` is as the last batch left it.
+    fn next_entry(&mut self, issuer: NodeId, hold: Option<&Hold>) -> Option<(CommandId, EntryType)> {
         let (replica, log) = (&self.replica, self.replica.commands());
         let (id, delivery) =
             self.own.inbox.next(log, replica.sweeps(), issuer, |header| replica.binds(issuer, header, self.me))?;
@@ -48,28 +68,37 @@ impl Node {
             return None;
         }
         let inquiry = self.own.inquiry.as_ref().filter(|_| !id.is_issued_since(log, self.started_at));
-        let is_suspect = inquiry.is_some_and(|inquiry| inquiry.suspects(issuer));
+        let is_suspect = inquiry.is_some_and(|inquiry| inquiry.suspects(replica.tree(), issuer));
         let is_awaited = inquiry.is_some_and(|inquiry| inquiry.awaits_team(self.now, replica));
         let (entry_type, is_settled) = match delivery {
             Delivery::Repeat => (EntryType::Repeat, true),
             Delivery::Applied if !is_suspect => (EntryType::Applied, !is_awaited),
+            Delivery::Applied if inquiry.is_some_and(|inquiry| inquiry.has_standby_word(replica.tree())) => {
+                (EntryType::Applied, false)
+            }
             Delivery::Applied | Delivery::Unproven => (EntryType::Repeat, false),
         };
-        if is_settled || self.now - since >= self.proof_wait(issuer) {
-            return Some((id, entry_type));
+        if let Some(hold) = (!is_settled).then(|| self.renew_hold(issuer, hold)).filter(|hold| !hold.is_over(self.now))
+        {
+            self.own.holds.insert(issuer, hold);
+            return None;
         }
-        self.own.held_since.insert(issuer, since);
-        None
+        Some((id, entry_type))
     }
 
-    fn proof_wait(&self, issuer: NodeId) -> Time {
+    fn renew_hold(&self, issuer: NodeId, last: Option<&Hold>) -> Hold {
         let is_waiting = |id: &CommandId| id.issuer() == issuer && !self.own.inbox.entered.contains_key(id);
         let mut bodies = self
             .replica
             .standing_over(self.me)
             .filter(is_waiting)
             .filter_map(|id| self.replica.commands()[&id].standing());
-        if bodies.any(|body| body.action == Action::Evacuate) { EVACUATION_PROOF_WAIT } else { PROOF_WAIT }
+        let in_reach_since = last.and_then(|last| last.in_reach_since).unwrap_or(self.now);
+        Hold {
+            since: last.map_or(self.now, |last| last.since),
+            in_reach_since: self.replica.reach().contains(issuer.0).then_some(in_reach_since),
+            has_evacuation: bodies.any(|body| body.action == Action::Evacuate),
+        }
     }
 
     fn draft_delivery(&self, draft: &mut Draft, id: CommandId, entry_type: EntryType) {
@@ -77,8 +106,9 @@ impl Node {
         self.draft_line(draft, entry_type, id, body);
         draft.own.effects.push(Effect::Receipt(id, Receipts::APPLIED));
         let mut card = self.replica.card(self.me);
+        let is_placed_since = self.own.placed_at > Some(self.replica.commands()[&id].issued.time());
         if let Action::Reassign { to, moves } = body.action
-            && (entry_type == EntryType::Applied || card.crew.version <= moves)
+            && (entry_type == EntryType::Applied || (card.crew.version <= moves && !is_placed_since))
             && !self.replica.amendments.has_moved_on(self.replica.commands()[&id].header.target, moves)
             && card.crew.write(to)
         {

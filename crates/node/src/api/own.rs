@@ -8,6 +8,7 @@ use echelon_crdt::{Body, Card, CommandId, Entry, IdSet, Inbox, Issuing, SECOND, 
 use echelon_incident::NodeId;
 
 use super::Outcome;
+use super::inbox::Hold;
 use super::roll_call::{answer_of, rung_for};
 use crate::disk::{InboxLine, Row};
 use crate::replica::Replica;
@@ -30,8 +31,8 @@ pub struct Own {
     pub(super) ended_unseen: BTreeMap<CommandId, Arc<Body>>,
     /// Whether anything has changed that could let another command in.
     pub inbox_may_grow: bool,
-    /// For each issuer whose next command waits for proof, since when.
-    pub held_since: BTreeMap<NodeId, Time>,
+    /// For each issuer whose next command waits for proof.
+    pub holds: BTreeMap<NodeId, Hold>,
     pub inquiry: Option<Inquiry>,
     /// Since when it has heard its guide alone.
     astray_since: Option<Time>,
@@ -41,6 +42,9 @@ pub struct Own {
     crew: Option<NodeId>,
     capabilities: Option<Values>,
     answers: BTreeMap<CommandId, Answer>,
+
+    /// When a person last put it in a crew. After a lost disk, the card's version may not show that as a move.
+    pub placed_at: Option<Time>,
 
     /// The last command that this start has issued.
     last_issued: Option<CommandId>,
@@ -52,7 +56,7 @@ impl Own {
     pub fn new(doubt_before: Option<Time>) -> Self {
         let mut inbox = Inbox::default();
         doubt_before.into_iter().for_each(|start| _ = inbox.doubt(start));
-        Self { inbox, inquiry: Some(Inquiry::default()), ..Self::default() }
+        Self { inbox, ..Self::default() }
     }
 
     pub(super) fn queue(&mut self, id: RequestId, request: Request) -> Outcome<()> {
@@ -195,12 +199,6 @@ impl Node {
             self.counters.rollbacks_found += 1;
             self.saver.save_soon(self.now);
         }
-    }
-
-    /// A suspicion is saved as a doubt until it is cleared, as the next start would not have it again.
-    pub(crate) fn doubt_to_save(&self) -> Option<Time> {
-        let is_suspect = self.own.inquiry.as_ref().is_some_and(|inquiry| inquiry.suspects(NodeId::IC));
-        if is_suspect { Some(self.started_at) } else { self.own.inbox.doubt_before() }
     }
 
     pub(crate) fn issuing(&self) -> Issuing<'_> {

@@ -83,10 +83,11 @@ impl Node {
         }
         if is_full {
             let mut meta = self.saver.meta.clone();
-            (meta.clock, meta.ledger, meta.doubt_before) = (self.now, *ledger, self.doubt_to_save());
+            (meta.clock, meta.ledger, meta.doubt_before) = (self.now, *ledger, self.own.inbox.doubt_before());
             meta.unsettled =
                 [0, 1].map(|part| meta.unsettled[part] || (card_written[part] && !self.progress.may_apply));
             writes.push(put(Table::Meta.key(&[]), &meta));
+            writes.extend(self.is_device().then(|| self.write_guarantor()));
         }
         (batch.ledger, batch.effects, batch.acknowledgments) =
             (*ledger, std::mem::take(effects), std::mem::take(acknowledgments));
@@ -115,6 +116,15 @@ impl Node {
             writes.extend(draft.ledger.append_critical(self.incarnation, id, number, sample));
         }
         writes
+    }
+
+    /// The next start takes over a question that is still open, as the card may by then name another crew.
+    fn write_guarantor(&self) -> Write {
+        let key = Table::Guarantor.key(&[]);
+        match self.own.inquiry.as_ref().and_then(|inquiry| inquiry.owed(&self.incident.tree)) {
+            Some(unit) => put(key, &unit),
+            None => Write::Delete { key },
+        }
     }
 
     fn write_row(&self, row: Row) -> Write {
@@ -193,6 +203,9 @@ impl Node {
                 Effect::Amendment(amendment) => self.merge_amendment(&amendment, None),
                 Effect::Inbox(line) => self.own.enter(&line),
             }
+        }
+        if batch.acknowledgments.iter().any(|(_, reply)| matches!(reply, Reply::Placed(_))) {
+            self.own.placed_at = Some(self.now);
         }
         self.outputs.extend(batch.acknowledgments.into_iter().map(|(id, reply)| Output::Reply(id, Ok(reply))));
     }

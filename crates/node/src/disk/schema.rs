@@ -20,6 +20,8 @@ pub enum Table {
     Meta = b'M',
     /// For each earlier start, the [`Counts`] that it left.
     Starts = b'B',
+    /// The unit whose word a device still needs, that this disk is not an old one.
+    Guarantor = b'G',
     Amendments = b'A',
     Cards = b'C',
     Commands = b'O',

@@ -135,7 +135,10 @@ impl Node {
         let Origin { peer, built_at, .. } = origin;
         let (source, catalogue) = (Some(peer), &self.incident.settings.catalogue);
         match item {
-            Item::Advert { version, advert } => self.receive_advert(peer, version, advert),
+            Item::Advert { version, advert } => {
+                self.remind_issuer(peer, advert.incarnation);
+                self.receive_advert(peer, version, advert);
+            }
             Item::Message { serial, message } => self.receive_message(origin, serial, message),
             Item::Command { id, header, dated, age, slack, signed } => {
                 self.receive_command(origin, id, header, dated, age, signed);

@@ -34,6 +34,8 @@ pub struct Presence {
     all: Sightings,
     /// What did not come from an upstream.
     below: Sightings,
+    /// The date of the latest proof that was taken from above although the link may not have worked at the time.
+    hearsay_until: Option<Time>,
 }
 
 /// A proof that counts once the link has been confirmed after it came.
@@ -142,7 +144,11 @@ impl Node {
             let doubtful = match () {
                 // Of those that are not under us we show what the nodes above us show.
                 () if from_above && holds(*at) && *at <= confirmed_at => continue,
-                () if from_above => devices.intersection(&self.replica.members(self.me)),
+                () if from_above => {
+                    let hearsay = Some(*at).filter(|&at| !holds(at));
+                    self.presence.hearsay_until = self.presence.hearsay_until.max(hearsay);
+                    devices.intersection(&self.replica.members(self.me))
+                }
                 // The link may have just failed one way, and a device that was away may have come back at any time since.
                 () if holds(*at) && *at <= confirmed_at => devices.minus(&self.presence.all.since(*at - blind_spot)),
                 () => devices.clone(),
@@ -168,6 +174,19 @@ impl Node {
         let held = confirmed.filter(|proof| session.steady_since(self.now).is_some_and(|since| proof.at >= since));
         let proofs = held.map(|proof| (proof.at, proof.devices)).collect();
         self.sight(proofs, from_above);
+    }
+
+    /// The device has come under us, so its path to the nodes above us is no longer enough.
+    pub(crate) fn drop_hearsay(&mut self, device: NodeId) {
+        let (Presence { all, below, hearsay_until }, device) = (&mut self.presence, IdSet::of(device.0));
+        if all.oldest_of(&device).is_none_or(|at| Some(at) > *hearsay_until) {
+            return;
+        }
+        *all = all.filtered(|devices| devices.minus(&device));
+        match below.oldest_of(&device) {
+            Some(at) => all.record(self.now, at, &device),
+            None => _ = self.replica.drop_present(self.now, &device),
+        }
     }
 
     fn sight(&mut self, proofs: Vec<(Time, IdSet)>, from_above: bool) {

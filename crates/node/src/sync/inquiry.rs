@@ -1,8 +1,8 @@
 //! How a device finds out whether its disk is an old one, when the crew that it meets can't tell.
 //!
 //! A comparison shows only what one crew remembers. So at each start a device also asks the other crews of its strike
-//! team, as it may have been heard through them. If the crew that it met is not the one that its disk names, or has no
-//! past of its own, the question climbs towards `ic` as well. Relays keep no state for it.
+//! team, as it may have been heard through them. Until it has the word of the crew that its disk names, or of a unit
+//! above that, the question climbs towards `ic` as well. Relays keep no state for it.
 
 use std::collections::BTreeMap;
 
@@ -16,7 +16,7 @@ use crate::replica::Replica;
 
 /// How long after its first comparison a device waits for the crews of its team.
 const TEAM_WAIT: Time = 3 * SECOND;
-/// How soon a crew is asked again: while a command waits for the answer, and otherwise.
+/// How soon a crew is asked again: while a command's wait is running out, and otherwise.
 const PRESSING_PERIOD: Time = 3 * SECOND;
 const IDLE_PERIOD: Time = 45 * SECOND;
 /// The most messages that may wait on a link before a hearing is dropped. The device asks again.
@@ -27,6 +27,7 @@ const STREAMS_MAX: usize = 64;
 /// What a node remembers of a device's earlier starts.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Memory {
+    moves: u32,
     rank: u32,
     events: u64,
     /// The last command of each stream that the device has applied.
@@ -36,6 +37,7 @@ pub struct Memory {
 impl Join for Memory {
     fn join(&mut self, other: &Self) -> bool {
         let before = self.clone();
+        self.moves = self.moves.max(other.moves);
         (self.rank, self.events) = (self.rank.max(other.rank), self.events.max(other.events));
         for (&stream, &number) in &other.applied {
             let last = self.applied.entry(stream).or_default();
@@ -64,6 +66,8 @@ pub enum Stage {
     Answer {
         memory: Memory,
         witnesses: IdSet,
+        /// Others, which can speak for their own commands alone, as they have run ever since they issued them.
+        issuers: IdSet,
     },
 }
 
@@ -80,50 +84,70 @@ impl Hearing {
 }
 
 /// On a device, from its start until it knows.
-#[derive(Default)]
 pub struct Inquiry {
-    terms: Option<Terms>,
+    /// The lowest unit that would have heard of any past that the disk lacks. Those above it would have too.
+    guarantor: NodeId,
     witnesses: IdSet,
-    asked_at: BTreeMap<NodeId, Time>,
-}
-
-/// Known once the first comparison has ended.
-#[derive(Clone, Copy)]
-struct Terms {
-    /// If the question must climb, the unit whose word is as good as that of `ic`.
-    climbs_to: Option<NodeId>,
-    team_awaited_until: Time,
+    issuers: IdSet,
+    /// Set when the first comparison ends.
+    team_awaited_until: Option<Time>,
+    /// When each crew was last asked, and whether that question climbed.
+    asked: BTreeMap<NodeId, (Time, bool)>,
 }
 
 impl Inquiry {
-    pub fn set_terms(&mut self, now: Time, climbs_to: Option<NodeId>) {
-        if self.terms.is_none() {
-            self.terms = Some(Terms { climbs_to, team_awaited_until: now + TEAM_WAIT });
-            self.asked_at.retain(|_, _| climbs_to.is_none());
+    /// `crew` is the one that the disk names. `owed` is the guarantor of an earlier start that got no answer.
+    pub fn new(tree: &Tree, crew: NodeId, owed: Option<NodeId>) -> Self {
+        let guarantor = tree.lineage(crew).find(|&unit| owed.is_none_or(|owed| tree.contains(unit, owed)));
+        Self {
+            guarantor: guarantor.unwrap_or(NodeId::IC),
+            witnesses: IdSet::default(),
+            issuers: IdSet::default(),
+            team_awaited_until: None,
+            asked: BTreeMap::new(),
         }
     }
 
-    /// Whether the disk must count as old to this issuer's commands, for want of its word or a better one.
-    pub fn suspects(&self, issuer: NodeId) -> bool {
-        let is_cleared = |enough| [issuer, enough, NodeId::IC].iter().any(|unit| self.witnesses.contains(unit.0));
-        self.terms.and_then(|terms| terms.climbs_to).is_some_and(|enough| !is_cleared(enough))
+    /// A comparison has ended. One with a crew that would remember the device is as good as its answer.
+    pub fn compared(&mut self, now: Time, witness: Option<NodeId>) {
+        self.team_awaited_until.get_or_insert(now + TEAM_WAIT);
+        witness.into_iter().for_each(|crew| _ = self.witnesses.insert(crew.0));
+    }
+
+    /// The guarantor, until it or a unit above it has answered.
+    pub fn owed(&self, tree: &Tree) -> Option<NodeId> {
+        Some(self.guarantor).filter(|&unit| !tree.lineage(unit).any(|unit| self.witnesses.contains(unit.0)))
+    }
+
+    /// Whether the disk may be old as far as this issuer's commands go. An issuer's word is enough for its own.
+    pub fn suspects(&self, tree: &Tree, issuer: NodeId) -> bool {
+        self.owed(tree).is_some() && !self.witnesses.contains(issuer.0) && !self.issuers.contains(issuer.0)
+    }
+
+    /// Whether the crew that stands by for the guarantor has answered. It is sent the device's receipts and nothing else,
+    /// so its word is taken only when no better one comes in time.
+    pub fn has_standby_word(&self, tree: &Tree) -> bool {
+        tree.is_crew(self.guarantor)
+            && tree.ring_next(self.guarantor).is_some_and(|crew| self.witnesses.contains(crew.0))
     }
 
     pub fn awaits_team(&self, now: Time, replica: &Replica) -> bool {
         let mut crews = replica.units_above().nth(1).into_iter().flat_map(|strike| replica.tree().children(strike));
-        self.terms
-            .is_none_or(|terms| now < terms.team_awaited_until && !crews.all(|crew| self.witnesses.contains(crew.0)))
+        self.team_awaited_until.is_none_or(|until| now < until && !crews.all(|crew| self.witnesses.contains(crew.0)))
     }
 }
 
 impl Replica {
     fn memory_of(&self, device: NodeId, start: Incarnation) -> Memory {
-        let (current, earlier): (Vec<_>, Vec<_>) =
-            self.tracks_in_order(device).into_iter().partition(|(id, _)| id.incarnation == start);
+        let tracks = self.tracks_in_order(device);
+        let current = tracks.iter().find(|(id, _)| id.incarnation == start).map(|(_, track)| track);
+        // Earlier starts may have been paged out. The present one ranks just above those that the device knew of.
+        let ranks = tracks.iter().map(|(id, track)| track.rank.saturating_sub(u32::from(id.incarnation == start)));
         let applied = self.receipts.keys().filter(|&&id| self.has_receipt(id, device));
         Memory {
-            rank: earlier.last().map_or(0, |(_, track)| track.rank),
-            events: self.latest(device).0 - current.iter().map(|(_, track)| track.snapshot.events()).sum::<u64>(),
+            moves: self.card(device).crew.version,
+            rank: ranks.max().unwrap_or(0),
+            events: self.latest(device).0 - current.map_or(0, |track| track.snapshot.events()),
             applied: applied.map(|&CommandId { stream, number }| (stream, number)).collect(),
         }
     }
@@ -131,21 +155,22 @@ impl Replica {
 
 impl Node {
     pub(crate) fn drive_inquiry(&mut self) {
-        self.own.inbox_may_grow |= !self.own.held_since.is_empty();
-        let is_device = self.is_device();
-        let Some(inquiry) = self.own.inquiry.as_mut().filter(|_| is_device) else { return };
-        let must_climb = inquiry.suspects(NodeId::IC);
-        if !must_climb && !inquiry.awaits_team(self.now, &self.replica) {
+        self.own.inbox_may_grow |= !self.own.holds.is_empty();
+        let Some(inquiry) = &mut self.own.inquiry else { return };
+        let owed = inquiry.owed(&self.incident.tree);
+        if owed.is_none() && !inquiry.awaits_team(self.now, &self.replica) {
             self.own.inquiry = None;
             return;
         }
-        let period = if self.own.held_since.is_empty() { IDLE_PERIOD } else { PRESSING_PERIOD };
+        let period = if self.own.holds.values().any(|hold| hold.is_pressing()) { PRESSING_PERIOD } else { IDLE_PERIOD };
         let mut questions = Vec::new();
         for (&crew, peer) in self.peers.iter().filter(|(_, peer)| peer.exchange.is_some()) {
-            let climbs = must_climb && peer.is_upstream;
-            let is_due = inquiry.asked_at.get(&crew).is_none_or(|&at| self.now - at >= period);
+            // The guarantor's own comparison usually settles it.
+            let climbs = peer.is_upstream && owed.is_some_and(|owed| owed != crew || self.progress.may_apply);
+            let is_due =
+                inquiry.asked.get(&crew).is_none_or(|&(at, climbed)| self.now - at >= period || (climbs && !climbed));
             if is_due && (climbs || !inquiry.witnesses.contains(crew.0)) {
-                inquiry.asked_at.insert(crew, self.now);
+                inquiry.asked.insert(crew, (self.now, climbs));
                 questions.push((crew, Stage::Question { climbs }));
             }
         }
@@ -159,7 +184,7 @@ impl Node {
             return self.take_answer(hearing);
         }
         let upstream = self.peers.live_upstreams().next().map(|(id, _)| id);
-        let (mut memory, mut witnesses) = match (hearing.stage.clone(), upstream) {
+        let (mut memory, mut witnesses, mut issuers) = match (hearing.stage.clone(), upstream) {
             (Stage::Question { climbs: true }, Some(id)) if !hearing.trail.contains(&id) => {
                 let trail = [hearing.trail.as_slice(), &[self.me]].concat();
                 self.post_hearing(id, Hearing { trail, ..hearing.clone() });
@@ -167,7 +192,7 @@ impl Node {
                 Default::default()
             }
             (Stage::Question { .. }, _) => Default::default(),
-            (Stage::Answer { memory, witnesses }, _) => (memory, witnesses),
+            (Stage::Answer { memory, witnesses, issuers }, _) => (memory, witnesses, issuers),
         };
         memory.join(&self.replica.memory_of(hearing.device, hearing.start));
         while memory.applied.len() > STREAMS_MAX {
@@ -175,22 +200,21 @@ impl Node {
         }
         if self.progress.standing.is_anchored && (self.progress.gathered || self.saver.meta.filled) {
             witnesses.insert(self.me.0);
+        } else if self.progress.gathered && self.issuing().has_no_earlier_start() {
+            issuers.insert(self.me.0);
         }
         let back = hearing.trail.pop().unwrap_or(hearing.device);
-        self.post_hearing(back, Hearing { stage: Stage::Answer { memory, witnesses }, ..hearing });
+        self.post_hearing(back, Hearing { stage: Stage::Answer { memory, witnesses, issuers }, ..hearing });
     }
 
     fn take_answer(&mut self, Hearing { device, start, stage, .. }: Hearing) {
         let inquiry = self.own.inquiry.as_mut().filter(|_| (device, start) == (self.me, self.incarnation));
-        let (Some(inquiry), Stage::Answer { mut memory, witnesses }) = (inquiry, stage) else { return };
-        let was_suspect = inquiry.suspects(NodeId::IC);
+        let (Some(inquiry), Stage::Answer { mut memory, witnesses, issuers }) = (inquiry, stage) else { return };
         inquiry.witnesses.join(&witnesses);
-        if was_suspect && !inquiry.suspects(NodeId::IC) {
-            self.saver.save_soon(self.now);
-        }
+        inquiry.issuers.join(&issuers);
         self.own.inbox_may_grow = true;
         // A sweep may not yet have reached all who answered.
-        memory.applied.retain(|stream, &mut number| !self.replica.is_swept(stream.command(number)));
+        memory.applied.retain(|stream, &mut number| !self.refuses_as_swept(stream.command(number), None));
         if self.replica.memory_of(device, start).join(&memory) {
             self.doubt_own_disk();
         }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use echelon_crdt::{Card, CommandId, Entry, Header, IdSet, IssuedAt, Receipts, SECOND, Time, TrackId};
+use echelon_crdt::{Card, CommandId, Entry, Header, IdSet, Incarnation, IssuedAt, Receipts, SECOND, Time, TrackId};
 use echelon_incident::NodeId;
 
 use super::spread::Way;
@@ -40,6 +40,10 @@ impl Node {
         // The old crew's division must hear that the device has left.
         self.spread_card(device, from, source);
         if moves {
+            let tree = &self.incident.tree;
+            if tree.contains(self.me, card.crew.value) && !tree.contains(self.me, from) {
+                self.drop_hearsay(device);
+            }
             self.send_amendments_after(device, from);
             self.follow_move(device, &bound_before);
             if device == self.me {
@@ -177,6 +181,21 @@ impl Node {
             if self.replica.commands()[&id].issued.known().is_none() && !self.is_device() {
                 self.spread_command(id, Part::Header, None);
             }
+        }
+    }
+
+    /// At a session's first advert, hands a unit the last command of its earlier starts. If it has lost its disk, it must
+    /// name that before it next stops, and a comparison may be a quarter of a minute away.
+    pub(crate) fn remind_issuer(&mut self, issuer: NodeId, start: Incarnation) {
+        let Some(exchange) = self.peers.exchange_mut(issuer).filter(|with| with.advert().is_none()) else { return };
+        let signed_part = |entry: &Entry| match entry {
+            Entry { cancel: Some(_), .. } => Some(Part::Cancel),
+            _ => entry.standing().map(|_| Part::Body),
+        };
+        let held = self.replica.commands().range(CommandId::all_of(issuer)).rev();
+        let mut earlier = held.take_while(|(id, _)| id.stream.incarnation != start);
+        if let Some(key) = earlier.find_map(|(&id, entry)| Some(Key::Command(id, signed_part(entry)?))) {
+            exchange.outbox.mark(Class::Roster, key);
         }
     }
 

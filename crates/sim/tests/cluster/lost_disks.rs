@@ -60,6 +60,121 @@ fn an_evacuation_is_a_prompt_repeat_when_such_a_crew_is_cut_off() {
     assert_eq!(cluster.at(DEVICE).entries_for(&id), [Repeat]);
 }
 
+/// The device starts twice beside a crew that never knew it and is cut off. The second time, its disk names that crew.
+fn start_twice_out_of_touch(cluster: &mut Cluster, disk: StartDisk) {
+    cluster.run_for(10 * SECOND);
+    cluster.cut(STRANGER);
+    start_with(cluster, STRANGER, disk);
+    cluster.run_for(MINUTE);
+    cluster.restart(DEVICE, StartDisk::Kept);
+    cluster.run_for(MINUTE);
+}
+
+#[test]
+fn a_sound_disk_waits_through_an_outage_and_a_restart_to_be_cleared() {
+    let mut cluster = Cluster::ready("2x1x1x1", 10);
+    cluster.kill(DEVICE);
+    let missed = cluster.at("ic").issue(notice("ic"));
+    start_twice_out_of_touch(&mut cluster, StartDisk::Kept);
+    assert_eq!(cluster.at(DEVICE).standing().len(), 1);
+    cluster.heal();
+    cluster.expect_delivery(DEVICE, &missed);
+    assert_eq!(cluster.at(DEVICE).entries_for(&missed), [Applied]);
+}
+
+#[test]
+fn an_old_disk_is_not_cleared_by_a_restart_and_its_orders_are_not_held_for_good() {
+    let mut cluster = Cluster::ready("2x1x1x1", 11);
+    let (id, old) = apply_and_stop(&mut cluster, notice("ic"));
+    start_twice_out_of_touch(&mut cluster, old);
+    cluster.run_for(5 * MINUTE);
+    assert_eq!(cluster.at(DEVICE).entries_for(&id), [Repeat]);
+}
+
+#[test]
+fn a_device_that_changes_crew_as_it_starts_is_cleared_by_the_crew_that_it_left() {
+    let mut cluster = Cluster::ready("1x1x2x1", 12);
+    cluster.kill(DEVICE);
+    let missed = cluster.at("ic").evacuate("ic");
+    cluster.run_for(10 * SECOND);
+    cluster.cut(STRIKE);
+    start_with(&mut cluster, "d1-s1-c2", StartDisk::Kept);
+    cluster.expect_delivery(DEVICE, &missed);
+    assert_eq!(cluster.at(DEVICE).entries_for(&missed), [Applied]);
+}
+
+#[test]
+fn a_division_that_has_never_heard_from_ic_vouches_for_its_own_orders() {
+    let mut cluster = Cluster::ready("1x1x1x2", 13);
+    cluster.names().iter().for_each(|node| cluster.kill(node));
+    ["d1", STRIKE, CREW, DEVICE].iter().for_each(|node| cluster.start(node, StartDisk::Empty));
+    cluster.run_for(MINUTE);
+    let old = cluster.snapshot(DEVICE);
+    let order = cluster.at("d1").evacuate("d1");
+    cluster.run_for(10 * SECOND);
+    cluster.restart(DEVICE, old);
+    cluster.start(MATE, StartDisk::Empty);
+    cluster.run_for(10 * SECOND);
+    assert_eq!([DEVICE, MATE].map(|device| cluster.at(device).entries_for(&order)), [[Repeat], [Applied]]);
+}
+
+#[test]
+fn with_its_crew_and_strike_team_dead_a_device_takes_the_word_of_the_crew_that_stands_by() {
+    let mut cluster = Cluster::ready("1x1x2x2", 14);
+    cluster.run_for(MINUTE);
+    cluster.kill(MATE);
+    let (id, old) = apply_and_stop(&mut cluster, evacuation("ic"));
+    [CREW, STRIKE].iter().for_each(|node| cluster.kill(node));
+    cluster.start(DEVICE, old);
+    cluster.start(MATE, StartDisk::Kept);
+    cluster.run_for(30 * SECOND);
+    assert_eq!([DEVICE, MATE].map(|device| cluster.at(device).entries_for(&id)), [[Repeat], [Applied]]);
+}
+
+#[test]
+fn a_device_that_is_answered_only_after_it_has_paged_out_its_past_does_not_doubt_its_disk() {
+    let mut cluster = Cluster::ready("1x1x1x1", 15);
+    cluster.run_for(MINUTE);
+    cluster.kill(DEVICE);
+    let missed = cluster.at("ic").issue(notice("ic"));
+    cluster.cut(DEVICE);
+    cluster.start(DEVICE, StartDisk::Kept);
+    cluster.run_for(HOUR / 4);
+    cluster.heal();
+    cluster.expect_delivery(DEVICE, &missed);
+    assert_eq!(cluster.at(DEVICE).entries_for(&missed), [Applied]);
+}
+
+#[test]
+fn an_emptied_issuer_learns_of_its_past_within_seconds_although_ic_is_away() {
+    let mut cluster = Cluster::ready("1x1x1x1", 16);
+    let first = cluster.at("d1").issue(notice("d1"));
+    cluster.expect_delivery(DEVICE, &first);
+    ["ic", DEVICE].iter().for_each(|node| cluster.kill(node));
+    cluster.restart("d1", StartDisk::Empty);
+    let second = cluster.at("d1").issue(notice("d1"));
+    cluster.run_for(10 * SECOND);
+    ["d1", STRIKE, CREW].iter().for_each(|node| cluster.kill(node));
+    cluster.names().iter().for_each(|node| cluster.start(node, StartDisk::Kept));
+    cluster.expect_delivery(DEVICE, &second);
+    assert_eq!(cluster.at(DEVICE).entries_for(&second), [Applied]);
+}
+
+#[test]
+fn a_repeated_reassignment_does_not_undo_a_placement_that_was_made_on_an_empty_disk() {
+    let mut cluster = Cluster::ready("1x1x3x1", 17);
+    cluster.at(DEVICE).call(place("d1-s1-c2")).unwrap();
+    cluster.run_for(MINUTE);
+    cluster.kill(DEVICE);
+    let to = Some("d1-s1-c3".to_owned());
+    let id = cluster.at("ic").issue(NewCommand { kind: CommandKind::Reassign, to, ..evacuation(DEVICE) });
+    cluster.run_for(10 * SECOND);
+    start_with(&mut cluster, "d1-s1-c2", StartDisk::Empty);
+    cluster.run_for(MINUTE);
+    assert_eq!(cluster.at(DEVICE).entries_for(&id), [Repeat]);
+    assert_eq!(cluster.at("ic").member(DEVICE).crew, "d1-s1-c2");
+}
+
 #[test]
 fn an_old_disk_is_found_out_by_another_crew_of_the_team() {
     let mut cluster = Cluster::ready("1x1x2x1", 4);

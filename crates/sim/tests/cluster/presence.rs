@@ -1,6 +1,7 @@
 //! Presence rests on proof of a whole path, however the faults along it fall.
 
 use crate::support::*;
+use echelon_api::Request;
 use echelon_radio::LinkOverride;
 use echelon_sim::{Cluster, SECOND};
 
@@ -37,4 +38,21 @@ fn a_link_that_passes_one_packet_in_ten_carries_presence_and_orders_after_a_rest
     cluster.run_for(MINUTE);
     assert_eq!(cluster.at("ic").roll_call(&order).applied, 2);
     assert!(!cluster.run_until(3 * MINUTE, |cluster| !cluster.at("ic").member(DEVICE).present));
+}
+
+#[test]
+fn a_crew_that_was_off_does_not_claim_a_path_to_a_device_that_died_as_it_joined() {
+    const OTHER: &str = "d1-s1-c2";
+    let mut cluster = Cluster::ready("1x1x2x2", 1);
+    cluster.kill(OTHER);
+    cluster.run_for(2 * MINUTE);
+    cluster.at(DEVICE).call(place(OTHER)).unwrap();
+    cluster.run_for(20 * SECOND);
+    cluster.kill(DEVICE);
+    cluster.run_for(SECOND);
+    cluster.start(OTHER, echelon_sim::StartDisk::Kept);
+    cluster.expect("the crew has learned of the move", |cluster| {
+        cluster.call(OTHER, Request::Summary(unit(OTHER))).is_ok() && cluster.at(OTHER).member(DEVICE).crew == OTHER
+    });
+    assert!(!cluster.run_until(MINUTE, |cluster| cluster.at(OTHER).member(DEVICE).present));
 }
