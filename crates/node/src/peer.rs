@@ -80,8 +80,12 @@ impl Exchange {
         while keys.pop_if(|key| !self.is_pending(*key)).is_some() {}
     }
 
-    /// Going up, a command is only a copy for the ancestors.
+    /// Going up, a command is mostly a copy for the ancestors.
     pub fn queue_command(&mut self, upward: bool, id: CommandId, part: Part) {
+        self.queue_command_in(if upward { Class::Roster } else { Class::Orders }, id, part);
+    }
+
+    pub fn queue_command_in(&mut self, class: Class, id: CommandId, part: Part) {
         let is_pending = |part| self.outbox.is_pending(Key::Command(id, part));
         if is_pending(part) || (part == Part::Header && (is_pending(Part::Body) || is_pending(Part::Cancel))) {
             return;
@@ -91,7 +95,7 @@ impl Exchange {
         for needless in parts.into_iter().skip_while(|&other| other != part).skip(1) {
             self.outbox.forget(Key::Command(id, needless));
         }
-        self.outbox.mark(if upward { Class::Roster } else { Class::Orders }, Key::Command(id, part));
+        self.outbox.mark(class, Key::Command(id, part));
     }
 
     pub fn drop_records(&mut self) {

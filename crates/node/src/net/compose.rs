@@ -114,16 +114,19 @@ impl<'a> Composer<'a> {
                 self.add_eagerly(Class::Urgent, |key| matches!(key, Key::Receipts(..)));
             }
             _ => {
-                if let Some(class @ (Class::Urgent | Class::Roster | Class::Repair)) =
+                if let Some(class @ (Class::Urgent | Class::Roster | Class::Repair | Class::Archive)) =
                     lead.filter(|&class| !self.exchange.outbox.has_waiting(class))
                 {
                     self.add_eagerly(class, |_| true);
                 }
-                for class in lead.into_iter().chain(Class::ALL.into_iter().filter(|&class| Some(class) != lead)) {
+                let riders = self.exchange.rhythm.shares.order().into_iter().filter(|&class| Some(class) != lead);
+                for class in lead.into_iter().chain(riders) {
                     self.add_waiting(class);
                     match class {
                         Class::Readings => self.add_readings(),
-                        Class::Backfill => self.add_backfill(),
+                        Class::Backfill if !self.exchange.telemetry.is_crowded() || lead == Some(class) => {
+                            self.add_backfill()
+                        }
                         _ => {}
                     }
                 }
@@ -239,10 +242,10 @@ impl<'a> Composer<'a> {
     fn place(&mut self, class: Class, item: &Item) -> Placed {
         let bytes = postcard::to_stdvec(item).expect("an item serialises");
         if self.payload.len() + bytes.len() <= self.capacity {
+            self.exchange.rhythm.shares.charge(class, bytes.len(), self.exchange.telemetry.has_returns());
             self.payload.extend(bytes);
             self.first_class = Some(self.first_class.map_or(class, |first| first.min(class)));
             self.last_class = self.last_class.max(Some(class));
-            self.exchange.rhythm.passed_over[class as usize] = 0;
             return Placed::InFrame;
         }
         // Pieces are cut for the smallest frame, so that any frame can take one.

@@ -6,6 +6,7 @@ mod receive;
 mod records;
 mod route;
 mod send;
+mod shares;
 mod turn;
 
 pub use compose::Sent;

@@ -123,7 +123,7 @@ impl Node {
         if let Some(exchange) = peer.exchange.as_mut().filter(|_| is_alive) {
             exchange.resync.resume(self.now);
             // What an outage held back must not hold up the picture, or the next mayday.
-            exchange.outbox.demote_backlog(peer.is_upstream);
+            exchange.outbox.demote_backlog();
         }
     }
 }

@@ -4,8 +4,9 @@ use echelon_crdt::{MILLISECOND, SECOND, Time};
 use echelon_link::Ask;
 
 use super::Sent;
+use super::shares::Shares;
 use crate::peer::Exchange;
-use crate::sync::{Class, Key};
+use crate::sync::{Class, Key, Part};
 
 type Session = echelon_link::Session<Vec<Sent>>;
 
@@ -26,10 +27,6 @@ const EAGER_FOR: Time = 300 * MILLISECOND;
 /// How long roster news going down waits for a frame to ride on, unless it would fill one.
 const LAZY_FOR: Time = 2 * SECOND;
 const FULL_FRAME_ITEMS: usize = 12;
-/// A class gets a frame after it has been passed over by this many urgent frames, or this many of the roster.
-/// Repair and readings take turns.
-const STARVED_BY_URGENT: u8 = 12;
-const STARVED_BY_BULK: u8 = 3;
 
 type ByClass<T> = [T; Class::ALL.len()];
 
@@ -56,16 +53,15 @@ pub struct Rhythm {
     sent_at: ByClass<Time>,
     /// Since when roster news has waited for a frame to ride on.
     lazy_since: Option<Time>,
-    /// Since when there have been orders to send.
+    /// Since when there have been orders to send. No one waits for a header until an order follows it.
     orders_since: Option<Time>,
-    /// For each class, how many frames in a row have gone without it although it had something due.
-    pub passed_over: ByClass<u8>,
+    pub shares: Shares,
 }
 
 impl Default for Rhythm {
     fn default() -> Self {
         let never = Time::MIN / 2;
-        Self { asked_at: never, sent_at: [never; _], lazy_since: None, orders_since: None, passed_over: [0; _] }
+        Self { asked_at: never, sent_at: [never; _], lazy_since: None, orders_since: None, shares: Shares::default() }
     }
 }
 
@@ -75,21 +71,6 @@ impl Rhythm {
             self.asked_at = now;
         }
         self.sent_at.iter_mut().zip(carried).filter(|(_, carried)| *carried).for_each(|(at, _)| *at = now);
-    }
-
-    /// Strict priority, but for a floor that keeps any class above backfill from starving.
-    fn choose_lead(&mut self, now: Time, agenda: &ByClass<Option<Time>>) -> Option<Class> {
-        let due = || Class::ALL.into_iter().filter(|&class| agenda[class as usize].is_some_and(|at| at <= now));
-        let first = due().next()?;
-        let limit = match first {
-            Class::Orders | Class::Urgent => STARVED_BY_URGENT,
-            Class::Repair => 1,
-            _ => STARVED_BY_BULK,
-        };
-        let is_starved = |class: &Class| *class != Class::Backfill && self.passed_over[*class as usize] >= limit;
-        let lead = due().find(is_starved).unwrap_or(first);
-        due().for_each(|class| self.passed_over[class as usize] = self.passed_over[class as usize].saturating_add(1));
-        Some(lead)
     }
 }
 
@@ -125,8 +106,9 @@ impl Turn {
     /// If no frame is to go now, the error says when to look again.
     pub fn take(now: Time, role: Role, exchange: &mut Exchange, session: &Session) -> Result<Self, Option<Time>> {
         let has_orders = exchange.outbox.has_any(Class::Orders, |_| true);
+        let is_awaited = exchange.outbox.has_any(Class::Orders, |key| !matches!(key, Key::Command(_, Part::Header)));
         let rhythm = &mut exchange.rhythm;
-        rhythm.orders_since = has_orders.then(|| rhythm.orders_since.unwrap_or(now));
+        rhythm.orders_since = rhythm.orders_since.filter(|_| has_orders).or(is_awaited.then_some(now));
         let silence = now - session.heard_at();
         let is_silent = session.overdue(now) > SILENT_AFTER && silence > SILENT_AFTER;
         let is_faint = session.is_faint() && silence < FAINT_FOR;
@@ -158,7 +140,7 @@ impl Turn {
         }
 
         let has_come = |at: Option<Time>| at.is_some_and(|at| at <= now);
-        let lead = exchange.rhythm.choose_lead(now, &agenda);
+        let lead = exchange.rhythm.shares.choose_lead(|class| has_come(agenda[class as usize]));
         let is_bulk = fresh[Class::Roster as usize] == Some(now) || exchange.repeat_at.is_some();
         if is_bulk {
             let trip = session.round_trip().unwrap_or(2 * REPEAT_PERIOD);
@@ -225,9 +207,9 @@ impl Exchange {
             match class {
                 _ if !outbox.has_any(class, |_| true) => None,
                 Class::Orders if rhythm.orders_since.is_some_and(|since| now - since < EAGER_FOR) => Some(now),
-                Class::Orders => spaced,
+                Class::Orders if is_faint || rhythm.orders_since.is_some() => spaced,
                 Class::Urgent if is_idle || outbox.has_any(class, |key| matches!(key, Key::Receipts(..))) => spaced,
-                Class::Urgent | Class::Roster | Class::Repair if is_faint => spaced,
+                Class::Urgent | Class::Roster | Class::Repair | Class::Archive if is_faint => spaced,
                 Class::Roster => self.repeat_at,
                 _ => None,
             }

@@ -43,8 +43,9 @@ impl Key {
     pub fn classes(self) -> &'static [Class] {
         match self {
             Self::Message(_) => &Class::ALL,
-            Self::Command(..) => &[Class::Orders, Class::Roster, Class::Repair, Class::Backfill],
-            Self::Receipts(..) | Self::Amendment(_) => &[Class::Urgent, Class::Roster],
+            Self::Command(..) => &[Class::Orders, Class::Roster, Class::Archive, Class::Backfill],
+            Self::Receipts(..) => &[Class::Urgent, Class::Roster, Class::Archive],
+            Self::Amendment(_) => &[Class::Urgent, Class::Roster],
             Self::Critical(..) => &[Class::Urgent, Class::Repair],
             _ => &[Class::Roster],
         }
@@ -58,14 +59,17 @@ pub enum Class {
     Orders,
     /// Receipts on their way to the issuer, and critical events.
     Urgent,
-    /// Adverts, resync, cards, summaries, and the ancestors' copies of commands and receipts.
+    /// Adverts, resync, cards, summaries, and what else the ancestors need of commands and receipts.
     Roster,
-    /// Critical events that a resync found missing or an outage held back, and then the copies of commands that it did.
+    /// Critical events that a resync found missing or an outage held back.
     Repair,
     Readings,
+    /// The ancestors' copies of commands and receipts that have reached all who wait for them.
+    Archive,
     Backfill,
 }
 
 impl Class {
-    pub const ALL: [Self; 6] = [Self::Orders, Self::Urgent, Self::Roster, Self::Repair, Self::Readings, Self::Backfill];
+    pub const ALL: [Self; 7] =
+        [Self::Orders, Self::Urgent, Self::Roster, Self::Repair, Self::Readings, Self::Archive, Self::Backfill];
 }

@@ -2,12 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use echelon_crdt::{CommandId, IdSet, Join, Time, TrackId};
+use echelon_crdt::{CommandId, IdSet, Join, Receipts, Time, TrackId};
 
 use super::{Age, Class, Key, Message, Part};
 
 /// The first and the latest frame to carry a key's present value.
 type Carried = Option<(u64, u64)>;
+
+const GATHERED_FOR_TICKS: u8 = 3;
 
 #[derive(Default)]
 pub struct Outbox {
@@ -16,6 +18,8 @@ pub struct Outbox {
     counts: [u32; Class::ALL.len()],
     /// The devices that each `Key::Receipts` stands for.
     receipts: BTreeMap<(CommandId, u8), IdSet>,
+    /// Receipts that wait for the rest of their roll call, and for how many ticks they have.
+    gathered: BTreeMap<CommandId, (u8, IdSet)>,
     /// Critical events become keys one at a time, so that a backlog of any length takes a few runs.
     criticals: BTreeMap<(Class, TrackId), IdSet>,
     /// With when each was queued.
@@ -52,6 +56,7 @@ impl Outbox {
     }
 
     pub fn forget_command(&mut self, id: CommandId) {
+        self.gathered.remove(&id);
         let rungs = self.receipts.range((id, 0)..=(id, u8::MAX)).map(|(&(_, rung), _)| Key::Receipts(id, rung));
         let parts = [Part::Cancel, Part::Release, Part::Body, Part::Header].map(|part| Key::Command(id, part));
         rungs.chain(parts).collect::<Vec<_>>().into_iter().for_each(|key| self.forget(key));
@@ -59,7 +64,7 @@ impl Outbox {
 
     pub fn is_pending(&self, key: Key) -> bool {
         if let Key::Receipts(id, rung) = key {
-            return self.receipts.contains_key(&(id, rung));
+            return self.receipts.contains_key(&(id, rung)) || self.gathered.contains_key(&id);
         }
         key.classes().iter().any(|&class| self.keys.contains_key(&(class, key)))
     }
@@ -72,6 +77,7 @@ impl Outbox {
             self.counts[class as usize] -= 1;
         }
         self.receipts.clear();
+        self.gathered.clear();
         self.criticals.clear();
     }
 
@@ -109,16 +115,10 @@ impl Outbox {
     }
 
     pub fn next_waiting(&mut self, class: Class) -> Option<Key> {
-        let first = self.waiting(class).next();
-        if first.is_some() && class != Class::Repair {
-            return first;
-        }
-        if let Some(key) = self.waiting(class).find(|key| !matches!(key, Key::Command(..))) {
+        if let Some(key) = self.waiting(class).next() {
             return Some(key);
         }
-        let Some((&(_, track), numbers)) = self.criticals.iter_mut().find(|((of, _), _)| *of == class) else {
-            return first;
-        };
+        let (&(_, track), numbers) = self.criticals.iter_mut().find(|((of, _), _)| *of == class)?;
         let newest = numbers.iter().next_back()?;
         numbers.remove(newest);
         if numbers.is_empty() {
@@ -153,16 +153,22 @@ impl Outbox {
         }
     }
 
-    /// These wait for [`Self::release_receipts`], unless others of the same command are on their way.
-    pub fn gather_receipts(&mut self, id: CommandId, rung: u8, devices: &IdSet) {
-        self.receipts.entry((id, rung)).or_default().join(devices);
+    /// Those who have applied a command wait a few ticks for the rest, unless they are the last.
+    pub fn gather_receipts(&mut self, id: CommandId, devices: &IdSet, are_last: bool) {
+        self.gathered.entry(id).or_default().1.join(devices);
+        if let Some((_, all)) = are_last.then(|| self.gathered.remove(&id)).flatten() {
+            self.owe_receipts(Class::Roster, id, Receipts::APPLIED, &all);
+        }
     }
 
+    /// At every tick.
     pub fn release_receipts(&mut self) {
-        let keys = self.receipts.keys().map(|&(id, rung)| Key::Receipts(id, rung));
-        let gathered: Vec<Key> =
-            keys.filter(|&key| !key.classes().iter().any(|&class| self.keys.contains_key(&(class, key)))).collect();
-        gathered.into_iter().for_each(|key| self.mark(Class::Roster, key));
+        self.gathered.values_mut().for_each(|(ticks, _)| *ticks += 1);
+        let due = self.gathered.extract_if(.., |_, (ticks, _)| *ticks >= GATHERED_FOR_TICKS);
+        for (id, (_, devices)) in due.collect::<Vec<_>>() {
+            self.owe_receipts(Class::Roster, id, Receipts::APPLIED, &devices);
+        }
+        release_if_empty(&mut self.gathered);
     }
 
     pub fn owed_receipts(&self, id: CommandId, rung: u8) -> Option<&IdSet> {
@@ -189,12 +195,7 @@ impl Outbox {
     }
 
     /// For a link that comes back to life.
-    pub fn demote_backlog(&mut self, is_upstream: bool) {
-        let is_copy = |key: &Key| is_upstream && matches!(key, Key::Command(..));
-        for key in self.waiting(Class::Roster).filter(is_copy).collect::<Vec<_>>() {
-            self.forget(key);
-            self.mark(Class::Repair, key);
-        }
+    pub fn demote_backlog(&mut self) {
         for ((_, track), numbers) in
             self.criticals.extract_if(.., |(class, _), _| *class == Class::Urgent).collect::<Vec<_>>()
         {

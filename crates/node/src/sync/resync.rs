@@ -17,7 +17,7 @@ use super::{Class, Key, Message, Section, Verdict};
 use crate::Node;
 
 const PERIOD: Range<Time> = 40 * SECOND..50 * SECOND;
-const BACKLOG_PATIENCE: Time = 30 * SECOND;
+const BACKLOG_PATIENCE: Time = 300 * SECOND;
 /// A link's first round meets records that change under it, as when a device's new start arrives, and may miss some.
 const SECOND_ROUND_AFTER: Time = 15 * SECOND;
 /// Time for what an outage held back to cross, or to show as a backlog.
@@ -98,7 +98,11 @@ impl Node {
             exchange.resync.urgent |= std::mem::take(&mut exchange.resync.awaits_ic);
         }
         // A routine round would find little but the backlog that is already on its way.
-        let patience = if exchange.outbox.has_waiting(Class::Repair) { BACKLOG_PATIENCE } else { 0 };
+        let patience = if [Class::Repair, Class::Archive].into_iter().any(|class| exchange.outbox.has_waiting(class)) {
+            BACKLOG_PATIENCE
+        } else {
+            0
+        };
         let mut round = match exchange.resync.round.take() {
             Some(round) => round,
             // The upstream must know what this side needs before it can compare.

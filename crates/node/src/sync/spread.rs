@@ -78,6 +78,9 @@ impl Node {
         let is_fresh = part == Part::Cancel || entry.issued.time() > now - FRESH_FOR;
         let has_spares = self.incident.settings.neighbours;
         let is_evacuation = entry.body.as_ref().is_some_and(|body| body.action == Action::Evacuate);
+        // A cancellation may have to follow a device that has left.
+        let is_for_us = self.replica.scope(id.issuer(), &entry.header).is_some() && part != Part::Cancel;
+        let class_up = if is_issuer_below && is_for_us { Class::Archive } else { Class::Roster };
         let is_stray = self.route.interest.stray_part(&self.replica, id, &entry) == Some(part);
         self.each_onward(source, |replica, peer, way, exchange| {
             if way == Way::Up && is_ours && is_stray {
@@ -104,7 +107,8 @@ impl Node {
             if way == Way::Spare {
                 exchange.spare_until = Some(now + FRESH_FOR);
             }
-            exchange.queue_command(way == Way::Up, id, part);
+            let class = if way == Way::Up { class_up } else { Class::Orders };
+            exchange.queue_command_in(class, id, part);
             true
         });
     }
@@ -112,9 +116,14 @@ impl Node {
     pub(super) fn spread_receipts(&mut self, id: CommandId, rung: u8, devices: &IdSet, source: Source) {
         let class_up = self.class_of_receipts_up(id);
         let (now, is_own) = (self.now, self.is_device() && source.is_none());
-        // A team that returns applies its backlog within seconds, and one frame can then confirm much of it.
-        let is_late = self.replica.commands().get(&id).is_some_and(|entry| entry.issued.time() < now - LATE_AFTER);
-        let gathers = is_late && rung == Receipts::APPLIED && self.incident.tree.tier(self.me) < Tier::Crew;
+        // A team that returns applies its backlog over some seconds, and a whole roll call is far shorter than its parts.
+        let gathers = rung == Receipts::APPLIED && self.incident.tree.tier(self.me) < Tier::Crew;
+        let late = self.replica.commands().get(&id).filter(|entry| gathers && entry.issued.time() < now - LATE_AFTER);
+        let are_last = late.filter(|_| class_up != Class::Archive).map(|entry| {
+            let awaited = self.replica.members(entry.header.target).intersection(self.route.interest.members());
+            let applied = self.replica.receipts[&id].rung(rung).expect("they have been merged");
+            !awaited.minus(applied).iter().any(|device| self.replica.is_present(NodeId(device)))
+        });
         let backup = self.replica.parent().and_then(|crew| self.incident.tree.ring_next(crew)).filter(|_| is_own);
         self.each_onward(source, |replica, peer, way, exchange| {
             let (class, share) = match way {
@@ -123,9 +132,9 @@ impl Node {
                     exchange.spare_until = Some(now + FRESH_FOR);
                     (Class::Roster, devices.clone())
                 }
-                Way::Up if gathers => {
-                    exchange.outbox.gather_receipts(id, rung, devices);
-                    return false;
+                Way::Up if let Some(are_last) = are_last => {
+                    exchange.outbox.gather_receipts(id, devices, are_last);
+                    return are_last;
                 }
                 Way::Up => (class_up, devices.clone()),
                 Way::Down => (Class::Roster, exchange.interest.share_of_receipts(replica.tree(), id, devices)),
@@ -142,9 +151,11 @@ impl Node {
             self.replica.issued_by(id, self.now) < self.now - AWAITED_FOR
                 && entry.body.as_ref().is_none_or(|body| body.action != Action::Evacuate)
         };
-        let has_arrived = self.route.interest.has_over(self.replica.tree(), id.issuer());
+        if self.route.interest.has_over(self.replica.tree(), id.issuer()) {
+            return Class::Archive;
+        }
         // Until a receipt has left its device, nothing could show a restored disk that the command was applied.
-        if has_arrived || (!self.is_device() && self.replica.commands().get(&id).is_some_and(is_routine)) {
+        if !self.is_device() && self.replica.commands().get(&id).is_some_and(is_routine) {
             Class::Roster
         } else {
             Class::Urgent
@@ -215,7 +226,9 @@ impl Node {
     /// Queues a record that a comparison found the peer to lack.
     pub(super) fn repair(&mut self, id: NodeId, key: Key) {
         let is_device = self.is_device();
+        // The link is not level until they have crossed.
         let class_up = if let Key::Receipts(id, _) = key { self.class_of_receipts_up(id) } else { Class::Roster };
+        let class_up = class_up.min(Class::Roster);
         let Some(peer) = self.peers.get_mut(&id) else { return };
         peer.wake();
         let Some(exchange) = &mut peer.exchange else { return };

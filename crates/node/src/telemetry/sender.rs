@@ -125,6 +125,11 @@ impl Sender {
         self.news.len() >= CROWD || (self.is_behind && self.cursors.len() >= CROWD)
     }
 
+    /// Whether a device that is back from a silence has news that could go now.
+    pub fn has_returns(&self) -> bool {
+        self.hurried.iter().any(|(_, id)| self.is_free(id))
+    }
+
     fn is_free(&self, id: &TrackId) -> bool {
         self.cursors.get(&id.device).is_none_or(|cursor| cursor.flight.is_none())
     }
