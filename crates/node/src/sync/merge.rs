@@ -58,13 +58,16 @@ impl Node {
     pub(super) fn follow_move(&mut self, device: NodeId, bound_before: &[CommandId]) {
         let crew = self.replica.crew_of(device);
         let tree = &self.incident.tree;
+        let was_ours = self.route.interest.members().contains(device.0);
         self.route.interest.follow_move(tree, device, crew);
         for exchange in self.peers.exchanges_mut() {
             exchange.interest.follow_move(tree, device, crew);
         }
         self.revisions.roll_calls += 1;
-        if self.route.interest.members().contains(device.0) && self.replica.tracks_in_order(device).is_empty() {
-            self.unfold_tracks(device);
+        match self.route.interest.members().contains(device.0) {
+            true if self.replica.tracks_in_order(device).is_empty() => self.unfold_tracks(device),
+            false if was_ours => self.offer_stray_criticals(device),
+            _ => {}
         }
         let tree = &self.incident.tree;
         for &id in bound_before {

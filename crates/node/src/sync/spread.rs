@@ -196,14 +196,10 @@ impl Node {
                 members.filter(|device| self.replica.cards().get(device).is_some_and(|card| card.crew.version > 0));
             moved.for_each(|device| exchange.outbox.mark(Class::Roster, Key::Card(device)));
         }
-        for (&id, track) in self.replica.tracks() {
-            exchange.telemetry.mark(self.now, id);
-            // No comparison covers a device that has left, whose last critical events may be only here.
-            if !track.criticals.is_empty() && !self.route.interest.members().contains(id.device.0) {
-                exchange.outbox.mark(Class::Roster, Key::Holdings(id, false));
-            }
-        }
+        self.replica.tracks().keys().for_each(|&id| exchange.telemetry.mark(self.now, id));
         self.recent.all().for_each(|(id, number)| exchange.telemetry.owe_whole(id, number..number + 1));
+        let heard: IdSet = self.replica.tracks().keys().map(|id| id.device.0..id.device.0 + 1).collect();
+        heard.minus(self.route.interest.members()).iter().for_each(|device| self.offer_stray_criticals(NodeId(device)));
     }
 
     /// The keys that a comparison's record stands for.

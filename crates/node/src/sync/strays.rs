@@ -3,12 +3,13 @@
 
 use std::collections::BTreeSet;
 
-use echelon_crdt::{CommandId, Entry, IdSet, Join, StreamId};
+use echelon_crdt::{CommandId, Entry, IdSet, Join, StreamId, TrackId};
 use echelon_incident::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::probe::PROBES_MAX;
-use super::{Class, Message, Part};
+use super::spread::Way;
+use super::{Class, Key, Message, Part};
 use crate::Node;
 use crate::replica::{Interest, Replica};
 
@@ -47,6 +48,20 @@ impl Interest {
 }
 
 impl Node {
+    /// Likewise for the critical events of a device that has left.
+    pub(super) fn offer_stray_criticals(&mut self, device: NodeId) {
+        if self.replica.past(device).digests[1] != 0 {
+            self.unfold_tracks(device);
+        }
+        self.each_onward(None, |replica, _, way, exchange| {
+            let tracks = replica.tracks().range(TrackId::all_of(device)).filter(|_| way == Way::Up);
+            for (&id, _) in tracks.filter(|(_, track)| !track.criticals.is_empty()) {
+                exchange.outbox.mark(Class::Roster, Key::Holdings(id, false));
+            }
+            way == Way::Up
+        });
+    }
+
     pub(crate) fn offer_strays(&mut self, id: NodeId) {
         let (replica, interest) = (&self.replica, &self.route.interest);
         let Some(exchange) = self.peers.exchange_mut(id) else { return };
