@@ -105,8 +105,7 @@ BUGS = [
         "drop-criticals-when-full",
         "node/src/sync/merge_events.rs",
         "self.counters.criticals_deferred += 1;",
-        "self.counters.criticals_deferred += 1;"
-        " self.replica.holdings_mut(id).1.insert(number);",
+        "self.counters.criticals_deferred += 1; self.replica.holdings_mut(id).1.insert(number);",
     ),
     Bug(
         "trust-any-cancellation",
@@ -162,9 +161,7 @@ def copy_tree() -> None:
 def cargo(*args: str, verdict: str) -> str:
     """Stops unless the output has `verdict`, so that a failed build is no catch."""
     env = os.environ | {"CARGO_TARGET_DIR": str(SCRATCH / "target")}
-    run = subprocess.run(
-        ["cargo", *args], cwd=TREE, env=env, capture_output=True, text=True, check=False
-    )
+    run = subprocess.run(["cargo", *args], cwd=TREE, env=env, capture_output=True, text=True, check=False)
     if verdict not in run.stdout:
         sys.exit(f"cargo {' '.join(args)} gave no verdict:\n{run.stderr}")
     return run.stdout
@@ -202,9 +199,7 @@ def main() -> int:
     parser.add_argument("--only", choices=names, action="append", help="this bug alone")
     parser.add_argument("--seeds", type=int, default=60, help="swarm seeds to run")
     parser.add_argument("--jobs", type=int, default=os.cpu_count(), help="cores to use")
-    parser.add_argument(
-        "--check", action="store_true", help="only check that each bug fits the code"
-    )
+    parser.add_argument("--check", action="store_true", help="only check that each bug fits the code")
     args = parser.parse_args()
     bugs = [bug for bug in BUGS if bug.name in (args.only or names)]
     for bug in bugs:

@@ -51,9 +51,7 @@ class Incident:
             command = [str(self.binary), "node", f"incident/nodes/{name}", "--log=warn"]
             self.running[name] = subprocess.Popen(command, cwd=self.home)
         for name in names:
-            self.until(
-                f"status --node {name}", lambda status: status["state"] == "ready"
-            )
+            self.until(f"status --node {name}", lambda status: status["state"] == "ready")
 
     def kill(self, *names: str) -> None:
         for name in names:
@@ -63,9 +61,7 @@ class Incident:
 
     def order(self, line: str, applied: int) -> str:
         command: str = self.until(line)["id"]
-        self.until(
-            f"orders {command}", lambda roll_call: roll_call["applied"] == applied
-        )
+        self.until(f"orders {command}", lambda roll_call: roll_call["applied"] == applied)
         return command
 
 
@@ -77,18 +73,14 @@ def play(incident: Incident, sweep: bool) -> dict[str, Any]:
     evacuation = incident.order(KEYED[0], 3)
     incident.until(f"reply {evacuation} accepted --node {FIRST}")
     incident.until(f"reply {evacuation} unable --node {THIRD}")
-    incident.until(
-        f"cancel {incident.order('order notice d1-s1 withdrawn --node d1', 3)}"
-    )
+    incident.until(f"cancel {incident.order('order notice d1-s1 withdrawn --node d1', 3)}")
     incident.until(KEYED[1])
     incident.until(f"capabilities medic=1 dozer=2 --node {FIRST}")
     for start in range(2):
         for number in range(3):
             for device in DEVICES:
                 reading = f"--reading wind_kph={10 * start + number}.5 --reading smoke_ppm={number}"
-                incident.until(
-                    f"emit --node {device} --position=-33.{number},150.{start} {reading}"
-                )
+                incident.until(f"emit --node {device} --position=-33.{number},150.{start} {reading}")
         time.sleep(3)
         incident.kill("ic", "d1-s1-c1", FIRST)
         incident.start("ic", "d1-s1-c1", FIRST)
@@ -100,13 +92,8 @@ def play(incident: Incident, sweep: bool) -> dict[str, Any]:
     # Devices save others' records every 30 s.
     time.sleep(40)
 
-    orders = [
-        f"orders {command['id']}" for command in incident.until("orders")["commands"]
-    ]
-    reads = {
-        name: ["events", "roster d1", "orders", "positions d1-s1-c1"]
-        for name in UNITS[:4]
-    }
+    orders = [f"orders {command['id']}" for command in incident.until("orders")["commands"]]
+    reads = {name: ["events", "roster d1", "orders", "positions d1-s1-c1"] for name in UNITS[:4]}
     reads["ic"] += [*orders, "summary"]
     reads |= {name: ["events", "inbox", "roster d1", "orders"] for name in DEVICES}
     return {
@@ -133,13 +120,9 @@ def main() -> None:
         home = Path(folder)
         incident = Incident(args.binary.resolve(), home)
         options = "--no-neighbours --kbps 1000 --capability dozer --reading smoke_ppm=1:highest"
-        incident.run(
-            f"init --shape 1x1x2x2 {options} --base-port {args.base_port}"
-        ).check_returncode()
+        incident.run(f"init --shape 1x1x2x2 {options} --base-port {args.base_port}").check_returncode()
         try:
-            (home / "answers.json").write_text(
-                json.dumps(play(incident, not args.no_sweep))
-            )
+            (home / "answers.json").write_text(json.dumps(play(incident, not args.no_sweep)))
         finally:
             incident.kill(*incident.running)
         # Without its origin note an unpacked store counts as upgraded in place, and not as restored from a copy.

@@ -11,9 +11,7 @@ import random
 import sys
 from collections.abc import Iterator
 
-SYLLABLES = [
-    consonant + vowel for consonant in "bcdfghjklmnñprstvz" for vowel in "aeéiou"
-]
+SYLLABLES = [consonant + vowel for consonant in "bcdfghjklmnñprstvz" for vowel in "aeéiou"]
 KINDS = ["handheld"] * 7 + ["engine", "drone", "weather"]
 
 
@@ -42,12 +40,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("devices", type=int)
     writer = csv.writer(sys.stdout)
-    writer.writerow(
-        ["division", "strike_team", "crew", "device", "kind", "medic", "pump_lpm"]
-    )
-    writer.writerows(
-        itertools.islice(rows(random.Random(1)), parser.parse_args().devices)
-    )
+    writer.writerow(["division", "strike_team", "crew", "device", "kind", "medic", "pump_lpm"])
+    writer.writerows(itertools.islice(rows(random.Random(1)), parser.parse_args().devices))
 
 
 if __name__ == "__main__":
