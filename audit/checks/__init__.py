@@ -13,6 +13,7 @@ from audit.checks import (
     maydays,
     orders,
     presence,
+    readers,
     roll_calls,
     roster,
     telemetry,
@@ -62,7 +63,9 @@ CHECKS: dict[str, list[Callable[[Facts, Verdict], None]]] = {
         calls.retries_repeat,
         calls.refusals_match,
         calls.reads_succeed,
-        calls.stream_matches_lists,
+        readers.stream_matches_lists,
+        readers.streams_resume,
+        readers.cursors_hold,
         calls.second_process_refused,
     ],
 }

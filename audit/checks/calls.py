@@ -1,6 +1,5 @@
 """What single calls, and the air, must look like."""
 
-import json
 from collections import Counter
 
 from audit.checks.verdict import Verdict
@@ -104,18 +103,6 @@ def reads_succeed(facts: Facts, verdict: Verdict) -> None:
             # A cursor may be handed to a node that has just lost the disk which gave it out.
             allowed = (200, 404, 503, 400) if call.query.get("after") else (200, 404, 503)
             verdict.expect(call.status in allowed, call, "failed:", call.reply)
-
-
-def stream_matches_lists(facts: Facts, verdict: Verdict) -> None:
-    """A stream begins with what the node had just listed: a device's inbox, a unit's critical events."""
-    lists = {call.node: call for call in facts.record.calls if call.purpose == "before stream"}
-    for call in facts.record.calls:
-        if call.purpose == "stream" and verdict.expect(call.ok and lists[call.node].ok, call, "failed"):
-            name, part = ("inbox", "entries") if call.node in facts.inboxes else ("event", "events")
-            listed = [(entry["id"], entry["text"]) for entry in lists[call.node].reply[part]]
-            sent = [json.loads(event["data"]) for event in call.reply if event.get("event") == name]
-            same = [(entry["id"], entry["text"]) for entry in sent[: len(listed)]] == listed
-            verdict.expect(same, call, "sent", len(sent), "entries, which are not the", len(listed), "listed")
 
 
 def air_is_private(facts: Facts, verdict: Verdict) -> None:

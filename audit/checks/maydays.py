@@ -66,9 +66,9 @@ def maydays_settle(facts: Facts, verdict: Verdict) -> None:
     )
     for name, event in _maydays(facts).items():
         retired = event.node in facts.tree.retired
-        # A revoked radio's own disk no longer counts, nor does its word on where it is.
-        if not facts.survives([c for c in _sightings(facts, event) if c.node not in facts.tree.retired]):
+        if not facts.survives(_sightings(facts, event)):
             continue
+        # A revoked radio's word on where it is no longer counts.
         above = ["ic"] if retired else facts.final_chain(event.node)
         clears = facts.writes.clears[name]
         own = [clear for clear in clears if tier(clear.node) == "device"]

@@ -44,7 +44,7 @@ class Facts:
         self._note_sightings()
         self.moves = {device: self._find_moves(device) for device in self.tree.radios}
         self.final_crews = {call.node: call.reply["parent"] for call in self.final_reads("status")}
-        self.paths = Paths(self.tree, record.faults, (record.notes["load"].at, self.end), self.crews)
+        self.paths = Paths(self.tree, record, (record.notes["load"].at, self.end), self.crews)
         for radio, revocation in self.radios.revocations.items():
             self.final_crews.setdefault(sign(radio), self.final_crews[radio])
             for call in self.reads("roster"):
@@ -83,8 +83,8 @@ class Facts:
         return [Change(initial, 0, 0, True), *changes]
 
     def survives(self, calls: list[Call]) -> bool:
-        """Whether any of these writes or sightings was on a disk that was kept."""
-        return any(map(self.disks.keeps, calls))
+        """Whether any of these writes or sightings was on a disk that was kept, in a radio that is not shut out."""
+        return any(self.disks.keeps(call) and call.node not in self.tree.retired for call in calls)
 
     def expires_near_end(self, command: Command) -> bool:
         """Whether it has expired, or will within 60 s of the final reads."""

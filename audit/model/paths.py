@@ -1,10 +1,10 @@
-"""Who could reach whom, and when, from the documented links and the recorded faults."""
+"""Who could reach whom, and when, from the documented links, the recorded faults and the relay's packets."""
 
 from collections.abc import Callable, Iterable
 from functools import cache
 from itertools import pairwise
 
-from audit.record import Fault
+from audit.record import Fault, Record
 from audit.tree import Tree, tier
 
 Span = tuple[float, float]
@@ -13,10 +13,11 @@ PATH_S = 60.0
 
 class Paths:
     def __init__(
-        self, tree: Tree, faults: list[Fault], whole: Span, crews: Callable[[str, float, float], set[str]]
+        self, tree: Tree, record: Record, whole: Span, crews: Callable[[str, float, float], set[str]]
     ) -> None:
         self._tree = tree
-        self._faults = faults
+        self._faults = faults = record.faults
+        self._contacts: dict[str, list[Span]] = record.notes["contacts"].value
         self._crews = crews
         edges = {at for fault in faults for at in (fault.start, fault.end) if whole[0] < at < whole[1]}
         seconds = range(int(whole[0]) + 1, int(whole[1]), 2)
@@ -72,8 +73,20 @@ class Paths:
             span
             for index, span in enumerate(self._slices)
             if all((unit in reach) == wanted for reach in self._reach(node, index))
-            # A node with a full disk may or may not carry traffic.
-            and (wanted or all(fault.kind != "full" for fault in self._active[index]))
+            and (wanted or not self._may_have_other_path(node, unit, index))
+        )
+
+    def _may_have_other_path(self, node: str, unit: str, index: int) -> bool:
+        """A full disk may still carry traffic, and a device may be talking to a crew outside its team."""
+        start, end = self._slices[index]
+        return any(fault.kind == "full" for fault in self._active[index]) or any(
+            unit in self._islands[index][crew]
+            and _linked(node, crew, self._active[index])
+            and all(
+                any(first <= end and start <= last for first, last in self._contacts.get(link, []))
+                for link in (f"{node} {crew}", f"{crew} {node}")
+            )
+            for crew in self._tree.crews
         )
 
 

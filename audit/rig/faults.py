@@ -7,7 +7,7 @@ import signal
 from collections.abc import Awaitable
 from contextlib import ExitStack, nullcontext
 
-from audit.record import Fault
+from audit.record import Fault, Json
 from audit.rig.incident import Incident
 from audit.rig.load import Load
 from audit.rig.node import Node
@@ -120,9 +120,7 @@ class Faults:
         if disk == "old":
             async with node.writing:
                 with incident.relay.blocking("cut", [node.name]):
-                    await self._last_look(node)
-                    copied = incident.recorder.now()
-                    await node.copy_disk()
+                    copied = await self._copy_disk(node)
             await incident.rest(rng.uniform(5, 30))
         async with self.roster_spreading if node.name == "ic" else nullcontext(), node.writing:
             with incident.relay.blocking("cut", [node.name]):
@@ -140,10 +138,19 @@ class Faults:
             await self._load.write_something(node, rng)
             await incident.rest(12 * alone)
 
-    async def _last_look(self, node: Node) -> None:
+    async def _copy_disk(self, node: Node) -> float:
+        """Copies again if the inbox changed meanwhile, since the record can't tell which one the copy has."""
+        inbox = await self._last_look(node)
+        while True:
+            before, copied = inbox, self._incident.recorder.now()
+            await node.copy_disk()
+            if inbox is None or (inbox := await self._last_look(node)) == before:
+                return copied
+
+    async def _last_look(self, node: Node) -> Json:
+        """A device's inbox, once it has settled."""
         await asyncio.sleep(SETTLE_S)
-        if tier(node.name) == "device":
-            await node.get("/v1/inbox")
+        return (await node.get("/v1/inbox")).reply["entries"] if tier(node.name) == "device" else None
 
     def _kill(self, node: Node) -> Fault:
         node.raise_if_exited()
@@ -151,6 +158,7 @@ class Faults:
         return Fault("kill", [node.name], self._incident.recorder.now())
 
     async def _restart(self, node: Node, fault: Fault) -> None:
+        await node.until_calls_end()
         fault.end = self._incident.recorder.now()
         self._incident.recorder.write(fault)
         await node.start()

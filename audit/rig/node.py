@@ -13,7 +13,7 @@ from functools import cached_property
 from pathlib import Path
 
 from audit.record import Call, Json, Recorder
-from audit.rig.http import Address, request
+from audit.rig.http import Address, Enough, request
 from audit.rig.relay import Relay
 from audit.rig.roster import Roster
 
@@ -52,6 +52,7 @@ class Node:
         self.running = asyncio.Event()
         self.writing = asyncio.Lock()
         """Held until a write is answered, so each node's writes have one order."""
+        self._calls_in_flight = 0
         self._roster = roster
         self._folder = folder
         self._data = folder / "data"
@@ -113,6 +114,11 @@ class Node:
             self._process.wait()
             self._process = None
 
+    async def until_calls_end(self) -> None:
+        """A reply that a killed process had sent may be read later, and must not pass for its successor's."""
+        while self._calls_in_flight:
+            await asyncio.sleep(0.001)
+
     def send_signal(self, number: signal.Signals) -> None:
         assert self._process
         self._process.send_signal(number)
@@ -125,6 +131,7 @@ class Node:
     async def copy_disk(self) -> None:
         self.send_signal(signal.SIGSTOP)
         await asyncio.sleep(0.1)
+        shutil.rmtree(self._folder / "copy", ignore_errors=True)
         shutil.copytree(self._data, self._folder / "copy")
         self.send_signal(signal.SIGCONT)
 
@@ -139,18 +146,29 @@ class Node:
             (self._folder / "copy").rename(self._data)
 
     async def call(
-        self, method: str, path: str, purpose: str, body: Json = None, key: str | None = None, token: str = ""
+        self,
+        method: str,
+        path: str,
+        purpose: str,
+        body: Json = None,
+        key: str | None = None,
+        headers: dict[str, str] | None = None,
+        enough: Enough = bool,
     ) -> Call:
         """Makes one call, as soon as the node runs."""
         while not self.running.is_set():
             await self.running.wait()
-        headers = {"Authorization": f"Bearer {token or self.token}"}
+        headers = {"Authorization": f"Bearer {self.token}", **(headers or {})}
         if key:
             headers["Idempotency-Key"] = key
         boot, start, roster = self.boot, self._recorder.now(), self._roster
-        status, reply = await request(
-            self._api, method, roster.path_to_send(path), headers, roster.to_send(body)
-        )
+        self._calls_in_flight += 1
+        try:
+            status, reply = await request(
+                self._api, method, roster.path_to_send(path), headers, roster.to_send(body), enough
+            )
+        finally:
+            self._calls_in_flight -= 1
         reply = roster.to_record(reply)
         call = Call(
             self.name, boot, method, path, body, key, purpose, start, self._recorder.now(), status, reply

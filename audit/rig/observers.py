@@ -1,9 +1,12 @@
 """Clients that only read: all through the run, and once of everything at its end."""
 
 import asyncio
+from collections.abc import Awaitable
 
+from audit.record import Call
 from audit.rig.incident import Incident
 from audit.rig.node import Node
+from audit.streams import Entry, list_path, listed, streamed
 from audit.tree import chain, tier
 
 RETRY_S = 0.2
@@ -59,7 +62,15 @@ async def _sample(incident: Incident, node: Node) -> None:
         await asyncio.sleep(rng.uniform(0, 16 if is_device else 2 if node.name == "ic" else 6))
         home = incident.crew_of(node.name) if is_device else node.name
         unit = rng.choice(chain(home) + [name for name in incident.subtree(home) if tier(name) != "device"])
-        paths = ["roster", "summary", f"summary?unit={unit}", "positions", "commands?state=all", "maydays"]
+        paths = [
+            "roster",
+            "summary",
+            f"summary?unit={unit}",
+            "positions",
+            "commands?state=all",
+            "maydays",
+            "status",
+        ]
         paths += [f"roster?unit={chain(home)[-2]}"] if tier(node.name) == "crew" else []
         issued = [command for issuer, command in incident.commands if issuer == node.name]
         paths += [f"commands/{command}?names=true" for command in issued[-3:]]
@@ -67,11 +78,28 @@ async def _sample(incident: Incident, node: Node) -> None:
             await node.get(f"/v1/{path}")
 
 
-async def read_stream(node: Node) -> None:
-    """Lists the entries that the stream must hold, and then reads it from its start."""
-    listing = "/v1/inbox" if tier(node.name) == "device" else "/v1/events?class=critical"
-    await node.get(listing, "before stream")
-    await node.get("/v1/stream?class=critical", "stream")
+async def read_stream_midway(incident: Incident, node: Node) -> Call:
+    await asyncio.sleep(incident.left_s() / 2)
+    return await _read_stream(node, "early stream", [], "")
+
+
+async def read_streams(node: Node, midway: Awaitable[Call]) -> None:
+    """Reads the stream from its start, and again from where an earlier reader left off."""
+    await _read_stream(node, "stream", [], "")
+    early = await midway
+    await _read_stream(node, "resumed stream", *streamed(node.name, early.reply if early.ok else []))
+
+
+async def _read_stream(node: Node, purpose: str, had: list[Entry], last_id: str) -> Call:
+    """Lists the entries that the node holds, and reads the stream until it has brought the new ones."""
+    wanted = set(listed(await node.get(list_path(node.name), f"before {purpose}"))) - set(had)
+    return await node.call(
+        "GET",
+        "/v1/stream?class=critical",
+        purpose,
+        headers={"Last-Event-ID": last_id} if last_id else None,
+        enough=lambda events: wanted <= set(streamed(node.name, events)[0]),
+    )
 
 
 async def read_everything(incident: Incident, node: Node) -> None:

@@ -10,7 +10,9 @@ async def try_refused_calls(incident: Incident) -> None:
     crew = incident.nodes[incident.tree.crews[0]]
     order = {"kind": "evacuate", "target": "ic", "text": "never valid"}
     event = {"class": "critical", "text": "never valid"}
-    await crew.call("GET", "/v1/status", "refused 401 unauthorized", token=device.token)
+    await crew.call(
+        "GET", "/v1/status", "refused 401 unauthorized", headers={"Authorization": f"Bearer {device.token}"}
+    )
     await device.call("POST", "/v1/commands", "refused 409 wrong_tier", order)
     await crew.call("POST", "/v1/events", "refused 409 wrong_tier", event)
     for target in ("ic", incident.tree.crews[-1]):

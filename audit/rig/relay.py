@@ -7,7 +7,7 @@ replies cross the relay too. The relay sends only to the ports of the running no
 import asyncio
 import random
 import socket
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Iterator
 from contextlib import contextmanager
 
@@ -20,6 +20,7 @@ DELAY_S = 0.02
 HEADER_BYTES = 28
 MTU = 1280
 QUEUE_BYTES = 3000
+CONTACT_GAP_S = 5
 CANARY = "canary-word"
 """Part of every text that the clients send, so that it can be looked for on the air."""
 
@@ -34,6 +35,8 @@ def _loopback_socket() -> socket.socket:
 class Relay:
     def __init__(self, nodes: list[str], recorder: Recorder, rng: random.Random) -> None:
         self.tally: Counter[str] = Counter()
+        self.contacts: dict[str, list[list[float]]] = defaultdict(list)
+        """By `SOURCE TARGET`, the spans in which packets were delivered at most `CONTACT_GAP_S` apart."""
         self._recorder = recorder
         self._rng = rng
         self._loop = asyncio.get_running_loop()
@@ -119,3 +122,7 @@ class Relay:
             self._stand_ins[source].sendto(packet, self._listening[target])
             self._delivered.append((source, target, packet))
             self.tally["delivered"] += 1
+            now, spans = round(self._recorder.now(), 2), self.contacts[f"{source} {target}"]
+            if not spans or now - spans[-1][1] > CONTACT_GAP_S:
+                spans.append([now, now])
+            spans[-1][1] = now

@@ -12,7 +12,7 @@ from audit.rig.faults import Faults
 from audit.rig.incident import Incident, Plan
 from audit.rig.load import Load
 from audit.rig.node import Node
-from audit.rig.observers import read_everything, read_stream, watch
+from audit.rig.observers import read_everything, read_stream_midway, read_streams, watch
 from audit.rig.refusals import try_refused_calls, try_second_process
 from audit.rig.relay import Relay
 from audit.rig.roster import Roster
@@ -53,6 +53,7 @@ async def _run(binary: Path, plan: Plan, seed: int, folder: Path, recorder: Reco
     }
     try:
         await _play(Incident(plan, seed, tree, roster, nodes, relay, recorder))
+        recorder.note("contacts", relay.contacts)
         recorder.note("air", relay.tally)
     finally:
         for node in nodes.values():
@@ -80,11 +81,12 @@ async def _play(incident: Incident) -> None:
         check_in = CheckIn(incident, load, faults)
         until = incident.load_ends + QUIET_S - THIEF_STOPS_S
         thieves = [tasks.create_task(check_in.misuse(radio, until)) for radio in incident.tree.retired]
+        midway = [tasks.create_task(read_stream_midway(incident, node)) for node in nodes]
         async with asyncio.timeout(incident.plan.load_s + HUNG_S):
             await asyncio.gather(load.run(), faults.run(), check_in.run())
 
         recorder.note("healed")
-        await asyncio.gather(asyncio.sleep(QUIET_S), *map(read_stream, nodes), *thieves)
+        await asyncio.gather(asyncio.sleep(QUIET_S), *map(read_streams, nodes, midway), *thieves)
 
         recorder.note("final")
         async with asyncio.timeout(HUNG_S):

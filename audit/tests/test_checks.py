@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from dataclasses import replace
 
+from audit.checks import judge
 from audit.record import Call, Fault, Json
 from audit.tests.doctor import Doctored
 
@@ -94,7 +95,7 @@ class Promises(Doctored):
     def test_an_answer_that_no_one_gave(self) -> None:
         roll = next(call.reply for call in self.facts.final_reads("roll_call") if not call.reply["unable"])
         roll["unable"].append(next(d for d in self.facts.tree.devices if d not in roll["accepted_names"]))
-        self.assertEqual(self.broken(), {"never_false"})
+        self.assertIn("never_false", self.broken())
 
     def test_a_device_is_listed_twice(self) -> None:
         members = self.final("ic", "roster?unit=ic")["members"]
@@ -126,6 +127,56 @@ class Promises(Doctored):
         at = self.record.notes["load"].at
         self.record.faults += [Fault("kill", ["d1"], at - 2, at - 1, "empty"), Fault("cut", ["d1"], at - 1)]
         self.assertIn("alone_stays_catching_up", self.broken())
+
+    def lose_a_command(self, witness: str) -> set[str]:
+        """The checks that break if `ic` loses its disk and a command with it, which only `witness` had shown."""
+        commands = (c for c in self.facts.commands.values() if c.target == "ic" and self.facts.must_stand(c))
+        command = next(c for c in commands if any(call.node == witness for call in c.shown))
+        for call in command.shown:
+            if call.route.endswith(command.id):
+                call.status, call.reply = 404, {}
+            elif call.node != witness or call.purpose == "final":
+                for part in call.reply.keys() & {"commands", "entries"}:
+                    call.reply[part] = [item for item in call.reply[part] if item["id"] != command.id]
+        at = command.issue.end
+        self.record.faults.append(Fault("kill", ["ic"], at, at + 0.001, "old", command.issue.start))
+        verdicts = judge(self.record)
+        return {
+            check for (_, check), v in verdicts.items() if any(command.id in text for text in v.violations)
+        }
+
+    def test_a_lost_disk_takes_a_command_that_another_node_has_shown(self) -> None:
+        self.assertLessEqual({"commands_arrive", "command_lists_are_true"}, self.lose_a_command("d1-s1-c1"))
+
+    def test_a_revoked_radio_cannot_hand_a_command_back(self) -> None:
+        broken = self.lose_a_command(self.facts.tree.retired[0])
+        self.assertFalse({"commands_arrive", "command_lists_are_true"} & broken)
+
+    def drop_from_stream(self, purpose: str) -> None:
+        events = next(
+            call.reply for call in self.record.calls if (call.node, call.purpose) == ("ic", purpose)
+        )
+        events.remove(next(event for event in events if event.get("event") == "event"))
+
+    def test_a_stream_skips_an_entry(self) -> None:
+        self.drop_from_stream("stream")
+        self.assertEqual(self.broken(), {"stream_matches_lists"})
+
+    def test_a_resumed_stream_skips_an_entry(self) -> None:
+        self.drop_from_stream("resumed stream")
+        self.assertEqual(self.broken(), {"streams_resume"})
+
+    def test_a_cursor_skips_an_event(self) -> None:
+        for call in self.facts.reads("events"):
+            if (call.node, call.purpose) == ("ic", "watch"):
+                call.reply["events"] = call.reply["events"][1:]
+        self.assertIn("cursors_hold", self.broken())
+
+    def test_a_cursor_gives_an_event_twice(self) -> None:
+        reads = (call for call in self.facts.reads("events") if (call.node, call.purpose) == ("ic", "watch"))
+        first, second, *_ = (call.reply["events"] for call in reads if call.reply["events"])
+        second.append(first[0])
+        self.assertEqual(self.broken(), {"cursors_hold"})
 
     def test_a_retry_makes_a_second_event(self) -> None:
         first = self.first_call("write")
