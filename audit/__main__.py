@@ -53,7 +53,10 @@ def _report(path: Path, examples: int) -> bool:
         )
         for violation in verdict.violations[:examples]:
             print(f"    {violation[:400]}")
-    return not any(verdict.violations for verdict in verdicts.values())
+    held = not any(verdict.violations for verdict in verdicts.values())
+    if not held:
+        print("The faults were:", *sorted(record.faults, key=lambda fault: fault.start), sep="\n    ")
+    return held
 
 
 def main() -> bool:

@@ -62,6 +62,12 @@ class Fault:
             return [source, target] == self.nodes
         return self.nodes[0] in (source, target)
 
+    def __str__(self) -> str:
+        disk = {"kept": "", "old": f", back on its disk of {self.copied:.1f}"}.get(
+            self.disk, f", disk {self.disk}"
+        )
+        return f"{self.start:.1f} to {self.end:.1f}: {self.kind} {' '.join(self.nodes)}{disk}"
+
 
 @dataclass
 class Note:

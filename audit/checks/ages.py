@@ -1,5 +1,7 @@
 """Nothing looks fresher than it is."""
 
+from functools import cache
+
 from audit.checks.verdict import Verdict
 from audit.model.facts import Facts
 from audit.record import Call
@@ -15,17 +17,21 @@ def _expect_age(verdict: Verdict, call: Call, what: str, age_ms: int | None, sin
 
 
 def positions_show_their_age(facts: Facts, verdict: Verdict) -> None:
+    @cache
+    def sources(device: str, lat: float) -> list[Call]:
+        return [
+            event
+            for radio in facts.tree.radios_of(device)
+            for event in facts.writes.saved(radio, "events")
+            if "position" in event.body and abs(event.body["position"]["lat"] - lat) <= SAME_PLACE_DEGREES
+        ]
+
     for call in facts.reads("positions"):
         for feature in call.reply["features"]:
-            device, lat = feature["properties"]["device"], feature["geometry"]["coordinates"][1]
-            sources = [
-                event
-                for radio in facts.tree.radios_of(device)
-                for event in facts.writes.saved(radio, "events")
-                if "position" in event.body and abs(event.body["position"]["lat"] - lat) <= SAME_PLACE_DEGREES
-            ]
-            if verdict.expect(sources, call, "shows", device, "where it never was"):
-                _expect_age(verdict, call, device, feature["properties"]["age_ms"], sources[-1].end)
+            device = feature["properties"]["device"]
+            events = sources(device, feature["geometry"]["coordinates"][1])
+            if verdict.expect(events, call, "shows", device, "where it never was"):
+                _expect_age(verdict, call, device, feature["properties"]["age_ms"], events[-1].end)
 
 
 def summaries_show_their_age(facts: Facts, verdict: Verdict) -> None:
@@ -44,3 +50,17 @@ def summaries_show_their_age(facts: Facts, verdict: Verdict) -> None:
         ]
         newest = max(facts.paths.unheard_since(source, call.node, span) for source in sources)
         _expect_age(verdict, call, "the summary", call.reply["age_ms"], newest)
+
+
+def events_show_their_age(facts: Facts, verdict: Verdict) -> None:
+    """A range is at least as old as its newest event."""
+    for call in facts.reads("events"):
+        for entry in call.reply["events"]:
+            if newest := facts.writes.newest_in(entry):
+                _expect_age(verdict, call, entry["id"], entry["age_ms"], newest[-1].end)
+
+
+def commands_show_their_age(facts: Facts, verdict: Verdict) -> None:
+    for call in facts.reads("tallies"):
+        for tally in call.reply["tallies"]:
+            _expect_age(verdict, call, tally["id"], tally["age_ms"], facts.commands[tally["id"]].issue.end)

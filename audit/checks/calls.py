@@ -4,7 +4,7 @@ from collections import Counter
 
 from audit.checks.verdict import Verdict
 from audit.model.facts import Facts
-from audit.record import Call, Fault
+from audit.record import Fault
 
 
 def _full_disks(facts: Facts, node: str) -> list[Fault]:
@@ -23,17 +23,6 @@ def second_process_refused(facts: Facts, verdict: Verdict) -> None:
     verdict.expect(status == 1, "a second process on one folder ended with status", status)
 
 
-def _may_not_know(facts: Facts, call: Call, device: str) -> bool:
-    """Whether a node may lack the enrolment of a call sign: it has not listed it on its present disk."""
-    return facts.tree.changes.get(device) in ("enrol", "reissue") and not any(
-        read.node == call.node
-        and read.end < call.start
-        and facts.disks.lost_at(call.node, read.end) > call.end
-        and device in map(facts.radios.in_row, read.reply["members"])
-        for read in facts.reads("roster")
-    )
-
-
 def writes_succeed(facts: Facts, verdict: Verdict) -> None:
     """A running node takes writes at once, even while it catches up, under ids that never collide."""
     for call in facts.writes.answered:
@@ -48,7 +37,10 @@ def writes_succeed(facts: Facts, verdict: Verdict) -> None:
             stayed = all(facts.stayed_in(radio, call.node, 0, call.end) for radio in radios)
             verdict.expect(not stayed, call, "was refused:", call.reply)
         elif call.status == 404 and call.route == "/v1/commands":
-            verdict.expect(_may_not_know(facts, call, call.body["target"]), call, "was refused:", call.reply)
+            new_name = facts.tree.changes.get(call.body["target"]) in ("enrol", "reissue")
+            verdict.expect(
+                new_name and facts.may_not_know(call, call.body["target"]), call, "was refused:", call.reply
+            )
         elif call.status == 409 and call.route.endswith("/clear"):
             earlier = (clear.start < call.end for clear in facts.writes.clears[call.route.split("/")[3]])
             verdict.expect(any(earlier), call, "was refused, but no one had cleared it:", call.reply)

@@ -6,7 +6,7 @@ from audit.checks.verdict import Verdict
 from audit.model.facts import Facts
 from audit.model.paths import PATH_S
 from audit.record import Call, Json
-from audit.tree import chain, sign
+from audit.tree import chain
 
 Key = tuple[str, int]
 
@@ -48,8 +48,10 @@ def events_are_true(facts: Facts, verdict: Verdict) -> None:
             if verdict.expect(known, call, "shows what no one saved:", entry) and entry["whole"]:
                 event = facts.writes.events[entry["log"], entry["last"]]
                 saved = {"position": None, "readings": {}, "kind": None, "text": None, **event.body}
-                saved |= {"origin": sign(event.node), "first": event.reply["number"], "id": event.reply["id"]}
-                verdict.expect(saved == {name: entry[name] for name in saved}, call, entry, "is not", saved)
+                saved |= {"first": event.reply["number"], "id": event.reply["id"]}
+                same = saved == {name: entry[name] for name in saved}
+                named = facts.names_rightly(call, entry["origin"], event.node, event)
+                verdict.expect(same and named, call, entry, "is not", event.node, saved)
     for device, shown in clearings.items():
         verdict.expect(
             len(shown) <= len(facts.writes.saved(device, "clear")), device, "did not clear all of", shown

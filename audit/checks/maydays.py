@@ -5,7 +5,7 @@ from collections.abc import Iterator
 from audit.checks.verdict import Verdict
 from audit.model.facts import Facts
 from audit.record import Call
-from audit.tree import sign, tier
+from audit.tree import tier
 
 
 def _maydays(facts: Facts) -> dict[str, Call]:
@@ -35,7 +35,8 @@ def maydays_are_true(facts: Facts, verdict: Verdict) -> None:
         for item in items:
             event = raised.get(item["id"])
             if verdict.expect(event, call, "lists what no one raised:", item) and event:
-                true = item["device"] == sign(event.node) and (item["text"] or None) == event.body.get("text")
+                true = (item["text"] or None) == event.body.get("text")
+                true &= facts.names_rightly(call, item["device"], event.node, event)
                 verdict.expect(true, call, "changed", item)
                 least_ms = (call.start - event.end) * 1000 - 1
                 aged = item["age_ms"] is None or item["age_ms"] >= least_ms

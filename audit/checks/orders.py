@@ -34,6 +34,8 @@ def commands_are_true(facts: Facts, verdict: Verdict) -> None:
         command = facts.commands.get(item["id"])
         if verdict.expect(command, call, "shows what no one issued:", item) and command:
             issued = {"issuer": command.issuer, "to": None, **command.issue.body}
+            if "target" in item and facts.names_rightly(call, item["target"], command.target, command.issue):
+                del issued["target"]
             verdict.expect(all(item[k] == issued[k] for k in item.keys() & issued), call, "changed", command)
             cancelled = "cancelled" in (item.get("state"), item.get("type"))
             asked = any(cancel.start < call.end for cancel in command.cancels)
@@ -57,7 +59,8 @@ def commands_arrive(facts: Facts, verdict: Verdict) -> None:
             taken = facts.inboxes[device].taken(command.id)
             in_unit = tier(command.target) != "device" and command.target in facts.final_chain(device)
             if in_unit or _bound(facts, command, device, facts.final_at, facts.end):
-                verdict.expect(taken, device, "never took", command)
+                held = any(entry.id == command.id for entry in facts.inboxes[device].last)
+                verdict.expect(held, device, "took, but lost for good," if taken else "never took", command)
             due = facts.paths.deadline(device, command.issuer, command.issue.end)
             in_time = due < facts.final_at and facts.disks.lost_at(command.issuer, command.issue.end) > due
             if in_time and _bound(facts, command, device, command.issue.start, due):

@@ -10,19 +10,23 @@ def counted_once(facts: Facts, verdict: Verdict) -> None:
     for call in facts.reads("roster"):
         names = [row["device"] for row in call.reply["members"]]
         verdict.expect(len(names) == len(set(names)), call, "lists a device twice")
-        unit = call.reply["unit"]
-        # A call sign whose radio is replaced is on the roster all through.
-        lasting = (d for d in facts.tree.devices if facts.tree.changes.get(d, "replace") == "replace")
-        unlisted = (device for device in lasting if device not in names)
-        dropped = [
-            d for d in unlisted if all(facts.stayed_in(r, unit, 0, call.end) for r in facts.tree.radios_of(d))
-        ]
+        dropped = [d for d in facts.lasting_members(call.reply["unit"], call.end) if d not in names]
         verdict.expect(not dropped, call, "has dropped", dropped)
     for call in facts.reads("summary"):
         summary = call.reply
         ever = len({sign(r) for r in facts.tree.radios if facts.visited(r, summary["unit"], 0, call.end)})
         counts = [summary["present"], *(reading["count"] for reading in summary["readings"].values())]
-        verdict.expect(summary["devices"] <= ever, call, "counts", summary["devices"], "of", ever, "devices")
+        least = len(facts.lasting_members(summary["unit"], call.end))
+        verdict.expect(
+            least <= summary["devices"] <= ever,
+            call,
+            "counts",
+            summary["devices"],
+            "devices, not",
+            least,
+            "to",
+            ever,
+        )
         verdict.expect(
             max(counts) <= ever, call, "counts", max(counts), "of", ever, "as present or reporting"
         )
@@ -44,3 +48,19 @@ def presence_follows_paths(facts: Facts, verdict: Verdict) -> None:
                 verdict.expect(row["present"], call, "shows", device, "absent after 60 s with a path")
             if covered(facts.paths.without_path(device, call.node), *minute):
                 verdict.expect(not row["present"], call, "shows", device, "present after 60 s without a path")
+
+
+def reach_follows_paths(facts: Facts, verdict: Verdict) -> None:
+    """A node may be wrong about who is in reach while routes change, but not for 60 s, nor at the end."""
+    shown_since: dict[tuple[str, int, str, bool], float] = {}
+    for call in facts.reads("status"):
+        for link in call.reply["chain"] if call.node not in facts.tree.retired else []:
+            unit, shown = link["unit"], link["in_reach"]
+            shown_since.pop((call.node, call.boot, unit, not shown), None)
+            since = shown_since.setdefault((call.node, call.boot, unit, shown), call.start)
+            if since < call.start - PATH_S or call.purpose == "final":
+                against = (facts.paths.without_path if shown else facts.paths.with_path)(call.node, unit)
+                wrong = covered(against, call.start - PATH_S, call.end)
+                verdict.expect(
+                    not wrong, call, "has", unit, "in reach" if shown else "out of reach", "wrongly"
+                )

@@ -33,7 +33,8 @@ def never_false(facts: Facts, verdict: Verdict) -> None:
 def complete_at_end(facts: Facts, verdict: Verdict) -> None:
     for command in filter(facts.must_stand, facts.commands.values()):
         call = facts.final[command.issuer, f"/v1/commands/{command.id}?names=true"]
-        if not verdict.expect(call.ok, call, "has no roll call:", call.reply):
+        kept = sorted({seen.node for seen in [command.issue, *command.shown] if facts.disks.keeps(seen)})
+        if not verdict.expect(call.ok, call, "has no roll call, though it was on the kept disks of", kept):
             continue
         roll = call.reply
         verdict.expect(not roll["pending"], command, "is still pending for", roll["pending"])
@@ -54,3 +55,23 @@ def complete_at_end(facts: Facts, verdict: Verdict) -> None:
                 word = answers[-1].body["reply"]
                 names = roll["unable" if word == "unable" else "accepted_names"]
                 verdict.expect(device in names, command, "does not name", device, "as", word)
+
+
+def everyone_is_listed(facts: Facts, verdict: Verdict) -> None:
+    """At any moment a roll call names all who never left its target, no stranger, and as `left` only movers."""
+    for call in facts.reads("roll_call"):
+        roll, command = call.reply, facts.commands[call.reply["id"]]
+        # A command to a device binds it anywhere under the issuer.
+        reach = command.issuer if tier(command.target) == "device" else command.target
+        stayed = {
+            device for device in facts.lasting_members(reach, call.end) if command.target in (reach, device)
+        }
+        if roll["state"] == "standing":
+            unlisted = stayed - {*roll["applied_names"], *roll["pending"]}
+            verdict.expect(not unlisted, call, "has neither as applied nor as pending", sorted(unlisted))
+        for device in roll["pending"] + roll["left"]:
+            radios = facts.tree.radios_of(device)
+            bound = device == command.target or any(
+                facts.visited(r, command.target, 0, call.end) for r in radios
+            )
+            verdict.expect(bound, call, "waits for", device, "which was never a target")

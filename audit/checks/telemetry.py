@@ -3,6 +3,7 @@
 from collections import defaultdict
 from itertools import pairwise
 
+from audit.checks.ages import SAME_PLACE_DEGREES
 from audit.checks.events import Key, crews_around, held, keys
 from audit.checks.verdict import Verdict
 from audit.model.facts import Facts
@@ -75,3 +76,25 @@ def worst_values_survive(facts: Facts, verdict: Verdict) -> None:
             for name in WORST.keys() & readings.keys():
                 kept = shown[key, name] >= WORST[name] * readings[name]
                 verdict.expect(kept, node, "folded away", name, readings[name], "of", key)
+
+
+def ranges_keep_the_newest(facts: Facts, verdict: Verdict) -> None:
+    """A range has the newest readings, the newest position to within 10 m, and no value that was not saved."""
+    for node, entries in facts.final_events.items():
+        for entry in entries:
+            if entry["whole"] or not (newest := facts.writes.newest_in(entry)):
+                continue
+            places = [event.body["position"] for event in newest if "position" in event.body]
+            near = entry["position"] and any(
+                all(abs(entry["position"][axis] - place[axis]) <= SAME_PLACE_DEGREES for axis in place)
+                for place in places
+            )
+            shown = {(name, entry["readings"].get(name)) for name in newest[0].body.get("readings", {})}
+            verdict.expect(near and shown <= _readings(newest), node, "has", entry, "not", newest[0].body)
+            so_far = [e for e in facts.writes.saved(newest[0].node, "events") if e.end <= newest[-1].end]
+            invented = {*entry["readings"].items(), *entry.get("worst", {}).items()} - _readings(so_far)
+            verdict.expect(not invented, node, "has", invented, "in", entry["id"], "which no one saved")
+
+
+def _readings(events: list[Call]) -> set[tuple[str, float]]:
+    return {reading for event in events for reading in event.body.get("readings", {}).items()}

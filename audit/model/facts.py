@@ -11,10 +11,11 @@ from audit.model.radios import Radios
 from audit.model.registers import Change, possible
 from audit.model.writes import Command, Writes
 from audit.record import Call, Json, Record
-from audit.tree import Tree, chain, parent, sign, tier, within
+from audit.tree import OLD, Tree, chain, parent, sign, tier, within
 
 T = TypeVar("T")
 EXPIRY_SLACK_S = 60
+NAME_WAIT_S = 20
 
 
 class Facts:
@@ -29,7 +30,7 @@ class Facts:
         self.radios = Radios(self.tree, record.notes["roster"].value["rows"], self.writes, self.disks)
         self._reads: dict[str, list[Call]] = defaultdict(list)
         for call in record.calls:
-            if call.method == "GET" and call.ok and call.route.startswith("/v1/"):
+            if call.method == "GET" and call.ok and not call.purpose.startswith("refused"):
                 part = "roll_call" if call.route.startswith("/v1/commands/") else call.route[4:]
                 self._reads[part].append(call)
         self.final = {(call.node, call.path): call for call in record.calls if call.purpose == "final"}
@@ -70,6 +71,15 @@ class Facts:
     def visited(self, device: str, unit: str, start: float, end: float) -> bool:
         return any(within(crew, unit) for crew in self.crews(device, start, end))
 
+    def lasting_members(self, unit: str, until: float) -> list[str]:
+        """The call signs that have been in a unit all along. One whose radio is replaced stays on the roster."""
+        return [
+            device
+            for device in self.tree.devices
+            if self.tree.changes.get(device, "replace") == "replace"
+            and all(self.stayed_in(radio, unit, 0, until) for radio in self.tree.radios_of(device))
+        ]
+
     def final_chain(self, node: str) -> list[str]:
         """A node and all above it at the end."""
         return [node, *chain(self.final_crews[node])] if tier(node) == "device" else chain(node)
@@ -78,13 +88,42 @@ class Facts:
         """The devices in a unit at the end; for a device, itself."""
         return [device for device in self.tree.devices if unit in self.final_chain(device)]
 
+    def may_not_know(self, call: Call, device: str) -> bool:
+        """Whether a node may lack a radio's enrolment: it has not listed it on its present disk."""
+        return device in self.tree.late and not any(
+            read.node == call.node
+            and read.end < call.start
+            and self.disks.lost_at(call.node, read.end) > call.end
+            and device in map(self.radios.in_row, read.reply["members"])
+            for read in self.reads("roster")
+        )
+
+    def names_rightly(self, call: Call, shown: str, radio: str, write: Call) -> bool:
+        """Whether a reply gives a radio its call sign, or a code after 20 s of waiting for its enrolment."""
+        return shown == sign(radio) or (
+            shown not in self.record.notes["roster"].value["signs"]
+            and call.end > write.start + NAME_WAIT_S
+            and (call.purpose != "final" or call.node in self.tree.retired)
+            and self.may_not_know(call, radio)
+        )
+
     def changes(self, initial: T, writes: list[tuple[T, Call]]) -> list[Change[T]]:
         changes = [Change(value, call.start, call.end, self.disks.keeps(call)) for value, call in writes]
         return [Change(initial, 0, 0, True), *changes]
 
     def survives(self, calls: list[Call]) -> bool:
-        """Whether any of these writes or sightings was on a disk that was kept, in a radio that is not shut out."""
-        return any(self.disks.keeps(call) and call.node not in self.tree.retired for call in calls)
+        """Whether any of these writes or sightings was on a disk that was kept."""
+        writers = {call.node for call in calls if call.method != "GET"}
+        return any(self.disks.keeps(call) and self._can_hand_back(call.node, writers) for call in calls)
+
+    def _can_hand_back(self, node: str, writers: set[str]) -> bool:
+        """A revoked radio counts only if it still had 60 s of a path after a writer's last lost disk."""
+        revocation = self.radios.revocations.get(node)
+        return not revocation or any(
+            self.paths.deadline(node, writer, losses[-1].end) < revocation.start
+            for writer in writers
+            if writer in self.tree.units and (losses := self.disks.losses(writer))
+        )
 
     def expires_near_end(self, command: Command) -> bool:
         """Whether it has expired, or will within 60 s of the final reads."""
@@ -127,6 +166,15 @@ class Facts:
             since_issue = (m for m in moves if m.sure and command.issue.end < m.start and m.end < entry.after)
             if applied or not any(since_issue):
                 start = max(entry.after, command.issue.start)
-                sure = applied and self.disks.keeps(entry.seen)
+                sure = (
+                    applied and self.disks.keeps(entry.seen) and not self._predecessor_moved(device, command)
+                )
                 moves.append(Change(command.issue.body["to"], start, entry.seen.end, sure))
         return moves
+
+    def _predecessor_moved(self, device: str, command: Command) -> bool:
+        """Whether the call sign's old radio moved between an order to that name and the new radio's enrolment."""
+        if command.target != device or device + OLD not in self.tree.retired or device not in self.tree.late:
+            return False
+        enrolled = self.radios.enrolments[device].end
+        return any(command.issue.start < m.end and m.start < enrolled for m in self._find_moves(device + OLD))

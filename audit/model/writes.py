@@ -2,8 +2,9 @@
 
 from collections import defaultdict
 from dataclasses import dataclass, field, replace
+from itertools import takewhile
 
-from audit.record import Call
+from audit.record import Call, Json
 from audit.tree import sign
 
 
@@ -69,6 +70,15 @@ class Writes:
             origin = next(event.node for event in self.events.values() if event.reply["id"] == mayday)
             issue = replace(call, body={"kind": "notice", "target": sign(origin)}, reply={"id": notice})
             self.commands.setdefault(notice, Command(issue))
+
+    def newest_in(self, entry: Json) -> list[Call]:
+        """The events whose values an entry may show: its last and, if it is a range, the critical events
+        that followed before the next telemetry. Empty for what no client saved."""
+        last = self.events.get((entry["log"], entry["last"]))
+        if not last or entry["whole"]:
+            return [last] if last else []
+        later = (event for event in self.saved(last.node, "events") if event.end > last.end)
+        return [last, *takewhile(lambda event: event.body["class"] == "critical", later)]
 
     def saved(self, node: str, what: str) -> list[Call]:
         """A node's successful writes in order, by the last word of their path."""

@@ -1,11 +1,13 @@
 """Each check accepts a real record, and rejects it once one thing in it is doctored."""
 
 from collections.abc import Iterator
+from copy import deepcopy
 from dataclasses import replace
 
 from audit.checks import judge
 from audit.record import Call, Fault, Json
 from audit.tests.doctor import Doctored
+from audit.tree import parent
 
 DEVICE = "d1-s1-c1-u1"
 
@@ -62,7 +64,9 @@ class Promises(Doctored):
         gusty = next(e for e in founders if e["class"] == "telemetry" and "wind_kph" in e["readings"])
         gusty["whole"] = False
         gusty["readings"]["wind_kph"] -= 0.1
-        self.assertEqual(self.broken(), {"short_outages_fill_in", "worst_values_survive"})
+        self.assertEqual(
+            self.broken(), {"short_outages_fill_in", "worst_values_survive", "ranges_keep_the_newest"}
+        )
 
     def test_a_command_never_arrives_but_is_confirmed(self) -> None:
         self.erase_from_inbox(self.standing_entry())
@@ -95,7 +99,7 @@ class Promises(Doctored):
     def test_an_answer_that_no_one_gave(self) -> None:
         roll = next(call.reply for call in self.facts.final_reads("roll_call") if not call.reply["unable"])
         roll["unable"].append(next(d for d in self.facts.tree.devices if d not in roll["accepted_names"]))
-        self.assertIn("never_false", self.broken())
+        self.assertEqual(self.broken(), {"never_false", "console_reads_agree"})
 
     def test_a_device_is_listed_twice(self) -> None:
         members = self.final("ic", "roster?unit=ic")["members"]
@@ -152,6 +156,14 @@ class Promises(Doctored):
         broken = self.lose_a_command(self.facts.tree.retired[0])
         self.assertFalse({"commands_arrive", "command_lists_are_true"} & broken)
 
+    def test_a_radio_that_is_revoked_later_had_time_to_hand_it_back(self) -> None:
+        radio = self.facts.tree.retired[0]
+        key = self.facts.radios.revocations[radio].key
+        for call in self.record.calls:
+            if (call.purpose, call.key) == ("write", key):
+                call.start = call.end = self.facts.end
+        self.assertLessEqual({"commands_arrive", "command_lists_are_true"}, self.lose_a_command(radio))
+
     def drop_from_stream(self, purpose: str) -> None:
         events = next(
             call.reply for call in self.record.calls if (call.node, call.purpose) == ("ic", purpose)
@@ -170,7 +182,7 @@ class Promises(Doctored):
         for call in self.facts.reads("events"):
             if (call.node, call.purpose) == ("ic", "watch"):
                 call.reply["events"] = call.reply["events"][1:]
-        self.assertIn("cursors_hold", self.broken())
+        self.assertEqual(self.broken(), {"cursors_hold", "criticals_arrive"})
 
     def test_a_cursor_gives_an_event_twice(self) -> None:
         reads = (call for call in self.facts.reads("events") if (call.node, call.purpose) == ("ic", "watch"))
@@ -191,3 +203,84 @@ class Promises(Doctored):
     def test_text_is_on_the_air_in_the_clear(self) -> None:
         self.record.notes["air"].value["readable"] = 1
         self.assertEqual(self.broken(), {"air_is_private"})
+
+    def test_a_standing_command_does_not_come_back_after_a_lost_disk(self) -> None:
+        entry = self.standing_entry()
+        self.record.faults.append(
+            Fault("kill", [DEVICE], self.facts.final_at - 1, self.facts.final_at, "empty")
+        )
+        self.final(DEVICE, "inbox")["entries"].remove(entry)
+        self.assertIn("commands_arrive", self.broken())
+
+    def last_range(self) -> Json:
+        """Turns the last whole event that `ic` has of the device into a range of its own."""
+        events = self.final("ic", "events?after=")["events"]
+        event = [e for e in events if e["origin"] == DEVICE and e["class"] == "telemetry" and e["readings"]][
+            -1
+        ]
+        events.append(folded := {**deepcopy(event), "whole": False})
+        self.assertEqual(self.broken(), set())
+        return folded
+
+    def test_a_range_has_an_old_position(self) -> None:
+        self.last_range()["position"]["lat"] -= 0.00025
+        self.assertEqual(self.broken(), {"ranges_keep_the_newest"})
+
+    def test_a_range_has_a_gust_that_no_one_saved(self) -> None:
+        self.last_range()["worst"] = {"wind_kph": 99.0}
+        self.assertEqual(self.broken(), {"ranges_keep_the_newest"})
+
+    def early_roll_call(self) -> Json:
+        rolls = (call.reply for call in self.facts.reads("roll_call") if call.purpose == "watch")
+        return next(
+            r for r in rolls if r["state"] == "standing" and r["target"] == "ic" and DEVICE in r["pending"]
+        )
+
+    def test_a_roll_call_leaves_out_a_device_for_a_moment(self) -> None:
+        roll = self.early_roll_call()
+        roll["pending"].remove(DEVICE)
+        roll["targets"] -= 1
+        self.assertEqual(self.broken(), {"everyone_is_listed"})
+
+    def test_a_device_that_stayed_is_listed_as_left(self) -> None:
+        roll = self.early_roll_call()
+        roll["pending"].remove(DEVICE)
+        roll["left"].append(DEVICE)
+        self.assertEqual(self.broken(), {"everyone_is_listed"})
+
+    def test_a_summary_loses_a_device_for_a_moment(self) -> None:
+        next(call for call in self.facts.reads("summary") if call.reply["unit"] == "ic").reply["devices"] = 3
+        self.assertEqual(self.broken(), {"counted_once"})
+
+    def test_an_event_looks_fresh(self) -> None:
+        self.final_events("ic", "critical")[1]["age_ms"] = 50_000
+        self.assertEqual(self.broken(), {"events_show_their_age"})
+
+    def test_a_command_looks_fresh(self) -> None:
+        self.final("ic", "tallies")["tallies"][0]["age_ms"] = 50_000
+        self.assertEqual(self.broken(), {"commands_show_their_age"})
+
+    def test_a_node_is_ready_without_a_move_that_its_neighbour_had_shown(self) -> None:
+        at = self.facts.final_at
+        self.record.faults.append(Fault("kill", ["d1"], at - 0.2, at - 0.1, "empty"))
+        self.assertNotIn("current_means_roster_known", self.broken())
+        for row in self.final("d1", "roster?unit=d1")["members"]:
+            row["crew"] = parent(row["device"])
+        self.assertIn("current_means_roster_known", self.broken())
+
+    def test_a_node_takes_itself_for_cut_off(self) -> None:
+        self.final(DEVICE, "status")["chain"][-1]["in_reach"] = False
+        self.assertEqual(self.broken(), {"reach_follows_paths"})
+
+    def test_a_node_does_not_notice_that_it_is_cut_off(self) -> None:
+        self.record.faults.append(Fault("cut", [DEVICE], self.facts.final_at - 65))
+        self.assertIn("reach_follows_paths", self.broken())
+
+    def test_a_sound_disk_is_taken_for_an_old_one(self) -> None:
+        self.final(DEVICE, "status")["counters"]["rollbacks_found"] = 1
+        self.assertEqual(self.broken(), {"alarms_have_cause"})
+
+    def test_replays_are_not_counted(self) -> None:
+        for call in self.facts.final_reads("status"):
+            call.reply["counters"]["packets_replayed"] = 0
+        self.assertEqual(self.broken(), {"losses_are_counted"})

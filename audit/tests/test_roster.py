@@ -1,5 +1,6 @@
 """The checks of enrolments, revocations, maydays and the console's reads can each fail."""
 
+from audit.model.facts import Facts
 from audit.record import Call, Json
 from audit.tests.doctor import Doctored
 from audit.tree import OLD
@@ -83,6 +84,33 @@ class Roster(Doctored):
         events[:] = [event for event in events if event["origin"] != self.device("revoke")]
         self.assertEqual(self.broken(), {"their_events_stay"})
 
+    def show_under_a_code(self, node: str, after_s: float) -> set[str]:
+        """The checks that break if `node` lists the enrolled radio's first event under a code."""
+        event = self.facts.writes.saved(self.device("enrol"), "events")[0]
+        entry = next(e for e in self.facts.final_events["ic"] if e["id"] == event.reply["id"])
+        reply = {"events": [{**entry, "origin": "x256", "age_ms": None}]}
+        at = event.start + after_s
+        self.record.calls.insert(
+            0, Call(node, 1, "GET", "/v1/events", None, None, "test", at, at, 200, reply)
+        )
+        return self.broken()
+
+    def forget_rosters(self, node: str) -> None:
+        self.record.calls = [
+            c for c in self.record.calls if (c.node, c.route, c.purpose) != (node, "/v1/roster", "watch")
+        ]
+
+    def test_a_code_is_shown_without_waiting_for_the_name(self) -> None:
+        self.forget_rosters("d1")
+        self.assertEqual(self.show_under_a_code("d1", 10), {"events_are_true"})
+
+    def test_a_code_is_shown_by_a_node_that_knows_the_name(self) -> None:
+        self.assertEqual(self.show_under_a_code("d1", 30), {"events_are_true"})
+
+    def test_a_code_is_right_if_the_name_has_not_come(self) -> None:
+        self.forget_rosters("d1")
+        self.assertEqual(self.show_under_a_code("d1", 30), set())
+
     def test_a_repeated_enrolment_gives_another_key(self) -> None:
         calls = (c for c in self.record.calls if c.purpose == "repeat" and c.route == "/v1/enrolments")
         next(calls).reply["key"] = "another"
@@ -146,3 +174,30 @@ class Console(Doctored):
         for tally in self.final("ic", "tallies")["tallies"]:
             tally["accepted"] += 1
         self.assertEqual(self.broken(), {"console_reads_agree"})
+
+
+class Heir(Doctored):
+    def is_bound_to_move(self, *takers: str) -> bool:
+        """Whether a replacement must obey a reassignment from before its enrolment, which `takers` apply."""
+        device = next(device for device, fate in self.facts.tree.changes.items() if fate == "replace")
+        at = self.facts.radios.enrolments[device].start - 0.01
+        self.record.calls = [c for c in self.record.calls if c.node != device + OLD or c.method == "POST"]
+        self.record.calls.append(self.facts.final[device + OLD, "/v1/status"])
+        body = {"kind": "reassign", "target": device, "to": "d1-s1-c9"}
+        self.record.calls.insert(
+            0, Call("ic", 1, "POST", "/v1/commands", body, "k", "write", at, at, 201, {"id": "r"})
+        )
+        for radio in (device + taker for taker in takers):
+            held = self.final(radio, "inbox")["entries"] if radio == device else []
+            entries = [*held, {"type": "applied", "id": "r"}]
+            end = self.facts.end if radio == device else at + 0.005
+            self.record.calls.append(
+                Call(radio, 1, "GET", "/v1/inbox", None, None, "watch", end, end, 200, {"entries": entries})
+            )
+        return Facts(self.record).moves[device][-1].sure
+
+    def test_a_reassignment_that_the_old_radio_never_got_moves_the_new(self) -> None:
+        self.assertTrue(self.is_bound_to_move(""))
+
+    def test_one_that_it_had_obeyed_need_not(self) -> None:
+        self.assertFalse(self.is_bound_to_move(OLD, ""))

@@ -1,0 +1,31 @@
+"""What a node's counters tell an operator."""
+
+from audit.checks.events import held, keys
+from audit.checks.verdict import Verdict
+from audit.model.facts import Facts
+
+ALARMS = ("identity_clashes", "signatures_refused")
+"""Operators are told to alert on these. No run has a cloned folder or a forger."""
+
+
+def alarms_have_cause(facts: Facts, verdict: Verdict) -> None:
+    for call in facts.reads("status"):
+        counters = call.reply["counters"]
+        for name in ALARMS:
+            verdict.expect(not counters[name], call, "counts", counters[name], name)
+        if not facts.disks.lost_between(call.node, 0, call.end):
+            verdict.expect(not counters["rollbacks_found"], call, "takes a sound disk for an old one")
+
+
+def losses_are_counted(facts: Facts, verdict: Verdict) -> None:
+    """A unit that has run all along counts at least the events that it has only as ranges."""
+    statuses = facts.final_reads("status")
+    for call in statuses:
+        if call.node in facts.tree.units and call.boot == 1:
+            entries = facts.final_events[call.node]
+            whole = {key for entry in entries if entry["whole"] for key in keys(entry)}
+            folded = len(held(facts, call.node) - whole)
+            counted = call.reply["counters"]["telemetry_coarsened"]
+            verdict.expect(counted >= folded, call, "counts", counted, "of", folded, "coarsened events")
+    for name in ("packets_replayed", "packets_unreadable"):
+        verdict.expect(any(call.reply["counters"][name] for call in statuses), "no node counts", name)
