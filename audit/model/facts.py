@@ -8,7 +8,7 @@ from audit.model.disks import Disks
 from audit.model.inboxes import read_inbox
 from audit.model.paths import Paths
 from audit.model.radios import Radios
-from audit.model.registers import Change, possible
+from audit.model.registers import Change, alters, possible
 from audit.model.writes import Command, Writes
 from audit.record import Call, Json, Record
 from audit.tree import OLD, Tree, chain, parent, sign, tier, within
@@ -164,7 +164,7 @@ class Facts:
                 continue
             applied = entry.type == "applied"
             since_issue = (m for m in moves if m.sure and command.issue.end < m.start and m.end < entry.after)
-            if applied or not any(since_issue):
+            if applied or not any(alters(move, moves) for move in since_issue):
                 start = max(entry.after, command.issue.start)
                 sure = (
                     applied and self.disks.keeps(entry.seen) and not self._predecessor_moved(device, command)

@@ -5,6 +5,7 @@ from copy import deepcopy
 from dataclasses import replace
 
 from audit.checks import judge
+from audit.model.facts import Facts
 from audit.record import Call, Fault, Json
 from audit.tests.doctor import Doctored
 from audit.tree import parent
@@ -284,3 +285,23 @@ class Promises(Doctored):
         for call in self.facts.final_reads("status"):
             call.reply["counters"]["packets_replayed"] = 0
         self.assertEqual(self.broken(), {"losses_are_counted"})
+
+    def a_repeat_may_move(self, moved_to: str) -> bool:
+        """Whether a repeated reassignment may move a device that has since put itself in `moved_to`."""
+        at = self.facts.final_at - 30
+        order = {"kind": "reassign", "target": DEVICE, "to": "d1-s1-c9"}
+        self.record.calls += [
+            Call("ic", 1, "POST", "/v1/commands", order, "key", "write", at, at, 201, {"id": "order"}),
+            Call(
+                DEVICE, 1, "PUT", "/v1/placement", {"crew": moved_to}, None, "write", at + 1, at + 1, 200, {}
+            ),
+        ]
+        self.record.calls.sort(key=lambda call: call.end)
+        self.final(DEVICE, "inbox")["entries"].append({"type": "repeat", "id": "order"})
+        return "d1-s1-c9" in Facts(self.record).crews(DEVICE, self.facts.end, self.facts.end)
+
+    def test_a_repeat_must_not_move_a_device_that_has_moved_since(self) -> None:
+        self.assertFalse(self.a_repeat_may_move("d1-s1-c8"))
+
+    def test_joining_its_own_crew_is_no_move(self) -> None:
+        self.assertTrue(self.a_repeat_may_move(self.facts.final_crews[DEVICE]))
