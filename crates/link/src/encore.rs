@@ -1,22 +1,29 @@
 //! An answer to a packet outside any session is sent again unasked for a while. On a link that passes one packet in
-//! twenty, waiting to be asked again would take four hundred tries.
+//! twenty, waiting to be asked again would take four hundred tries. On a slow link, that many would fill the queue. The
+//! gaps in the numbers of the packets that ask tell which it is.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use echelon_incident::NodeId;
 
-use crate::{MILLISECOND, SECOND, Time, Transmit};
+use crate::{HEADER_BYTES, MILLISECOND, SECOND, Time, Transmit};
 
 /// Anyone can draw an answer, so few addresses get more than one.
 const ADDRESSES_MAX: usize = 64;
-const LASTS: Time = 20 * SECOND;
-/// Until then the reply to the first answer may be on its way, behind a slow radio.
-const GENTLE_FOR: Time = 4 * SECOND;
+pub const LASTS: Time = 20 * SECOND;
+const FIRST_AFTER: Time = 200 * MILLISECOND;
+/// A third of a very slow radio.
+const GENTLE_BYTES_PER_S: Time = 100;
+/// For a link that has just lost this many in a row.
+const FAINT_GAP: u8 = 7;
+const FAINT_PERIOD: Time = 80 * MILLISECOND;
 
 struct Encore {
     answer: Transmit,
-    since: Time,
+    /// When it was last asked for, and the low seven bits of that packet's number.
+    asked: (Time, u8),
+    period: Time,
     next_at: Time,
 }
 
@@ -24,10 +31,16 @@ struct Encore {
 pub struct Encores(BTreeMap<SocketAddr, Encore>);
 
 impl Encores {
-    pub fn begin(&mut self, now: Time, to: SocketAddr, answer: &Transmit) {
-        let is_running = self.0.get(&to).is_some_and(|encore| encore.answer.bytes == answer.bytes);
-        if !is_running && (self.0.len() < ADDRESSES_MAX || self.0.contains_key(&to)) {
-            self.0.insert(to, Encore { answer: answer.clone(), since: now, next_at: now + 200 * MILLISECOND });
+    /// The caller has just sent `answer`, to a packet with this number. If it is the first to come, `first_gap` are
+    /// taken to have been lost.
+    pub fn begin(&mut self, now: Time, to: SocketAddr, (number, first_gap): (u8, u8), answer: &Transmit) {
+        let gentle = (answer.bytes.len() + HEADER_BYTES) as Time * SECOND / GENTLE_BYTES_PER_S;
+        let running = self.0.get(&to).filter(|encore| encore.answer.bytes == answer.bytes);
+        let gap = running.map_or(first_gap, |encore| number.wrapping_sub(encore.asked.1) & 0x7f);
+        let period = if gap > FAINT_GAP { FAINT_PERIOD } else { gentle };
+        let next_at = now + if running.is_some() { period } else { period.min(FIRST_AFTER) };
+        if self.0.len() < ADDRESSES_MAX || self.0.contains_key(&to) {
+            self.0.insert(to, Encore { answer: answer.clone(), asked: (now, number), period, next_at });
         }
     }
 
@@ -48,9 +61,9 @@ impl Encores {
     }
 
     pub fn poll(&mut self, now: Time) -> Option<Transmit> {
-        self.0.retain(|_, encore| now - encore.since < LASTS);
+        self.0.retain(|_, encore| now - encore.asked.0 < LASTS);
         let encore = self.0.values_mut().find(|encore| encore.next_at <= now)?;
-        encore.next_at = now + if now - encore.since < GENTLE_FOR { 300 } else { 80 } * MILLISECOND;
+        encore.next_at = now + encore.period;
         Some(encore.answer.clone())
     }
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use echelon_incident::{Credentials, Incident, NodeId, Radio};
 
-use crate::encore::Encores;
+use crate::encore::{self, Encores};
 use crate::handshake::{Dial, Identity};
 use crate::pacer::Pacer;
 use crate::packet::{Packet, ShortNumber};
@@ -84,6 +84,13 @@ impl<T> Link<T> {
         self.session.as_ref().is_some_and(|session| now - session.heard_at() < SOUND_FOR)
     }
 
+    /// Whether a handshake is so recent that frames of the session before it may still be on their way.
+    fn is_opening(&self, now: Time) -> bool {
+        let offered = self.offered.as_ref().map(|offered| &offered.session);
+        let mut unheard = offered.into_iter().chain(self.session.as_deref()).filter(|session| !session.has_heard());
+        unheard.any(|session| now - session.heard_at() < encore::LASTS)
+    }
+
     fn is_at(&self, from: SocketAddr) -> bool {
         self.address == Some(from) || self.offered.as_ref().is_some_and(|offered| offered.from == from)
     }
@@ -141,7 +148,9 @@ impl<T> Endpoint<T> {
         if link.dial.is_none() {
             link.dial = Some((Box::new(self.identity.dial(unit)?), now));
         }
-        let bytes = Packet::Hello(&link.dial.as_ref()?.0.hello).to_bytes();
+        let (dial, _) = link.dial.as_mut()?;
+        let bytes = Packet::Hello(dial.copies, &dial.hello).to_bytes();
+        dial.copies = dial.copies.wrapping_add(1);
         let air_time = Pacer::new(self.radio).air_time(bytes.len());
         Some((Transmit { peer: unit, heard_at: None, bytes }, air_time))
     }
@@ -161,26 +170,33 @@ impl<T> Endpoint<T> {
     }
 
     pub fn receive(&mut self, now: Time, from: SocketAddr, bytes: &[u8]) -> Incoming {
-        let incoming = self.read(now, from, bytes);
+        let Some(packet) = Packet::parse(bytes) else { return Incoming::Refused(Refusal::Malformed, None) };
+        let numbering = match packet {
+            Packet::Hello(copies, _) => (copies, copies),
+            Packet::Sealed(number, _) => (number.expand(0) as u8, 0),
+            _ => (0, 0),
+        };
+        let incoming = self.read(now, from, packet);
         match &incoming {
-            Incoming::Answer(answer) | Incoming::Refused(_, Some(answer)) => self.encores.begin(now, from, answer),
+            Incoming::Answer(answer) | Incoming::Refused(_, Some(answer)) => {
+                self.encores.begin(now, from, numbering, answer);
+            }
             Incoming::Frame { .. } | Incoming::Opened(_) => self.encores.end(from),
             _ => {}
         }
         incoming
     }
 
-    fn read(&mut self, now: Time, from: SocketAddr, bytes: &[u8]) -> Incoming {
-        match Packet::parse(bytes) {
-            Some(Packet::Sealed(number, sealed)) => self.receive_sealed(now, from, number, sealed),
-            Some(Packet::Hello(hello)) => self.receive_hello(now, from, hello),
-            Some(Packet::Welcome(welcome)) => self.receive_welcome(now, from, welcome),
-            Some(Packet::Reset(peer)) => match self.links.get(&peer) {
+    fn read(&mut self, now: Time, from: SocketAddr, packet: Packet) -> Incoming {
+        match packet {
+            Packet::Sealed(number, sealed) => self.receive_sealed(now, from, number, sealed),
+            Packet::Hello(_, hello) => self.receive_hello(now, from, hello),
+            Packet::Welcome(welcome) => self.receive_welcome(now, from, welcome),
+            Packet::Reset(peer) => match self.links.get(&peer) {
                 Some(link) if link.session.is_some() && !link.is_sound(now) => Incoming::Reset(peer),
                 _ => Incoming::Ignored,
             },
-            Some(Packet::Beckon(unit)) => Incoming::Beckoned(unit),
-            None => Incoming::Refused(Refusal::Malformed, None),
+            Packet::Beckon(unit) => Incoming::Beckoned(unit),
         }
     }
 
@@ -196,6 +212,7 @@ impl<T> Endpoint<T> {
                     }
                     Err(Unreadable::Replayed) => return Incoming::Refused(Refusal::Replayed, None),
                     Err(Unreadable::Malformed) => return Incoming::Refused(Refusal::Malformed, None),
+                    Err(Unreadable::Foreign) if at_address && link.is_opening(now) => sound = true,
                     Err(Unreadable::Foreign) if at_address && link.session.is_some() => {
                         link.unreadable = link.unreadable.saturating_add(1);
                         sound |= link.unreadable <= DAMAGED_MAX || link.is_sound(now);
@@ -220,16 +237,17 @@ impl<T> Endpoint<T> {
         }
         let Some(answer) = self.identity.answer(hello) else { return Incoming::Refused(Refusal::Stranger, None) };
         let incoming = reply(answer.peer, &answer.welcome);
-        let session = Session::new(answer.keys, self.radio, now, now);
-        self.links.entry(answer.peer).or_default().offered =
-            Some(Box::new(Offered { hello: hello.to_vec(), welcome: answer.welcome, from, session }));
+        let link = self.links.entry(answer.peer).or_default();
+        let session = Session::new(answer.keys, self.radio, now, now).after(link.session.as_deref());
+        link.offered = Some(Box::new(Offered { hello: hello.to_vec(), welcome: answer.welcome, from, session }));
         incoming
     }
 
     fn receive_welcome(&mut self, now: Time, from: SocketAddr, welcome: &[u8]) -> Incoming {
         for (&peer, link) in &mut self.links {
             if let Some((dial, began)) = link.dial.take_if(|(dial, _)| dial.accepts(welcome)) {
-                link.session = Some(Box::new(Session::new(dial.into_keys(), self.radio, began, now)));
+                let session = Session::new(dial.into_keys(), self.radio, began, now).after(link.session.as_deref());
+                link.session = Some(Box::new(session));
                 link.address = Some(from);
                 return Incoming::Opened(peer);
             }

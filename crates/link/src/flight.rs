@@ -3,16 +3,21 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use crate::pacer::{Pacer, Trip};
+use crate::gauge::Trip;
+use crate::pacer::Pacer;
 use crate::packet::{Ack, Ask};
 use crate::{MILLISECOND, SECOND, Time};
 
 /// Departures kept for timing. Past this the middle ones are thinned: after an outage, the peer's highest is nearly
 /// always one of the first or the last.
 const DEPARTURES_MAX: usize = 64;
+/// On a faint link it may be any.
+const DEPARTURES_MAX_IF_FAINT: usize = 512;
 /// After a burst, a link keeps room for no more frames than this.
 const RESTING_FRAMES: usize = 4;
 
+/// Over a longer hold, as across an outage, the two clocks drift apart by more than a trip takes.
+pub const TIMED_FOR: Time = 30 * SECOND;
 /// A longer trip has met a pause or a deep queue, at one end or the other.
 const SHARP_WITHIN: Time = 5 * SECOND;
 
@@ -75,15 +80,18 @@ pub struct Flight<T> {
     pub confirmed: u64,
     /// When that frame left, or earlier. The link worked both ways at some time since.
     pub confirmed_at: Time,
-    /// When the last confirmation came, and the first after each of the two `GAPS`.
+    /// When the last confirmation came, and the first after a gap that was too long.
     last_confirmation: Time,
-    steady_since: [Time; 2],
+    steady_since: Time,
+    /// Whether the link was troubled at the last confirmation. An outage makes it look so, and must not excuse itself.
+    pub was_troubled: bool,
     /// Since when a frame has waited for an acknowledgment with none at all coming.
     pub unanswered_since: Option<Time>,
     pub loss: LossRate,
     /// Smoothed, and without our frame's air time or the peer's holding.
     pub round_trip: Option<Time>,
     variation: Time,
+    latest_trip: Time,
     /// Whether frames have been seen out of order on this link.
     pub reorders: bool,
     /// On a faint link most acknowledgments are lost too, so they are waited for longer.
@@ -103,11 +111,13 @@ impl<T> Flight<T> {
             confirmed: 0,
             confirmed_at: began,
             last_confirmation: began,
-            steady_since: [began; 2],
+            steady_since: began,
+            was_troubled: false,
             unanswered_since: None,
             loss: LossRate::default(),
             round_trip: None,
             variation: 0,
+            latest_trip: 0,
             reorders: false,
             is_faint: false,
             air: 0..0,
@@ -120,11 +130,11 @@ impl<T> Flight<T> {
     pub fn sent(&mut self, now: Time, air_time: Time, ask: Ask, token: T) {
         let number = self.next_number;
         self.next_number += 1;
-        if self.departures.len() == DEPARTURES_MAX {
-            let mut index = 0;
+        if self.departures.len() >= if self.is_faint { DEPARTURES_MAX_IF_FAINT } else { DEPARTURES_MAX } {
+            let (mut index, count) = (0, self.departures.len());
             self.departures.retain(|_| {
                 index += 1;
-                !(12..DEPARTURES_MAX - 20).contains(&index) || index % 2 == 1
+                !(12..count - 20).contains(&index) || index % 2 == 1
             });
         }
         self.air.end += air_time;
@@ -166,7 +176,9 @@ impl<T> Flight<T> {
         // The peer's highest may be one of those that were thinned out.
         self.air.start =
             if sharp { departure.air_so_far } else { self.departures.get(known).unwrap_or(&departure).air_so_far };
-        self.steady_since = [false, true].map(|is_troubled| self.steady_since(now, is_troubled).unwrap_or(now));
+        // A prompt answer shows that both directions worked at about the same time.
+        let is_prompt = ack.held() < SECOND && now - departure.at <= SHARP_WITHIN;
+        self.steady_since = self.steady_since(now).unwrap_or(if sharp && is_prompt { departure.at } else { now });
         self.last_confirmation = now;
         self.unanswered_since = self.awaited.front().map(|frame| frame.due);
         // A few stay for acknowledgments that come out of order.
@@ -176,8 +188,7 @@ impl<T> Flight<T> {
             self.fates.shrink_to_fit();
             self.departures.shrink_to(2 * RESTING_FRAMES);
         }
-        // Over a long hold, as across an outage, the two clocks drift apart by more than a trip takes.
-        if sharp && ack.held() < 30 * SECOND {
+        if sharp && ack.held() < TIMED_FOR {
             let trip = (now - departure.at - departure.air_time - ack.held()).max(0);
             pacer.observe(
                 now,
@@ -186,6 +197,8 @@ impl<T> Flight<T> {
                     air_time: departure.air_time,
                     air_so_far: departure.air_so_far,
                     took: trip,
+                    arrived: ack.arrived,
+                    ..Trip::default()
                 },
             );
             self.time_trip(trip);
@@ -198,26 +211,34 @@ impl<T> Flight<T> {
         (self.next_number - self.confirmed, self.air.end - self.air.start)
     }
 
-    pub fn steady_since(&self, now: Time, is_troubled: bool) -> Option<Time> {
-        (now - self.last_confirmation < self.blind_spot(is_troubled))
-            .then_some(self.steady_since[usize::from(is_troubled)])
+    pub fn steady_since(&self, now: Time) -> Option<Time> {
+        (now - self.last_confirmation < self.blind_spot()).then_some(self.steady_since)
     }
 
-    pub fn blind_spot(&self, is_troubled: bool) -> Time {
-        GAPS[usize::from(is_troubled)] + 2 * self.round_trip.unwrap_or(0)
+    pub fn blind_spot(&self) -> Time {
+        GAPS[usize::from(self.was_troubled)] + 2 * self.round_trip.unwrap_or(0).min(SHARP_WITHIN)
     }
 
     fn time_trip(&mut self, trip: Time) {
-        // A trip that spans a pause says nothing of the link.
-        let trip = trip.min(self.round_trip.map_or(10 * SECOND, |usual| 2 * usual + SECOND));
         let usual = self.round_trip.unwrap_or(trip);
+        let is_odd = |trip: Time| trip.max(usual) > 2 * trip.min(usual) + 500 * MILLISECOND;
+        let before = std::mem::replace(&mut self.latest_trip, trip);
+        // One odd trip may have met a pause. After two, the link has changed.
+        if is_odd(trip) {
+            if is_odd(before) {
+                (self.round_trip, self.variation) = (Some(trip), trip / 16);
+            }
+            return;
+        }
         self.variation += ((trip - usual).abs() - self.variation) / 4;
         self.round_trip = Some(usual + (trip - usual) / 8);
     }
 
     /// The wait allowed for an acknowledgment once it is due. There is no backing off: loss is not congestion.
     pub fn patience(&self) -> Time {
-        let usual = self.round_trip.map_or(400 * MILLISECOND, |usual| usual + 4 * self.variation + 60 * MILLISECOND);
+        let usual = self
+            .round_trip
+            .map_or(400 * MILLISECOND, |usual| (usual + 4 * self.variation).max(self.latest_trip) + 60 * MILLISECOND);
         usual + if self.is_faint { 3 * SECOND } else { 0 }
     }
 

@@ -60,6 +60,7 @@ pub struct Identity {
 pub struct Dial {
     state: Box<HandshakeState>,
     pub hello: Vec<u8>,
+    pub copies: u8,
 }
 
 pub struct Answer {
@@ -90,7 +91,7 @@ impl Identity {
         let key = self.incident.keys.unit_link_key(unit)?;
         let mut state = self.builder().ok()?.remote_public_key(&key).ok()?.build_initiator().ok()?;
         let hello = write(&mut state, &postcard::to_stdvec(&(self.node, self.certificate)).ok()?)?;
-        Some(Dial { state: Box::new(state), hello })
+        Some(Dial { state: Box::new(state), hello, copies: 0 })
     }
 
     /// `None` for a stranger.

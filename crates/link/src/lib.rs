@@ -7,6 +7,7 @@ mod cipher;
 mod encore;
 mod endpoint;
 mod flight;
+mod gauge;
 mod handshake;
 mod pacer;
 mod packet;

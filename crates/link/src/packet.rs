@@ -1,7 +1,6 @@
 //! The bytes of a datagram, outside and just inside the encryption.
 
 use echelon_incident::NodeId;
-use serde::{Deserialize, Serialize};
 
 use crate::{MILLISECOND, Time};
 
@@ -42,8 +41,8 @@ impl ShortNumber {
 #[derive(Debug, PartialEq, Eq)]
 pub enum Packet<'a> {
     Sealed(ShortNumber, &'a [u8]),
-    /// The two messages of a handshake.
-    Hello(&'a [u8]),
+    /// The two messages of a handshake. A hello says how many copies went before it, in seven bits and their parity.
+    Hello(u8, &'a [u8]),
     Welcome(&'a [u8]),
     /// "I am this node, and I can't read you." Only a hint: it is not authenticated.
     Reset(NodeId),
@@ -61,7 +60,10 @@ impl<'a> Packet<'a> {
                 let (number, sealed) = bytes.split_first_chunk()?;
                 Self::Sealed(ShortNumber::Bits30(u32::from_be_bytes(*number) & 0x3fff_ffff), sealed)
             }
-            HELLO => Self::Hello(rest),
+            HELLO => {
+                let (count, message) = rest.split_first().filter(|(count, _)| count.count_ones() % 2 == 0)?;
+                Self::Hello(count >> 1, message)
+            }
             WELCOME => Self::Welcome(rest),
             RESET => Self::Reset(node()?),
             BECKON => Self::Beckon(node()?),
@@ -76,7 +78,7 @@ impl<'a> Packet<'a> {
             Self::Sealed(ShortNumber::Bits30(low), sealed) => {
                 join(&(low | u32::from(LONG) << 24).to_be_bytes(), sealed)
             }
-            Self::Hello(message) => join(&[HELLO], message),
+            Self::Hello(count, message) => join(&[HELLO, count << 1 | ((count << 1).count_ones() % 2) as u8], message),
             Self::Welcome(message) => join(&[WELCOME], message),
             Self::Reset(node) => join(&[RESET], &node.0.to_be_bytes()),
             Self::Beckon(node) => join(&[BECKON], &node.0.to_be_bytes()),
@@ -99,8 +101,24 @@ impl Ask {
     }
 }
 
+/// A moment on the sender's own clock, which wraps after nine minutes. Only the differences between stamps mean anything.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Stamp(u16);
+
+impl Stamp {
+    pub const STEP: Time = 8 * MILLISECOND;
+
+    pub fn new(at: Time) -> Self {
+        Self((at / Self::STEP) as u16)
+    }
+
+    pub fn since(self, at: Time) -> Time {
+        Time::from(self.0.wrapping_sub(Self::new(at).0) as i16) * Self::STEP
+    }
+}
+
 /// Starts every frame.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Ack {
     /// One more than the highest number received, in full so that no outage can make it ambiguous. The low two bits
     /// are this frame's own [`Ask`].
@@ -109,14 +127,35 @@ pub struct Ack {
     pub earlier: u8,
     /// How long ago the highest arrived, rounded down.
     held: u32,
+    /// When it arrived. Only a link whose trips are long spends bytes on this.
+    pub arrived: Option<Stamp>,
 }
 
 impl Ack {
     pub const EARLIER_BITS: u64 = 8;
     const HELD_STEP: Time = 16 * MILLISECOND;
 
-    pub fn new(ask: Ask, expected: u64, earlier: u8, held: Time) -> Self {
-        Self { head: expected << 2 | ask as u64, earlier, held: u32::try_from(held / Self::HELD_STEP).unwrap_or(0) }
+    pub fn new(ask: Ask, expected: u64, earlier: u8, held: Time, arrived: Option<Stamp>) -> Self {
+        let held = u32::try_from(held / Self::HELD_STEP).ok().filter(|held| held >> 31 == 0).unwrap_or(0);
+        Self { head: expected << 2 | ask as u64, earlier, held, arrived }
+    }
+
+    pub fn to_bytes(self) -> Vec<u8> {
+        let fixed = (self.head, self.earlier, self.held << 1 | u32::from(self.arrived.is_some()));
+        let mut bytes = postcard::to_stdvec(&fixed).expect("numbers serialise");
+        bytes.extend(self.arrived.into_iter().flat_map(|stamp| stamp.0.to_be_bytes()));
+        bytes
+    }
+
+    /// With the bytes that follow it.
+    pub fn parse(bytes: &[u8]) -> Option<(Self, &[u8])> {
+        let ((head, earlier, held), rest): ((u64, u8, u32), _) = postcard::take_from_bytes(bytes).ok()?;
+        let ack = Self { head, earlier, held: held >> 1, arrived: None };
+        if held & 1 == 0 {
+            return Some((ack, rest));
+        }
+        let (stamp, rest) = rest.split_first_chunk()?;
+        Some((Self { arrived: Some(Stamp(u16::from_be_bytes(*stamp))), ..ack }, rest))
     }
 
     pub fn ask(self) -> Ask {

@@ -3,11 +3,17 @@
 
 use echelon_incident::Radio;
 
-use crate::Time;
 use crate::cipher::{Keys, TAG_BYTES};
-use crate::flight::{Fate, Flight, LossRate};
+use crate::flight::{Fate, Flight, LossRate, TIMED_FOR};
 use crate::pacer::Pacer;
-use crate::packet::{Ack, Ask, HEADER_BYTES, Packet, ShortNumber};
+use crate::packet::{Ack, Ask, HEADER_BYTES, Packet, ShortNumber, Stamp};
+use crate::{MILLISECOND, SECOND, Time};
+
+/// After a longer round trip than this, the peer is told when its frames arrive.
+const QUICK_TRIP: Time = 250 * MILLISECOND;
+/// With no long gap in the peer's numbers for this long, those before are forgotten.
+const CLEAR_AFTER: Time = 15 * SECOND;
+const LONG_MEMORY: f64 = 1.0 - 1.0 / 128.0;
 
 /// A frame that was sealed by the peer and has not been seen before.
 #[derive(Debug)]
@@ -36,6 +42,7 @@ pub struct Session<T> {
     /// One more than the highest number received, and when that one came.
     expected: u64,
     highest_at: Time,
+    was_quick: bool,
     /// Bit n is for the frame n below the highest: whether it came, and whether we own up to it.
     seen: u64,
     accepted: u64,
@@ -46,6 +53,9 @@ pub struct Session<T> {
     loss_in: LossRate,
     /// How many frames have been lost before each of the last few that came.
     usual_gap: f64,
+    /// The share lost of the last few hundred frames, which one outage or one clear spell between fades moves little.
+    long_loss: f64,
+    long_gap_at: Time,
     sent_bytes: u64,
     received_bytes: u64,
 }
@@ -62,6 +72,7 @@ impl<T> Session<T> {
             pacer: Pacer::new(radio),
             expected: 0,
             highest_at: now,
+            was_quick: true,
             seen: 0,
             accepted: 0,
             ack_due: None,
@@ -69,21 +80,37 @@ impl<T> Session<T> {
             heard_at: now,
             loss_in: LossRate::default(),
             usual_gap: 0.0,
+            long_loss: 0.0,
+            long_gap_at: now,
             sent_bytes: 0,
             received_bytes: 0,
         }
     }
 
+    /// The link is as slow or as faint as it was under the session before.
+    pub(crate) fn after(mut self, earlier: Option<&Self>) -> Self {
+        if let Some(earlier) = earlier {
+            self.pacer.set_slowdown(earlier.pacer.slowdown());
+            (self.usual_gap, self.long_loss) = (earlier.usual_gap, earlier.long_loss);
+        }
+        self
+    }
+
+    pub(crate) fn has_heard(&self) -> bool {
+        self.expected > 0
+    }
+
     /// The caller waits for [`Self::free_at`]. Unless `ask` is `Never`, the token comes back in a [`Fate`].
     pub fn seal(&mut self, now: Time, payload: &[u8], ask: Ask, token: T) -> Vec<u8> {
-        let ack = Ack::new(ask, self.expected, (self.accepted >> 1) as u8, now - self.highest_at);
-        let mut plain = postcard::to_stdvec(&ack).expect("an acknowledgment serialises");
+        let held = now - self.highest_at;
+        let arrived = (!self.was_quick && held < TIMED_FOR).then(|| Stamp::new(self.highest_at));
+        let mut plain = Ack::new(ask, self.expected, (self.accepted >> 1) as u8, held, arrived).to_bytes();
         plain.extend_from_slice(payload);
         let number = self.flight.next_number;
         let sealed = self.keys.seal(number, &plain);
         let bytes = Packet::Sealed(ShortNumber::new(number, number - self.flight.confirmed), &sealed).to_bytes();
         self.flight.sent(now, self.pacer.air_time(bytes.len()), ask, token);
-        self.pacer.sent(now, bytes.len());
+        self.pacer.sent(now, bytes.len(), ask == Ask::Never && now < self.free_at());
         self.sent_bytes += (bytes.len() + HEADER_BYTES) as u64;
         (self.ack_due, self.acknowledged) = (None, self.expected);
         bytes
@@ -92,7 +119,7 @@ impl<T> Session<T> {
     pub(crate) fn open(&mut self, now: Time, number: ShortNumber, sealed: &[u8]) -> Result<Frame, Unreadable> {
         let number = number.expand(self.expected);
         let plain = self.keys.open(number, sealed).ok_or(Unreadable::Foreign)?;
-        let (ack, payload): (Ack, _) = postcard::take_from_bytes(&plain).map_err(|_| Unreadable::Malformed)?;
+        let (ack, payload) = Ack::parse(&plain).ok_or(Unreadable::Malformed)?;
         let skipped = number.saturating_sub(self.expected);
         self.admit(now, number)?;
         self.pacer.heard(now, sealed.len() + 1, skipped);
@@ -105,8 +132,13 @@ impl<T> Session<T> {
         if self.ack_due.is_some() && self.expected - self.acknowledged >= Ack::EARLIER_BITS / 2 {
             self.ack_due = Some(now);
         }
-        self.flight.is_faint = self.is_faint();
+        (self.flight.is_faint, self.pacer.is_faint) = (self.is_faint(), self.is_faint());
+        let confirmed = self.flight.confirmed;
         let (built_at, sharp) = self.flight.acknowledged(now, ack, &mut self.pacer).unwrap_or((self.began, false));
+        if self.flight.confirmed > confirmed {
+            self.flight.was_troubled = self.is_troubled();
+        }
+        self.was_quick = now - built_at - self.pacer.air_time(sealed.len()) < QUICK_TRIP;
         Ok(Frame { number, built_at, sharp, payload: payload.to_vec() })
     }
 
@@ -115,6 +147,12 @@ impl<T> Session<T> {
             (0..skipped.min(Ack::EARLIER_BITS)).for_each(|_| self.loss_in.record(true));
             self.loss_in.record(false);
             self.usual_gap += (skipped.min(16) as f64 - self.usual_gap) / 4.0;
+            if skipped > Ack::EARLIER_BITS {
+                self.long_gap_at = now;
+            } else if now - self.long_gap_at > CLEAR_AFTER {
+                self.long_loss = 0.0;
+            }
+            self.long_loss = (1.0 - (1.0 - self.long_loss) * LONG_MEMORY.powi(skipped.min(96) as i32)) * LONG_MEMORY;
             let shift = (skipped + 1).min(u64::from(u64::BITS)) as u32;
             (self.seen, self.accepted) = (self.seen.unbounded_shl(shift), self.accepted.unbounded_shl(shift));
             (self.expected, self.highest_at) = (number + 1, now);
@@ -159,22 +197,27 @@ impl<T> Session<T> {
     }
 
     pub fn free_at(&self) -> Time {
-        self.pacer.free_at(self.flight.unconfirmed(), self.is_faint())
+        self.pacer.free_at(self.flight.unconfirmed())
     }
 
     /// For a frame that carries nothing but its acknowledgment.
     pub fn ack_free_at(&self) -> Time {
-        self.pacer.ack_free_at
+        self.pacer.ack_free_at()
     }
 
     /// Earlier than [`Self::free_at`] while the pacer is being careful, which is no reason to hold up an order.
     pub fn urgent_free_at(&self) -> Time {
-        self.pacer.urgent_free_at
+        self.pacer.radio_free_at
     }
 
-    /// How often the pacer has stopped to test for a queue.
+    /// How often the pacer has rested to let a queue drain.
     pub fn drains(&self) -> u64 {
         self.pacer.drains
+    }
+
+    /// A period that suits the configured rate, made to suit the true one.
+    pub fn stretch(&self, period: Time) -> Time {
+        (period as f64 * self.pacer.slowdown()) as Time
     }
 
     pub fn next_number(&self) -> u64 {
@@ -192,12 +235,12 @@ impl<T> Session<T> {
 
     /// Since when the link has worked both ways with no gap that could hide an outage of more than a few seconds.
     pub fn steady_since(&self, now: Time) -> Option<Time> {
-        self.flight.steady_since(now, self.is_troubled())
+        self.flight.steady_since(now)
     }
 
     /// The longest outage that [`Self::steady_since`] can miss.
     pub fn blind_spot(&self) -> Time {
-        self.flight.blind_spot(self.is_troubled())
+        self.flight.blind_spot()
     }
 
     /// How long past its usual wait the peer has left our frames unanswered.
@@ -214,21 +257,24 @@ impl<T> Session<T> {
         (self.flight.loss.observed(), self.loss_in.observed())
     }
 
-    /// Whether the link loses so much that any other way is better.
+    /// Whether the link loses so much, or is so slow, that any other way is better.
     pub fn is_poor(&self) -> bool {
-        self.flight.loss.share.max(self.loss_in.share) > 0.75
+        self.flight.loss.share.max(self.loss_in.share).max(self.long_loss) > 0.75 || self.pacer.slowdown() > 3.0
     }
 
-    /// Whether only the odd packet gets through just now, and not for a queue of our own making. After an outage it
-    /// seems so for a frame or two.
+    /// Whether only the odd packet gets through just now. After an outage it seems so for a frame or two.
     pub fn is_faint(&self) -> bool {
-        (self.usual_gap > 3.5 || self.flight.loss.is_surely_above(0.75) || self.loss_in.is_surely_above(0.75))
-            && !self.pacer.suspects_queue()
+        self.usual_gap > 3.5
+            || self.long_loss > 0.7
+            || self.flight.loss.is_surely_above(0.75)
+            || self.loss_in.is_surely_above(0.75)
     }
 
     /// Whether long gaps between confirmations are to be expected while it works.
     fn is_troubled(&self) -> bool {
-        self.flight.loss.share.max(self.loss_in.share) > 0.6 || self.usual_gap > 5.0 || self.pacer.is_slowed()
+        self.flight.loss.share.max(self.loss_in.share).max(self.long_loss) > 0.6
+            || self.usual_gap > 5.0
+            || self.pacer.is_slow()
     }
 
     /// Air bytes sent and received.

@@ -72,3 +72,27 @@ fn a_link_slower_than_configured_is_found_from_delay_and_so_is_its_recovery() {
         }
     }
 }
+
+#[test]
+fn a_link_that_becomes_longer_is_not_taken_for_a_slow_one() {
+    for (seed, delay_ms) in (0..).zip([300.0, 600.0, 2_000.0]) {
+        let mut pair = saturated(seed, LinkConditions::default(), 200);
+        pair.run_for(MINUTE);
+        pair.conditions.delay_ms = delay_ms;
+        pair.run_for(30 * SECOND);
+        let load = measure(&mut pair, MINUTE);
+        assert!(load.used > 0.9 && load.overflowed == 0.0, "{delay_ms} ms: {load:?}");
+    }
+}
+
+#[test]
+fn a_peer_that_was_paused_is_not_waited_for_as_a_queue() {
+    for seed in 0..20 {
+        let mut pair = saturated(seed, LinkConditions::default(), 200);
+        pair.run_for(MINUTE);
+        pair.sides[CREW].paused_until = pair.now + 90 * SECOND;
+        pair.run_for(100 * SECOND);
+        let load = measure(&mut pair, 10 * SECOND);
+        assert!(load.used > 0.7, "seed {seed}: {load:?}");
+    }
+}

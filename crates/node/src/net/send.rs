@@ -54,12 +54,20 @@ impl Node {
         let period = match (peer.is_watched, sent) {
             // Someone may have just joined this crew, and an order may be out.
             (true, ..4) => 0,
-            (true, ..10) => 400 * MILLISECOND,
-            // The link may pass only the odd packet. After some minutes the battery matters more.
-            (true, ..HURRIED_HELLOS) => 150 * MILLISECOND,
+            (true, ..6) => 400 * MILLISECOND,
+            // The link may be slow, and each unanswered hello makes it likelier that it passes only the odd packet.
+            // After some minutes the battery matters more.
+            (true, ..HURRIED_HELLOS) => (100 * SECOND / Time::from(sent * sent)).clamp(150 * MILLISECOND, SECOND),
             (true, _) | (false, ..10) => SECOND,
             (false, _) => 4 * SECOND,
         };
+        let known = self.endpoint.session(id);
+        let period = if peer.is_watched && sent < HURRIED_HELLOS && known.is_some_and(|old| old.is_faint()) {
+            0
+        } else {
+            period
+        };
+        let air_time = known.map_or(air_time, |old| old.stretch(air_time));
         let next = self.now + period.max(2 * air_time);
         peer.hello = Some((next, sent.saturating_add(1)));
         self.transmit(hello);

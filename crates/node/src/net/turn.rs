@@ -117,7 +117,11 @@ impl Turn {
         let free_at = if is_pressing { session.urgent_free_at() } else { session.free_at() };
         let ack_at = session.ack_due().map_or(Time::MAX, |due| due.max(session.ack_free_at()));
         if free_at > now && ack_at <= now {
-            return Ok(Self { goes_empty: true, ..Self::default() });
+            return Ok(Self {
+                goes_empty: true,
+                has_presence: role.tells_presence && session.is_poor(),
+                ..Self::default()
+            });
         }
 
         let is_silent = is_silent && !(is_faint && role.is_in_tree);
@@ -225,7 +229,12 @@ impl Exchange {
         held_back: Option<&ByClass<Option<Time>>>,
         is_faint: bool,
     ) -> (Option<Time>, Option<Time>) {
-        let vigilance = if is_faint && role.is_in_tree { Some((SECOND, FAINT_PROBE_PERIOD)) } else { role.vigilance };
+        let vigilance = if is_faint && role.is_in_tree {
+            Some((SECOND, FAINT_PROBE_PERIOD))
+        } else {
+            let trip = session.round_trip().unwrap_or(0);
+            role.vigilance.map(|(quiet, period)| (quiet + trip, session.stretch(period).min(period.max(SECOND))))
+        };
         let asked_at = self.rhythm.asked_at;
         let unconfirmed_at = vigilance.map(|(quiet, _)| session.confirmed_at() + quiet);
         let watching = vigilance.zip(unconfirmed_at).map(|((_, period), at)| at.max(asked_at + period));

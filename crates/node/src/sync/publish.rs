@@ -12,6 +12,8 @@ const PERIOD_TO_UNIT: Time = 4 * SECOND;
 const PERIOD_TO_DEVICE: Time = 12 * SECOND;
 /// Totals that have come to rest don't wait for the period, but for this.
 const PERIOD_ONCE_SETTLED: Time = 2 * SECOND;
+/// On a poor link they would take all the air, so each period is this much longer.
+const POOR_LINK_EXTRA: Time = 20 * SECOND;
 
 impl Node {
     /// Tells the upstream how far its rows of the units on our side are whole.
@@ -45,7 +47,10 @@ impl Node {
             self.publish_watermark();
         }
         let divisions = self.route.below.intersection(&self.incident.tree.ids_below(NodeId::IC, Tier::Division).into());
-        self.each_onward(None, |replica, _, way, exchange| {
+        let is_poor = |&id: &NodeId| self.endpoint.session(id).is_some_and(|session| session.is_poor());
+        let poor: Vec<NodeId> = self.peers.keys().copied().filter(is_poor).collect();
+        self.each_onward(None, |replica, peer, way, exchange| {
+            let extra = if poor.contains(&peer) { POOR_LINK_EXTRA } else { 0 };
             let (units, period): (Vec<NodeId>, _) = match way {
                 Way::Up => (divisions.iter().map(NodeId).collect(), 0),
                 Way::Down => {
@@ -59,8 +64,8 @@ impl Node {
                 let is_due = exchange.summaries_sent.get(&unit).is_none_or(|&(at, sent)| {
                     let is_current = summary.at > Some(at - 2 * PERIOD_TO_DEVICE);
                     let is_news = || fingerprint(&summary.totals) != sent;
-                    (now - at >= period && (is_current || is_news()))
-                        || (now - at >= PERIOD_ONCE_SETTLED && summary.is_settled && is_news())
+                    (now - at >= period + extra && (is_current || is_news()))
+                        || (now - at >= PERIOD_ONCE_SETTLED + extra && summary.is_settled && is_news())
                 });
                 if is_due {
                     let hash = fingerprint(&summary.totals);
