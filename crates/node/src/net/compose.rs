@@ -10,7 +10,7 @@ use echelon_link::{Ask, Session};
 use super::records::Records;
 use crate::peer::Exchange;
 use crate::presence::Report;
-use crate::sync::{Class, Item, Key, Part};
+use crate::sync::{Class, Item, Key, Part, Prequel};
 use crate::telemetry::encode_samples;
 
 /// An order may have to wait behind one whole frame: 100 ms at 20 kbps.
@@ -56,6 +56,8 @@ pub struct Composer<'a> {
     may_repeat: bool,
     capacity: usize,
     payload: Vec<u8>,
+    /// The last item, if it is a command.
+    prequel: Option<Prequel>,
     sent: Vec<Sent>,
     first_class: Option<Class>,
     last_class: Option<Class>,
@@ -69,7 +71,18 @@ fn capacity_within(records: &Records, frame_bytes: usize) -> usize {
 impl<'a> Composer<'a> {
     pub fn new(records: Records<'a>, exchange: &'a mut Exchange, frame: u64, may_repeat: bool) -> Self {
         let (capacity, payload, sent) = (capacity_within(&records, FRAME_BYTES), Vec::new(), Vec::new());
-        Self { records, exchange, frame, may_repeat, capacity, payload, sent, first_class: None, last_class: None }
+        Self {
+            records,
+            exchange,
+            frame,
+            may_repeat,
+            capacity,
+            payload,
+            prequel: None,
+            sent,
+            first_class: None,
+            last_class: None,
+        }
     }
 
     /// It goes first, and fits any frame. Most ask for no acknowledgment.
@@ -167,12 +180,20 @@ impl<'a> Composer<'a> {
         let in_flight: Vec<Key> = outbox.in_flight(Class::Orders).into_iter().filter(is_next).collect();
 
         // Padding a backlog with repeats would keep the radio busy when the next of it comes.
-        let repeats =
-            if self.may_repeat && (waiting.is_empty() || in_flight.len() == 1) { in_flight } else { Vec::new() };
+        let repeats_all = self.may_repeat && (waiting.is_empty() || in_flight.len() == 1);
+        // But the rest of it is of no use without its head, so at first nothing passes what is unacknowledged.
+        let repeats_head =
+            self.exchange.rhythm.is_at_head(self.records.now) && in_flight.iter().all(|&key| command(key).is_some());
+        if repeats_all || repeats_head {
+            waiting.extend(in_flight);
+        }
+        if repeats_head {
+            waiting.sort_unstable();
+        }
         // Sweeps follow the head of a backlog, so that the peer drops what is over before it takes in the rest.
         let is_sweep = |key: &Key| matches!(key, Key::Sweep(_)) && waiting.len() >= BACKLOG_MIN;
         let sweeps: Vec<Key> = outbox.waiting(Class::Roster).filter(is_sweep).collect();
-        let mut orders = waiting.into_iter().chain(repeats).map(|key| (Class::Orders, key));
+        let mut orders = waiting.into_iter().map(|key| (Class::Orders, key));
         let keys = orders.next().into_iter().chain(sweeps.into_iter().map(|key| (Class::Roster, key))).chain(orders);
         self.capacity = capacity_within(&self.records, ORDERS_FRAME_BYTES);
         let messages = self.exchange.outbox.message_count();
@@ -240,10 +261,12 @@ impl<'a> Composer<'a> {
     }
 
     fn place(&mut self, class: Class, item: &Item) -> Placed {
-        let bytes = postcard::to_stdvec(item).expect("an item serialises");
+        let sequel = self.prequel.and_then(|prequel| prequel.shorten(item));
+        let bytes = postcard::to_stdvec(sequel.as_ref().unwrap_or(item)).expect("an item serialises");
         if self.payload.len() + bytes.len() <= self.capacity {
             self.exchange.rhythm.shares.charge(class, bytes.len(), self.exchange.telemetry.has_returns());
             self.payload.extend(bytes);
+            self.prequel = Prequel::of(item);
             self.first_class = Some(self.first_class.map_or(class, |first| first.min(class)));
             self.last_class = self.last_class.max(Some(class));
             return Placed::InFrame;

@@ -10,7 +10,7 @@ use crate::coding::Malformed;
 use crate::peer::{Exchange, Peer};
 use crate::replica::{Interest, Published, Watermark};
 use crate::signing::Statement;
-use crate::sync::{Age, Item, Message, Signed};
+use crate::sync::{Age, Item, Message, Prequel, Signed};
 use crate::telemetry::{Received, decode_samples};
 use crate::{Node, signing};
 
@@ -103,6 +103,7 @@ impl Node {
     }
 
     fn receive_items(&mut self, origin: Origin, mut bytes: &[u8]) {
+        let mut prequel: Option<Prequel> = None;
         while !bytes.is_empty() {
             let taken = postcard::take_from_bytes::<Item>(bytes).ok();
             let Some((item, rest)) = taken.filter(|(_, rest)| bytes.len() - rest.len() <= Item::BYTES_MAX) else {
@@ -110,6 +111,11 @@ impl Node {
                 return;
             };
             bytes = rest;
+            let item = match (item, prequel) {
+                (Item::Sequel(sequel), Some(prequel)) => prequel.expand(sequel),
+                (item, _) => item,
+            };
+            prequel = Prequel::of(&item);
             let Some(item) = self.expand(origin, item) else { continue };
             if !item.is_well_formed(&self.incident) {
                 self.counters.items_malformed += 1;
@@ -156,7 +162,7 @@ impl Node {
                 self.merge_card(device, &card, source);
             }
             Item::Prelude(prelude) => self.receive_prelude(peer, origin.frame.ok_or(Malformed)?, prelude),
-            Item::Brief(_) => return Err(Malformed),
+            Item::Brief(_) | Item::Sequel(_) => return Err(Malformed),
             Item::Presence(report) => self.receive_presence(peer, built_at, report),
             Item::Amendment(amendment) => self.receive_amendment(&amendment, peer),
             Item::Holdings { track, criticals, is_answer } => self.receive_holdings(peer, track, &criticals, is_answer),

@@ -24,6 +24,8 @@ const REPEAT_PERIOD: Time = 400 * MILLISECOND;
 const PRESSING_FOR: Time = SECOND;
 /// For this long it is repeated back to back, however long the round trip.
 const EAGER_FOR: Time = 300 * MILLISECOND;
+/// For this long a backlog goes strictly in order.
+const HEAD_FOR: Time = 700 * MILLISECOND;
 /// How long roster news going down waits for a frame to ride on, unless it would fill one.
 const LAZY_FOR: Time = 2 * SECOND;
 const FULL_FRAME_ITEMS: usize = 12;
@@ -66,6 +68,10 @@ impl Default for Rhythm {
 }
 
 impl Rhythm {
+    pub fn is_at_head(&self, now: Time) -> bool {
+        self.orders_since.is_some_and(|since| now - since < HEAD_FOR)
+    }
+
     pub fn sent(&mut self, now: Time, ask: Ask, carried: ByClass<bool>) {
         if ask >= Ask::Soon {
             self.asked_at = now;
@@ -112,8 +118,11 @@ impl Turn {
         let silence = now - session.heard_at();
         let is_silent = session.overdue(now) > SILENT_AFTER && silence > SILENT_AFTER;
         let is_faint = session.is_faint() && silence < FAINT_FOR;
-        let is_pressing = rhythm.orders_since.is_some_and(|since| now - since < PRESSING_FOR)
-            || (has_orders && silence > 4 * SILENT_AFTER);
+        // To a link that comes back, its backlog is new.
+        if silence > 4 * SILENT_AFTER && has_orders {
+            rhythm.orders_since = Some(now);
+        }
+        let is_pressing = rhythm.orders_since.is_some_and(|since| now - since < PRESSING_FOR);
         let free_at = if is_pressing { session.urgent_free_at() } else { session.free_at() };
         let ack_at = session.ack_due().map_or(Time::MAX, |due| due.max(session.ack_free_at()));
         if free_at > now && ack_at <= now {

@@ -11,7 +11,7 @@ use echelon_incident::{Amendment, Incident, NodeId};
 use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
 
-use super::{Brief, Hearing, Prelude, Section, Stock};
+use super::{Brief, Hearing, Prelude, Section, Sequel, Stock};
 use crate::presence::Report;
 use crate::progress::Standing;
 
@@ -181,6 +181,8 @@ pub enum Item {
         ages: Vec<(u32, Age)>,
         is_question: bool,
     },
+    /// Like a brief, it is checked as a `Command`.
+    Sequel(Sequel),
 }
 
 /// On disk and under its signature, a command's text is plain.
@@ -258,7 +260,7 @@ impl Item {
                     && card.capabilities.value.fits(catalogue.capabilities.len())
             }
             Self::Prelude(prelude) => prelude.slot(tree).is_some(),
-            Self::Brief(_) => true,
+            Self::Brief(_) | Self::Sequel(_) => true,
             Self::Presence(report) => report.sets().all(are_devices),
             Self::Watermark { units, .. } => are_units(units),
             Self::Summary { unit, totals, .. } => {
@@ -293,9 +295,12 @@ impl Item {
                 track.device == sender
             }
             Self::Card { device, .. } => *device == sender,
-            Self::Presence(_) | Self::Prelude(_) | Self::Brief(_) | Self::Summary { .. } | Self::Watermark { .. } => {
-                false
-            }
+            Self::Presence(_)
+            | Self::Prelude(_)
+            | Self::Brief(_)
+            | Self::Sequel(_)
+            | Self::Summary { .. }
+            | Self::Watermark { .. } => false,
         }
     }
 }
