@@ -1,0 +1,63 @@
+# The minute after a team returns
+
+## The problem
+
+`reference.toml` broke a promise: 273 of 3,647 critical events that had waited behind a ridge took 60 to 102 s. It also
+missed the picture (16.8 s against 10), the first order (2.5 s against 1.5) and the air (407 B/s against 400). The draw puts
+up to five of its 40 teams in one division, and all return at once through one uplink.
+
+A whole run takes most of an hour, so I built a stand-in: one division, five teams cut for 130 s, with 30 minutes' worth of
+orders, headers, local notices and maydays squeezed into that time. It runs in a minute or two. Every frame was printed,
+and its bytes counted by kind. All figures are single simulated runs of it, in seconds, unless they say otherwise.
+
+## Upward
+
+| step | held maydays, last | picture, p99 | position age, p99 |
+| --- | ---: | ---: | ---: |
+| before | 58.0 | 12.2 | 34.6 |
+| copies of commands in a class of their own | 46.4 | 11.7 | 23.6 |
+| late receipts wait for the rest of their roll call | 40.6 | 10.2 | 19.3 |
+| air divided by weight, maydays and readings alike | 47.4 | 7.5 | 18.4 |
+
+**My guess was wrong.** I thought that the maydays' half of the link was too little. In fact they got a quarter, and half went
+to copies of the teams' own old notices, on their way to `ic`, for which no one waits. A strike team did put those behind its
+maydays. But to the division they were news, and news of a command went in the roster's class, ahead of both. The class now
+follows from a copy's purpose and not from how it came: if its issuer is on this side, it is for the archive.
+
+**Receipts** for 30 old orders took 8 kB. A team applies its backlog over some seconds, so each roll call crossed about five
+times, and a partly filled one is 20 to 70 B where a whole one is 14. They now wait until everyone present has applied the
+order, or three seconds. That took them to 1 kB. The earlier rule, to wait for the next tick regardless, made a lone device's
+confirmation slow and saved less.
+
+**Turns by frames were unfair.** A class's turn was cancelled by any ride on another's frame, so 16 bytes of readings in the
+corner of a frame of maydays counted as the readings' turn. And the rest of a frame that one card had led always went to the
+maydays. Three classes now share by bytes sent. While devices that are back have news, readings are nearly free.
+
+At equal weights, 521 maydays took 47 s of the 60 allowed, and the load's text packs better than real text will. So they get
+twice the readings' air. That should not cost the p99 of position age: the same bytes must cross either way, so ages are
+worse for a shorter time. It does slow the picture while an `ic` that lost its disk fetches its history.
+
+A routine resync used to wait 30 s for a backlog. It then spent 6.5 kB on finding what was already queued, so it waits longer.
+
+## Downward
+
+Twelve teams return after 310 s. The p99 of six seeds, in ms:
+
+| | first order | all waiting orders |
+| --- | ---: | ---: |
+| before | 1,337 to 2,366 | 2,553 to 3,311 |
+| short headers, and the first frame up to four times | 965 to 1,839 | 2,140 to 2,512 |
+| **short headers, and strictly in order for 700 ms** | **967 to 1,186** | **2,369 to 2,680** |
+
+A backlog streamed on while its first frame was lost, and each loss of that frame cost 450 ms. Repeating only the first frame
+failed whenever it held a notice for someone else, so that the first useful order was in the second. Stopping for each frame
+costs the rest of the backlog 250 ms. We took that, as the first order is the one that tells a team to leave.
+
+After 30 minutes a team lacks about 200 headers of orders to other teams, which were half of its backlog's bytes. One that
+follows its predecessor in a frame now takes 5 to 7 B for 18.
+
+Those headers were also repeated back to back on two paths, like orders, though no one waits for one until an order follows
+it. They now go once, and again on loss. With that, a device in two divisions of `reference.toml` uses 345 B/s.
+
+Not built: a second path that sends a backlog from its newest end, and one signature over a chain of orders. Thirty signed
+orders take 2 s on a link, so only those could confirm an order within 2.5 s when it is issued at the moment of the return.
