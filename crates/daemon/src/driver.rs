@@ -5,7 +5,7 @@ use std::future::poll_fn;
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 
-use echelon_api::Reply;
+use echelon_api::{Reply, Request};
 use echelon_incident::NodeId;
 use echelon_node::{DiskError, Node, Output, RequestId};
 use echelon_store::StoreError;
@@ -17,11 +17,13 @@ use tracing::{info, warn};
 use crate::clock::{Timer, now};
 use crate::folder::AddressBook;
 use crate::handle::{Message, Responder};
-use crate::monitor;
+use crate::monitor::{self, Monitor};
 use crate::writer::Writer;
 
 /// How many datagrams are taken in before the node may send again.
 const RECEIVES_MAX: usize = 16;
+/// Clients' requests are numbered from zero.
+const MONITORS_REQUEST: RequestId = RequestId::MAX;
 
 pub struct Driver {
     /// Not tokio's own socket type, which would also wake the process after each send.
@@ -29,6 +31,7 @@ pub struct Driver {
     addresses: AddressBook,
     messages: UnboundedReceiver<Message>,
     timer: Timer,
+    monitor: Monitor,
     waiting: HashMap<RequestId, Responder>,
     unsent: u64,
     commits: u64,
@@ -45,6 +48,7 @@ impl Driver {
             addresses,
             messages,
             timer: Timer::new()?,
+            monitor: Monitor::new(now()),
             waiting: HashMap::new(),
             unsent: 0,
             commits: 0,
@@ -57,6 +61,9 @@ impl Driver {
     pub async fn drive(&mut self, mut node: Node, mut writer: Writer) -> io::Result<String> {
         let mut buffer = vec![0; usize::from(u16::MAX)];
         loop {
+            if self.monitor.wants_status(now()) {
+                node.handle_request(now(), MONITORS_REQUEST, Request::Status);
+            }
             self.carry_out(&mut node, &writer);
             tokio::select! {
                 ready = poll_fn(|context| self.socket.poll_read_ready(context)) => {
@@ -112,6 +119,7 @@ impl Driver {
             match output {
                 Output::Send { peer, heard_at, bytes } => self.send(peer, heard_at, &bytes),
                 Output::Persist(batch) => writer.submit(batch),
+                Output::Reply(MONITORS_REQUEST, Ok(Reply::Status(status))) => self.monitor.look(status),
                 Output::Reply(id, mut reply) => {
                     if let Ok(Reply::Status(status)) = &mut reply {
                         status.counters.extend(self.counters().map(|(name, count)| (name.to_owned(), count)));

@@ -1,28 +1,40 @@
 //! Logs what an operator should know of. The node itself does no IO, so this goes by its status and its replies.
 
-use std::time::Duration;
-
-use echelon_api::{Reply, Request, Status};
+use echelon_api::{Reply, Status};
+use echelon_node::Micros;
 use tracing::{info, warn};
 
-use crate::handle::Handle;
-
 /// Also bounds how fast a flapping link fills the log.
-const LOOK_EVERY: Duration = Duration::from_secs(5);
+const LOOK_EVERY: Micros = 5_000_000;
 
 const ALARMS: [(&str, &str); 2] = [
     ("identity_clashes", "two radios have one identity; stop one of them"),
     ("rollbacks_found", "this node started on an old or empty disk"),
 ];
 
-pub async fn watch(node: Handle) {
-    let mut before = None;
-    loop {
-        tokio::time::sleep(LOOK_EVERY).await;
-        if let Ok(Reply::Status(now)) = node.call(Request::Status).await {
-            log_changes(before.as_ref(), &now);
-            before = Some(now);
+/// It has no timer of its own, as the node wakes every second anyway.
+pub struct Monitor {
+    looked_at: Micros,
+    before: Option<Status>,
+}
+
+impl Monitor {
+    pub fn new(now: Micros) -> Self {
+        Self { looked_at: now, before: None }
+    }
+
+    /// Says so once in each period.
+    pub fn wants_status(&mut self, now: Micros) -> bool {
+        let is_due = now >= self.looked_at + LOOK_EVERY;
+        if is_due {
+            self.looked_at = now;
         }
+        is_due
+    }
+
+    pub fn look(&mut self, status: Status) {
+        log_changes(self.before.as_ref(), &status);
+        self.before = Some(status);
     }
 }
 

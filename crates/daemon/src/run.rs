@@ -17,7 +17,7 @@ use crate::driver::Driver;
 use crate::folder::{AddressBook, At, Bound, FolderError, NodeFolder, random_bytes};
 use crate::handle::Handle;
 use crate::writer::Writer;
-use crate::{clock, http, monitor};
+use crate::{clock, http};
 
 /// What takes the place of the folder's own settings for one run.
 #[derive(Debug, Clone, Default)]
@@ -83,7 +83,6 @@ async fn serve(folder: &NodeFolder, overrides: &Overrides) -> Result<(), RunErro
     let (mut node, mut writer) = boot.start()?;
     let (handle, messages) = Handle::new();
     let mut driver = Driver::new(socket, addresses, messages)?;
-    tokio::spawn(monitor::watch(handle.clone()));
     tokio::spawn(http::server::serve(listener, handle, token));
     if let Err(error) = folder.announce(&bound) {
         warn!(%error, "commands on this machine will need --api to find this node");

@@ -21,11 +21,15 @@ use rusqlite::{Connection, ffi};
 
 /// The folder inside a node's `data/`.
 const FOLDER: &str = "store";
+/// Asking for the log's length costs a quarter of a small commit, so it waits until this many rows have been written.
+const ROWS_BETWEEN_LOOKS: usize = 16;
 
 /// The writing half. Its commits block, so it belongs on a thread of its own.
 pub struct Store {
     db: Connection,
     seal: i64,
+    /// Since the log was last found short.
+    rows_written: usize,
     /// To be noted once the node has saved what it makes of being a copy.
     origin: Option<Origin>,
     damage: Arc<OnceLock<StoreError>>,
@@ -53,10 +57,8 @@ impl Store {
         let is_noted = origin.is_noted();
         let reader =
             Reader { db: format::connect(&path, load)?, is_copy: is_noted == Some(false), damage: Arc::default() };
-        Ok((
-            Self { db, seal, origin: (is_noted != Some(true)).then_some(origin), damage: reader.damage.clone() },
-            reader,
-        ))
+        let origin = (is_noted != Some(true)).then_some(origin);
+        Ok((Self { db, seal, rows_written: 0, origin, damage: reader.damage.clone() }, reader))
     }
 
     /// Moves a closed store out of the way, so that the next `open` is empty, and says where it went.
@@ -80,13 +82,17 @@ impl Store {
                 let _ = format::stamp(&self.db);
             }
         })?;
+        self.rows_written += batch.len();
         self.origin.take_if(|origin| origin.note().is_ok());
         Ok(())
     }
 
     /// Whether [`Self::tidy`] has work to do.
-    pub fn is_untidy(&self) -> bool {
-        format::log_is_long(&self.db).unwrap_or(false)
+    pub fn is_untidy(&mut self) -> bool {
+        if self.rows_written >= ROWS_BETWEEN_LOOKS && !format::log_is_long(&self.db).unwrap_or(false) {
+            self.rows_written = 0;
+        }
+        self.rows_written >= ROWS_BETWEEN_LOOKS
     }
 
     /// Does now, while no one waits, the syncs that would otherwise fall to some later commit. It changes no row.

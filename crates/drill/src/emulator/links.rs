@@ -1,6 +1,8 @@
 //! The links that exist, and the model of each.
 
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use echelon_incident::NodeId;
 use echelon_radio::{Arrival, Direction, Link, LinkConditions, Micros};
@@ -17,11 +19,17 @@ struct Entry {
 pub(super) struct Links {
     seed: u64,
     entries: RwLock<HashMap<LinkEnds, Mutex<Entry>>>,
+    least_delay_us: AtomicU64,
 }
 
 impl Links {
     pub fn new(seed: u64) -> Self {
-        Self { seed, entries: RwLock::default() }
+        Self { seed, entries: RwLock::default(), least_delay_us: AtomicU64::new(u64::MAX) }
+    }
+
+    /// Of any link that has been modelled here.
+    pub fn least_delay(&self) -> Duration {
+        Duration::from_micros(self.least_delay_us.load(Ordering::Relaxed))
     }
 
     pub fn set(&self, ends: LinkEnds, state: Option<LinkState>) {
@@ -30,7 +38,8 @@ impl Links {
         let mut entries = self.entries.write();
         let entry = entries.entry(ends).or_insert_with(fresh).get_mut();
         entry.conditions = state.map(|state| state.conditions);
-        if let Some(LinkState { cut_up, cut_down, .. }) = state {
+        if let Some(LinkState { conditions, cut_up, cut_down }) = state {
+            self.least_delay_us.fetch_min((conditions.delay_ms * 1e3) as u64, Ordering::Relaxed);
             entry.link.set_cut(Direction::Up, cut_up);
             entry.link.set_cut(Direction::Down, cut_down);
         }

@@ -35,6 +35,8 @@ use crate::{Addresses, Stopwatch};
 const DRAWS_MAX: u32 = 8;
 /// Beyond this, threads only take cores from the nodes.
 const SHARDS_MAX: usize = 16;
+/// One thread keeps up with an order to this many.
+const NODES_PER_SHARD: usize = 128;
 
 /// What the shards have in common.
 struct Air {
@@ -170,7 +172,7 @@ impl Drop for Emulator {
 }
 
 fn shards_for(nodes: usize) -> io::Result<usize> {
-    Ok((thread::available_parallelism()?.get() / 2).min(nodes.div_ceil(16)).clamp(1, SHARDS_MAX))
+    Ok((thread::available_parallelism()?.get() / 2).min(nodes.div_ceil(NODES_PER_SHARD)).clamp(1, SHARDS_MAX))
 }
 
 fn bind_proxies(nodes: u32, own: &[NodeId]) -> io::Result<(Addresses, Vec<Port>)> {

@@ -20,6 +20,10 @@ use crate::hosts::Radio;
 
 /// How soon an idle shard sees that it must stop.
 const SLEEP_MAX: Duration = Duration::from_millis(50);
+/// The longest that a busy shard leaves its proxies unread.
+const NAP_MAX: Duration = Duration::from_millis(4);
+/// The shortest nap, so that in a burst one waking serves several packets.
+const NAP_MIN: Duration = Duration::from_micros(250);
 /// How many packets one proxy gives before the next has its turn. A unit's gets many times a device's, so at one for
 /// each turn a shard that is short of time would make the units' links one-way.
 const TURN_PACKETS_MAX: usize = 64;
@@ -50,10 +54,11 @@ impl Shard {
     }
 
     pub fn run(mut self) -> io::Result<()> {
-        let mut events = [EpollEvent::empty(); 256];
+        let (mut events, mut ready) = ([EpollEvent::empty(); 256], 0);
         while !self.air.stopping.load(Ordering::Relaxed) {
             self.hand_over_due()?;
-            let ready = match self.sleep().and_then(|()| self.epoll().wait(&mut events, EpollTimeout::ZERO)) {
+            let rested = if ready == events.len() { Ok(()) } else { self.sleep(ready > 0) };
+            ready = match rested.and_then(|()| self.epoll().wait(&mut events, EpollTimeout::ZERO)) {
                 Err(Errno::EINTR) => 0,
                 ready => ready?,
             };
@@ -70,11 +75,21 @@ impl Shard {
         Ok(())
     }
 
-    /// Until a packet comes in or is due. `epoll`'s own timeout counts whole milliseconds.
-    fn sleep(&self) -> nix::Result<()> {
+    /// Until a packet is due, or comes in. `epoll`'s own timeout counts whole milliseconds.
+    ///
+    /// Waking a thread costs the sender more than its packet does. So a shard with traffic naps instead, for a fraction
+    /// of the shortest link's delay, and reads what has come meanwhile. Hosts set their clocks over the mesh, which
+    /// therefore always wakes it.
+    fn sleep(&self, has_just_read: bool) -> nix::Result<()> {
         let next_due = self.flights.due.keys().next().map(|&(at, _)| self.air.clock.until(at));
-        let timeout = next_due.unwrap_or(SLEEP_MAX).min(SLEEP_MAX);
-        ppoll(&mut [PollFd::new(self.epoll().0.as_fd(), PollFlags::POLLIN)], Some(timeout.into()), None).map(drop)
+        let nap = (self.air.links.least_delay() / 4).min(NAP_MAX);
+        let (watched, timeout) = if nap >= NAP_MIN && (has_just_read || next_due.is_some()) {
+            let mesh = self.air.mesh.as_ref().filter(|_| self.index == 0);
+            (mesh.map(|mesh| mesh.port.socket.as_fd()), next_due.unwrap_or(nap).clamp(NAP_MIN, nap))
+        } else {
+            (Some(self.epoll().0.as_fd()), next_due.unwrap_or(SLEEP_MAX).min(SLEEP_MAX))
+        };
+        ppoll(watched.map(|fd| PollFd::new(fd, PollFlags::POLLIN)).as_mut_slice(), Some(timeout.into()), None).map(drop)
     }
 
     /// Reads one packet from a proxy or the mesh, and says whether there was one.
