@@ -18,5 +18,8 @@ pub use request::*;
 pub const TEXT_BYTES_MAX: usize = 1000;
 /// The longest `kind` of an event, in bytes of UTF-8.
 pub const KIND_BYTES_MAX: usize = 32;
+/// The most events that a page may be asked for, and how many it has otherwise.
+pub const PAGE_EVENTS_MAX: u32 = 10_000;
+pub const PAGE_EVENTS_DEFAULT: u32 = 1_000;
 /// The longest that `wait` holds a read, in seconds.
 pub const WAIT_S_MAX: f64 = 300.0;

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Clearing, MaydaysQuery, NewDevice, Revocation};
 
-use crate::{KIND_BYTES_MAX, TEXT_BYTES_MAX, WAIT_S_MAX};
+use crate::{KIND_BYTES_MAX, PAGE_EVENTS_MAX, TEXT_BYTES_MAX, WAIT_S_MAX};
 
 /// One call. `key` is the `Idempotency-Key` header. Disks keep hashes of keyed calls, so a new variant goes last.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -177,7 +177,7 @@ pub struct EventsQuery {
     #[schemars(range(min = 0, max = WAIT_S_MAX))]
     pub wait: Option<f64>,
     /// About the most entries to return; 1,000 by default, and 10,000 at most.
-    #[schemars(range(min = 1, max = 10_000))]
+    #[schemars(range(min = 1, max = PAGE_EVENTS_MAX))]
     pub limit: Option<u32>,
 }
 

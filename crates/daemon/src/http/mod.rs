@@ -4,6 +4,7 @@ pub mod client;
 mod mapping;
 mod metrics;
 mod openapi;
+mod pages;
 pub mod server;
 mod stream;
 

@@ -187,3 +187,21 @@ async fn a_stalled_reader_delays_no_one_misses_nothing_and_is_told_to_resync() {
     let late = read_until(&mut stalled, "\"e999\"").await;
     assert!(late.contains("slow_reader") && late.matches("event: event\n").count() == 1000);
 }
+
+#[tokio::test]
+async fn a_large_page_of_events_is_whole_but_holds_the_node_for_a_slice_at_a_time() {
+    let ((front, mut calls), node) = (Handle::new(), unit(2_600));
+    tokio::spawn(async move {
+        while let Some(Message::Call(_, request, responder)) = calls.recv().await {
+            assert!(matches!(*request, Request::Events(EventsQuery { limit: Some(..=250), .. })), "{request:?}");
+            let _ = responder.send(node.call(*request).await);
+        }
+    });
+    let client = Client::new(listen(front).await, TOKEN);
+    for (limit, end) in [(Some(7), 7), (None, 1_000), (Some(1_234), 1_234), (Some(10_000), 2_600)] {
+        let read = client.call(Request::Events(EventsQuery { limit, ..EventsQuery::default() }));
+        let page = read.await.map(body_of!(Events)).unwrap();
+        assert!(page.events.iter().map(|event| event.first).eq(0..end));
+        assert_eq!((page.next, page.more), (end.to_string(), end < 2_600));
+    }
+}

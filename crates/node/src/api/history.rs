@@ -1,6 +1,8 @@
 //! Reads of the logs on disk: events, and a device's inbox. They show only what has been saved.
 
-use echelon_api::{CursorQuery, Event, EventClass, Events, EventsQuery, Inbox, InboxEntry};
+use echelon_api::{
+    CursorQuery, Event, EventClass, Events, EventsQuery, Inbox, InboxEntry, PAGE_EVENTS_DEFAULT, PAGE_EVENTS_MAX,
+};
 use echelon_crdt::{Incarnation, TrackId};
 
 use super::names::{hex, parse_hex, position};
@@ -9,8 +11,7 @@ use crate::Node;
 use crate::disk::{Counts, InboxLine, Logged, Table};
 use crate::telemetry::badness;
 
-const PAGE_DEFAULT: u32 = 1_000;
-const PAGE_MAX: u32 = 10_000;
+const INBOX_PAGE_MAX: usize = 10_000;
 /// A read that filters looks through no more entries than this, so that it can't hold up an order for long.
 const LOOKED_AT_MAX: usize = 20_000;
 /// How many entries of each table `after=recent` goes back.
@@ -56,7 +57,7 @@ impl Node {
             let (kind, to) = self.describe_action(line.action);
             let (id, issuer) = (self.command_name(line.id), self.name(line.id.issuer()));
             entries.push(InboxEntry { entry_type: line.entry_type, id, issuer, kind, text: line.text, to });
-            entries.len() < PAGE_MAX as usize
+            entries.len() < INBOX_PAGE_MAX
         })?;
         Ok(Inbox { entries, next: self.cursor(&[next]) })
     }
@@ -94,9 +95,9 @@ impl Node {
 
     /// Critical events come first, so that no backlog of telemetry hides one.
     pub(super) fn events(&self, query: &EventsQuery) -> Outcome<Events> {
-        let limit = query.limit.unwrap_or(PAGE_DEFAULT);
-        if !(1..=PAGE_MAX).contains(&limit) {
-            return Err(bad_request(format!("limit is {limit}; give 1 to {PAGE_MAX}")));
+        let limit = query.limit.unwrap_or(PAGE_EVENTS_DEFAULT);
+        if !(1..=PAGE_EVENTS_MAX).contains(&limit) {
+            return Err(bad_request(format!("limit is {limit}; give 1 to {PAGE_EVENTS_MAX}")));
         }
         let origin = query.origin.as_deref().map(|name| self.find(name)).transpose()?;
         if origin.is_some_and(|origin| !self.incident.tree.is_device(origin)) {
