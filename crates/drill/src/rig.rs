@@ -9,14 +9,12 @@ use echelon_daemon::folder::{AddressBook, IncidentDir};
 use echelon_incident::{NodeId, Tree};
 use echelon_scenario::{Action, Conductor, Micros, Phase, Share, StartDisk};
 
-use crate::fleet::{Event, Fleet, NodePlan, Order};
+use crate::fleet::{Event, FILES_PER_NODE, Fleet, NodePlan, Order};
 use crate::history::{Note, Scribe};
 use crate::hosts::{Hosts, HostsArgs, Pulse, Run};
 use crate::meter::Meter;
 use crate::{Addresses, Emulator, Stopwatch};
 
-/// Its proxy, its output, a held read, a write, and one to spare.
-const FILES_PER_NODE: u64 = 5;
 const FILES_BESIDES: u64 = 256;
 /// The longest that one turn lasts.
 const TURN_US: Micros = 100_000;

@@ -9,8 +9,6 @@ use echelon_scenario::{Outcome, POLL_WAIT_S};
 use tokio::sync::{Semaphore, watch};
 use tokio::time::sleep;
 
-/// More events than this wait their turn here, so that a burst or a pause can't use up the file descriptors.
-const EMITS_AT_ONCE: usize = 16;
 /// A process that runs this long without answering a call has hung.
 const ANSWER_WAIT: Duration = Duration::from_secs(POLL_WAIT_S as u64 + 30);
 /// Long enough for a process that has died to be noticed.
@@ -20,6 +18,7 @@ pub(super) struct Caller {
     client: Client,
     /// Its sender goes when the process does.
     paused: watch::Receiver<bool>,
+    /// Further events wait their turn here, so that a burst or a pause can't use up the file descriptors.
     emits: Semaphore,
     has_answered: AtomicBool,
 }
@@ -28,8 +27,8 @@ pub(super) struct Caller {
 pub(super) struct Unreachable(pub String);
 
 impl Caller {
-    pub fn new(client: Client, paused: watch::Receiver<bool>) -> Self {
-        Self { client, paused, emits: Semaphore::new(EMITS_AT_ONCE), has_answered: AtomicBool::new(false) }
+    pub fn new(client: Client, paused: watch::Receiver<bool>, emits_at_once: usize) -> Self {
+        Self { client, paused, emits: Semaphore::new(emits_at_once), has_answered: AtomicBool::new(false) }
     }
 
     pub async fn call(&self, request: Request) -> Result<Outcome, Unreachable> {

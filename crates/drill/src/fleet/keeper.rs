@@ -114,7 +114,7 @@ impl Keeper {
         self.common.meter.attach(self.plan.node, process.id());
         // A new client, as the last process's connections are dead.
         let (client, paused) = (Client::new(self.plan.api, &self.plan.folder.token()?), watch::Sender::new(false));
-        let caller = Arc::new(Caller::new(client, paused.subscribe()));
+        let caller = Arc::new(Caller::new(client, paused.subscribe(), self.common.emits_at_once));
         self.running = Some(Running { process, output: UnixStream::from_std(output)?, paused, caller });
         Ok(())
     }

@@ -28,6 +28,10 @@ use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use crate::Stopwatch;
 use crate::meter::Meter;
 
+/// Its proxy, its output, a held read, a write, and one to spare.
+pub const FILES_PER_NODE: u64 = 5;
+/// A node may have up to this many events out, where there are files for them all.
+const EMITS_AT_ONCE_MAX: u64 = 16;
 /// Threads for HTTP. More would only take cores from the nodes.
 const WORKERS_MAX: usize = 8;
 /// Threads that copy disks and wait for processes.
@@ -82,6 +86,7 @@ struct Common {
     meter: Meter,
     clock: Stopwatch,
     events: mpsc::Sender<Event>,
+    emits_at_once: usize,
 }
 
 /// No one listens once the run is ending, so a failure to send means nothing.
@@ -121,7 +126,16 @@ impl Fleet {
         let nicer = if plans.len() > CROWDED_NODES_PER_CORE * cores { CROWDED_NICER } else { 0 };
         let ids = plans.iter().map(|plan| plan.node.0 + 1).max().unwrap_or(0);
         let (spawner, meter) = (Spawner::start(nicer)?, Meter::new(ids));
-        let common = Arc::new(Common { executable, spawner: spawner.handle(), meter: meter.clone(), clock, events });
+        let files_each = rlimit::Resource::NOFILE.get_soft()? / plans.len().max(1) as u64;
+        let emits_at_once = (files_each.saturating_sub(FILES_PER_NODE) + 1).min(EMITS_AT_ONCE_MAX) as usize;
+        let common = Arc::new(Common {
+            executable,
+            spawner: spawner.handle(),
+            meter: meter.clone(),
+            clock,
+            events,
+            emits_at_once,
+        });
         let keep = |plan: NodePlan| {
             let (node, (sender, orders)) = (plan.node, unbounded_channel());
             runtime.spawn(Keeper::new(plan, common.clone()).run(orders));
