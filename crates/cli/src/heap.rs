@@ -1,12 +1,13 @@
-//! The process's allocator: the system's, until the simulator asks for mimalloc.
+//! The process's allocator: the system's, until a job with room to spare asks for mimalloc.
 //!
-//! mimalloc and its huge pages make a large simulation twice as fast. But they would add up to a megabyte to a node,
+//! mimalloc and its huge pages make a large simulation twice as fast. But they would add up to a megabyte to a device,
 //! which may have only four, and one binary does both jobs.
 
 use std::alloc::{GlobalAlloc, Layout, System};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use mimalloc::MiMalloc;
+use rustix::thread::disable_transparent_huge_pages;
 
 struct Heap {
     prefers_speed: AtomicBool,
@@ -15,8 +16,20 @@ struct Heap {
 #[global_allocator]
 static HEAP: Heap = Heap { prefers_speed: AtomicBool::new(false) };
 
+/// mimalloc sets itself up before `main`, used or not. At one start in some hundreds, its map of pages would land on a
+/// huge page and cost 2 MiB, as would a thread's stack where huge pages are always on. This runs just before it.
+#[used]
+#[unsafe(link_section = ".init_array.00100")]
+static BEFORE_MIMALLOC: extern "C" fn() = refuse_huge_pages;
+
+extern "C" fn refuse_huge_pages() {
+    // Where the kernel refuses either setting, only speed or size is at stake.
+    let _ = disable_transparent_huge_pages(true);
+}
+
 /// For the rest of the process.
 pub fn prefer_speed() {
+    let _ = disable_transparent_huge_pages(false);
     HEAP.prefers_speed.store(true, Ordering::Relaxed);
 }
 

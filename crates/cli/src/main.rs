@@ -147,14 +147,14 @@ enum Command {
 
 impl Command {
     fn run(self) -> Result<ExitCode> {
+        if matches!(self, Self::Sim(_) | Self::Orders(_) | Self::Roster(_) | Self::Positions(_)) {
+            heap::prefer_speed();
+        }
         match self {
             Self::Up(args) => return echelon_drill::up::run(&args),
             Self::Drill(args) => return echelon_drill::drill::run(&args),
             Self::Check(args) => return echelon_drill::check::run(&args),
-            Self::Sim(args) => {
-                heap::prefer_speed();
-                return Ok(echelon_sim::command(&args)?);
-            }
+            Self::Sim(args) => return Ok(echelon_sim::command(&args)?),
             Self::Order(args) => return orders::order(args),
             Self::Orders(args) => return orders::orders(args),
             Self::Init(args) => init::run(args),

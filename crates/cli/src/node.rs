@@ -5,9 +5,10 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use echelon_daemon::Overrides;
+use echelon_incident::Tier;
 
 use crate::logging::LogArgs;
-use crate::parse;
+use crate::{heap, parse};
 
 #[derive(clap::Args)]
 pub struct NodeArgs {
@@ -31,5 +32,11 @@ pub struct NodeArgs {
 
 pub fn run(NodeArgs { folder, listen, api, peers, addresses, log }: NodeArgs) -> Result<()> {
     let _log = log.start();
-    Ok(echelon_daemon::run(&folder, &Overrides { listen, api, addresses, peers })?)
+    // A division is short of processor time and not of memory. `ic` is short of both.
+    let choose_heap = |tier| {
+        if tier == Tier::Division {
+            heap::prefer_speed();
+        }
+    };
+    Ok(echelon_daemon::run(&folder, &Overrides { listen, api, addresses, peers }, choose_heap)?)
 }

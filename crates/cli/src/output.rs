@@ -8,10 +8,11 @@ use std::io::{self, Write};
 use anyhow::Result;
 use echelon_api::Position;
 use serde::Serialize;
-use tabwriter::TabWriter;
+use unicode_width::UnicodeWidthStr;
 
 /// What a pipe holds.
 const BUFFER_BYTES: usize = 64 * 1024;
+const COLUMN_GAP: usize = 2;
 
 /// Control codes, and the marks that reorder or break a line.
 fn is_harmful(c: char) -> bool {
@@ -54,16 +55,17 @@ fn harmless_json(json: &str) -> Cow<'_, str> {
     escape(json, |c| format!("\\u{:04x}", u32::from(c)))
 }
 
-pub fn table<const N: usize>(head: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> Result<()> {
-    columns([head.map(str::to_owned)].into_iter().chain(rows))
+pub fn table<const N: usize>(head: [&'static str; N], rows: impl IntoIterator<Item = [String; N]>) -> Result<()> {
+    Feed::new(head.map(|title| (title, 0))).print(rows)
 }
 
 pub fn columns<const N: usize>(rows: impl IntoIterator<Item = [String; N]>) -> Result<()> {
-    let mut writer = TabWriter::new(io::BufWriter::with_capacity(BUFFER_BYTES, io::stdout().lock()));
-    for row in rows {
-        writeln!(writer, "{}", row.each_ref().map(|cell| harmless(cell)).join("\t"))?;
-    }
-    Ok(writer.flush()?)
+    Feed { head: None, widths: [0; N] }.print(rows)
+}
+
+/// How many columns of a terminal some harmless text takes.
+fn width(text: &str) -> usize {
+    if text.is_ascii() { text.len() } else { text.width() }
 }
 
 /// A table that is printed in parts, as its rows come. Its columns never narrow, so the parts line up.
@@ -79,19 +81,27 @@ impl<const N: usize> Feed<N> {
     }
 
     pub fn print(&mut self, rows: impl IntoIterator<Item = [String; N]>) -> Result<()> {
-        lines(self.lay_out(rows))
+        Ok(io::stdout().write_all(self.lay_out(rows).as_bytes())?)
     }
 
-    fn lay_out(&mut self, rows: impl IntoIterator<Item = [String; N]>) -> Vec<String> {
-        let rows: Vec<_> = self.head.take().map(|head| head.map(str::to_owned)).into_iter().chain(rows).collect();
-        for row in &rows {
-            self.widths = std::array::from_fn(|column| self.widths[column].max(row[column].chars().count()));
+    fn lay_out(&mut self, rows: impl IntoIterator<Item = [String; N]>) -> String {
+        let mut rows: Vec<_> = self.head.take().map(|head| head.map(str::to_owned)).into_iter().chain(rows).collect();
+        for (cell, column) in rows.iter_mut().flat_map(|row| row.iter_mut().zip(0..)) {
+            if let Cow::Owned(escaped) = harmless(cell) {
+                *cell = escaped;
+            }
+            self.widths[column] = self.widths[column].max(width(cell));
         }
-        let pad = |row: &[String; N]| {
-            let cells: Vec<_> = row.iter().zip(self.widths).map(|(cell, width)| format!("{cell:width$}")).collect();
-            cells.join("  ").trim_end_matches(' ').to_owned()
-        };
-        rows.iter().map(pad).collect()
+        let mut text = String::new();
+        for row in &rows {
+            for (cell, widest) in row.iter().zip(self.widths) {
+                text += cell;
+                text.extend(std::iter::repeat_n(' ', widest - width(cell) + COLUMN_GAP));
+            }
+            text.truncate(text.trim_end_matches(' ').len());
+            text.push('\n');
+        }
+        text
     }
 }
 
@@ -149,8 +159,9 @@ mod tests {
     fn the_parts_of_a_feed_line_up() {
         let mut feed = Feed::new([("A", 2), ("B", 0)]);
         let mut part = |cells: [&str; 2]| feed.lay_out([cells.map(str::to_owned)]);
-        assert_eq!(part(["a", "one"]), ["A   B", "a   one"]);
-        assert_eq!([part(["long", "two"]), part(["a", "3"])], [["long  two"], ["a     3"]]);
+        assert_eq!(part(["a", "one"]), "A   B\na   one\n");
+        assert_eq!([part(["long", "two"]), part(["a", "3"])], ["long  two\n", "a     3\n"]);
+        assert_eq!(part(["火", "\t"]), "火    \\t\n");
     }
 
     #[test]

@@ -163,3 +163,10 @@ fn a_reader_can_start_at_the_present_and_misses_nothing_by_reconnecting() {
     }
     assert!(followed.next().unwrap().ends_with("present"));
 }
+
+#[test]
+fn a_device_takes_no_huge_page_as_one_is_half_of_its_memory() {
+    let incident = Incident::lone_device();
+    let status = fs::read_to_string(format!("/proc/{}/status", incident.pid(DEVICE).as_raw_nonzero())).unwrap();
+    assert!(status.contains("THP_enabled:\t0"), "{status}");
+}

@@ -3,7 +3,6 @@
 //! After the tree's own ids come each crew's *spare* ids, for devices that are enrolled later. So any node can tell
 //! where such a device belongs, and pass its records on, before the news of its enrolment has come.
 
-use std::fmt::Write;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -254,7 +253,7 @@ impl Tree {
             (LETTERS[self.tier(parent) as usize], self.child_ids(parent).start)
         };
         code.push(letter);
-        write!(code, "{}", node.0 - first + 1).expect("a string takes any text");
+        code.push_str(itoa::Buffer::new().format(node.0 - first + 1));
     }
 
     pub fn find_code(&self, code: &str) -> Option<NodeId> {

@@ -18,8 +18,8 @@ impl LastSeen {
 
     pub fn read(session: &Session) -> Result<Self> {
         let query = UnitQuery { unit: None, stale: Some(Stale::Ok) };
-        let all = call!(session, Request::Whereabouts(query) => Whereabouts)?;
-        Ok(Self { places: all.devices.name.iter().cloned().zip(0..).collect(), all })
+        let mut all = call!(session, Request::Whereabouts(query) => Whereabouts)?;
+        Ok(Self { places: std::mem::take(&mut all.devices.name).into_iter().zip(0..).collect(), all })
     }
 
     /// Only the name, for a device that is not below the node.

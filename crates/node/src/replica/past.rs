@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use echelon_crdt::{SECOND, Snapshot, Time, Track, TrackId, fingerprint};
 use echelon_incident::NodeId;
+use smallvec::SmallVec;
 
 use super::Replica;
 
@@ -49,8 +50,10 @@ impl Past {
 
 impl Replica {
     /// A device's tracks in memory, from its earliest start to its latest.
-    pub fn tracks_in_order(&self, device: NodeId) -> Vec<(TrackId, &Track)> {
-        let mut tracks: Vec<_> = self.tracks.range(TrackId::all_of(device)).map(|(&id, track)| (id, track)).collect();
+    pub fn tracks_in_order(&self, device: NodeId) -> SmallVec<[(TrackId, &Track); 2]> {
+        // An open range takes one search, and this runs for every event.
+        let onward = self.tracks.range(TrackId::all_of(device).start()..).map(|(&id, track)| (id, track));
+        let mut tracks: SmallVec<[_; 2]> = onward.take_while(|(id, _)| id.device == device).collect();
         tracks.sort_by_key(|(_, track)| track.rank);
         tracks
     }
