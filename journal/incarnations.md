@@ -89,6 +89,21 @@ Two of the 4,000 applied a command twice, each with the device and its crew both
 withhold its word after a restart until it had heard from above. But then every team that changes its batteries behind a
 ridge would wait 5 minutes for its notices, and a copied file is caught anyway.
 
+Three in 700 more showed that a lost disk was never forgotten. The doubt was a time on the device's clock, which stands still
+while it is off, so after each later night the night's orders looked older than the doubt. Dropping the doubt after a while
+would apply again what the lost disk had applied in another team. Measuring the night needs a command that spans it, and most
+expire in an hour. So after 30 s in step with an issuer, the device saves the list of its commands that the doubt covers.
+
+Scenarios in which a third of the events are critical and most kills lose the disk gave six failures in 1,200.
+
+- A departed device's critical events were offered upwards as a session opened. A card, or the end of a detour, could take the
+  device out of the comparison just after. Offering them at each move cured the first alone, so they are now offered when
+  the first comparison ends.
+- A device counts a lost start's critical events by itself. It missed those of starts that it had paged out, and it dated the
+  tally by the critical event, which made earlier telemetry look a second or two fresher than it was.
+- A reassignment ended the link that its own receipt was waiting on, so the receipt waited for a comparison with the new crew:
+  over 25 s on links of 600 ms (seed 1149).
+
 ## Ordering streams that don't name each other
 
 An issuer that lost its disk and issues at once can't name all that came before. Devices fell back on time. The first rule
@@ -128,4 +143,5 @@ The cure for seed 1156 let a device join any crew that was the only one that it 
 further than the simulator's, then saw devices undo a reassignment, or join a crew that had only beckoned them, while their own
 team was behind a ridge. A device now rejoins only the crew that its disk named, and only when the move away was news to it.
 That can still undo a real move. Never moving would be safer for the roster, but leaves the device of seed 1156 without its
-team's orders. Having any crew fetch a guest's orders would end the need for either.
+team's orders. Having any crew fetch a guest's orders would keep the roster, but if the lost move was real it would give
+the device the orders of a team that it has left, and not the evacuation of the crew that it stands beside. It was not built.

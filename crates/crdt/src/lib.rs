@@ -16,7 +16,7 @@ pub use command::{
     Action, Body, Cancel, CommandId, CommandLog, Entry, Header, IssuedAt, Receipts, StreamId, Sweep, Sweeps,
 };
 pub use id_set::IdSet;
-pub use order::{Delivery, Inbox, Issuing};
+pub use order::{Delivery, Doubted, Inbox, Issuing};
 pub use packed::{Packed, PackedMap};
 pub use register::{Card, Register};
 pub use rollup::{Member, Rollup, Stat, Totals};

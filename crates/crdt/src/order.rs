@@ -30,7 +30,11 @@ pub struct Inbox {
     /// For each issuer, the last command that was shown to be newer than the doubt. All after it are too, even if
     /// their ages can't show it: the device's clock stands still while it is off.
     past_doubt: BTreeMap<NodeId, CommandId>,
+    /// For each issuer that it has caught up with since, the commands that the doubt covers. No other needs an age.
+    pub doubted: Doubted,
 }
+
+pub type Doubted = BTreeMap<NodeId, BTreeSet<CommandId>>;
 
 /// What a log shows of the order of one issuer's starts. One that names a command of another began after that ended.
 struct Succession(BTreeMap<Incarnation, BTreeSet<Incarnation>>);
@@ -100,7 +104,17 @@ impl Inbox {
     pub fn doubt(&mut self, started_at: Time) -> bool {
         let is_new = self.doubt_before.replace(started_at) != Some(started_at);
         self.past_doubt.retain(|_, _| !is_new);
+        self.doubted.retain(|_, _| !is_new);
         is_new
+    }
+
+    /// The log must have every header that the issuer had issued before the doubt.
+    pub fn narrow_doubt(&mut self, log: &CommandLog, issuer: NodeId) {
+        let Some(start) = self.doubt_before else { return };
+        let open = log
+            .range(CommandId::all_of(issuer))
+            .filter(|(id, entry)| !entry.is_dead() && !self.entered.contains_key(id));
+        self.doubted.insert(issuer, open.map(|(&id, _)| id).filter(|id| !id.is_issued_since(log, start)).collect());
     }
 
     pub fn enter(&mut self, id: CommandId, issued_by: Time, is_repeat: bool) {
@@ -159,7 +173,8 @@ impl Inbox {
 
     fn delivery(&self, log: &CommandLog, succession: &Succession, id: CommandId, entry: &Entry) -> Delivery {
         let is_earlier = succession.before(id);
-        let is_past_doubt = self.past_doubt.get(&id.issuer()).is_some_and(|&last| is_earlier(last));
+        let is_past_doubt = self.past_doubt.get(&id.issuer()).is_some_and(|&last| is_earlier(last))
+            || self.doubted.get(&id.issuer()).is_some_and(|doubted| !doubted.contains(&id));
         let doubt = self.doubt_before.filter(|&start| !is_past_doubt && !id.is_issued_since(log, start));
         let lasts = || stream_ends(&self.entered, id.issuer());
         let is_overtaken = lasts().any(|(&last, _)| succession.before(last)(id));

@@ -131,6 +131,13 @@ pub struct Track {
     pub criticals: IdSet,
 }
 
+impl Track {
+    /// The last critical event held, if the snapshot is from before it.
+    pub fn uncounted_critical(&self) -> Option<u32> {
+        self.criticals.iter().next_back().filter(|&last| last > self.snapshot.criticals)
+    }
+}
+
 impl Join for Track {
     fn join(&mut self, other: &Self) -> bool {
         raise(&mut self.rank, &other.rank)

@@ -18,11 +18,7 @@ impl Node {
             return;
         }
         self.compact_at = self.now + PERIOD;
-        let is_level = self.me == NodeId::IC
-            || self
-                .peers
-                .live_upstreams()
-                .any(|(_, peer)| peer.exchange.as_ref().is_some_and(|with| with.resync.is_level));
+        let is_level = self.me == NodeId::IC || self.is_level_with_upstream();
         self.fold_tracks(is_level);
         if is_level {
             self.drop_foreign_roster();

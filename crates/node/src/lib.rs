@@ -206,6 +206,7 @@ impl Node {
     fn tick(&mut self) {
         self.review_peers();
         self.review_guide();
+        self.review_doubt();
         self.reroute();
         self.review_presence();
         self.recent.drop_old(self.now);

@@ -65,7 +65,14 @@ impl Node {
             self.settle_own_card();
             self.own.inbox_may_grow = true;
         }
+        if section == Section::History {
+            self.survey_stray_criticals(id);
+        }
         self.review_progress();
+    }
+
+    pub(crate) fn is_level_with_upstream(&self) -> bool {
+        self.peers.live_upstreams().any(|(_, peer)| peer.exchange.as_ref().is_some_and(|with| with.resync.is_level))
     }
 
     fn set_standing(&mut self, standing: Standing) {
@@ -106,6 +113,7 @@ impl Node {
         {
             self.progress.ready = true;
             self.revisions.status += 1;
+            self.recall_uncounted_criticals();
             if !std::mem::replace(&mut self.saver.meta.filled, true) {
                 self.saver.save_soon(self.now);
             }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use echelon_api::EntryType;
 use echelon_crdt::{
-    Card, CommandId, Entry, IdSet, Incarnation, IssuedAt, Receipts, Sample, StreamId, Sweep, Time, Totals, Track,
-    TrackId,
+    Card, CommandId, Doubted, Entry, IdSet, Incarnation, IssuedAt, Receipts, Sample, StreamId, Sweep, Time, Totals,
+    Track, TrackId,
 };
 use echelon_incident::{Amendment, Credentials, Incident, NodeId};
 
@@ -45,6 +45,11 @@ pub fn recover(
     credentials.enrolment.iter().for_each(|enrolment| _ = replica.join_amendment(enrolment));
 
     let mut own = Own::new(meta.doubt_before.max(disk.is_copy().then_some(meta.clock)));
+    if let Some((start, doubted)) = get::<(Time, Doubted)>(&*disk, &Table::Doubted.key(&[]))?
+        && own.inbox.doubt_before() == Some(start)
+    {
+        own.inbox.doubted = doubted;
+    }
     Table::Inbox.each(
         &*disk,
         |line| sound::inbox_line(&incident.tree, line),

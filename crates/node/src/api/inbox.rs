@@ -72,6 +72,7 @@ impl Node {
         let is_awaited = inquiry.is_some_and(|inquiry| inquiry.awaits_team(self.now, replica));
         let (entry_type, is_settled) = match delivery {
             Delivery::Repeat => (EntryType::Repeat, true),
+            _ if replica.has_receipt(id, self.me) => (EntryType::Repeat, true),
             Delivery::Applied if !is_suspect => (EntryType::Applied, !is_awaited),
             Delivery::Applied if inquiry.is_some_and(|inquiry| inquiry.has_standby_word(replica.tree())) => {
                 (EntryType::Applied, false)

@@ -18,6 +18,11 @@ use crate::{Node, RequestId};
 const REQUESTS_MAX: usize = 1_024;
 /// Time for dozens of hellos to the crews that a card names.
 const ASTRAY_MAX: Time = 20 * SECOND;
+/// Time for a unit in reach to have sent all its headers.
+const IN_STEP_AFTER: Time = 30 * SECOND;
+/// Older receipts, and more, are left to a comparison.
+const RECEIPTS_FRESH_FOR: Time = 60 * SECOND;
+const FRESH_RECEIPTS_MAX: usize = 8;
 
 #[derive(Default)]
 pub struct Own {
@@ -34,6 +39,10 @@ pub struct Own {
     /// For each issuer whose next command waits for proof.
     pub holds: BTreeMap<NodeId, Hold>,
     pub inquiry: Option<Inquiry>,
+    /// After a lost disk, since when it has been in step with each issuer that it has yet to narrow its doubt for.
+    in_step_since: BTreeMap<NodeId, Time>,
+    /// Its last few receipts, each with when it was saved.
+    fresh_receipts: VecDeque<(Time, CommandId, u8)>,
     /// Since when it has heard its guide alone.
     astray_since: Option<Time>,
     /// The crew that the disk named, until a neighbour told of a move from it that the disk did not hold.
@@ -69,6 +78,14 @@ impl Own {
         Ok(())
     }
 
+    /// A new upstream gets these at once. A reassignment's own receipt is one, as the move ends the link that it was on.
+    pub fn fresh_receipts(&self, now: Time) -> impl Iterator<Item = (CommandId, u8)> + '_ {
+        self.fresh_receipts
+            .iter()
+            .filter(move |(at, ..)| now - at < RECEIPTS_FRESH_FOR)
+            .map(|&(_, id, rung)| (id, rung))
+    }
+
     pub fn has_requests(&self) -> bool {
         !self.requests.is_empty()
     }
@@ -83,6 +100,7 @@ impl Own {
 
     pub fn command_was_swept(&mut self, id: CommandId, entry: Option<Entry>, replica: &Replica) {
         self.answers.remove(&id);
+        self.inbox.doubted.get_mut(&id.issuer()).into_iter().for_each(|doubted| _ = doubted.remove(&id));
         let is_unannounced = !self.cancellations.remove(&id) && self.inbox.entered.contains_key(&id);
         if let Some(entry) = entry.filter(|entry| is_unannounced && entry.header.expires_s.is_none()) {
             self.ended_unseen.extend(entry.body.map(|body| (id, body)));
@@ -171,6 +189,10 @@ impl Node {
     }
 
     pub(crate) fn own_receipt_was_saved(&mut self, id: CommandId, rung: u8) {
+        if self.own.fresh_receipts.len() == FRESH_RECEIPTS_MAX {
+            self.own.fresh_receipts.pop_front();
+        }
+        self.own.fresh_receipts.push_back((self.now, id, rung));
         self.own.answers.extend(answer_of(rung).map(|answer| (id, answer)));
         self.merge_receipts(id, rung, &IdSet::of(self.me.0), None);
         self.stand_by_own_answer(id);
@@ -198,6 +220,27 @@ impl Node {
         if self.own.inbox.doubt(self.started_at) {
             self.counters.rollbacks_found += 1;
             self.saver.save_soon(self.now);
+        }
+    }
+
+    /// At every tick. A device's clock stands still while it is off, so by their ages alone, the commands of every later
+    /// night would seem to be from before its lost disk.
+    pub(crate) fn review_doubt(&mut self) {
+        let in_step_since = std::mem::take(&mut self.own.in_step_since);
+        if self.own.inbox.doubt_before().is_none() || !self.is_device() || !self.is_level_with_upstream() {
+            return;
+        }
+        for issuer in self.replica.units_above().filter(|unit| self.replica.reach().contains(unit.0)) {
+            let since = in_step_since.get(&issuer).copied().unwrap_or(self.now);
+            if self.own.inbox.doubted.contains_key(&issuer) {
+                continue;
+            } else if self.now - since < IN_STEP_AFTER {
+                self.own.in_step_since.insert(issuer, since);
+            } else {
+                self.own.inbox.narrow_doubt(self.replica.commands(), issuer);
+                self.saver.mark(self.now, Row::Doubted);
+                self.saver.save_soon(self.now);
+            }
         }
     }
 

@@ -136,6 +136,7 @@ impl Node {
             Row::Summary(id) => replica.summaries.get(&id).map(|summary| put(key, &(id, &summary.totals))),
             Row::Track(id) => replica.tracks().get(&id).map(|track| put(key, &(id, track))),
             Row::Sweep(id) => replica.sweeps().get(&id).map(|sweep| put(key, &(id, sweep))),
+            Row::Doubted => self.own.inbox.doubt_before().map(|start| put(key, &(start, &self.own.inbox.doubted))),
             Row::Receipts(id) => {
                 let (receipts, leavers) = (replica.receipts.get(&id), replica.leavers.get(&id));
                 (receipts.is_some() || leavers.is_some()).then(|| put(key, &(id, receipts, leavers)))

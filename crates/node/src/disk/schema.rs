@@ -22,6 +22,8 @@ pub enum Table {
     Starts = b'B',
     /// The unit whose word a device still needs, that this disk is not an old one.
     Guarantor = b'G',
+    /// The time of a device's doubt of its disk, and the commands that it covers.
+    Doubted = b'U',
     Amendments = b'A',
     Cards = b'C',
     Commands = b'O',
@@ -125,6 +127,7 @@ pub enum Row {
     Summary(NodeId),
     Track(TrackId),
     Sweep(StreamId),
+    Doubted,
 }
 
 impl Row {
@@ -140,6 +143,7 @@ impl Row {
             Self::Command(id) => Table::Commands.key(&command(id)),
             Self::Receipts(id) => Table::Receipts.key(&command(id)),
             Self::Sweep(stream) => Table::Sweeps.key(&command(stream.command(0))),
+            Self::Doubted => Table::Doubted.key(&[]),
             Self::Track(id) => Table::Tracks.key(&track_bytes(id)),
         }
     }

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use echelon_crdt::{CommandId, Entry, Header, IssuedAt, Time};
+use echelon_crdt::{CommandId, Entry, Header, IssuedAt, SECOND, Time};
 use echelon_incident::NodeId;
 use echelon_link::{Frame, Incoming, Refusal};
 
@@ -16,6 +16,8 @@ use crate::{Node, signing};
 
 /// Messages arrive nearly in order, so an honest peer leaves few gaps.
 const MESSAGE_RUNS_MAX: usize = 256;
+/// No link holds a frame for this long.
+const STALE_AFTER: Time = 60 * SECOND;
 
 /// Where an item came from, and the earliest that it can have been encoded.
 #[derive(Clone, Copy)]
@@ -215,10 +217,16 @@ impl Node {
             self.counters.items_unauthorised += 1;
             return;
         }
+        // After a pause of our own, the frame may have waited for longer than the command stood. If not, it comes again.
+        let expires_from = header.expires_s.map(|seconds| origin.built_at - age.span() + Time::from(seconds) * SECOND);
+        if self.now - origin.built_at > STALE_AFTER && expires_from.is_some_and(|at| at < self.now) {
+            return;
+        }
+        let is_sharp = origin.sharp || self.now - origin.built_at <= IssuedAt::ERROR_MAX / 4;
         let issued = match () {
             // A captured device must not be able to age a command.
             () if self.incident.tree.is_device(origin.peer) => IssuedAt::Before(self.now),
-            () if dated && origin.sharp => IssuedAt::Known(origin.built_at - age.span()),
+            () if dated && is_sharp => IssuedAt::Known(origin.built_at - age.span()),
             () => IssuedAt::Before(self.now - age.span()),
         };
         let mut entry = Entry::new(header, issued);

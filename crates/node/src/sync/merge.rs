@@ -58,16 +58,13 @@ impl Node {
     pub(super) fn follow_move(&mut self, device: NodeId, bound_before: &[CommandId]) {
         let crew = self.replica.crew_of(device);
         let tree = &self.incident.tree;
-        let was_ours = self.route.interest.members().contains(device.0);
         self.route.interest.follow_move(tree, device, crew);
         for exchange in self.peers.exchanges_mut() {
             exchange.interest.follow_move(tree, device, crew);
         }
         self.revisions.roll_calls += 1;
-        match self.route.interest.members().contains(device.0) {
-            true if self.replica.tracks_in_order(device).is_empty() => self.unfold_tracks(device),
-            false if was_ours => self.offer_stray_criticals(device),
-            _ => {}
+        if self.route.interest.members().contains(device.0) && self.replica.tracks_in_order(device).is_empty() {
+            self.unfold_tracks(device);
         }
         let tree = &self.incident.tree;
         for &id in bound_before {
@@ -83,13 +80,17 @@ impl Node {
         {
             self.send_after(device, id, part);
         }
-        // The device brings its own tracks, unless it has lost its disk.
+        // The device brings its own tracks and critical events, unless it has lost its disk.
         if !self.is_device() {
-            let (now, tracks) =
-                (self.now, self.replica.tracks().range(TrackId::all_of(device)).map(|(&id, _)| id).collect::<Vec<_>>());
-            self.each_onward(None, |_, _, way, exchange| {
+            let now = self.now;
+            self.each_onward(None, |replica, _, way, exchange| {
                 let goes = way == Way::Down && exchange.interest.members().contains(device.0);
-                tracks.iter().filter(|_| goes).for_each(|&id| exchange.telemetry.mark(now, id));
+                for (&id, track) in replica.tracks().range(TrackId::all_of(device)).filter(|_| goes) {
+                    exchange.telemetry.mark(now, id);
+                    if !track.criticals.is_empty() {
+                        exchange.outbox.mark(Class::Roster, Key::Holdings(id, false));
+                    }
+                }
                 goes
             });
         }

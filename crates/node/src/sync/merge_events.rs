@@ -25,7 +25,12 @@ impl Node {
         let folded = track.snapshot.telemetry - samples.len() as u32;
         if folded > logged {
             self.counters.telemetry_coarsened += u64::from(folded - logged);
-            self.saver.log(self.now, Logged::coarse(id, &before.clone().unwrap_or_default(), &track));
+            let mut from = before.clone().unwrap_or_default();
+            // In an earlier start's tally, a critical event may have been counted ahead of telemetry that came before it.
+            if self.replica.tracks().range(TrackId::all_of(id.device)).any(|(_, other)| other.rank > track.rank) {
+                from.criticals = 0;
+            }
+            self.saver.log(self.now, Logged::coarse(id, &from, &track));
         }
         // A sender that is behind on an earlier start has had a lost disk, or has heard from one that did.
         if before.as_ref().is_some_and(|before| before.events() > track.snapshot.events())
@@ -121,13 +126,24 @@ impl Node {
         self.outrank_lost_starts();
     }
 
+    /// Once in each start, as the last may have ended before it had counted them.
+    pub(crate) fn recall_uncounted_criticals(&mut self) {
+        let mut has_any = false;
+        let read = self.saver.each_track(Some(self.me), |_, track| has_any |= track.uncounted_critical().is_some());
+        self.counters.disk_errors += u64::from(read.is_err());
+        if has_any {
+            self.unfold_tracks(self.me);
+        }
+    }
+
     /// A critical event travels ahead of its track, so a lost disk can leave it uncounted.
     fn count_lost_criticals(&mut self) {
         let mend = |(&id, track): (&TrackId, &Track)| {
-            let last = track.criticals.iter().next_back().filter(|&last| last > track.snapshot.criticals)?;
-            let mut track = track.clone();
+            let last = track.uncounted_critical()?;
+            let (mut track, at) = (track.clone(), track.snapshot.at);
             track.snapshot.observe(&self.saver.critical(id, last).ok()??);
-            track.snapshot.criticals = last;
+            // Telemetry that turns up later is dated by this time, and came before the critical event.
+            (track.snapshot.criticals, track.snapshot.at) = (last, at);
             Some(Update { id, track, samples: Vec::new() })
         };
         let mended: Vec<Update> = self.replica.tracks().range(TrackId::all_of(self.me)).filter_map(mend).collect();

@@ -198,8 +198,10 @@ impl Node {
         }
         self.replica.tracks().keys().for_each(|&id| exchange.telemetry.mark(self.now, id));
         self.recent.all().for_each(|(id, number)| exchange.telemetry.owe_whole(id, number..number + 1));
-        let heard: IdSet = self.replica.tracks().keys().map(|id| id.device.0..id.device.0 + 1).collect();
-        heard.minus(self.route.interest.members()).iter().for_each(|device| self.offer_stray_criticals(NodeId(device)));
+        for (command, rung) in self.own.fresh_receipts(self.now) {
+            exchange.outbox.owe_receipts(Class::Urgent, command, rung, &IdSet::of(self.me.0));
+        }
+        exchange.strays.has_offered_criticals = false;
     }
 
     /// The keys that a comparison's record stands for.

@@ -8,7 +8,6 @@ use echelon_incident::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::probe::PROBES_MAX;
-use super::spread::Way;
 use super::{Class, Key, Message, Part};
 use crate::Node;
 use crate::replica::{Interest, Replica};
@@ -27,6 +26,7 @@ pub struct Strays {
     asked: BTreeSet<StreamId>,
     /// Whether we have looked for them since the link became level. Until then, more may appear.
     is_surveyed: bool,
+    pub has_offered_criticals: bool,
 }
 
 impl Strays {
@@ -48,18 +48,24 @@ impl Interest {
 }
 
 impl Node {
-    /// Likewise for the critical events of a device that has left.
-    pub(super) fn offer_stray_criticals(&mut self, device: NodeId) {
-        if self.replica.past(device).digests[1] != 0 {
-            self.unfold_tracks(device);
+    /// Likewise for the critical events of devices that have left. It waits for the end of the first comparison, as a
+    /// move or the end of a detour may take a device out of that before its turn.
+    pub(crate) fn survey_stray_criticals(&mut self, id: NodeId) {
+        let Some(exchange) = self.peers.exchange_mut(id) else { return };
+        if std::mem::replace(&mut exchange.strays.has_offered_criticals, true) {
+            return;
         }
-        self.each_onward(None, |replica, _, way, exchange| {
-            let tracks = replica.tracks().range(TrackId::all_of(device)).filter(|_| way == Way::Up);
-            for (&id, _) in tracks.filter(|(_, track)| !track.criticals.is_empty()) {
-                exchange.outbox.mark(Class::Roster, Key::Holdings(id, false));
+        let heard: IdSet = self.replica.tracks().keys().map(|track| track.device.0).collect();
+        for device in heard.minus(self.route.interest.members()).iter().map(NodeId) {
+            if self.replica.past(device).digests[1] != 0 {
+                self.unfold_tracks(device);
             }
-            way == Way::Up
-        });
+            let Some(exchange) = self.peers.exchange_mut(id) else { return };
+            let tracks = self.replica.tracks().range(TrackId::all_of(device));
+            for (&track, _) in tracks.filter(|(_, track)| !track.criticals.is_empty()) {
+                exchange.outbox.mark(Class::Roster, Key::Holdings(track, false));
+            }
+        }
     }
 
     pub(crate) fn offer_strays(&mut self, id: NodeId) {

@@ -278,3 +278,41 @@ fn a_division_vouches_for_a_sound_disk_although_ic_has_just_died() {
     cluster.run_for(MINUTE);
     assert_eq!(cluster.at(DEVICE).entries_for(&order), [Applied]);
 }
+
+#[test]
+fn a_lost_disk_makes_no_repeat_of_a_later_nights_order_from_an_issuer_that_had_given_none() {
+    let mut cluster = Cluster::ready("1x1x1x1", 18);
+    cluster.restart(DEVICE, StartDisk::Empty);
+    cluster.run_for(MINUTE);
+    cluster.kill(DEVICE);
+    let missed = cluster.at("d1").issue(notice("d1"));
+    cluster.run_for(HOUR / 2);
+    cluster.start(DEVICE, StartDisk::Kept);
+    cluster.expect_delivery(DEVICE, &missed);
+    assert_eq!(cluster.at(DEVICE).counter("rollbacks_found"), 0);
+    assert_eq!(cluster.at(DEVICE).entries_for(&missed), [Applied]);
+}
+
+#[test]
+fn what_a_lost_disk_had_applied_in_another_team_is_still_a_repeat_long_after() {
+    const AWAY: &str = "d1-s2-c1";
+    let mut cluster = Cluster::ready("1x2x1x1", 19);
+    let (id, _) = apply_and_stop(&mut cluster, notice(STRIKE));
+    start_with(&mut cluster, AWAY, StartDisk::Empty);
+    cluster.run_for(2 * MINUTE);
+    cluster.kill(DEVICE);
+    start_with(&mut cluster, CREW, StartDisk::Kept);
+    cluster.expect_delivery(DEVICE, &id);
+    assert_eq!(cluster.at(DEVICE).entries_for(&id), [Repeat]);
+}
+
+#[test]
+fn an_order_that_expired_while_it_waited_for_a_paused_crew_is_not_applied() {
+    let mut cluster = Cluster::ready("1x1x1x1", 20);
+    cluster.pause(CREW);
+    let id = cluster.at("ic").issue(NewCommand { expires_s: Some(60), ..evacuation("ic") });
+    cluster.run_for(10 * MINUTE);
+    cluster.resume(CREW);
+    cluster.run_for(MINUTE);
+    assert_eq!(cluster.at(DEVICE).entries_for(&id), []);
+}

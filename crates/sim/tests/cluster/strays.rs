@@ -1,6 +1,7 @@
 //! Commands and critical events whose only copies are on nodes that a move has left with no need of them.
 
-use echelon_api::CommandState;
+use echelon_api::{CommandKind, CommandState, NewCommand};
+use echelon_radio::LinkOverride;
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
 use crate::support::*;
@@ -88,4 +89,17 @@ fn a_mayday_from_an_earlier_start_returns_from_the_team_that_its_device_has_left
     strand(&mut cluster, StartDisk::Empty);
     [STRIKE, CREW].into_iter().for_each(|node| cluster.restart(node, StartDisk::Kept));
     cluster.expect("ic has the mayday", |cluster| cluster.at("ic").has_critical(&mayday));
+}
+
+#[test]
+fn a_reassignments_receipt_goes_with_the_first_frames_to_the_new_crew() {
+    let mut cluster = Cluster::ready("1x2x1x2", 1);
+    let slow = LinkOverride { delay_ms: Some(1000.0), loss: Some(0.0), ..LinkOverride::default() };
+    let reassign = NewCommand { kind: CommandKind::Reassign, to: Some(ELSEWHERE.to_owned()), ..evacuation(DEVICE) };
+    let id = cluster.at("ic").issue(reassign);
+    cluster.expect_delivery(DEVICE, &id);
+    cluster.walk(DEVICE, ELSEWHERE);
+    cluster.change_uplink(DEVICE, slow);
+    cluster.run_for(5 * SECOND);
+    assert_eq!(cluster.at("ic").roll_call(&id).applied, 1);
 }
