@@ -46,11 +46,14 @@ pub struct Inbox {
 
 impl Inbox {
     pub fn lose_disk(&mut self, loss: Loss) {
+        // No client has read the last disk, so all that is known of it is what its own copy was sure to hold.
+        let unread_from =
+            self.doubt.filter(|(_, last)| last.started <= loss.as_of).map_or(usize::MAX, |(from, _)| from);
         self.lost_disks.push((loss, self.held.clone()));
         self.held.iter().for_each(|&index| self.appearances[index].lost = loss.killed);
         let copied = self.lost_disks.iter().find(|(earlier, _)| earlier.started > loss.as_of);
         self.held = copied.filter(|_| loss.as_of > 0).map(|(_, held)| held.clone()).unwrap_or_default();
-        self.cursor = self.held.partition_point(|&index| self.appearances[index].seen < loss.as_of);
+        self.cursor = self.held.partition_point(|&index| self.appearances[index].seen < loss.as_of).min(unread_from);
         self.held[..self.cursor].iter().for_each(|&index| self.appearances[index].lost = NEVER);
         self.doubt = Some((self.cursor, loss));
     }

@@ -87,6 +87,24 @@ fn a_device_that_lost_its_disk_may_repeat_commands_and_lack_its_events() {
 }
 
 #[test]
+fn a_copy_of_a_restored_disk_that_no_one_read_lacks_what_that_disk_lacked() {
+    let keeping = |count| {
+        let mut history = History::new();
+        history.restart(WITNESS, s(251), s(252), Disk::Old { as_of_us: s(140) });
+        history.restart(WITNESS, s(254), s(255), Disk::Old { as_of_us: s(253) });
+        let mut entries: Vec<_> = history.inbox(WITNESS).into_iter().map(|(_, entry)| entry).collect();
+        entries.retain(|entry| entry.id != "o4");
+        entries.truncate(count);
+        entries.push(entry(EntryType::Repeat, "o4"));
+        history.add([inbox_page(s(256), WITNESS, true, entries.clone())]);
+        alter!(history, WITNESS, CHECK.., Inbox(inbox) => inbox.entries = entries.clone());
+        history
+    };
+    keeping(usize::MAX).passes();
+    keeping(1).breaks(&[Promise::Saved], "no longer had the inbox entry");
+}
+
+#[test]
 fn a_repeat_doubles_no_entry_that_only_a_later_restore_brings_back() {
     let mut history = History::new();
     history.restart(WITNESS, s(251), s(252), Disk::Empty);
