@@ -96,7 +96,11 @@ def repeats_have_cause(facts: Facts, verdict: Verdict) -> None:
         # No one owes a revoked radio an answer about its disk.
         if (revocation := facts.radios.revocations.get(device)) and revocation.start < seen:
             continue
-        lost_disk = any(facts.disks.lost_between(node, 0, seen) for node in (device, command.issuer))
+        # A device's own loss casts no doubt on what is issued once it has had 60 s of a path.
+        lost_disk = facts.disks.lost_between(command.issuer, 0, seen) or any(
+            loss.start < seen and command.issue.start < facts.paths.deadline(device, command.issuer, loss.end)
+            for loss in facts.disks.losses(device)
+        )
         verdict.expect((newcomer and later_applied) or lost_disk, device, "has no cause to repeat", command)
 
 

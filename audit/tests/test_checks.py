@@ -5,6 +5,8 @@ from copy import deepcopy
 from dataclasses import replace
 
 from audit.checks import judge
+from audit.checks.orders import repeats_have_cause
+from audit.checks.verdict import Verdict
 from audit.model.facts import Facts
 from audit.record import Call, Fault, Json
 from audit.tests.doctor import Doctored
@@ -305,3 +307,22 @@ class Promises(Doctored):
 
     def test_joining_its_own_crew_is_no_move(self) -> None:
         self.assertTrue(self.a_repeat_may_move(self.facts.final_crews[DEVICE]))
+
+    def repeat_after_a_lost_disk(self, after_s: float) -> set[str]:
+        """The violations, if a command that is issued so long after the device's loss is a repeat."""
+        lost = self.record.notes["load"].at
+        at, order = lost + after_s, {"kind": "notice", "target": DEVICE}
+        self.record.faults.append(Fault("kill", [DEVICE], lost, lost, "empty"))
+        self.record.calls.insert(
+            0, Call("ic", 1, "POST", "/v1/commands", order, "key", "write", at, at, 201, {"id": "order"})
+        )
+        self.final(DEVICE, "inbox")["entries"].append({"type": "repeat", "id": "order"})
+        verdict = Verdict()
+        repeats_have_cause(Facts(self.record), verdict)
+        return set(verdict.violations)
+
+    def test_a_lost_disk_is_cause_for_a_repeat_soon_after(self) -> None:
+        self.assertFalse(self.repeat_after_a_lost_disk(10))
+
+    def test_a_lost_disk_is_no_cause_for_a_repeat_long_after(self) -> None:
+        self.assertTrue(self.repeat_after_a_lost_disk(65))
