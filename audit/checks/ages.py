@@ -4,10 +4,10 @@ from functools import cache
 
 from audit.checks.verdict import Verdict
 from audit.model.facts import Facts
+from audit.model.writes import is_at
 from audit.record import Call
 
 ROUNDING_S = 0.001
-SAME_PLACE_DEGREES = 0.0001
 
 
 def _expect_age(verdict: Verdict, call: Call, what: str, age_ms: int | None, since: float) -> None:
@@ -23,7 +23,7 @@ def positions_show_their_age(facts: Facts, verdict: Verdict) -> None:
             event
             for radio in facts.tree.radios_of(device)
             for event in facts.writes.saved(radio, "events")
-            if "position" in event.body and abs(event.body["position"]["lat"] - lat) <= SAME_PLACE_DEGREES
+            if is_at(event, {"lat": lat})
         ]
 
     for call in facts.reads("positions"):

@@ -3,11 +3,11 @@
 from collections import defaultdict
 from itertools import pairwise
 
-from audit.checks.ages import SAME_PLACE_DEGREES
 from audit.checks.events import Key, crews_around, held, keys
 from audit.checks.verdict import Verdict
 from audit.model.facts import Facts
 from audit.model.paths import PATH_S
+from audit.model.writes import is_at
 from audit.record import Call
 from audit.tree import chain
 
@@ -84,11 +84,7 @@ def ranges_keep_the_newest(facts: Facts, verdict: Verdict) -> None:
         for entry in entries:
             if entry["whole"] or not (newest := facts.writes.newest_in(entry)):
                 continue
-            places = [event.body["position"] for event in newest if "position" in event.body]
-            near = entry["position"] and any(
-                all(abs(entry["position"][axis] - place[axis]) <= SAME_PLACE_DEGREES for axis in place)
-                for place in places
-            )
+            near = any(is_at(event, entry["position"]) for event in newest)
             shown = {(name, entry["readings"].get(name)) for name in newest[0].body.get("readings", {})}
             verdict.expect(near and shown <= _readings(newest), node, "has", entry, "not", newest[0].body)
             so_far = [e for e in facts.writes.saved(newest[0].node, "events") if e.end <= newest[-1].end]

@@ -2,10 +2,19 @@
 
 from collections import defaultdict
 from dataclasses import dataclass, field, replace
-from itertools import takewhile
 
 from audit.record import Call, Json
 from audit.tree import sign
+
+SAME_PLACE_DEGREES = 0.0001
+
+
+def is_at(event: Call, position: Json) -> bool:
+    """Whether an event was saved with this position, to within 10 m."""
+    saved = event.body.get("position")
+    return bool(saved and position) and all(
+        abs(saved[a] - position[a]) <= SAME_PLACE_DEGREES for a in position
+    )
 
 
 @dataclass
@@ -72,13 +81,17 @@ class Writes:
             self.commands.setdefault(notice, Command(issue))
 
     def newest_in(self, entry: Json) -> list[Call]:
-        """The events whose values an entry may show: its last and, if it is a range, the critical events
-        that followed before the next telemetry. Empty for what no client saved."""
+        """The events whose values an entry may show: its last and, in a range, the critical events that
+        followed at once or overtook later telemetry. Empty for what no client saved."""
         last = self.events.get((entry["log"], entry["last"]))
         if not last or entry["whole"]:
             return [last] if last else []
-        later = (event for event in self.saved(last.node, "events") if event.end > last.end)
-        return [last, *takewhile(lambda event: event.body["class"] == "critical", later)]
+        later = [e for e in self.saved(last.node, "events") if e.boot == last.boot and e.end > last.end]
+        criticals = [event for event in later if event.body["class"] == "critical"]
+        shown = next((e for e in criticals if is_at(e, entry["position"])), last)
+        telemetry = (e.end for e in later if e.body["class"] == "telemetry" and e.end > shown.end)
+        until = min(telemetry, default=float("inf"))
+        return [last, *(event for event in criticals if event.end < until)]
 
     def saved(self, node: str, what: str) -> list[Call]:
         """A node's successful writes in order, by the last word of their path."""
