@@ -72,6 +72,13 @@ With `ECHELON_SEASON_DAYS=60` the device now peaks at 60,027 B on day 2 and 58,8
 went from 71,790 to 76,970, and was at 78,757 on day 4. One node's peaks can be 15 kB higher from run to run, in both
 measures alike, probably because the first to code a text is charged for a table that the process shares.
 
+A day's peak is also noisy, and unrelated changes to the protocol failed the test by moving it. In eight days, a crew and a
+strike team had peaks 10 to 16% over their second day's. Backtraces at each new peak showed one cause for most: trimming
+dropped an eighth of the cap in one batch, as a list of keys, and now and then a move's batch fell on top of it. At the real
+cap that list was a mebibyte of one-event chunks on a device. A batch now drops 32 chunks unless the cap needs more, and
+reserves its room once. The rebooting device's peak fell from 60 kB to 48. In ten days one peak was still 14% over: a mover's
+recent events, which come in blocks of 16, arrived with its receipts. So the test can still fail by that chance.
+
 ## What is still open
 
 - A node still reads all of one device's starts back, until its next compaction, when they differ from a neighbour's or a

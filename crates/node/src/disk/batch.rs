@@ -18,6 +18,10 @@ use crate::{DiskError, Node, Output, RequestId, Write};
 const CLOCK_PERIOD: Time = 60 * SECOND;
 const RETRY_AFTER: Time = SECOND;
 const CHUNK_ENTRIES_MAX: usize = 256;
+/// How many chunks a batch drops, unless the cap calls for more. A device has one for each event.
+const TRIMMED_CHUNKS: usize = 32;
+/// Room in a batch for the meta record and the like.
+const OTHER_WRITES: usize = 4;
 
 /// What a saved write does to the replica.
 pub enum Effect {
@@ -107,6 +111,8 @@ impl Node {
             batch.history.extend(self.replica.tracks().iter().filter_map(|(&id, track)| Logged::all_of(id, track)));
         }
         let mut writes = self.trim_history(&mut draft.ledger, history_cap);
+        let events = batch.history.len().div_ceil(CHUNK_ENTRIES_MAX) + 2 * self.saver.criticals.len();
+        writes.reserve_exact(batch.rows.len() + events + draft.writes.len() + OTHER_WRITES);
         writes.extend(batch.rows.iter().map(|&row| self.write_row(row)));
         for chunk in batch.history.chunks(CHUNK_ENTRIES_MAX) {
             writes.push(draft.ledger.append_history(self.incarnation, chunk));
@@ -152,13 +158,14 @@ impl Node {
             return writes;
         }
         self.counters.history_trims += 1;
-        let (target, saved) = (cap - (cap / 8).min(1 << 20), self.saver.meta.ledger.counts.chunks);
+        let (target, saved) = (cap - cap / 8, self.saver.meta.ledger.counts.chunks);
         let from = Table::History.nth(ledger.first_chunk);
         let trimmed = Table::History.scan(&*self.saver.disk, &from, |(): (), bytes| {
             writes.push(Write::Delete { key: Table::History.nth(ledger.first_chunk) });
             ledger.first_chunk += 1;
             ledger.history_bytes = ledger.history_bytes.saturating_sub(bytes as u64);
-            ledger.history_bytes > target && ledger.first_chunk < saved
+            let enough = if writes.len() < TRIMMED_CHUNKS { target } else { cap };
+            ledger.history_bytes > enough && ledger.first_chunk < saved
         });
         self.counters.disk_errors += u64::from(trimmed.is_err());
         writes
