@@ -101,6 +101,9 @@ Scenarios in which a third of the events are critical and most kills lose the di
   the first comparison ends.
 - A device counts a lost start's critical events by itself. It missed those of starts that it had paged out, and it dated the
   tally by the critical event, which made earlier telemetry look a second or two fresher than it was.
+- Such a tally could tie with the true one in its sum, and digests held only the sum, so the two never met.
+- A capability that was set on an empty disk lost to the lost disk's last one, which turned up from another team after a second
+  restart. Standing by the write in later starts would let any copy of this disk undo newer ones. It now leaps 64 versions.
 - A reassignment ended the link that its own receipt was waiting on, so the receipt waited for a comparison with the new crew:
   over 25 s on links of 600 ms (seed 1149).
 

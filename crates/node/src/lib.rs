@@ -207,6 +207,7 @@ impl Node {
         self.review_peers();
         self.review_guide();
         self.review_doubt();
+        self.outrun_lost_cards();
         self.reroute();
         self.review_presence();
         self.recent.drop_old(self.now);

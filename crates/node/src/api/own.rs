@@ -23,6 +23,8 @@ const IN_STEP_AFTER: Time = 30 * SECOND;
 /// Older receipts, and more, are left to a comparison.
 const RECEIPTS_FRESH_FOR: Time = 60 * SECOND;
 const FRESH_RECEIPTS_MAX: usize = 8;
+/// More versions than a lost disk can have written without this device's crew hearing of any.
+const VERSION_LEAP: u32 = 64;
 
 #[derive(Default)]
 pub struct Own {
@@ -50,6 +52,8 @@ pub struct Own {
     /// What this device has written that is newer than anything its neighbours hold, whatever the versions say.
     crew: Option<NodeId>,
     capabilities: Option<Values>,
+    /// Whether each of those two has been raised clear of a lost disk's versions.
+    has_leapt: [bool; 2],
     answers: BTreeMap<CommandId, Answer>,
 
     /// When a person last put it in a crew. After a lost disk, the card's version may not show that as a move.
@@ -132,6 +136,23 @@ impl Node {
             self.merge_card(self.me, &card, None);
             self.saver.save_soon(self.now);
         }
+    }
+
+    /// At every tick. A lost disk's last writes may be held up somewhere, and turn up when a later start no longer knows
+    /// that they are the older. So what a person has set since is given a version far above theirs.
+    pub(crate) fn outrun_lost_cards(&mut self) {
+        let is_written = [self.own.placed_at.is_some(), self.own.capabilities.is_some()];
+        let leaps = [0, 1].map(|part| is_written[part] && !self.own.has_leapt[part]);
+        if self.own.inbox.doubt_before() != Some(self.started_at) || leaps == [false; 2] {
+            return;
+        }
+        self.own.has_leapt = is_written;
+        let mut card = self.replica.card(self.me);
+        for (version, leaps) in [&mut card.crew.version, &mut card.capabilities.version].into_iter().zip(leaps) {
+            *version = version.saturating_add(if leaps { VERSION_LEAP } else { 0 });
+        }
+        self.merge_card(self.me, &card, None);
+        self.saver.save_soon(self.now);
     }
 
     /// Cards are not signed. A device that has caught up and hears its crew knows where it is, whatever a relay says.

@@ -37,7 +37,7 @@ impl Past {
     fn fold(&mut self, id: TrackId, track: &Track) {
         self.add(&track.snapshot);
         let holdings = if track.criticals.is_empty() { 0 } else { fingerprint(&(id, &track.criticals)) };
-        let hashes = [fingerprint(&(id, track.rank, track.snapshot.events())), holdings];
+        let hashes = [fingerprint(&(id, track.rank, track.snapshot.telemetry, track.snapshot.criticals)), holdings];
         self.digests = [0, 1].map(|part| self.digests[part].wrapping_add(hashes[part]));
     }
 

@@ -1,6 +1,6 @@
 //! Joins deltas of devices' tracks and their events, and passes on and saves what was new.
 
-use echelon_crdt::{IdSet, SECOND, Sample, Time, Track, TrackId};
+use echelon_crdt::{IdSet, SECOND, Sample, Snapshot, Time, Track, TrackId};
 use echelon_incident::NodeId;
 
 use super::onward::Links;
@@ -27,13 +27,15 @@ impl Node {
             self.counters.telemetry_coarsened += u64::from(folded - logged);
             let mut from = before.clone().unwrap_or_default();
             // In an earlier start's tally, a critical event may have been counted ahead of telemetry that came before it.
-            if self.replica.tracks().range(TrackId::all_of(id.device)).any(|(_, other)| other.rank > track.rank) {
+            let mut starts = self.replica.tracks().range(TrackId::all_of(id.device));
+            if starts.any(|(&other, start)| other != id && start.rank >= track.rank) {
                 from.criticals = 0;
             }
             self.saver.log(self.now, Logged::coarse(id, &from, &track));
         }
         // A sender that is behind on an earlier start has had a lost disk, or has heard from one that did.
-        if before.as_ref().is_some_and(|before| before.events() > track.snapshot.events())
+        let tally = |snapshot: &Snapshot| (snapshot.events(), snapshot.telemetry);
+        if before.as_ref().is_some_and(|before| tally(before) > tally(&track.snapshot))
             && let Some(peer) = source.and_then(|id| self.peers.get_mut(&id))
             && let Some(exchange) =
                 peer.exchange.as_mut().filter(|to| peer.is_upstream || to.interest.members().contains(id.device.0))

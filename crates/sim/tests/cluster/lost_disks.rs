@@ -316,3 +316,24 @@ fn an_order_that_expired_while_it_waited_for_a_paused_crew_is_not_applied() {
     cluster.run_for(MINUTE);
     assert_eq!(cluster.at(DEVICE).entries_for(&id), []);
 }
+
+#[test]
+fn a_placement_on_an_empty_disk_beats_lost_moves_that_turn_up_after_another_restart() {
+    let mut cluster = Cluster::ready("1x2x2x1", 21);
+    cluster.cut("d1-s2");
+    cluster.kill("d1-s1-c2");
+    cluster.run_for(MINUTE);
+    cluster.walk(DEVICE, "d1-s2-c1");
+    for crew in ["d1-s2-c1", "d1-s2-c2", "d1-s2-c1"] {
+        cluster.at(DEVICE).call(place(crew)).unwrap();
+        cluster.run_for(10 * SECOND);
+    }
+    cluster.kill(DEVICE);
+    start_with(&mut cluster, CREW, StartDisk::Empty);
+    cluster.run_for(10 * SECOND);
+    cluster.restart(DEVICE, StartDisk::Kept);
+    cluster.heal();
+    cluster.start("d1-s1-c2", StartDisk::Kept);
+    cluster.run_for(MINUTE);
+    assert_eq!(cluster.at("ic").member(DEVICE).crew, CREW);
+}
