@@ -1,6 +1,7 @@
 //! A device is present while the latest proof of a path to it is recent. A crew has such proof whenever the device
 //! acknowledges a frame. It is passed on with its age, so no run of faults on the way can make it last longer.
 
+mod dating;
 mod report;
 mod sightings;
 
@@ -107,7 +108,7 @@ impl Presence {
                 _ => tree.device_ids().into(),
             });
         }
-        let view = view.minus(link.roll.listener.list());
+        let view = view.minus(&link.roll.listener.list().intersection(link.interest.members()));
         Some(link.roll.teller.report(now, &self.all.filtered(|devices| devices.intersection(&view)), Time::MIN))
     }
 }

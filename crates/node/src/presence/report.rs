@@ -1,17 +1,17 @@
-//! How sightings cross a link. Both ends keep the same list of devices, and a report dates that whole list in one byte.
+//! How sightings cross a link. Both ends keep the same list of devices, and a report dates it in a byte or a few.
 
 use echelon_crdt::{IdSet, Join, MILLISECOND, SECOND, Time};
 use serde::{Deserialize, Serialize};
 
+use super::dating::{Dating, Stretch};
 use super::{PRESENT_FOR, Sightings};
 
 /// These keep a report within a frame. What is left over goes in the next.
 const TOGGLED_RUNS_MAX: usize = 24;
 const OTHER_RUNS_MAX: usize = 8;
-/// How far behind the usual a device may be to join the list, and to stay on it. The list is as old as its oldest, but
-/// without a wide margin, the changes of a whole division would not fit the reports.
-const JOINS_WITHIN: Time = 5 * SECOND;
-const STAYS_WITHIN: Time = 9 * SECOND;
+/// A device joins the list on news of it as recent as the first, and leaves after the second without any.
+const JOINS_WITHIN: Time = 8 * SECOND;
+const STAYS_WITHIN: Time = 20 * SECOND;
 /// A device that the list does not cover is named once we know this much more than the peer.
 const WORTH_TELLING: Time = 6 * SECOND;
 
@@ -22,8 +22,8 @@ pub struct Ago(pub u8);
 impl Ago {
     const STEP: Time = 250 * MILLISECOND;
 
-    fn new(now: Time, at: Option<Time>) -> Self {
-        Self(at.and_then(|at| u8::try_from((now - at + Self::STEP - 1) / Self::STEP).ok()).unwrap_or(u8::MAX))
+    fn new(now: Time, at: Time) -> Self {
+        Self(u8::try_from((now - at + Self::STEP - 1) / Self::STEP).unwrap_or(u8::MAX))
     }
 
     fn before(self, time: Time) -> Time {
@@ -37,8 +37,9 @@ pub struct Report {
     pub version: u8,
     /// The devices by which it differs from the version before, until the peer has it.
     pub toggled: IdSet,
-    /// Everyone on the list has had a path to the sender within this time.
-    pub listed: Ago,
+    /// Stretches of ids, each by how far its start is from the last one's. Those of a stretch that are on the list have
+    /// had a path to the sender within its time.
+    pub listed: Vec<(u32, Ago)>,
     /// Likewise for some that are not on it, or that are much fresher than it.
     pub others: Vec<(Ago, IdSet)>,
 }
@@ -72,31 +73,42 @@ pub struct Teller {
 impl Teller {
     /// The peer has no use for proofs from before the link became steady.
     pub fn report(&mut self, now: Time, seen: &Sightings, steady_since: Time) -> Report {
+        let mut dating = Dating::of(&self.list, seen);
         if self.toggled.is_empty() {
-            let within = |margin| seen.usual(now).map(|usual| seen.since(usual - margin)).unwrap_or_default();
-            // Those that leave go first, as they hold back the date of the rest.
-            let (leaving, joining) = (self.list.minus(&within(STAYS_WITHIN)), within(JOINS_WITHIN).minus(&self.list));
-            self.toggled = leaving.runs().chain(joining.runs()).take(TOGGLED_RUNS_MAX).collect();
+            let heard = seen.learned_since(now - JOINS_WITHIN);
+            let mut leaving = self.list.minus(&seen.learned_since(now - STAYS_WITHIN));
+            leaving.join(&dating.draggers.minus(&heard));
+            // Those that leave go first, as they can hold back the date of the rest.
+            self.toggled = leaving.runs().chain(heard.minus(&self.list).runs()).take(TOGGLED_RUNS_MAX).collect();
             if !self.toggled.is_empty() {
                 (self.list, self.version) = (toggle(&self.list, &self.toggled), self.version.wrapping_add(1));
+                dating = Dating::of(&self.list, seen);
             }
         }
-        let listed = seen.oldest_of(&self.list);
+        let listed_since = |time: Time| {
+            let fresh = dating.stretches.iter().filter(|stretch| stretch.oldest >= time);
+            self.list.intersection(&fresh.map(|stretch| stretch.ids.clone()).collect())
+        };
         self.told.drop_before(now - PRESENT_FOR);
         let (mut others, mut room) = (Vec::new(), OTHER_RUNS_MAX);
-        for (at, devices) in seen.groups() {
+        for (at, devices) in seen.groups().take_while(|&(at, _)| now - at < PRESENT_FOR - WORTH_TELLING) {
             // A list of many devices is always a little behind its freshest, which matters only just after a return.
-            let is_first_proof = listed < Some(steady_since + SECOND) && at >= steady_since;
-            let is_needed = is_first_proof || listed < Some(at - 4 * WORTH_TELLING);
-            let untold = if is_needed { devices.clone() } else { devices.minus(&self.list) };
+            let unproven = (at >= steady_since).then(|| devices.minus(&listed_since(steady_since + SECOND)));
+            let is_first_proof = unproven.is_some_and(|unproven| unproven.meets(&self.list));
+            let enough = if is_first_proof { steady_since + SECOND } else { at - 4 * WORTH_TELLING };
+            let untold = devices.minus(&listed_since(enough));
             if !untold.is_empty() && room > 0 {
                 let told = self.told.since(at - if is_first_proof { SECOND } else { WORTH_TELLING });
                 let part: IdSet = untold.minus(&told).runs().take(room).collect();
                 room -= part.runs().len();
-                others.extend((!part.is_empty()).then(|| (Ago::new(now, Some(at)), part)));
+                others.extend((!part.is_empty()).then(|| (Ago::new(now, at), part)));
             }
         }
-        Report { version: self.version, toggled: self.toggled.clone(), listed: Ago::new(now, listed), others }
+        let mut last = 0;
+        let listed = dating.stretches.iter().map(|Stretch { ids, oldest, .. }| {
+            (ids.start - std::mem::replace(&mut last, ids.start), Ago::new(now, *oldest))
+        });
+        Report { version: self.version, toggled: self.toggled.clone(), listed: listed.collect(), others }
     }
 
     pub fn delivered(&mut self, sent_at: Time, report: &Report) {
@@ -118,12 +130,23 @@ impl Listener {
         &self.list
     }
 
-    /// Who has had a path to the peer since when, the list first. `built_at` must not be later than the truth.
+    /// Who has had a path to the peer since when, the largest part of the list first. `built_at` must not be later than the truth.
     pub fn read(&mut self, built_at: Time, report: Report) -> Vec<(Time, IdSet)> {
         if report.version == self.version.wrapping_add(1) {
             (self.version, self.list) = (report.version, toggle(&self.list, &report.toggled));
         }
-        let listed = (report.version == self.version).then(|| (report.listed, self.list.clone()));
+        let (mut listed, mut start) = (Vec::new(), 0u32);
+        if report.version == self.version {
+            // What lies before the first stretch has no date.
+            let (mut rest, mut ago) = (self.list.clone(), Ago(u8::MAX));
+            for (distance, next) in report.listed {
+                start = start.saturating_add(distance);
+                listed.push((std::mem::replace(&mut ago, next), rest.intersection(&(0..start).into())));
+                rest.remove_run(0..start);
+            }
+            listed.push((ago, rest));
+            listed.sort_by_key(|(_, devices)| std::cmp::Reverse(devices.len()));
+        }
         listed.into_iter().chain(report.others).map(|(ago, devices)| (ago.before(built_at), devices)).collect()
     }
 }

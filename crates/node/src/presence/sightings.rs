@@ -2,12 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use echelon_crdt::{IdSet, Join, MILLISECOND, SECOND, Time};
+use echelon_crdt::{IdSet, Join, MILLISECOND, Time};
 
 /// Times are rounded down to this, so that devices seen at about the same time share one set.
 const STEP: Time = 500 * MILLISECOND;
-/// A group that has had no news for this long is no longer one of those that are keeping up.
-const KEEPING_UP_FOR: Time = 12 * SECOND;
 
 struct Group {
     devices: IdSet,
@@ -65,15 +63,9 @@ impl Sightings {
         })
     }
 
-    /// When half of the devices that are keeping up were last seen.
-    pub fn usual(&self, now: Time) -> Option<Time> {
-        let current = || self.0.iter().filter(|(_, group)| now - group.learned_at < KEEPING_UP_FOR);
-        let mut half = current().map(|(_, group)| group.devices.len()).sum::<u64>().div_ceil(2);
-        let median = current().find(|(_, group)| {
-            half = half.saturating_sub(group.devices.len());
-            half == 0
-        });
-        median.map(|(&at, _)| at)
+    /// Those of whom there has been news since then, however old that news was.
+    pub fn learned_since(&self, time: Time) -> IdSet {
+        union(self.0.values().filter(|group| group.learned_at >= time).map(|group| group.devices.clone()))
     }
 }
 
@@ -86,16 +78,18 @@ fn union(sets: impl Iterator<Item = IdSet>) -> IdSet {
 
 #[cfg(test)]
 mod tests {
+    use echelon_crdt::SECOND;
+
     use super::*;
 
     #[test]
-    fn old_news_never_moves_a_device_back_and_stragglers_are_not_usual() {
+    fn old_news_never_moves_a_device_back() {
         let mut seen = Sightings::default();
         seen.record(30 * SECOND, 28 * SECOND, &(0..10).into());
-        seen.record(30 * SECOND, 10 * SECOND, &(8..12).into());
+        seen.record(31 * SECOND, 10 * SECOND, &(8..12).into());
         assert_eq!(seen.oldest_of(&(0..10).into()), Some(28 * SECOND));
         assert_eq!((seen.oldest_of(&(0..12).into()), seen.oldest_of(&(0..13).into())), (Some(10 * SECOND), None));
-        assert_eq!(seen.usual(30 * SECOND), Some(28 * SECOND));
+        assert_eq!(seen.learned_since(31 * SECOND), (10..12).into());
         assert_eq!(seen.drop_before(20 * SECOND), (10..12).into());
     }
 }

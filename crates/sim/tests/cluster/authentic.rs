@@ -177,7 +177,12 @@ fn a_captured_device_speaks_for_no_one_else() {
         Item::Backfill { track: track_of(mate), first: 1, samples: sample_bytes(&cluster, "forged") },
         Item::Holdings { track: track_of(mate), criticals: IdSet::of(1), is_answer: false },
         Item::Card { device: mate, card: card(other_crew) },
-        Item::Presence(Report { version: 1, toggled: IdSet::of(mate.0), listed: Ago(0), others: Vec::new() }),
+        Item::Presence(Report {
+            version: 1,
+            toggled: IdSet::of(mate.0),
+            listed: vec![(0, Ago(0))],
+            others: Vec::new(),
+        }),
         Item::Summary {
             unit: NodeId::IC,
             age: Some(Age::at_most(0)),

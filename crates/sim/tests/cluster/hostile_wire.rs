@@ -82,7 +82,12 @@ fn written_items(cluster: &Cluster, captured: &Captured, device: &str) -> Vec<It
         captured.cancellation(id, &header, captured.id()),
         Item::Receipts { id, rung: 1, devices: IdSet::of(track.device.0) },
         Item::Card { device: track.device, card },
-        Item::Presence(Report { version: 1, toggled: IdSet::of(track.device.0), listed: Ago(0), others: Vec::new() }),
+        Item::Presence(Report {
+            version: 1,
+            toggled: IdSet::of(track.device.0),
+            listed: vec![(0, Ago(0))],
+            others: Vec::new(),
+        }),
         Item::Backfill { track, first: 1, samples: sample_bytes(cluster, "old") },
         Item::Holdings { track, criticals: (1..4).into(), is_answer: false },
         Item::Message { serial: 0, message: piece },
