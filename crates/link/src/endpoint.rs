@@ -84,6 +84,12 @@ impl<T> Link<T> {
         self.session.as_ref().is_some_and(|session| now - session.heard_at() < SOUND_FOR)
     }
 
+    /// Returns whether it has a session that is in doubt.
+    fn doubt(&mut self, now: Time) -> bool {
+        let is_sound = self.is_sound(now);
+        self.session.as_mut().filter(|_| !is_sound).map(|session| session.doubt()).is_some()
+    }
+
     /// Whether a handshake is so recent that frames of the session before it may still be on their way.
     fn is_opening(&self, now: Time) -> bool {
         let offered = self.offered.as_ref().map(|offered| &offered.session);
@@ -192,10 +198,10 @@ impl<T> Endpoint<T> {
             Packet::Sealed(number, sealed) => self.receive_sealed(now, from, number, sealed),
             Packet::Hello(_, hello) => self.receive_hello(now, from, hello),
             Packet::Welcome(welcome) => self.receive_welcome(now, from, welcome),
-            Packet::Reset(peer) => match self.links.get(&peer) {
-                Some(link) if link.session.is_some() && !link.is_sound(now) => Incoming::Reset(peer),
-                _ => Incoming::Ignored,
-            },
+            Packet::Reset(peer) => {
+                let is_doubted = self.links.get_mut(&peer).is_some_and(|link| link.doubt(now));
+                if is_doubted { Incoming::Reset(peer) } else { Incoming::Ignored }
+            }
             Packet::Beckon(unit) => Incoming::Beckoned(unit),
         }
     }
@@ -238,6 +244,7 @@ impl<T> Endpoint<T> {
         let Some(answer) = self.identity.answer(hello) else { return Incoming::Refused(Refusal::Stranger, None) };
         let incoming = reply(answer.peer, &answer.welcome);
         let link = self.links.entry(answer.peer).or_default();
+        link.doubt(now);
         let session = Session::new(answer.keys, self.radio, now, now).after(link.session.as_deref());
         link.offered = Some(Box::new(Offered { hello: hello.to_vec(), welcome: answer.welcome, from, session }));
         incoming

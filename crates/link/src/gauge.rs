@@ -15,7 +15,9 @@ const LENGTH_MAX: Time = 3 * SECOND;
 const STEADY_FOR: Time = SECOND;
 const HEADROOM: f64 = 1.05;
 /// Without a queue, the slowdown halves in this time: while trips are quick, and while they are long.
-const RECOVERY: (Time, Time) = (12 * SECOND, 60 * SECOND);
+const RECOVERY: (Time, Time) = (8 * SECOND, 60 * SECOND);
+/// A long link that has kept up with a busy sender for this long recovers like a quick one.
+const KEPT_UP_FOR: Time = 12 * SECOND;
 
 /// A frame that the peer has acknowledged. Air times are at the configured rate.
 #[derive(Clone, Copy, Default)]
@@ -44,13 +46,14 @@ pub struct Gauge {
     pub slowdown: f64,
     slowdown_max: f64,
     base: Option<Base>,
+    kept_up: Time,
     /// The trip that later ones are compared with, and how much longer than the base it took.
     anchor: (Trip, Time),
 }
 
 impl Gauge {
     pub fn new(slowdown_max: f64) -> Self {
-        Self { slowdown: 1.0, slowdown_max, base: None, anchor: Default::default() }
+        Self { slowdown: 1.0, slowdown_max, base: None, kept_up: 0, anchor: Default::default() }
     }
 
     /// Whether frames are meeting no queue.
@@ -60,44 +63,46 @@ impl Gauge {
 
     /// The part of a wait that the frame's own slow sending does not explain.
     fn queued(&self, (trip, wait): (Trip, Time)) -> Time {
-        wait - ((self.slowdown - 1.0) * trip.air_time as f64) as Time
+        let longer_by = (trip.air_time - self.base.map_or(0, |base| base.air_time)).max(0);
+        wait - ((self.slowdown - 1.0) * longer_by as f64) as Time
     }
 
     /// If the sender should rest until the queue is gone, returns how long this frame was in it.
-    pub fn observe(&mut self, trip: Trip) -> Option<Time> {
+    pub fn observe(&mut self, trip: Trip, is_faint: bool) -> Option<Time> {
         let (wait, slowest) = self.time(trip);
         self.slowdown = self.slowdown.min(slowest).max(1.0);
         let (earlier, waited) = std::mem::replace(&mut self.anchor, (trip, wait));
         let (queued, was_queued) = (self.queued(self.anchor), self.queued((earlier, waited)));
         let (elapsed, air) = (trip.sent_at - earlier.sent_at, (trip.air_so_far - earlier.air_so_far).max(1) as f64);
         // The link's slowdown, if it was busy throughout and dropped nothing. Otherwise it is no slower.
-        let pace = (elapsed + wait + trip.air_time - waited - earlier.air_time) as f64 / air;
+        let arriving = elapsed + wait + trip.air_time - waited - earlier.air_time;
+        let pace = arriving as f64 / air;
+        // What came so soon after a long wait was not behind a full queue. The peer may only have been paused.
+        if queued < was_queued - MARGIN && (was_queued < LENGTH_MAX || arriving < was_queued / 2) {
+            self.slowdown = self.slowdown.min(HEADROOM * pace).max(1.0);
+        }
+        self.kept_up = if queued < MARGIN && pace < 2.0 * self.slowdown { self.kept_up + elapsed } else { 0 };
         let slowed_to = |pace: f64| (HEADROOM * pace).min(slowest).clamp(self.slowdown, self.slowdown_max);
 
         if queued < MARGIN {
-            let half_life = if trip.arrived.is_none() { RECOVERY.0 } else { RECOVERY.1 };
+            let half_life = if trip.arrived.is_none() || self.kept_up > KEPT_UP_FOR { RECOVERY.0 } else { RECOVERY.1 };
             let halvings = elapsed.clamp(0, 5 * SECOND) as f64 / half_life as f64;
             self.slowdown = (self.slowdown / halvings.exp2()).max(1.0);
             return None;
         }
-        if was_queued < MARGIN && queued < LENGTH_MAX {
-            return None;
+        // One long wait may be a longer link, or a pause of the peer's. A faint link can't wait for another.
+        if was_queued < MARGIN && !(is_faint && queued > LENGTH_MAX) {
+            return (queued > LENGTH_MAX).then_some(queued);
         }
         if queued > was_queued + MARGIN {
             self.slowdown = slowed_to(pace);
             // If a short frame set the base from within a queue, longer ones have seemed quicker than they were.
             self.base = self.base.map(|base| Base { air_time: trip.air_time.max(base.air_time), ..base });
         } else if queued < was_queued - MARGIN {
-            if was_queued < LENGTH_MAX {
-                self.slowdown = self.slowdown.min(HEADROOM * pace).max(1.0);
-            }
+            // It is draining.
         } else if elapsed - ((self.slowdown * air) as Time) < queued.min(LENGTH_MAX) * 3 / 4 {
             self.anchor = (earlier, waited);
-            if elapsed < STEADY_FOR {
-                return None;
-            }
-            self.slowdown = slowed_to(pace.min(HEADROOM * self.slowdown));
-            return Some(queued);
+            return (elapsed >= STEADY_FOR).then_some(queued);
         } else if queued > LENGTH_MAX && self.slowdown < self.slowdown_max.min(slowest) {
             self.slowdown = slowed_to(1.5 * pace);
         } else {

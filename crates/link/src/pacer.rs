@@ -1,7 +1,8 @@
 //! Keeps the radio's own queue empty, so that an urgent frame waits for one frame at most.
 //!
 //! It sends at the pace that the [`Gauge`] finds. A link that has fallen silent may have become slow, so it sends only
-//! so much that is unconfirmed, and then a trickle. On a faint link that would make the rare answers rarer still.
+//! so much that is unconfirmed, and then a trickle. On a faint link that would make the rare answers rarer still,
+//! so it goes by the frames that it hears.
 
 use echelon_incident::{Duplex, Radio};
 
@@ -13,13 +14,18 @@ use crate::{MILLISECOND, SECOND, Time};
 /// How much we send at full pace with no answer, beyond twice what the link has lately shown that it carries.
 const BLIND_FRAMES: u64 = 12;
 const BLIND_BYTES: usize = 4_500;
-const BLIND_BYTES_IF_QUEUED: usize = 1_500;
+/// It is less behind a queue, or after this many frames, which are then short and mostly copies of each other.
+const COPIES: u64 = 18;
+const BLIND_BYTES_IF_WARY: usize = 1_500;
 const PROVEN_MAX: Time = 4 * SECOND;
 /// The pace after that, unless it is over a quarter of the configured rate.
 const TRICKLE_KBPS: f64 = 2.0;
 const TRICKLE_WAIT_MAX: Time = SECOND;
 /// A rest lasts this much longer than seems needed, so that no queue is taken for the link's length for long.
 const OVERSHOOT: Time = 300 * MILLISECOND;
+/// No very slow link is as quick as the first, and none is as long as the second without a queue.
+const QUICK_TRIP: Time = 250 * MILLISECOND;
+const LONGEST_TRIP: Time = 8 * SECOND;
 const SLOWEST_KBPS: f64 = 1.2;
 /// Above this slowdown, air time counts for more than a prompt acknowledgment.
 const SLOW: f64 = 2.0;
@@ -33,7 +39,11 @@ pub struct Pacer {
     share: f64,
     is_shared: bool,
     trickle: f64,
+    /// The slowdown on a faint link, and the trip that the peer's last frame ended.
+    wariness: f64,
+    heard_trip: Time,
     pub is_faint: bool,
+    pub is_doubted: bool,
     gauge: Gauge,
     /// The air time of all our frames, and of the peer's if they share the radio.
     air: (Time, Time),
@@ -64,7 +74,10 @@ impl Pacer {
             share: if is_shared { 0.8 } else { 0.98 },
             is_shared,
             trickle: (radio.kbps / TRICKLE_KBPS).max(4.0) * if is_shared { 1.5 } else { 1.0 },
+            wariness: 1.0,
+            heard_trip: 0,
             is_faint: false,
+            is_doubted: false,
             gauge: Gauge::new((radio.kbps / SLOWEST_KBPS).max(4.0)),
             air: (0, 0),
             proven: (0, Trip::default()),
@@ -98,15 +111,21 @@ impl Pacer {
 
     /// Takes how many frames may still be in the radio's queue, and their air time.
     pub fn free_at(&self, (frames, air): (u64, Time)) -> Time {
-        let allowed = self.air_time(if self.gauge.is_clear() { BLIND_BYTES } else { BLIND_BYTES_IF_QUEUED });
-        let is_blind = !self.is_faint && frames > BLIND_FRAMES && air > 2 * self.proven.0 + allowed;
+        let allowed =
+            self.air_time(if self.gauge.is_clear() && frames <= COPIES { BLIND_BYTES } else { BLIND_BYTES_IF_WARY });
+        let is_blind = frames > BLIND_FRAMES && (self.is_faint || air > 2 * self.proven.0 + allowed);
         let careful_at = self.drained_at.min(self.sounding_at).max(if is_blind { self.trickle_at } else { Time::MIN });
-        self.radio_free_at.max(self.shared_free_at.min(self.turn_at)).max(careful_at)
+        self.urgent_free_at().max(self.shared_free_at.min(self.turn_at)).max(careful_at)
+    }
+
+    pub fn urgent_free_at(&self) -> Time {
+        if self.is_doubted { self.sounding_at } else { self.radio_free_at }
     }
 
     /// For a bare acknowledgment. These take a quarter of a slow link at most.
     pub fn ack_free_at(&self) -> Time {
-        self.radio_free_at + if self.is_slow() { 3 * self.span(TAG_BYTES, self.slowdown()) } else { 0 }
+        let slowdown = if self.heard_trip > LONGEST_TRIP { self.trickle } else { self.slowdown() };
+        self.radio_free_at + if slowdown > SLOW { 3 * self.span(TAG_BYTES, slowdown) } else { 0 }
     }
 
     pub fn is_slow(&self) -> bool {
@@ -124,8 +143,9 @@ impl Pacer {
             self.shared_free_at = self.shared_free_at.max(start) + if self.is_faint { span * 3 / 2 } else { span };
         }
         if !is_bare_ack {
-            self.trickle_at = now + self.span(payload_bytes, self.trickle).min(TRICKLE_WAIT_MAX);
-            self.sounding_at = now + (5 * span).max(SECOND);
+            let trickle = if self.is_faint { self.wariness } else { self.trickle };
+            self.trickle_at = start + self.span(payload_bytes, trickle).min(TRICKLE_WAIT_MAX);
+            self.sounding_at = now + (5 * span).clamp(SECOND, 3 * SECOND);
             self.turn_at = now + 3 * span + self.span(128, self.slowdown());
         }
         self.radio_free_at = start + span;
@@ -133,6 +153,7 @@ impl Pacer {
 
     /// A frame has come, after `skipped` that did not.
     pub fn heard(&mut self, now: Time, payload_bytes: usize, skipped: u64) {
+        self.is_doubted = false;
         if self.is_shared {
             self.heard_air = self.air_time(payload_bytes);
             self.air.1 += self.heard_air * (1 + skipped.min(64) as Time);
@@ -143,15 +164,30 @@ impl Pacer {
         }
     }
 
+    /// A frame has come this long after the one of ours that it answers, the peer's holding aside. On a faint link few of
+    /// these are news to the gauge, so the pace doubles with each until they grow.
+    pub fn heard_after(&mut self, trip: Time) {
+        let before = std::mem::replace(&mut self.heard_trip, trip);
+        self.wariness = match () {
+            () if trip < QUICK_TRIP => 1.0,
+            () if before < QUICK_TRIP => self.trickle / 2.0,
+            () if trip > before + 2 * QUICK_TRIP || trip > LONGEST_TRIP => self.trickle,
+            () => (self.wariness / 2.0).max(1.0),
+        };
+    }
+
+    pub fn is_quick(&self) -> bool {
+        self.heard_trip < QUICK_TRIP
+    }
+
     pub fn observe(&mut self, now: Time, trip: Trip) {
         let with_peers = Trip { air_so_far: trip.air_so_far + self.air.1, shared_air_time: self.heard_air, ..trip };
-        if let Some(queued) = self.gauge.observe(with_peers) {
+        if let Some(queued) = self.gauge.observe(with_peers, self.is_faint) {
             let behind = (self.air.0 - trip.air_so_far + trip.air_time) as f64 * self.slowdown();
             self.drains += u64::from(self.drained_at < trip.sent_at);
             // A queue that overflows is no longer than it was then.
             self.drained_at = (trip.sent_at + queued + behind as Time).min(now + queued + trip.took / 2) + OVERSHOOT;
-        }
-        if self.gauge.is_clear() && trip.took < SECOND {
+        } else if self.gauge.is_clear() {
             self.drained_at = self.drained_at.min(now);
         }
         let (air, last) = self.proven;

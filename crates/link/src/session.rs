@@ -7,10 +7,8 @@ use crate::cipher::{Keys, TAG_BYTES};
 use crate::flight::{Fate, Flight, LossRate, TIMED_FOR};
 use crate::pacer::Pacer;
 use crate::packet::{Ack, Ask, HEADER_BYTES, Packet, ShortNumber, Stamp};
-use crate::{MILLISECOND, SECOND, Time};
+use crate::{SECOND, Time};
 
-/// After a longer round trip than this, the peer is told when its frames arrive.
-const QUICK_TRIP: Time = 250 * MILLISECOND;
 /// With no long gap in the peer's numbers for this long, those before are forgotten.
 const CLEAR_AFTER: Time = 15 * SECOND;
 const LONG_MEMORY: f64 = 1.0 - 1.0 / 128.0;
@@ -42,7 +40,6 @@ pub struct Session<T> {
     /// One more than the highest number received, and when that one came.
     expected: u64,
     highest_at: Time,
-    was_quick: bool,
     /// Bit n is for the frame n below the highest: whether it came, and whether we own up to it.
     seen: u64,
     accepted: u64,
@@ -72,7 +69,6 @@ impl<T> Session<T> {
             pacer: Pacer::new(radio),
             expected: 0,
             highest_at: now,
-            was_quick: true,
             seen: 0,
             accepted: 0,
             ack_due: None,
@@ -96,6 +92,11 @@ impl<T> Session<T> {
         self
     }
 
+    /// The peer seems to have restarted, and can read none of our frames. Until one comes from it, few go.
+    pub(crate) fn doubt(&mut self) {
+        self.pacer.is_doubted = true;
+    }
+
     pub(crate) fn has_heard(&self) -> bool {
         self.expected > 0
     }
@@ -103,7 +104,7 @@ impl<T> Session<T> {
     /// The caller waits for [`Self::free_at`]. Unless `ask` is `Never`, the token comes back in a [`Fate`].
     pub fn seal(&mut self, now: Time, payload: &[u8], ask: Ask, token: T) -> Vec<u8> {
         let held = now - self.highest_at;
-        let arrived = (!self.was_quick && held < TIMED_FOR).then(|| Stamp::new(self.highest_at));
+        let arrived = (!self.pacer.is_quick() && held < TIMED_FOR).then(|| Stamp::new(self.highest_at));
         let mut plain = Ack::new(ask, self.expected, (self.accepted >> 1) as u8, held, arrived).to_bytes();
         plain.extend_from_slice(payload);
         let number = self.flight.next_number;
@@ -138,7 +139,9 @@ impl<T> Session<T> {
         if self.flight.confirmed > confirmed {
             self.flight.was_troubled = self.is_troubled();
         }
-        self.was_quick = now - built_at - self.pacer.air_time(sealed.len()) < QUICK_TRIP;
+        if ack.highest().is_some() && ack.held() < TIMED_FOR {
+            self.pacer.heard_after(now - built_at - self.pacer.air_time(sealed.len()));
+        }
         Ok(Frame { number, built_at, sharp, payload: payload.to_vec() })
     }
 
@@ -207,7 +210,7 @@ impl<T> Session<T> {
 
     /// Earlier than [`Self::free_at`] while the pacer is being careful, which is no reason to hold up an order.
     pub fn urgent_free_at(&self) -> Time {
-        self.pacer.radio_free_at
+        self.pacer.urgent_free_at()
     }
 
     /// How often the pacer has rested to let a queue drain.

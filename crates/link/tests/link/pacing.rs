@@ -86,9 +86,20 @@ fn a_link_that_becomes_longer_is_not_taken_for_a_slow_one() {
 }
 
 #[test]
+fn a_link_that_is_long_from_the_start_is_never_taken_for_a_slow_one() {
+    for seed in 0..40 {
+        let mut pair = saturated(seed, LinkConditions { delay_ms: 600.0, ..LinkConditions::default() }, 200);
+        pair.run_for(10 * SECOND);
+        let load = measure(&mut pair, 10 * SECOND);
+        assert!(load.used > 0.9, "seed {seed}: {load:?}");
+    }
+}
+
+#[test]
 fn a_peer_that_was_paused_is_not_waited_for_as_a_queue() {
-    for seed in 0..20 {
-        let mut pair = saturated(seed, LinkConditions::default(), 200);
+    for seed in 0..40 {
+        let delay_ms = if seed % 2 == 0 { 20.0 } else { 600.0 };
+        let mut pair = saturated(seed, LinkConditions { delay_ms, ..LinkConditions::default() }, 200);
         pair.run_for(MINUTE);
         pair.sides[CREW].paused_until = pair.now + 90 * SECOND;
         pair.run_for(100 * SECOND);

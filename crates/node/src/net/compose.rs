@@ -104,10 +104,12 @@ impl<'a> Composer<'a> {
 
     /// For a silent link: the first of what is urgent, so that the first frame across is of use by itself.
     pub fn probe(&mut self) {
-        for class in [Class::Orders, Class::Urgent] {
-            self.exchange.outbox.rewind(class);
-            self.add_waiting(class);
-        }
+        let outbox = &mut self.exchange.outbox;
+        let orders: Vec<_> = outbox.queued(Class::Orders).take(FRAME_BYTES).map(|key| (Class::Orders, key)).collect();
+        // Only one, as shorter probes go more often.
+        let urgent = outbox.queued(Class::Urgent).next();
+        let urgent = urgent.or_else(|| outbox.next_waiting(Class::Urgent)).map(|key| (Class::Urgent, key));
+        _ = orders.into_iter().chain(urgent).all(|(class, key)| self.add_key(class, key));
     }
 
     pub fn fill(&mut self, lead: Option<Class>, repeats_criticals: bool) {

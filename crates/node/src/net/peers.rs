@@ -107,8 +107,9 @@ impl Node {
             // Rounds of resync also start from `poll_peers`.
             peer.wake();
         }
-        self.route.is_stale |=
-            self.route.is_unsettled || self.replica.parent().is_some_and(|crew| self.is_losing_crew(crew));
+        self.route.is_stale |= self.route.is_unsettled
+            || self.route.is_poor != self.has_poor_upstream()
+            || self.replica.parent().is_some_and(|crew| self.is_losing_crew(crew));
     }
 
     pub(super) fn review_liveness(&mut self, id: NodeId) {

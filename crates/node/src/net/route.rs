@@ -29,6 +29,8 @@ pub struct Route {
     pub is_unsettled: bool,
     /// Whether the parent leads straight to `ic`, in which case no unit above us can be below us.
     pub is_direct: bool,
+    /// Whether the upstream's link was poor when the adverts were made.
+    pub is_poor: bool,
     /// The units on our side of the upstream link, and what they need.
     pub below: IdSet,
     pub interest: Interest,
@@ -77,10 +79,18 @@ impl Node {
         self.is_device() && self.replica.parent() == Some(id) && self.endpoint.session(id).is_some_and(is_in_doubt)
     }
 
+    fn is_poor(&self, id: NodeId) -> bool {
+        self.endpoint.session(id).is_some_and(|session| session.is_poor())
+    }
+
+    pub(super) fn has_poor_upstream(&self) -> bool {
+        self.peers.iter().any(|(&id, peer)| peer.is_upstream && self.is_poor(id))
+    }
+
     fn offer(&self, id: NodeId, peer: &Peer) -> Option<Offer> {
-        let path = &peer.advert()?.path;
+        let Advert { path, is_poor: leads_to_poor, .. } = peer.advert()?;
         let parent = self.replica.parent();
-        let is_poor = self.endpoint.session(id).is_some_and(|session| session.is_poor()) || self.is_losing_crew(id);
+        let is_poor = self.is_poor(id) || self.is_losing_crew(id) || (*leads_to_poor && Some(id) != parent);
         let offer = Offer {
             root: *path.first()?,
             is_poor,
@@ -187,6 +197,7 @@ impl Node {
             path.clear();
         }
         path.push(me);
+        self.route.is_poor = self.has_poor_upstream();
         self.route.is_direct = path.iter().rev().copied().eq(tree.lineage(me));
 
         for (&id, peer) in self.peers.iter_mut() {
@@ -212,6 +223,7 @@ impl Node {
             let advert = Advert {
                 incarnation: self.incarnation,
                 path: told.to_vec(),
+                is_poor: self.route.is_poor && !peer.is_upstream && !is_device,
                 crew: is_device.then(|| self.replica.crew_of(me)),
                 attachment,
                 standing: if is_attached { self.progress.standing } else { Standing::default() },

@@ -126,7 +126,7 @@ impl Node {
             Err(later) => return later,
         };
 
-        let up = leads_up.then(|| session.steady_since(now).unwrap_or(now));
+        let up = leads_up.then(|| (!session.is_faint()).then(|| session.steady_since(now).unwrap_or(now)));
         let report = turn.has_presence.then(|| self.presence.report(&self.replica, now, exchange, up, turn.is_faint));
         let (replica, recent, saver, preludes) = (&self.replica, &self.recent, &self.saver, &self.preludes);
         let records = Records { replica, recent, saver, preludes, now, is_upstream: role.is_upstream };

@@ -83,13 +83,13 @@ impl Roll {
 
 impl Presence {
     /// `None` if the last went too lately. A faint link loses most, so it takes every one. A link that leads up gives
-    /// since when it has been steady.
+    /// since when it has been steady, if it can tell.
     pub fn report(
         &self,
         replica: &Replica,
         now: Time,
         link: &mut Exchange,
-        up: Option<Time>,
+        up: Option<Option<Time>>,
         is_faint: bool,
     ) -> Option<Report> {
         if now < link.roll.rides_at && !is_faint {
@@ -109,7 +109,7 @@ impl Presence {
             });
         }
         let view = view.minus(&link.roll.listener.list().intersection(link.interest.members()));
-        Some(link.roll.teller.report(now, &self.all.filtered(|devices| devices.intersection(&view)), Time::MIN))
+        Some(link.roll.teller.report(now, &self.all.filtered(|devices| devices.intersection(&view)), Some(Time::MIN)))
     }
 }
 

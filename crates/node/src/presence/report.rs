@@ -71,8 +71,8 @@ pub struct Teller {
 }
 
 impl Teller {
-    /// The peer has no use for proofs from before the link became steady.
-    pub fn report(&mut self, now: Time, seen: &Sightings, steady_since: Time) -> Report {
+    /// The peer has no use for proofs from before the link became steady. If that time is unknown, it gets the freshest.
+    pub fn report(&mut self, now: Time, seen: &Sightings, steady_since: Option<Time>) -> Report {
         let mut dating = Dating::of(&self.list, seen);
         if self.toggled.is_empty() {
             let heard = seen.learned_since(now - JOINS_WITHIN);
@@ -92,6 +92,7 @@ impl Teller {
         self.told.drop_before(now - PRESENT_FOR);
         let (mut others, mut room) = (Vec::new(), OTHER_RUNS_MAX);
         for (at, devices) in seen.groups().take_while(|&(at, _)| now - at < PRESENT_FOR - WORTH_TELLING) {
+            let steady_since = steady_since.unwrap_or(at - 3 * SECOND);
             // A list of many devices is always a little behind its freshest, which matters only just after a return.
             let unproven = (at >= steady_since).then(|| devices.minus(&listed_since(steady_since + SECOND)));
             let is_first_proof = unproven.is_some_and(|unproven| unproven.meets(&self.list));
@@ -168,7 +169,7 @@ mod tests {
             truth.record(now, now - 2 * SECOND, &steady);
             truth.record(now, now - random.random_range(0..30 * SECOND), &IdSet::of(random.random_range(0..120)));
             truth.drop_before(now - PRESENT_FOR);
-            on_the_way.push((now, teller.report(now, &truth, 0)));
+            on_the_way.push((now, teller.report(now, &truth, Some(0))));
             if on_the_way.len() > 2 {
                 let (sent_at, report) = on_the_way.remove(random.random_range(0..2));
                 if random.random_bool(0.7) {

@@ -134,11 +134,6 @@ impl Outbox {
         }
     }
 
-    /// Starts a class again from its first key.
-    pub fn rewind(&mut self, class: Class) {
-        self.in_flight(class).into_iter().for_each(|key| self.mark(class, key));
-    }
-
     pub fn settle(&mut self, class: Class, key: Key, frame: u64, delivered: bool) {
         match self.keys.get(&(class, key)) {
             Some(&Some((first, _))) if delivered && first <= frame => self.forget(key),

@@ -25,13 +25,18 @@ pub fn within<'a>(records: &'a [Record], range: &Range<u64>) -> &'a [Record] {
     &records[index(range.start)..index(range.end)]
 }
 
+/// Multiples of the fan-out fill the leaves, where most of the probes are. No range keeps much over half, as one that
+/// gains a record in every round trip would then never get smaller.
+fn places_in_each_range(places: usize) -> usize {
+    const FAN_OUT: usize = Message::RANGES_MAX;
+    if places <= FAN_OUT { 1 } else { (places.div_ceil(FAN_OUT * FAN_OUT) * FAN_OUT).min(places.div_ceil(2)) }
+}
+
 impl Probe {
     pub fn new(section: Section, whole: Range<u64>, records: &[Record], split: bool) -> Self {
         let mut places: Vec<u64> = records.iter().map(|record| record.place).collect();
         places.dedup();
-        // Powers of the fan-out fill the leaves, where most of the probes are.
-        let levels = places.len().saturating_sub(1).checked_ilog(Message::RANGES_MAX).unwrap_or(0);
-        let step = if split { Message::RANGES_MAX.pow(levels) } else { places.len().max(1) };
+        let step = if split { places_in_each_range(places.len()) } else { places.len().max(1) };
         let mut start = whole.start;
         let ends = places.into_iter().step_by(step).skip(1).chain([whole.end]);
         let ranges = ends.map(|end| std::mem::replace(&mut start, end)..end);
@@ -95,5 +100,22 @@ impl Finding<'_> {
     /// Whether these are still the records that were asked about.
     pub fn is_about(&self, records: &[Record]) -> bool {
         digest(records, self.range) == self.sent
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_range_that_gains_records_while_it_is_split_still_comes_to_leaves() {
+        for whole in 1..5_000 {
+            let (mut places, mut trips) = (whole, 1);
+            while places_in_each_range(places) > 1 {
+                assert!(places.div_ceil(places_in_each_range(places)) <= Message::RANGES_MAX);
+                (places, trips) = (places_in_each_range(places) + 2, trips + 1);
+                assert!(trips <= 5, "{whole} places");
+            }
+        }
     }
 }

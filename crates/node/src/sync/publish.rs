@@ -47,7 +47,8 @@ impl Node {
             self.publish_watermark();
         }
         let divisions = self.route.below.intersection(&self.incident.tree.ids_below(NodeId::IC, Tier::Division).into());
-        let is_poor = |&id: &NodeId| self.endpoint.session(id).is_some_and(|session| session.is_poor());
+        let is_poor =
+            |&id: &NodeId| self.endpoint.session(id).is_some_and(|session| session.is_poor() || session.is_faint());
         let poor: Vec<NodeId> = self.peers.keys().copied().filter(is_poor).collect();
         self.each_onward(None, |replica, peer, way, exchange| {
             let extra = if poor.contains(&peer) { POOR_LINK_EXTRA } else { 0 };

@@ -18,8 +18,6 @@ use crate::Node;
 
 const PERIOD: Range<Time> = 40 * SECOND..50 * SECOND;
 const BACKLOG_PATIENCE: Time = 300 * SECOND;
-/// A link's first round meets records that change under it, as when a device's new start arrives, and may miss some.
-const SECOND_ROUND_AFTER: Time = 15 * SECOND;
 /// Time for what an outage held back to cross, or to show as a backlog.
 const SETTLING: Time = 5 * SECOND;
 const EVERYTHING: Range<u64> = 0..u64::MAX;
@@ -32,7 +30,6 @@ struct Round {
     /// Commands and roster records that the upstream lacked and has not yet acknowledged.
     pushed: Vec<Key>,
     finished: Vec<Section>,
-    is_first: bool,
 }
 
 #[derive(Default)]
@@ -112,7 +109,7 @@ impl Node {
                 self.counters.resync_rounds += 1;
                 let split = std::mem::take(&mut exchange.resync.urgent) && !exchange.resync.is_level;
                 let unasked = Section::ALL.map(|section| (section, EVERYTHING.start, EVERYTHING.end, split));
-                Round { unasked: unasked.into(), is_first: !exchange.resync.is_level, ..Round::default() }
+                Round { unasked: unasked.into(), ..Round::default() }
             }
         };
         let standing = exchange.advert().map(|advert| advert.standing).unwrap_or_default();
@@ -139,8 +136,7 @@ impl Node {
             self.route.is_stale = true;
         }
         if is_level && round.finished.len() == Section::ALL.len() {
-            exchange.resync.due =
-                self.now + if round.is_first { SECOND_ROUND_AFTER } else { self.random.random_range(PERIOD) };
+            exchange.resync.due = self.now + self.random.random_range(PERIOD);
         } else {
             exchange.resync.round = Some(round);
         }
@@ -163,8 +159,6 @@ impl Node {
             }
             let records = within(&records, range);
             let is_all_unchanged = finding.is_about(records);
-            // A device's new start has moved these critical events into its past, which may have been compared already.
-            exchange.resync.urgent |= probe.section == Section::History && records.is_empty() && !is_all_unchanged;
             for record @ &Record { key, .. } in records {
                 // Others may have come into its range since.
                 let is_unchanged = is_all_unchanged || finding.is_about(&[*record]);

@@ -185,20 +185,21 @@ impl Listing<'_> {
     }
 
     /// For each member, its latest track and the digest of its earlier ones; or with `is_holdings`, their critical events.
+    /// A new start moves the one into the other, maybe in the middle of a round, so they share a place and are never split.
     fn tracks(&mut self, is_holdings: bool) {
         let Self { replica, interest, .. } = *self;
         for device in interest.members().iter().map(NodeId) {
-            let place = OWN_RECORDS + 2 * u64::from(device.0);
+            let place = OWN_RECORDS + 1 + u64::from(device.0);
             let past = || Some(replica.past(device).digests[usize::from(is_holdings)]).filter(|&digest| digest != 0);
             self.add(place, Key::Past(device, is_holdings), past);
-            if self.places.contains(&(place + 1))
+            if self.places.contains(&place)
                 && let Some((id, track)) = replica.tracks_in_order(device).pop()
             {
                 if !is_holdings {
                     // The latest changes all the time, and reaches every ancestor by itself.
-                    self.add(place + 1, Key::Track(id), || Some(fingerprint(&(id, track.rank))));
+                    self.add(place, Key::Track(id), || Some(fingerprint(&(id, track.rank))));
                 } else if !track.criticals.is_empty() {
-                    self.add(place + 1, Key::Holdings(id, false), || Some(fingerprint(&(id, &track.criticals))));
+                    self.add(place, Key::Holdings(id, false), || Some(fingerprint(&(id, &track.criticals))));
                 }
             }
         }

@@ -41,6 +41,8 @@ pub struct Advert {
     pub incarnation: Incarnation,
     /// From a unit: the chain from the top of what it reaches down to itself. A device is told only the top.
     pub path: Vec<NodeId>,
+    /// Whether the sender's own way up is a poor link, which no one should turn to from another.
+    pub is_poor: bool,
     /// From a device: its crew.
     pub crew: Option<NodeId>,
     /// To the neighbour that it has chosen as its upstream.

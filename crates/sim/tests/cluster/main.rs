@@ -7,6 +7,7 @@ mod authentic;
 mod authentic_brief;
 mod authentic_relay;
 mod authentic_roster;
+mod bad_links;
 mod captured_limits;
 mod compaction;
 mod enrol;

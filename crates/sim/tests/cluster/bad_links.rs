@@ -1,0 +1,42 @@
+//! Deadlines hold when the only way up is slow, long or nearly useless.
+
+use crate::support::*;
+use echelon_radio::LinkOverride;
+use echelon_sim::{Cluster, SECOND, StartDisk};
+
+/// For three minutes, each order and mayday crosses in time and the device stays present.
+fn assert_service(link: LinkOverride, restarts: Option<&str>) {
+    for seed in 1..=6 {
+        let mut cluster = Cluster::ready("1x1x1x2", seed);
+        cluster.run_for(20 * SECOND);
+        cluster.change_uplink(STRIKE, link);
+        restarts.into_iter().for_each(|node| cluster.restart(node, StartDisk::Kept));
+        for minute in 0..3 {
+            let (order, mayday) = (cluster.at("ic").evacuate("ic"), cluster.at(DEVICE).mayday("trapped"));
+            let was_absent = cluster.run_until(MINUTE, |cluster| !cluster.at("ic").member(DEVICE).present);
+            assert!(!was_absent, "seed {seed}, minute {minute}");
+            assert_eq!(cluster.at(DEVICE).entries_for(&order).len(), 1, "seed {seed}, minute {minute}");
+            assert!(cluster.at("ic").has_critical(&mayday), "seed {seed}, minute {minute}");
+        }
+    }
+}
+
+fn slow() -> LinkOverride {
+    LinkOverride { kbps: Some(2.4), queue_bytes: Some(30_000), ..LinkOverride::default() }
+}
+
+#[test]
+fn a_link_at_an_eighth_of_its_rate_with_a_deep_queue_and_a_long_delay() {
+    assert_service(LinkOverride { delay_ms: Some(2_000.0), ..slow() }, None);
+}
+
+#[test]
+fn handshakes_do_not_fill_the_queue_of_a_slow_link() {
+    assert_service(slow(), Some(STRIKE));
+    assert_service(slow(), Some("d1"));
+}
+
+#[test]
+fn a_long_link_that_passes_one_packet_in_twenty() {
+    assert_service(LinkOverride { loss: Some(0.95), delay_ms: Some(2_000.0), ..LinkOverride::default() }, None);
+}
