@@ -148,3 +148,10 @@ team was behind a ridge. A device now rejoins only the crew that its disk named,
 That can still undo a real move. Never moving would be safer for the roster, but leaves the device of seed 1156 without its
 team's orders. Having any crew fetch a guest's orders would keep the roster, but if the lost move was real it would give
 the device the orders of a team that it has left, and not the evacuation of the crew that it stands beside. It was not built.
+
+## A question that died on its way
+
+Seed 8359 marked an evacuation as a repeat 0.3 s before the division's answer came. The first question had gone while the
+division was down, and the next was due 45 s later, so the order's 5 s had to cover a whole trip over links of 600 ms. The
+question now goes again after a third of the time since the start, and an evacuation waits at least six round trips. On
+ordinary links that is still 5 s.

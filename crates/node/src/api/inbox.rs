@@ -15,22 +15,25 @@ const PROOF_WAIT: Time = 300 * SECOND;
 const PROOF_WAIT_IN_REACH: Time = 20 * SECOND;
 /// It matters more that an evacuation is seen than how it is marked.
 const EVACUATION_PROOF_WAIT: Time = 5 * SECOND;
+/// On long links it waits at least as many round trips as `ic` is hops away, and two for losses.
+const EVACUATION_PROOF_TRIPS: Time = 6;
 
 /// One issuer's commands, while they wait for proof.
 #[derive(Clone, Copy)]
 pub struct Hold {
     since: Time,
     in_reach_since: Option<Time>,
-    has_evacuation: bool,
+    /// If one of them is an evacuation, how long that waits.
+    patience: Option<Time>,
 }
 
 impl Hold {
     pub fn is_pressing(&self) -> bool {
-        self.has_evacuation || self.in_reach_since.is_some()
+        self.patience.is_some() || self.in_reach_since.is_some()
     }
 
     fn is_over(&self, now: Time) -> bool {
-        now - self.since >= if self.has_evacuation { EVACUATION_PROOF_WAIT } else { PROOF_WAIT }
+        now - self.since >= self.patience.unwrap_or(PROOF_WAIT)
             || self.in_reach_since.is_some_and(|since| now - since >= PROOF_WAIT_IN_REACH)
     }
 }
@@ -95,10 +98,13 @@ impl Node {
             .filter(is_waiting)
             .filter_map(|id| self.replica.commands()[&id].standing());
         let in_reach_since = last.and_then(|last| last.in_reach_since).unwrap_or(self.now);
+        let trips = self.peers.live_upstreams().filter_map(|(id, _)| self.endpoint.session(id)?.round_trip());
+        let patience =
+            (EVACUATION_PROOF_TRIPS * trips.max().unwrap_or(0)).clamp(EVACUATION_PROOF_WAIT, PROOF_WAIT_IN_REACH);
         Hold {
             since: last.map_or(self.now, |last| last.since),
             in_reach_since: self.replica.reach().contains(issuer.0).then_some(in_reach_since),
-            has_evacuation: bodies.any(|body| body.action == Action::Evacuate),
+            patience: bodies.any(|body| body.action == Action::Evacuate).then_some(patience),
         }
     }
 

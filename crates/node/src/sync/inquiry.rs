@@ -16,7 +16,8 @@ use crate::replica::Replica;
 
 /// How long after its first comparison a device waits for the crews of its team.
 const TEAM_WAIT: Time = 3 * SECOND;
-/// How soon a crew is asked again: while a command's wait is running out, and otherwise.
+/// How soon a crew is asked again: while a command's wait is running out, and at the latest. A question dies with any
+/// relay on its way, so it goes more often just after the start, to have the answer before an order needs it.
 const PRESSING_PERIOD: Time = 3 * SECOND;
 const IDLE_PERIOD: Time = 45 * SECOND;
 /// The most messages that may wait on a link before a hearing is dropped. The device asks again.
@@ -162,7 +163,8 @@ impl Node {
             self.own.inquiry = None;
             return;
         }
-        let period = if self.own.holds.values().any(|hold| hold.is_pressing()) { PRESSING_PERIOD } else { IDLE_PERIOD };
+        let is_pressing = self.own.holds.values().any(|hold| hold.is_pressing());
+        let period = if is_pressing { 0 } else { (self.now - self.started_at) / 3 }.clamp(PRESSING_PERIOD, IDLE_PERIOD);
         let mut questions = Vec::new();
         for (&crew, peer) in self.peers.iter().filter(|(_, peer)| peer.exchange.is_some()) {
             // The guarantor's own comparison usually settles it.
