@@ -2,6 +2,8 @@
 
 import asyncio
 import random
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 
 from audit.record import Call, Fault, Json
 from audit.rig.faults import Faults
@@ -14,6 +16,8 @@ WITNESSES = 2
 """How many other units must show a change before it counts as having left `ic`."""
 CATCH_UP_S = 45
 """`ic` refuses changes while it catches up, so it is not killed for one this near the end of the load."""
+STEP_S = 60
+"""Once the load and its faults are over, how long `ic` may take to accept a change, and again to spread it."""
 
 
 class CheckIn:
@@ -23,6 +27,11 @@ class CheckIn:
         self._faults = faults
         self._ic = incident.nodes["ic"]
         self._stolen = {radio: asyncio.Event() for radio in incident.tree.retired}
+
+    def overrun_s(self) -> float:
+        """The most that the changes, which go one at a time, may rightly take past the end of the load."""
+        changes = self._incident.plan.changes
+        return 2 * STEP_S * (len(changes) + changes.count("reissue"))
 
     async def run(self) -> None:
         await asyncio.gather(*(self._change(*change) for change in self._incident.tree.changes.items()))
@@ -87,13 +96,23 @@ class CheckIn:
                     await self._ic.get(f"/v1/commands/{command}?names=true")
             # A revocation shows only as an absence, and the radio may have moved to any division.
             crews = [call.reply["crew"]] if "crew" in call.reply else self._incident.tree.crews
-            for division in sorted({chain(crew)[-2] for crew in crews}):
-                await self.until_shown(division, device, body.get("kind"))
+            async with self.step(f"spreading {call}"):
+                for division in sorted({chain(crew)[-2] for crew in crews}):
+                    await self.until_shown(division, device, body.get("kind"))
         return call
 
+    @asynccontextmanager
+    async def step(self, what: str) -> AsyncIterator[None]:
+        try:
+            async with asyncio.timeout(self._incident.left_s() + STEP_S):
+                yield
+        except TimeoutError:
+            raise RuntimeError(f"{what} took over {STEP_S} s after the load") from None
+
     async def _until_taken(self, path: str, body: Json) -> Call:
-        while (call := await self._load.post(self._ic, path, body)).status in (503, 507):
-            await asyncio.sleep(0.5)
+        async with self.step(f"ic POST {path} {body}"):
+            while (call := await self._load.post(self._ic, path, body)).status in (503, 507):
+                await asyncio.sleep(0.5)
         if not call.ok:
             raise RuntimeError(f"{call} was refused: {call.reply}")
         return call

@@ -82,8 +82,10 @@ async def _play(incident: Incident) -> None:
         until = incident.load_ends + QUIET_S - THIEF_STOPS_S
         thieves = [tasks.create_task(check_in.misuse(radio, until)) for radio in incident.tree.retired]
         midway = [tasks.create_task(read_stream_midway(incident, node)) for node in nodes]
-        async with asyncio.timeout(incident.plan.load_s + HUNG_S):
-            await asyncio.gather(load.run(), faults.run(), check_in.run())
+        hung_s = incident.plan.load_s + HUNG_S
+        # A loss of `ic`'s disk waits for the changes to the roster, so the faults may take as long as they do.
+        async with asyncio.timeout(hung_s + check_in.overrun_s()):
+            await asyncio.gather(asyncio.wait_for(load.run(), hung_s), faults.run(), check_in.run())
 
         recorder.note("healed")
         await asyncio.gather(asyncio.sleep(QUIET_S), *map(read_streams, nodes, midway), *thieves)
