@@ -64,9 +64,13 @@ def events_are_true(facts: Facts, verdict: Verdict) -> None:
 def criticals_arrive(facts: Facts, verdict: Verdict) -> None:
     for key, event in facts.writes.events.items():
         sightings = facts.critical_sightings[key]
-        counts = event.body["class"] == "critical" and event.node not in facts.tree.retired
-        if counts and _must_survive(facts, event, sightings):
-            _check_ancestors(facts, verdict, event, sightings)
+        if event.body["class"] != "critical":
+            continue
+        if revocation := facts.radios.revocations.get(event.node):
+            _check_deadlines(facts, verdict, event, sightings, revocation.start)
+        elif _must_survive(facts, event, sightings):
+            _check_the_end(facts, verdict, event, sightings)
+            _check_deadlines(facts, verdict, event, sightings, facts.final_at)
 
 
 def _must_survive(facts: Facts, event: Call, sightings: list[Call]) -> bool:
@@ -77,18 +81,29 @@ def _must_survive(facts: Facts, event: Call, sightings: list[Call]) -> bool:
     return facts.survives([event, *sightings]) or one_loss_after_ic
 
 
-def _check_ancestors(facts: Facts, verdict: Verdict, event: Call, sightings: list[Call]) -> None:
-    name = f"{event.reply['id']} (saved at {event.end:.1f})"
-    chains = [set(chain(crew)) for crew in crews_around(facts, event)]
+def _name(event: Call) -> str:
+    return f"{event.reply['id']} (saved at {event.end:.1f})"
+
+
+def _chains(facts: Facts, event: Call) -> list[set[str]]:
+    return [set(chain(crew)) for crew in crews_around(facts, event)]
+
+
+def _check_the_end(facts: Facts, verdict: Verdict, event: Call, sightings: list[Call]) -> None:
     at_end = {call.node for call in sightings if call.purpose == "final"}
     # A former ancestor that lost its disk has no claim on a device that has left.
     former = {call.node for call in sightings if not facts.disks.keeps(call)} - set(
         facts.final_chain(event.node)
     )
-    missing = min((ancestors - at_end - former for ancestors in chains), key=len)
-    verdict.expect(not missing, name, "is missing at the end from", sorted(missing))
-    for ancestor in set.intersection(*chains):
+    missing = min((ancestors - at_end - former for ancestors in _chains(facts, event)), key=len)
+    verdict.expect(not missing, _name(event), "is missing at the end from", sorted(missing))
+
+
+def _check_deadlines(
+    facts: Facts, verdict: Verdict, event: Call, sightings: list[Call], until: float
+) -> None:
+    for ancestor in set.intersection(*_chains(facts, event)):
         due = facts.paths.deadline(event.node, ancestor, event.end)
-        if due < facts.final_at and facts.disks.lost_at(event.node, event.end) > due:
+        if due < until and facts.disks.lost_at(event.node, event.end) > due:
             first = min((call.end for call in sightings if call.node == ancestor), default=facts.end)
-            verdict.expect(first <= due, name, f"reached {ancestor} at {first:.1f}, not by {due:.1f}")
+            verdict.expect(first <= due, _name(event), f"reached {ancestor} at {first:.1f}, not by {due:.1f}")

@@ -6,6 +6,9 @@ from audit.model.inboxes import Entry
 from audit.model.writes import Command
 from audit.tree import sign, tier
 
+MEETING_S = 5
+"""How long after its first packet a node may need to open a session and hear what a neighbour holds."""
+
 
 def _entries(facts: Facts) -> list[tuple[str, Entry, Command]]:
     return [
@@ -80,6 +83,18 @@ def once_and_in_order(facts: Facts, verdict: Verdict) -> None:
                 latest[device, command.issuer] = command
 
 
+def _stopped_unheard(facts: Facts, command: Command, until: float) -> bool:
+    """Whether the issuer lost its disk, issued this, and was killed before it had heard a neighbour.
+    No node can tell that from a history in which the command came first, and its disk was put back."""
+    issuer, issued = command.issuer, command.issue
+    kills = (f.start for f in facts.record.faults if f.kind == "kill" and f.nodes == [issuer])
+    killed = min((at for at in kills if at > issued.start), default=float("inf"))
+    return killed < until and any(
+        loss.start < issued.end and killed < facts.paths.first_heard(issuer, loss.end) + MEETING_S
+        for loss in facts.disks.losses(issuer)
+    )
+
+
 def repeats_have_cause(facts: Facts, verdict: Verdict) -> None:
     for device, entry, command in _entries(facts):
         if entry.type != "repeat":
@@ -96,12 +111,17 @@ def repeats_have_cause(facts: Facts, verdict: Verdict) -> None:
         # No one owes a revoked radio an answer about its disk.
         if (revocation := facts.radios.revocations.get(device)) and revocation.start < seen:
             continue
+        # An issuer can release only what it issued before its loss.
+        released = any(command.issue.start < loss.start < seen for loss in facts.disks.losses(command.issuer))
         # A device's own loss casts no doubt on what is issued once it has had 60 s of a path.
-        lost_disk = facts.disks.lost_between(command.issuer, 0, seen) or any(
+        in_doubt = any(
             loss.start < seen and command.issue.start < facts.paths.deadline(device, command.issuer, loss.end)
             for loss in facts.disks.losses(device)
         )
-        verdict.expect((newcomer and later_applied) or lost_disk, device, "has no cause to repeat", command)
+        has_cause = (
+            (newcomer and later_applied) or released or in_doubt or _stopped_unheard(facts, command, seen)
+        )
+        verdict.expect(has_cause, device, "has no cause to repeat", command)
 
 
 def expired_are_skipped(facts: Facts, verdict: Verdict) -> None:

@@ -22,8 +22,7 @@ class Paths:
         edges = {at for fault in faults for at in (fault.start, fault.end) if whole[0] < at < whole[1]}
         seconds = range(int(whole[0]) + 1, int(whole[1]), 2)
         self._slices = list(pairwise(sorted({*whole, *edges, *seconds})))
-        self._active = [[f for f in faults if f.start < end and start < f.end] for start, end in self._slices]
-        self._islands = [self._find_islands(active) for active in self._active]
+        self._islands = cache(self._find_islands)
         self._reach = cache(self._find_reach)
         self._spans = cache(self._find_spans)
 
@@ -43,13 +42,24 @@ class Paths:
     def link_stayed_up(self, a: str, b: str, span: Span) -> bool:
         return _linked(a, b, [f for f in self._faults if f.start < span[1] and span[0] < f.end])
 
+    def first_heard(self, node: str, since: float) -> float:
+        """When a packet may first have reached a node after `since`; infinity if none did."""
+        spans = (span for link, spans in self._contacts.items() if link.split()[1] == node for span in spans)
+        return min((max(first, since) for first, last in spans if last > since), default=float("inf"))
+
     def unheard_since(self, source: str, reader: str, span: Span) -> float:
         """Since when no new word of `source` can have reached `reader`, even by store and forward."""
         cuts = [f for f in self._faults if f.kind == "cut" and f.blocks(source, reader)]
         stops = [f for f in self._faults if f.kind in ("kill", "pause") and f.nodes == [source]]
         return min((f.start for f in cuts + stops if f.start < span[0] and span[1] < f.end), default=span[0])
 
-    def _find_islands(self, active: list[Fault]) -> dict[str, frozenset[str]]:
+    def _active(self, index: int, sure: bool) -> list[Fault]:
+        """The faults that break paths in one slice. A path through a full disk is possible, but not sure."""
+        start, end = self._slices[index]
+        return [f for f in self._faults if f.start < end and start < f.end and (sure or f.kind != "full")]
+
+    def _find_islands(self, index: int, sure: bool) -> dict[str, frozenset[str]]:
+        active = self._active(index, sure)
         stopped = {fault.nodes[0] for fault in active if fault.kind in ("kill", "pause")}
         islands = {unit: frozenset({unit} - stopped) for unit in self._tree.units}
         for a, b in self._tree.unit_links():
@@ -58,9 +68,9 @@ class Paths:
                 islands |= dict.fromkeys(joined, joined)
         return islands
 
-    def _find_reach(self, node: str, index: int) -> list[frozenset[str]]:
+    def _find_reach(self, node: str, index: int, sure: bool) -> list[frozenset[str]]:
         """The units that a node reaches in one slice: one set for each crew that it may be in."""
-        islands, active = self._islands[index], self._active[index]
+        islands, active = self._islands(index, sure), self._active(index, sure)
         if tier(node) != "device":
             return [islands[node]]
         return [
@@ -72,16 +82,17 @@ class Paths:
         return _merge(
             span
             for index, span in enumerate(self._slices)
-            if all((unit in reach) == wanted for reach in self._reach(node, index))
+            if all((unit in reach) == wanted for reach in self._reach(node, index, wanted))
             and (wanted or not self._may_have_other_path(node, unit, index))
         )
 
     def _may_have_other_path(self, node: str, unit: str, index: int) -> bool:
-        """A full disk may still carry traffic, and a device may be talking to a crew outside its team."""
+        """A device may be talking to a crew outside its team."""
         start, end = self._slices[index]
-        return any(fault.kind == "full" for fault in self._active[index]) or any(
-            unit in self._islands[index][crew]
-            and _linked(node, crew, self._active[index])
+        islands, active = self._islands(index, False), self._active(index, False)
+        return any(
+            unit in islands[crew]
+            and _linked(node, crew, active)
             and all(
                 any(first <= end and start <= last for first, last in self._contacts.get(link, []))
                 for link in (f"{node} {crew}", f"{crew} {node}")

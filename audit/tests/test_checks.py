@@ -5,6 +5,7 @@ from copy import deepcopy
 from dataclasses import replace
 
 from audit.checks import judge
+from audit.checks.events import criticals_arrive
 from audit.checks.orders import repeats_have_cause
 from audit.checks.verdict import Verdict
 from audit.model.facts import Facts
@@ -308,11 +309,11 @@ class Promises(Doctored):
     def test_joining_its_own_crew_is_no_move(self) -> None:
         self.assertTrue(self.a_repeat_may_move(self.facts.final_crews[DEVICE]))
 
-    def repeat_after_a_lost_disk(self, after_s: float) -> set[str]:
-        """The violations, if a command that is issued so long after the device's loss is a repeat."""
+    def repeat_after_a_lost_disk(self, after_s: float, loser: str = DEVICE) -> set[str]:
+        """The violations, if a command that is issued so long after a node's loss is a repeat."""
         lost = self.record.notes["load"].at
         at, order = lost + after_s, {"kind": "notice", "target": DEVICE}
-        self.record.faults.append(Fault("kill", [DEVICE], lost, lost, "empty"))
+        self.record.faults.append(Fault("kill", [loser], lost, lost, "empty"))
         self.record.calls.insert(
             0, Call("ic", 1, "POST", "/v1/commands", order, "key", "write", at, at, 201, {"id": "order"})
         )
@@ -326,3 +327,32 @@ class Promises(Doctored):
 
     def test_a_lost_disk_is_no_cause_for_a_repeat_long_after(self) -> None:
         self.assertTrue(self.repeat_after_a_lost_disk(65))
+
+    def test_an_issuer_may_release_what_it_issued_before_its_loss(self) -> None:
+        self.assertFalse(self.repeat_after_a_lost_disk(-1, "ic"))
+
+    def test_an_issuers_loss_is_no_cause_to_repeat_what_it_issues_next(self) -> None:
+        self.assertTrue(self.repeat_after_a_lost_disk(1, "ic"))
+
+    def kill_ic(self, after_s: float) -> None:
+        at = self.record.notes["load"].at + after_s
+        self.record.faults.append(Fault("kill", ["ic"], at, at + 1))
+
+    def test_an_issuer_that_stops_before_it_hears_anyone_may_cause_a_repeat(self) -> None:
+        self.kill_ic(2)
+        self.assertFalse(self.repeat_after_a_lost_disk(1, "ic"))
+
+    def test_an_issuer_that_stops_later_may_not(self) -> None:
+        self.kill_ic(10)
+        self.assertTrue(self.repeat_after_a_lost_disk(1, "ic"))
+
+    def test_a_radio_is_owed_its_deadlines_until_it_is_revoked(self) -> None:
+        radio = self.facts.tree.retired[0]
+        events = self.facts.writes.events.items()
+        key, event = next((k, e) for k, e in events if e.node == radio and e.body["class"] == "critical")
+        self.facts.critical_sightings[key].clear()
+        due = self.facts.paths.deadline(radio, "ic", event.end)
+        for revoked_at, broken in ((due - 1, False), (due + 1, True)):
+            self.facts.radios.revocations[radio].start = revoked_at
+            criticals_arrive(self.facts, verdict := Verdict())
+            self.assertEqual(bool(verdict.violations), broken)

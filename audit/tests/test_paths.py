@@ -34,3 +34,10 @@ class OldCrew(unittest.TestCase):
 
     def test_an_old_crew_that_is_cut_off_is_no_path(self) -> None:
         self.assertTrue(pathless({UP: [[40, 50]], DOWN: [[40, 50]]}, Fault("cut", [MOVER, OLD_CREW], 10, 90)))
+
+    def test_a_full_disk_makes_no_path(self) -> None:
+        self.assertTrue(pathless({}, Fault("full", ["ic"], 40, 50)))
+        self.assertTrue(pathless({}, Fault("full", [MOVER], 40, 50)))
+
+    def test_a_full_disk_may_carry_one(self) -> None:
+        self.assertFalse(pathless({UP: [[40, 50]], DOWN: [[40, 50]]}, Fault("full", [OLD_CREW], 30, 60)))
