@@ -58,3 +58,31 @@ A node takes its upstream's word about devices that are not under it, even for a
 roster fills at once after a restart. The card of such a device could then arrive and place it under that node, which showed
 a path that it never had (seeds 5472 and 6258). Dropping every newcomer's proof would make each move blink. So a node keeps
 the date of the latest such word, and drops a newcomer's proof only if it is no later.
+
+### Hundreds of devices, and hundreds of moves
+
+The swarm's incidents have 36 devices at most. Its fault schedules on shapes of 300 to 1,800 failed 6 times in 160, always on
+presence: ages stuck at 30 to 50 s for minutes after a detour. It is probably also why real machines showed a team as
+absent after a partition.
+
+| design | what happened |
+| --- | --- |
+| one date for the list, and members within 9 s of the median | the median itself could be stale, and then it held back everyone |
+| up to ten stretches of ids, each with a date; members leave after 20 s without news, or 8 s if they drag a stretch (`6d886d9`) | the first failures passed. With crews of 70 and 10 moves an hour for each device, 3 of about 200 still failed |
+| **stretches, and members are those that a live neighbour lists** | those three pass |
+
+The trace of the second showed a cascade. A device that has moved away pins its stretch's date until it leaves the list. For
+those seconds the next hop has no news of anyone in that stretch, takes them all for gone, and toggles them off, then on. Moves
+scatter ids, so that was hundreds of runs at 24 a report, and the backlog pinned the next hop in turn. No choice of timeouts
+cures it, as each hop's must be longer than the last's. But a hop doesn't have to guess: the toggle itself says that no more
+news will come. With that, only the node beside a dead device or link ever waits.
+
+Toggles are now limited by bytes, which allows about 70 runs, and a backlog of them goes once in each round trip.
+
+| 1,260 devices, `d1` dead for 75 s, two teams cut | seed 20064 | seed 2 |
+| --- | --- | --- |
+| by timeouts | 3 promises broken; half the picture took over 36 s | 3 broken; 23 s |
+| by neighbours' lists | none; 14 s | none; 11 s |
+
+In `division.toml` (one seed) air time is the same within 1%. I also weighed stretches of crew ids, which moves can't scatter.
+Each link would then keep every device's crew, which is a second roster on every device, so it was not built.

@@ -1,6 +1,7 @@
 //! Every promise, in the scenarios that the swarm draws from fixed seeds. `echelon sim --swarm` searches further.
 
 use echelon_sim::swarm::try_seeds;
+use echelon_sim::{Options, run};
 
 /// Each of these once failed. A change to how scenarios are drawn gives them other scenarios.
 const ONCE_FAILED: [u64; 49] = [
@@ -34,4 +35,21 @@ fn seeds_that_once_failed_keep_every_promise() {
 #[test]
 fn seeds_that_once_failed_on_commands_keep_every_promise() {
     assert_all_pass(ONCE_FAILED_ON_COMMANDS.iter().copied());
+}
+
+/// The swarm's incidents are too small to show what only hundreds of movers do to a link's list of present devices.
+#[test]
+fn presence_settles_in_a_division_that_moves_have_shuffled() {
+    let scenario = r#"
+        shape = "1x6x3x70"
+        duration_s = 143
+        seed = 20064
+        load = { skew = 1.2, moves_per_h = 10, commands_per_min = 0 }
+        step = [
+            { at_s = 53, do = "kill", nodes = "d1", for_s = 75 },
+            { at_s = 80, do = "cut", nodes = { tier = "strike", count = 2 } },
+        ]
+    "#;
+    let report = run(&scenario.parse().unwrap(), &Options::default()).unwrap();
+    assert!(report.ok, "{:?}", report.promises);
 }

@@ -20,26 +20,15 @@ pub struct Stretch {
 }
 
 /// The first stretch starts at 0, and each ends where the next starts.
-pub struct Dating {
-    pub stretches: Vec<Stretch>,
-    /// Those that hold back the date of others by more than is usual.
-    pub draggers: IdSet,
-}
-
-impl Dating {
-    pub fn of(list: &IdSet, seen: &Sightings) -> Self {
-        let mut runs: Vec<(Range<u32>, Time)> = Vec::new();
-        for (at, devices) in seen.groups().chain([(NEVER, &list.minus(&seen.since(Time::MIN)))]) {
-            runs.extend(devices.intersection(list).runs().map(|run| (run, at)));
-        }
-        runs.sort_unstable_by_key(|(run, _)| run.start);
-        let spreads = std::iter::successors(Some(SPREAD), |spread| Some(spread.saturating_add(spread / 2)));
-        let mut tries = spreads.map(|spread| stretches(&runs, spread));
-        let stretches = tries.find(|all| all.len() <= STRETCHES_MAX).expect("a wide enough spread takes one");
-        let newest_at = |id| stretches[stretches.partition_point(|stretch| stretch.ids.end <= id)].newest;
-        let draggers = runs.iter().filter(|(run, at)| newest_at(run.start) - at > SPREAD).map(|(run, _)| run.clone());
-        Self { draggers: draggers.collect(), stretches }
+pub fn stretches_of(list: &IdSet, seen: &Sightings) -> Vec<Stretch> {
+    let mut runs: Vec<(Range<u32>, Time)> = Vec::new();
+    for (at, devices) in seen.groups().chain([(NEVER, &list.minus(&seen.since(Time::MIN)))]) {
+        runs.extend(devices.intersection(list).runs().map(|run| (run, at)));
     }
+    runs.sort_unstable_by_key(|(run, _)| run.start);
+    let spreads = std::iter::successors(Some(SPREAD), |spread| Some(spread.saturating_add(spread / 2)));
+    let mut tries = spreads.map(|spread| stretches(&runs, spread));
+    tries.find(|all| all.len() <= STRETCHES_MAX).expect("a wide enough spread takes one")
 }
 
 fn stretches(runs: &[(Range<u32>, Time)], spread: Time) -> Vec<Stretch> {
@@ -76,16 +65,15 @@ mod tests {
 
     #[test]
     fn a_stale_majority_does_not_age_the_rest() {
-        let dating = Dating::of(&(0..1_000).into(), &seen_with_old(&(100..900).into()));
-        let dates: Vec<_> = dating.stretches.iter().map(|stretch| (stretch.ids.start, NOW - stretch.oldest)).collect();
+        let all = stretches_of(&(0..1_000).into(), &seen_with_old(&(100..900).into()));
+        let dates: Vec<_> = all.iter().map(|stretch| (stretch.ids.start, NOW - stretch.oldest)).collect();
         assert_eq!(dates, [(0, 0), (100, 30 * SECOND), (900, 0)]);
-        assert!(dating.draggers.is_empty());
     }
 
     #[test]
-    fn too_many_scattered_ones_are_named_as_draggers() {
+    fn too_many_scattered_ones_age_the_rest_and_never_look_fresher() {
         let old: IdSet = (0..50).map(|index| 20 * index).collect();
-        let dating = Dating::of(&(0..1_000).into(), &seen_with_old(&old));
-        assert_eq!((dating.stretches[0].oldest, dating.draggers), (NOW - 30 * SECOND, old));
+        let all = stretches_of(&(0..1_000).into(), &seen_with_old(&old));
+        assert_eq!(all.iter().map(|stretch| stretch.oldest).collect::<Vec<_>>(), [NOW - 30 * SECOND]);
     }
 }

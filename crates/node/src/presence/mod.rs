@@ -12,7 +12,7 @@ use report::{Listener, Teller};
 use sightings::Sightings;
 
 use crate::Node;
-use crate::peer::Exchange;
+use crate::peer::{Exchange, Peer};
 use crate::replica::Replica;
 
 /// The promise allows 60 s. The rest is for an outage too short for a link to notice.
@@ -30,11 +30,16 @@ const PERIODS_UP: (Time, Time) = (SECOND, 3 * SECOND);
 const PERIODS_DOWN: (Time, Time) = (SECOND, 2 * SECOND);
 const PERIODS_TO_DEVICE: (Time, Time) = (4 * SECOND, 7 * SECOND);
 
+/// A neighbour's list vouches for its devices for this long after each report.
+const VOUCHES_FOR: Time = 12 * SECOND;
+
 #[derive(Default)]
 pub struct Presence {
     all: Sightings,
     /// What did not come from an upstream.
     below: Sightings,
+    /// The devices of which more proofs can be expected: in all, and from below.
+    vouched: (IdSet, IdSet),
     /// The date of the latest proof that was taken from above although the link may not have worked at the time.
     hearsay_until: Option<Time>,
 }
@@ -55,13 +60,19 @@ pub struct Roll {
     rides_at: Time,
     pub due_at: Time,
     first_heard_at: Option<Time>,
+    last_heard_at: Time,
     /// Whether the peer has said who is present on its side.
     pub is_called: bool,
 }
 
 impl Roll {
     pub fn settle(&mut self, now: Time, sent_at: Time, report: &Report, delivered: bool) {
-        if delivered { self.teller.delivered(sent_at, report) } else { self.hurry(now) }
+        if delivered {
+            self.teller.delivered(sent_at, report);
+        }
+        if !delivered || self.teller.is_behind {
+            self.hurry(now);
+        }
     }
 
     /// The report has found room in a frame. Returns whether we must learn its fate: those to a device are too few to
@@ -96,7 +107,7 @@ impl Presence {
             return None;
         }
         if let Some(steady_since) = up {
-            return Some(link.roll.teller.report(now, &self.below, steady_since));
+            return Some(link.roll.teller.report(now, &self.below, &self.vouched.1, steady_since));
         }
         let tree = replica.tree();
         let mut view = IdSet::default();
@@ -109,16 +120,16 @@ impl Presence {
             });
         }
         let view = view.minus(&link.roll.listener.list().intersection(link.interest.members()));
-        Some(link.roll.teller.report(now, &self.all.filtered(|devices| devices.intersection(&view)), Some(Time::MIN)))
+        let seen = self.all.filtered(|devices| devices.intersection(&view));
+        Some(link.roll.teller.report(now, &seen, &self.vouched.0, Some(Time::MIN)))
     }
 }
 
 impl Node {
     /// At every tick.
     pub(crate) fn review_presence(&mut self) {
-        let is_ours = |id: NodeId, is_attached| is_attached || self.replica.parent_of(id) == Some(self.me);
-        let devices = self.peers.iter().filter(|&(&id, _)| self.incident.tree.is_device(id));
-        let ours = devices.filter(|&(&id, peer)| is_ours(id, peer.is_attached()));
+        self.review_vouched();
+        let ours = self.peers.iter().filter(|&(&id, peer)| self.is_our_device(id, peer));
         let proofs = ours.filter_map(|(&id, _)| Some((self.endpoint.session(id)?.confirmed_at(), IdSet::of(id.0))));
         self.sight(proofs.collect(), false);
 
@@ -126,6 +137,30 @@ impl Node {
         let lasts = if self.is_device() { PRESENT_ON_DEVICE_FOR } else { PRESENT_FOR };
         let gone = self.presence.all.drop_before(self.now - lasts);
         self.revisions.roster += u64::from(self.replica.drop_present(self.now, &gone));
+    }
+
+    fn is_our_device(&self, id: NodeId, peer: &Peer) -> bool {
+        self.incident.tree.is_device(id) && (peer.is_attached() || self.replica.parent_of(id) == Some(self.me))
+    }
+
+    /// A device that leaves a neighbour's list leaves ours at once. Were each hop to wait for news that never comes, it
+    /// would hold back the date of the rest, and the next hop would take them all for gone.
+    fn review_vouched(&mut self) {
+        if self.is_device() {
+            return;
+        }
+        let (mut all, mut below) = (IdSet::default(), IdSet::default());
+        for (&id, peer) in self.peers.iter().filter(|(_, peer)| peer.is_alive) {
+            if self.is_our_device(id, peer) {
+                below.insert(id.0);
+            } else if let Some(with) =
+                peer.exchange.as_ref().filter(|with| self.now - with.roll.last_heard_at < VOUCHES_FOR)
+            {
+                if peer.is_upstream { &mut all } else { &mut below }.join(with.roll.listener.list());
+            }
+        }
+        all.join(&below);
+        self.presence.vouched = (all, below);
     }
 
     /// A path to the peer was a path to us only if this link worked at the time.
@@ -138,6 +173,8 @@ impl Node {
         let (from_above, Some(Exchange { roll, .. })) = (peer.is_upstream, peer.exchange.as_deref_mut()) else {
             return;
         };
+        let has_changes =
+            now - std::mem::replace(&mut roll.last_heard_at, now) >= VOUCHES_FOR || !report.toggled.is_empty();
         let mut proofs = roll.listener.read(built_at, report);
         let holds = |at: Time| steady_since.is_some_and(|since| at >= since);
         let is_told = proofs.first().is_some_and(|(at, list)| holds(*at) || list.is_empty());
@@ -162,6 +199,9 @@ impl Node {
         let waited = now - *roll.first_heard_at.get_or_insert(now) > AWAITED_FOR;
         roll.is_called |= waited || (is_told && roll.waiting.is_empty());
         self.sight(proofs, from_above);
+        if has_changes {
+            self.review_vouched();
+        }
     }
 
     /// After each frame. Takes the proofs that came before the link was last confirmed.
@@ -179,7 +219,7 @@ impl Node {
 
     /// The device has come under us, so its path to the nodes above us is no longer enough.
     pub(crate) fn drop_hearsay(&mut self, device: NodeId) {
-        let (Presence { all, below, hearsay_until }, device) = (&mut self.presence, IdSet::of(device.0));
+        let (Presence { all, below, hearsay_until, .. }, device) = (&mut self.presence, IdSet::of(device.0));
         if all.oldest_of(&device).is_none_or(|at| Some(at) > *hearsay_until) {
             return;
         }

@@ -1,15 +1,21 @@
 //! How sightings cross a link. Both ends keep the same list of devices, and a report dates it in a byte or a few.
 
+use std::ops::Range;
+
 use echelon_crdt::{IdSet, Join, MILLISECOND, SECOND, Time};
 use serde::{Deserialize, Serialize};
 
-use super::dating::{Dating, Stretch};
+use super::dating::{Stretch, stretches_of};
 use super::{PRESENT_FOR, Sightings};
 
-/// These keep a report within a frame. What is left over goes in the next.
-const TOGGLED_RUNS_MAX: usize = 24;
-const OTHER_RUNS_MAX: usize = 8;
-/// A device joins the list on news of it as recent as the first, and leaves after the second without any.
+/// The room for named devices, which keeps a report within a frame. What is left over goes in the next.
+const NAMED_BYTES_MAX: usize = 150;
+/// Of that, the most for those that the list does not cover.
+const OTHER_BYTES_MAX: usize = 60;
+/// Each group of those takes its age and its count.
+const GROUP_BYTES: usize = 2;
+/// A device that is vouched for joins the list on news of it as recent as the first. It leaves when it is no longer
+/// vouched for, or after the second without news, as lists can vouch for each other in a circle.
 const JOINS_WITHIN: Time = 8 * SECOND;
 const STAYS_WITHIN: Time = 20 * SECOND;
 /// A device that the list does not cover is named once we know this much more than the peer.
@@ -61,36 +67,54 @@ fn toggle(list: &IdSet, devices: &IdSet) -> IdSet {
     toggled
 }
 
+/// As many of the first runs as fit the room, which is reduced by their size.
+fn fitting(devices: &IdSet, room: &mut usize) -> IdSet {
+    let mut end = 0;
+    let fits = |run: &Range<u32>| {
+        let step = (run.start - std::mem::replace(&mut end, run.end), run.end - run.start);
+        let bytes = postcard::experimental::serialized_size(&step).expect("numbers serialise");
+        room.checked_sub(bytes).map(|left| *room = left).is_some()
+    };
+    devices.runs().take_while(fits).collect()
+}
+
 #[derive(Default)]
 pub struct Teller {
     version: u8,
     list: IdSet,
     toggled: IdSet,
+    /// Whether more changes wait behind those.
+    pub is_behind: bool,
     /// What the peer has been told by name.
     told: Sightings,
 }
 
 impl Teller {
     /// The peer has no use for proofs from before the link became steady. If that time is unknown, it gets the freshest.
-    pub fn report(&mut self, now: Time, seen: &Sightings, steady_since: Option<Time>) -> Report {
-        let mut dating = Dating::of(&self.list, seen);
+    pub fn report(&mut self, now: Time, seen: &Sightings, vouched: &IdSet, steady_since: Option<Time>) -> Report {
         if self.toggled.is_empty() {
-            let heard = seen.learned_since(now - JOINS_WITHIN);
-            let mut leaving = self.list.minus(&seen.learned_since(now - STAYS_WITHIN));
-            leaving.join(&dating.draggers.minus(&heard));
-            // Those that leave go first, as they can hold back the date of the rest.
-            self.toggled = leaving.runs().chain(heard.minus(&self.list).runs()).take(TOGGLED_RUNS_MAX).collect();
+            let with_news = |within| seen.learned_since(now - within).intersection(vouched);
+            let (leaving, joining) =
+                (self.list.minus(&with_news(STAYS_WITHIN)), with_news(JOINS_WITHIN).minus(&self.list));
+            // Those that leave go first, as they hold back the date of the rest.
+            let mut room = NAMED_BYTES_MAX;
+            self.toggled = fitting(&leaving, &mut room);
+            self.toggled.join(&fitting(&joining, &mut room));
+            self.is_behind = self.toggled.len() < leaving.len() + joining.len();
             if !self.toggled.is_empty() {
                 (self.list, self.version) = (toggle(&self.list, &self.toggled), self.version.wrapping_add(1));
-                dating = Dating::of(&self.list, seen);
             }
         }
+        let mut room = NAMED_BYTES_MAX;
+        fitting(&self.toggled, &mut room);
+        room = room.min(OTHER_BYTES_MAX);
+        let stretches = stretches_of(&self.list, seen);
         let listed_since = |time: Time| {
-            let fresh = dating.stretches.iter().filter(|stretch| stretch.oldest >= time);
+            let fresh = stretches.iter().filter(|stretch| stretch.oldest >= time);
             self.list.intersection(&fresh.map(|stretch| stretch.ids.clone()).collect())
         };
         self.told.drop_before(now - PRESENT_FOR);
-        let (mut others, mut room) = (Vec::new(), OTHER_RUNS_MAX);
+        let mut others = Vec::new();
         for (at, devices) in seen.groups().take_while(|&(at, _)| now - at < PRESENT_FOR - WORTH_TELLING) {
             let steady_since = steady_since.unwrap_or(at - 3 * SECOND);
             // A list of many devices is always a little behind its freshest, which matters only just after a return.
@@ -98,15 +122,18 @@ impl Teller {
             let is_first_proof = unproven.is_some_and(|unproven| unproven.meets(&self.list));
             let enough = if is_first_proof { steady_since + SECOND } else { at - 4 * WORTH_TELLING };
             let untold = devices.minus(&listed_since(enough));
-            if !untold.is_empty() && room > 0 {
+            if !untold.is_empty() && room > GROUP_BYTES {
                 let told = self.told.since(at - if is_first_proof { SECOND } else { WORTH_TELLING });
-                let part: IdSet = untold.minus(&told).runs().take(room).collect();
-                room -= part.runs().len();
-                others.extend((!part.is_empty()).then(|| (Ago::new(now, at), part)));
+                let mut left = room - GROUP_BYTES;
+                let part = fitting(&untold.minus(&told), &mut left);
+                if !part.is_empty() {
+                    others.push((Ago::new(now, at), part));
+                    room = left;
+                }
             }
         }
         let mut last = 0;
-        let listed = dating.stretches.iter().map(|Stretch { ids, oldest, .. }| {
+        let listed = stretches.iter().map(|Stretch { ids, oldest, .. }| {
             (ids.start - std::mem::replace(&mut last, ids.start), Ago::new(now, *oldest))
         });
         Report { version: self.version, toggled: self.toggled.clone(), listed: listed.collect(), others }
@@ -169,7 +196,7 @@ mod tests {
             truth.record(now, now - 2 * SECOND, &steady);
             truth.record(now, now - random.random_range(0..30 * SECOND), &IdSet::of(random.random_range(0..120)));
             truth.drop_before(now - PRESENT_FOR);
-            on_the_way.push((now, teller.report(now, &truth, Some(0))));
+            on_the_way.push((now, teller.report(now, &truth, &(0..100).into(), Some(0))));
             if on_the_way.len() > 2 {
                 let (sent_at, report) = on_the_way.remove(random.random_range(0..2));
                 if random.random_bool(0.7) {
