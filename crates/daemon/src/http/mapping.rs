@@ -198,7 +198,9 @@ pub mod take {
     pub fn body<T: DeserializeOwned>(call: &Call) -> Result<T, ApiError> {
         let invalid =
             |error: &dyn std::fmt::Display| bad(format!("the body is not the JSON that this call takes: {error}"));
-        let mut json = serde_json::Deserializer::from_slice(if call.body.is_empty() { b"{}" } else { &call.body });
+        // A PUT replaces what there is, so a body that was forgotten must not pass for an empty set.
+        let is_left_out = call.body.is_empty() && call.method == Method::POST;
+        let mut json = serde_json::Deserializer::from_slice(if is_left_out { b"{}" } else { &call.body });
         let value = serde_path_to_error::deserialize(&mut json).map_err(|error| invalid(&error))?;
         json.end().map_err(|error| invalid(&error))?;
         Ok(value)
@@ -264,6 +266,7 @@ mod tests {
             (call(Method::POST, "/v1/events", "", r#"{"class": "x"}"#), ErrorCode::BadRequest, "telemetry"),
             (call(Method::PUT, "/v1/capabilities", "", r#"{"medic": 0.5}"#), ErrorCode::BadRequest, "medic"),
             (call(Method::PUT, "/v1/capabilities", "", "{} {}"), ErrorCode::BadRequest, "trailing"),
+            (call(Method::PUT, "/v1/capabilities", "", ""), ErrorCode::BadRequest, "the body"),
         ] {
             let error = result.unwrap_err();
             assert!(error.code == code && error.message.contains(cause), "{error:?}");
