@@ -125,11 +125,12 @@ pub fn run(args: InitArgs) -> Result<()> {
         }
     };
     let dir = IncidentDir::init_at(&args.dir, tree, &addresses, settings, args.base_port)?;
-    let (nodes, units) = (dir.incident().tree.node_count(), dir.incident().tree.unit_count());
-    let path = args.dir.display();
-    output::line(format_args!("Made {path} with {units} units and {} devices.", nodes - units))?;
+    let (tree, path, ic) = (&dir.incident().tree, args.dir.to_string_lossy(), dir.node(NodeId::IC));
+    let (units, devices) = (tree.unit_count(), tree.node_count() - tree.unit_count());
+    let plural = if devices == 1 { "" } else { "s" };
+    output::line(format_args!("Made {path} with {units} units and {devices} device{plural}."))?;
     // Sample maydays and orders would stay in folders that are bound for the field.
     let quietly = if args.roster.is_some() { " --no-traffic" } else { "" };
-    output::line(format_args!("Start them all: echelon up {path}{quietly}"))?;
-    output::line(format_args!("Or start one:   echelon node {}", dir.node(NodeId::IC).path().display()))
+    output::line(format_args!("Start them all: {}{quietly}", output::command(&["up", &path])?))?;
+    output::line(format_args!("Or start one:   {}", output::command(&["node", &ic.path().to_string_lossy()])?))
 }

@@ -15,13 +15,13 @@ pub struct NodeArgs {
     /// The node's folder, as `init` made it
     folder: PathBuf,
     /// Where to listen for other nodes (UDP), in place of node.toml's. Port 0 is any free one
-    #[arg(long, value_name = "ADDR")]
+    #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
     /// Where to serve the HTTP API, in place of node.toml's. Port 0 is any free one
-    #[arg(long, value_name = "ADDR")]
+    #[arg(long, value_name = "IP:PORT")]
     api: Option<SocketAddr>,
     /// Where to dial a unit, in place of the address book's entry
-    #[arg(long = "peer", value_name = "NAME=ADDR", value_parser = parse::named::<SocketAddr>)]
+    #[arg(long = "peer", value_name = "NAME=IP:PORT", value_parser = parse::named::<SocketAddr>)]
     peers: Vec<(String, SocketAddr)>,
     /// An address book to use in place of the folder's addresses.txt
     #[arg(long, value_name = "FILE")]

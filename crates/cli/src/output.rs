@@ -105,6 +105,11 @@ impl<const N: usize> Feed<N> {
     }
 }
 
+/// A command line that can be pasted into a shell.
+pub fn command(args: &[impl AsRef<str>]) -> Result<String> {
+    Ok(format!("echelon {}", shlex::try_join(args.iter().map(AsRef::as_ref))?))
+}
+
 /// An enum's variant as the API spells it.
 pub fn word(value: impl Serialize) -> String {
     serde_json::to_string(&value).unwrap_or_default().trim_matches('"').to_owned()

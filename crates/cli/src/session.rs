@@ -26,7 +26,7 @@ pub struct Target {
     #[arg(long, env = "ECHELON_DIR", default_value = DIR_DEFAULT)]
     pub dir: PathBuf,
     /// Call the API at this address
-    #[arg(long, value_name = "ADDR", env = "ECHELON_API")]
+    #[arg(long, value_name = "IP:PORT", env = "ECHELON_API")]
     api: Option<SocketAddr>,
     /// The API's token, in place of the folder's api.token
     #[arg(long, env = "ECHELON_TOKEN", hide_env_values = true)]
@@ -118,15 +118,26 @@ pub(crate) use call;
 
 impl Session {
     pub fn call(&self, request: Request) -> Result<Reply> {
+        let takes_stale = {
+            use Request::*;
+            matches!(request, Roster(_) | Summary(_) | Positions(_) | Commands(_) | RollCall { .. })
+        };
         let result = self.runtime.block_on(self.client.call_within(PATIENCE, request));
         let api = self.client.api();
         let advice = match &result {
+            // A node that takes any free port has none until it runs.
+            Err(CallError::Unreachable(_)) if api.port() == 0 => "start it with `echelon node`".into(),
             Err(CallError::Unreachable(_)) => format!("is `echelon up` or `echelon node` running it at {api}?"),
             Err(CallError::OutcomeUnknown(_)) => format!("the call to {api} may or may not have taken effect"),
             Err(CallError::Refused(error)) if error.code == ErrorCode::WrongTier => {
                 "choose another node with --node".into()
             }
-            Err(CallError::Refused(error)) if error.code == ErrorCode::CatchingUp => "try again, or add --stale".into(),
+            Err(CallError::Refused(error)) if error.code == ErrorCode::CatchingUp => {
+                format!(
+                    "try again{}",
+                    if takes_stale { ", or add --stale" } else { " once `echelon status` says ready" }
+                )
+            }
             _ => return Ok(result?),
         };
         result.map_err(|error| anyhow!("{error} ({advice})"))

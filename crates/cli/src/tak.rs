@@ -32,7 +32,7 @@ impl GatewayArgs {
 pub struct TakArgs {
     /// Where TAK apps connect. Beyond loopback they need TLS and a certificate from `tak-cert`
     /// [default: 127.0.0.1:8087, or 127.0.0.1:8089 with --tls]
-    #[arg(long, value_name = "ADDR", env = "ECHELON_TAK_LISTEN")]
+    #[arg(long, value_name = "IP:PORT", env = "ECHELON_TAK_LISTEN")]
     listen: Option<SocketAddr>,
     /// Ask for TLS and certificates on loopback too
     #[arg(long)]

@@ -96,7 +96,12 @@ fn a_catalogue_that_has_lost_one_of_the_rosters_capabilities_is_refused() {
 fn radios_are_added_replaced_and_revoked_while_the_incident_runs() {
     let mut incident = Incident::whole();
     let order = incident.json("order evacuate ic south --wait")["id"].as_str().unwrap().to_owned();
-    incident.ok("enrol E-12 --crew d1-s1-c2 --kind engine --capability pump_lpm=190");
+    let enrol = "enrol E-12 --crew d1-s1-c2 --kind engine --capability pump_lpm=190 --key once";
+    let (first, token) = (incident.ok(enrol), incident.folder("E-12").token().unwrap());
+    assert_eq!((incident.ok(enrol), incident.folder("E-12").token().unwrap()), (first, token));
+    assert!(!incident.path("incident/retired").exists());
+    incident.refused("status E-12", "start it with `echelon node`");
+    incident.refused("enrol d1 --crew d1-s1-c1", "another name");
     incident.refused("enrol e-12 --crew d1-s1-c1", "on the roster already");
     assert_eq!(incident.json(&format!("orders {order}"))["pending"], json!(["E-12"]));
     incident.start("E-12");

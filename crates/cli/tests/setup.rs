@@ -26,6 +26,31 @@ fn init_writes_the_radios_and_catalogue_into_every_folder() {
 }
 
 #[test]
+fn the_commands_that_init_suggests_can_be_pasted() {
+    let printed = Incident::empty().command("init --shape 1x1x1x1").arg("Bear Creek").output().unwrap().stdout;
+    let printed = String::from_utf8(printed).unwrap();
+    for line in ["and 1 device.", "echelon up 'Bear Creek'", "echelon node 'Bear Creek/nodes/ic'"] {
+        assert!(printed.contains(line), "{printed}");
+    }
+}
+
+#[test]
+fn only_verbs_that_take_stale_advise_it() {
+    let mut incident = Incident::new();
+    incident.start("ic");
+    incident.refused("roster", "add --stale");
+    incident.refused("revoke d1-s1-c1-u1", "(try again once `echelon status` says ready)");
+}
+
+#[test]
+fn a_text_may_have_a_negative_number_without_quotes() {
+    let mut incident = Incident::new();
+    incident.start("ic");
+    incident.ok("order notice ic -5 degrees tonight");
+    assert_eq!(incident.json("orders --stale")["commands"][0]["text"], "-5 degrees tonight");
+}
+
+#[test]
 fn a_refused_init_names_the_cause_and_leaves_nothing() {
     let incident = Incident::empty();
     incident.refused("init --shape 2x2", "four numbers");
@@ -36,6 +61,7 @@ fn a_refused_init_names_the_cause_and_leaves_nothing() {
     incident.refused("init --shape 1x1x1x1 --base-port 65534", "4 units need a port");
     assert!(!incident.path("incident").exists());
     incident.refused("status", "echelon up");
+    assert_eq!(incident.run("check nothing").err.matches("No such file").count(), 1);
 }
 
 #[test]

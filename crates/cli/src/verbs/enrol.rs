@@ -9,7 +9,7 @@ use echelon_daemon::folder::SpareFolder;
 use echelon_incident::name;
 
 use super::KeyArg;
-use crate::output::line;
+use crate::output::{command, line};
 use crate::parse;
 use crate::session::{SessionArgs, call};
 
@@ -30,7 +30,7 @@ pub struct EnrolArgs {
     #[arg(long = "capability", value_name = "NAME=INTEGER", value_parser = parse::named::<i64>)]
     capabilities: Vec<(String, i64)>,
     /// Where its radio listens
-    #[arg(long, value_name = "ADDR")]
+    #[arg(long, value_name = "IP:PORT")]
     listen: Option<SocketAddr>,
     /// The folder to make for it [default: DIR/nodes/NAME]
     #[arg(long, value_name = "FOLDER")]
@@ -46,7 +46,7 @@ pub fn enrol(args: EnrolArgs) -> Result<()> {
     let device = name::tidy(&args.device);
     anyhow::ensure!(!device.is_empty(), "the name is empty; give the device's call sign");
     let spare = SpareFolder::prepare(&args.session.target.dir, &device, args.out.as_deref())
-        .context("the new device's folder can't be made from --dir, so it was not enrolled")?;
+        .with_context(|| format!("{device:?} was not enrolled, as its folder can't be made"))?;
     let capabilities = (!args.capabilities.is_empty()).then(|| args.capabilities.into_iter().collect());
     let device = NewDevice { device, crew: args.crew, kind: args.kind, capabilities, replace: args.replace };
     let enrolled = call!(session, Request::Enrol { device, key: args.key.key } => Enrolled)?;
@@ -56,12 +56,9 @@ pub fn enrol(args: EnrolArgs) -> Result<()> {
     session.show(&enrolled, |enrolled| {
         let fate = if enrolled.replaced { " Its earlier radio is shut out wherever the news reaches." } else { "" };
         line(format_args!("Enrolled {} in {}.{fate}", enrolled.device, enrolled.crew))?;
-        let mut words = vec!["echelon".to_owned(), "node".to_owned(), folder.path().display().to_string()];
+        let mut words = vec!["node".to_owned(), folder.path().display().to_string()];
         words.extend(spare.displaced_crews(&enrolled.crew).iter().map(|(crew, at)| format!("--peer={crew}={at}")));
-        line(format_args!(
-            "Copy its folder to it, and start it: {}",
-            shlex::try_join(words.iter().map(String::as_str))?
-        ))
+        line(format_args!("Copy its folder to it, and start it: {}", command(&words)?))
     })
 }
 

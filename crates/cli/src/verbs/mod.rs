@@ -19,7 +19,7 @@ struct KeyArg {
 #[derive(clap::Args)]
 struct TextArg {
     /// Up to 1,000 bytes; shorter texts arrive sooner
-    #[arg(value_name = "TEXT")]
+    #[arg(value_name = "TEXT", allow_negative_numbers = true)]
     words: Vec<String>,
 }
 

@@ -26,7 +26,8 @@ impl SpareFolder {
         let book = AddressBook::read(&dir.join(files::ADDRESSES), &incident.tree)?;
         let (folder, predecessor) = match (out, NodeFolder::named(dir, name)) {
             (None, Some(old)) => {
-                let busy = "a node is running in it; stop that first, or name another folder with --out";
+                let busy = "a node of this name is running; give a new device another name, or to replace that radio, \
+                            stop it or name another folder with --out";
                 let lock = old.claim().map_err(|_| busy).at(old.path())?;
                 (old, Some(lock))
             }
@@ -43,6 +44,12 @@ impl SpareFolder {
     pub fn fill(&self, key: &str, listen: Option<SocketAddr>) -> Result<&NodeFolder, FolderError> {
         let credentials = Credentials::from_text(key).filter(|credentials| self.incident.owns(credentials));
         let credentials = credentials.ok_or("the node that was called is of another incident").at(&self.dir)?;
+        // The enrolment was a repeat, and its folder may have a disk by now.
+        if files::read_key(&self.folder.path().join(files::KEY))
+            .is_ok_and(|held| held.certificate == credentials.certificate)
+        {
+            return Ok(&self.folder);
+        }
         let any = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
         let mut endpoints = Endpoints { listen: self.book.roaming_address().unwrap_or(any), api: any };
         if self.predecessor.is_some() {

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use echelon_scenario::Micros;
 use walkdir::WalkDir;
 
@@ -42,7 +42,8 @@ impl Life {
 pub fn find_lives(folders: &[PathBuf]) -> Result<Vec<Vec<Life>>> {
     let mut lives = Vec::new();
     for entry in folders.iter().flat_map(WalkDir::new) {
-        let entry = entry?;
+        // Its message has the path and the cause, which as a source would be told twice.
+        let entry = entry.map_err(|error| anyhow!("{error}"))?;
         if entry.file_name() == NOTES {
             lives.push(Life::read(entry.path())?);
         }

@@ -35,7 +35,7 @@ pub struct HostsArgs {
     #[arg(long, value_name = "FILE", requires = "hosts")]
     pub secret_file: Option<PathBuf>,
     /// Where to listen for the other machines [default: this one's entry in the list]
-    #[arg(long, value_name = "ADDR", requires = "hosts")]
+    #[arg(long, value_name = "IP:PORT", requires = "hosts")]
     pub listen: Option<SocketAddr>,
 }
 
