@@ -65,6 +65,12 @@ async function tabTo(page, target) {
   assert.fail(`Tab never reaches ${target}`);
 }
 
+/** @param {Element} element */
+function isUncovered(element) {
+  const { x, y, width, height } = element.getBoundingClientRect();
+  return element.contains(document.elementFromPoint(x + width / 2, y + height / 2));
+}
+
 before(async () => {
   rig = await Rig.launch();
   writeFileSync(join(rig.dir, "roster.csv"), ROSTER);
@@ -198,6 +204,17 @@ test("an order is sent and cancelled by keyboard alone", async () => {
     await ic.keyboard.press("Enter");
   }
   await see(ortiz.getByRole("article").filter({ hasText: "By keyboard" }), "Cancelled: Evacuate");
+});
+
+test("on a phone, a unit's roll call comes into view when its order is sent", async () => {
+  const page = await rig.open(link("Engine 7"), PHONE);
+  await button(page, "Other order").tap();
+  await page.getByLabel("Message").fill("From a phone");
+  await button(page, "Send notice").tap();
+  const count = page.getByText("2 of 2 devices have it");
+  await count.waitFor();
+  assert.ok(await count.evaluate(isUncovered));
+  await page.close();
 });
 
 test("an order whose answer was lost is sent once, however often it is tried", async () => {

@@ -98,7 +98,8 @@ export class Orders {
         "p.note",
         {},
         ["From ", quoted(issuer), " to ", target === this.device ? "you" : quoted(whom(target))],
-        ` · ${ago(this.#feed.at.aged(order.age_ms))}`,
+        // On an order that has ended, a bare age would read as that of its end.
+        ` · issued ${ago(this.#feed.at.aged(order.age_ms))}`,
       ),
       isStanding &&
         h(

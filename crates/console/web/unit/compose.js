@@ -93,6 +93,8 @@ export function compose(desk, target, first) {
       /** @type {{id: string}} */
       const { id } = await writer.post("/v1/commands", order);
       desk.openOrder(id);
+      // On a narrow screen the roll call is below the map.
+      document.getElementById("tab-panel")?.scrollIntoView({ block: "nearest" });
     },
   });
 }

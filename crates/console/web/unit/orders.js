@@ -77,7 +77,7 @@ export function orderList(desk) {
     const label = [
       h("span", {}, title(order)),
       h("span.words", {}, quoted(text)),
-      h("small", {}, "From ", quoted(issuer), ` · ${ago(at.aged(order.age_ms))}`),
+      h("small", {}, "From ", quoted(issuer), ` · issued ${ago(at.aged(order.age_ms))}`),
       ...(state === "standing" ? [meter(applied, applied + pending), progress] : []),
     ];
     return button(`order ${state === "standing" ? order.kind : "ended"}`, label, () => open(desk, id), { key: id });
@@ -135,7 +135,7 @@ export function rollCall(desk, picture) {
       h("nav", {}, back, isOurs && call.state === "standing" && button("small", "Cancel order…", cancel)),
       h("h2", {}, title(call)),
       h("p.words", {}, quoted(call.text)),
-      h("p.note", {}, "From ", quoted(call.issuer), tally && ` · ${ago(desk.orders.at.aged(tally.age_ms))}`),
+      h("p.note", {}, "From ", quoted(call.issuer), tally && ` · issued ${ago(desk.orders.at.aged(tally.age_ms))}`),
       h(
         "p.figure",
         {},
@@ -163,7 +163,7 @@ function askToCancel(call, clearsMayday) {
       h(
         "p",
         {},
-        "Those who have it are told that it is cancelled. Any who are out of contact go on obeying it until then.",
+        "Those who have it are told that it is cancelled. Any who are out of contact go on obeying it until contact returns.",
       ),
       clearsMayday && h("p", {}, h("b", {}, "The mayday that it cleared opens again.")),
     ],

@@ -11,6 +11,8 @@ import { remembered, STALE_AFTER_MS } from "./picture.js";
 /** @import { Picture } from "./picture.js" */
 
 const LABELS_MAX = 150;
+/** Above this, a latitude's label would run into those of the longitudes. */
+const LONGITUDES_HEIGHT = 30;
 
 /**
  * @typedef {object} Scene
@@ -107,7 +109,7 @@ export class Painter {
     for (let lat = Math.ceil(first.lat / step) * step; lat < last.lat; lat += step) {
       const y = Math.round(camera.toScreen({ lat, lon: 0 }).y) + 0.5;
       pen.stroke(new Path2D(`M0 ${y}H${camera.width}`));
-      pen.fillText(`${lat.toFixed(digits)}°`, 6, y - 4);
+      if (y > LONGITUDES_HEIGHT) pen.fillText(`${lat.toFixed(digits)}°`, 6, y - 4);
     }
     for (let lon = Math.ceil(first.lon / step) * step; lon < last.lon; lon += step) {
       const x = Math.round(camera.toScreen({ lat: 0, lon }).x) + 0.5;
