@@ -3,12 +3,19 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::Position;
+use crate::{EventClass, NewEvent, Position};
 
 /// A mayday is a critical event of this `kind`, in any letter case.
 pub const MAYDAY_KIND: &str = "mayday";
 /// The `kind` of the critical event with which a device clears a mayday of its own.
 pub const CLEAR_KIND: &str = "clear";
+
+impl NewEvent {
+    pub fn mayday(text: String, position: Option<Position>) -> Self {
+        let (class, kind) = (EventClass::Critical, Some(MAYDAY_KIND.to_owned()));
+        Self { class, position, readings: [].into(), kind, text: Some(text) }
+    }
+}
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]

@@ -8,6 +8,7 @@ mod addresses;
 pub mod check;
 pub mod drill;
 mod emulator;
+mod event;
 mod field;
 mod fleet;
 mod history;

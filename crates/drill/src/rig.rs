@@ -9,7 +9,8 @@ use echelon_daemon::folder::{AddressBook, IncidentDir};
 use echelon_incident::{NodeId, Tree};
 use echelon_scenario::{Action, Conductor, Micros, Phase, Share, StartDisk};
 
-use crate::fleet::{Event, FILES_PER_NODE, Fleet, NodePlan, Order};
+use crate::event::Event;
+use crate::fleet::{FILES_PER_NODE, Fleet, NodePlan, Order};
 use crate::history::{Note, Scribe};
 use crate::hosts::{Hosts, HostsArgs, Pulse, Run};
 use crate::meter::Meter;

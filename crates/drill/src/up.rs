@@ -99,7 +99,7 @@ fn serve(args: &UpArgs, site: Site, dir: &IncidentDir, seed: u64) -> Result<()> 
     };
     let mut rig = site.launch(dir, |_, _| Ok(()))?;
     let share = rig.share().clone();
-    let mut conductor = Conductor::endless_share(endless, share.clone(), rig.now());
+    let mut conductor = Conductor::endless(endless, share.clone(), rig.now());
     rig.start_nodes();
 
     eprintln!("Starting the nodes. Over these radios they need a while to catch up with each other.");

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use crate::{Error, Report, Scenario};
+use crate::{Error, Scenario, clear_report};
 
 #[derive(Debug, Clone, clap::Args)]
 pub struct RunArgs {
@@ -20,21 +20,10 @@ pub struct RunArgs {
 }
 
 impl RunArgs {
-    /// Reads the scenario. It also empties the report file, so that a bad path fails before the run, and a run that
-    /// is stopped leaves no earlier verdict behind.
+    /// Reads the scenario, and clears the report's file.
     pub fn prepare(&self) -> Result<Scenario, Error> {
         let scenario = Scenario::read(&self.file)?;
-        self.write_report("")?;
+        clear_report(self.report.as_deref())?;
         Ok(Scenario { seed: self.seed.unwrap_or(scenario.seed), ..scenario })
-    }
-
-    /// Prints the table, and writes the JSON if it was asked for.
-    pub fn publish(&self, report: &Report) -> Result<(), Error> {
-        println!("{report}");
-        self.write_report(&(serde_json::to_string_pretty(report).expect("a report serialises") + "\n"))
-    }
-
-    fn write_report(&self, text: &str) -> Result<(), Error> {
-        self.report.iter().try_for_each(|path| std::fs::write(path, text).map_err(Error::file(path)))
     }
 }

@@ -40,11 +40,6 @@ impl Share {
         Self { host, hosts, owners: tree.nodes().map(owner).collect() }
     }
 
-    /// The same deal, as another host sees it.
-    pub fn of(&self, host: HostId) -> Self {
-        Self { host, ..self.clone() }
-    }
-
     pub fn host(&self) -> HostId {
         self.host
     }

@@ -282,8 +282,8 @@ fn the_history_file_gives_the_same_report_and_the_seed_decides_it() {
 fn an_endless_run_without_a_load_only_follows_devices_that_others_move() {
     let Scenario { link, .. } = scenario(&[]);
     let mut nodes = StandIns::new(scenario(&[]).tree());
-    let mut conductor =
-        Conductor::endless(Endless { tree: nodes.tree.clone(), neighbours: true, link, load: None, seed: 1 });
+    let endless = Endless { tree: nodes.tree.clone(), neighbours: true, link, load: None, seed: 1 };
+    let mut conductor = Conductor::endless(endless, Share::whole(&nodes.tree), 0);
     nodes.drive(&mut conductor, 1001 * SECOND);
     nodes.crews.insert(nodes.id(DEVICE), "d1-s2-c1".to_owned());
     nodes.drive(&mut conductor, 1010 * SECOND);

@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 use std::ops::RangeInclusive;
 use std::process::ExitCode;
 
-use echelon_scenario::RunArgs;
+use echelon_scenario::{RunArgs, publish_report};
 use indicatif::ProgressBar;
 
 use crate::{Error, Options, run, swarm};
@@ -39,7 +39,7 @@ pub fn command(args: &Args) -> Result<ExitCode, Error> {
             let (history, telemetry_cap_kib) = (run_args.history.clone(), args.telemetry_cap_kib);
             let options = Options { history, telemetry_cap_kib, threads: args.threads, show_progress: true };
             let report = run(&run_args.prepare()?, &options)?;
-            run_args.publish(&report)?;
+            publish_report(run_args.report.as_deref(), &report)?;
             report.ok
         }
         (_, Some(seeds), _) => run_swarm(seeds.clone(), args.threads),

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use echelon_api::{Clearing, ErrorCode, EventClass, MAYDAY_KIND, Mayday, MaydaysQuery, NewEvent, Position, Request};
+use echelon_api::{Clearing, ErrorCode, EventClass, Mayday, MaydaysQuery, NewEvent, Position, Request};
 use echelon_daemon::CallError;
 use tokio::sync::watch::Sender;
 use tokio::time::{Instant, sleep};
@@ -163,8 +163,7 @@ async fn save(node: &Node, signal: &Signal, heard_at: Instant) -> Result<Option<
                 }
                 position => (position, text),
             };
-            let (class, kind) = (EventClass::Critical, Some(MAYDAY_KIND.to_owned()));
-            let event = NewEvent { class, position, readings: [].into(), kind, text: Some(text) };
+            let event = NewEvent::mayday(text, position);
             let saved = ask!(node, Request::Emit { event, key: None } => Emitted)?;
             info!(id = saved.id, "saved a mayday");
             Ok(Some("MAYDAY saved on the radio. It goes to command by any path there is, and stays up until cleared."))

@@ -1,7 +1,7 @@
 //! `mayday`, `maydays` and `clear`
 
 use anyhow::Result;
-use echelon_api::{Clearing, EventClass, MAYDAY_KIND, Mayday, MaydaysQuery, NewEvent, NodeState, Request};
+use echelon_api::{Clearing, Mayday, MaydaysQuery, NewEvent, NodeState, Request};
 
 use super::last_seen::LastSeen;
 use super::{KeyArg, TextArg};
@@ -20,8 +20,7 @@ pub struct MaydayArgs {
 
 pub fn mayday(args: MaydayArgs) -> Result<()> {
     let session = args.session.open()?;
-    let (kind, text) = (Some(MAYDAY_KIND.to_owned()), Some(args.text.text()));
-    let event = NewEvent { class: EventClass::Critical, position: None, readings: [].into(), kind, text };
+    let event = NewEvent::mayday(args.text.text(), None);
     let emitted = call!(session, Request::Emit { event, key: args.key.key } => Emitted)?;
     session.show(&emitted, |emitted| line(format_args!("Saved {}. It stays up until it is cleared.", emitted.id)))
 }

@@ -1,6 +1,6 @@
 //! A node's status and its unit's summary, in Prometheus's text format.
 
-use echelon_api::{ApiError, LinkStatus, NodeState, Reply, Request, Status, Summary, UnitQuery};
+use echelon_api::{ApiError, LinkStatus, NodeState, Request, Status, Summary, UnitQuery, body_of};
 
 use crate::handle::Handle;
 
@@ -31,11 +31,11 @@ fn seconds(ms: Option<u64>) -> Option<f64> {
 }
 
 pub async fn scrape(node: &Handle) -> Result<String, ApiError> {
-    let Reply::Status(status) = node.call(Request::Status).await? else { unreachable!() };
+    let status = node.call(Request::Status).await.map(body_of!(Status))?;
     let mut page = Page::default();
     page.status(&status);
     // A node that is catching up has no summary to give.
-    if let Ok(Reply::Summary(summary)) = node.call(Request::Summary(UnitQuery::default())).await {
+    if let Ok(summary) = node.call(Request::Summary(UnitQuery::default())).await.map(body_of!(Summary)) {
         page.table(&UNIT_METRICS, &[summary], |summary| vec![("unit", &summary.unit)]);
     }
     Ok(page.0)

@@ -1,10 +1,10 @@
 //! The HTTP API, both ends.
 
 pub mod client;
+mod event_pages;
 mod mapping;
 mod metrics;
 mod openapi;
-mod pages;
 pub mod server;
 mod stream;
 

@@ -21,7 +21,7 @@ use tokio::time::{sleep, timeout};
 use tracing::{debug, warn};
 
 use super::mapping::{self, Call, ErrorBody};
-use super::{metrics, openapi, pages, stream};
+use super::{event_pages, metrics, openapi, stream};
 use crate::handle::Handle;
 
 /// Well under the usual limit of 1,024 open files.
@@ -124,7 +124,7 @@ impl Api {
                 let is_list = matches!(request, Request::Roster(_) | Request::Positions(_) | Request::Whereabouts(_));
                 let _turn = if is_list { Some(self.list_turn.lock().await) } else { None };
                 let reply = match request {
-                    Request::Events(query) => pages::read_events(&self.node, query).await,
+                    Request::Events(query) => event_pages::read_events(&self.node, query).await,
                     request => self.node.call(request).await,
                 };
                 Ok(success(reply?).await)

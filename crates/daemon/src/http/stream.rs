@@ -6,7 +6,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use echelon_api::{ApiError, CursorQuery, ErrorCode, EventClass, EventsQuery, Reply, Request, Revisions};
+use echelon_api::{ApiError, CursorQuery, ErrorCode, EventClass, EventsQuery, Request, Revisions, body_of};
 use hyper::body::Frame;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -91,7 +91,7 @@ impl Stream {
         loop {
             let after = known.as_ref().map(|known| known.next.clone());
             let request = Request::Revisions(CursorQuery { after, wait: (!behind).then_some(QUIET_S) });
-            let Reply::Revisions(revisions) = self.node.call(request).await? else { unreachable!() };
+            let revisions = self.node.call(request).await.map(body_of!(Revisions))?;
             self.send(notice(known.as_ref(), &revisions)).await;
             known = Some(revisions);
 
@@ -122,13 +122,17 @@ impl Stream {
     /// Sends one page, and says whether there may be another.
     async fn send_inbox(&mut self) -> Result<bool, ApiError> {
         let after = self.cursors.inbox.take();
-        match self.node.call(Request::Inbox(CursorQuery { after: after.clone(), wait: None })).await {
-            Ok(Reply::Inbox(page)) => {
+        match self
+            .node
+            .call(Request::Inbox(CursorQuery { after: after.clone(), wait: None }))
+            .await
+            .map(body_of!(Inbox))
+        {
+            Ok(page) => {
                 self.cursors.inbox = Some(page.next);
                 self.send_page("inbox", &page.entries).await;
                 Ok(!page.entries.is_empty())
             }
-            Ok(_) => unreachable!(),
             Err(error) if error.code == ErrorCode::WrongTier => Ok(false),
             Err(error) => self.start_again(after, error).await,
         }
@@ -139,13 +143,12 @@ impl Stream {
         let after = self.cursors.events.take();
         let query =
             EventsQuery { class: self.class, after: after.clone(), limit: Some(PAGE_EVENTS), ..Default::default() };
-        match self.node.call(Request::Events(query)).await {
-            Ok(Reply::Events(page)) => {
+        match self.node.call(Request::Events(query)).await.map(body_of!(Events)) {
+            Ok(page) => {
                 self.cursors.events = Some(page.next);
                 self.send_page("event", &page.events).await;
                 Ok(page.more)
             }
-            Ok(_) => unreachable!(),
             Err(error) => self.start_again(after, error).await,
         }
     }

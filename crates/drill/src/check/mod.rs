@@ -2,13 +2,14 @@
 
 mod survey;
 
+use std::fmt;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result};
 use echelon_checker::history::{Clocks, Entry, Header, Phase, Record};
 use echelon_checker::{Checker, Report, check_file};
-use echelon_scenario::{Micros, Progress, ProgressView, SECOND, Stage};
+use echelon_scenario::{Micros, Progress, ProgressView, SECOND, Stage, clear_report, publish_report};
 use serde::Serialize;
 use survey::Survey;
 
@@ -35,21 +36,21 @@ struct Verdict {
     hosts: Option<Survey>,
 }
 
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.hosts.iter().try_for_each(|survey| writeln!(f, "{survey}"))?;
+        write!(f, "{}", self.report)
+    }
+}
+
 /// Succeeds only if every promise held. An error means that there is no verdict.
 pub fn run(args: &CheckArgs) -> Result<ExitCode> {
-    let write_report = |text: &str| {
-        let mut paths = args.report.iter();
-        paths.try_for_each(|path| std::fs::write(path, text).with_context(|| format!("can't write {}", path.display())))
-    };
-    // A bad path fails at once, and no earlier verdict is left behind.
-    write_report("")?;
+    clear_report(args.report.as_deref())?;
     let verdict = match &args.histories[..] {
         [file] if file.is_file() => Verdict { report: check_file(file)?, hosts: None },
         folders => judge(&find_lives(folders)?)?,
     };
-    verdict.hosts.iter().for_each(|survey| println!("{survey}"));
-    println!("{}", verdict.report);
-    write_report(&(serde_json::to_string_pretty(&verdict)? + "\n"))?;
+    publish_report(args.report.as_deref(), &verdict)?;
     Ok(if verdict.report.ok { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 

@@ -9,7 +9,9 @@ use std::process::ExitCode;
 use anyhow::{Context, Result, bail};
 use echelon_daemon::folder::{AddressBook, Endpoints, IncidentDir, fresh_authority};
 use echelon_incident::{NodeId, Tree};
-use echelon_scenario::{Conductor, Deed, Draw, Fault, Nodes, Phase, ProgressView, Recording, RunArgs, Scenario};
+use echelon_scenario::{
+    Conductor, Deed, Draw, Fault, Nodes, Phase, ProgressView, Recording, RunArgs, Scenario, publish_report,
+};
 use tally::Tally;
 use tempfile::TempDir;
 
@@ -85,7 +87,7 @@ pub fn run(args: &DrillArgs) -> Result<ExitCode> {
     };
     let report = conductor.finish()?;
     println!("{stats}\n");
-    args.run.publish(&report)?;
+    publish_report(args.run.report.as_deref(), &report)?;
     Ok(if report.ok { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 

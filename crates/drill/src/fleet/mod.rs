@@ -19,13 +19,14 @@ pub use clock::{FakeClock, LIBFAKETIME_DEFAULT};
 use echelon_api::Request;
 use echelon_daemon::folder::NodeFolder;
 use echelon_incident::NodeId;
-use echelon_scenario::{CallId, HostId, Micros, Outcome, SnapshotId, StartDisk};
+use echelon_scenario::{CallId, Outcome, SnapshotId, StartDisk};
 use keeper::Keeper;
 use spawner::{SpawnHandle, Spawner};
 use tokio::runtime::{self, Runtime};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 use crate::Stopwatch;
+use crate::event::Event;
 use crate::meter::Meter;
 
 /// Its proxy, its output, a held read, a write, and one to spare.
@@ -65,18 +66,6 @@ pub enum Order {
     Paused(bool),
     DiskFull(bool),
     Clock(i64),
-}
-
-#[derive(Debug)]
-pub enum Event {
-    /// `at` is read as the call ends, however long the event then waits.
-    Outcome { at: Micros, id: CallId, outcome: Box<Outcome> },
-    /// Another host stopped answering at that time, or began again.
-    Silence { at: Micros, host: HostId, silent: bool },
-    /// The run can't go on.
-    Failed(anyhow::Error),
-    /// The user wants it to stop.
-    Interrupted,
 }
 
 /// What all keepers share.

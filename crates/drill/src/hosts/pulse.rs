@@ -17,7 +17,7 @@ use super::mesh::Heard;
 use super::timekeeper::{Reading, Timekeeper};
 use super::{Hosts, Mesh};
 use crate::Stopwatch;
-use crate::fleet::Event;
+use crate::event::Event;
 use crate::history::Note;
 
 const LEADER: HostId = 0;

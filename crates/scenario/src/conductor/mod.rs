@@ -140,7 +140,7 @@ impl Conductor {
         scenario.validate()?;
         let &Scenario { neighbours, link, load, seed, .. } = scenario;
         let endless = Endless { tree: scenario.tree(), neighbours, link, load: Some(load), seed };
-        let mut conductor = Self::endless_share(endless, share, now);
+        let mut conductor = Self::endless(endless, share, now);
         conductor.script = Some(Script {
             seed,
             fixed_quiet: None,
@@ -151,13 +151,8 @@ impl Conductor {
         Ok(conductor)
     }
 
-    pub fn endless(endless: Endless) -> Self {
-        let share = Share::whole(&endless.tree);
-        Self::endless_share(endless, share, 0)
-    }
-
-    /// For some of the nodes, with start-up beginning at `now`.
-    pub fn endless_share(Endless { tree, neighbours, link, load, seed }: Endless, share: Share, now: Micros) -> Self {
+    /// For all of the nodes or some, with start-up beginning at `now`.
+    pub fn endless(Endless { tree, neighbours, link, load, seed }: Endless, share: Share, now: Micros) -> Self {
         let mut conductor = Self {
             now,
             stage: Stage::StartUp,
