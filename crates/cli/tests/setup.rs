@@ -3,7 +3,9 @@
 mod common;
 
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::net::UdpSocket;
+use std::process::Stdio;
 
 use common::Incident;
 use echelon_incident::{Duplex, Worst};
@@ -32,6 +34,17 @@ fn the_commands_that_init_suggests_can_be_pasted() {
     for line in ["and 1 device.", "echelon up 'Bear Creek'", "echelon node 'Bear Creek/nodes/ic'"] {
         assert!(printed.contains(line), "{printed}");
     }
+}
+
+#[test]
+fn the_log_names_a_unit_that_has_no_address() {
+    let incident = Incident::new();
+    let mut command = incident.command("node incident/nodes/d1 --listen 127.0.0.1:0 --api 127.0.0.1:0 --log warn");
+    let mut node = command.stderr(Stdio::piped()).spawn().unwrap();
+    let warning = BufReader::new(node.stderr.take().unwrap()).lines().next();
+    node.kill().and_then(|()| node.wait()).unwrap();
+    let warning = warning.unwrap().unwrap();
+    assert!(warning.contains("no address in addresses.txt unit=\"ic\""), "{warning}");
 }
 
 #[test]

@@ -4,9 +4,10 @@ use std::collections::HashMap;
 use std::future::poll_fn;
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
+use std::sync::Arc;
 
 use echelon_api::{Reply, Request};
-use echelon_incident::NodeId;
+use echelon_incident::{Incident, NodeId};
 use echelon_node::{DiskError, Node, Output, RequestId};
 use echelon_store::StoreError;
 use tokio::io::Interest;
@@ -28,6 +29,7 @@ const MONITORS_REQUEST: RequestId = RequestId::MAX;
 pub struct Driver {
     /// Not tokio's own socket type, which would also wake the process after each send.
     socket: AsyncFd<UdpSocket>,
+    incident: Arc<Incident>,
     addresses: AddressBook,
     messages: UnboundedReceiver<Message>,
     timer: Timer,
@@ -40,11 +42,17 @@ pub struct Driver {
 }
 
 impl Driver {
-    pub fn new(socket: UdpSocket, addresses: AddressBook, messages: UnboundedReceiver<Message>) -> io::Result<Self> {
+    pub fn new(
+        socket: UdpSocket,
+        incident: Arc<Incident>,
+        addresses: AddressBook,
+        messages: UnboundedReceiver<Message>,
+    ) -> io::Result<Self> {
         socket.set_nonblocking(true)?;
         Ok(Self {
             // SAFETY: the socket owns its descriptor, and is never closed or replaced while it is registered.
             socket: unsafe { AsyncFd::register_with_interest(socket, Interest::READABLE) }?,
+            incident,
             addresses,
             messages,
             timer: Timer::new()?,
@@ -138,12 +146,14 @@ impl Driver {
     fn send(&mut self, peer: NodeId, heard_at: Option<SocketAddr>, bytes: &[u8]) {
         let sent = match heard_at.or_else(|| self.addresses.get(peer)) {
             Some(address) => self.socket.get_ref().send_to(bytes, address),
-            None => Err(io::Error::other("a neighbour has no address in addresses.txt")),
+            None => Err(io::Error::other("it has no address in addresses.txt")),
         };
         if let Err(error) = sent {
             self.unsent += 1;
             if self.unsent.is_power_of_two() {
-                warn!(%error, count = self.unsent, "datagrams could not be sent");
+                let tree = &self.incident.tree;
+                let unit = tree.is_unit(peer).then(|| tree.name(peer));
+                warn!(%error, unit, count = self.unsent, "datagrams could not be sent");
             }
         }
     }

@@ -83,7 +83,7 @@ async fn serve(folder: &NodeFolder, overrides: &Overrides, prepare: impl FnOnce(
     let boot = Boot { incident: Arc::new(incident), credentials, data: folder.data() };
     let (mut node, mut writer) = boot.start()?;
     let (handle, messages) = Handle::new();
-    let mut driver = Driver::new(socket, addresses, messages)?;
+    let mut driver = Driver::new(socket, boot.incident.clone(), addresses, messages)?;
     tokio::spawn(http::server::serve(listener, handle, token));
     if let Err(error) = folder.announce(&bound) {
         warn!(%error, "commands on this machine will need --api to find this node");
