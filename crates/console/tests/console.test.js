@@ -206,7 +206,7 @@ test("an order is sent and cancelled by keyboard alone", async () => {
   await see(ortiz.getByRole("article").filter({ hasText: "By keyboard" }), "Cancelled: Evacuate");
 });
 
-test("on a phone, a unit's roll call comes into view when its order is sent", async () => {
+test("on a phone, a unit's roll call comes into view when its order is sent, and warnings stay in sight", async () => {
   const page = await rig.open(link("Engine 7"), PHONE);
   await button(page, "Other order").tap();
   await page.getByLabel("Message").fill("From a phone");
@@ -214,6 +214,11 @@ test("on a phone, a unit's roll call comes into view when its order is sent", as
   const count = page.getByText("2 of 2 devices have it");
   await count.waitFor();
   assert.ok(await count.evaluate(isUncovered));
+  assert.ok(await button(page, "Ordered to evacuate").evaluate(isUncovered));
+  await assertAccessible(page);
+  await page.context().setOffline(true);
+  await button(page, "Not updating").tap();
+  assert.ok(await page.getByText("This page has lost its node").evaluate(isUncovered));
   await page.close();
 });
 

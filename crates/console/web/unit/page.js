@@ -5,7 +5,7 @@ import { dialog } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
 import { Feed } from "../feed.js";
 import { askToSignOut } from "../sign-in.js";
-import { label, number, tier, whom } from "../words.js";
+import { count, label, number, tier, whom } from "../words.js";
 import { compose } from "./compose.js";
 import { Desk } from "./desk.js";
 import { MapView } from "./map.js";
@@ -35,6 +35,7 @@ export function unitPage(contact) {
           h("img", { src: "icon.svg", alt: "" }),
           h("div.who", {}, h("h1", {}, quoted(desk.me)), h("small", {}, tier(contact.status.tier))),
           contact.badge(),
+          reminder(desk),
           h(
             "div.actions",
             {},
@@ -56,6 +57,21 @@ export function unitPage(contact) {
       dialog(),
     ];
   };
+}
+
+/**
+ * On a narrow screen the banners and maydays scroll out of sight, and only the bar stays.
+ * @param {Desk} desk
+ */
+function reminder({ contact, fromAbove, maydays }) {
+  const open = maydays.value?.total ?? 0;
+  const words = [
+    contact.isLost && "Not updating",
+    contact.isCutOff && "Cut off",
+    fromAbove.length > 0 && "Ordered to evacuate",
+    open > 0 && count(open, "mayday"),
+  ].filter(Boolean);
+  return words.length > 0 && button("small reminder", `⚠ ${words.join(" · ")}`, () => scrollTo(0, 0));
 }
 
 /**
