@@ -46,7 +46,8 @@ class Call:
 class Fault:
     """`kill` and `pause` stop `nodes[0]`. `cut` parts `nodes` from the rest. `mute` loses what
     `nodes[0]` sends to `nodes[1]`. A kill with `disk` old goes back to the data of `copied`.
-    During `full`, the node's disk takes no writes, and no path through it is counted on."""
+    During `full`, the node's disk takes no writes, and no path through it is counted on.
+    During a `stall` the audit itself hardly ran, nor its relay, so no link is counted on."""
 
     kind: str
     nodes: list[str]
@@ -60,7 +61,7 @@ class Fault:
             return (source in self.nodes) != (target in self.nodes)
         if self.kind == "mute":
             return [source, target] == self.nodes
-        return self.nodes[0] in (source, target)
+        return self.kind == "stall" or self.nodes[0] in (source, target)
 
     def __str__(self) -> str:
         disk = {"kept": "", "old": f", back on its disk of {self.copied:.1f}"}.get(

@@ -90,7 +90,7 @@ def _stopped_unheard(facts: Facts, command: Command, until: float) -> bool:
     kills = (f.start for f in facts.record.faults if f.kind == "kill" and f.nodes == [issuer])
     killed = min((at for at in kills if at > issued.start), default=float("inf"))
     return killed < until and any(
-        loss.start < issued.end and killed < facts.paths.first_heard(issuer, loss.end) + MEETING_S
+        loss.start < issued.end and facts.paths.listened_s(issuer, loss.end, killed) < MEETING_S
         for loss in facts.disks.losses(issuer)
     )
 

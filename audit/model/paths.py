@@ -42,10 +42,12 @@ class Paths:
     def link_stayed_up(self, a: str, b: str, span: Span) -> bool:
         return _linked(a, b, [f for f in self._faults if f.start < span[1] and span[0] < f.end])
 
-    def first_heard(self, node: str, since: float) -> float:
-        """When a packet may first have reached a node after `since`; infinity if none did."""
+    def listened_s(self, node: str, since: float, until: float) -> float:
+        """How long a node went on running, and not paused, after the first packet to it in a span."""
         spans = (span for link, spans in self._contacts.items() if link.split()[1] == node for span in spans)
-        return min((max(first, since) for first, last in spans if last > since), default=float("inf"))
+        heard = min([until, *(max(first, since) for first, last in spans if last > since)])
+        pauses = (f for f in self._faults if f.kind == "pause" and f.nodes == [node])
+        return until - heard - sum(max(0, min(f.end, until) - max(f.start, heard)) for f in pauses)
 
     def unheard_since(self, source: str, reader: str, span: Span) -> float:
         """Since when no new word of `source` can have reached `reader`, even by store and forward."""
@@ -54,9 +56,10 @@ class Paths:
         return min((f.start for f in cuts + stops if f.start < span[0] and span[1] < f.end), default=span[0])
 
     def _active(self, index: int, sure: bool) -> list[Fault]:
-        """The faults that break paths in one slice. A path through a full disk is possible, but not sure."""
+        """The faults that break paths in one slice. One through a full disk or a stall is possible, but not sure."""
         start, end = self._slices[index]
-        return [f for f in self._faults if f.start < end and start < f.end and (sure or f.kind != "full")]
+        active = (f for f in self._faults if f.start < end and start < f.end)
+        return [f for f in active if sure or f.kind not in ("full", "stall")]
 
     def _find_islands(self, index: int, sure: bool) -> dict[str, frozenset[str]]:
         active = self._active(index, sure)

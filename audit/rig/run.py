@@ -16,10 +16,13 @@ from audit.rig.observers import read_everything, read_stream_midway, read_stream
 from audit.rig.refusals import try_refused_calls, try_second_process
 from audit.rig.relay import Relay
 from audit.rig.roster import Roster
+from audit.rig.stalls import Stalls
 from audit.tree import Tree
 
 START_UP_S = 120
 QUIET_S = 60
+STARVED_S = 600
+"""How long to wait for a quiet minute in which the audit itself is not starved."""
 THIEF_STOPS_S = 10
 """How long before the final reads a stolen radio stops writing, so that what it wrote has time to show."""
 HUNG_S = 45
@@ -64,7 +67,8 @@ async def _run(binary: Path, plan: Plan, seed: int, folder: Path, recorder: Reco
 async def _play(incident: Incident) -> None:
     nodes, recorder = incident.nodes.values(), incident.recorder
     async with asyncio.TaskGroup() as tasks:
-        watchers = [tasks.create_task(_watch_for_exits(incident))]
+        stalls = Stalls(recorder)
+        watchers = [tasks.create_task(_watch_for_exits(incident)), tasks.create_task(stalls.watch())]
         async with asyncio.timeout(START_UP_S):
             first = [node for node in nodes if node.name not in incident.tree.late]
             for node in first:
@@ -88,11 +92,13 @@ async def _play(incident: Incident) -> None:
             await asyncio.gather(asyncio.wait_for(load.run(), hung_s), faults.run(), check_in.run())
 
         recorder.note("healed")
-        await asyncio.gather(asyncio.sleep(QUIET_S), *map(read_streams, nodes, midway), *thieves)
+        quiet = asyncio.wait_for(stalls.until_quiet_for(QUIET_S), STARVED_S)
+        await asyncio.gather(quiet, *map(read_streams, nodes, midway), *thieves)
 
         recorder.note("final")
         async with asyncio.timeout(HUNG_S):
             await asyncio.gather(*(read_everything(incident, node) for node in nodes))
+        await stalls.until_quiet_for(0)  # so that one during the final reads is recorded
         for watcher in watchers:
             watcher.cancel()
 
