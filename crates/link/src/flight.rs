@@ -83,6 +83,8 @@ pub struct Flight<T> {
     /// When the last confirmation came, and the first after a gap that was too long.
     last_confirmation: Time,
     steady_since: Time,
+    /// The steady spell before that gap.
+    spell_before: Option<(Time, Time)>,
     /// Whether the link was troubled at the last confirmation. An outage makes it look so, and must not excuse itself.
     pub was_troubled: bool,
     /// Since when a frame has waited for an acknowledgment with none at all coming.
@@ -112,6 +114,7 @@ impl<T> Flight<T> {
             confirmed_at: began,
             last_confirmation: began,
             steady_since: began,
+            spell_before: None,
             was_troubled: false,
             unanswered_since: None,
             loss: LossRate::default(),
@@ -172,6 +175,9 @@ impl<T> Flight<T> {
         for number in self.confirmed.max(highest.saturating_sub(Ack::EARLIER_BITS))..=highest {
             self.loss.record(!ack.covers(number));
         }
+        if self.steady_since(now).is_none() {
+            self.spell_before = Some((self.steady_since, self.confirmed_at));
+        }
         (self.confirmed, self.confirmed_at) = (highest + 1, departure.at);
         // The peer's highest may be one of those that were thinned out.
         self.air.start =
@@ -213,6 +219,11 @@ impl<T> Flight<T> {
 
     pub fn steady_since(&self, now: Time) -> Option<Time> {
         (now - self.last_confirmation < self.blind_spot()).then_some(self.steady_since)
+    }
+
+    pub fn last_worked(&self, by: Time) -> Option<Time> {
+        let mut spells = [(self.steady_since, self.confirmed_at)].into_iter().chain(self.spell_before);
+        spells.find(|&(since, until)| since <= by.min(until)).map(|(_, until)| by.min(until))
     }
 
     pub fn blind_spot(&self) -> Time {

@@ -15,7 +15,7 @@ const LENGTH_MAX: Time = 3 * SECOND;
 const STEADY_FOR: Time = SECOND;
 const HEADROOM: f64 = 1.05;
 /// Without a queue, the slowdown halves in this time: while trips are quick, and while they are long.
-const RECOVERY: (Time, Time) = (8 * SECOND, 60 * SECOND);
+const RECOVERY: (Time, Time) = (8 * SECOND, 15 * SECOND);
 /// A long link that has kept up with a busy sender for this long recovers like a quick one.
 const KEPT_UP_FOR: Time = 12 * SECOND;
 

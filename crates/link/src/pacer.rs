@@ -2,7 +2,7 @@
 //!
 //! It sends at the pace that the [`Gauge`] finds. A link that has fallen silent may have become slow, so it sends only
 //! so much that is unconfirmed, and then a trickle. On a faint link that would make the rare answers rarer still,
-//! so it goes by the frames that it hears.
+//! so there it sends more, at a pace set by the frames that it hears.
 
 use echelon_incident::{Duplex, Radio};
 
@@ -17,6 +17,8 @@ const BLIND_BYTES: usize = 4_500;
 /// It is less behind a queue, or after this many frames, which are then short and mostly copies of each other.
 const COPIES: u64 = 18;
 const BLIND_BYTES_IF_WARY: usize = 1_500;
+/// It is more where most answers are lost: as much as a very slow radio sends in half a minute.
+const BLIND_BYTES_IF_FAINT: usize = 9_000;
 const PROVEN_MAX: Time = 4 * SECOND;
 /// The pace after that, unless it is over a quarter of the configured rate.
 const TRICKLE_KBPS: f64 = 2.0;
@@ -57,8 +59,9 @@ pub struct Pacer {
     shared_free_at: Time,
     /// When our turn has come, however busy the peer is.
     turn_at: Time,
-    /// When it is free at a trickle.
+    /// When it is free at a trickle, and at a faint link's pace.
     trickle_at: Time,
+    wary_at: Time,
     /// When the last queue that was found is gone.
     drained_at: Time,
     /// When a frame goes even so, to find out whether it has gone sooner. It may only have been a pause of the peer's.
@@ -85,6 +88,7 @@ impl Pacer {
             shared_free_at: Time::MIN,
             turn_at: Time::MIN,
             trickle_at: Time::MIN,
+            wary_at: Time::MIN,
             heard_air: 0,
             drained_at: Time::MIN,
             sounding_at: Time::MIN,
@@ -111,10 +115,18 @@ impl Pacer {
 
     /// Takes how many frames may still be in the radio's queue, and their air time.
     pub fn free_at(&self, (frames, air): (u64, Time)) -> Time {
-        let allowed =
-            self.air_time(if self.gauge.is_clear() && frames <= COPIES { BLIND_BYTES } else { BLIND_BYTES_IF_WARY });
-        let is_blind = frames > BLIND_FRAMES && (self.is_faint || air > 2 * self.proven.0 + allowed);
-        let careful_at = self.drained_at.min(self.sounding_at).max(if is_blind { self.trickle_at } else { Time::MIN });
+        let allowed = match () {
+            () if self.is_faint => BLIND_BYTES_IF_FAINT,
+            () if self.gauge.is_clear() && frames <= COPIES => BLIND_BYTES,
+            () => BLIND_BYTES_IF_WARY,
+        };
+        let paced_at = match () {
+            () if frames <= BLIND_FRAMES => Time::MIN,
+            () if air > 2 * self.proven.0 + self.air_time(allowed) => self.trickle_at,
+            () if self.is_faint => self.wary_at,
+            () => Time::MIN,
+        };
+        let careful_at = self.drained_at.min(self.sounding_at).max(paced_at);
         self.urgent_free_at().max(self.shared_free_at.min(self.turn_at)).max(careful_at)
     }
 
@@ -143,8 +155,8 @@ impl Pacer {
             self.shared_free_at = self.shared_free_at.max(start) + if self.is_faint { span * 3 / 2 } else { span };
         }
         if !is_bare_ack {
-            let trickle = if self.is_faint { self.wariness } else { self.trickle };
-            self.trickle_at = start + self.span(payload_bytes, trickle).min(TRICKLE_WAIT_MAX);
+            [self.trickle_at, self.wary_at] =
+                [self.trickle, self.wariness].map(|by| start + self.span(payload_bytes, by).min(TRICKLE_WAIT_MAX));
             self.sounding_at = now + (5 * span).clamp(SECOND, 3 * SECOND);
             self.turn_at = now + 3 * span + self.span(128, self.slowdown());
         }

@@ -241,6 +241,11 @@ impl<T> Session<T> {
         self.flight.steady_since(now)
     }
 
+    /// The latest time up to `by` in this steady spell or the one before.
+    pub fn last_worked(&self, by: Time) -> Option<Time> {
+        self.flight.last_worked(by)
+    }
+
     /// The longest outage that [`Self::steady_since`] can miss.
     pub fn blind_spot(&self) -> Time {
         self.flight.blind_spot()

@@ -140,11 +140,11 @@ impl Peer {
     }
 
     /// How long the link may go unconfirmed before it is probed, and how long between probes.
-    pub fn vigilance(&self) -> Option<(Time, Time)> {
+    pub fn vigilance(&self, silence: Time) -> Option<(Time, Time)> {
         if self.is_upstream || self.is_watched {
             Some((3 * SECOND, if self.is_alive { 300 } else { 200 } * MILLISECOND))
         } else if self.is_attached() {
-            Some((4 * SECOND, if self.is_alive { 300 * MILLISECOND } else { 2 * SECOND }))
+            Some((4 * SECOND, if silence < WATCHED_FOR { 300 * MILLISECOND } else { 2 * SECOND }))
         } else {
             self.is_dialled.then_some((SPARE_QUIET, 3 * SECOND))
         }

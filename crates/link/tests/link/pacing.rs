@@ -107,3 +107,18 @@ fn a_peer_that_was_paused_is_not_waited_for_as_a_queue() {
         assert!(load.used > 0.7, "seed {seed}: {load:?}");
     }
 }
+
+#[test]
+fn a_long_link_that_was_slow_is_trusted_again_although_it_carries_only_probes() {
+    for seed in 0..10 {
+        let long = LinkConditions { delay_ms: 600.0, ..LinkConditions::default() };
+        let mut pair = saturated(seed, LinkConditions { kbps: 2.4, ..long }, 200);
+        pair.run_for(2 * MINUTE);
+        assert!(pair.sides[DEVICE].session().is_poor(), "seed {seed}");
+        pair.sides[DEVICE].talk = Some(Talk { every: 2 * SECOND, bytes: 0, ask: Ask::Now });
+        pair.run_for(10 * SECOND);
+        pair.conditions = long;
+        pair.run_for(45 * SECOND);
+        assert!(!pair.sides[DEVICE].session().is_poor(), "seed {seed}");
+    }
+}

@@ -112,7 +112,8 @@ impl<'a> Composer<'a> {
         _ = orders.into_iter().chain(urgent).all(|(class, key)| self.add_key(class, key));
     }
 
-    pub fn fill(&mut self, lead: Option<Class>, repeats_criticals: bool) {
+    /// On a faint link, copies of what is periodic would make every frame longer, and so the tries fewer.
+    pub fn fill(&mut self, lead: Option<Class>, repeats_criticals: bool, is_faint: bool) {
         // So much waits on an advert that no backlog of orders may hold it up.
         if self.exchange.outbox.waiting(Class::Roster).next() == Some(Key::Advert) {
             self.add_key(Class::Roster, Key::Advert);
@@ -132,7 +133,7 @@ impl<'a> Composer<'a> {
                 if let Some(class @ (Class::Urgent | Class::Roster | Class::Repair | Class::Archive)) =
                     lead.filter(|&class| !self.exchange.outbox.has_waiting(class))
                 {
-                    self.add_eagerly(class, |_| true);
+                    self.add_eagerly(class, |key| !(is_faint && key.is_periodic()));
                 }
                 let riders = self.exchange.rhythm.shares.order().into_iter().filter(|&class| Some(class) != lead);
                 for class in lead.into_iter().chain(riders) {

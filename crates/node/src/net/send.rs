@@ -112,7 +112,7 @@ impl Node {
             is_in_tree: peer.is_upstream || peer.is_attached() || (peer.advert().is_none() && !peer.is_dialled),
             tells_presence: !is_device && (peer.is_upstream || peer.is_attached() || peer.is_watched),
             is_alive: peer.is_alive,
-            vigilance: peer.vigilance(),
+            vigilance: peer.vigilance(now - self.endpoint.session(id)?.heard_at()),
             // Three are back to back on a short link. A device's battery counts for more, and its frames are short.
             copies: if is_device { 2 } else { 3 },
             readings_period: if is_device { DEVICE_READINGS_PERIOD } else { UNIT_READINGS_PERIOD },
@@ -135,7 +135,7 @@ impl Node {
         match turn.carries {
             Carries::Nothing => {}
             Carries::Probe => composer.probe(),
-            Carries::Records(lead) => composer.fill(lead, turn.repeats_criticals),
+            Carries::Records(lead) => composer.fill(lead, turn.repeats_criticals, turn.is_faint),
         }
         let (payload, ask, token) = composer.finish(turn.is_bulk);
         if payload.is_empty() && !turn.goes_empty {
@@ -144,7 +144,7 @@ impl Node {
         }
         let ask = if turn.is_probe { Ask::Now } else { ask };
         let carried = |class: Class| token.iter().any(|sent| sent.class() == Some(class));
-        exchange.rhythm.sent(now, ask, Class::ALL.map(carried));
+        exchange.rhythm.sent(now, ask, Class::ALL.map(carried), payload.len());
         let bytes = session.seal(now, &payload, ask, token);
         let (free_at, is_lost) = (session.urgent_free_at(), now - session.heard_at() > ADDRESS_KEPT_FOR);
         let wake_at = if free_at > now { Turn::take(now, role, exchange, session).err() } else { None };

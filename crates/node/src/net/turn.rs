@@ -16,8 +16,12 @@ const SILENT_AFTER: Time = 1_500 * MILLISECOND;
 const URGENT_PROBE_PERIOD: Time = 200 * MILLISECOND;
 const PROBE_PERIOD: Time = 500 * MILLISECOND;
 /// A link that passes only the odd packet is worth many tries, until it has passed none for this long.
-const FAINT_FOR: Time = 20 * SECOND;
+const FAINT_FOR: Time = 50 * SECOND;
 const FAINT_PROBE_PERIOD: Time = 40 * MILLISECOND;
+/// A short frame is as likely to cross as a long one. So once a faint link has gone unconfirmed for this long, frames
+/// with no more than these bytes get as much air as records do.
+const LEAN_AFTER: Time = 4 * SECOND;
+const PROBE_BYTES: usize = 24;
 /// On a link with a longer round trip than this, roster frames go again this often instead of waiting for a timeout.
 const REPEAT_PERIOD: Time = 400 * MILLISECOND;
 /// For this long a new order disregards the pacer's caution. A backlog must not, or a queue would never drain.
@@ -51,6 +55,10 @@ pub struct Role {
 pub struct Rhythm {
     /// When a frame last asked for a prompt acknowledgment.
     asked_at: Time,
+    /// When the peer was last heard, as of the last turn.
+    heard_at: Time,
+    /// How many bytes of short frames would match the last long one.
+    owed_to_probes: usize,
     /// When a frame last carried each class.
     sent_at: ByClass<Time>,
     /// Since when roster news has waited for a frame to ride on.
@@ -63,7 +71,15 @@ pub struct Rhythm {
 impl Default for Rhythm {
     fn default() -> Self {
         let never = Time::MIN / 2;
-        Self { asked_at: never, sent_at: [never; _], lazy_since: None, orders_since: None, shares: Shares::default() }
+        Self {
+            asked_at: never,
+            heard_at: never,
+            owed_to_probes: 0,
+            sent_at: [never; _],
+            lazy_since: None,
+            orders_since: None,
+            shares: Shares::default(),
+        }
     }
 }
 
@@ -72,7 +88,10 @@ impl Rhythm {
         self.orders_since.is_some_and(|since| now - since < HEAD_FOR)
     }
 
-    pub fn sent(&mut self, now: Time, ask: Ask, carried: ByClass<bool>) {
+    pub fn sent(&mut self, now: Time, ask: Ask, carried: ByClass<bool>, payload_bytes: usize) {
+        let bytes = payload_bytes + Session::OVERHEAD_BYTES;
+        self.owed_to_probes =
+            if payload_bytes > PROBE_BYTES { payload_bytes } else { self.owed_to_probes.saturating_sub(bytes) };
         if ask >= Ask::Soon {
             self.asked_at = now;
         }
@@ -118,8 +137,9 @@ impl Turn {
         let silence = now - session.heard_at();
         let is_silent = session.overdue(now) > SILENT_AFTER && silence > SILENT_AFTER;
         let is_faint = session.is_faint() && silence < FAINT_FOR;
-        // To a link that comes back, its backlog is new.
-        if silence > 4 * SILENT_AFTER && has_orders {
+        // To a link that comes back, its backlog is new. A poor link is often silent for that long.
+        let heard_before = std::mem::replace(&mut rhythm.heard_at, session.heard_at());
+        if session.heard_at() - heard_before > 4 * SILENT_AFTER && has_orders && !session.is_poor() {
             rhythm.orders_since = Some(now);
         }
         let is_pressing = rhythm.orders_since.is_some_and(|since| now - since < PRESSING_FOR);
@@ -150,6 +170,12 @@ impl Turn {
         }
         if due.is_none_or(|due| due > now) {
             return Err(due);
+        }
+
+        let is_in_doubt = is_faint && role.is_in_tree && now - session.confirmed_at() > LEAN_AFTER;
+        if is_in_doubt && !is_pressing && exchange.rhythm.owed_to_probes > 0 {
+            let has_presence = role.tells_presence;
+            return Ok(Self { is_faint, has_presence, is_probe: true, goes_empty: true, ..Self::default() });
         }
 
         let has_come = |at: Option<Time>| at.is_some_and(|at| at <= now);
@@ -222,7 +248,8 @@ impl Exchange {
                 Class::Orders if rhythm.orders_since.is_some_and(|since| now - since < EAGER_FOR) => Some(now),
                 Class::Orders if is_faint || rhythm.orders_since.is_some() => spaced,
                 Class::Urgent if is_idle || outbox.has_any(class, |key| matches!(key, Key::Receipts(..))) => spaced,
-                Class::Urgent | Class::Roster | Class::Repair | Class::Archive if is_faint => spaced,
+                Class::Roster if is_faint => spaced.filter(|_| outbox.has_any(class, |key| !key.is_periodic())),
+                Class::Urgent | Class::Repair | Class::Archive if is_faint => spaced,
                 Class::Roster => self.repeat_at,
                 _ => None,
             }

@@ -178,6 +178,7 @@ impl Node {
         let mut proofs = roll.listener.read(built_at, report);
         let holds = |at: Time| steady_since.is_some_and(|since| at >= since);
         let is_told = proofs.first().is_some_and(|(at, list)| holds(*at) || list.is_empty());
+        let mut backdated = Vec::new();
         for (at, devices) in &mut proofs {
             let doubtful = match () {
                 // Of those that are not under us we show what the nodes above us show.
@@ -192,12 +193,20 @@ impl Node {
                 () => devices.clone(),
             };
             *devices = devices.minus(&doubtful);
+            // One that was there before the link last worked, and again after, is taken to have stayed. Until the link
+            // is back, it may have failed one way, and then only shortly before will do.
+            let is_long_wait = !holds(*at) || session.is_faint() || session.is_poor();
+            if let Some(worked) = session.last_worked(*at).filter(|_| is_long_wait && !doubtful.is_empty()) {
+                let within = if steady_since > Some(worked) { PRESENT_FOR } else { blind_spot };
+                backdated.push((worked, doubtful.intersection(&self.presence.all.since(worked - within))));
+            }
             if holds(*at) && !doubtful.is_empty() && roll.waiting.len() < WAITING_MAX {
                 roll.waiting.push(Waiting { came_at: now, at: *at, devices: doubtful });
             }
         }
         let waited = now - *roll.first_heard_at.get_or_insert(now) > AWAITED_FOR;
         roll.is_called |= waited || (is_told && roll.waiting.is_empty());
+        proofs.extend(backdated);
         self.sight(proofs, from_above);
         if has_changes {
             self.review_vouched();

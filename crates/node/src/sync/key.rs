@@ -39,6 +39,11 @@ pub enum Key {
 }
 
 impl Key {
+    /// Whether a newer one is sure to follow.
+    pub fn is_periodic(self) -> bool {
+        matches!(self, Self::Summary(_) | Self::Watermark)
+    }
+
     /// The classes that it can be queued in.
     pub fn classes(self) -> &'static [Class] {
         match self {

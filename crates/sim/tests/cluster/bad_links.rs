@@ -2,6 +2,7 @@
 
 use crate::support::*;
 use echelon_radio::LinkOverride;
+use echelon_scenario::CutDirection;
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
 /// For three minutes, each order and mayday crosses in time and the device stays present.
@@ -39,4 +40,50 @@ fn handshakes_do_not_fill_the_queue_of_a_slow_link() {
 #[test]
 fn a_long_link_that_passes_one_packet_in_twenty() {
     assert_service(LinkOverride { loss: Some(0.95), delay_ms: Some(2_000.0), ..LinkOverride::default() }, None);
+}
+
+/// The trouble lasts for 75 s, with orders waiting. After it, what it left in the radio's queue must not hold up the next.
+fn assert_recovery(trouble: impl Fn(&mut Cluster)) {
+    for seed in 1..=6 {
+        let mut cluster = Cluster::ready("1x1x1x2", seed);
+        cluster.run_for(20 * SECOND);
+        trouble(&mut cluster);
+        for _ in 0..3 {
+            cluster.at("ic").evacuate("ic");
+            cluster.run_for(25 * SECOND);
+        }
+        cluster.heal();
+        let order = cluster.at("ic").evacuate("ic");
+        let has_come = cluster.run_until(50 * SECOND, |cluster| !cluster.at(DEVICE).entries_for(&order).is_empty());
+        assert!(has_come, "seed {seed}");
+    }
+}
+
+#[test]
+fn waiting_orders_do_not_fill_the_queue_of_a_slow_link_that_is_silent() {
+    assert_recovery(|cluster| {
+        cluster.change_uplink(STRIKE, slow());
+        cluster.cut_uplink(STRIKE, CutDirection::Up);
+    });
+}
+
+#[test]
+fn repeats_do_not_fill_the_queue_of_a_slow_link_that_is_faint() {
+    let link = LinkOverride { loss: Some(0.95), delay_ms: Some(2_000.0), ..slow() };
+    assert_recovery(|cluster| _ = cluster.change_uplink(STRIKE, link));
+}
+
+#[test]
+fn a_device_stays_present_behind_a_link_that_works_four_seconds_at_a_time() {
+    for seed in 1..=6 {
+        let mut cluster = Cluster::ready("1x1x1x2", seed);
+        cluster.run_for(20 * SECOND);
+        for spell in 0..12 {
+            let cut = cluster.cut("d1");
+            cluster.run_for(9 * SECOND);
+            cluster.mend(cut);
+            cluster.run_for(4 * SECOND);
+            assert!(cluster.at("ic").member(DEVICE).present, "seed {seed}, spell {spell}");
+        }
+    }
 }
