@@ -86,3 +86,5 @@ Toggles are now limited by bytes, which allows about 70 runs, and a backlog of t
 
 In `division.toml` (one seed) air time is the same within 1%. I also weighed stretches of crew ids, which moves can't scatter.
 Each link would then keep every device's crew, which is a second roster on every device, so it was not built.
+When a division's node restarted, its 40 teams each hurried a report, and presence took 40% of its uplink for ten seconds. A
+report now rests the link 12 ms for each run that it names. Held-back critical events then took 8 to 13 s, not 12 to 21 (three seeds).

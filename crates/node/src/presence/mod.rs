@@ -5,7 +5,7 @@ mod dating;
 mod report;
 mod sightings;
 
-use echelon_crdt::{IdSet, Join, SECOND, Time};
+use echelon_crdt::{IdSet, Join, MILLISECOND, SECOND, Time};
 use echelon_incident::{NodeId, Tier};
 pub use report::{Ago, Report};
 use report::{Listener, Teller};
@@ -30,6 +30,8 @@ const PERIODS_UP: (Time, Time) = (SECOND, 3 * SECOND);
 const PERIODS_DOWN: (Time, Time) = (SECOND, 2 * SECOND);
 const PERIODS_TO_DEVICE: (Time, Time) = (4 * SECOND, 7 * SECOND);
 
+/// This keeps reports to about a tenth of a link, while every team of a division is returning at once.
+const REST_PER_RUN: Time = 12 * MILLISECOND;
 /// A neighbour's list vouches for its devices for this long after each report.
 const VOUCHES_FOR: Time = 12 * SECOND;
 
@@ -58,6 +60,8 @@ pub struct Roll {
     listener: Listener,
     waiting: Vec<Waiting>,
     rides_at: Time,
+    /// However much news there is, the next report waits until then.
+    rested_at: Time,
     pub due_at: Time,
     first_heard_at: Option<Time>,
     last_heard_at: Time,
@@ -84,11 +88,12 @@ impl Roll {
             (false, false) => PERIODS_DOWN,
         };
         (self.rides_at, self.due_at) = (now + ride, now + if report.has_news() { ride } else { own });
+        self.rested_at = now + REST_PER_RUN * report.sets().map(|set| set.runs().len() as Time).sum::<Time>();
         is_device || report.has_news()
     }
 
     fn hurry(&mut self, by: Time) {
-        (self.rides_at, self.due_at) = (Time::MIN, self.due_at.min(by));
+        (self.rides_at, self.due_at) = (self.rested_at, self.due_at.min(by.max(self.rested_at)));
     }
 }
 
