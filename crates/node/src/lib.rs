@@ -50,7 +50,7 @@ use crate::net::{Peers, Route, Sent};
 use crate::presence::Presence;
 use crate::progress::Progress;
 use crate::replica::Replica;
-use crate::sync::{Preludes, UnfoundedReceipts};
+use crate::sync::{Preludes, RecentCommands, UnfoundedReceipts};
 use crate::telemetry::Recent;
 
 /// How often the node looks at everything that is not worth a timer of its own.
@@ -75,6 +75,7 @@ pub struct Node {
     replica: Replica,
     presence: Presence,
     preludes: Preludes,
+    recent_commands: RecentCommands,
     recent: Recent,
     unfounded: UnfoundedReceipts,
     own: Own,
@@ -124,6 +125,7 @@ impl Node {
             replica: found.replica,
             presence: Presence::default(),
             preludes: Preludes::new(blake3::derive_key("echelon 2 preludes", &seed)),
+            recent_commands: RecentCommands::default(),
             recent: found.recent,
             own: found.own,
             progress: Progress::new(me, found.saver.meta.filled),
@@ -211,6 +213,7 @@ impl Node {
         self.reroute();
         self.review_presence();
         self.recent.drop_old(self.now);
+        self.recent_commands.drop_old(self.now);
         self.expire_commands();
         self.release_lost_commands();
         if self.progress.ready {

@@ -11,6 +11,8 @@ use crate::replica::Interest;
 use crate::sync::{Advert, Class, Key, Outbox, Part, Pieces, PreludesOnLink, Resync, Strays};
 use crate::telemetry::{Receiver, Sender};
 
+/// A link is dead once nothing sent in this time has been acknowledged. By then over a dozen probes have failed.
+pub const DEAD_AFTER: Time = 10 * SECOND;
 /// A link that was needed lately may soon be needed again.
 pub const WATCHED_FOR: Time = 40 * SECOND;
 /// How often a spare link is checked, so that its session is there when an order needs it.
@@ -125,9 +127,11 @@ impl Peer {
         !self.is_upstream && !self.is_watched && !self.is_attached()
     }
 
-    /// For people. A spare link is confirmed only now and then, and counts as up in between.
-    pub fn is_up(&self, silence: Option<Time>) -> bool {
-        self.is_alive || (self.is_spare() && silence.is_some_and(|silence| silence < 3 * SPARE_QUIET))
+    /// For people. A spare link is confirmed only now and then, and counts as up in between, unless it was silent
+    /// when last it was watched.
+    pub fn is_up(&self, now: Time, heard_at: Option<Time>) -> bool {
+        let is_recent = |at: Time| now - at < 3 * SPARE_QUIET && at + DEAD_AFTER > self.watched_until;
+        self.is_alive || (self.is_spare() && heard_at.is_some_and(is_recent))
     }
 
     pub fn watch(&mut self, now: Time) {

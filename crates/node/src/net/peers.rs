@@ -8,11 +8,9 @@ use echelon_incident::NodeId;
 use rand::Rng;
 
 use crate::Node;
-use crate::peer::{Exchange, Peer};
+use crate::peer::{DEAD_AFTER, Exchange, Peer};
 use crate::sync::Key;
 
-/// A link is dead once nothing sent in this time has been acknowledged. By then over a dozen probes have failed.
-const DEAD_AFTER: Time = 10 * SECOND;
 /// A poor link is used only for want of a better, so nothing is gained by giving it up between its rare answers.
 const POOR_DEAD_AFTER: Time = 30 * SECOND;
 /// A neighbour that is not ours to keep is dropped after this much silence. If it comes back, it dials again.

@@ -86,10 +86,13 @@ impl Node {
         let mut exchange = Exchange { interest, ..Exchange::default() };
         exchange.resync.restart();
         let peer = self.peers.entry(id).or_default();
-        (peer.hello, peer.exchange) = (None, Some(Box::new(exchange)));
+        let last = peer.exchange.replace(Box::new(exchange));
+        peer.hello = None;
         peer.wake();
         if peer.is_upstream {
             self.introduce_to(id);
+        } else {
+            self.pass_on_recent_commands(id, last.as_deref());
         }
         self.route.is_stale = true;
         self.review_liveness(id);

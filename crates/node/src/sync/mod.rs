@@ -23,7 +23,7 @@ mod sweep;
 mod wire;
 
 pub use allowance::UnfoundedReceipts;
-pub use arrival::Arrival;
+pub use arrival::{Arrival, RecentCommands};
 pub use dates::dates_item;
 pub use inquiry::{Hearing, Inquiry};
 pub use key::{Class, Key, Part};

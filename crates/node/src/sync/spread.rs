@@ -82,6 +82,10 @@ impl Node {
         let is_for_us = self.replica.scope(id.issuer(), &entry.header).is_some() && part != Part::Cancel;
         let class_up = if is_issuer_below && is_for_us { Class::Archive } else { Class::Roster };
         let is_stray = self.route.interest.stray_part(&self.replica, id, &entry) == Some(part);
+        let is_from_ancestor = !self.is_device() && self.replica.tree().contains(id.issuer(), me);
+        if is_from_ancestor {
+            self.recent_commands.add(now, id);
+        }
         self.each_onward(source, |replica, peer, way, exchange| {
             if way == Way::Up && is_ours && is_stray {
                 exchange.strays.add(id.stream);
@@ -99,6 +103,8 @@ impl Node {
                 Way::Up if part == Part::Header => is_issuer_below,
                 Way::Up => is_ours,
                 Way::Down => wanted() || (is_fresh && has_spares && stands_by()),
+                // After a restart, our children are still on their way back to us.
+                Way::Spare if is_from_ancestor && tree.is_unit(peer) && tree.parent(peer) == Some(me) => wanted(),
                 Way::Spare => is_fresh && backs_up(tree, me, peer, exchange, is_evacuation) && wanted(),
             };
             if !goes {

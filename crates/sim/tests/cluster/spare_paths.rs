@@ -1,7 +1,7 @@
 //! What is urgent does not wait for routes to be found again, and is kept short.
 
 use crate::support::*;
-use echelon_api::{EntryType, NewCommand};
+use echelon_api::{EntryType, NewCommand, NodeState};
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
 /// A link is given up only after 10 s.
@@ -72,4 +72,31 @@ fn a_link_comes_back_although_its_last_packet_came_by_way_of_a_stranger() {
     cluster.mend(fault);
     let mayday = cluster.at(DEVICE).mayday("trapped");
     assert!(cluster.run_until(MINUTE, |cluster| cluster.at("ic").has_critical(&mayday)));
+}
+
+#[test]
+fn an_order_passes_a_relay_that_is_starting_before_that_has_caught_up() {
+    for seed in 1..=10 {
+        let mut cluster = Cluster::ready("1x1x1x2", seed);
+        cluster.kill("d1");
+        cluster.run_for(20 * SECOND);
+        let order = cluster.at("ic").evacuate("ic");
+        cluster.start("d1", StartDisk::Empty);
+        assert!(cluster.run_until(MINUTE, |cluster| !cluster.at(DEVICE).entries_for(&order).is_empty()));
+        assert_eq!(cluster.at("d1").status().state, NodeState::CatchingUp, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_spare_link_that_was_found_dead_stays_down_until_it_is_heard() {
+    let mut cluster = Cluster::ready("1x2x1x1", 1);
+    let is_up =
+        |cluster: &mut Cluster| cluster.at(CREW).status().links.iter().any(|link| link.peer == "d1-s2" && link.up);
+    cluster.run_for(MINUTE);
+    assert!(is_up(&mut cluster));
+    cluster.kill("d1-s2");
+    cluster.kill(STRIKE);
+    cluster.run_for(15 * SECOND);
+    cluster.start(STRIKE, StartDisk::Kept);
+    assert!(!cluster.run_until(2 * MINUTE, is_up));
 }
