@@ -11,14 +11,18 @@ const PERIOD: Time = 5 * SECOND;
 #[derive(Default)]
 pub struct Tide {
     rising: Option<(Time, Watermark)>,
+    /// The next starts to rise no sooner, so that it is fresh when it is claimed.
+    rests_until: Time,
     pub reached: Option<Watermark>,
 }
 
 impl Tide {
     /// Returns whether a new one has been reached.
     pub fn advance(&mut self, now: Time, owes_from: impl Fn(Time) -> bool, ours: impl Fn() -> Watermark) -> bool {
-        let reached = self.rising.take_if(|(since, _)| now - *since >= PERIOD && !owes_from(*since));
-        self.rising.get_or_insert_with(|| (now, ours()));
+        let reached = self.rising.take_if(|(since, _)| !owes_from(*since));
+        if self.rising.is_none() && now >= self.rests_until {
+            (self.rising, self.rests_until) = (Some((now, ours())), now + PERIOD);
+        }
         reached.map(|(_, watermark)| self.reached = Some(watermark)).is_some()
     }
 }
