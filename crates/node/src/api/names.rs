@@ -144,7 +144,7 @@ impl Node {
             let most = kind.value(ReadingKind::STEPS_MAX.into());
             let steps = kind
                 .quantise(value)
-                .ok_or_else(|| bad_request(format!("{name} is {value}; it must be within ±{most}")))?;
+                .ok_or_else(|| bad_request(format!("{name} is {value:?}; it must be within ±{most}")))?;
             Ok((place, steps))
         };
         readings.iter().map(parse).collect()

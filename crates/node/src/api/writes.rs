@@ -160,7 +160,8 @@ impl Node {
     fn draft_cancel(&self, draft: &mut Draft, name: &str) -> Outcome<Reply> {
         let (id, entry, body) = self.find_command(name)?;
         if !self.incident.tree.contains(self.me, id.issuer()) {
-            let message = format!("only {} or a unit above it can cancel this command", self.name(id.issuer()));
+            let above = if id.issuer() == NodeId::IC { "" } else { " or a unit above it" };
+            let message = format!("only {}{above} can cancel this command", self.name(id.issuer()));
             return Err(ApiError::new(ErrorCode::Forbidden, message));
         }
         let mut cancelled = entry.clone();

@@ -93,7 +93,7 @@ fn a_spare_link_that_was_found_dead_stays_down_until_it_is_heard() {
     let is_up =
         |cluster: &mut Cluster| cluster.at(CREW).status().links.iter().any(|link| link.peer == "d1-s2" && link.up);
     cluster.run_for(MINUTE);
-    assert!(is_up(&mut cluster));
+    cluster.expect("the spare link is up", is_up);
     cluster.kill("d1-s2");
     cluster.kill(STRIKE);
     cluster.run_for(15 * SECOND);
