@@ -155,7 +155,9 @@ impl Turn {
 
         let is_silent = is_silent && !(is_faint && role.is_in_tree);
         let fresh = exchange.fresh_work(now, role);
-        let spacing = if is_faint { 0 } else { session.round_trip().unwrap_or(0) / role.copies };
+        // Until a trip has been timed, it may be as long as the session is old.
+        let trip = session.round_trip().unwrap_or(now - session.confirmed_at());
+        let spacing = if is_faint { 0 } else { trip / role.copies };
         let repeats = exchange.repeats(now, spacing, is_faint, &fresh);
         let mut agenda: ByClass<_> = std::array::from_fn(|class| fresh[class].into_iter().chain(repeats[class]).min());
         let (probe_at, unconfirmed_at) = exchange.probe_times(role, session, is_silent.then_some(&agenda), is_faint);
