@@ -82,3 +82,16 @@ returns the first order came 180 ms sooner at p99, and the rest 220 ms later. It
 - **Leaving tracks for last.** They are a device's evidence of an old disk, so a crew must have them before it answers.
 - **Dropping a stale row only if its whole range was unchanged.** A device can't vouch for other devices, so it drops roster
   rows that its crew lacks instead of pushing them. A new card beside such a row kept it for another round (seed 4819).
+
+## Orders that waited for a comparison
+
+An order issued as its division's node restarted took 4 to 8 s (20 teams, five seeds), and 10 s with 8,000 devices. A new
+session began with an empty outbox, so each hop found the order by comparing, behind the roster's cards.
+
+My first cure sent a new session the commands of the last 10 s. Most runs fell to 1.5 s, but some rose to 12 s: a command of
+10.4 s was left out, and all the later ones wait for it. The second also carries over what the old session had not delivered, and
+sends to children that have not yet turned back to their parent. Seven seeds then gave 1.2 to 2.1 s at p99. On a link that had
+become slow, the order was now repeated before any trip had been timed, and filled the queue. Such repeats now back off.
+
+That change also reshuffled a test into an old fault. A verdict waits for the records that it vouches for, and one of them,
+a device's last start, was queued behind its thousand earlier ones. What a verdict waits for now goes first.

@@ -69,3 +69,8 @@ larger in proportion. Rows and totals in flat arrays would be the next thing to 
 `crates/crdt/tests/rollup.rs` compares every unit with a summary from scratch, on 1,000 random uneven trees with random
 roots, after updates, moves in and out of the root, and reads of single units. With the mark for a retreating maximum
 taken out, it fails.
+
+## Healthy units looked 30 s old
+
+Each hop fixed a watermark and claimed it 5 s later, so three hops made 26 to 35 s. No measure showed it, since the checker dates
+a summary by its tally; a look at the console did. A hop now rests first, and claims as soon as the news before it is acknowledged.

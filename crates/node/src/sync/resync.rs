@@ -206,6 +206,11 @@ impl Node {
             }
         }
         if let Some(exchange) = self.peers.exchange_mut(id) {
+            for &key in &awaited {
+                if let Key::Track(track) = key {
+                    exchange.telemetry.put_first(track);
+                }
+            }
             exchange.resync.verdicts.push((Message::Verdict(verdict), awaited));
         }
     }

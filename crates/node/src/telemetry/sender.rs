@@ -62,6 +62,11 @@ impl Sender {
         self.news.entry(id).or_insert(now);
     }
 
+    /// A marked track goes ahead of the others, of which a link takes only one for each device in a round trip.
+    pub fn put_first(&mut self, id: TrackId) {
+        self.retries.extend(self.news.contains_key(&id).then_some(id));
+    }
+
     /// `delta` takes the track on from event `from`.
     pub fn advance(&mut self, now: Time, id: TrackId, from: u32, delta: &Track) {
         let since = *self.news.entry(id).or_insert(now);
