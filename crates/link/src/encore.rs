@@ -15,6 +15,8 @@ pub const LASTS: Time = 20 * SECOND;
 const FIRST_AFTER: Time = 200 * MILLISECOND;
 /// A third of a very slow radio.
 const GENTLE_BYTES_PER_S: Time = 100;
+/// If the numbers of two packets that ask are this close, most are getting through, and the peer will soon ask again.
+const CLEAR_GAP: u8 = 3;
 /// For a link that has just lost this many in a row.
 const FAINT_GAP: u8 = 7;
 const FAINT_PERIOD: Time = 80 * MILLISECOND;
@@ -37,7 +39,11 @@ impl Encores {
         let gentle = (answer.bytes.len() + HEADER_BYTES) as Time * SECOND / GENTLE_BYTES_PER_S;
         let running = self.0.get(&to).filter(|encore| encore.answer.bytes == answer.bytes);
         let gap = running.map_or(first_gap, |encore| number.wrapping_sub(encore.asked.1) & 0x7f);
-        let period = if gap > FAINT_GAP { FAINT_PERIOD } else { gentle };
+        let period = match gap {
+            ..=CLEAR_GAP if running.is_some() => 5 * gentle,
+            ..=FAINT_GAP => gentle,
+            _ => FAINT_PERIOD,
+        };
         let next_at = now + if running.is_some() { period } else { period.min(FIRST_AFTER) };
         if self.0.len() < ADDRESSES_MAX || self.0.contains_key(&to) {
             self.0.insert(to, Encore { answer: answer.clone(), asked: (now, number), period, next_at });

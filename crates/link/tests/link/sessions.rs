@@ -177,3 +177,18 @@ fn a_session_outlasts_twelve_hours_of_unanswered_probes() {
         crate::times::assert_never_late(&pair);
     }
 }
+
+#[test]
+fn a_reset_is_repeated_unasked_only_as_often_as_the_loss_calls_for() {
+    let repeats = |gap: usize| {
+        let mut pair = Pair::connected(0, clear());
+        pair.run_for(20 * SECOND);
+        let mut restarted = endpoint(NODES[CREW], 9);
+        for number in [1, 1 + gap] {
+            restarted.receive(0, address(DEVICE), &pair.sides[DEVICE].sent[number].packet);
+        }
+        (0..1_000).filter_map(|step| restarted.poll_encore(step * 10 * MILLISECOND)).count()
+    };
+    let (clear, faint) = (repeats(1), repeats(20));
+    assert!((1..10).contains(&clear) && faint > 100, "{clear} and {faint} in 10 s");
+}
