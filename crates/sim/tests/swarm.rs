@@ -4,10 +4,10 @@ use echelon_sim::swarm::try_seeds;
 use echelon_sim::{Options, run};
 
 /// Each of these once failed. A change to how scenarios are drawn gives them other scenarios.
-const ONCE_FAILED: [u64; 49] = [
+const ONCE_FAILED: [u64; 51] = [
     875, 2795, 3063, 3122, 4860, 7696, 7802, 8632, 9243, 31, 40, 42, 88, 105, 117, 118, 139, 154, 227, 239, 261, 271,
     283, 295, 303, 338, 358, 413, 476, 494, 1023, 2270, 212, 326, 460, 247, 602, 524, 582, 1365, 2483, 2808, 214, 593,
-    2842, 3105, 1792, 5472, 6258,
+    2842, 3105, 1792, 5472, 6258, 926, 4700,
 ];
 
 /// These failed on commands: old and empty disks, the order of an issuer's starts, and catching up.

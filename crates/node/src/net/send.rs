@@ -13,8 +13,8 @@ use crate::{Node, Output};
 
 /// After this much silence, a unit is sought where it was dialled. Its last packet may have been passed on by a stranger.
 const ADDRESS_KEPT_FOR: Time = 5 * SECOND;
-/// Five minutes of them.
-const HURRIED_HELLOS: u32 = 2_000;
+/// Enough that one will nearly always cross a link that loses 95%, and 40 s of a very slow radio.
+const HURRIED_HELLOS: u32 = 64;
 /// Readings gather for this long, as a frame's overhead is five times a reading.
 const DEVICE_READINGS_PERIOD: Time = 700 * MILLISECOND;
 const UNIT_READINGS_PERIOD: Time = 300 * MILLISECOND;
@@ -56,7 +56,6 @@ impl Node {
             (true, ..4) => 0,
             (true, ..6) => 400 * MILLISECOND,
             // The link may be slow, and each unanswered hello makes it likelier that it passes only the odd packet.
-            // After some minutes the battery matters more.
             (true, ..HURRIED_HELLOS) => (100 * SECOND / Time::from(sent * sent)).clamp(150 * MILLISECOND, SECOND),
             (true, _) | (false, ..10) => SECOND,
             (false, _) => 4 * SECOND,

@@ -22,6 +22,9 @@ const PRESENT_ON_DEVICE_FOR: Time = 75 * SECOND;
 /// How long a new neighbour's reports may be too old to use before the picture is given without them.
 const AWAITED_FOR: Time = 15 * SECOND;
 
+/// A proof is seldom older than this unless its device has lost its path.
+const LIVELY_WITHIN: Time = 10 * SECOND;
+
 /// The most proofs that wait on one link. Later reports make up for those that are dropped.
 const WAITING_MAX: usize = 16;
 
@@ -59,6 +62,8 @@ pub struct Roll {
     teller: Teller,
     listener: Listener,
     waiting: Vec<Waiting>,
+    /// Those of whom the peer had fresh proof at the end of the link's last steady spell, and in this one, and when.
+    lively: [(Time, IdSet); 2],
     rides_at: Time,
     /// However much news there is, the next report waits until then.
     rested_at: Time,
@@ -90,6 +95,17 @@ impl Roll {
         (self.rides_at, self.due_at) = (now + ride, now + if report.has_news() { ride } else { own });
         self.rested_at = now + REST_PER_RUN * report.sets().map(|set| set.runs().len() as Time).sum::<Time>();
         is_device || report.has_news()
+    }
+
+    fn note_lively(&mut self, steady_since: Time, confirmed_at: Time, proofs: &[(Time, IdSet)]) {
+        let mut lively = IdSet::default();
+        for (_, devices) in proofs.iter().filter(|(at, _)| at + LIVELY_WITHIN > confirmed_at) {
+            lively.join(devices);
+        }
+        let last = std::mem::replace(&mut self.lively[1], (confirmed_at.max(steady_since), lively));
+        if last.0 < steady_since {
+            self.lively[0] = last;
+        }
     }
 
     fn hurry(&mut self, by: Time) {
@@ -183,6 +199,9 @@ impl Node {
         let mut proofs = roll.listener.read(built_at, report);
         let holds = |at: Time| steady_since.is_some_and(|since| at >= since);
         let is_told = proofs.first().is_some_and(|(at, list)| holds(*at) || list.is_empty());
+        if let Some(since) = steady_since {
+            roll.note_lively(since, confirmed_at, &proofs);
+        }
         let mut backdated = Vec::new();
         for (at, devices) in &mut proofs {
             let doubtful = match () {
@@ -198,12 +217,15 @@ impl Node {
                 () => devices.clone(),
             };
             *devices = devices.minus(&doubtful);
-            // One that was there before the link last worked, and again after, is taken to have stayed. Until the link
-            // is back, it may have failed one way, and then only shortly before will do.
+            // One that was there as the link last worked, and again after, is taken to have stayed.
             let is_long_wait = !holds(*at) || session.is_faint() || session.is_poor();
             if let Some(worked) = session.last_worked(*at).filter(|_| is_long_wait && !doubtful.is_empty()) {
-                let within = if steady_since > Some(worked) { PRESENT_FOR } else { blind_spot };
-                backdated.push((worked, doubtful.intersection(&self.presence.all.since(worked - within))));
+                let there = match &roll.lively[0] {
+                    _ if steady_since <= Some(worked) => self.presence.all.since(worked - blind_spot),
+                    (until, lively) if until + LIVELY_WITHIN > worked => lively.clone(),
+                    _ => IdSet::default(),
+                };
+                backdated.push((worked, doubtful.intersection(&there)));
             }
             if holds(*at) && !doubtful.is_empty() && roll.waiting.len() < WAITING_MAX {
                 roll.waiting.push(Waiting { came_at: now, at: *at, devices: doubtful });

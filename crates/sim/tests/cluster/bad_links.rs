@@ -87,3 +87,32 @@ fn a_device_stays_present_behind_a_link_that_works_four_seconds_at_a_time() {
         }
     }
 }
+
+#[test]
+fn unanswered_hellos_do_not_fill_the_queue_of_a_slow_link() {
+    let mut cluster = Cluster::ready("1x1x1x2", 1);
+    cluster.change_uplink(STRIKE, slow());
+    cluster.kill("d1");
+    cluster.restart(STRIKE, StartDisk::Kept);
+    cluster.run_for(2 * MINUTE);
+    cluster.heal();
+    cluster.start("d1", StartDisk::Kept);
+    let mayday = cluster.at(DEVICE).mayday("trapped");
+    assert!(cluster.run_until(50 * SECOND, |cluster| cluster.at("ic").has_critical(&mayday)));
+}
+
+#[test]
+fn a_device_that_is_back_only_while_its_division_is_cut_off_had_no_path() {
+    let mut cluster = Cluster::ready("1x1x1x2", 1);
+    cluster.run_for(20 * SECOND);
+    let away = cluster.cut(DEVICE);
+    cluster.run_for(20 * SECOND);
+    let cut = cluster.cut_uplink("d1", CutDirection::Both);
+    cluster.mend(away);
+    cluster.run_for(15 * SECOND);
+    cluster.kill(DEVICE);
+    cluster.run_for(SECOND);
+    cluster.mend(cut);
+    cluster.run_for(24 * SECOND);
+    assert!(!cluster.at("ic").member(DEVICE).present);
+}
