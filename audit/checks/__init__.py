@@ -74,7 +74,12 @@ CHECKS: dict[str, list[Callable[[Facts, Verdict], None]]] = {
         roster.their_events_stay,
     ],
     "maydays": [maydays.maydays_are_true, maydays.maydays_stay_up, maydays.maydays_settle],
-    "status": [presence.reach_follows_paths, counters.alarms_have_cause, counters.losses_are_counted],
+    "status": [
+        presence.reach_follows_paths,
+        presence.dead_links_stay_down,
+        counters.alarms_have_cause,
+        counters.losses_are_counted,
+    ],
     "API": [
         console.console_reads_agree,
         calls.retries_repeat,

@@ -5,6 +5,9 @@ from audit.model.facts import Facts
 from audit.model.paths import PATH_S, covered
 from audit.tree import sign, tier
 
+HEARD_S = 1
+"""A reply may be made this long before a packet that has already arrived takes effect."""
+
 
 def counted_once(facts: Facts, verdict: Verdict) -> None:
     for call in facts.reads("roster"):
@@ -63,4 +66,21 @@ def reach_follows_paths(facts: Facts, verdict: Verdict) -> None:
                 wrong = covered(against, call.start - PATH_S, call.end)
                 verdict.expect(
                     not wrong, call, "has", unit, "in reach" if shown else "out of reach", "wrongly"
+                )
+
+
+def dead_links_stay_down(facts: Facts, verdict: Verdict) -> None:
+    """A link that was shown as down is up again only if its peer has been heard since."""
+    down_at: dict[tuple[str, int, str], float] = {}
+    for call in facts.reads("status"):
+        for link in call.reply["links"]:
+            key = (call.node, call.boot, link["peer"])
+            if not link["up"]:
+                down_at[key] = call.start
+            elif (since := down_at.pop(key, None)) is not None:
+                heard = (
+                    link["silent_ms"] is not None and link["silent_ms"] / 1000 <= call.end - since + HEARD_S
+                )
+                verdict.expect(
+                    heard, call, "has", link["peer"], "up again after", link["silent_ms"], "ms of silence"
                 )

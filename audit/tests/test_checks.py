@@ -356,3 +356,9 @@ class Promises(Doctored):
             self.facts.radios.revocations[radio].start = revoked_at
             criticals_arrive(self.facts, verdict := Verdict())
             self.assertEqual(bool(verdict.violations), broken)
+
+    def test_a_dead_link_comes_up_unheard(self) -> None:
+        *_, before, last = (call for call in self.facts.reads("status") if call.node == "ic")
+        before.reply["links"][0]["up"] = False
+        last.reply["links"][0] |= {"up": True, "silent_ms": 60_000}
+        self.assertEqual(self.broken(), {"dead_links_stay_down"})

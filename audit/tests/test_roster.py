@@ -75,7 +75,7 @@ class Roster(Doctored):
 
     def test_a_thief_keeps_a_link(self) -> None:
         for radio in self.facts.tree.retired:
-            self.final(radio, "status")["links"].append({"peer": "d1-s1-c1", "up": True})
+            self.final(radio, "status")["links"].append({"peer": "d1-s1-c1", "up": True, "silent_ms": 0})
         self.record.notes["final"].at += 60
         self.assertIn("revoked_are_shut_out", self.broken())
 
