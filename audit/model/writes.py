@@ -51,8 +51,11 @@ class Writes:
     def __init__(self, calls: list[Call]) -> None:
         self.answered: list[Call] = []
         first_attempt: dict[str, float] = {}
+        self._first_boot: dict[str | None, int] = {}
+        """By idempotency key, the earliest start of its node that may have saved a write."""
         for call in calls:
             if call.purpose == "write":
+                self._first_boot.setdefault(call.key, call.boot)
                 first_attempt.setdefault(call.node, call.start)
                 if call.status:
                     self.answered.append(replace(call, start=first_attempt.pop(call.node)))
@@ -86,7 +89,8 @@ class Writes:
         last = self.events.get((entry["log"], entry["last"]))
         if not last or entry["whole"]:
             return [last] if last else []
-        later = [e for e in self.saved(last.node, "events") if e.boot == last.boot and e.end > last.end]
+        events = self.saved(last.node, "events")
+        later = [e for e in events if e.end > last.end and self._first_boot[e.key] <= last.boot]
         criticals = [event for event in later if event.body["class"] == "critical"]
         shown = next((e for e in criticals if is_at(e, entry["position"])), last)
         telemetry = (e.end for e in later if e.body["class"] == "telemetry" and e.end > shown.end)
