@@ -1,0 +1,148 @@
+# The outside check
+
+The audit is written from the brief and the manual, without reading `crates/`. When it fails, either the system broke a
+promise or the audit's model of the system is wrong. The model has been wrong about as often as the system, so each
+failure is traced in its record before either is changed.
+
+## A failure in CI with no record
+
+The short run lost an evacuation: `ic` answered 404 for it, and its device never had it.
+
+- **First guess, wrong.** Late in seed 1, `ic` is killed and restarted within 10 ms. A reply from the old process, read
+  after the restart, would count as shown from the new disk, and oblige the command to survive. That race was real in the
+  rig and is closed, but no run showed it.
+- **What settled it** was three runs of the same seed side by side. One lost another command in the same way. Three nodes
+  with sound disks had listed it, the issuer lost its disk, and the device left their team. They then stopped listing it and
+  never sent it up. So promise 13 was broken. That CI's case was the same is an inference: in another run its device was
+  in the other division at that time, whose nodes listed its command.
+- **The same kind lost a mayday** (short seed 203). It was behind a ridge, its device went back to an old disk and moved
+  to another division, and it ended open nowhere.
+
+Seed 1 showed the bug in 1 run of 6. Running it again until it passed would have hidden it. A failure now prints the
+faults, and which kept disks had shown a lost command, since CI keeps only the output.
+
+## Other faults of the system
+
+| Seed | Seen | Outcome |
+| --- | --- | --- |
+| full 9103, short 100 and 202 | repeats on a sound disk: a start, then a move at once or a crew that was down | fixed; each passed once afterwards. An evacuation can still be one after 5 s without an answer |
+| short 111 | `ic` showed a cancellation while its disk was full. A copy of that disk, taken 0.4 s after room returned, lacked it | listed as a shortfall. Hiding a mayday because the disk is full would be worse. The audit still fails on it |
+
+## Where the audit was wrong
+
+| Seed | Alarm | Evidence | Now |
+| --- | --- | --- | --- |
+| full 8304, in 3 of 3 runs | present after 60 s without a path | The device had been sent to a team behind a ridge. The relay carried packets both ways between it and its old crew from 130.6 s, and `d1` showed it as present from about 133 s | the relay records contacts, and such a link counts while packets pass both ways |
+| short 200 | a command's target was changed | a revoked radio showed its own replacement under a code, as it is never told the name | a code is accepted after 20 s, from a node that has not listed the name |
+| full 400 | an applied reassignment did not move the device | the call sign's old radio had obeyed it before the new one was enrolled. That was [the design](enrolment.md), but not in the manual | documented, and accepted only then |
+| short 104 | a repeat moved a device that had moved since | its "move" was to the crew that it was in | that is no move |
+| full 304 | a range had values that were not its last event's | a critical event had overtaken telemetry that was then lost with the disk | accepted |
+
+For 8304 I weighed counting every crew that a device had ever been in as a link. That would excuse a stale presence after
+any move, so the packets decide.
+
+Reading the checks gave three more, none of them seen in a run: a revoked radio counted as a survivor that must hand a
+command back; an inbox could change between the last look and the copy of its disk; and a stream was given a fixed 2 s.
+My first cure for the revoked radio excused it whenever it was revoked. A review pointed out that it owes the command if it
+had 60 s of a path before that.
+
+A run also failed as hung if all changes to the roster together took over 45 s past the end of the load. They go one at a time
+and each is promised only 60 s, so each step now has its own 60 s.
+
+### A starved relay
+
+Four runs failed within three minutes, one of them seed 1, while the machine's load average rose to 168 on 32 cores. Each record
+had a gap of about 10 s in which hardly a call ended, and after it links were down. The relay runs in the audit's own process, so
+this was an outage of every radio that the record did not have.
+
+Ignoring failures on a busy machine would have been wrong: one of the four, 7512, also held a real bug. So the rig records its
+own stalls of 4 s or more, the model counts on no link in them, and the quiet minute starts again. With the stall added
+to them, the four records pass. An 11 s SIGSTOP of a live audit was recorded as one stall, and moved the end by a minute.
+
+### Excuses that were too wide
+
+| Excuse | Now | Effect |
+| --- | --- | --- |
+| an issuer's lost disk excused all its later repeats | only of what it issued before, or if it was killed before it had heard anyone | found 7519 and 7425, below |
+| a full disk on any node suspended every check that needs a minute without a path | only paths through that node are in doubt | up to 10% more cases of presence, all held |
+| a radio that was revoked later was owed no deadline | it is, until then | no case yet in 14 records: revocations come early |
+
+With no exception at all, the first failed 2 of 14 records (short 7104, full 7202). In both, `ic` lost its disk, issued at once, and
+was killed before it had met anyone. That is a fourth cause of repeats, which the promises list as a shortfall. No node can tell it from
+a history in which those commands came first and the disk was put back, so it is the one shortfall that the audit accepts.
+
+## Promises that had no check
+
+Listing the promises again found these unchecked. None of the new checks has caught the system yet; each fails on a
+doctored record.
+
+- A standing command is back in the inbox after a lost disk. The old check was content if it had ever been there.
+- Roll calls and summaries leave no one out *during* a run. Only the upper bound of a count was checked.
+- Ranges keep the newest values; events and commands show their age; a node that has caught up knows its neighbours' moves.
+- Streams resume, cursors hold, and status and counters are true.
+
+I first required `in_reach` to be right after 60 s of a path. It is wrong for some seconds whenever a route changes: one crew
+showed every unit above it as out of reach 12 to 15 s after its uplink was cut, with its ring link up. The manual gives no
+time for that, so the check fails only on a whole minute, or at the end.
+
+## Runs
+
+About ten at a time, on a shared 32-core machine. No run was repeated to make it pass. The checks changed between rows, as above.
+
+| Nodes built from | Short, seed 1 | Other short seeds | Full seeds | Failed |
+| --- | --- | --- | --- | --- |
+| 231ad3c | 6 runs | 7101–7106, 7111–7116 | 7201–7206 | none |
+| db8b97b | 17 | 7301–7317, 7501–7516 | 7401–7416 | 1 (once), 7310, 7408, 7501, 7512 |
+| fcf2205 | 4 | 7318–7321, 7517–7520 | 7417–7420 | 7517, 7519 |
+| 894d2f8 | 8 | 7322–7329, 7521–7528 | 7421–7429 | 7425, 7426, 7525 |
+| 3b718be | 9 | 7330–7332, 7529–7531, 7601, 7602 | 7430, 7431 | none |
+| 8cd5e3e | 6 | 7603, 7604 | | none |
+
+That is 166 runs, of which 10 failed. Seed 1 passed 49 of 50.
+
+| Seed | Seen | Whose fault | State after these runs |
+| --- | --- | --- | --- |
+| 7525 | A device applied an evacuation as its issuer was killed, left the crew and came back. At the end its crew had the receipt, and the issuer, its division and `ic` had it as pending | the system's | open |
+| 7517 | A device accepted an order whose issuer had gone back to an old disk, and moved to another division. The answer never arrived | the system's | open |
+| 7512 | After a lost disk and an outage, `ic` was ready up to 3 s before it had the commands of a division in reach | the system's, brought out by a stall | open |
+| 7519, 7425 | Repeats of commands that `ic` issued after losing its disk, and never lost, on devices with sound disks | the system's | open |
+| 7501 | A dead spare link showed as up again, with nothing heard for 61 s. The same was in 20 of 52 records, unchecked | the system's | fixed, and checked by `dead_links_stay_down` |
+| 1, 7310, 7408 | a starved relay | the audit's | mended |
+| 7408, too | `ic` was paused for all the time in which packets reached it, yet counted as having heard a neighbour | the audit's | mended |
+| 7426 | A range had the values of a mayday that was saved just before a kill, and answered by the next start | the audit's | mended |
+
+7512 comes back without a stall: empty `ic`'s disk, and cut it off 1.5 s after its start. After cuts of 15 and 17 s it gave its
+commands as current without some evacuations, 7 to 8 s after its links were up. After cuts of 11 and 13 s it did not. That is one run of each. The
+audit passes such a record, since it counts only links that stayed up from the start.
+
+## A roster that changes
+
+The audit assumed a fixed set of devices whose names gave their place in the tree. Call signs, enrolments and
+replacements break both assumptions: one call sign can mean two radios, and both may be running.
+
+### Choices
+
+- **Names are translated at the HTTP client.** Nodes see only call signs, and the record only places. So the older checks
+  stayed as they were, and a name that is neither stands out.
+- **Each radio is its own device in the model.** I weighed treating a replacement as a lost disk, but that would excuse a
+  receipt of the old radio counting for the new one. The new radio is enrolled with another `kind`, so a roster's row
+  says which it is. The price is that inheriting `kind` is not checked.
+- **"Shut out" starts when every crew in the radio's reach has shown that it knows,** on a disk that it keeps. A deadline
+  of 60 s after the revocation would leave a short run with almost no cases.
+
+### What it found
+
+The older checks held on 5 of 5 full runs. The new load found these:
+
+| Seen | In |
+| --- | --- |
+| Events of an enrolled radio, and orders to it, shown under an inner id by a node that lacked the enrolment | most runs, some with no faults |
+| A division's uplink down for over 60 s after the last fault, because a replayed packet had moved the address that it sent to. `ic` gave its picture as current without that division's orders | 1 full run |
+| Orders entering as repeats on a sound disk, after a start while the device's crew or strike team was down | 1 short and 1 full run |
+
+### Wrong guesses
+
+- Holding back `ic`'s faults while a change spread made a short run 35 s longer, since `ic` refuses changes for about
+  20 s after each start. Now only the loss of its disk waits.
+- I expected a second clearing of a mayday to succeed. It is a 409, which the check now accepts only after a first.
+- A revoked radio that restarts gets no answer about its disk, and so shows repeats. It is owed none, and is exempt.
