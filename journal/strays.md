@@ -30,3 +30,10 @@ A node drops its strays within ten minutes of handing them over. If everyone els
 
 The first two tests that I wrote for this passed without the fix: a team that returns still takes the device for its own, and
 hands the command over in the ordinary way. The tests now let the move settle first.
+
+## What a newcomer brings is not always news
+
+The outside check found two roll calls still wrong after the quiet minute. In each, a node already held a device's receipt, from a
+detour or an earlier stay, when the device joined its side. So it passed nothing on, and its last comparison had not covered that
+device. The next was due in 50 s. A node that gains a device of which it holds anything now compares again within 5 s. Doing so at
+every move would have found differences that were merely on their way.

@@ -58,9 +58,18 @@ impl Node {
     pub(super) fn follow_move(&mut self, device: NodeId, bound_before: &[CommandId]) {
         let crew = self.replica.crew_of(device);
         let tree = &self.incident.tree;
+        let was_ours = self.route.interest.members().contains(device.0);
         self.route.interest.follow_move(tree, device, crew);
+        // What it brings is passed on only if it is new to us.
+        let is_known_newcomer = !was_ours
+            && self.route.interest.members().contains(device.0)
+            && (self.replica.tracks().range(TrackId::all_of(device)).next().is_some()
+                || self.replica.receipts.values().flat_map(Receipts::rungs).any(|(_, all)| all.contains(device.0)));
         for exchange in self.peers.exchanges_mut() {
             exchange.interest.follow_move(tree, device, crew);
+            if is_known_newcomer {
+                exchange.resync.soon(self.now);
+            }
         }
         self.revisions.roll_calls += 1;
         if self.route.interest.members().contains(device.0) && self.replica.tracks_in_order(device).is_empty() {

@@ -60,6 +60,11 @@ impl Resync {
         self.due = now + SETTLING;
     }
 
+    /// Our side has gained a device, of which it may hold records that no round has covered.
+    pub fn soon(&mut self, now: Time) {
+        self.due = self.due.min(now + SETTLING);
+    }
+
     /// The link is in a new role, in which no earlier round counts.
     pub fn restart(&mut self) {
         (self.round, self.urgent, self.is_level) = (None, true, false);
@@ -107,6 +112,7 @@ impl Node {
             None if !exchange.resync.urgent && self.now < exchange.resync.due + patience => return,
             None => {
                 self.counters.resync_rounds += 1;
+                exchange.resync.due = Time::MAX / 2;
                 let split = std::mem::take(&mut exchange.resync.urgent) && !exchange.resync.is_level;
                 let unasked = Section::ALL.map(|section| (section, EVERYTHING.start, EVERYTHING.end, split));
                 Round { unasked: unasked.into(), ..Round::default() }
@@ -136,7 +142,7 @@ impl Node {
             self.route.is_stale = true;
         }
         if is_level && round.finished.len() == Section::ALL.len() {
-            exchange.resync.due = self.now + self.random.random_range(PERIOD);
+            exchange.resync.due = exchange.resync.due.min(self.now + self.random.random_range(PERIOD));
         } else {
             exchange.resync.round = Some(round);
         }

@@ -1,6 +1,6 @@
 //! Commands and critical events whose only copies are on nodes that a move has left with no need of them.
 
-use echelon_api::{CommandKind, CommandState, NewCommand};
+use echelon_api::{Answer, CommandKind, CommandState, NewCommand};
 use echelon_radio::LinkOverride;
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
@@ -102,4 +102,24 @@ fn a_reassignments_receipt_goes_with_the_first_frames_to_the_new_crew() {
     cluster.change_uplink(DEVICE, slow);
     cluster.run_for(5 * SECOND);
     assert_eq!(cluster.at("ic").roll_call(&id).applied, 1);
+}
+
+#[test]
+fn an_answer_that_a_detour_left_in_the_division_that_its_device_joins_does_not_wait_for_a_routine_comparison() {
+    const MOVER: &str = "d2-s1-c1-u1";
+    let mut cluster = Cluster::ready("2x1x1x1", 1);
+    let order = cluster.at("ic").evacuate("ic");
+    cluster.run_for(20 * SECOND);
+    cluster.kill("ic");
+    cluster.run_for(30 * SECOND);
+    cluster.at(MOVER).call(answer(&order, Answer::Unable)).unwrap();
+    cluster.run_for(5 * SECOND);
+    ["d2", "d2-s1", "d2-s1-c1"].into_iter().for_each(|unit| cluster.kill(unit));
+    cluster.run_for(20 * SECOND);
+    cluster.start("ic", StartDisk::Kept);
+    cluster.run_for(10 * SECOND);
+    cluster.walk(MOVER, CREW);
+    cluster.at(MOVER).call(place(CREW)).unwrap();
+    cluster.run_for(20 * SECOND);
+    assert_eq!(cluster.at("ic").roll_call(&order).unable, [MOVER]);
 }
