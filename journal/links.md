@@ -24,13 +24,20 @@ Charging 75% starved the quieter end of its acknowledgments, so the busy end rep
 every limit but the radio's own. Recovering in 10 s instead of 20 overflowed a 5 kbps link's queue for 9% of frames.
 
 We considered a window set from the delivery rate, as BBR does, and timestamps to tell the two directions' queues apart. The
-first collapses when the delay rises, and the second costs every frame two bytes. Neither was built.
+first collapses when the delay rises, and the second costs every frame two bytes. Neither was built then.
+
+### Arrival times (`099d1a9`)
+
+Round trips could not tell our queue from the peer's, or either from a long link, so links rested or crawled for tens of
+seconds. The timestamps came after all, but only on links whose trips are over 250 ms, so an ordinary link pays nothing. If
+our frames take ever longer to arrive they are in a queue, and the spacing of their arrivals is the link's rate. That
+replaced slowing by guesses. With the other fixes up to `06160ac`, failures fell from 391 to 105.
 
 ## Nearly useless links
 
 We first guessed that acknowledgments came after their frames had been given up. Commit `3130911` waited 6 s longer, and passed
 568 of 600 scenarios against 565, which is noise. The larger cause was the handshake: one hello a second, answered once, gets
-through both ways once in 400 s. Now hellos to a parent go every 150 ms for five minutes, and answers are repeated unasked.
+through both ways once in 400 s. So hellos to a parent come ever faster, down to 150 ms apart, and answers are repeated unasked.
 
 Within a session, a link is *faint* after a long gap in the peer's numbers or when it loses 75%. It then repeats all that is
 unacknowledged. After a relay restarts across a link that loses 90%, an order arrives in 10 to 23 s (8 seeds).
@@ -40,9 +47,83 @@ their number, and hold up acknowledgments, so it was not built.
 
 With 10% of packets corrupted, each damaged one used to ask its sender for a new session. It now takes four in a row.
 
+On a faint link the limit on unconfirmed bytes made rare answers rarer. `231ad3c` dropped it there, and doubled the pace with
+each frame heard until trips grew. It also quietened a session that the peer seems to have lost, and stopped nodes from turning
+to a neighbour whose own uplink is poor. That left 66 failures, 63 of them with a `link` step.
+
+## The third round
+
+A sweep of 10,000 has too few failures to compare two designs. So we ran a temporary grid: four devices, no spare links,
+and one link bad for 115 s. It crossed three rates, three losses, two delays, fades, duplex, queue depth, tier and a restart:
+864 scenarios, which take 5 s. Traces of every packet with its wait in the radio's queue then showed these causes.
+
+| what happened | cure | grid failures |
+| --- | --- | --- |
+| a waiting order counted as new for as long as its link was silent, so it overrode the pacer and queued 100 s | it is new when the peer is heard again | 309 to 295 of 1,728 |
+| the upper end of a link that it took for dead probed every 2 s, and faint links gave up after 20 s of silence | 40 s and 50 s of effort | 295 to 279 |
+| a link that worked for 5 s at a time passed on no proof of presence | backdating, below | 279 to 230 |
+| repeated summaries doubled the length of each try | they go again only on loss | 459 to 418 of 3,456 |
+| a faint link's pace had no limit, and rested on one old frame | 9 kB unconfirmed, with half the air for short frames | 418 to 401 |
+| resets and welcomes took two thirds of a slow half-duplex radio | five times fewer if the peer's numbers show little loss | 67 to 50 of 768 at 2.4 kbps and 30% loss |
+
+Two more showed only in the swarm. Five minutes of hurried hellos to a dead parent filled a slow radio's queue (seeds 6785 and
+7467). Stopping after 64 took the swarm from 37 to 33 and broke no other seed. And a long link that had been slow stayed poor
+for minutes, as probes can't prove a rate, so its node stayed on a detour and never got its parent's summary (24891 and 27388).
+The slowdown now halves in 15 s instead of 60, which cost 2 in 3,456.
+
+The emulator settles a packet's fate when it is sent, so a queue drains at the slow rate even after the heal. A real radio
+would be kinder. We kept the harsher reading.
+
+### What did not work
+
+- **A window in place of the faint link's pace.** At 95% loss, failures at 2.4 kbps fell from 225 to 179, and those at 20 kbps
+  rose from 23 to 53. The total was the same. Windows of 4.5 and 9 kB were worse.
+- **Twice the trickle for the first 9 kB:** 388 became 437. Slow links lost far more than faint ones gained.
+- **Short frames, on their own:** 418 to 413, which is noise, and we dropped them. Under the limit of 9 kB they matter (429 to
+  401), as they buy more tries with it. Sending them always gave 388, but took half of a fast faint link from its maydays.
+
+### Backdating
+
+A proof of presence is 5 to 9 s old when it reaches `ic`, and counted only if the link had been steady since then. With fades
+of 3 s, gaps of over 7 s are common, and the spells between them are often shorter than a proof's age. Seconds of good contact
+then proved nothing.
+
+Excusing a second gap would have been simplest, but then any device that died during it would stay present too long. Instead,
+a proof that falls in a gap counts as of the end of the spell before. That is wrong only if the device was away just then, came
+back during the gap, and left again. We guessed that this would never come up, and it did in 2 of 10,000 (926 and 4700). So the
+device must also have had a proof under 10 s old in that spell's last report. The grid's figure above is for the looser rule.
+
+An exact design would send intervals, "a path throughout these times", and need no steady spells. It was not built.
+
+## What no design can do
+
+A sender that fills a link of 95% loss with packets of one size has this chance that none arrives. A fade is redrawn every
+150 ms on average, so a packet after a lost one is lost with chance `k + 0.95 (1 - k)`, where `k = exp(-air time / 150 ms)`.
+Each pair is without and with fades of 3 s.
+
+| rate each way | a probe of 52 B in 26 s, half of presence's round trip | an order of 135 B in 60 s | a hello of 191 B in 60 s |
+| --- | --- | --- | --- |
+| 20 kbps | 0, 0.03% | 0, 0 | 0, 0 |
+| 9.6 kbps | 0, 0.05% | 0, 0 | 0, 0 |
+| 2.4 kbps | 0.05%, 0.5% | 0.1%, 0.2% | 0.8%, 0.9% |
+| 1.2 kbps: 2.4 on half duplex | 2%, 3% | 3%, 3% | 9%, 9% |
+
+The swarm draws about 130 long steps of 2.4 kbps and 95% in 10,000 scenarios, 20 of them on half duplex. Taking each as one link
+with no spare, one round trip and one order, a perfect protocol would fail in about 2 or 3 of 10,000. That is a rough floor, since
+backlogs and restarts need several crossings in a row. So passing every seed would take luck, but most of today's failures
+are not shown to be unavoidable. We had claimed that they were.
+
 ## What is left
 
-Of the 158 scenarios that had failed with just one of the two troubles, 34 still did after this. They mostly add a 2 s delay or
-3 s fades to it. With both troubles a link passes 15 B/s, and a hello alone takes 13 s on average. The promise counts that as
-a path, and allows 60 s for a handshake, a comparison and the order. We see no design that always meets that, and left those
-scenarios in the swarm, failing. [Performance](../docs/performance.md#random-faults) has the count.
+At `a6f000f`, 34 of seeds 1 to 10,000 fail, and none shows a device as present without a path. Of the 34, 28 have a link that
+loses 95%, 14 of them at 2.4 kbps, and three have no `link` step. No failure on a bad link outlasts the heal. We tuned on the
+grid, where 309 of 1,728 became 181. Among the scenarios with a bad link in seeds 20,001 to 30,000, 68 failures became 52. The
+looser backdating gave 42 there, but we would rather show a device as absent in error than as present. Other changes to presence
+landed between those two counts.
+
+- A silent link gets a trickle that suits 2.4 kbps. On a fast link that has just turned faint, that is one packet heard in 5 to
+  20 s, and half a minute can pass before both ends know.
+- A restart on a slow half-duplex link forgets the rate, and the handshake can queue 15 s.
+- A node that detours round a poor parent link does not get that parent's summary until it turns back.
+
+[Performance](../docs/performance.md#random-faults) has the count.
