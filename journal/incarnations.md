@@ -155,3 +155,24 @@ Seed 8359 marked an evacuation as a repeat 0.3 s before the division's answer ca
 division was down, and the next was due 45 s later, so the order's 5 s had to cover a whole trip over links of 600 ms. The
 question now goes again after a third of the time since the start, and an evacuation waits at least six round trips. On
 ordinary links that is still 5 s.
+
+## Ready too soon
+
+The outside audit emptied `ic`'s disk, cut it off for 17 s as it started, and saw it `ready` for 2 s without its own
+evacuations. The 15 s that a start allows its neighbours had run out during the outage, and each step of catching up, once
+reached, was kept. A test with outages and pauses of 13 to 30 s showed it at every tier. After a pause, every link looks dead.
+
+Readiness is now judged afresh at each review. The node must be level with its present upstream, and have all that its live
+children hold. The 15 s begin again after a pause, and when the first neighbour is heard after a spell with none. A child that
+is heard but has not attached gets 15 s of its own. Waiting until it attached would never end for one that stays on a detour.
+The 15 s after which a unit answers those below it still count from the start, as orders wait on them.
+
+## Two more repeats after an issuer's lost disk
+
+In the audit's run 7519 a device had applied an order of `ic`'s new start. It then got a lost start's command and the new
+start's next, without ages or the header that orders the two starts. It held both, showed the lost one as a repeat, and could
+then not prove that the other came after that. Starts don't overlap, so a start that the inbox has begun now goes first: a
+command of another start is either later than all of it, or a repeat already.
+
+Run 7425 is the case that can't be decided. `ic` ran for 50 s on its new disk, but was in touch with a division for only two
+spells of about a second, one with its disk full. It restarted before it had named its earlier starts.

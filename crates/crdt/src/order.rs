@@ -167,7 +167,13 @@ impl Inbox {
         // Several are due at once only if their issuer lost its disk between them.
         let succession = Succession::of(log, issuer);
         let is_behind = |id| due.iter().map(|&(other, _)| other).any(succession.before(id));
-        let &(id, entry) = due.iter().min_by_key(|&&(id, entry)| (is_behind(id), entry.issued.time()))?;
+        // Starts don't overlap. So one that the inbox has begun loses nothing by going on: a command of another is either
+        // later than all of it, or a repeat already.
+        let is_begun = |id: CommandId| {
+            stream_ends(&self.entered, issuer).any(|(last, _)| last.stream.incarnation == id.stream.incarnation)
+        };
+        let &(id, entry) =
+            due.iter().min_by_key(|&&(id, entry)| (is_behind(id), !is_begun(id), entry.issued.time()))?;
         Some((id, self.delivery(log, &succession, id, entry)))
     }
 

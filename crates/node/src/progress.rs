@@ -1,5 +1,7 @@
 //! Catching up. Any start may be from an old or empty disk, so every start goes through it.
 
+use std::collections::BTreeMap;
+
 use echelon_crdt::{SECOND, Time};
 use echelon_incident::NodeId;
 use serde::{Deserialize, Serialize};
@@ -7,8 +9,11 @@ use serde::{Deserialize, Serialize};
 use crate::Node;
 use crate::sync::{Arrival, Section};
 
-/// How long after a start a node waits for a neighbour that it has not heard, before it counts it as out of reach.
+/// How long a node waits for a neighbour that it has not heard, before it counts it as out of reach, and for a child
+/// that it hears to attach, before it takes it to be on a detour.
 const GRACE: Time = 15 * SECOND;
+/// Progress is reviewed every second, so a longer gap means that the node itself was not running.
+const PAUSE_MIN: Time = 3 * SECOND;
 
 /// How far those below a node can take its word.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,10 +31,10 @@ impl Standing {
     }
 }
 
-/// Each step, once reached, holds until the next start.
+/// Each step, once reached, holds until the next start, but for `gathered`.
 pub struct Progress {
     pub standing: Standing,
-    /// It has what the nodes below it hold.
+    /// It has what the nodes below it hold. Until it is ready, one that comes into reach undoes this.
     pub gathered: bool,
     pub ready: bool,
     /// Whether any neighbour has brought it up to date.
@@ -37,12 +42,50 @@ pub struct Progress {
     /// On a device: it has learned its own receipts and cancellations from a neighbour, and may apply commands.
     pub may_apply: bool,
     pub arrival: Option<Arrival>,
+    watch: Watch,
+}
+
+/// Times the waits of a node that is catching up. Silence counts against a neighbour only while others could be heard.
+#[derive(Default)]
+struct Watch {
+    /// The start, or the end of the last pause or spell with no one in reach.
+    since: Time,
+    /// The last review, and whether anyone was in reach then.
+    last: Option<(Time, bool)>,
+    /// Since when each live child has been sending up another way, or none.
+    unattached: BTreeMap<NodeId, Time>,
+}
+
+impl Watch {
+    fn review(&mut self, now: Time, has_company: bool, unattached: impl Iterator<Item = NodeId>) {
+        if self.last.is_none_or(|(at, had_company)| now - at > PAUSE_MIN || (has_company && !had_company)) {
+            *self = Self { since: now, ..Self::default() };
+        }
+        self.last = Some((now, has_company));
+        self.unattached = unattached.map(|id| (id, self.unattached.get(&id).copied().unwrap_or(now))).collect();
+    }
+
+    fn is_over(&self, now: Time) -> bool {
+        now - self.since > GRACE
+    }
+
+    fn may_yet_attach(&self, now: Time, id: NodeId) -> bool {
+        self.unattached.get(&id).is_some_and(|since| now - since <= GRACE)
+    }
 }
 
 impl Progress {
     pub fn new(me: NodeId, is_filled: bool) -> Self {
         let standing = Standing { informed: [me == NodeId::IC; 2], is_anchored: me == NodeId::IC || is_filled };
-        Self { standing, gathered: false, ready: false, met_anyone: false, may_apply: false, arrival: None }
+        Self {
+            standing,
+            gathered: false,
+            ready: false,
+            met_anyone: false,
+            may_apply: false,
+            arrival: None,
+            watch: Watch::default(),
+        }
     }
 }
 
@@ -52,7 +95,6 @@ impl Node {
         let mut standing = self.progress.standing;
         if let Some(informed) = standing.informed.get_mut(section as usize) {
             *informed = true;
-            self.progress.met_anyone = true;
         }
         standing.is_anchored |= section == Section::Orders && upstream.is_anchored;
         self.set_standing(standing);
@@ -84,32 +126,35 @@ impl Node {
         if self.progress.ready {
             return;
         }
-        let waited = self.now - self.started_at > GRACE;
-        if waited && self.peers.live_upstreams().next().is_none() {
-            self.set_standing(Standing { informed: [true; 2], ..self.progress.standing });
-        }
-        let has_given = |id: NodeId| self.peers.get(&id).is_some_and(|peer| peer.has_given_all());
-        self.progress.met_anyone |= self.peers.keys().any(|&id| has_given(id));
-        let children = self.replica.children();
+        let (now, children) = (self.now, self.replica.children());
+        let live = || self.peers.iter().filter(|(_, peer)| peer.is_alive);
+        let unattached = live().filter(|(id, peer)| children.contains(id.0) && !peer.is_attached());
+        self.progress.watch.review(now, live().next().is_some(), unattached.map(|(&id, _)| id));
+        let watch = &self.progress.watch;
+        let waited = watch.is_over(now);
         let is_awaited = |id: NodeId| match self.peers.get(&id).filter(|peer| peer.is_alive) {
-            Some(peer) => !has_given(id) && (peer.is_attached() || children.contains(id.0) && !waited),
+            Some(peer) => !peer.has_given_all() && (peer.is_attached() || watch.may_yet_attach(now, id)),
             None => !waited,
         };
-        let attached = self.peers.iter().filter(|(_, peer)| peer.is_attached() && peer.is_alive).map(|(&id, _)| id);
-        if !self.progress.gathered && !children.iter().map(NodeId).chain(attached).any(is_awaited) {
-            self.progress.gathered = true;
-            self.route.is_stale = true;
-        }
+        let attached = live().filter(|(_, peer)| peer.is_attached()).map(|(&id, _)| id);
+        let gathered = !children.iter().map(NodeId).chain(attached).any(is_awaited);
+        self.route.is_stale |= std::mem::replace(&mut self.progress.gathered, gathered) != gathered;
 
-        let Progress { standing, gathered, met_anyone, .. } = self.progress;
+        let (has_upstream, is_level) = (self.peers.live_upstreams().next().is_some(), self.is_level_with_upstream());
+        // Orders for those below wait on this, so an outage does not put it off.
+        if now - self.started_at > GRACE && !has_upstream {
+            self.set_standing(Standing { informed: [true; 2], ..self.progress.standing });
+        }
+        let is_top = self.me == NodeId::IC || (waited && !has_upstream && !self.route.wants_detour());
+        self.progress.met_anyone |= is_level || self.peers.values().any(|peer| peer.has_given_all());
         let has_summaries = self
             .replica
             .units_above()
             .all(|unit| self.replica.summaries.contains_key(&unit) || !self.replica.reach().contains(unit.0));
-        if standing.informed == [true; 2]
+        if (is_level || is_top)
             && gathered
             && (has_summaries || waited)
-            && (met_anyone || self.saver.meta.filled)
+            && (self.progress.met_anyone || self.saver.meta.filled)
         {
             self.progress.ready = true;
             self.revisions.status += 1;

@@ -41,6 +41,13 @@ pub struct Route {
     detour_wanted_since: Option<Time>,
 }
 
+impl Route {
+    /// Whether another way up has been found, and will be taken if it lasts.
+    pub fn wants_detour(&self) -> bool {
+        self.detour_wanted_since.is_some()
+    }
+}
+
 /// Lower is better.
 #[derive(PartialEq, Eq, PartialOrd, Ord, Clone, Copy)]
 struct Offer {

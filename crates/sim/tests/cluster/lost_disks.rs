@@ -337,3 +337,30 @@ fn a_placement_on_an_empty_disk_beats_lost_moves_that_turn_up_after_another_rest
     cluster.run_for(MINUTE);
     assert_eq!(cluster.at("ic").member(DEVICE).crew, CREW);
 }
+
+#[test]
+fn a_lost_command_that_turns_up_late_makes_no_repeat_of_the_next_from_the_present_start() {
+    for seed in 1..=6 {
+        let mut cluster = Cluster::ready("2x1x1x1", seed);
+        cluster.cut("d1");
+        let lost = cluster.at("ic").evacuate("ic");
+        cluster.run_for(10 * SECOND);
+        ["ic", "d2", "d2-s1"].iter().for_each(|node| cluster.kill(node));
+        cluster.heal();
+        cluster.start("ic", StartDisk::Empty);
+        let first = cluster.at("ic").evacuate("ic");
+        cluster.expect_delivery(DEVICE, &first);
+        cluster.cut(DEVICE);
+        let second = cluster.at("ic").evacuate("ic");
+        cluster.run_for(10 * SECOND);
+
+        // The issuer never learns of its past, and no one is left who knows an age.
+        ["ic", "d1", STRIKE, CREW].iter().for_each(|node| cluster.kill(node));
+        ["d2", "d1", STRIKE, CREW].iter().for_each(|node| cluster.start(node, StartDisk::Kept));
+        cluster.run_for(MINUTE);
+        cluster.heal();
+        [&lost, &second].iter().for_each(|id| cluster.expect_delivery(DEVICE, id));
+        let entries = [&first, &second, &lost].map(|id| cluster.at(DEVICE).entries_for(id));
+        assert_eq!(entries, [[Applied], [Applied], [Repeat]], "seed {seed}");
+    }
+}

@@ -9,6 +9,7 @@ mod authentic_relay;
 mod authentic_roster;
 mod bad_links;
 mod captured_limits;
+mod catching_up;
 mod compaction;
 mod enrol;
 mod field;

@@ -1,0 +1,78 @@
+//! A node that has lost its disk is not ready until it has what its neighbours hold, whatever interrupts it.
+
+use crate::support::*;
+use echelon_radio::LinkOverride;
+use echelon_sim::{Cluster, MILLISECOND, Micros, SECOND, StartDisk};
+
+const SHAPE: &str = "2x2x2x2";
+const TIERS: [&str; 5] = ["ic", "d1", STRIKE, CREW, DEVICE];
+
+/// Empties the node's disk, and interrupts its next start. Says whether it has all its commands back when it is ready.
+fn is_whole_when_ready(node: &str, seed: u64, interrupt: impl Fn(&mut Cluster)) -> bool {
+    let mut cluster = Cluster::ready(SHAPE, seed);
+    for unit in ["ic", "d1", "d2", STRIKE, "d1-s2", CREW, "d1-s1-c2"] {
+        (0..4).for_each(|_| _ = cluster.at(unit).evacuate(unit));
+    }
+    cluster.run_for(20 * SECOND);
+    let held = cluster.at(node).standing();
+    cluster.kill(node);
+    cluster.run_for(14 * SECOND);
+    cluster.start(node, StartDisk::Empty);
+    interrupt(&mut cluster);
+    cluster.expect("it is ready", |cluster| cluster.at(node).is_ready());
+    let standing = cluster.at(node).standing();
+    held.iter().all(|id| standing.contains(id))
+}
+
+/// Tries each tier with interruptions of several lengths, which begin at several moments of the start.
+fn expect_whole_after(interrupt: fn(&mut Cluster, &str, Micros)) {
+    let mut failed = Vec::new();
+    for node in TIERS {
+        for (seed, seconds) in (1..).zip([13, 14, 15, 16, 17, 18, 20, 30]) {
+            let run = |cluster: &mut Cluster| {
+                cluster.run_for(seed % 4 * 500 * MILLISECOND);
+                interrupt(cluster, node, seconds * SECOND);
+            };
+            if !is_whole_when_ready(node, seed, run) {
+                failed.push((node, seconds));
+            }
+        }
+    }
+    assert_eq!(failed, []);
+}
+
+/// Cuts the node from its parent, and each of its children from it.
+fn cut_around(cluster: &mut Cluster, node: &str) {
+    let tree = &cluster.incident().tree;
+    let children: Vec<String> = tree.children(cluster.id(node)).map(|child| tree.name(child)).collect();
+    children.iter().map(String::as_str).chain([node]).for_each(|name| _ = cluster.cut(name));
+}
+
+#[test]
+fn an_outage_during_the_start_does_not_make_a_node_ready_early() {
+    expect_whole_after(|cluster, node, span| {
+        cut_around(cluster, node);
+        cluster.run_for(span);
+        cluster.heal();
+    });
+}
+
+#[test]
+fn a_pause_during_the_start_does_not_make_a_node_ready_early() {
+    expect_whole_after(|cluster, node, span| {
+        cluster.pause(node);
+        cluster.run_for(span);
+        cluster.resume(node);
+    });
+}
+
+#[test]
+fn a_child_that_stays_on_a_detour_does_not_keep_its_parent_catching_up() {
+    let mut cluster = Cluster::ready(SHAPE, 1);
+    let order = cluster.at(CREW).evacuate(CREW);
+    cluster.change_uplink(CREW, LinkOverride { loss: Some(0.8), ..LinkOverride::default() });
+    cluster.run_for(MINUTE);
+    cluster.restart(STRIKE, StartDisk::Empty);
+    cluster.expect("it is ready", |cluster| cluster.at(STRIKE).is_ready());
+    assert_eq!(cluster.at(STRIKE).standing(), [order]);
+}
