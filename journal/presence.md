@@ -88,3 +88,7 @@ In `division.toml` (one seed) air time is the same within 1%. I also weighed str
 Each link would then keep every device's crew, which is a second roster on every device, so it was not built.
 When a division's node restarted, its 40 teams each hurried a report, and presence took 40% of its uplink for ten seconds. A
 report now rests the link 12 ms for each run that it names. Held-back critical events then took 8 to 13 s, not 12 to 21 (three seeds).
+
+Vouching alone still failed 2 of 5 other seeds of that scenario. During detours, watched neighbours list each other's devices in a
+circle, and one stretch stood still for 45 s: each device that joined it at its stale date counted as news for the rest. So the
+rule against dragging is back as a backstop, at 15 s, which a dead device never reaches. Then 1 of 8 failed, on two rows at crews.

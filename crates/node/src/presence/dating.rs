@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use echelon_crdt::{IdSet, SECOND, Time};
+use echelon_crdt::{IdSet, Join, SECOND, Time};
 
 use super::Sightings;
 
@@ -29,6 +29,15 @@ pub fn stretches_of(list: &IdSet, seen: &Sightings) -> Vec<Stretch> {
     let spreads = std::iter::successors(Some(SPREAD), |spread| Some(spread.saturating_add(spread / 2)));
     let mut tries = spreads.map(|spread| stretches(&runs, spread));
     tries.find(|all| all.len() <= STRETCHES_MAX).expect("a wide enough spread takes one")
+}
+
+/// Those that are older than the freshest of their stretch by more than this. There are none unless stretches ran out.
+pub fn dragging(stretches: &[Stretch], list: &IdSet, seen: &Sightings, by: Time) -> IdSet {
+    let mut all = IdSet::default();
+    for stretch in stretches.iter().filter(|stretch| stretch.newest - stretch.oldest > by) {
+        all.join(&list.intersection(&stretch.ids.clone().into()).minus(&seen.since(stretch.newest - by)));
+    }
+    all
 }
 
 fn stretches(runs: &[(Range<u32>, Time)], spread: Time) -> Vec<Stretch> {
@@ -71,9 +80,11 @@ mod tests {
     }
 
     #[test]
-    fn too_many_scattered_ones_age_the_rest_and_never_look_fresher() {
+    fn too_many_scattered_ones_age_the_rest_and_are_named_as_dragging() {
         let old: IdSet = (0..50).map(|index| 20 * index).collect();
-        let all = stretches_of(&(0..1_000).into(), &seen_with_old(&old));
+        let (list, seen) = ((0..1_000).into(), seen_with_old(&old));
+        let all = stretches_of(&list, &seen);
+        assert_eq!(dragging(&all, &list, &seen, 16 * SECOND), old);
         assert_eq!(all.iter().map(|stretch| stretch.oldest).collect::<Vec<_>>(), [NOW - 30 * SECOND]);
     }
 }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use echelon_crdt::{IdSet, Join, MILLISECOND, SECOND, Time};
 use serde::{Deserialize, Serialize};
 
-use super::dating::{Stretch, stretches_of};
+use super::dating::{Stretch, dragging, stretches_of};
 use super::{PRESENT_FOR, Sightings};
 
 /// The room for named devices, which keeps a report within a frame. What is left over goes in the next.
@@ -18,6 +18,9 @@ const GROUP_BYTES: usize = 2;
 /// vouched for, or after the second without news, as lists can vouch for each other in a circle.
 const JOINS_WITHIN: Time = 8 * SECOND;
 const STAYS_WITHIN: Time = 20 * SECOND;
+/// The most by which a device may hold back the date of others. The second is longer than a dead device is vouched for.
+const LAG_TO_JOIN: Time = 9 * SECOND;
+const LAG_TO_STAY: Time = 15 * SECOND;
 /// A device that the list does not cover is named once we know this much more than the peer.
 const WORTH_TELLING: Time = 6 * SECOND;
 
@@ -90,20 +93,27 @@ pub struct Teller {
 }
 
 impl Teller {
+    fn revise_list(&mut self, now: Time, seen: &Sightings, vouched: &IdSet) {
+        let with_news = |within| seen.learned_since(now - within).intersection(vouched);
+        let mut wanted = self.list.intersection(&with_news(STAYS_WITHIN));
+        wanted.join(&with_news(JOINS_WITHIN));
+        let stretches = stretches_of(&wanted, seen);
+        let keeping_up = |lag| wanted.minus(&dragging(&stretches, &wanted, seen, lag));
+        let (leaving, joining) = (self.list.minus(&keeping_up(LAG_TO_STAY)), keeping_up(LAG_TO_JOIN).minus(&self.list));
+        // Those that leave go first, as they hold back the date of the rest.
+        let mut room = NAMED_BYTES_MAX;
+        self.toggled = fitting(&leaving, &mut room);
+        self.toggled.join(&fitting(&joining, &mut room));
+        self.is_behind = self.toggled.len() < leaving.len() + joining.len();
+        if !self.toggled.is_empty() {
+            (self.list, self.version) = (toggle(&self.list, &self.toggled), self.version.wrapping_add(1));
+        }
+    }
+
     /// The peer has no use for proofs from before the link became steady. If that time is unknown, it gets the freshest.
     pub fn report(&mut self, now: Time, seen: &Sightings, vouched: &IdSet, steady_since: Option<Time>) -> Report {
         if self.toggled.is_empty() {
-            let with_news = |within| seen.learned_since(now - within).intersection(vouched);
-            let (leaving, joining) =
-                (self.list.minus(&with_news(STAYS_WITHIN)), with_news(JOINS_WITHIN).minus(&self.list));
-            // Those that leave go first, as they hold back the date of the rest.
-            let mut room = NAMED_BYTES_MAX;
-            self.toggled = fitting(&leaving, &mut room);
-            self.toggled.join(&fitting(&joining, &mut room));
-            self.is_behind = self.toggled.len() < leaving.len() + joining.len();
-            if !self.toggled.is_empty() {
-                (self.list, self.version) = (toggle(&self.list, &self.toggled), self.version.wrapping_add(1));
-            }
+            self.revise_list(now, seen, vouched);
         }
         let mut room = NAMED_BYTES_MAX;
         fitting(&self.toggled, &mut room);
