@@ -57,6 +57,11 @@ pub fn run(args: &CheckArgs) -> Result<ExitCode> {
 fn judge(hosts: &[Vec<Life>]) -> Result<Verdict> {
     let first = hosts.first().and_then(|lives| lives.first()).context("the run has no hosts")?;
     let clocks = Clocks { error_us: 2 * survey::largest_offset_us(hosts), drift_ppm: DRIFT_PPM };
+    let apart_ms = clocks.error_us / 2_000;
+    anyhow::ensure!(
+        clocks.error_us < SECOND,
+        "a host's clock was {apart_ms} ms from host 0's, too far to judge ages by"
+    );
     let header = Header { clocks, ..first.opening.header.clone() };
     let mut checker = Checker::new(&Record { at_us: 0, entry: Entry::Header(header) })?;
     let total = hosts.iter().flatten().map(Life::last_alive).max().unwrap_or(0) / SECOND;

@@ -182,8 +182,10 @@ impl Heart {
         }
         // A question from before the clock was set has a time that no longer means anything.
         let Some(echo) = beacon.answers.filter(|echo| echo.had_run == state.run.is_some()) else { return };
-        if from == LEADER || state.run.is_none() {
-            self.keeper.take(at, Reading::new(echo.sent, echo.arrived, beacon.sent, at));
+        if (from == LEADER || state.run.is_none())
+            && let Some(reading) = Reading::new(echo.sent, echo.arrived, beacon.sent, at)
+        {
+            self.keeper.take(at, reading);
         }
         if let Some(peer) = state.peers.get_mut(&from) {
             if std::mem::take(&mut peer.is_silent) {

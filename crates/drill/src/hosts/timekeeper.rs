@@ -18,10 +18,12 @@ pub struct Reading {
 }
 
 impl Reading {
-    /// `sent` and `back` are by this host's clock, and the two between by the other's.
-    pub fn new(sent: Micros, arrived: Micros, answered: Micros, back: Micros) -> Self {
+    /// `sent` and `back` are by this host's clock, and the two between by the other's. `None` if the other's jumped between
+    /// them, as it does when that host rejoins.
+    pub fn new(sent: Micros, arrived: Micros, answered: Micros, back: Micros) -> Option<Self> {
         let (out, home) = (arrived as i64 - sent as i64, back as i64 - answered as i64);
-        Self { offset_us: (out - home) / 2, round_trip_us: (out + home).max(0) as Micros }
+        (out + home >= -2 * NUDGE_MAX_US)
+            .then_some(Self { offset_us: (out - home) / 2, round_trip_us: (out + home).max(0) as Micros })
     }
 }
 
@@ -72,7 +74,8 @@ mod tests {
     #[test]
     fn the_quickest_round_trip_of_a_window_gives_the_offset() {
         // The other clock is 5 ms ahead, and takes 70 µs to answer.
-        let trip = |sent, out, home| Reading::new(sent, sent + out + 5000, sent + out + 5070, sent + out + 70 + home);
+        let trip =
+            |sent, out, home| Reading::new(sent, sent + out + 5000, sent + out + 5070, sent + out + 70 + home).unwrap();
         let mut keeper = Timekeeper::default();
         for (sent, out, home) in [(0, 9000, 200), (100_000, 200, 200), (200_000, 200, 40_000)] {
             keeper.take(sent, trip(sent, out, home));
@@ -83,5 +86,10 @@ mod tests {
         keeper.aim(best);
         keeper.aim(trip(0, 200, 40_000));
         assert_eq!(keeper.owed_us, 5000);
+    }
+
+    #[test]
+    fn an_answer_from_a_clock_that_has_just_jumped_is_no_reading() {
+        assert_eq!(Reading::new(187 * SECOND, 2 * SECOND, 187 * SECOND + 500, 187 * SECOND + 1000), None);
     }
 }
