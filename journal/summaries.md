@@ -74,3 +74,10 @@ taken out, it fails.
 
 Each hop fixed a watermark and claimed it 5 s later, so three hops made 26 to 35 s. No measure showed it, since the checker dates
 a summary by its tally; a look at the console did. A hop now rests first, and claims as soon as the news before it is acknowledged.
+
+## A mover's last events, twice
+
+Seed 8273 had `ic` count 26 more events than had been sent, and 14 of 300 variants did likewise. A division that had yet to hear
+of a move still counted the mover. `ic` took away its own row of it, which was older than the division's, and the rest was counted
+again in the new division. I found no way to know the division's figure. Using rows during every such dispute would make about
+2% of divisions' summaries several seconds older at full size, by my estimate. So only the sum over divisions does, and none of the 300 fails.

@@ -1,6 +1,6 @@
 //! Every promise, in the scenarios that the swarm draws from fixed seeds. `echelon sim --swarm` searches further.
 
-use echelon_sim::swarm::try_seeds;
+use echelon_sim::swarm::{scenario_text, try_seeds};
 use echelon_sim::{Options, run};
 
 /// Each of these once failed. A change to how scenarios are drawn gives them other scenarios.
@@ -52,4 +52,14 @@ fn presence_settles_in_a_division_that_moves_have_shuffled() {
     "#;
     let report = run(&scenario.parse().unwrap(), &Options::default()).unwrap();
     assert!(report.ok, "{:?}", report.promises);
+}
+
+/// One in twenty of these once counted a mover's last events in two divisions, in the moment after `ic` resumed.
+#[test]
+fn the_whole_counts_no_event_twice_while_a_division_has_yet_to_hear_of_a_move() {
+    for seed in 1..=40 {
+        let text = scenario_text(8273).replace("seed = 8273", &format!("seed = {seed}"));
+        let report = run(&text.parse().unwrap(), &Options::default()).unwrap();
+        assert!(report.ok, "seed {seed}: {:?}", report.promises);
+    }
 }

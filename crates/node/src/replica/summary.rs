@@ -25,13 +25,20 @@ pub struct Published {
 impl Replica {
     /// `None` unless the unit is this node or below it.
     pub fn summarise(&mut self, unit: NodeId, now: Time) -> Option<Published> {
+        self.summarise_as(unit, now, false)
+    }
+
+    fn summarise_as(&mut self, unit: NodeId, now: Time, is_part: bool) -> Option<Published> {
         let mut summary = self.summarise_rows(unit, now)?;
         if unit == NodeId::IC {
             let divisions = self.incident.tree.children(unit);
-            let parts: Vec<Published> = divisions.filter_map(|division| self.summarise(division, now)).collect();
+            let parts: Vec<Published> =
+                divisions.filter_map(|division| self.summarise_as(division, now, true)).collect();
             summary.totals.take_readings(parts.iter().map(|part| &part.totals));
             summary.oldest = parts.iter().map(|part| part.oldest).min().flatten();
-        } else if let Some(own) = self.stand_in(unit, now).filter(|own| own.totals.events >= summary.totals.events) {
+        } else if let Some(own) =
+            self.stand_in(unit, now, is_part).filter(|own| own.totals.events >= summary.totals.events)
+        {
             summary.totals.take_readings([&own.totals].into_iter());
             (summary.at, summary.oldest) = (own.at, summary.oldest.max(own.oldest));
         }
@@ -49,7 +56,7 @@ impl Replica {
 
     /// A division's own summary, whose readings are fresher than the rows that have crossed its uplink. It is corrected
     /// by the rows of the movers that it has not caught up with, so that no device counts in two divisions.
-    fn stand_in(&self, division: NodeId, now: Time) -> Option<Published> {
+    fn stand_in(&self, division: NodeId, now: Time, is_part: bool) -> Option<Published> {
         let is_usable = |own: &&Published| division != self.me && own.at > Some(now - STANDS_IN_FOR);
         let mut own = self.summaries.get(&division).filter(is_usable)?.clone();
         for device in self.borders.disputed(division, own.members)? {
@@ -57,6 +64,9 @@ impl Replica {
             if self.tree().contains(division, row.crew) {
                 own.totals.add_readings_of(row);
                 own.oldest = own.oldest.min(row.heard);
+            } else if is_part {
+                // It may have had more of the leaver's events than our row has, and the whole would count those twice.
+                return None;
             } else {
                 own.totals.remove_readings_of(row)?;
             }
