@@ -8,6 +8,7 @@ use super::compose::{Composer, Sent};
 use super::records::Records;
 use super::turn::{Carries, Role, Turn};
 use crate::peer::Peer;
+use crate::presence::Audience;
 use crate::sync::{Class, Key};
 use crate::{Node, Output};
 
@@ -125,8 +126,10 @@ impl Node {
             Err(later) => return later,
         };
 
-        let up = leads_up.then(|| (!session.is_faint()).then(|| session.steady_since(now).unwrap_or(now)));
-        let report = turn.has_presence.then(|| self.presence.report(&self.replica, now, exchange, up, turn.is_faint));
+        let steady_since = (!session.is_faint()).then(|| session.steady_since(now).unwrap_or(now));
+        let audience = if leads_up { Audience::Above { steady_since } } else { Audience::Below };
+        let report =
+            turn.has_presence.then(|| self.presence.report(&self.replica, now, exchange, audience, turn.is_faint));
         let (replica, recent, saver, preludes) = (&self.replica, &self.recent, &self.saver, &self.preludes);
         let records = Records { replica, recent, saver, preludes, now, is_upstream: role.is_upstream };
         let mut composer = Composer::new(records, exchange, session.next_number(), turn.may_repeat);

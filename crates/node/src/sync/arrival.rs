@@ -1,39 +1,13 @@
-//! Gets orders over a new session without waiting for a comparison: to a device that has joined another strike team,
-//! and past a relay that has restarted.
+//! Gets orders to a device that has joined another strike team, without waiting for a comparison.
 
 use std::collections::BTreeSet;
 
-use echelon_crdt::{CommandId, Entry, SECOND, Time};
+use echelon_crdt::CommandId;
 use echelon_incident::NodeId;
 
-use super::{Class, Key, Message, Part, Section};
+use super::{Class, Message, Part, Section};
 use crate::Node;
-use crate::peer::Exchange;
-use crate::replica::{Interest, Replica};
-
-/// Time for a session to open.
-const RECENT_FOR: Time = 10 * SECOND;
-
-/// On a unit, the commands that have just set out from it or come to it from above, each with when.
-#[derive(Default)]
-pub struct RecentCommands(Vec<(Time, CommandId)>);
-
-impl RecentCommands {
-    pub fn add(&mut self, now: Time, id: CommandId) {
-        self.0.push((now, id));
-    }
-
-    pub fn drop_old(&mut self, now: Time) {
-        self.0.retain(|&(at, _)| now - at < RECENT_FOR);
-        self.0.shrink_to_fit();
-    }
-}
-
-/// The fullest form of the command that this side needs.
-fn part_for(interest: &Interest, replica: &Replica, id: CommandId, entry: &Entry) -> Option<Part> {
-    let mut parts = [Part::Cancel, Part::Body, Part::Release, Part::Header].into_iter();
-    parts.find(|&part| interest.wants_part(replica, id, entry, part))
-}
+use crate::replica::Interest;
 
 /// On a device, from such a move until it has compared with a crew there.
 #[derive(Default)]
@@ -49,24 +23,6 @@ impl Node {
         let arrival = self.progress.arrival.get_or_insert_default();
         arrival.stale.extend(self.replica.standing().filter(|id| !bound_before.contains(id)));
         arrival.untold_from.get_or_insert(from);
-    }
-
-    /// A session has opened. A child gets the commands that the last one left undelivered, and those that have just come.
-    pub(crate) fn pass_on_recent_commands(&mut self, child: NodeId, last: Option<&Exchange>) {
-        let replica = &self.replica;
-        let Some(exchange) = self.peers.exchange_mut(child).filter(|_| replica.parent_of(child) == Some(self.me))
-        else {
-            return;
-        };
-        let undelivered = last.into_iter().flat_map(|last| last.outbox.queued(Class::Orders));
-        let undelivered = undelivered.filter_map(|key| if let Key::Command(id, _) = key { Some(id) } else { None });
-        for id in undelivered.chain(self.recent_commands.0.iter().map(|&(_, id)| id)) {
-            if let Some(part) =
-                replica.commands().get(&id).and_then(|entry| part_for(&exchange.interest, replica, id, entry))
-            {
-                exchange.queue_command(false, id, part);
-            }
-        }
     }
 
     /// Tells the new crew, in the session's first frame, the last command that we have of each unit above it.
@@ -99,7 +55,7 @@ impl Node {
             let last = lasts.iter().find(|last| last.issuer() == issuer);
             for (&id, entry) in replica.commands().range(CommandId::all_of(issuer)) {
                 let is_lacked = |&part: &Part| Some(&id) > last || !before.wants_part(replica, id, entry, part);
-                if let Some(part) = part_for(&interest, replica, id, entry).filter(is_lacked) {
+                if let Some(part) = interest.fullest_part(replica, id, entry).filter(is_lacked) {
                     exchange.queue_command(false, id, part);
                 }
             }

@@ -55,6 +55,12 @@ impl Interest {
             Part::Cancel => entry.cancel.is_some() && self.wants_cancel(replica, id, entry),
         }
     }
+
+    /// The fullest form of the command that it needs.
+    pub fn fullest_part(&self, replica: &Replica, id: CommandId, entry: &Entry) -> Option<Part> {
+        let mut parts = [Part::Cancel, Part::Body, Part::Release, Part::Header].into_iter();
+        parts.find(|&part| self.wants_part(replica, id, entry, part))
+    }
 }
 
 struct Listing<'a> {

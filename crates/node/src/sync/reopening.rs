@@ -1,0 +1,46 @@
+//! Gets orders past a relay that has restarted, without waiting for a comparison.
+
+use echelon_crdt::{CommandId, SECOND, Time};
+use echelon_incident::NodeId;
+
+use super::{Class, Key};
+use crate::Node;
+use crate::peer::Exchange;
+
+/// Time for a session to open.
+const RECENT_FOR: Time = 10 * SECOND;
+
+/// On a unit, the commands that have just set out from it or come to it from above, each with when.
+#[derive(Default)]
+pub struct RecentCommands(Vec<(Time, CommandId)>);
+
+impl RecentCommands {
+    pub fn add(&mut self, now: Time, id: CommandId) {
+        self.0.push((now, id));
+    }
+
+    pub fn drop_old(&mut self, now: Time) {
+        self.0.retain(|&(at, _)| now - at < RECENT_FOR);
+        self.0.shrink_to_fit();
+    }
+}
+
+impl Node {
+    /// A session has opened. A child gets the commands that the last one left undelivered, and those that have just come.
+    pub(crate) fn pass_on_recent_commands(&mut self, child: NodeId, last: Option<&Exchange>) {
+        let replica = &self.replica;
+        let Some(exchange) = self.peers.exchange_mut(child).filter(|_| replica.parent_of(child) == Some(self.me))
+        else {
+            return;
+        };
+        let undelivered = last.into_iter().flat_map(|last| last.outbox.queued(Class::Orders));
+        let undelivered = undelivered.filter_map(|key| if let Key::Command(id, _) = key { Some(id) } else { None });
+        for id in undelivered.chain(self.recent_commands.0.iter().map(|&(_, id)| id)) {
+            if let Some(part) =
+                replica.commands().get(&id).and_then(|entry| exchange.interest.fullest_part(replica, id, entry))
+            {
+                exchange.queue_command(false, id, part);
+            }
+        }
+    }
+}
