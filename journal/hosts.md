@@ -138,18 +138,28 @@ on the crowded link. With `121b882` the same faults broke nothing.
 | `reference.toml` | `c10ece0` | every promise held; applied p99 1,781 ms |
 | `growth.toml` | `f45ade1` | every promise held; applied p99 1,446 ms |
 | `machines.toml` | `f45ade1` | `critical` and `counted_once` broken |
+| `machines.toml` | `3b718be` | every promise held; applied p99 1,088 ms |
 
 I had planned on two or three cores for each 450 nodes, from the mean load on a faster machine. The mean was the wrong
 thing to size by. Spread over five times the cores, the same 2,000 devices went from 1,492 ms to 418 ms at p99. The
 whole incident at that density needs 2,000 cores, and was not run.
 
+## The second run with faults
+
+The first left two failures. Four maydays that were sent as `ic` and `d1` both lost power came 110 s after their return, and 60 s
+after the partition `ic` had devices of a team as absent. Small simulations showed neither. With whole divisions, the simulator
+showed their likely causes: a backlog that starved [held critical events](returns.md), and [a list of present devices](presence.md)
+whose date stood still. At `3b718be` the same kinds of fault on 101 machines broke no promise. I never traced the two in the first
+run's own record, so that these were their causes is an inference.
+
+**That run's first verdict was worthless for ages.** It passed, but allowed each age to be short by 185 s. When host 0 rejoined, it
+answered one beacon with a time from before its clock's jump and one from after. Host 3 took that for an offset of 92 s, and the
+allowance is twice the largest. I deleted that one note and checked again: the allowance was 4.7 ms, and every promise held.
+A reading whose round trip is negative is now dropped, and an allowance of a second gives no verdict.
+
 ## Open
 
-- Four critical events of `d1` were sent between 95.4 and 95.8 s. `ic` lost power at about 95.1 s and `d1` within the
-  second after; both were back at 125 s. The events reached `ic` at 234 to 236 s. My guess is that `d1` had acknowledged
-  them, and lost them or its debt to `ic`, so that they waited for a later comparison. Killing `ic` and then `d1`
-  0.9 s apart in the simulator (`2x10x5x10`, eight seeds, `969ee2a`) did not bring it back.
-- At 300 s of that run, 60 s after the partition, `ic` had devices of `d7-s32` as absent. Their strike team's node had been
-  on the far side. The report gives ten of the 1,501 cases, so I don't know whether all are alike.
-- In that run `confirmed_ms` was 66 s at p99, and a returning unit's picture 95 s.
+- With faults, positions at `ic` were 202 s old at p99, and 1,669 of 41,320 returns never had their picture in the run. My guess
+  is that divisions which carry others' teams spend their uplinks on repair. It was not traced.
+- One division reached 66 MiB, against 32. It was probably the one that all others turn to while `ic` is dead.
 - A pause of a whole machine ends, in the history, any `pause` step that was in force on its nodes.

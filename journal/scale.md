@@ -66,9 +66,9 @@ Sharing cards between nodes would have saved more, but only in the simulator, an
 ## The second whole run
 
 On a new seed it took 18.7 GiB, and `converged` held. But 273 critical events of returning teams missed their 60 s. The
-ten that the report names are all of one team in one division. The cause is not traced. My guess is that the draw cut
-several teams of that division, and that their backlog gets too small a share of its uplink. The shorter scenarios cut
-teams for 70 s, which leaves almost no backlog, so they could not show it.
+ten that the report names are all of one team in one division. The draw had cut several teams of that division, and
+their backlog got too small a share of its uplink; [returns](returns.md) has the cure. The shorter scenarios cut teams for 70 s,
+which leaves almost no backlog, so they could not show it. At `22bac2b`, seeds 8200 and 8201 kept every promise.
 
 ## 400,000 devices
 
