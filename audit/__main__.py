@@ -56,6 +56,8 @@ def _report(path: Path, examples: int) -> bool:
     held = not any(verdict.violations for verdict in verdicts.values())
     if not held:
         print("The faults were:", *sorted(record.faults, key=lambda fault: fault.start), sep="\n    ")
+    elif stalls := [fault for fault in record.faults if fault.kind == "stall"]:
+        print("The machine starved the relay, so fewer deadlines were checked:", *stalls, sep="\n    ")
     return held
 
 

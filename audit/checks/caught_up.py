@@ -1,4 +1,4 @@
-"""A node that has lost its disk gives its picture as current only when it is."""
+"""A node that has started again gives its picture as current only when it is."""
 
 from audit.checks.verdict import Verdict
 from audit.model.facts import Facts
@@ -7,45 +7,70 @@ from audit.record import Call, Fault
 from audit.tree import chain, parent, tier, within
 
 
-def _reads_after(facts: Facts, loss: Fault, calls: list[Call]) -> list[Call]:
-    later = [call for call in calls if [call.node] == loss.nodes and call.start > loss.end]
-    return [call for call in later if not facts.disks.lost_between(call.node, loss.end, call.end)]
+def _restarts(facts: Facts) -> list[Fault]:
+    """On any disk. No one owes a revoked radio its picture."""
+    kills = (fault for fault in facts.record.faults if fault.kind == "kill" and fault.start)
+    return [kill for kill in kills if kill.nodes[0] not in facts.tree.retired]
 
 
-def _neighbours_in_reach(facts: Facts, loss: Fault, call: Call) -> set[str]:
-    """The parent and child units whose links stayed up from a start until a read. A mover has none for sure."""
+def _reads_after(facts: Facts, kill: Fault, calls: list[Call]) -> list[Call]:
+    later = [call for call in calls if [call.node] == kill.nodes and call.start > kill.end]
+    return [call for call in later if not facts.disks.lost_between(call.node, kill.end, call.end)]
+
+
+def _alone_until(facts: Facts, kill: Fault) -> float:
+    """The end of the cut in which a node started on an empty disk. Without one, its start."""
+    cuts = (f for f in facts.record.faults if f.kind == "cut" and f.nodes == kill.nodes)
+    return max([kill.end, *(cut.end for cut in cuts if kill.disk == "empty" and cut.start <= kill.end)])
+
+
+def _heard_while_catching_up(facts: Facts, call: Call) -> dict[str, float]:
+    """By peer, when the node last heard it before it was ready, as its status told in the start of a read."""
+    return {
+        link["peer"]: status.start - link["silent_ms"] / 1000
+        for status in facts.reads("status")
+        if (status.node, status.boot, status.reply["state"]) == (call.node, call.boot, "catching_up")
+        for link in status.reply["links"]
+        if status.end < call.start and link["up"] and link["silent_ms"] is not None
+    }
+
+
+def _neighbours_in_reach(facts: Facts, kill: Fault, call: Call) -> set[str]:
+    """The parent and child units whose links stayed up until a read: from the node's start, or from when it
+    heard them while catching up. A mover has none for sure."""
     node = call.node
     if tier(node) == "device":
         crews = facts.crews(node, 0, call.end)
         neighbours = list(crews) if len(crews) == 1 else []
     else:
         neighbours = [unit for unit in facts.tree.units if node == parent(unit)] + chain(node)[1:2]
-    return {unit for unit in neighbours if facts.paths.link_stayed_up(node, unit, (loss.end, call.end))}
+    start, heard = _alone_until(facts, kill), _heard_while_catching_up(facts, call)
+    since = {unit: max(start, heard.get(unit, start)) for unit in neighbours}
+    return {unit for unit, at in since.items() if facts.paths.link_stayed_up(node, unit, (at, call.end))}
 
 
 def alone_stays_catching_up(facts: Facts, verdict: Verdict) -> None:
     lists = [call for call in facts.record.calls if call.path == "/v1/commands" and call.method == "GET"]
-    for loss in facts.disks.all_losses:
-        cuts = [f for f in facts.record.faults if f.kind == "cut" and f.nodes == loss.nodes]
-        for call in _reads_after(facts, loss, lists) if loss.disk == "empty" else []:
-            if any(cut.start <= loss.end and call.end < cut.end for cut in cuts):
+    for kill in _restarts(facts):
+        for call in _reads_after(facts, kill, lists):
+            if call.end < _alone_until(facts, kill):
                 verdict.expect(not call.ok, call, "is ready with an empty disk and no one in reach")
 
 
 def current_means_caught_up(facts: Facts, verdict: Verdict) -> None:
     """Its list has each lasting command to its line that a parent or child in reach had shown."""
     lasting = [c for c in facts.commands.values() if facts.must_stand(c) and tier(c.target) != "device"]
-    for loss in facts.disks.all_losses:
-        node = loss.nodes[0]
-        for call in _reads_after(facts, loss, facts.reads("commands")):
+    for kill in _restarts(facts):
+        node = kill.nodes[0]
+        for call in _reads_after(facts, kill, facts.reads("commands")):
             crews = facts.crews(node, 0, call.end) if tier(node) == "device" else {node}
             if len(crews) > 1 or "unit" in call.query:
                 continue
             (home,) = crews
-            reached = _neighbours_in_reach(facts, loss, call)
+            reached = _neighbours_in_reach(facts, kill, call)
             listed = {item["id"] for item in call.reply["commands"]}
             for command in lasting:
-                had = (c for c in command.shown if c.node in reached and c.end < loss.end)
+                had = (c for c in command.shown if c.node in reached and c.end < kill.end)
                 in_line = within(home, command.target) or within(command.target, home)
                 if in_line and any(facts.disks.lost_at(c.node, c.end) > call.end for c in had):
                     verdict.expect(command.id in listed, call, "is given as current without", command)
@@ -54,10 +79,10 @@ def current_means_caught_up(facts: Facts, verdict: Verdict) -> None:
 def current_means_roster_known(facts: Facts, verdict: Verdict) -> None:
     """Its roster has each device's last move, if a parent or child in reach had shown it."""
     rows = [(call, row) for call in facts.reads("roster") for row in call.reply["members"]]
-    for loss in facts.disks.all_losses:
-        moved = [(c, row) for c, row in rows if c.end < loss.end and row["crew"] != parent(row["device"])]
-        for call in _reads_after(facts, loss, facts.reads("roster")):
-            reached = _neighbours_in_reach(facts, loss, call)
+    for kill in _restarts(facts):
+        moved = [(c, row) for c, row in rows if c.end < kill.end and row["crew"] != parent(row["device"])]
+        for call in _reads_after(facts, kill, facts.reads("roster")):
+            reached = _neighbours_in_reach(facts, kill, call)
             known = {
                 row["device"]: row["crew"]
                 for earlier, row in moved
@@ -68,7 +93,7 @@ def current_means_roster_known(facts: Facts, verdict: Verdict) -> None:
                 if (
                     device not in facts.tree.changes
                     and device in known
-                    and facts.crews(device, loss.start - PATH_S, call.end) == {known[device]}
+                    and facts.crews(device, kill.start - PATH_S, call.end) == {known[device]}
                 ):
                     verdict.expect(
                         row["crew"] == known[device],

@@ -40,7 +40,9 @@ class Paths:
         return next((at for at, end in due if at <= end), float("inf"))
 
     def link_stayed_up(self, a: str, b: str, span: Span) -> bool:
-        return _linked(a, b, [f for f in self._faults if f.start < span[1] and span[0] < f.end])
+        """Whether it was up at all times in a span, but for those at which `a` itself was paused."""
+        faults = (f for f in self._faults if f.start < span[1] and span[0] < f.end)
+        return _linked(a, b, [f for f in faults if (f.kind, f.nodes) != ("pause", [a])])
 
     def listened_s(self, node: str, since: float, until: float) -> float:
         """How long a node went on running, and not paused, after the first packet to it in a span."""

@@ -46,12 +46,13 @@ async def _follow_criticals(node: Node) -> None:
 
 
 async def _follow_starts(node: Node) -> None:
-    """Catches the first picture that a node gives as current after each start."""
+    """Catches the first picture that a node gives as current after each start, and whom it hears until then."""
     seen = 0
     while True:
-        if node.boot != seen and (commands := await node.get("/v1/commands")).ok:
-            seen = commands.boot
-            await node.get("/v1/roster")
+        if node.boot != seen:
+            commands = await node.get("/v1/commands")
+            seen = commands.boot if commands.ok else seen
+            await node.get("/v1/roster" if commands.ok else "/v1/status")
         await asyncio.sleep(RETRY_S)
 
 
