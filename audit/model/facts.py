@@ -103,9 +103,15 @@ class Facts:
         return shown == sign(radio) or (
             shown not in self.record.notes["roster"].value["signs"]
             and call.end > write.start + NAME_WAIT_S
-            and (call.purpose != "final" or call.node in self.tree.retired)
+            and (call.purpose != "final" or not self._is_owed_name(call.node, radio))
             and self.may_not_know(call, radio)
         )
+
+    def _is_owed_name(self, node: str, radio: str) -> bool:
+        """A unit of a division that a radio was never in may relay its events, but holds no roster with it."""
+        if tier(node) in ("ic", "device"):
+            return node not in self.tree.retired
+        return self.visited(radio, chain(node)[-2], 0, self.end)
 
     def changes(self, initial: T, writes: list[tuple[T, Call]]) -> list[Change[T]]:
         changes = [Change(value, call.start, call.end, self.disks.keeps(call)) for value, call in writes]

@@ -1,5 +1,7 @@
 """The checks of enrolments, revocations, maydays and the console's reads can each fail."""
 
+from dataclasses import replace
+
 from audit.model.facts import Facts
 from audit.record import Call, Json
 from audit.tests.doctor import Doctored
@@ -110,6 +112,15 @@ class Roster(Doctored):
     def test_a_code_is_right_if_the_name_has_not_come(self) -> None:
         self.forget_rosters("d1")
         self.assertEqual(self.show_under_a_code("d1", 30), set())
+
+    def test_at_the_end_only_another_division_may_show_a_code(self) -> None:
+        radio = self.device("enrol")
+        event = self.facts.writes.saved(radio, "events")[0]
+        for node in ("ic", "d1", "d1-s1", "d1-s1-c1", "d1-s1-c2", "d1-s1-c1-u1", "d2", "d2-s1"):
+            self.forget_rosters(node)
+            call = replace(self.facts.final["ic", "/v1/events?after="], node=node, start=self.facts.final_at)
+            right = Facts(self.record).names_rightly(call, "x256", radio, event)
+            self.assertEqual(right, node.startswith("d2"), node)
 
     def test_a_repeated_enrolment_gives_another_key(self) -> None:
         calls = (c for c in self.record.calls if c.purpose == "repeat" and c.route == "/v1/enrolments")
