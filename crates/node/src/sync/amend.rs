@@ -51,6 +51,9 @@ impl Node {
             return;
         }
         self.saver.mark(self.now, Row::Amendment(id));
+        if !amendment.retires().is_empty() {
+            self.saver.save_soon(self.now);
+        }
         self.revisions.roster += 1;
         self.revisions.readings += 1;
         self.revisions.roll_calls += 1;

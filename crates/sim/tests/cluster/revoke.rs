@@ -189,3 +189,17 @@ fn churn(seed: u64) {
 fn every_node_ends_with_the_true_roster() {
     (1..=std::env::var("CHURN_SEEDS").map_or(3, |seeds| seeds.parse().unwrap())).for_each(churn);
 }
+
+#[test]
+fn a_crew_that_stops_just_after_it_hears_of_a_revocation_still_knows_of_it() {
+    let mut cluster = cluster();
+    cluster.run_for(MINUTE);
+    revoke(&mut cluster, DEVICE);
+    while cluster.at(CREW).status().links.iter().any(|link| link.peer == DEVICE) {
+        cluster.run_for(SECOND / 100);
+    }
+    cluster.run_for(SECOND / 50);
+    ["d1-s1", "d1-s2", "d1-s1-c2"].into_iter().for_each(|neighbour| cluster.kill(neighbour));
+    cluster.restart(CREW, StartDisk::Kept);
+    assert!(!gets_in(&mut cluster, CREW));
+}
