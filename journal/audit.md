@@ -100,20 +100,75 @@ About ten at a time, on a shared 32-core machine. No run was repeated to make it
 
 That is 166 runs, of which 10 failed. Seed 1 passed 49 of 50.
 
-| Seed | Seen | Whose fault | State after these runs |
+| Seed | Seen | Whose fault | State |
 | --- | --- | --- | --- |
-| 7525 | A device applied an evacuation as its issuer was killed, left the crew and came back. At the end its crew had the receipt, and the issuer, its division and `ic` had it as pending | the system's | open |
-| 7517 | A device accepted an order whose issuer had gone back to an old disk, and moved to another division. The answer never arrived | the system's | open |
-| 7512 | After a lost disk and an outage, `ic` was ready up to 3 s before it had the commands of a division in reach | the system's, brought out by a stall | open |
-| 7519, 7425 | Repeats of commands that `ic` issued after losing its disk, and never lost, on devices with sound disks | the system's | open |
+| 7525 | A device applied an evacuation as its issuer was killed, left the crew and came back. At the end its crew had the receipt, and the issuer, its division and `ic` had it as pending | the system's | fixed in 01a56c9 |
+| 7517 | A device accepted an order whose issuer had gone back to an old disk, and moved to another division. The answer never arrived | the system's | fixed in 01a56c9 |
+| 7512 | After a lost disk and an outage, `ic` was ready up to 3 s before it had the commands of a division in reach | the system's, brought out by a stall | fixed in fce0c88 |
+| 7519 | Repeats of commands that `ic` issued after losing its disk, and never lost, on devices with sound disks | the system's | fixed in fce0c88 |
+| 7425 | The same, once | a listed shortfall | open: see below |
 | 7501 | A dead spare link showed as up again, with nothing heard for 61 s. The same was in 20 of 52 records, unchecked | the system's | fixed, and checked by `dead_links_stay_down` |
 | 1, 7310, 7408 | a starved relay | the audit's | mended |
 | 7408, too | `ic` was paused for all the time in which packets reached it, yet counted as having heard a neighbour | the audit's | mended |
 | 7426 | A range had the values of a mayday that was saved just before a kill, and answered by the next start | the audit's | mended |
 
 7512 comes back without a stall: empty `ic`'s disk, and cut it off 1.5 s after its start. After cuts of 15 and 17 s it gave its
-commands as current without some evacuations, 7 to 8 s after its links were up. After cuts of 11 and 13 s it did not. That is one run of each. The
-audit passes such a record, since it counts only links that stayed up from the start.
+commands as current without some evacuations, 7 to 8 s after its links were up. After cuts of 11 and 13 s it did not. That is one run of each.
+
+In 7425, `ic` came back on a damaged disk at 102 s, and was cut off until it was killed at 114 s. Its next start ran from 120 to 158 s.
+The relay carried packets both ways only with `d2`, for 0.7 s and then for 1 s with `ic`'s disk full. It heard `d1` for 18 s, but `d1` could
+not hear it. So it issued the command at 152 s, and was killed, without having been told of its earlier ones. The audit's exception counts
+5 s from the first packet, so it does not cover this. I left it so: promise 5 allows three causes, and the exception should not grow to fit
+each run.
+
+## The second pass
+
+The whole check again after those fixes, eleven runs at a time. No run had a stall on 3afe841.
+
+| Nodes built from | Short, seed 1 | Other short seeds | Full seeds | Failed |
+| --- | --- | --- | --- | --- |
+| 3afe841 | 22 runs | 7501, 7512, 7517, 7519, 7525, 9001–9050 | 7425, 7426, 9201–9214 | 9009, 9021, 9046 |
+| 27ef2df | 6 | 9021 (twice), 9101–9108 | 9301–9303 | none |
+
+That is 112 runs, of which 3 failed. Seed 1 passed 28 of 28.
+
+The seeds that had failed each passed once. Timing differs between runs, so that alone shows little; for 7512 there is better evidence below.
+
+| Seed | Seen | Whose fault | State |
+| --- | --- | --- | --- |
+| 9021 | A crew showed a revocation, and was killed 0.2 s later. Back on the same disk, it served the revoked radio for 1.5 s, and 13 of its events reached `ic` | the system's: the crew acted on the news before it had saved it | fixed in 27ef2df. The kill must fall within a moment of the news, so two passes of the seed show little |
+| 9046 | A device restarted on a sound disk and moved to the other division 1.2 s later, still catching up. That division's node was dead and `ic` was cut off. Two of the division's earlier orders, one an evacuation, entered as repeats | the system's: a restart out of touch | open. The audit fails on it |
+| 9009 | At the end, `d1` listed a mayday of a new radio in `d2` under a code. It had come over a standby link | the audit's: the enrolment goes only to the radio's division, and the manual allows the code | mended. Any unit of a division that the radio was ever in still owes the name |
+
+### Promise 13 was hardly checked
+
+The audit counted a neighbour only if the link had stayed up from a start on a lost disk. Any cut, pause or stall switched the check off,
+and those were just the cases in which nodes were ready too soon. It also had no test on a doctored list of commands.
+
+I weighed counting a link once it had been up for a few seconds. That needs a time that the manual does not give, and 30% loss can beat
+any such time. So the node is the witness: if its own status shows a link as up while it is catching up, it owes that neighbour's commands and
+moves for as long as the link stays up. Its own pauses break no link, and a start on a sound disk counts too.
+
+| Records | Ready too soon, by the new check |
+| --- | --- |
+| 167 from before fce0c88 | 18, of which 15 had passed the audit |
+| `ic` emptied, and cut off for 15 or 17 s just after its start: before fce0c88 | 4 of 6 |
+| the same on 3afe841 | 0 of 2 |
+| 12 on 3afe841 in which four or five units restart, and are then cut off or paused for 8 to 20 s | 0 |
+| the 112 runs above | 0 |
+
+I traced all 18. In each, the node had been cut off, paused or starved soon after its start, and gave its list without a command that a
+neighbour in reach had shown. So the bug was in about one run in nine, where the audit had shown it in two.
+
+### Earlier changes to checks, read again
+
+| Commit | Finding |
+| --- | --- |
+| b23b671, a deadline for each change to the roster | As strict. Each change ends with a start or a write, so the quiet minute still runs from the last disturbance |
+| 894d2f8, stalls | Too wide in one place: a stall switched off promise 13 for a node that was catching up, as above. A pass also hid its stalls, and now prints them |
+| 8cd5e3e, a write counts in the start that first got it | As strict. Each event has its own key, and a call is made only to a running node |
+| a2e91c1, 14 B more for a header after a lost disk | No promise is involved. An order without a prelude still fails it, and the old bound is asserted 5 s later |
+| e310802, clocks of several hosts | Stricter: it drops only impossible readings, and gives no verdict where the allowance on ages would reach a second |
 
 ## A roster that changes
 
