@@ -62,11 +62,22 @@ After slicing, `echelon orders ID` took 57 ms. Much of the client's time was its
 node's side the largest cost was four nested `format!` calls for each name. It now takes 24 ms. With `--json`, a fifth of
 the client's time went on escaping the text twice, a character at a time; plain ASCII now passes in one vectorised check.
 
-## Left as it is
+## Later runs
 
-A page of events is read from the disk in one go. Four clients asking for pages of 10,000 delay an order by 15 ms at the
-median and 80 ms at worst. At the default of 1,000 no delay shows.
+A page of events was at first read from the disk in one go. Four clients asking for pages of 10,000 delayed an order by 15 to
+20 ms at the median, and by 80 at worst, so pages are now read in slices too. The table that `echelon orders ID` prints
+gained where each missing device was last seen. That is a second read of every device, and with all 40,000 missing it keeps
+the verb past 50 ms. The counts are printed before it starts.
 
-Since those runs, the table that `echelon orders ID` prints also says where each missing device was last seen. That is
-a second read of every device, and with all 40,000 missing it takes the verb well past 50 ms. The counts are printed
-before it starts.
+Median / longest in ms. The first two runs were built without link-time optimisation, shortly before `3afe841`:
+
+| | first run | second, at a load of 35 to 40 | `3afe841`, at 60 to 80 |
+| --- | ---: | ---: | ---: |
+| order, no reads | 4 / 7,482 | 7 / 14 | 8 / 17 |
+| order, during pages of 10,000 events | 8 / 15 | 7 / 23 | 14 / 28 |
+| the summary's verb | 4 / 11 | 3 / 6 | 7 / 14 |
+| the roll call's verb | 64 / 84 | 70 / 101 | 93 / 181 |
+| the roster's verb | 110 / 209 | 97 / 135 | 163 / 301 |
+
+The order that took 7.5 s was not traced. It came as the load average passed 200 and other programs on the machine stalled
+for about 10 s, and neither later run had one like it.

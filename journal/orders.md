@@ -64,7 +64,7 @@ Devices first sent receipts back to back to two crews. Once to the backup crew, 
 
 A returning team's receipts for 30 old orders took the division's uplink for 12 s. Receipts of an order over 8 s old now gather
 for a second at each strike team and division. That probably has a price: on the peers' chain, the median confirmation after a
-cut rose from 0.73 s to 2.04 s over the commits that include this one. Gathering only on a crowded link is the next thing to try.
+cut rose from 0.73 s to 2.04 s over the commits that include this one. It has since [fallen to 0.97 s](peers.md#confirmation-after-a-cut).
 
 On a full uplink a lost mayday waited for its loss to be reported: a p99 of 2,510 ms. It now rides on every frame from the
 second after its own, and the p99 is 1,107. Position age was 13.7 s before and 13.6 s after, with shorter text making the room.

@@ -73,16 +73,36 @@ pieces can move that: the model gives 0.80 for such an order whole, 0.73 in two 
 Half a signature goes ahead only for an evacuation that leaves out few devices, which on this chain is every one. An
 order to one device of a large incident has a whole signature, and the 0.82 above.
 
-In the run that [performance.md](../docs/performance.md#beside-other-systems) shows, `baseline` ran alongside and gave
+In a later run `baseline` ran alongside, and gave
 0.95 / 1.26 with 5% of the top link's telemetry, against 0.74 / 1.24 with all of it. An earlier run of the cut, with 100
 chains and before the timers were settled, gave Echelon 1.19, Zenoh 3.59, Mosquitto 3.63 and NATS 4.84.
+
+## A spoiled run
+
+The first run at `3afe841` shared the machine with simulations at `nice` 19, which I expected to give way. They kept 12 to 14
+cores, probably because Linux shared the cores between terminals first and applied `nice` only within each. The load average
+reached 205. The run was repeated once, with the whole rig at a higher priority, and the second is the one published.
+
+| system | lag, ms | first run | lag, ms | second run |
+| --- | ---: | --- | ---: | --- |
+| Echelon | 104 | 1.22 / 2.28 | 1.5 | 0.71 / 1.21 |
+| Mosquitto | 110 | 1.67 / 3.18 | 1.6 | 1.22 / 2.55 |
+| Zenoh | 296 | 2.37 / 4.73 | 1.6 | 1.15 / 2.02 |
+| NATS | 671 | 3.37 / 7.35 | 1.6 | 1.28 / 2.51 |
+| KCP, six copies | 430 | 4.19 / 8.35 | 1.6 | 0.58 / 1.32 |
+
+Each row has an emulator of its own, and they starved unequally. So running all at once does not make a crowded run fair:
+this one would have put Echelon far ahead of unsigned KCP, which in truth delivers sooner.
+
+## Confirmation after a cut
+
+Its median was 0.68 at `baseline`, and then rose to 2.04, behind the peers' 1.5 to 1.8, while the order itself came as soon as
+before. At `3afe841` it is 0.97 against their 1.58 to 1.68, and it was 0.95 at `fcf2205`. The change that mended it was not
+isolated. The tail is still long: the slowest of 60 took 3.15, though no order took over 0.94 to arrive.
 
 ## What is missed
 
 Against the peers as first tuned, Echelon is at under half on all three counts. Against the peers with settled timers it
-is at 0.58 of the best for delivery and 0.61 for confirmation. Half would be 0.64 for delivery, just under the 0.67 that
-ideal pieces allow with a whole signature. Pieces together with half a signature might reach it, and were not measured
+is at 0.62 of the best for delivery and 0.60 for confirmation. Half would be 0.58 for delivery, under the 0.67 that
+ideal pieces allow with a whole signature. Pieces together with half a signature might come near it, and were not measured
 on this chain.
-
-Confirmation after a cut got worse, and the cause is not traced. Its median was 0.68 at `baseline` and 0.73 in the earlier
-run, and is now 2.04, behind the peers' 1.5 to 1.8. The order itself comes as soon as before.

@@ -1,28 +1,61 @@
 # Real processes against the simulator
 
-All runs are on an otherwise idle 32-core virtual AMD EPYC with one ext4 disk. Times are in ms, for the label `everyone`.
+All runs are on a 32-core virtual AMD EPYC with one ext4 disk, which ran nothing else. Times are in ms, for the label `everyone`.
 
 ## Against the baseline
 
-`echelon drill --seed N scenarios/division.toml`, alternating between `baseline` and `de4fb0a`, each with its own drill.
-The seeds were new, and every run kept every promise. Each cell is the p99 for seeds 301, 302 and 303.
+`echelon drill --seed N scenarios/division.toml`, alternating between `baseline` and `3afe841`, each with its own drill.
+The seeds were new, and every run kept every promise. Each cell is the p99 for seeds 8201, 8202 and 8203. The last column
+is from an earlier comparison, on seeds 301 to 303, when the nodes ran at the lowest priority.
 
-| measure | `baseline` | `de4fb0a` | `de4fb0a`, simulated |
+| measure | `baseline` | `3afe841` | `de4fb0a` |
 | --- | --- | --- | --- |
-| applied | 949, 867, 795 | 642, 657, 642 | 421, 405, 414 |
-| confirmed | 1,547, 1,634, 2,419 | 1,221, 1,470, 1,432 | 874, 920, 1,091 |
-| last confirmed | 4,018, 7,648, 5,261 | 1,258, 1,679, 1,432 | 5,631, 5,019, 4,911 |
-| critical event | 3,221, 3,723, 3,697 | 1,282, 1,325, 2,065 | |
-| position's age | 31,759, 33,250, 31,443 | 14,163, 13,627, 14,029 | |
-| summary's age | 17,681, 18,866, 17,879 | 2,663, 2,292, 3,094 | |
-| first order after a return | 3,221, 2,502, 2,277 | 872, 911, 724 | |
-| picture after a return | 21,323, 25,408, 23,464 | 6,927, 7,036, 7,533 | |
-| a division's CPU, % | 5.9, 6.3, 6.2 | 6.9, 7.2, 7.1 | |
-| a device's memory, MiB | 2.9, 2.8, 2.8 | 3.5, 3.6, 3.6 | |
+| applied | 933, 734, 830 | 677, 607, 608 | 642, 657, 642 |
+| confirmed | 1,429, 1,359, 2,197 | 1,289, 1,132, 1,333 | 1,221, 1,470, 1,432 |
+| last confirmed | 6,234, 5,204, 5,998 | 3,193, 1,544, 1,361 | 1,258, 1,679, 1,432 |
+| critical event | 2,602, 4,402, 4,704 | 866, 1,052, 1,119 | 1,282, 1,325, 2,065 |
+| position's age | 30,526, 32,085, 32,142 | 11,630, 13,063, 12,788 | 14,163, 13,627, 14,029 |
+| summary's age | 17,076, 17,527, 18,705 | 2,077, 2,178, 2,979 | 2,663, 2,292, 3,094 |
+| first order after a return | 3,773, 2,965, 844 | 955, 1,261, 1,449 | 872, 911, 724 |
+| all waiting orders | 4,735, 4,612, 4,914 | 4,744, 4,871, 5,033 | |
+| picture after a return | 23,267, 27,488, 25,049 | 6,279, 4,692, 6,318 | 6,927, 7,036, 7,533 |
+| critical events after a return | 1,601, 6,709, 7,735 | 2,334, 4,191, 3,098 | |
+| a division's CPU, % | 6.1, 5.7, 6.4 | 6.0, 6.0, 6.0 | 6.9, 7.2, 7.1 |
+| a division's memory, MiB | 15.2, 15.8, 15.2 | 23.0, 23.3, 23.4 | up to 10.7 |
+| a device's memory, MiB | 2.7, 2.8, 2.8 | 2.6, 2.6, 2.7 | 3.5, 3.6, 3.6 |
+| a device's air, B/s | 752, 734, 806 | 617, 609, 636 | about 630 |
+| emulator late | 110, 87, 112 | 23, 21, 20 | |
+| core-seconds taken by the host | 19, 6, 25 | 16, 22, 6 | |
 
-The last two got worse. The simulator's last confirmations are far slower than the drill's, for a reason not traced.
+The large gains are in what goes up the full link: critical events, positions and summaries. Orders gained a quarter, and
+some of that may belong to the drill, whose emulator is now less late. The wait for all the orders that a team missed gained
+nothing, nor did a division's CPU. The first order after a return was slower on one seed, and the critical events on another.
 
-## Why the drill is 230 ms slower
+A division's memory got worse. It doubled between `06160ac` and `fcf2205`, probably when `b02c9d5` gave divisions mimalloc and
+huge pages to save CPU. That was not bisected.
+
+The simulator's last confirmations take over 5 s, as `baseline`'s do here. One order falls at the moment that two teams
+return, so that figure probably depends on which side of the return it lands.
+
+## When the host takes the cores
+
+An hour before those runs, the same comparison was made between `06160ac` and `fcf2205`, and it said little about either. The
+virtual machine was idle but its host was not. Here are the six runs, in order of how long the cores waited for the host:
+
+| commit, seed | core-seconds taken | emulator late, p99 | applied p50 | p99 | confirmed p99 | division, MiB |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| `fcf2205`, 8103 | 31 | 24 | 457 | 619 | 1,269 | 23.1 |
+| `06160ac`, 8103 | 209 | 37 | 472 | 751 | 1,410 | 11.0 |
+| `fcf2205`, 8102 | 872 | 182 | 700 | 1,484 | 2,294 | 23.2 |
+| `06160ac`, 8102 | 1,418 in 95 s | | | | | |
+| `06160ac`, 8101 | 1,566 | 260 | 654 | 1,655 | 2,803 | 9.8 |
+| `fcf2205`, 8101 | 4,275 | 502 | 1,836 | 7,517 | 9,966 | 35.3 |
+
+The p99 follows that order exactly, whichever commit ran. The medians of the two sides alone would have shown a regression of
+23%. So a drill's figure needs the stolen time or the emulator's lateness beside it. The five runs that finished kept every
+promise. In the sixth the drill itself ran out of open files, which was not traced.
+
+## Why the drill is 200 ms slower
 
 An order reaches 2,000 devices within some tens of milliseconds, and here they share 32 cores and a disk. We had blamed
 the disk. These runs are of the same scenario cut to 100 s, at `ed83511`, once each on seed 201:
@@ -52,5 +85,5 @@ also broke `converged`, by a fault in presence that has since been fixed.
   | the drill's own | 455 | 584 | 1,141 | 25 |
   | the lowest | 514 | 673 | 1,262 | 2 |
 
-  The full runs above have the lowest. On the strength of that one pair, `CROWDED_NODES_PER_CORE` is back at 100. Full runs of
-  both are the first thing to do, and then a lower priority for devices alone.
+  On the strength of that one pair, `CROWDED_NODES_PER_CORE` is back at 100, as in the full runs of `3afe841` above.
+  A lower priority for devices alone has not been tried.
