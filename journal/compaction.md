@@ -78,7 +78,9 @@ dropped an eighth of the cap in one batch, as a list of keys, and now and then a
 cap that list was a mebibyte of one-event chunks on a device. A batch now drops 32 chunks unless the cap needs more, and
 reserves its room once. The rebooting device's peak fell from 60 kB to 48. In ten days one peak was still 14% over: a mover's
 recent events, which come in blocks of 16, arrived with its receipts. So the test can still fail by that chance.
-At `3afe841` the 60 days passed: each node's last day was within 6% of its second.
+At `3afe841` the 60 days passed, with each node's last day within 6% of its second, but the four days that CI runs failed: a crew's
+peak was 11% over. Backtraces showed frames full of a mover's receipts, each keeping a list of what it had carried. The entries
+were as large as a report of presence, and the lists had room to spare. With the report boxed and the lists trimmed, it is 7%.
 
 ## What is still open
 

@@ -32,7 +32,8 @@ pub enum Sent {
     Receipts(Class, CommandId, u8, IdSet),
     Readings(Vec<NodeId>),
     Backfill(TrackId, Range<u32>),
-    Presence(Time, Report),
+    /// Boxed, as it would make every entry half as large again.
+    Presence(Time, Box<Report>),
 }
 
 impl Sent {
@@ -96,7 +97,7 @@ impl<'a> Composer<'a> {
         let item = Item::Presence(report.clone());
         if is_tracked {
             self.place(Class::Roster, &item);
-            self.sent.push(Sent::Presence(self.records.now, report));
+            self.sent.push(Sent::Presence(self.records.now, Box::new(report)));
         } else {
             self.payload = postcard::to_stdvec(&item).expect("an item serialises");
         }
@@ -151,7 +152,9 @@ impl<'a> Composer<'a> {
     }
 
     /// `is_bulk` is whether the roster class was due at once, rather than riding along.
-    pub fn finish(self, is_bulk: bool) -> (Vec<u8>, Ask, Vec<Sent>) {
+    pub fn finish(mut self, is_bulk: bool) -> (Vec<u8>, Ask, Vec<Sent>) {
+        // The link keeps this until the frame's fate is known.
+        self.sent.shrink_to(4);
         let ask = match (self.first_class, self.last_class) {
             (None, _) => Ask::Never,
             (Some(Class::Orders | Class::Urgent), _) => Ask::Now,
