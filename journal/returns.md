@@ -61,3 +61,13 @@ it. They now go once, and again on loss. With that, a device in two divisions of
 
 Not built: a second path that sends a backlog from its newest end, and one signature over a chain of orders. Thirty signed
 orders take 2 s on a link, so only those could confirm an order within 2.5 s when it is issued at the moment of the return.
+
+## Still open
+
+At full size, three seeds had their last held mayday at `ic` in 30 to 35 s (8200 and 8201 at `22bac2b`, 8402 at `3afe841`). Seed 8401
+took 68 s, and 106 missed the deadline; the ten that the report names are all of one team in `d17`. I had taken two passes for a
+cure. My guess is that this draw cuts six or seven teams of that division, where the stand-in had five, and it has not been checked.
+
+If so, the flaw is that the promise counts only the maydays' own bytes, and gives no extension under 52 kB, while they get at most
+60% of what receipts, cards and returning readings leave. A share that rises with the backlog's age would bound that. Try it on
+the stand-in with eight teams first.
