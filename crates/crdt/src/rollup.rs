@@ -126,14 +126,7 @@ impl Unit {
     }
 
     fn add_readings(&mut self, member: &Member) {
-        self.totals.events += member.events;
-        self.add_extremes(member);
-    }
-
-    fn add_extremes(&mut self, member: &Member) {
-        for (place, value) in member.readings.iter() {
-            self.totals.readings[usize::from(place)].add(Stat::of(value));
-        }
+        self.totals.add_readings_of(member);
         let heard = &mut self.heard[usize::from(member.present)];
         *heard = member.heard.min(*heard);
     }
@@ -150,15 +143,12 @@ impl Unit {
     }
 
     fn remove_readings(&mut self, member: &Member) {
-        let totals = &mut self.totals;
-        totals.events -= member.events;
-        for (place, value) in member.readings.iter() {
-            let stat = &mut totals.readings[usize::from(place)];
-            stat.count -= 1;
-            stat.sum -= i64::from(value);
-            self.loose |= value == stat.min || value == stat.max;
-        }
-        self.loose |= member.heard == self.heard[usize::from(member.present)];
+        let is_extreme = |(place, value): (u8, i32)| {
+            let Stat { min, max, .. } = self.totals.readings[usize::from(place)];
+            value == min || value == max
+        };
+        self.loose |= member.heard == self.heard[usize::from(member.present)] || member.readings.iter().any(is_extreme);
+        self.totals.remove_readings_of(member).expect("a member is counted in its units");
     }
 }
 
@@ -268,8 +258,9 @@ impl Rollup {
         unit.heard = [NO_MEMBER; 2];
         unit.totals.readings.fill(Stat::default());
         if tree.is_crew(id) {
+            unit.totals.events = 0;
             for position in 0..unit.members.len() {
-                unit.add_extremes(&self.members[&unit.members[position]].0);
+                unit.add_readings(&self.members[&unit.members[position]].0);
             }
             return;
         }

@@ -28,9 +28,7 @@ impl Authority {
     }
 
     pub fn credentials(&self, node: NodeId) -> Credentials {
-        let key = self.node_key(node);
-        let certificate = self.signing_key().sign(&certified(node, &key.verifying_key().to_montgomery().0));
-        Credentials { node, secret: key.to_bytes(), certificate, enrolment: None }
+        Credentials::certify(node, &self.node_key(node), &self.signing_key())
     }
 
     pub(crate) fn public_keys(&self, tree: &Tree) -> PublicKeys {
@@ -39,6 +37,10 @@ impl Authority {
             units: tree.units().map(|unit| self.node_key(unit).verifying_key().to_bytes()).collect(),
         }
     }
+}
+
+fn link_key(key: &VerifyingKey) -> [u8; 32] {
+    key.to_montgomery().0
 }
 
 fn certified(node: NodeId, link_key: &[u8; 32]) -> Vec<u8> {
@@ -60,13 +62,17 @@ impl Credentials {
     /// How the text of an enrolled device's credentials begins.
     pub const TEXT_PREFIX: &str = "echelon-enrolled-1:";
 
+    fn certify(node: NodeId, key: &SigningKey, by: &SigningKey) -> Self {
+        let certificate = by.sign(&certified(node, &link_key(&key.verifying_key())));
+        Self { node, secret: key.to_bytes(), certificate, enrolment: None }
+    }
+
     /// On `ic`: the credentials of the device that an amendment enrols.
     pub fn for_newcomer(&self, enrolment: Arc<Amendment>) -> Self {
         let mut hasher = blake3::Hasher::new_derive_key("echelon 1 newcomer");
         hasher.update(&self.secret).update(&postcard::to_stdvec(&enrolment).expect("an amendment serialises"));
         let (node, key) = (enrolment.id().device, SigningKey::from_bytes(hasher.finalize().as_bytes()));
-        let certificate = self.signing_key().sign(&certified(node, &key.verifying_key().to_montgomery().0));
-        Self { node, secret: key.to_bytes(), certificate, enrolment: Some(enrolment) }
+        Self { enrolment: Some(enrolment), ..Self::certify(node, &key, &self.signing_key()) }
     }
 
     pub fn name(&self, tree: &Tree) -> String {
@@ -114,7 +120,7 @@ impl PublicKeys {
 
     /// The X25519 key with which a unit answers handshakes.
     pub fn unit_link_key(&self, unit: NodeId) -> Option<[u8; 32]> {
-        Some(self.unit(unit)?.to_montgomery().0)
+        self.unit(unit).as_ref().map(link_key)
     }
 
     /// The authority speaks for the tree's own nodes, and `ic` for the spare ids alone.
@@ -133,7 +139,7 @@ impl PublicKeys {
 
     /// Whether these credentials were made for this incident.
     pub(crate) fn issued(&self, tree: &Tree, credentials: &Credentials) -> bool {
-        let link_key = credentials.signing_key().verifying_key().to_montgomery().0;
+        let link_key = link_key(&credentials.signing_key().verifying_key());
         self.certifies(tree, credentials.node, &link_key, &credentials.certificate)
     }
 }
