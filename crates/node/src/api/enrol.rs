@@ -21,12 +21,6 @@ fn tidy(what: &str, text: &str) -> Outcome<String> {
 }
 
 impl Node {
-    pub(super) fn find_target(&self, name: &str) -> Outcome<NodeId> {
-        let target = self.find(name)?;
-        let message = || format!("{name:?} has been revoked; enrol a new radio under that name first");
-        if self.replica.is_on_roster(target) { Ok(target) } else { Err(ApiError::new(ErrorCode::NotFound, message())) }
-    }
-
     /// Every radio that has had a name, with the latest last. Only a caught-up `ic` knows them all.
     fn radios_named(&self, name: &str) -> Outcome<Vec<NodeId>> {
         if self.me != NodeId::IC {

@@ -11,7 +11,7 @@ use echelon_api::{
 use echelon_crdt::{Action, CommandId, Entry, Sample, TrackId, fingerprint};
 use echelon_incident::NodeId;
 
-use super::names::{check_length, hex, parse_hex, position};
+use super::names::{check_length, digest, hex, parse_hex, position};
 use super::{Draft, Outcome};
 use crate::Node;
 use crate::disk::Table;
@@ -137,7 +137,7 @@ impl Node {
         let open = open.filter(|(id, _)| members.contains(id.0.device.0) && !noticed.contains(id));
         let open = open.filter(|(id, _)| !self.awaits_name(id.0.device));
         let mut open: Vec<(u64, MaydayId)> = open.map(|(&id, &place)| (place, id)).collect();
-        let next = format!("{:016x}", fingerprint(&(&open, stale)));
+        let next = digest(fingerprint(&(&open, stale)));
         if may_wait && is_whole && query.after.as_ref() == Some(&next) {
             return Ok(None);
         }

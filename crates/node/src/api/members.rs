@@ -8,8 +8,7 @@ use echelon_incident::{NodeId, Tier};
 
 use super::Outcome;
 use super::listing::{Lane, Read, Rows};
-use super::names::position;
-use super::picture::digest;
+use super::names::{digest, position};
 use crate::Node;
 
 struct RosterRows {

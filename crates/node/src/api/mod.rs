@@ -14,6 +14,8 @@ mod overview;
 mod own;
 mod picture;
 mod roll_call;
+mod status;
+mod view;
 mod writes;
 
 use echelon_api::{ApiError, ErrorCode, Reply, Request};

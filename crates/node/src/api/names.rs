@@ -17,6 +17,10 @@ pub fn parse_hex(text: &str) -> Option<Incarnation> {
     u32::from_str_radix(text, 16).ok().map(u32::to_be_bytes)
 }
 
+pub fn digest(digest: u64) -> String {
+    format!("{digest:016x}")
+}
+
 pub fn position(point: Point) -> Position {
     let degrees = |steps| f64::from(steps) / Point::STEPS_PER_DEGREE;
     Position { lat: degrees(point.lat), lon: degrees(point.lon) }
@@ -66,6 +70,12 @@ impl Node {
         ApiError::new(ErrorCode::NotFound, message)
     }
 
+    pub(super) fn find_target(&self, name: &str) -> Outcome<NodeId> {
+        let target = self.find(name)?;
+        let message = || format!("{name:?} has been revoked; enrol a new radio under that name first");
+        if self.replica.is_on_roster(target) { Ok(target) } else { Err(ApiError::new(ErrorCode::NotFound, message())) }
+    }
+
     pub(super) fn find_crew(&self, name: &str) -> Outcome<NodeId> {
         let crew = self.find(name)?;
         if self.incident.tree.is_crew(crew) {
@@ -86,12 +96,14 @@ impl Node {
         Some(StreamId { issuer, epoch, incarnation }.command(number))
     }
 
-    /// A command that this node holds in full.
+    /// A command whose body this node holds.
+    pub(super) fn in_full(&self, id: CommandId) -> Option<(CommandId, &Entry, &Body)> {
+        let entry = self.replica.commands().get(&id)?;
+        Some((id, entry, entry.body.as_deref()?))
+    }
+
     pub(super) fn find_command(&self, text: &str) -> Outcome<(CommandId, &Entry, &Body)> {
-        let found = self.parse_command_id(text).and_then(|id| {
-            let entry = self.replica.commands().get(&id)?;
-            Some((id, entry, entry.body.as_deref()?))
-        });
+        let found = self.parse_command_id(text).and_then(|id| self.in_full(id));
         found.ok_or_else(|| match self.progress.ready {
             true => ApiError::new(
                 ErrorCode::NotFound,

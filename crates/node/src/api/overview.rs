@@ -73,12 +73,8 @@ impl Node {
 
     /// Those in a device's inbox that have not been swept.
     fn commands_entered(&self, query: &CommandsQuery) -> Vec<(CommandId, &Entry, &Body)> {
-        let held = |&id: &CommandId| {
-            let entry = self.replica.commands().get(&id)?;
-            Some((id, entry, entry.body.as_deref()?))
-                .filter(|_| query.state == Some(StateFilter::All) || !entry.is_dead())
-        };
-        self.own.inbox.entered.keys().filter_map(held).collect()
+        let held = self.own.inbox.entered.keys().filter_map(|&id| self.in_full(id));
+        held.filter(|(_, entry, _)| query.state == Some(StateFilter::All) || !entry.is_dead()).collect()
     }
 
     pub(super) fn tallies(&self, query: &CommandsQuery) -> Outcome<Tallies> {

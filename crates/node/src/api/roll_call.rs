@@ -9,6 +9,7 @@ use serde::Serialize;
 
 use super::Outcome;
 use super::listing::{Lane, Read, Rows};
+use super::names::digest;
 use crate::Node;
 
 pub fn answer_of(rung: u8) -> Option<Answer> {
@@ -98,7 +99,7 @@ impl Node {
         let (id, entry, body) = self.find_command(name)?;
         let roll = self.roll(id, entry);
         let command = self.describe(id, entry, body);
-        let next = format!("{:016x}", fingerprint(&(&roll, command.state)));
+        let next = digest(fingerprint(&(&roll, command.state)));
         if may_wait
             && (query.after.is_some() || !roll.pending.is_empty())
             && *query.after.get_or_insert(next.clone()) == next

@@ -1,0 +1,50 @@
+//! Which reads a node may answer: none while it catches up, and only of the units in its view.
+
+use echelon_api::{ApiError, ErrorCode, Stale};
+use echelon_incident::NodeId;
+
+use super::{Outcome, bad_request};
+use crate::Node;
+use crate::replica::Interest;
+
+impl Node {
+    /// Returns whether the reply must be marked as stale.
+    pub(super) fn require_ready(&self, stale: Option<Stale>) -> Outcome<bool> {
+        if self.progress.ready || stale.is_some() {
+            return Ok(!self.progress.ready);
+        }
+        let message =
+            "this node is catching up with its neighbours; try again shortly, or add stale=ok to see what it has";
+        Err(ApiError::new(ErrorCode::CatchingUp, message))
+    }
+
+    /// The unit that a query names, if `is_in_view`. `what` says what the view is.
+    pub(super) fn unit_in_view(
+        &self,
+        name: Option<&str>,
+        what: &str,
+        is_in_view: impl Fn(NodeId) -> bool,
+    ) -> Outcome<NodeId> {
+        let unit = name.map_or(Ok(self.replica.unit_of(self.me)), |name| self.find(name))?;
+        if !self.incident.tree.is_unit(unit) {
+            return Err(bad_request(format!("{} is a device; name a crew or a unit above one", self.name(unit))));
+        }
+        let message = || format!("{} holds {what}; ask {} or a unit above it", self.name(self.me), self.name(unit));
+        if is_in_view(unit) { Ok(unit) } else { Err(ApiError::new(ErrorCode::OutOfView, message())) }
+    }
+
+    /// This node itself, or the unit below it that a query names. `what` is the kind of record that is asked for.
+    pub(super) fn own_or_below(&self, name: Option<&str>, what: &str) -> Outcome<NodeId> {
+        match name.filter(|&name| name != self.name(self.me)) {
+            None => Ok(self.me),
+            name => self.unit_in_view(name, &format!("only its own and its descendants' {what}"), |unit| {
+                self.incident.tree.contains(self.me, unit)
+            }),
+        }
+    }
+
+    /// What this node needs by its place in the tree, whoever it carries.
+    pub(super) fn own_interest(&self) -> Interest {
+        Interest::of_bystander(self.me, self.replica.unit_of(self.me))
+    }
+}
