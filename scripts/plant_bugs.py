@@ -115,13 +115,13 @@ BUGS = [
     ),
     Bug(
         "confirm-for-another",
-        "node/src/sync/wire.rs",
+        "node/src/sync/vetting.rs",
         "*devices == IdSet::of(sender.0)",
         "devices.contains(sender.0)",
     ),
     Bug(
         "trust-a-cards-crew",
-        "node/src/sync/wire.rs",
+        "node/src/sync/vetting.rs",
         "tree.is_crew(card.crew.value)",
         "true",
     ),

@@ -10,7 +10,7 @@
 //! - `disk`: what is saved, and where.
 //! - `telemetry`: the compact, newest-first way in which readings cross a link.
 //! - `replica`: what the node knows, and what follows from it.
-//! - `coding`: range coding of numbers and text.
+//! - `coding` and `signing`: range coding of numbers and text, and the signatures on commands.
 //!
 //! Three jobs cross the layers: `recover` at a start, `progress` in catching up, and `compact`.
 

@@ -10,6 +10,7 @@ use crate::coding::Malformed;
 use crate::peer::{Exchange, Peer};
 use crate::replica::{Interest, Published, Watermark};
 use crate::signing::Statement;
+use crate::sync::probe::Probe;
 use crate::sync::{Age, Item, Message, Prequel, Signed};
 use crate::telemetry::{Received, decode_samples};
 use crate::{Node, signing};
@@ -267,7 +268,9 @@ impl Node {
         }
         exchange.messages_seen.fill_gaps_beyond(MESSAGE_RUNS_MAX);
         match message {
-            Message::Probe { .. } => self.receive_probe(origin.peer, serial, message),
+            Message::Probe { section, leaf, from, ranges } => {
+                self.receive_probe(origin.peer, serial, &Probe::from_wire(section, leaf, from, ranges));
+            }
             Message::Hearing(hearing) => self.receive_hearing(hearing),
             Message::Arrival { from, lasts } => self.receive_arrival(origin.peer, from, &lasts),
             Message::AskStock(stream) => self.tell_stock(origin.peer, stream),

@@ -22,26 +22,42 @@ pub struct Published {
     pub is_settled: bool,
 }
 
+/// A division's own summary, whose readings are fresher than the rows that have crossed its uplink. It is corrected
+/// by the rows of the movers that it has not caught up with, so that no device counts in two divisions.
+struct StandIn {
+    own: Published,
+    had_leavers: bool,
+}
+
+impl Published {
+    /// With the stand-in's readings, unless it has seen fewer events.
+    fn freshened(mut self, stand_in: Option<StandIn>) -> Self {
+        if let Some(StandIn { own, .. }) = stand_in
+            && own.totals.events >= self.totals.events
+        {
+            self.totals.take_readings([&own.totals].into_iter());
+            (self.at, self.oldest) = (own.at, self.oldest.max(own.oldest));
+        }
+        self
+    }
+}
+
 impl Replica {
     /// `None` unless the unit is this node or below it.
     pub fn summarise(&mut self, unit: NodeId, now: Time) -> Option<Published> {
-        self.summarise_as(unit, now, false)
-    }
-
-    fn summarise_as(&mut self, unit: NodeId, now: Time, is_part: bool) -> Option<Published> {
         let mut summary = self.summarise_rows(unit, now)?;
-        if unit == NodeId::IC {
-            let divisions = self.incident.tree.children(unit);
-            let parts: Vec<Published> =
-                divisions.filter_map(|division| self.summarise_as(division, now, true)).collect();
-            summary.totals.take_readings(parts.iter().map(|part| &part.totals));
-            summary.oldest = parts.iter().map(|part| part.oldest).min().flatten();
-        } else if let Some(own) =
-            self.stand_in(unit, now, is_part).filter(|own| own.totals.events >= summary.totals.events)
-        {
-            summary.totals.take_readings([&own.totals].into_iter());
-            (summary.at, summary.oldest) = (own.at, summary.oldest.max(own.oldest));
+        if unit != NodeId::IC {
+            return Some(summary.freshened(self.stand_in(unit, now)));
         }
+        let divisions = self.incident.tree.children(unit);
+        let part = |division| {
+            // It may have had more of a leaver's events than our row has, and the whole would count those twice.
+            let stand_in = self.stand_in(division, now).filter(|stand_in| !stand_in.had_leavers);
+            Some(self.summarise_rows(division, now)?.freshened(stand_in))
+        };
+        let parts: Vec<Published> = divisions.filter_map(part).collect();
+        summary.totals.take_readings(parts.iter().map(|part| &part.totals));
+        summary.oldest = parts.iter().map(|part| part.oldest).min().flatten();
         Some(summary)
     }
 
@@ -54,23 +70,20 @@ impl Replica {
         Some(Published { at, oldest, totals: totals.clone(), members: self.borders.digest(unit), is_settled: false })
     }
 
-    /// A division's own summary, whose readings are fresher than the rows that have crossed its uplink. It is corrected
-    /// by the rows of the movers that it has not caught up with, so that no device counts in two divisions.
-    fn stand_in(&self, division: NodeId, now: Time, is_part: bool) -> Option<Published> {
+    fn stand_in(&self, division: NodeId, now: Time) -> Option<StandIn> {
         let is_usable = |own: &&Published| division != self.me && own.at > Some(now - STANDS_IN_FOR);
         let mut own = self.summaries.get(&division).filter(is_usable)?.clone();
+        let mut had_leavers = false;
         for device in self.borders.disputed(division, own.members)? {
             let row = self.rollup.member(device)?;
             if self.tree().contains(division, row.crew) {
                 own.totals.add_readings_of(row);
                 own.oldest = own.oldest.min(row.heard);
-            } else if is_part {
-                // It may have had more of the leaver's events than our row has, and the whole would count those twice.
-                return None;
             } else {
                 own.totals.remove_readings_of(row)?;
+                had_leavers = true;
             }
         }
-        Some(own)
+        Some(StandIn { own, had_leavers })
     }
 }

@@ -1,8 +1,6 @@
 //! Joins deltas of the roster and of commands into the replica, and passes on and saves what was new.
 
-use std::sync::Arc;
-
-use echelon_crdt::{Card, CommandId, Entry, Header, IdSet, Incarnation, IssuedAt, Receipts, SECOND, Time, TrackId};
+use echelon_crdt::{Card, CommandId, Entry, IdSet, Receipts, TrackId};
 use echelon_incident::NodeId;
 
 use super::spread::Way;
@@ -10,12 +8,6 @@ use super::{Class, Key, Part, Source};
 use crate::Node;
 use crate::disk::Row;
 use crate::replica::Published;
-use crate::signing::Statement;
-
-/// How long a caught-up issuer looks for a command of its own that it has lost, before it lets later ones pass.
-const RELEASE_AFTER: Time = 10 * SECOND;
-/// The most commands released at a tick.
-const RELEASES_MAX: usize = 64;
 
 impl Node {
     /// Keeps the link to `source` from sending a record that it has just brought, or has it answer an older copy.
@@ -37,8 +29,13 @@ impl Node {
         }
         self.revisions.roster += 1;
         self.saver.mark(self.now, Row::Card(device));
-        // The old crew's division must hear that the device has left.
-        self.spread_card(device, from, source);
+        // The old crew's division must hear that the device has left, and its home division where it is.
+        let about = [self.replica.crew_of(device), from, device];
+        self.spread(
+            source,
+            |replica, side| about.iter().any(|&node| side.wants_roster_of(replica.tree(), node)),
+            |outbox| outbox.mark(Class::Roster, Key::Card(device)),
+        );
         if moves {
             let tree = &self.incident.tree;
             if tree.contains(self.me, card.crew.value) && !tree.contains(self.me, from) {
@@ -194,44 +191,6 @@ impl Node {
             if self.replica.commands()[&id].issued.known().is_none() && !self.is_device() {
                 self.spread_command(id, Part::Header, None);
             }
-        }
-    }
-
-    /// At a session's first advert, hands a unit the last command of its earlier starts. If it has lost its disk, it must
-    /// name that before it next stops, and a comparison may be a quarter of a minute away.
-    pub(crate) fn remind_issuer(&mut self, issuer: NodeId, start: Incarnation) {
-        let Some(exchange) = self.peers.exchange_mut(issuer).filter(|with| with.advert().is_none()) else { return };
-        let signed_part = |entry: &Entry| match entry {
-            Entry { cancel: Some(_), .. } => Some(Part::Cancel),
-            _ => entry.standing().map(|_| Part::Body),
-        };
-        let held = self.replica.commands().range(CommandId::all_of(issuer)).rev();
-        let mut earlier = held.take_while(|(id, _)| id.stream.incarnation != start);
-        if let Some(key) = earlier.find_map(|(&id, entry)| Some(Key::Command(id, signed_part(entry)?))) {
-            exchange.outbox.mark(Class::Roster, key);
-        }
-    }
-
-    /// An issuer that lost its disk may learn that it issued commands that no one in reach holds.
-    pub(crate) fn release_lost_commands(&mut self) {
-        let Some(since) = self.own.lost_since else { return };
-        if !self.progress.ready {
-            self.own.lost_since = Some(self.now);
-        }
-        if !self.progress.ready || self.now - since < RELEASE_AFTER {
-            return;
-        }
-        let lost: Vec<CommandId> = self.issuing().lost(self.replica.sweeps()).take(RELEASES_MAX).collect();
-        if lost.len() < RELEASES_MAX {
-            self.own.lost_since = None;
-        }
-        for id in lost {
-            let release = Some(Arc::new(Statement::Release(id).sign(&self.signing_key)));
-            self.merge_entry(
-                id,
-                &Entry { release, ..Entry::new(Header::lost(self.me), IssuedAt::Before(self.now)) },
-                None,
-            );
         }
     }
 

@@ -1,12 +1,12 @@
 //! Joins deltas of devices' tracks and their events, and passes on and saves what was new.
 
-use echelon_crdt::{IdSet, SECOND, Sample, Snapshot, Time, Track, TrackId};
+use echelon_crdt::{IdSet, SECOND, Sample, Snapshot, Time, TrackId};
 use echelon_incident::NodeId;
 
 use super::onward::Links;
 use super::{Class, Source};
 use crate::Node;
-use crate::disk::{Counts, Logged, Row, Table};
+use crate::disk::{Logged, Row};
 use crate::telemetry::Update;
 
 /// Past this many gaps in a track's whole events, the oldest are no longer filled in.
@@ -118,75 +118,10 @@ impl Node {
             }
         }
         self.replica.holdings_mut(id).1.insert(number);
-        let numbers = IdSet::of(number);
-        self.spread_events(id.device, source, |exchange| exchange.outbox.owe_criticals(class, id, &numbers));
-    }
-
-    /// What only a device itself may put right after a lost disk, once it has caught up.
-    pub(crate) fn mend_own_tracks(&mut self) {
-        self.count_lost_criticals();
-        self.outrank_lost_starts();
-    }
-
-    /// Once in each start, as the last may have ended before it had counted them.
-    pub(crate) fn recall_uncounted_criticals(&mut self) {
-        let mut has_any = false;
-        let read = self.saver.each_track(Some(self.me), |_, track| has_any |= track.uncounted_critical().is_some());
-        self.counters.disk_errors += u64::from(read.is_err());
-        if has_any {
-            self.unfold_tracks(self.me);
-        }
-    }
-
-    /// A critical event travels ahead of its track, so a lost disk can leave it uncounted.
-    fn count_lost_criticals(&mut self) {
-        let mend = |(&id, track): (&TrackId, &Track)| {
-            let last = track.uncounted_critical()?;
-            let (mut track, at) = (track.clone(), track.snapshot.at);
-            track.snapshot.observe(&self.saver.critical(id, last).ok()??);
-            // Telemetry that turns up later is dated by this time, and came before the critical event.
-            (track.snapshot.criticals, track.snapshot.at) = (last, at);
-            Some(Update { id, track, samples: Vec::new() })
-        };
-        let mended: Vec<Update> = self.replica.tracks().range(TrackId::all_of(self.me)).filter_map(mend).collect();
-        mended.into_iter().for_each(|update| self.merge_update(update, None));
-    }
-
-    /// Two starts share a rank if the device lost its disk between them, and stopped again before a neighbour had told it
-    /// so. The one on the present disk is the later, so it and those after it are raised above all that were lost.
-    fn outrank_lost_starts(&mut self) {
-        let starts: Vec<(TrackId, u32)> =
-            self.replica.tracks_in_order(self.me).into_iter().map(|(id, track)| (id, track.rank)).collect();
-        if starts.is_sorted_by(|earlier, later| earlier.1 < later.1) {
-            return;
-        }
-        let ran_here =
-            |id: TrackId| matches!(self.saver.get::<Counts>(&Table::Starts.key(&id.incarnation)), Ok(Some(_)));
-        let (mut kept, lost): (Vec<_>, Vec<_>) =
-            starts.into_iter().partition(|&(id, _)| id == self.own_track() || ran_here(id));
-        let Some(fork) = kept.iter().position(|kept| lost.iter().any(|lost| lost.1 == kept.1)) else { return };
-        let above = self.rank_of_this_start();
-        for (step, (id, _)) in (0..).zip(kept.drain(fork..)) {
-            self.raise_rank(id, above.saturating_add(step));
-        }
-        self.outrank_earlier_starts();
-    }
-
-    fn raise_rank(&mut self, id: TrackId, rank: u32) {
-        self.merge_update(Update { id, track: Track { rank, ..Track::default() }, samples: Vec::new() }, None);
-    }
-
-    /// Keeps this start's track above every earlier one, also those that the disk has forgotten.
-    fn outrank_earlier_starts(&mut self) {
-        let id = self.own_track();
-        let rank = self.rank_of_this_start();
-        if self.replica.tracks().get(&id).is_some_and(|own| own.rank < rank) {
-            self.raise_rank(id, rank);
-        }
-    }
-
-    pub(crate) fn rank_of_this_start(&self) -> u32 {
-        let earlier = self.replica.tracks().range(TrackId::all_of(self.me)).filter(|&(&id, _)| id != self.own_track());
-        earlier.map(|(_, track)| track.rank).max().unwrap_or(0).saturating_add(1)
+        self.spread(
+            source,
+            |_, side| side.members().contains(id.device.0),
+            |outbox| outbox.owe_criticals(class, id, &IdSet::of(number)),
+        );
     }
 }

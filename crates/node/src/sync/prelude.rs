@@ -3,7 +3,7 @@
 //! A prelude is only a way to shorten an item on one link. Without it the order goes in full, and a false one yields a
 //! signature that fails.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::sync::Arc;
 
 use echelon_crdt::{Action, Body, CommandId, Header, Incarnation, SECOND, StreamId, Time};
@@ -54,12 +54,18 @@ pub struct Brief {
     response: [u8; 32],
 }
 
+/// The nonce for this node's next evacuation.
+enum Next {
+    Made(Nonce),
+    DueAt(Time),
+}
+
 pub struct Preludes {
     /// Secret, and fresh at every start.
     seed: [u8; 32],
     made: u64,
-    nonce: Cell<Option<Nonce>>,
-    used_at: Cell<Option<Time>>,
+    /// Drafting a command changes nothing else of the node.
+    next: RefCell<Next>,
     held: Slots<Option<Prelude>>,
 }
 
@@ -74,7 +80,17 @@ pub struct PreludesOnLink {
 
 impl Preludes {
     pub fn new(seed: [u8; 32]) -> Self {
-        Self { seed, made: 0, nonce: Cell::new(None), used_at: Cell::new(Some(Time::MIN / 2)), held: [None; 2] }
+        Self { seed, made: 0, next: RefCell::new(Next::DueAt(Time::MIN)), held: [None; 2] }
+    }
+
+    fn take_nonce(&self, now: Time) -> Option<Nonce> {
+        match self.next.replace(Next::DueAt(now + RENEWED_AFTER)) {
+            Next::Made(nonce) => Some(nonce),
+            unmade => {
+                self.next.replace(unmade);
+                None
+            }
+        }
     }
 
     pub fn get(&self, slot: u8) -> Option<Prelude> {
@@ -120,22 +136,21 @@ impl Node {
         let size = |node| self.replica.members(node).len();
         let (reached, all) = (size(header.target), size(self.me));
         let is_worth_it = action == Action::Evacuate && all - reached.min(all) <= reached.max(BYSTANDERS_MAX);
-        let Some(nonce) = is_worth_it.then(|| self.preludes.nonce.take()).flatten() else {
-            return statement.sign(&self.signing_key);
-        };
-        self.preludes.used_at.set(Some(self.now));
-        statement.sign_with(&self.signing_key, nonce)
+        match is_worth_it.then(|| self.preludes.take_nonce(self.now)).flatten() {
+            Some(nonce) => statement.sign_with(&self.signing_key, nonce),
+            None => statement.sign(&self.signing_key),
+        }
     }
 
     /// At every tick.
     pub(crate) fn review_preludes(&mut self) {
-        let is_due = self.preludes.used_at.get().is_some_and(|at| self.now - at >= RENEWED_AFTER);
+        let is_due = matches!(*self.preludes.next.get_mut(), Next::DueAt(at) if at <= self.now);
         if is_due && self.incident.tree.tier(self.me) <= Tier::Division {
             self.preludes.made += 1;
             let unique = [&self.preludes.seed[..], &self.preludes.made.to_le_bytes(), &self.now.to_le_bytes()].concat();
             let nonce = Nonce::new(&self.signing_key, &unique);
             self.hold_prelude(Prelude { issuer: self.me, incarnation: self.incarnation, nonce: nonce.public });
-            (self.preludes.nonce, self.preludes.used_at) = (Cell::new(Some(nonce)), Cell::new(None));
+            self.preludes.next = RefCell::new(Next::Made(nonce));
         }
         self.offer_preludes();
     }

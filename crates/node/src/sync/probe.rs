@@ -7,6 +7,8 @@ use super::{Message, Section, Verdict};
 
 /// The most that a round has under way at once.
 pub const PROBES_MAX: usize = 8;
+/// A peer that asks far more than a round ever does, and acknowledges nothing, must not fill our memory with answers.
+pub const ANSWERS_MAX: usize = 32 * PROBES_MAX;
 
 pub struct Probe {
     pub section: Section,

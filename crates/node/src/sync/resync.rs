@@ -10,9 +10,9 @@ use echelon_crdt::{SECOND, Time};
 use echelon_incident::NodeId;
 use rand::Rng;
 
-use super::probe::{PROBES_MAX, Probe, within};
+use super::probe::{ANSWERS_MAX, PROBES_MAX, Probe, within};
+use super::repair::MANY_STARTS;
 use super::shared::{Record, shared};
-use super::spread::MANY_STARTS;
 use super::{Class, Key, Message, Section, Verdict};
 use crate::Node;
 
@@ -36,7 +36,8 @@ struct Round {
 pub struct Resync {
     // On the lower node.
     round: Option<Round>,
-    due: Time,
+    /// When the next routine round is. A round clears it, and sets it as it ends.
+    due: Option<Time>,
     /// Whether the next round expects differences.
     urgent: bool,
     /// Whether a device has found rows that its crew lacks, and will drop them if a crew that reaches `ic` still does.
@@ -57,12 +58,16 @@ impl Resync {
 
     /// A routine round falls due, as the link has been dead.
     pub fn resume(&mut self, now: Time) {
-        self.due = now + SETTLING;
+        self.due = Some(now + SETTLING);
     }
 
     /// Our side has gained a device, of which it may hold records that no round has covered.
     pub fn soon(&mut self, now: Time) {
-        self.due = self.due.min(now + SETTLING);
+        self.start_by(now + SETTLING);
+    }
+
+    fn start_by(&mut self, at: Time) {
+        self.due = Some(self.due.map_or(at, |due| due.min(at)));
     }
 
     /// The link is in a new role, in which no earlier round counts.
@@ -109,10 +114,12 @@ impl Node {
             Some(round) => round,
             // The upstream must know what this side needs before it can compare.
             None if exchange.outbox.is_pending(Key::Advert) || self.route.is_stale => return,
-            None if !exchange.resync.urgent && self.now < exchange.resync.due + patience => return,
+            None if !exchange.resync.urgent && exchange.resync.due.is_none_or(|due| self.now < due + patience) => {
+                return;
+            }
             None => {
                 self.counters.resync_rounds += 1;
-                exchange.resync.due = Time::MAX / 2;
+                exchange.resync.due = None;
                 let split = std::mem::take(&mut exchange.resync.urgent) && !exchange.resync.is_level;
                 let unasked = Section::ALL.map(|section| (section, EVERYTHING.start, EVERYTHING.end, split));
                 Round { unasked: unasked.into(), ..Round::default() }
@@ -142,7 +149,7 @@ impl Node {
             self.route.is_stale = true;
         }
         if is_level && round.finished.len() == Section::ALL.len() {
-            exchange.resync.due = exchange.resync.due.min(self.now + self.random.random_range(PERIOD));
+            exchange.resync.start_by(self.now + self.random.random_range(PERIOD));
         } else {
             exchange.resync.round = Some(round);
         }
@@ -191,16 +198,13 @@ impl Node {
         disowned.into_iter().for_each(|device| self.disown(device));
     }
 
-    pub(crate) fn receive_probe(&mut self, id: NodeId, serial: u32, probe: Message) {
-        let Message::Probe { section, leaf, from, ranges } = probe else { return };
+    pub(crate) fn receive_probe(&mut self, id: NodeId, serial: u32, probe: &Probe) {
         let Some(exchange) = self.peers.exchange_mut(id) else { return };
-        // A peer that asks far more than a round ever does, and acknowledges nothing, must not fill our memory.
-        if exchange.resync.verdicts.len() + exchange.outbox.message_count() > 32 * PROBES_MAX {
+        if exchange.resync.verdicts.len() + exchange.outbox.message_count() > ANSWERS_MAX {
             self.counters.items_unauthorised += 1;
             return;
         }
-        let probe = Probe::from_wire(section, leaf, from, ranges);
-        let records = shared(&self.replica, &exchange.interest, section, probe.span());
+        let records = shared(&self.replica, &exchange.interest, probe.section, probe.span());
         let (verdict, owed) = probe.answer(serial, &records);
         let mut awaited = Vec::new();
         for record in owed {

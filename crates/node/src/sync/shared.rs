@@ -45,6 +45,11 @@ fn command_place(id: CommandId, part: u8) -> u64 {
     u64::from(id.issuer().0) << ISSUER_SHIFT | epoch << 30 | number << 6 | u64::from(part)
 }
 
+/// A command's cancellation, or its body while it stands.
+pub fn signed_part(entry: &Entry) -> Option<Part> {
+    if entry.cancel.is_some() { Some(Part::Cancel) } else { entry.standing().map(|_| Part::Body) }
+}
+
 impl Interest {
     /// Whether that side needs this part, and we hold it.
     pub fn wants_part(&self, replica: &Replica, id: CommandId, entry: &Entry, part: Part) -> bool {

@@ -1,20 +1,18 @@
 //! Which neighbours a delta goes to. It is never sent back to the one that it came from.
 
-use echelon_crdt::{Action, CommandId, Entry, IdSet, Receipts, SECOND, Time, TrackId};
+use echelon_crdt::{Action, CommandId, Entry, IdSet, Receipts, SECOND, Time};
 use echelon_incident::{NodeId, Tier, Tree};
 
-use super::{Class, Key, Part};
+use super::{Class, Outbox, Part};
 use crate::Node;
 use crate::peer::Exchange;
-use crate::replica::Replica;
+use crate::replica::{Interest, Replica};
 
 /// The neighbour that a delta came from, or `None` for this node itself.
 pub type Source = Option<NodeId>;
 
 /// How long a command is worth sending over spare links as well. That rides out a fade or a dead relay.
 pub(super) const FRESH_FOR: Time = 4 * SECOND;
-/// A link takes one start of a device in each round trip, so more than these take long to cross.
-pub(super) const MANY_STARTS: usize = 16;
 /// How long after issuing a routine command someone is likely to be watching its roll call.
 const AWAITED_FOR: Time = 30 * SECOND;
 
@@ -29,7 +27,7 @@ pub(super) enum Way {
     Spare,
 }
 
-/// Whether a fresh command goes from `me` to `peer` over a link that neither uses as its way up.
+/// Whether a command may go from `me` to `peer` over a link that neither uses as its way up.
 pub(super) fn backs_up(tree: &Tree, me: NodeId, peer: NodeId, exchange: &Exchange, is_evacuation: bool) -> bool {
     let crew = exchange.interest.tops().first().copied();
     let (parent, spare_parent) = if tree.is_device(peer) {
@@ -68,6 +66,22 @@ impl Node {
         }
     }
 
+    /// Queues a delta on the way up, and on each link down whose side `wants` it.
+    pub(super) fn spread(
+        &mut self,
+        source: Source,
+        wants: impl Fn(&Replica, &Interest) -> bool,
+        mut queue: impl FnMut(&mut Outbox),
+    ) {
+        self.each_onward(source, |replica, _, way, exchange| {
+            let goes = way == Way::Up || (way == Way::Down && wants(replica, &exchange.interest));
+            if goes {
+                queue(&mut exchange.outbox);
+            }
+            goes
+        });
+    }
+
     pub(super) fn spread_command(&mut self, id: CommandId, part: Part, source: Source) {
         let (me, now) = (self.me, self.now);
         let entry = self.replica.commands()[&id].clone();
@@ -98,14 +112,14 @@ impl Node {
                     replica.scope(id.issuer(), &entry.header).and_then(|unit| tree.ancestor(unit, tree.tier(peer)));
                 part != Part::Header && above_target.is_some_and(|unit| tree.ring_next(unit) == Some(peer))
             };
+            // After a restart, our child units are still on their way back to us, and lack older commands too.
+            let is_timely = || is_fresh || (is_from_ancestor && tree.is_unit(peer) && tree.parent(peer) == Some(me));
             let wanted = || exchange.interest.wants_part(replica, id, &entry, part);
             let goes = match way {
                 Way::Up if part == Part::Header => is_issuer_below,
                 Way::Up => is_ours,
                 Way::Down => wanted() || (is_fresh && has_spares && stands_by()),
-                // After a restart, our children are still on their way back to us.
-                Way::Spare if is_from_ancestor && tree.is_unit(peer) && tree.parent(peer) == Some(me) => wanted(),
-                Way::Spare => is_fresh && backs_up(tree, me, peer, exchange, is_evacuation) && wanted(),
+                Way::Spare => is_timely() && backs_up(tree, me, peer, exchange, is_evacuation) && wanted(),
             };
             if !goes {
                 return false;
@@ -152,7 +166,7 @@ impl Node {
     }
 
     /// Receipts are urgent until they have reached the issuer, unless they are of a backlog of routine commands.
-    fn class_of_receipts_up(&self, id: CommandId) -> Class {
+    pub(super) fn class_of_receipts_up(&self, id: CommandId) -> Class {
         let is_routine = |entry: &Entry| {
             self.replica.issued_by(id, self.now) < self.now - AWAITED_FOR
                 && entry.body.as_ref().is_none_or(|body| body.action != Action::Evacuate)
@@ -165,120 +179,6 @@ impl Node {
             Class::Roster
         } else {
             Class::Urgent
-        }
-    }
-
-    /// A card goes to all that hold the roster of the device's home, its crew, or the crew that it has just left.
-    pub(super) fn spread_card(&mut self, device: NodeId, from: NodeId, source: Source) {
-        let (key, about) = (Key::Card(device), [self.replica.crew_of(device), from, device]);
-        self.each_onward(source, |replica, _, way, exchange| {
-            let wanted = || about.iter().any(|&node| exchange.interest.wants_roster_of(replica.tree(), node));
-            let goes = way == Way::Up || (way == Way::Down && wanted());
-            if goes {
-                exchange.outbox.mark(Class::Roster, key);
-            }
-            goes
-        });
-    }
-
-    /// Visits the links towards a device's ancestors.
-    pub(super) fn spread_events(&mut self, device: NodeId, source: Source, mut queue: impl FnMut(&mut Exchange)) {
-        self.each_onward(source, |_, _, way, exchange| {
-            let goes = way == Way::Up || (way == Way::Down && exchange.interest.members().contains(device.0));
-            if goes {
-                queue(exchange);
-            }
-            goes
-        });
-    }
-
-    /// Gives a new upstream every device's newest state, and then the recent events behind it.
-    pub(crate) fn introduce_to(&mut self, id: NodeId) {
-        let Some(exchange) = self.peers.exchange_mut(id) else { return };
-        // A move must not wait for a comparison, or the device would seem to have vanished from its old crew.
-        if self.incident.tree.tier(self.me) > Tier::Division {
-            let members = self.route.interest.members().iter().map(NodeId);
-            let moved =
-                members.filter(|device| self.replica.cards().get(device).is_some_and(|card| card.crew.version > 0));
-            moved.for_each(|device| exchange.outbox.mark(Class::Roster, Key::Card(device)));
-        }
-        self.replica.tracks().keys().for_each(|&id| exchange.telemetry.mark(self.now, id));
-        self.recent.all().for_each(|(id, number)| exchange.telemetry.owe_whole(id, number..number + 1));
-        for (command, rung) in self.own.fresh_receipts(self.now) {
-            exchange.outbox.owe_receipts(Class::Urgent, command, rung, &IdSet::of(self.me.0));
-        }
-        exchange.strays.has_offered_criticals = false;
-    }
-
-    /// The keys that a comparison's record stands for.
-    pub(super) fn spell_out(&mut self, peer: NodeId, key: Key) -> Vec<Key> {
-        let Key::Past(device, is_holdings) = key else { return vec![key] };
-        // Queueing many starts again before they have crossed would keep sending the first few.
-        let Some(exchange) = self.peers.exchange_mut(peer) else { return Vec::new() };
-        let is_pending = |&(&id, _): &(&TrackId, _)| exchange.is_pending(Key::Track(id));
-        if self.replica.tracks().range(TrackId::all_of(device)).filter(is_pending).count() > MANY_STARTS {
-            return Vec::new();
-        }
-        if self.replica.past_differs(device, self.now) {
-            self.unfold_tracks(device);
-        }
-        let tracks = self.replica.tracks_in_order(device).into_iter();
-        let wanted = tracks.filter(|(_, track)| !is_holdings || !track.criticals.is_empty());
-        wanted.map(|(id, _)| if is_holdings { Key::Holdings(id, false) } else { Key::Track(id) }).collect()
-    }
-
-    /// Queues a record that a comparison found the peer to lack.
-    pub(super) fn repair(&mut self, id: NodeId, key: Key) {
-        let is_device = self.is_device();
-        // The link is not level until they have crossed.
-        let class_up = if let Key::Receipts(id, _) = key { self.class_of_receipts_up(id) } else { Class::Roster };
-        let class_up = class_up.min(Class::Roster);
-        let Some(peer) = self.peers.get_mut(&id) else { return };
-        peer.wake();
-        let Some(exchange) = &mut peer.exchange else { return };
-        self.counters.resync_records += 1;
-        match key {
-            Key::Command(_, Part::Release) if is_device => {}
-            Key::Command(id, Part::Header)
-                if peer.is_upstream && !self.route.interest.has_over(self.replica.tree(), id.issuer()) =>
-            {
-                // An issuer that lost its disk takes no unsigned word of a command that it doesn't know, yet must know
-                // of it to sweep it. A device can't date a command, so it would bring an expired one back to life.
-                let entry = &self.replica.commands()[&id];
-                if !is_device && entry.expired && entry.body.is_some() {
-                    exchange.outbox.mark(Class::Backfill, Key::Command(id, Part::Body));
-                } else if !is_device && entry.release.is_some() {
-                    exchange.queue_command(true, id, Part::Header);
-                }
-            }
-            Key::Command(id, part) => exchange.queue_command(peer.is_upstream, id, part),
-            Key::Receipts(id, rung) => {
-                let (class, interest) = if peer.is_upstream {
-                    (class_up, &self.route.interest)
-                } else {
-                    (Class::Roster, &exchange.interest)
-                };
-                let all = self.replica.receipts[&id].rung(rung).expect("a shared rung is held");
-                let share = interest.share_of_receipts(self.replica.tree(), id, all);
-                exchange.outbox.owe_receipts(class, id, rung, &share);
-            }
-            Key::Track(id) => exchange.telemetry.mark(self.now, id),
-            key if exchange.outbox.is_pending(key) => {}
-            key => exchange.outbox.mark(Class::Roster, key),
-        }
-    }
-
-    /// A peer has said which of a track's critical events it holds.
-    pub(crate) fn receive_holdings(&mut self, from: NodeId, track: TrackId, theirs: &IdSet, is_answer: bool) {
-        self.recall_track(track);
-        let ours = self.replica.tracks().get(&track).map(|track| track.criticals.clone()).unwrap_or_default();
-        let Some(peer) = self.peers.get_mut(&from) else { return };
-        let Some(exchange) = &mut peer.exchange else { return };
-        if peer.is_upstream || exchange.interest.members().contains(track.device.0) {
-            exchange.outbox.owe_criticals(Class::Repair, track, &ours.minus(theirs));
-        }
-        if !is_answer && !theirs.minus(&ours).is_empty() {
-            exchange.outbox.mark(Class::Roster, Key::Holdings(track, true));
         }
     }
 }

@@ -7,7 +7,8 @@ use echelon_crdt::{CommandId, Entry, IdSet, Join, StreamId, TrackId};
 use echelon_incident::NodeId;
 use serde::{Deserialize, Serialize};
 
-use super::probe::PROBES_MAX;
+use super::probe::{ANSWERS_MAX, PROBES_MAX};
+use super::shared::signed_part;
 use super::{Class, Key, Message, Part};
 use crate::Node;
 use crate::replica::{Interest, Replica};
@@ -42,8 +43,7 @@ impl Strays {
 impl Interest {
     /// The part of a command that we hold although this side does not need it.
     pub fn stray_part(&self, replica: &Replica, id: CommandId, entry: &Entry) -> Option<Part> {
-        let part = if entry.cancel.is_some() { Part::Cancel } else { entry.standing().map(|_| Part::Body)? };
-        (!self.wants_part(replica, id, entry, part)).then_some(part)
+        signed_part(entry).filter(|&part| !self.wants_part(replica, id, entry, part))
     }
 }
 
@@ -99,7 +99,7 @@ impl Node {
             cancels: numbers(|entry| entry.cancel.is_some()),
         };
         let Some(exchange) = self.peers.exchange_mut(id) else { return };
-        if exchange.outbox.message_count() > 32 * PROBES_MAX {
+        if exchange.outbox.message_count() > ANSWERS_MAX {
             self.counters.items_unauthorised += 1;
             return;
         }

@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use echelon_crdt::{CommandId, Entry, Join, SECOND, StreamId, Sweep, Time};
 
-use super::spread::Way;
 use super::{Class, Key, Source};
 use crate::Node;
 use crate::disk::Row;
@@ -68,13 +67,10 @@ impl Node {
         self.revisions.commands += 1;
         self.revisions.roll_calls += 1;
         self.own.inbox_may_grow = true;
-        self.each_onward(source, |replica, _, way, exchange| {
-            let is_wanted = || exchange.interest.holds_commands_of(replica.tree(), stream.issuer);
-            let goes = way == Way::Up || (way == Way::Down && is_wanted());
-            if goes {
-                exchange.outbox.mark(Class::Roster, Key::Sweep(stream));
-            }
-            goes
-        });
+        self.spread(
+            source,
+            |replica, side| side.holds_commands_of(replica.tree(), stream.issuer),
+            |outbox| outbox.mark(Class::Roster, Key::Sweep(stream)),
+        );
     }
 }

@@ -1,0 +1,102 @@
+//! Queues what a neighbour turns out to lack: when it becomes the upstream, or when a comparison says so.
+
+use echelon_crdt::{IdSet, TrackId};
+use echelon_incident::{NodeId, Tier};
+
+use super::{Class, Key, Part};
+use crate::Node;
+
+/// A link takes one start of a device in each round trip, so more than these take long to cross.
+pub(super) const MANY_STARTS: usize = 16;
+
+impl Node {
+    /// Gives a new upstream every device's newest state, and then the recent events behind it.
+    pub(crate) fn introduce_to(&mut self, id: NodeId) {
+        let Some(exchange) = self.peers.exchange_mut(id) else { return };
+        // A move must not wait for a comparison, or the device would seem to have vanished from its old crew.
+        if self.incident.tree.tier(self.me) > Tier::Division {
+            let members = self.route.interest.members().iter().map(NodeId);
+            let moved =
+                members.filter(|device| self.replica.cards().get(device).is_some_and(|card| card.crew.version > 0));
+            moved.for_each(|device| exchange.outbox.mark(Class::Roster, Key::Card(device)));
+        }
+        self.replica.tracks().keys().for_each(|&id| exchange.telemetry.mark(self.now, id));
+        self.recent.all().for_each(|(id, number)| exchange.telemetry.owe_whole(id, number..number + 1));
+        for (command, rung) in self.own.fresh_receipts(self.now) {
+            exchange.outbox.owe_receipts(Class::Urgent, command, rung, &IdSet::of(self.me.0));
+        }
+        exchange.strays.has_offered_criticals = false;
+    }
+
+    /// The keys that a comparison's record stands for.
+    pub(super) fn spell_out(&mut self, peer: NodeId, key: Key) -> Vec<Key> {
+        let Key::Past(device, is_holdings) = key else { return vec![key] };
+        // Queueing many starts again before they have crossed would keep sending the first few.
+        let Some(exchange) = self.peers.exchange_mut(peer) else { return Vec::new() };
+        let is_pending = |&(&id, _): &(&TrackId, _)| exchange.is_pending(Key::Track(id));
+        if self.replica.tracks().range(TrackId::all_of(device)).filter(is_pending).count() > MANY_STARTS {
+            return Vec::new();
+        }
+        if self.replica.past_differs(device, self.now) {
+            self.unfold_tracks(device);
+        }
+        let tracks = self.replica.tracks_in_order(device).into_iter();
+        let wanted = tracks.filter(|(_, track)| !is_holdings || !track.criticals.is_empty());
+        wanted.map(|(id, _)| if is_holdings { Key::Holdings(id, false) } else { Key::Track(id) }).collect()
+    }
+
+    /// Queues a record that a comparison found the peer to lack.
+    pub(super) fn repair(&mut self, id: NodeId, key: Key) {
+        let is_device = self.is_device();
+        // The link is not level until they have crossed.
+        let class_up = if let Key::Receipts(id, _) = key { self.class_of_receipts_up(id) } else { Class::Roster };
+        let class_up = class_up.min(Class::Roster);
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        peer.wake();
+        let Some(exchange) = &mut peer.exchange else { return };
+        self.counters.resync_records += 1;
+        match key {
+            Key::Command(_, Part::Release) if is_device => {}
+            Key::Command(id, Part::Header)
+                if peer.is_upstream && !self.route.interest.has_over(self.replica.tree(), id.issuer()) =>
+            {
+                // An issuer that lost its disk takes no unsigned word of a command that it doesn't know, yet must know
+                // of it to sweep it. A device can't date a command, so it would bring an expired one back to life.
+                let entry = &self.replica.commands()[&id];
+                if !is_device && entry.expired && entry.body.is_some() {
+                    exchange.outbox.mark(Class::Backfill, Key::Command(id, Part::Body));
+                } else if !is_device && entry.release.is_some() {
+                    exchange.queue_command(true, id, Part::Header);
+                }
+            }
+            Key::Command(id, part) => exchange.queue_command(peer.is_upstream, id, part),
+            Key::Receipts(id, rung) => {
+                let (class, interest) = if peer.is_upstream {
+                    (class_up, &self.route.interest)
+                } else {
+                    (Class::Roster, &exchange.interest)
+                };
+                let all = self.replica.receipts[&id].rung(rung).expect("a shared rung is held");
+                let share = interest.share_of_receipts(self.replica.tree(), id, all);
+                exchange.outbox.owe_receipts(class, id, rung, &share);
+            }
+            Key::Track(id) => exchange.telemetry.mark(self.now, id),
+            key if exchange.outbox.is_pending(key) => {}
+            key => exchange.outbox.mark(Class::Roster, key),
+        }
+    }
+
+    /// A peer has said which of a track's critical events it holds.
+    pub(crate) fn receive_holdings(&mut self, from: NodeId, track: TrackId, theirs: &IdSet, is_answer: bool) {
+        self.recall_track(track);
+        let ours = self.replica.tracks().get(&track).map(|track| track.criticals.clone()).unwrap_or_default();
+        let Some(peer) = self.peers.get_mut(&from) else { return };
+        let Some(exchange) = &mut peer.exchange else { return };
+        if peer.is_upstream || exchange.interest.members().contains(track.device.0) {
+            exchange.outbox.owe_criticals(Class::Repair, track, &ours.minus(theirs));
+        }
+        if !is_answer && !theirs.minus(&ours).is_empty() {
+            exchange.outbox.mark(Class::Roster, Key::Holdings(track, true));
+        }
+    }
+}
