@@ -42,13 +42,14 @@ impl Shares {
         Some(lead)
     }
 
-    /// Held-back maydays have a deadline, and get twice the air of readings. The picture of those who are back comes first.
+    /// The picture of those who are back comes first. Held-back maydays have a deadline that takes half the link for
+    /// granted, and their text may not pack at all, so they get five times the air of other readings.
     pub fn charge(&mut self, class: Class, bytes: usize, has_returns: bool) {
         let price = match class {
             Class::Readings if has_returns => 1,
             Class::Repair => 3,
-            Class::Readings => 6,
-            Class::Archive => 18,
+            Class::Readings => 15,
+            Class::Archive => 45,
             _ => 0,
         };
         self.charged[class as usize] = self.charged[class as usize].saturating_add(price * bytes as u32);
@@ -73,7 +74,7 @@ mod tests {
 
     #[test]
     fn copies_for_the_ancestors_take_little_from_held_back_maydays() {
-        assert_eq!(frames(WEIGHED, false), [540, 270, 90]);
+        assert_eq!(frames(WEIGHED, false), [710, 142, 48]);
     }
 
     #[test]
