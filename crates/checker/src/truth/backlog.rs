@@ -66,9 +66,17 @@ pub fn backlogs(truth: &Truth) -> Backlogs {
     backlogs
 }
 
-/// By node: the critical events and commands that start at it or below it.
+/// By node: the critical events and commands that start at it or below it. Each waits there from when it has a path
+/// there, so teams that return together share their division's uplink.
 fn upward_loads(truth: &Truth) -> Vec<Vec<Load>> {
     let mut loads = vec![Vec::new(); truth.tree.node_count() as usize];
+    let mut add = |origin: NodeId, first_unit: NodeId, load: Load| {
+        loads[origin.0 as usize].push(load);
+        for unit in truth.tree.lineage(first_unit).filter(|&unit| unit != origin) {
+            let at = truth.path(origin, unit).within(load.at, NEVER).first().unwrap_or(load.at);
+            loads[unit.0 as usize].push(Load { at, ..load });
+        }
+    };
     for device in truth.devices() {
         let emissions = truth.facts.events.of(device);
         for (&index, detail) in &emissions.details {
@@ -78,15 +86,11 @@ fn upward_loads(truth: &Truth) -> Vec<Vec<Load>> {
                 // If it has to wait, it goes by whichever crew the device is in when it can.
                 let path = truth.path(device, NodeId::IC).within(sample.sent, NEVER);
                 let crew = truth.placements.of(device).crews_at(path.first().unwrap_or(sample.sent))[0];
-                for node in truth.tree.lineage(crew).chain([device]) {
-                    loads[node.0 as usize].push(Load { at: sample.sent, bytes, needed_until: NEVER });
-                }
+                add(device, crew, Load { at: sample.sent, bytes, needed_until: NEVER });
             }
         }
     }
-    for order in truth.orders.iter() {
-        truth.tree.lineage(order.issuer).for_each(|unit| loads[unit.0 as usize].push(command_load(order)));
-    }
+    truth.orders.iter().for_each(|order| add(order.issuer, order.issuer, command_load(order)));
     loads
 }
 

@@ -1,8 +1,10 @@
 //! What looks wrong, and that the promises allow.
 
+use std::ops::RangeInclusive;
+
 use echelon_api::{Emitted, EntryType, EventClass, NewEvent, Reply, Request};
 use echelon_checker::Promise;
-use echelon_checker::history::{Disk, Entry, Outcome, Phase};
+use echelon_checker::history::{Disk, Entry, Micros, Outcome, Phase};
 
 use crate::model::{CHECK, HIDDEN, MOVER, WITNESS, entry, inbox_page, s, write};
 use crate::{EVERY_NODE, History, alter, coarsen, unconfirm};
@@ -219,32 +221,46 @@ fn a_device_with_a_full_disk_need_not_apply() {
     history.passes();
 }
 
-#[test]
-fn a_backlog_extends_the_quiet_period_by_the_formula() {
+/// The story up to its heal.
+fn until_the_heal() -> History {
     let mut history = History::new();
     history.0.truncate(history.0.iter().position(|record| record.entry == Entry::Phase(Phase::Heal)).unwrap() + 1);
+    history
+}
+
+/// Critical events that count 1 kB each, from `at` on.
+fn emit_kilobytes(history: &mut History, device: &str, at: Micros, numbers: RangeInclusive<u64>) {
+    for number in numbers {
+        let text = Some("x".repeat(940));
+        let event = NewEvent { class: EventClass::Critical, position: None, readings: [].into(), kind: None, text };
+        let emitted = Reply::Emitted(Emitted { id: String::new(), log: "Critical".into(), number });
+        history.add(write(at + number, device, Request::Emit { event, key: None }, Outcome::Reply(emitted)));
+    }
+}
+
+#[test]
+fn a_backlog_extends_the_quiet_period_by_the_formula() {
+    let mut history = until_the_heal();
     assert_eq!(history.checker().quiet_until_us(), s(320));
 
-    for number in 2..=141 {
-        let event = NewEvent {
-            class: EventClass::Critical,
-            position: None,
-            readings: [].into(),
-            kind: None,
-            text: Some("x".repeat(940)),
-        };
-        let emitted = Emitted { id: String::new(), log: "Critical".into(), number };
-        history.add(write(
-            s(121) + number,
-            HIDDEN,
-            Request::Emit { event, key: None },
-            Outcome::Reply(Reply::Emitted(emitted)),
-        ));
-    }
+    emit_kilobytes(&mut history, HIDDEN, s(121), 2..=141);
     // 140 kB wait at 200 s. That is 87.5 kB over 30 s of goodput, which need 100 s at half of it. The first critical
     // event and the devices' rows add a fraction of a second.
     assert!((s(360)..s(361)).contains(&history.checker().quiet_until_us()));
     let report = history.report();
     assert!(report.extensions.iter().any(|extension| extension.node == "d1-s1" && extension.peak_bytes > 140_000));
     assert_eq!(report.promises[&Promise::Critical].violations, 0, "{report}");
+}
+
+#[test]
+fn backlogs_add_up_on_a_shared_link_only_if_they_meet_there() {
+    let extended_links = |other_sent_at| {
+        let mut history = until_the_heal();
+        emit_kilobytes(&mut history, HIDDEN, s(121), 2..=41);
+        emit_kilobytes(&mut history, "d1-s2-c1-u1", other_sent_at, 1..=40);
+        history.report().extensions.into_iter().map(|extension| extension.node).collect::<Vec<_>>()
+    };
+    // The first 40 kB are behind the ridge until 200 s, and a link takes 52.5 kB without an extension.
+    assert_eq!(extended_links(s(201)), ["d1"]);
+    assert_eq!(extended_links(s(122)), [""; 0]);
 }
