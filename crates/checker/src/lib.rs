@@ -51,7 +51,7 @@ impl Checker {
 
     /// After `Phase::Heal`: the earliest time for `Phase::Check`. Ask again when it comes, as a late write can put it
     /// off. Each call goes over the whole history.
-    pub fn quiet_until_us(&mut self) -> Micros {
+    pub fn quiet_until_us(&self) -> Micros {
         Truth::new(&self.facts).quiet_until()
     }
 

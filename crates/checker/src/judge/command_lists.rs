@@ -23,7 +23,7 @@ pub fn judge(truth: &Truth, findings: &mut Findings) {
         let standing: Vec<Id> = standing.map(|command| command.0).collect();
         let listed: HashSet<Id> = standing.iter().copied().collect();
         findings.check(Promise::Converged, listed.len() == standing.len(), || {
-            format!("{} listed a command twice", truth.facts.setup.shown(list.read))
+            format!("{} listed a command twice", truth.shown(list.read))
         });
         if list.read.is_final {
             judge_final(truth, list, &standing, &listed, findings);
@@ -38,7 +38,7 @@ fn judge_origins(truth: &Truth, findings: &mut Findings) {
     let calls: HashMap<_, _> = commands.issues.iter().filter_map(|write| Some((write.value.id?, write))).collect();
     for (id, name) in (0..).map(Id).zip(&commands.names) {
         let Some((read, wording)) = &name.wording else { continue };
-        let what = || format!("{} showed command {} as {wording:?}", facts.setup.shown(*read), name.text);
+        let what = || format!("{} showed command {} as {wording:?}", truth.shown(*read), name.text);
         if let Some(write) = calls.get(&id) {
             findings.check(Promise::Delivered, matches(facts, write, wording), || {
                 format!("{}, but it is {:?}", what(), write.value.command)
@@ -74,7 +74,7 @@ fn judge_states(truth: &Truth, findings: &mut Findings) {
 
     for (id, read, state) in commands.states() {
         let Some(order) = truth.orders.get(id) else { continue };
-        let what = || format!("{} showed {} as {state:?}", facts.setup.shown(read), truth.orders.describe(order));
+        let what = || format!("{} showed {} as {state:?}", truth.shown(read), truth.orders.describe(order));
         let faults = facts.faults.of(read.node);
         match (state, knew.get(&(read.node, id))) {
             (CommandState::Cancelled, _) => {
@@ -98,22 +98,13 @@ fn judge_states(truth: &Truth, findings: &mut Findings) {
     }
 }
 
-/// Whether a command binds a unit or anything in it at the check. `None` for one to a device that has left its
-/// issuer's unit: it binds no one, but still stands.
-pub fn binds(truth: &Truth, order: &Order, unit: NodeId) -> Option<bool> {
-    let placements = &truth.placements;
-    let related = placements.ends_in(order.target, unit) || placements.ends_in(unit, order.target);
-    let strayed = !placements.ends_in(order.target, order.issuer);
-    (!strayed || !(related || truth.tree.contains(unit, order.issuer))).then_some(related)
-}
-
 fn judge_final(truth: &Truth, list: &List, standing: &[Id], listed: &HashSet<Id>, findings: &mut Findings) {
     let node = list.read.node;
     let unit = list.unit.unwrap_or(truth.placements.unit(node));
     let what = |verb: &str, order| {
         format!(
             "{}, among the commands of {}, {verb} {}",
-            truth.facts.setup.shown(list.read),
+            truth.shown(list.read),
             truth.name(unit),
             truth.orders.describe(order)
         )
@@ -122,13 +113,13 @@ fn judge_final(truth: &Truth, list: &List, standing: &[Id], listed: &HashSet<Id>
         let promise =
             if order.end == End::Gone && order.cancel.is_some() { Promise::CancelWins } else { Promise::Converged };
         findings.check(promise, order.end != End::Gone, || format!("{}, which no longer stands", what("had", order)));
-        findings.check(Promise::Converged, binds(truth, order, unit) != Some(false), || {
+        findings.check(Promise::Converged, truth.binds(order, unit) != Some(false), || {
             format!("{}, which doesn't bind it", what("had", order))
         });
     }
     for order in truth.orders_about(unit).filter(|order| order.end == End::Standing) {
-        if binds(truth, order, unit) == Some(true)
-            && (node == NodeId::IC || binds(truth, order, truth.view(node)) == Some(true))
+        if truth.binds(order, unit) == Some(true)
+            && (node == NodeId::IC || truth.binds(order, truth.view(node)) == Some(true))
         {
             let promise = match order {
                 Order { rescued: true, .. } => Promise::CaughtUp,
@@ -165,7 +156,7 @@ fn judge_current(truth: &Truth, list: &List, listed: &HashSet<Id>, findings: &mu
             findings.check(promise, listed.contains(&order.id), || {
                 format!(
                     "{} gave its commands as current without {}",
-                    truth.facts.setup.shown(list.read),
+                    truth.shown(list.read),
                     truth.orders.describe(order)
                 )
             });

@@ -21,11 +21,12 @@ use crate::report::{Extension, Report, Spread};
 use crate::spans::{NEVER, Spans};
 use crate::time::{GRACE, SECOND, Secs};
 use crate::truth::Truth;
+use crate::truth::members::Members;
 use crate::waits::wait;
 
 pub fn judge(truth: &Truth, mut findings: Findings) -> Report {
     let mut report = Report::default();
-    let members = &totals::members(truth);
+    let members = &Members::new(truth);
     let mut by_row = rejoin::Returns::new(truth);
     let mut by_position = by_row.clone();
     let [mut position_ages, mut summary_ages] = [Spread::default(); 2];

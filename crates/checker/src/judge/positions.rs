@@ -3,7 +3,6 @@
 use echelon_incident::NodeId;
 
 use super::rejoin::{Part, Returns};
-use super::totals::Members;
 use crate::facts::events::{Emissions, Sample};
 use crate::facts::pictures::{Positions, Sighting, hash_of};
 use crate::facts::{Fate, Read};
@@ -12,6 +11,7 @@ use crate::history::Micros;
 use crate::report::{Promise, Spread};
 use crate::time::{GRACE, Secs};
 use crate::truth::Truth;
+use crate::truth::members::Members;
 use crate::waits::Waits;
 
 /// How many samples past the oldest fit are searched for an exact one.
@@ -80,10 +80,9 @@ fn identify(truth: &Truth, read: Read, sighting: &Sighting, findings: &mut Findi
     let is_exact = |sample: &Sample| {
         sample.spot() == Some(sighting.spot) && hash_of(emissions.readings(sample)) as u32 == sighting.fingerprint
     };
-    let what =
-        || format!("{} placed {} at {}", truth.facts.setup.shown(read), truth.name(sighting.device), sighting.spot);
+    let what = || format!("{} placed {} at {}", truth.shown(read), truth.name(sighting.device), sighting.spot);
     let by_age = sighting.age_ms().and_then(|age_ms| {
-        let since = truth.facts.setup.header.clocks.dated(read.sent, age_ms);
+        let since = truth.dated(read, age_ms);
         let mut allowed = saved_within(emissions, since, read.at);
         allowed.clone().take(EXACT_SEARCH_MAX).find(is_exact).or_else(|| allowed.find(is_near))
     });
@@ -95,13 +94,8 @@ fn identify(truth: &Truth, read: Read, sighting: &Sighting, findings: &mut Findi
         .check(Promise::Telemetry, sample.is_some(), || format!("{}, over 10 m from all that it had reported", what()));
     if let Some((sample, age_ms)) = sample.zip(sighting.age_ms()) {
         // A place that a device keeps reporting can't be dated by its samples, but can by when it was last in touch.
-        let is_true = by_age.is_some()
-            && truth.has_news(
-                sighting.device,
-                read.node,
-                truth.facts.setup.header.clocks.dated(read.sent, age_ms),
-                read.at,
-            );
+        let is_true =
+            by_age.is_some() && truth.has_news(sighting.device, read.node, truth.dated(read, age_ms), read.at);
         findings.check(Promise::TrueAge, is_true, || {
             let in_touch = truth.news(sighting.device, read.node, read.at);
             format!(
@@ -121,7 +115,7 @@ fn judge_final(truth: &Truth, members: &Members, positions: &Positions, findings
         placements.members(&unit).iter().filter(|&&device| !positions.stale && placements.ends_in(device, node))
     {
         let latest = &members.of(device).latest;
-        let what = || format!("{}, for {},", truth.facts.setup.shown(positions.read), truth.name(device));
+        let what = || format!("{}, for {},", truth.shown(positions.read), truth.name(device));
         let spot = sighting_of(positions, device).map(|sighting| sighting.spot);
         findings.check(Promise::Telemetry, latest.spot.allows(spot), || {
             let [shown, newest] = [spot, latest.spot.values.last().copied()]

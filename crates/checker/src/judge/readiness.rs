@@ -29,7 +29,7 @@ pub fn judge(truth: &Truth, findings: &mut Findings) {
         let parent = truth.placements.lineage(node).nth(1);
         findings.check(Promise::Saved, status.parent == parent, || {
             let [shown, parent] = [status.parent, parent].map(|node| node.map(|node| truth.name(node)));
-            format!("{} gave its parent as {shown:?}, but it is {parent:?}", facts.setup.shown(status.read))
+            format!("{} gave its parent as {shown:?}, but it is {parent:?}", truth.shown(status.read))
         });
     }
 
@@ -58,7 +58,7 @@ pub fn judge(truth: &Truth, findings: &mut Findings) {
 }
 
 fn judge_currency(truth: &Truth, what: &str, read: Read, current: bool, findings: &mut Findings) {
-    let shown = || truth.facts.setup.shown(read);
+    let shown = || truth.shown(read);
     if read.is_final {
         findings.check(Promise::CaughtUp, current, || format!("{} was still catching up, by its {what}", shown()));
         return;

@@ -76,7 +76,7 @@ struct Replay<'a> {
 
 impl Replay<'_> {
     fn what(&self, roll: &Roll) -> String {
-        format!("{}, for {},", self.truth.facts.setup.shown(roll.read), self.truth.orders.describe(self.order))
+        format!("{}, for {},", self.truth.shown(roll.read), self.truth.orders.describe(self.order))
     }
 
     /// How often a device is among the applied, the pending and those who left.
@@ -111,7 +111,8 @@ impl Replay<'_> {
         findings.check(Promise::TrueAcknowledgments, adds_up, || {
             let Roll { targets, applied: count, accepted: accepted_count, .. } = roll;
             let counted = format!("{targets} targets, {count} applied and {accepted_count} accepted");
-            format!("{} counted {counted}, but named {applied} applied, {accepted} accepted, {pending} pending and {left} left", self.what(roll))
+            let named = format!("{applied} applied, {accepted} accepted, {pending} pending and {left} left");
+            format!("{} counted {counted}, but named {named}", self.what(roll))
         });
 
         let was_complete = self.is_complete;

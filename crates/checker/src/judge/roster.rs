@@ -3,13 +3,13 @@
 use echelon_incident::NodeId;
 
 use super::rejoin::{Part, Returns};
-use super::totals::Members;
 use crate::facts::Read;
 use crate::facts::pictures::{Roster, Row};
 use crate::findings::Findings;
 use crate::report::{Direction, Promise};
 use crate::time::GRACE;
 use crate::truth::Truth;
+use crate::truth::members::Members;
 
 pub fn judge(truth: &Truth, members: &Members, returns: &mut Returns, findings: &mut Findings) {
     for roster in &truth.facts.pictures.rosters {
@@ -50,7 +50,7 @@ fn describe(truth: &Truth, row: Option<&Row>) -> String {
 }
 
 fn heading(truth: &Truth, roster: &Roster) -> String {
-    format!("{}, in the roster of {},", truth.facts.setup.shown(roster.read), truth.name(roster.unit))
+    format!("{}, in the roster of {},", truth.shown(roster.read), truth.name(roster.unit))
 }
 
 fn row_of(roster: &Roster, device: NodeId) -> Option<&Row> {

@@ -6,7 +6,6 @@ use echelon_incident::NodeId;
 use rayon::prelude::*;
 
 use super::roster::presence;
-use super::totals::Members;
 use crate::facts::pictures::Summary;
 use crate::findings::Findings;
 use crate::history::Micros;
@@ -14,6 +13,7 @@ use crate::report::{Promise, Spread};
 use crate::spans::{NEVER, Spans};
 use crate::time::{GRACE, SECOND, Secs};
 use crate::truth::Truth;
+use crate::truth::members::Members;
 use crate::waits::Waits;
 
 /// Checks that go over every member are made this often for each node and unit.
@@ -92,7 +92,7 @@ pub fn judge(truth: &Truth, members: &Members, findings: &mut Findings) -> Sprea
 }
 
 pub fn heading(truth: &Truth, summary: &Summary) -> String {
-    format!("{}, in the summary of {},", truth.facts.setup.shown(summary.read), truth.name(summary.unit))
+    format!("{}, in the summary of {},", truth.shown(summary.read), truth.name(summary.unit))
 }
 
 fn judge_counts(truth: &Truth, summary: &Summary, bounds: &Bounds, findings: &mut Findings) {
@@ -122,9 +122,7 @@ fn judge_age(truth: &Truth, summary: &Summary, findings: &mut Findings) {
     let is_above = truth.tree.contains(read.node, unit);
     let devices = truth.placements.visitors(&unit).iter().copied().filter(|_| is_above);
     let makers = || truth.tree.lineage(unit).filter(|&maker| maker == unit || !is_above).chain(devices.clone());
-    let is_true = makers().any(|maker| {
-        truth.has_news(maker, read.node, truth.facts.setup.header.clocks.dated(read.sent, age_ms), read.at)
-    });
+    let is_true = makers().any(|maker| truth.has_news(maker, read.node, truth.dated(read, age_ms), read.at));
     findings.check(Promise::TrueAge, is_true, || {
         let last = makers().map(|maker| truth.news(maker, read.node, read.at)).max().unwrap_or(0);
         format!("{} gave the age as {age_ms} ms, but had no news of it after {}", heading(truth, summary), Secs(last))
@@ -143,7 +141,7 @@ fn survey(truth: &Truth, summary: &Summary, findings: &mut Findings) {
         return;
     }
     if let Some(unheard_ms) = body.oldest_ms.zip(body.age_ms).map(|(oldest, age)| oldest.saturating_add(age)) {
-        let since = truth.facts.setup.header.clocks.dated(read.sent, unheard_ms.saturating_add(1));
+        let since = truth.dated(read, unheard_ms.saturating_add(1));
         let silent = devices.iter().find(|&&device| {
             !truth.path(device, read.node).contains(read.at)
                 && !truth.has_news(device, read.node, since, read.at)
@@ -185,18 +183,14 @@ fn date_by_tally(
     if let Some((age_ms, newer)) =
         body.age_ms.zip(own.get(place + 1)).filter(|_| !bounds.unsettled.touches(shown_at, read.at))
     {
-        findings.check(
-            Promise::TrueAge,
-            truth.facts.setup.header.clocks.dated(read.sent, age_ms) <= newer.read.at,
-            || {
-                let (more, at) = (newer.body.events, Secs(newer.read.at));
-                format!(
-                    "{} had {} events as of {age_ms} ms before, but the unit itself had {more} at {at}",
-                    heading(truth, summary),
-                    body.events
-                )
-            },
-        );
+        findings.check(Promise::TrueAge, truth.dated(read, age_ms) <= newer.read.at, || {
+            let (more, at) = (newer.body.events, Secs(newer.read.at));
+            format!(
+                "{} had {} events as of {age_ms} ms before, but the unit itself had {more} at {at}",
+                heading(truth, summary),
+                body.events
+            )
+        });
     }
     Some(shown_at)
 }

@@ -5,52 +5,14 @@ use std::collections::{BTreeMap, HashMap};
 use echelon_api::{self as api, Capabilities};
 use echelon_incident::NodeId;
 
-use super::command_lists::binds;
 use super::summary::heading;
 use crate::facts::Read;
-use crate::facts::pictures::{CapabilitySet, Row, Summary, hash_of};
+use crate::facts::pictures::{Summary, hash_of};
 use crate::findings::Findings;
 use crate::report::Promise;
 use crate::truth::Truth;
-use crate::truth::latest::Latest;
+use crate::truth::members::Members;
 use crate::truth::orders::End;
-use crate::truth::register::Register;
-
-pub struct Member {
-    pub capabilities: Register<CapabilitySet>,
-    /// At the check.
-    pub row: Row,
-    pub latest: Latest,
-}
-
-pub struct Members {
-    first: u32,
-    devices: Vec<Member>,
-}
-
-impl Members {
-    pub fn of(&self, device: NodeId) -> &Member {
-        &self.devices[(device.0 - self.first) as usize]
-    }
-}
-
-pub fn members(truth: &Truth) -> Members {
-    let facts = truth.facts;
-    // Where the history leaves a choice of capabilities, the device's own roster decides.
-    let finals =
-        facts.pictures.rosters.iter().filter(|roster| roster.read.is_final && truth.tree.is_device(roster.read.node));
-    let own_rows = finals.filter_map(|roster| roster.rows.iter().find(|row| row.device == roster.read.node));
-    let testimony: HashMap<_, _> = own_rows.map(|row| (row.device, row.capabilities)).collect();
-    let member = |device: NodeId| {
-        let capabilities =
-            Register::new(CapabilitySet::default(), &facts.capabilities[device.0 as usize], facts.faults.of(device));
-        let sets = capabilities.candidates(facts.now, facts.now);
-        let set = testimony.get(&device).copied().filter(|set| sets.contains(set)).unwrap_or(sets[sets.len() - 1]);
-        let row = Row { device, crew: truth.placements.unit(device), present: true, capabilities: set };
-        Member { capabilities, row, latest: Latest::new(facts, device) }
-    };
-    Members { first: truth.tree.unit_count(), devices: truth.devices().map(member).collect() }
-}
 
 /// The least and the most that a figure may be. They differ only where calls overlapped, went unanswered or were lost.
 type Range = [i64; 2];
@@ -168,11 +130,10 @@ impl<'a> Digests<'a> {
         content: Option<u64>,
         findings: &mut Findings,
     ) {
-        let what =
-            || format!("{} had {digest} as the {kind} digest of {}", truth.facts.setup.shown(read), truth.name(unit));
+        let what = || format!("{} had {digest} as the {kind} digest of {}", truth.shown(read), truth.name(unit));
         let (agreed, first) = *self.by_unit.entry(unit).or_insert((digest, read));
         findings.check(Promise::Converged, agreed == digest, || {
-            format!("{}, but {} had {agreed}", what(), truth.facts.setup.shown(first))
+            format!("{}, but {} had {agreed}", what(), truth.shown(first))
         });
         if let Some(content) = content {
             let (covered, other) = *self.by_digest.entry(digest).or_insert((content, unit));
@@ -188,9 +149,9 @@ impl<'a> Digests<'a> {
 fn standing_commands(truth: &Truth, unit: NodeId) -> Option<Option<u64>> {
     let covered: Vec<_> = truth
         .orders_inside(unit)
-        .filter(|order| order.end != End::Gone && binds(truth, order, unit) != Some(false))
+        .filter(|order| order.end != End::Gone && truth.binds(order, unit) != Some(false))
         .collect();
-    let is_clear = covered.iter().all(|order| binds(truth, order, unit).is_some());
+    let is_clear = covered.iter().all(|order| truth.binds(order, unit).is_some());
     covered
         .iter()
         .all(|order| order.end == End::Standing)
@@ -227,7 +188,7 @@ pub fn judge(truth: &Truth, members: &Members, findings: &mut Findings) {
                     format!(
                         "{} had {body:?}, but {} had {:?}",
                         heading(truth, summary),
-                        truth.facts.setup.shown(first.read),
+                        truth.shown(first.read),
                         first.body
                     )
                 },

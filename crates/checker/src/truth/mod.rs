@@ -2,6 +2,7 @@
 
 pub mod backlog;
 pub mod latest;
+pub mod members;
 pub mod network;
 pub mod orders;
 pub mod placement;
@@ -11,8 +12,8 @@ use std::sync::Arc;
 
 use echelon_incident::{NodeId, Tier, Tree};
 
-use crate::facts::Facts;
 use crate::facts::commands::Id;
+use crate::facts::{Facts, Read};
 use crate::history::Micros;
 use crate::report::Direction;
 use crate::spans::{NEVER, Spans};
@@ -51,6 +52,15 @@ impl<'a> Truth<'a> {
 
     pub fn name(&self, node: NodeId) -> String {
         self.tree.name(node)
+    }
+
+    pub fn shown(&self, read: Read) -> String {
+        self.facts.setup.shown(read)
+    }
+
+    /// The earliest moment that what a read showed with this age may date from.
+    pub fn dated(&self, read: Read, age_ms: u64) -> Micros {
+        self.facts.setup.header.clocks.dated(read.sent, age_ms)
     }
 
     pub fn devices(&self) -> impl Iterator<Item = NodeId> + use<> {
@@ -147,6 +157,15 @@ impl<'a> Truth<'a> {
     /// The unit that a device must be in for a command to bind it.
     pub fn reach(&self, order: &Order) -> NodeId {
         if self.tree.is_unit(order.target) { order.target } else { order.issuer }
+    }
+
+    /// Whether a command binds a unit or anything in it at the check. `None` for one to a device that has left its
+    /// issuer's unit: it binds no one, but still stands.
+    pub fn binds(&self, order: &Order, unit: NodeId) -> Option<bool> {
+        let placements = &self.placements;
+        let related = placements.ends_in(order.target, unit) || placements.ends_in(unit, order.target);
+        let strayed = !placements.ends_in(order.target, order.issuer);
+        (!strayed || !(related || self.tree.contains(unit, order.issuer))).then_some(related)
     }
 
     /// The congestion on the uplinks between a node and a unit above it.

@@ -1,0 +1,52 @@
+//! What each device contributes to its units' pictures: its capabilities, its row and its latest values.
+
+use std::collections::HashMap;
+
+use echelon_incident::NodeId;
+
+use super::Truth;
+use super::latest::Latest;
+use super::register::Register;
+use crate::facts::pictures::{CapabilitySet, Row};
+
+pub struct Member {
+    pub capabilities: Register<CapabilitySet>,
+    /// At the check.
+    pub row: Row,
+    pub latest: Latest,
+}
+
+pub struct Members {
+    first: u32,
+    devices: Vec<Member>,
+}
+
+impl Members {
+    pub fn new(truth: &Truth) -> Self {
+        let facts = truth.facts;
+        // Where the history leaves a choice of capabilities, the device's own roster decides.
+        let finals = facts
+            .pictures
+            .rosters
+            .iter()
+            .filter(|roster| roster.read.is_final && truth.tree.is_device(roster.read.node));
+        let own_rows = finals.filter_map(|roster| roster.rows.iter().find(|row| row.device == roster.read.node));
+        let testimony: HashMap<_, _> = own_rows.map(|row| (row.device, row.capabilities)).collect();
+        let member = |device: NodeId| {
+            let capabilities = Register::new(
+                CapabilitySet::default(),
+                &facts.capabilities[device.0 as usize],
+                facts.faults.of(device),
+            );
+            let sets = capabilities.candidates(facts.now, facts.now);
+            let set = testimony.get(&device).copied().filter(|set| sets.contains(set)).unwrap_or(sets[sets.len() - 1]);
+            let row = Row { device, crew: truth.placements.unit(device), present: true, capabilities: set };
+            Member { capabilities, row, latest: Latest::new(facts, device) }
+        };
+        Self { first: truth.tree.unit_count(), devices: truth.devices().map(member).collect() }
+    }
+
+    pub fn of(&self, device: NodeId) -> &Member {
+        &self.devices[(device.0 - self.first) as usize]
+    }
+}
