@@ -44,6 +44,7 @@ const FILES: &[(&str, &str)] = files![
     "unit/paint.js",
     "unit/people.js",
     "unit/picture.js",
+    "unit/remembered.js",
     "unit/reports.js",
     "unit/side.js",
     "unit/tree.js",

@@ -1,7 +1,7 @@
 // Asks before a write, and stays open until the write is saved or given up.
 
 import { explain, Writer } from "./api.js";
-import { button, h, redraw } from "./dom.js";
+import { button, h, redraw, warning } from "./dom.js";
 import { Feed } from "./feed.js";
 
 /** @import { Child } from "./dom.js" */
@@ -63,7 +63,7 @@ export function dialog() {
       "form",
       { onsubmit: submit },
       question.body(),
-      problem && h("p.problem", { key: "problem", role: "alert" }, "⚠ ", problem),
+      problem && warning(problem),
       h(
         "footer",
         {},

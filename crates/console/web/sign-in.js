@@ -2,7 +2,7 @@
 
 import { get, hasToken, keepToken, Refusal, signOut, takeTokenFromLink } from "./api.js";
 import { ask, heading } from "./dialog.js";
-import { h, show } from "./dom.js";
+import { h, show, warning } from "./dom.js";
 
 /** @import { Child } from "./dom.js" */
 
@@ -52,7 +52,7 @@ function askForToken(advice, problem) {
       h("h1", {}, "Sign in to Echelon"),
       h("p", {}, advice),
       h("label", {}, "Token", token),
-      problem && h("p.problem", { key: "problem", role: "alert" }, "⚠ ", problem),
+      problem && warning(problem),
       h("footer", {}, h("button.primary", {}, "Sign in")),
     );
     show(() => [h("main.card.sign-in", {}, form)]);

@@ -2,7 +2,7 @@
 
 import { Alarm } from "../alarm.js";
 import { commandPath, explain, get, Writer } from "../api.js";
-import { button, h, quoted, redraw } from "../dom.js";
+import { button, h, quoted, redraw, warning } from "../dom.js";
 import { Feed, HOLD_S, Moment } from "../feed.js";
 import { ago, whom } from "../words.js";
 
@@ -108,7 +108,7 @@ export class Orders {
           this.#answer(id, "accepted", "Accepted", order.accepted > 0),
           this.#answer(id, "unable", "Unable", order.unable > 0),
         ),
-      problem && h("p.problem", { key: "problem", role: "alert" }, "⚠ ", problem),
+      problem && warning(problem),
     );
   }
 

@@ -3,7 +3,8 @@
 import { Alarm } from "../alarm.js";
 import { commandPath, get, Refusal } from "../api.js";
 import { Feed, HOLD_S, Moment } from "../feed.js";
-import { Picture, remembered } from "./picture.js";
+import { Picture } from "./picture.js";
+import { remembered } from "./remembered.js";
 
 /** @import { Contact } from "../contact.js" */
 /** @import { Events, Maydays, Report, RollCall, Summary, Tallies, Tally } from "../types.js" */

@@ -5,7 +5,8 @@ import { age, count } from "../words.js";
 import { Camera, METRES_PER_DEGREE } from "./camera.js";
 import { MARKS, sprite } from "./marks.js";
 import { Painter } from "./paint.js";
-import { remembered, STALE_AFTER_MS } from "./picture.js";
+import { STALE_AFTER_MS } from "./picture.js";
+import { remembered } from "./remembered.js";
 
 /** @import { Child } from "../dom.js" */
 /** @import { Desk } from "./desk.js" */

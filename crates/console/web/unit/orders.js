@@ -5,7 +5,7 @@ import { ask, heading } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
 import { ago, count, number, whom } from "../words.js";
 import { People } from "./people.js";
-import { remembered } from "./picture.js";
+import { remembered } from "./remembered.js";
 
 /** @import { Command, RollCall, Tally } from "../types.js" */
 /** @import { Desk, Part } from "./desk.js" */

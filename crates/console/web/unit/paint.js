@@ -3,7 +3,8 @@
 import { number } from "../words.js";
 import { METRES_PER_DEGREE } from "./camera.js";
 import { colour, Layer, MARKS, penOf, Sheet, sprite } from "./marks.js";
-import { remembered, STALE_AFTER_MS } from "./picture.js";
+import { STALE_AFTER_MS } from "./picture.js";
+import { remembered } from "./remembered.js";
 
 /** @import { Position } from "../types.js" */
 /** @import { Camera } from "./camera.js" */

@@ -3,7 +3,7 @@
 import { h, quoted } from "../dom.js";
 import { ago, count, place } from "../words.js";
 import { LongList } from "./long-list.js";
-import { remembered } from "./picture.js";
+import { remembered } from "./remembered.js";
 
 /** @import { Desk } from "./desk.js" */
 /** @import { Device, Picture } from "./picture.js" */

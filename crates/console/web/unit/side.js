@@ -4,7 +4,7 @@ import { button, h, quoted, redraw } from "../dom.js";
 import { number } from "../words.js";
 import { orderList, rollCall } from "./orders.js";
 import { People } from "./people.js";
-import { remembered } from "./picture.js";
+import { remembered } from "./remembered.js";
 import { reports } from "./reports.js";
 
 /** @import { Desk, Tab } from "./desk.js" */

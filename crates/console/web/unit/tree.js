@@ -3,7 +3,7 @@
 import { h, quoted, redraw } from "../dom.js";
 import { age, ago, label, number, tier } from "../words.js";
 import { LongList } from "./long-list.js";
-import { remembered } from "./picture.js";
+import { remembered } from "./remembered.js";
 
 /** @import { Desk } from "./desk.js" */
 /** @import { Picture } from "./picture.js" */
