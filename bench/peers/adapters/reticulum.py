@@ -12,23 +12,21 @@ from pathlib import Path
 
 import RNS  # type: ignore[import-untyped]
 
-from bench.peers.host import CONFIRM, ORDER, PROBE, TELEMETRY, Host, Send, number_of
+from bench.peers.host import CONFIRM, NUMBER_BYTES, ORDER, PROBE, TELEMETRY, Host, Send, number_of
 
 PART = 450
 COMMON = "enabled = yes\ningress_control = no\nannounce_rate_target = 1\nannounce_rate_grace = 999\n"
 UDP = "[[{}]]\ntype = UDPInterface\nmode = {}\nport = 4242\nlisten_ip = {}\nforward_ip = {}\n" + COMMON
-TCP = (
-    "[[{0}]]\ntype = TCP{0}Interface\n{1} = {2}\n{3} = 4242\ni2p_tunneled = yes\n" + COMMON
-)  # longer timeouts
+# `i2p_tunneled` gives longer timeouts.
+TCP = "[[{0}]]\ntype = TCP{0}Interface\n{1} = {2}\n{3} = 4242\ni2p_tunneled = yes\n" + COMMON
 
 
 def start(host: Host) -> Send:
     host.tune_tcp()
     over_tcp = host.options.get("link", "tcp") == "tcp"
     config = "[reticulum]\nenable_transport = yes\nshare_instance = no\n[interfaces]\n"
-    mode = (
-        "access_point" if over_tcp else "full"
-    )  # an access point passes no announces, so routes form over TCP
+    # An access point passes no announces, so routes form over TCP.
+    mode = "access_point" if over_tcp else "full"
     if host.parent:
         config += UDP.format("up", mode, host.up_address, host.parent)
         config += TCP.format("Client", "target_host", host.parent, "target_port") if over_tcp else ""
@@ -51,11 +49,11 @@ def start(host: Host) -> Send:
 
     def receive(kind: str, data: bytes) -> None:
         if kind == TELEMETRY:  # number, count of parts, part
-            parts[data[:4]] += 1
-            if parts[data[:4]] < data[4]:
+            parts[data[:NUMBER_BYTES]] += 1
+            if parts[data[:NUMBER_BYTES]] < data[NUMBER_BYTES]:
                 return
         elif kind == CONFIRM:
-            confirmed.add(data[:4])
+            confirmed.add(data[:NUMBER_BYTES])
         host.deliver(kind, data)
 
     inbound = {kind: destination(kind, False) for kind in host.receives}
@@ -64,7 +62,7 @@ def start(host: Host) -> Send:
         target.set_packet_callback(lambda data, _, kind=kind: receive(kind, data))
 
     def repeat(payload: bytes) -> None:
-        while payload[:4] not in confirmed:
+        while payload[:NUMBER_BYTES] not in confirmed:
             RNS.Packet(outbound[ORDER], payload, create_receipt=False).send()
             time.sleep(float(host.options.get("retry", 5)))
 
@@ -77,9 +75,9 @@ def start(host: Host) -> Send:
         elif kind == CONFIRM:
             RNS.Packet(outbound[kind], payload, create_receipt=False).send()
         else:
-            starts = range(4, len(payload), PART)
+            starts = range(NUMBER_BYTES, len(payload), PART)
             for at in starts:
-                part = payload[:4] + bytes([len(starts)]) + payload[at : at + PART]
+                part = payload[:NUMBER_BYTES] + bytes([len(starts)]) + payload[at : at + PART]
                 RNS.Packet(
                     outbound[kind], part, create_receipt=False, attached_interface=by_name["up"]
                 ).send()

@@ -55,7 +55,5 @@ def start(host: Host) -> Send:
         )
         for kind, (priority, reliability, full) in {ORDER: urgent, CONFIRM: urgent, TELEMETRY: bulk}.items()
     }
-    return lambda kind, payload: (
-        session,
-        publishers[kind].put(payload),
-    )  # the closure keeps the session open
+    # The closure keeps the session open.
+    return lambda kind, payload: (session, publishers[kind].put(payload))
