@@ -1,4 +1,5 @@
-//! The radio links within one shard, or those between shards. Both directions of a link are in one place, as they may share its air time.
+//! The radio links within one shard, or those between shards. Both directions of a link are in one place, as they
+//! may share its air time.
 
 use std::collections::VecDeque;
 

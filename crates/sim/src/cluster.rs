@@ -104,7 +104,10 @@ impl Cluster {
     pub fn run_until_ready(&mut self) {
         for node in self.incident().tree.nodes() {
             let name = self.incident().tree.name(node);
-            let is_ready = |cluster: &mut Self| matches!(cluster.call(&name, Request::Status), Ok(Reply::Status(status)) if status.state == NodeState::Ready);
+            let is_ready = |cluster: &mut Self| {
+                let reply = cluster.call(&name, Request::Status);
+                matches!(reply, Ok(Reply::Status(status)) if status.state == NodeState::Ready)
+            };
             assert!(self.run_until(READY_WITHIN, is_ready), "{name} is still catching up");
         }
     }
@@ -207,7 +210,7 @@ impl Cluster {
 
     /// The keys and values on the node's disk.
     pub fn disk(&self, node: &str) -> Image {
-        self.world.disk(self.id(node)).iter(&[]).map(|(key, value)| (key.to_vec(), value.to_vec())).collect()
+        self.world.disk(self.id(node)).image()
     }
 
     /// The air bytes so far up and down the links that this node dials.

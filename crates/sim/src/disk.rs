@@ -18,6 +18,9 @@ const RUN_BITS: u8 = 31;
 /// An entry is its key's length in two bytes, its value's in four, the key and the value.
 const LENGTHS_BYTES: usize = 6;
 
+/// The keys and values of a disk.
+pub type Image = BTreeMap<Vec<u8>, Vec<u8>>;
+
 /// Each page is filed under a key that is at or before all of its own, and after all of the page before.
 #[derive(Debug, Clone, Default)]
 pub(crate) struct Pages(BTreeMap<Key, Page>);
@@ -91,6 +94,16 @@ fn first_of_run(key: &[u8]) -> Key {
 }
 
 impl Pages {
+    pub(crate) fn of(image: &Image) -> Self {
+        let mut pages = Self::default();
+        image.iter().for_each(|(key, value)| pages.put(key, value));
+        pages
+    }
+
+    pub(crate) fn image(&self) -> Image {
+        self.iter(&[]).map(|(key, value)| (key.to_vec(), value.to_vec())).collect()
+    }
+
     fn apply(&mut self, batch: &[Write], twins: &mut Twins) {
         for write in batch {
             match write {
@@ -150,7 +163,7 @@ impl Pages {
     }
 
     /// In byte order, from `from` on.
-    pub(crate) fn iter<'a>(&'a self, from: &'a [u8]) -> impl Iterator<Item = (&'a [u8], &'a [u8])> {
+    fn iter<'a>(&'a self, from: &'a [u8]) -> impl Iterator<Item = (&'a [u8], &'a [u8])> {
         let first = self.0.range::<[u8], _>(up_to(from)).next_back().map_or(from, |(filed_under, _)| filed_under);
         let pages = self.0.range::<[u8], _>((Bound::Included(first), Bound::Unbounded));
         let entries = pages.flat_map(|(_, page)| entries(page)).skip_while(move |entry| entry.key < from);

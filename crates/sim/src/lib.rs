@@ -18,10 +18,11 @@ mod world;
 
 pub use cluster::Cluster;
 pub use command::{Args, command};
+pub use disk::Image;
 pub use echelon_scenario::{MILLISECOND, Micros, SECOND, StartDisk};
 pub use play::{Options, run};
 pub use running::running_node;
-pub use solo::{Image, Solo};
+pub use solo::Solo;
 pub use station::{address, node_at};
 pub use world::Datagram;
 

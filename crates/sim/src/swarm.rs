@@ -83,7 +83,7 @@ pub fn scenario_text(seed: u64) -> String {
 }
 
 /// Runs the seed's scenario. An error says what failed: each broken promise with an example, or the node's panic.
-pub fn try_seed(seed: u64) -> Result<(), String> {
+fn try_seed(seed: u64) -> Result<(), String> {
     let scenario: Scenario = scenario_text(seed).parse().expect("the swarm draws valid scenarios");
     let report = run(&scenario, &Options::default()).map_err(|error| error.to_string())?;
     let broken = report.promises.iter().filter(|(_, verdict)| verdict.violations > 0).map(|(promise, verdict)| {
