@@ -6,9 +6,13 @@ use serde::{Deserialize, Serialize};
 use crate::{EventClass, NewEvent, Position};
 
 /// A mayday is a critical event of this `kind`, in any letter case.
-pub const MAYDAY_KIND: &str = "mayday";
+const MAYDAY_KIND: &str = "mayday";
 /// The `kind` of the critical event with which a device clears a mayday of its own.
 pub const CLEAR_KIND: &str = "clear";
+
+pub fn is_mayday_kind(kind: &str) -> bool {
+    kind.eq_ignore_ascii_case(MAYDAY_KIND)
+}
 
 impl NewEvent {
     pub fn mayday(text: String, position: Option<Position>) -> Self {

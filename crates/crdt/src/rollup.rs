@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use echelon_incident::{Incident, NodeId, Tier, Tree};
+use echelon_incident::{Catalogue, Incident, NodeId, Tier, Tree};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -71,6 +71,15 @@ pub struct Totals {
 }
 
 impl Totals {
+    /// Those of a unit with no members.
+    pub fn empty(catalogue: &Catalogue) -> Self {
+        Self {
+            capabilities: vec![0; catalogue.capabilities.len()],
+            readings: vec![Stat::default(); catalogue.readings.len()],
+            ..Self::default()
+        }
+    }
+
     /// Takes the tally and readings from parts that between them have the same members.
     pub fn take_readings<'a>(&mut self, parts: impl Iterator<Item = &'a Self>) {
         self.events = 0;
@@ -174,12 +183,7 @@ fn index_in(tiers: &[Range<u32>], unit: NodeId) -> Option<usize> {
 
 impl Rollup {
     pub fn new(incident: &Incident, root: NodeId) -> Self {
-        let catalogue = &incident.settings.catalogue;
-        let totals = Totals {
-            capabilities: vec![0; catalogue.capabilities.len()],
-            readings: vec![Stat::default(); catalogue.readings.len()],
-            ..Totals::default()
-        };
+        let totals = Totals::empty(&incident.settings.catalogue);
         let tiers =
             [Tier::Ic, Tier::Division, Tier::Strike, Tier::Crew].map(|tier| incident.tree.ids_below(root, tier));
         let empty = Unit { totals, heard: [NO_MEMBER; 2], loose: false, members: Vec::new() };

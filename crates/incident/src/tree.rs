@@ -101,6 +101,10 @@ impl Tree {
         self.tier_starts[4]
     }
 
+    pub fn device_count(&self) -> u32 {
+        self.node_count() - self.unit_count()
+    }
+
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
         (0..self.node_count()).map(NodeId)
     }

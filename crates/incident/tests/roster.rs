@@ -28,7 +28,7 @@ fn each_device_is_where_its_row_puts_it_with_what_it_can_do() {
     assert_eq!(lineage("TNF/E-31 = 50%"), ["#2 Task Force-Crew 1", "#2 Task Force", "Alpha", "ic"]);
     assert_eq!(lineage("Engine 12")[0], "ST 2101C-Engine 12");
     assert_eq!(lineage(".."), ["Hotshots", "Équipe Nord", "Zulu", "ic"]);
-    assert_eq!((tree.node_count() - tree.unit_count(), qualified.len()), (7, 3));
+    assert_eq!((tree.device_count(), qualified.len()), (7, 3));
 
     let listing = |name| tree.listing(tree.find(name).unwrap()).unwrap();
     let amounts =

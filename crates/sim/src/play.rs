@@ -85,7 +85,7 @@ fn play(scenario: &Scenario, tree: Tree, options: &Options) -> Result<Report, Er
 fn default_caps_kib(scenario: &Scenario, tree: &Tree, settings: &Settings) -> [u32; 2] {
     /// An event as five tiers keep it, generously.
     const EVENT_KIB: f64 = 0.25;
-    let events = f64::from(tree.node_count() - tree.unit_count()) * scenario.load.events_per_s * scenario.duration_s;
+    let events = f64::from(tree.device_count()) * scenario.load.events_per_s * scenario.duration_s;
     if events * EVENT_KIB <= TELEMETRY_BUDGET_KIB {
         return [settings.telemetry_cap_kib; 2];
     }

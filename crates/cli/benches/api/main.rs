@@ -140,7 +140,7 @@ fn main() -> Result<()> {
     }
     ensure!(Command::new("cp").arg("-r").args([&filled, &dir]).status()?.success(), "can't copy the incident");
     let tree = Tree::from_shape(args.shape);
-    let devices = u64::from(tree.node_count() - tree.unit_count());
+    let devices = u64::from(tree.device_count());
 
     let chain = start_chain(&args.binary, &dir)?;
     let (ic, device) = (&chain[0], &chain[4]);

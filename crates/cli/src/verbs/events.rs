@@ -1,7 +1,7 @@
 //! `emit` and `events`
 
 use anyhow::Result;
-use echelon_api::{Event, EventClass, Events, EventsQuery, MAYDAY_KIND, NewEvent, Position, Request};
+use echelon_api::{Event, EventClass, Events, EventsQuery, NewEvent, Position, Request, is_mayday_kind};
 
 use super::KeyArg;
 use crate::output::{Feed, age, line, pairs, place, word};
@@ -33,7 +33,7 @@ pub struct EmitArgs {
 
 pub fn emit(args: EmitArgs) -> Result<()> {
     let session = args.session.open()?;
-    let is_mayday = args.kind.as_ref().is_some_and(|kind| kind.eq_ignore_ascii_case(MAYDAY_KIND));
+    let is_mayday = args.kind.as_deref().is_some_and(is_mayday_kind);
     let event = NewEvent {
         class: if args.critical || is_mayday { EventClass::Critical } else { EventClass::Telemetry },
         position: args.position,

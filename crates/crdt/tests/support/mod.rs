@@ -11,12 +11,7 @@ pub fn incident(tree: Tree) -> Incident {
 }
 
 pub fn from_scratch<'a>(incident: &Incident, members: impl Iterator<Item = (NodeId, &'a Member)>) -> Summary {
-    let catalogue = &incident.settings.catalogue;
-    let mut totals = Totals {
-        capabilities: vec![0; catalogue.capabilities.len()],
-        readings: vec![Stat::default(); catalogue.readings.len()],
-        ..Totals::default()
-    };
+    let mut totals = Totals::empty(&incident.settings.catalogue);
     let mut heard = [Some(Time::MAX); 2];
     for (device, member) in members {
         totals.devices += 1;

@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use echelon_api::{
-    ApiError, CLEAR_KIND, Cleared, CommandKind, ErrorCode, EventClass, MAYDAY_KIND, Mayday, Maydays, MaydaysQuery,
-    NewCommand, NewEvent, TEXT_BYTES_MAX,
+    ApiError, CLEAR_KIND, Cleared, CommandKind, ErrorCode, EventClass, Mayday, Maydays, MaydaysQuery, NewCommand,
+    NewEvent, TEXT_BYTES_MAX, is_mayday_kind,
 };
 use echelon_crdt::{Action, CommandId, Entry, Sample, TrackId, fingerprint};
 use echelon_incident::NodeId;
@@ -50,7 +50,7 @@ impl MaydayIndex {
 }
 
 fn is_mayday(sample: &Sample) -> bool {
-    sample.note.as_ref().and_then(|note| note.kind.as_ref()).is_some_and(|kind| kind.eq_ignore_ascii_case(MAYDAY_KIND))
+    sample.note.as_ref().and_then(|note| note.kind.as_deref()).is_some_and(is_mayday_kind)
 }
 
 /// It names no device, so an event can clear only its origin's maydays, and a notice only its target's.

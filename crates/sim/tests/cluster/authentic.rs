@@ -165,12 +165,7 @@ fn a_captured_device_speaks_for_no_one_else() {
     device.link(&mut cluster, CREW);
     let [mate, other_crew] = [MATE, OTHER_CREW].map(|name| cluster.id(name));
     let card = |crew| Card { crew: Register { version: 9, value: crew }, capabilities: Register::default() };
-    let catalogue = &cluster.incident().settings.catalogue;
-    let totals = Totals {
-        capabilities: vec![0; catalogue.capabilities.len()],
-        readings: vec![Default::default(); catalogue.readings.len()],
-        ..Totals::default()
-    };
+    let totals = Totals::empty(&cluster.incident().settings.catalogue);
     let carrying_a_crew = Some(Attachment { below: IdSet::of(other_crew.0), ..Attachment::default() });
     let lies = [
         critical_item(&cluster, MATE, 1, "forged"),
