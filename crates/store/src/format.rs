@@ -1,8 +1,8 @@
 //! The file's version, tables and tuning. `journal/store.md` has the measurements behind the numbers.
 
 use std::fs::File;
-use std::io::{self, ErrorKind};
-use std::path::Path;
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
 
 use rusqlite::{Connection, MAIN_DB, OpenFlags};
 
@@ -44,13 +44,30 @@ const CHECKPOINT_PAGES: u32 = 256;
 /// If no lull comes, a commit does it, and takes three more syncs.
 const LOG_PAGES_MAX: u32 = 4 * CHECKPOINT_PAGES;
 
+fn log_of(path: &Path) -> PathBuf {
+    path.with_extension("sqlite-wal")
+}
+
 /// A process that was killed may have written a commit and not synced it. SQLite would read that as saved, and a power
 /// cut could still take it back.
 pub fn sync_log(path: &Path) -> io::Result<()> {
-    match File::open(path.with_extension("sqlite-wal")) {
+    match File::open(log_of(path)) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
         log => log?.sync_all(),
     }
+}
+
+/// Lengthens the log with zeros, which SQLite takes for its end, to about the most that it will hold. A commit then only
+/// overwrites, and its sync need not wait for the filesystem to find blocks and record them.
+pub fn lay_out_log(path: &Path, load: Load) -> io::Result<()> {
+    const BLOCK: [u8; 4096] = [0; _];
+    let mut log = File::options().append(true).open(log_of(path))?;
+    let wanted = u64::from((CHECKPOINT_PAGES + CHECKPOINT_PAGES / 4) * load.page_bytes());
+    // After one long write the kernel would cache the file in larger pieces, and write back more for each commit.
+    for _ in (log.metadata()?.len()..wanted).step_by(BLOCK.len()) {
+        log.write_all(&BLOCK)?;
+    }
+    log.sync_all()
 }
 
 pub fn connect(path: &Path, load: Load) -> Result<Connection, StoreError> {

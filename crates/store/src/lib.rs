@@ -53,6 +53,8 @@ impl Store {
         let mut db = format::connect(&path, load)?;
         format::create_or_check(&mut db, load)?;
         let seal = rows::verify(&db)?;
+        // Only speed is at stake, and a node must start on a full disk.
+        let _ = format::lay_out_log(&path, load);
         let origin = Origin::of(&path)?;
         let is_noted = origin.is_noted();
         let reader =

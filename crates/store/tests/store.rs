@@ -16,6 +16,10 @@ fn file(data: &Path) -> PathBuf {
     data.join("store/node.sqlite")
 }
 
+fn log(data: &Path) -> PathBuf {
+    data.join("store/node.sqlite-wal")
+}
+
 /// A closed store of several pages, and its rows.
 fn filled() -> (TempDir, Rows) {
     let data = TempDir::new().unwrap();
@@ -123,17 +127,30 @@ fn a_torn_log_reads_as_an_earlier_commit() {
     let data = TempDir::new().unwrap();
     let (mut store, reader) = open(data.path());
     (0..20).for_each(|number| store.commit(&[put(2 * number), put(2 * number + 1)]).unwrap());
-    let length = fs::metadata(data.path().join("store/node.sqlite-wal")).unwrap().len();
+    let length = fs::read(log(data.path())).unwrap().iter().rposition(|&byte| byte != 0).unwrap() as u64;
     for kept in (0..length).step_by(1500) {
         let copy = snapshot(data.path());
-        fs::OpenOptions::new()
-            .write(true)
-            .open(copy.path().join("store/node.sqlite-wal"))
-            .unwrap()
-            .set_len(kept)
-            .unwrap();
+        fs::OpenOptions::new().write(true).open(log(copy.path())).unwrap().set_len(kept).unwrap();
         let rows = all(&open(copy.path()).1);
         assert!(rows.len().is_multiple_of(2) && rows.len() < 40 && all(&reader).starts_with(&rows));
+    }
+}
+
+#[test]
+fn commits_never_lengthen_the_log_of_a_new_or_a_reopened_store() {
+    let data = TempDir::new().unwrap();
+    let length = || fs::metadata(log(data.path())).unwrap().len();
+    for start in 0..2 {
+        let (mut store, _reader) = open(data.path());
+        assert_eq!(all(&open(snapshot(data.path()).path()).1).len(), usize::from(200 * start));
+        let at_first = length();
+        for number in 200 * start..200 * (start + 1) {
+            store.commit(&[put(number)]).unwrap();
+            if store.is_untidy() {
+                store.tidy();
+            }
+        }
+        assert_eq!(length(), at_first);
     }
 }
 
