@@ -147,7 +147,7 @@ enum Command {
 
 impl Command {
     fn run(self) -> Result<ExitCode> {
-        if matches!(self, Self::Sim(_) | Self::Orders(_) | Self::Roster(_) | Self::Positions(_)) {
+        if matches!(self, Self::Sim(_) | Self::Drill(_) | Self::Orders(_) | Self::Roster(_) | Self::Positions(_)) {
             heap::prefer_speed();
         }
         match self {

@@ -108,7 +108,8 @@ impl Site {
             let (name, api) = (tree.name(node), self.addresses().own(node));
             let folder = dir.node(node);
             let log = logs.join(folder.path().file_name().unwrap_or_default()).with_added_extension("log");
-            let mut plan = NodePlan { node, name, folder, args: Vec::new(), api, log, clock: None };
+            let is_device = tree.is_device(node);
+            let mut plan = NodePlan { node, name, is_device, folder, args: Vec::new(), api, log, clock: None };
             plan.args.extend(["listen", "api"].map(|option| format!("--{option}={api}").into()));
             plan.args.extend(["--addresses".into(), book.clone().into()]);
             adjust(node, &mut plan).map(|()| plan)

@@ -1,6 +1,7 @@
 //! The nodes' processes: starting them, calling them, and doing them harm.
 
 mod caller;
+mod clients;
 mod clock;
 mod disk;
 mod keeper;
@@ -15,6 +16,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 
 use anyhow::Result;
+use clients::Clients;
 pub use clock::{FakeClock, LIBFAKETIME_DEFAULT};
 use echelon_api::Request;
 use echelon_daemon::folder::NodeFolder;
@@ -22,7 +24,6 @@ use echelon_incident::NodeId;
 use echelon_scenario::{CallId, Outcome, SnapshotId, StartDisk};
 use keeper::Keeper;
 use spawner::{SpawnHandle, Spawner};
-use tokio::runtime::{self, Runtime};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 
 use crate::Stopwatch;
@@ -33,10 +34,6 @@ use crate::meter::Meter;
 pub const FILES_PER_NODE: u64 = 5;
 /// A node may have up to this many events out, where there are files for them all.
 const EMITS_AT_ONCE_MAX: u64 = 16;
-/// Threads for HTTP. More would only take cores from the nodes.
-const WORKERS_MAX: usize = 8;
-/// Threads that copy disks and wait for processes.
-const BLOCKING_THREADS_MAX: usize = 16;
 /// Past this, the emulator's fair share of a core is too little in a burst. It would delay packets, the nodes would
 /// send more, and its share would fall further. So the nodes then give way to it.
 const CROWDED_NODES_PER_CORE: usize = 100;
@@ -47,6 +44,7 @@ const CROWDED_NICER: i32 = 39;
 pub struct NodePlan {
     pub node: NodeId,
     pub name: String,
+    pub is_device: bool,
     pub folder: NodeFolder,
     /// What follows `node FOLDER` on its command line.
     pub args: Vec<OsString>,
@@ -90,10 +88,10 @@ impl Common {
 }
 
 /// Once it is dropped, no process of it is left. The order of the fields matters: the spawner's end kills all
-/// processes at once, and the runtime's end then reaps them.
+/// processes at once, and the clients' end then reaps them.
 pub struct Fleet {
     _spawner: Spawner,
-    _runtime: Runtime,
+    _clients: Clients,
     keepers: HashMap<NodeId, UnboundedSender<Order>>,
     meter: Meter,
 }
@@ -107,11 +105,7 @@ impl Fleet {
         events: mpsc::Sender<Event>,
     ) -> Result<Self> {
         let cores = std::thread::available_parallelism()?.get();
-        let runtime = runtime::Builder::new_multi_thread()
-            .worker_threads(cores.min(WORKERS_MAX))
-            .max_blocking_threads(BLOCKING_THREADS_MAX)
-            .enable_all()
-            .build()?;
+        let clients = Clients::start(plans.iter().filter(|plan| plan.is_device).count(), cores)?;
         let nicer = if plans.len() > CROWDED_NODES_PER_CORE * cores { CROWDED_NICER } else { 0 };
         let ids = plans.iter().map(|plan| plan.node.0 + 1).max().unwrap_or(0);
         let (spawner, meter) = (Spawner::start(nicer)?, Meter::new(ids));
@@ -127,11 +121,11 @@ impl Fleet {
         });
         let keep = |plan: NodePlan| {
             let (node, (sender, orders)) = (plan.node, unbounded_channel());
-            runtime.spawn(Keeper::new(plan, common.clone()).run(orders));
+            clients.of(&plan).spawn(Keeper::new(plan, common.clone()).run(orders));
             (node, sender)
         };
         let keepers = plans.into_iter().map(keep).collect();
-        Ok(Self { _spawner: spawner, _runtime: runtime, keepers, meter })
+        Ok(Self { _spawner: spawner, _clients: clients, keepers, meter })
     }
 
     /// Returns at once. Orders to one node take effect in turn.

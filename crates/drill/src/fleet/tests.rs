@@ -27,7 +27,16 @@ impl Bench {
         fs::write(folder.path().join("api.token"), "a-token-of-some-length").unwrap();
         let clock = fake_clock.then(|| FakeClock::new(LIBFAKETIME_DEFAULT.as_ref(), dir.path().join("clock")).unwrap());
         let (api, log) = (Addresses::draw(1).own(NODE), dir.path().join("log"));
-        let plan = NodePlan { node: NODE, name: "ic".to_owned(), folder, args: vec![script.into()], api, log, clock };
+        let plan = NodePlan {
+            node: NODE,
+            name: "ic".to_owned(),
+            is_device: false,
+            folder,
+            args: vec![script.into()],
+            api,
+            log,
+            clock,
+        };
         let (sender, events) = mpsc::channel();
         let executable = Path::new(env!("CARGO_MANIFEST_DIR")).join("src/fleet/scripted-node.sh");
         let fleet = Fleet::new(executable, vec![plan], Stopwatch::start(), sender).unwrap();
