@@ -39,24 +39,25 @@ disk" is the same, an old or an empty one.
 | moves | 3 commands (crew, device, reassign); 2 moves, one crew being outside the issuer | 747,056 | 2,490,753 |
 | endings | 3 commands; a cancellation or expiry; a move | 512,426 | 2,013,580 |
 | restarts | 3 commands; each end restarts on its own disk. No repeat may occur | 566,561 | 3,515,810 |
-| issuer's loss | 3 commands; the issuer restarts on any disk | 379,078 | 1,965,777 |
+| issuer's loss | 3 commands; the issuer restarts on any disk | 377,740 | 1,961,379 |
+| issuer's loss and restart | 2 commands; the issuer restarts twice on any disk. An old one is seen to be a copy | 301,090 | 1,665,759 |
 | haste | 2 commands 10 s apart; 2 empty disks at the issuer; a time of issue missing or 20 s early | 844,655 | 6,650,866 |
 | device's loss | 2 commands; an ending; a move; the device restarts on any disk | 715,618 | 3,325,422 |
 | device's losses | 2 commands; 2 restarts on any disk; a time missing or early | 131,177 | 853,913 |
-| both lose | 2 commands; each end restarts on any disk | 259,496 | 1,289,521 |
+| both lose | 2 commands; each end restarts on any disk | 254,260 | 1,270,487 |
 | answers | 1 command; 4 answers; 2 restarts on any disk | 28,531 | 138,507 |
 | returns | 1 command; an ending; 3 moves; a restart on any disk | 396,002 | 1,760,491 |
 | sweeps | 3 commands; an ending; a sweep; a move | 340,174 | 1,477,578 |
 | sweeps, restarts | 2 commands; an ending; a sweep; a move; the issuer restarts on its own disk | 1,249,076 | 6,419,893 |
-| sweeps, issuer's loss | 2 commands; an ending; a sweep; the issuer restarts on any disk | 176,995 | 803,054 |
+| sweeps, issuer's loss | 2 commands; an ending; a sweep; the issuer restarts on any disk | 173,161 | 790,154 |
 | sweeps, device's loss | likewise, with the device | 24,711 | 105,378 |
 
-That is 6.4 million states, in about a minute on three cores of a shared AMD EPYC virtual machine. States are told apart
+That is 6.7 million states, in about a minute on three cores of a shared AMD EPYC virtual machine. States are told apart
 by a 64-bit hash.
 
 ## That it can fail
 
-Twelve mistakes in the use of the types are planted by the test itself, which requires the right promise to break:
+Fourteen mistakes in the use of the types are planted by the test itself, which requires the right promise to break:
 
 | planted | found as | steps |
 | --- | --- | ---: |
@@ -70,6 +71,8 @@ Twelve mistakes in the use of the types are planted by the test itself, which re
 | cancellations stay in the target unit | the cancellation did not follow | 8 |
 | the device applies at once after a move | applied after its cancellation | 9 |
 | the issuer never says which start came first | a needless repeat | 11 |
+| it says so only for the present start | a needless repeat | 12 |
+| it speaks for an earlier start on a disk that was put back | out of order | 15 |
 | a sweep takes the command that orders two streams | out of order | 15 |
 | the device ignores sweeps | never delivered | 6 |
 

@@ -98,8 +98,8 @@ BUGS = [
     Bug(
         "leave-starts-unordered",
         "node/src/api/writes.rs",
-        "if self.issuing().owes_succession() {",
-        "if self.issuing().owes_succession() && false {",
+        "self.issuing().owed_succession() else",
+        "self.issuing().owed_succession().filter(|_| false) else",
     ),
     Bug(
         "drop-criticals-when-full",

@@ -10,7 +10,7 @@ use echelon_crdt::{
 use echelon_incident::{Amendment, Credentials, Incident, NodeId};
 
 use crate::api::Own;
-use crate::disk::{FORMAT_VERSION, InboxLine, Ledger, Logged, Meta, Saver, Table, get, sound};
+use crate::disk::{Counts, FORMAT_VERSION, InboxLine, Ledger, Logged, Meta, Saver, Table, get, sound};
 use crate::replica::{Published, Replica};
 use crate::sync::Inquiry;
 use crate::telemetry::Recent;
@@ -70,6 +70,7 @@ pub fn recover(
         own.inquiry = Some(Inquiry::new(&incident.tree, replica.crew_of(me), owed));
     }
     own.lost_since = replica.commands().range(CommandId::all_of(me)).next().map(|_| meta.clock);
+    own.heir = find_heir(&*disk, &meta, &replica, me)?;
 
     let Ledger { counts, history_bytes, .. } = &mut meta.ledger;
     let tails = [
@@ -101,6 +102,23 @@ pub fn recover(
         })?;
     }
     Ok(Found { clock: meta.clock, replica, recent, own, saver: Saver::new(disk, incarnation, meta, tier) })
+}
+
+/// A disk is known to stand in for a lost one if it was once found to be a copy, or has never caught up. Any start that it
+/// knows nothing of is taken to have run on the lost one. That is wrong only if this disk has been put back since, unseen.
+fn find_heir(disk: &dyn Disk, meta: &Meta, replica: &Replica, me: NodeId) -> Result<Option<Incarnation>, DiskError> {
+    if disk.is_copy() || (meta.filled && meta.doubt_before.is_none()) {
+        return Ok(None);
+    }
+    for (id, entry) in replica.commands().range(CommandId::all_of(me)) {
+        let start = id.stream.incarnation;
+        if Some(entry.issued.time()) > meta.doubt_before
+            && (start == meta.ledger.incarnation || get::<Counts>(disk, &Table::Starts.key(&start))?.is_some())
+        {
+            return Ok(Some(start));
+        }
+    }
+    Ok(None)
 }
 
 fn read_meta(disk: &dyn Disk, credentials: &Credentials) -> Result<Meta, StartError> {

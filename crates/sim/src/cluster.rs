@@ -189,6 +189,12 @@ impl Cluster {
         self.start(node, disk);
     }
 
+    /// Puts a snapshot back as files, which the store can see are copies.
+    pub fn restart_on_copy(&mut self, node: &str, snapshot: StartDisk) {
+        self.kill(node);
+        self.world.schedule(self.now(), self.id(node), Event::StartOnCopy(snapshot));
+    }
+
     /// Copies the node's disk, for one later start.
     pub fn snapshot(&mut self, node: &str) -> StartDisk {
         let snapshot = SnapshotId(self.next_id());

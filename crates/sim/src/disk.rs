@@ -173,30 +173,38 @@ impl Pages {
 
 /// A node reads it while its station writes it, though never at the same moment.
 #[derive(Debug, Clone, Default)]
-pub(crate) struct SharedDisk(Arc<RwLock<Pages>>);
+pub(crate) struct SharedDisk {
+    pages: Arc<RwLock<Pages>>,
+    /// Scenarios restore disks block by block, which no store can see.
+    pub(crate) is_copy: bool,
+}
 
 impl SharedDisk {
     pub(crate) fn new(pages: Pages) -> Self {
-        Self(Arc::new(RwLock::new(pages)))
+        Self { pages: Arc::new(RwLock::new(pages)), is_copy: false }
     }
 
     pub(crate) fn apply(&self, batch: &[Write], twins: &mut Twins) {
-        self.0.write().expect("a panic ends the run").apply(batch, twins);
+        self.pages.write().expect("a panic ends the run").apply(batch, twins);
     }
 
     pub(crate) fn copy(&self) -> Pages {
-        self.0.read().expect("a panic ends the run").clone()
+        self.pages.read().expect("a panic ends the run").clone()
     }
 }
 
 impl Disk for SharedDisk {
     fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<(), DiskError> {
-        for (key, value) in self.0.read().expect("a panic ends the run").iter(from) {
+        for (key, value) in self.pages.read().expect("a panic ends the run").iter(from) {
             if key >= to || !visit(key, value) {
                 break;
             }
         }
         Ok(())
+    }
+
+    fn is_copy(&self) -> bool {
+        self.is_copy
     }
 }
 

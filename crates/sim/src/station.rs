@@ -46,6 +46,8 @@ pub(crate) enum Event {
     Synced(u64),
     Timer,
     Start(StartDisk),
+    /// The store can see that its files are copies.
+    StartOnCopy(StartDisk),
     Kill,
     Pause,
     Resume,
@@ -121,8 +123,9 @@ impl Station {
 
     pub(crate) fn handle(&mut self, now: Micros, event: Event, provision: &Provision, effects: &mut Effects) {
         match (event, &mut self.process) {
-            (Event::Start(disk), None) => self.start(now, disk, provision, effects),
-            (Event::Start(_), Some(_)) => panic!("it was started while it ran"),
+            (Event::Start(disk), None) => self.start(now, disk, false, provision, effects),
+            (Event::StartOnCopy(disk), None) => self.start(now, disk, true, provision, effects),
+            (Event::Start(_) | Event::StartOnCopy(_), Some(_)) => panic!("it was started while it ran"),
             (Event::Kill, _) => self.kill(now, effects),
             (Event::Snapshot(id), _) => drop(self.snapshots.insert(id, self.disk.copy())),
             (Event::DiskFull(full), _) => self.disk_full = full,
@@ -175,12 +178,13 @@ impl Station {
         }
     }
 
-    fn start(&mut self, now: Micros, disk: StartDisk, provision: &Provision, effects: &mut Effects) {
+    fn start(&mut self, now: Micros, disk: StartDisk, is_copy: bool, provision: &Provision, effects: &mut Effects) {
         match disk {
             StartDisk::Kept => {}
             StartDisk::Empty => self.disk = SharedDisk::default(),
             StartDisk::Old(id) => self.disk = SharedDisk::new(self.snapshots.remove(&id).expect("no such snapshot")),
         }
+        self.disk.is_copy = is_copy;
         // A clock that counts from the machine's boot may read almost nothing, or years.
         let bits = self.rng.random_range(0..48);
         let clock_at_start = self.rng.random_range(0..1 << bits);

@@ -15,6 +15,8 @@ pub struct Issuing<'a> {
     pub incarnation: Incarnation,
     /// The last command of this start.
     pub last: Option<CommandId>,
+    /// The first earlier start to have issued on this disk since it took the place of a lost one.
+    pub heir: Option<Incarnation>,
 }
 
 impl<'a> Issuing<'a> {
@@ -40,17 +42,33 @@ impl<'a> Issuing<'a> {
         if let Some(last) = self.last.filter(|&last| heads == [last]) {
             return (last.stream.command(last.number + 1), Box::default());
         }
-        let epoch = heads.iter().chain(&self.last).map(|head| head.stream.epoch).max().unwrap_or(0).saturating_add(1);
-        (StreamId { issuer: self.issuer, epoch, incarnation: self.incarnation }.command(1), heads.into())
+        (self.open_stream(self.incarnation), heads.into())
     }
 
-    /// Whether this start has issued, and has since learned of an earlier start that none of its commands names.
-    pub fn owes_succession(self) -> bool {
-        self.last.is_some() && {
-            let succession = Succession::of(self.log, self.issuer);
-            let named = succession.up_to(self.incarnation);
-            succession.0.keys().any(|start| !named.contains(start))
+    fn open_stream(self, incarnation: Incarnation) -> CommandId {
+        let known = stream_ends(self.log, self.issuer).next().map(|(end, _)| end);
+        let epoch = known.into_iter().chain(&self.last).map(|id| id.stream.epoch).max().unwrap_or(0).saturating_add(1);
+        StreamId { issuer: self.issuer, epoch, incarnation }.command(1)
+    }
+
+    /// A start may issue before it knows of earlier ones. When they turn up, it opens a stream that names them, or if it
+    /// is over, a later start on its disk does so in its name. This is the first id of that stream, and what it names.
+    pub fn owed_succession(self) -> Option<(CommandId, Box<[CommandId]>)> {
+        if self.last.is_none() && self.heir.is_none() {
+            return None;
         }
+        let succession = Succession::of(self.log, self.issuer);
+        if let Some(heir) = self.heir.filter(|heir| succession.0.contains_key(heir)) {
+            let named = succession.up_to(heir);
+            let is_unordered = |start| !named.contains(&start) && !succession.up_to(start).contains(&heir);
+            let ends = stream_ends(self.log, self.issuer).map(|(&end, _)| end);
+            let after: Box<[_]> = ends.filter(|end| is_unordered(end.stream.incarnation)).collect();
+            if !after.is_empty() {
+                return Some((self.open_stream(heir), after));
+            }
+        }
+        let named = succession.up_to(self.last?.stream.incarnation);
+        succession.0.keys().any(|start| !named.contains(start)).then(|| self.next())
     }
 
     /// Whether it has issued, and knows of no command of its own from another start.

@@ -52,6 +52,7 @@ const RESTARTS: Rules = Rules {
     ..BASE
 };
 const ISSUER_LOSS: Rules = Rules { budget: Budget { commands: 3, issuer_starts: 1, ..NOTHING }, ..BASE };
+const ISSUER_LOSS_AND_RESTART: Rules = Rules { budget: Budget { commands: 2, issuer_starts: 2, ..NOTHING }, ..BASE };
 const DEVICE_LOSS: Rules = Rules {
     budget: Budget { commands: 2, endings: 1, moves: 1, device_starts: 1, ..NOTHING },
     orders: &[ToHome, Reassign],
@@ -118,6 +119,7 @@ fn restarts_that_keep_their_disks_cause_no_repeat() {
 #[test]
 fn promises_hold_when_the_issuer_loses_its_disk() {
     assert_kept("issuer's loss", ISSUER_LOSS, true);
+    assert_kept("issuer's loss and restart", ISSUER_LOSS_AND_RESTART, true);
 }
 
 #[test]
@@ -175,6 +177,8 @@ fn planted_bugs_are_found() {
         (Bug::CancellationsStayInTheUnit, ENDINGS, Broken::CancellationDidNotFollow),
         (Bug::AppliesAtOnceAfterAMove, RETURNS, Broken::EnteredAfterItsEnd),
         (Bug::NeverSaysWhichStartCameFirst, HASTE, Broken::NeedlessRepeat),
+        (Bug::SpeaksOnlyForThisStart, ISSUER_LOSS_AND_RESTART, Broken::NeedlessRepeat),
+        (Bug::TakesACopyForTheLatestDisk, ISSUER_LOSS_AND_RESTART, Broken::OutOfOrder),
         (Bug::SweepsWhatOrdersStreams, SWEEPS_AND_RESTARTS, Broken::OutOfOrder),
         (Bug::IgnoresSweeps, SWEEPS, Broken::NeverEntered),
     ];

@@ -26,6 +26,8 @@ pub enum Bug {
     CancellationsStayInTheUnit,
     AppliesAtOnceAfterAMove,
     NeverSaysWhichStartCameFirst,
+    SpeaksOnlyForThisStart,
+    TakesACopyForTheLatestDisk,
     SweepsWhatOrdersStreams,
     IgnoresSweeps,
 }
@@ -103,31 +105,39 @@ pub struct Issuer {
     pub store: Store,
     incarnation: Incarnation,
     last_issued: Option<CommandId>,
+    heir: Option<Incarnation>,
 }
 
 impl Issuer {
-    pub fn start(&mut self, name: u8, bug: Option<Bug>) {
+    /// An old disk is seen to be a copy. A node can't always see that, and so has an heir on fewer disks than this.
+    pub fn start(&mut self, name: u8, is_kept: bool, bug: Option<Bug>) {
         self.store.forget_times();
+        let has_heir =
+            (is_kept || bug == Some(Bug::TakesACopyForTheLatestDisk)) && bug != Some(Bug::SpeaksOnlyForThisStart);
+        self.heir = self.heir.or(self.last_issued.map(|last| last.stream.incarnation)).filter(|_| has_heir);
         self.incarnation = if bug == Some(Bug::NamesStreamsFromDisk) { [0; 4] } else { [name; 4] };
         self.last_issued = None;
     }
 
     pub fn issuing(&self) -> Issuing<'_> {
-        Issuing { log: &self.store.log, issuer: ISSUER, incarnation: self.incarnation, last: self.last_issued }
+        let Self { incarnation, last_issued: last, heir, .. } = *self;
+        Issuing { log: &self.store.log, issuer: ISSUER, incarnation, last, heir }
     }
 
     /// With no order, it is the empty command by which a start says that it came after the others.
     pub fn issue(&mut self, order: Option<Order>, moves: u32, now: Time, bug: Option<Bug>) -> CommandId {
-        let (id, after) = self.issuing().next();
+        let (id, after) =
+            if order.is_some() { self.issuing().next() } else { self.issuing().owed_succession().unwrap() };
+        let is_of_this_start = id.stream.incarnation == self.incarnation;
         let after = if bug == Some(Bug::OpensStreamsAfterNothing) && order.is_some() { Box::default() } else { after };
         let header = Header { target: order.map_or(ISSUER, Order::target), expires_s: None, after };
         let action =
             if order == Some(Order::Reassign) { Action::Reassign { to: AWAY, moves } } else { Action::Evacuate };
         let body = order.map(|_| Arc::new(Body { action, text: String::new(), signature: signature() }));
         let release = order.is_none().then(|| Arc::new(signature()));
-        let entry = Entry { body, release, expired: order.is_none(), ..Entry::new(header, IssuedAt::Known(now)) };
-        self.store.merge(id, &entry);
-        self.last_issued = Some(id);
+        let issued = if is_of_this_start { IssuedAt::Known(now) } else { IssuedAt::Before(now) };
+        self.store.merge(id, &Entry { body, release, expired: order.is_none(), ..Entry::new(header, issued) });
+        self.last_issued = is_of_this_start.then_some(id).or(self.last_issued);
         id
     }
 

@@ -34,8 +34,8 @@ pub enum Broken {
 pub struct Command {
     pub id: CommandId,
     issued_at: Time,
-    /// Whether its issuer has started again since.
-    is_of_past_start: bool,
+    /// Whether its issuer has lost a disk since.
+    predates_a_loss: bool,
     is_swept: bool,
     ever_entered: bool,
     /// It has entered, and some disk has said so ever since. If none does, no design could know.
@@ -52,7 +52,6 @@ pub struct Command {
 pub struct History {
     /// In the true order of issue.
     pub commands: Vec<Command>,
-    issuer_lost_a_disk: bool,
     device_lost_a_disk: bool,
     repeated: bool,
 }
@@ -75,7 +74,7 @@ impl History {
         self.commands.push(Command {
             id,
             issued_at,
-            is_of_past_start: false,
+            predates_a_loss: false,
             is_swept: false,
             ever_entered: false,
             traceable: false,
@@ -108,8 +107,8 @@ impl History {
             let may_be_older_than_the_loss =
                 entry.issued.known() != Some(command.issued_at) || command.issued_at < before.started_at;
             let is_in_doubt = self.device_lost_a_disk && may_be_older_than_the_loss;
-            // While the start that issued it runs, that start can say that it came after every other.
-            let is_unordered = self.issuer_lost_a_disk && command.is_of_past_start;
+            // While the issuer has the disk that it was issued on, it can say that it came after every other start's.
+            let is_unordered = command.predates_a_loss;
             // No later command waits for one that is swept, so a node that missed its end may hand it on late.
             require(is_newcomer || is_in_doubt || is_unordered || command.is_swept, Broken::NeedlessRepeat)?;
             require(!has_moved_since || after.reports.place == before.reports.place, Broken::RepeatUndidAMove)?;
@@ -135,8 +134,7 @@ impl History {
     }
 
     pub fn issuer_started(&mut self, lost_its_disk: bool) {
-        self.issuer_lost_a_disk |= lost_its_disk;
-        self.commands.iter_mut().for_each(|command| command.is_of_past_start = true);
+        self.commands.iter_mut().for_each(|command| command.predates_a_loss |= lost_its_disk);
     }
 
     pub fn device_lost_a_disk(&mut self, before: &Device, after: &Device, relay: &Relay) {

@@ -111,7 +111,7 @@ fn news(from: &Store, to: &Store) -> impl Iterator<Item = (CommandId, Part)> {
 impl World {
     pub fn new(rules: &Rules) -> Self {
         let (mut issuer, mut device) = (Issuer::default(), Device::default());
-        issuer.start(FIRST_START, rules.bug);
+        issuer.start(FIRST_START, false, rules.bug);
         device.catch_up(&Relay::default(), rules.bug);
         Self {
             issuer: Shared::new(issuer),
@@ -146,7 +146,7 @@ impl World {
             steps.extend(issuer.issuing().lost(&issuer.store.sweeps).map(|id| Step::Release(history.place_of(id))));
         }
         steps.extend((!device.is_caught_up).then_some(Step::CatchUp));
-        if issuer.issuing().owes_succession() && rules.bug != Some(Bug::NeverSaysWhichStartCameFirst) {
+        if issuer.issuing().owed_succession().is_some() && rules.bug != Some(Bug::NeverSaysWhichStartCameFirst) {
             steps.push(Step::SayWhichStartCameFirst);
         }
         steps.extend(issuer.store.sweep_for(&relay.store).map(|_| Step::SweepToRelay));
@@ -176,7 +176,8 @@ impl World {
             steps.extend(standing(&relay.store.log).into_iter().map(Step::Expire));
         }
         // In that hour the issuer has heard all that the relay knew, and the relay all that the issuer did.
-        let is_level = || issuer.store.log.keys().eq(relay.store.log.keys()) && !issuer.issuing().owes_succession();
+        let is_level =
+            || issuer.store.log.keys().eq(relay.store.log.keys()) && issuer.issuing().owed_succession().is_none();
         if left.sweeps > 0 && is_level() && !issuer.sweepable(rules.bug).is_empty() {
             steps.push(Step::Sweep);
         }
@@ -247,7 +248,8 @@ impl World {
             }
             Step::SayWhichStartCameFirst => {
                 let id = self.issuer.edit(|issuer| issuer.issue(None, 0, now, bug));
-                self.history.edit(|history| history.issued(id, now))?;
+                // Like any release, it may stand for a command of a lost disk.
+                _ = self.history.edit(|history| history.issued(id, now));
             }
             Step::Sweep => {
                 self.left.sweeps -= 1;
@@ -306,7 +308,7 @@ impl World {
                 let offset = rules.budget.issuer_starts - self.left.issuer_starts;
                 let name = if sorts_last { FIRST_START + offset } else { FIRST_START - offset };
                 swap_disk(&mut self.issuer, &mut self.old_issuer, disk, starts);
-                self.issuer.edit(|issuer| issuer.start(name, bug));
+                self.issuer.edit(|issuer| issuer.start(name, disk == Disk::Kept, bug));
                 self.history.edit(|history| history.issuer_started(disk != Disk::Kept));
             }
             Step::StartDevice(disk) => {

@@ -77,7 +77,9 @@ impl Node {
             Delivery::Repeat => (EntryType::Repeat, true),
             _ if replica.has_receipt(id, self.me) => (EntryType::Repeat, true),
             Delivery::Applied if !is_suspect => (EntryType::Applied, !is_awaited),
-            Delivery::Applied if inquiry.is_some_and(|inquiry| inquiry.has_standby_word(replica.tree())) => {
+            Delivery::Applied
+                if inquiry.is_some_and(|inquiry| inquiry.has_second_hand_word(replica.tree(), issuer)) =>
+            {
                 (EntryType::Applied, false)
             }
             Delivery::Applied | Delivery::Unproven => (EntryType::Repeat, false),

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use echelon_api::{Answer, ApiError, EntryType, ErrorCode, Request};
-use echelon_crdt::{Body, Card, CommandId, Entry, IdSet, Inbox, Issuing, SECOND, Time, Values};
+use echelon_crdt::{Body, Card, CommandId, Entry, IdSet, Inbox, Incarnation, Issuing, SECOND, Time, Values};
 use echelon_incident::NodeId;
 
 use super::Outcome;
@@ -47,7 +47,7 @@ pub struct Own {
     fresh_receipts: VecDeque<(Time, CommandId, u8)>,
     /// Since when it has heard its guide alone.
     astray_since: Option<Time>,
-    /// The crew that the disk named, until a neighbour told of a move from it that the disk did not hold.
+    /// The crew that the card named, until that crew's team told of moves that the disk did not hold.
     left_unawares: Option<NodeId>,
     /// What this device has written that is newer than anything its neighbours hold, whatever the versions say.
     crew: Option<NodeId>,
@@ -61,6 +61,8 @@ pub struct Own {
 
     /// The last command that this start has issued.
     last_issued: Option<CommandId>,
+    /// See [`Issuing::heir`].
+    pub heir: Option<Incarnation>,
     /// Since when this issuer may have known of commands of its own that it does not hold.
     pub lost_since: Option<Time>,
 }
@@ -128,13 +130,17 @@ impl Node {
         self.stand_by_own_card();
     }
 
+    fn rewrite_own_card(&mut self, card: &Card) {
+        self.merge_card(self.me, card, None);
+        self.saver.save_soon(self.now);
+    }
+
     /// Writes again, above the version that beat it, whatever this device wrote after that version was made.
     fn stand_by_own_card(&mut self) {
         let mut card = self.replica.card(self.me);
         let moved = self.own.crew.is_some_and(|crew| card.crew.write(crew));
         if self.own.capabilities.clone().is_some_and(|capabilities| card.capabilities.write(capabilities)) | moved {
-            self.merge_card(self.me, &card, None);
-            self.saver.save_soon(self.now);
+            self.rewrite_own_card(&card);
         }
     }
 
@@ -151,8 +157,7 @@ impl Node {
         for (version, leaps) in [&mut card.crew.version, &mut card.capabilities.version].into_iter().zip(leaps) {
             *version = version.saturating_add(if leaps { VERSION_LEAP } else { 0 });
         }
-        self.merge_card(self.me, &card, None);
-        self.saver.save_soon(self.now);
+        self.rewrite_own_card(&card);
     }
 
     /// Cards are not signed. A device that has caught up and hears its crew knows where it is, whatever a relay says.
@@ -164,25 +169,27 @@ impl Node {
         let is_with_crew = self.peers.get(&card.crew.value).is_some_and(|crew| crew.is_alive);
         if is_with_crew && theirs.crew > card.crew && theirs.crew.value != card.crew.value {
             card.crew.version = theirs.crew.version.saturating_add(1);
-            self.merge_card(device, &card, None);
-            self.saver.save_soon(self.now);
+            self.rewrite_own_card(&card);
         }
     }
 
     pub(crate) fn follow_own_move(&mut self, from: NodeId, bound_before: &[CommandId], source: Source) {
-        let team = self.incident.tree.parent(self.replica.crew_of(self.me));
-        if team != self.incident.tree.parent(from) {
+        let [team, left] = [self.replica.crew_of(self.me), from].map(|crew| self.incident.tree.parent(crew));
+        if team != left {
             self.arrive(from, bound_before);
         }
         // The card may be from before a move back, which went with the disk. So the crew that told of it is kept.
         self.route.guide = source.filter(|&crew| self.incident.tree.parent(crew) != team);
-        (self.own.astray_since, self.own.left_unawares) = (None, source.map(|_| from));
+        let is_told_there = |crew| self.incident.tree.parent(crew) == left;
+        self.own.left_unawares =
+            source.and_then(|crew| if is_told_there(crew) { Some(from) } else { self.own.left_unawares });
+        self.own.astray_since = None;
         self.own.inbox_may_grow = true;
         self.revisions.status += 1;
         self.choose_neighbours();
     }
 
-    /// A device that hears no crew of the team that its card names, but does hear its guide, is with its guide. It
+    /// A device that hears no crew of the team that its card names, but does hear its guide, is with the guide's team. It
     /// says so only if its own disk did too: otherwise its team may just be behind a ridge, and no one has asked it to move.
     pub(crate) fn review_guide(&mut self) {
         let Some(guide) = self.route.guide else { return };
@@ -194,12 +201,12 @@ impl Node {
             self.choose_neighbours();
         } else if self.now - *self.own.astray_since.get_or_insert(self.now) >= ASTRAY_MAX
             && self.own.crew.is_none()
-            && self.own.left_unawares == Some(guide)
+            && let Some(crew) = self.own.left_unawares
+            && self.incident.tree.parent(crew) == self.incident.tree.parent(guide)
         {
             let mut card = self.replica.card(self.me);
-            card.crew.write(guide);
-            self.merge_card(self.me, &card, None);
-            self.saver.save_soon(self.now);
+            card.crew.write(crew);
+            self.rewrite_own_card(&card);
         }
     }
 
@@ -267,11 +274,11 @@ impl Node {
 
     pub(crate) fn issuing(&self) -> Issuing<'_> {
         let (log, last) = (self.replica.commands(), self.own.last_issued);
-        Issuing { log, issuer: self.me, incarnation: self.incarnation, last }
+        Issuing { log, issuer: self.me, incarnation: self.incarnation, last, heir: self.own.heir }
     }
 
     pub(crate) fn own_command_was_saved(&mut self, id: CommandId, entry: &Entry) {
-        if entry.cancel.is_none() {
+        if entry.cancel.is_none() && id.stream.incarnation == self.incarnation {
             self.own.last_issued = Some(id);
             self.replica.issued_by.insert(id, self.now);
         }

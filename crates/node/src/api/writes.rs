@@ -131,7 +131,9 @@ impl Node {
             (_, Some(_)) => return Err(bad_request("only a reassign takes `to`; leave it out")),
         };
 
-        let (id, after) = self.next_command(draft);
+        let follow = |last: CommandId| (last.stream.command(last.number + 1), Box::default());
+        let (id, after) = draft.last_issued.map_or_else(|| self.issuing().next(), follow);
+        draft.last_issued = Some(id);
         let header = Header { target, expires_s: command.expires_s, after };
         let signature = self.sign_command(id, &header, action, &command.text);
         let body = Some(Arc::new(Body { action, text: command.text.clone(), signature }));
@@ -142,19 +144,14 @@ impl Node {
     /// An issuer that lost its disk may learn of an earlier start after it has issued. It then says which came first, by
     /// opening a stream with a number that stands for no command, so that devices need not mark its orders as repeats.
     pub(super) fn draft_succession(&self, draft: &mut Draft) {
-        if self.issuing().owes_succession() {
-            let (id, after) = self.next_command(draft);
-            let header = Header { target: self.me, expires_s: Some(1), after };
-            let release = Some(Arc::new(Statement::Release(id).sign(&self.signing_key)));
-            draft.add_entry(id, Entry { release, ..Entry::new(header, IssuedAt::Known(self.now)) });
-        }
-    }
-
-    fn next_command(&self, draft: &mut Draft) -> (CommandId, Box<[CommandId]>) {
-        let follow = |last: CommandId| (last.stream.command(last.number + 1), Box::default());
-        let (id, after) = draft.last_issued.map_or_else(|| self.issuing().next(), follow);
-        draft.last_issued = Some(id);
-        (id, after)
+        let Some((id, after)) = self.issuing().owed_succession() else { return };
+        let is_of_this_start = id.stream.incarnation == self.incarnation;
+        draft.last_issued = is_of_this_start.then_some(id);
+        // A command's age counts for all that come after it, and those of later starts were issued before now.
+        let issued = if is_of_this_start { IssuedAt::Known(self.now) } else { IssuedAt::Before(self.now) };
+        let header = Header { target: self.me, expires_s: Some(1), after };
+        let release = Some(Arc::new(Statement::Release(id).sign(&self.signing_key)));
+        draft.add_entry(id, Entry { release, ..Entry::new(header, issued) });
     }
 
     fn draft_cancel(&self, draft: &mut Draft, name: &str) -> Outcome<Reply> {

@@ -165,6 +165,7 @@ impl Node {
             Item::Card { device, card } if device == self.me && card.crew.version == u32::MAX => {}
             Item::Card { device, card } => {
                 self.refute_false_move(device, &card);
+                self.tell_of_rival_move(device, &card);
                 self.merge_card(device, &card, source);
             }
             Item::Prelude(prelude) => self.receive_prelude(peer, origin.frame.ok_or(Malformed)?, prelude),

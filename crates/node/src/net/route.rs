@@ -38,6 +38,8 @@ pub struct Route {
     pub carriers: Vec<NodeId>,
     /// A crew that has beckoned a device that may not know where it is.
     pub guide: Option<NodeId>,
+    /// A crew that a device has left, and dials only to ask about its disk.
+    pub former_crew: Option<NodeId>,
     detour_wanted_since: Option<Time>,
 }
 
@@ -65,17 +67,25 @@ impl Node {
             return;
         }
         let upstreams = self.choose_upstreams();
-        let mut fresh = Vec::new();
+        let (mut fresh, mut cards) = (Vec::new(), Vec::new());
         for (&id, peer) in self.peers.iter_mut() {
             let was_upstream = std::mem::replace(&mut peer.is_upstream, upstreams.contains(&id));
             if let Some(exchange) = peer.exchange.as_mut().filter(|_| was_upstream != peer.is_upstream) {
+                let unsent = exchange.outbox.queued(Class::Roster).filter(|_| was_upstream);
+                cards.extend(unsent.filter(|key| matches!(key, Key::Card(_))));
                 exchange.drop_records();
                 exchange.resync.restart();
                 fresh.extend(peer.is_upstream.then_some(id));
             }
         }
         self.survey();
-        fresh.into_iter().for_each(|id| self.introduce_to(id));
+        for id in fresh {
+            // A way up that keeps changing may never last until a comparison has reached the roster.
+            if let Some(exchange) = self.peers.exchange_mut(id) {
+                cards.iter().for_each(|&card| exchange.outbox.mark(Class::Roster, card));
+            }
+            self.introduce_to(id);
+        }
         self.advertise();
         self.review_progress();
     }

@@ -6,8 +6,8 @@
 
 use std::collections::BTreeMap;
 
-use echelon_crdt::{CommandId, IdSet, Incarnation, Join, SECOND, StreamId, Time};
-use echelon_incident::{NodeId, Tree};
+use echelon_crdt::{Card, CommandId, IdSet, Incarnation, Join, SECOND, StreamId, Time};
+use echelon_incident::{NodeId, Tier, Tree};
 use serde::{Deserialize, Serialize};
 
 use super::{Advert, Class, Message};
@@ -125,11 +125,15 @@ impl Inquiry {
         self.owed(tree).is_some() && !self.witnesses.contains(issuer.0) && !self.issuers.contains(issuer.0)
     }
 
-    /// Whether the crew that stands by for the guarantor has answered. It is sent the device's receipts and nothing else,
-    /// so its word is taken only when no better one comes in time.
-    pub fn has_standby_word(&self, tree: &Tree) -> bool {
-        tree.is_crew(self.guarantor)
-            && tree.ring_next(self.guarantor).is_some_and(|crew| self.witnesses.contains(crew.0))
+    /// Whether a unit has answered that would have heard something of a past in which this issuer's commands were applied.
+    /// The crew that stands by for the guarantor is sent the device's receipts. If the device had first to move to be
+    /// under the issuer, that whole division is sent its card. Such word is taken only when no better comes in time.
+    pub fn has_second_hand_word(&self, tree: &Tree, issuer: NodeId) -> bool {
+        let standby = tree.ring_next(self.guarantor).filter(|_| tree.is_crew(self.guarantor));
+        let needs_move = !tree.contains(issuer, self.guarantor) && !tree.contains(self.guarantor, issuer);
+        let division = tree.ancestor(issuer, Tier::Division).filter(|_| needs_move);
+        let has_heard = |unit| Some(unit) == standby || division.is_some_and(|division| tree.contains(division, unit));
+        self.witnesses.iter().map(NodeId).any(has_heard)
     }
 
     pub fn awaits_team(&self, now: Time, replica: &Replica) -> bool {
@@ -160,6 +164,10 @@ impl Node {
         let Some(inquiry) = &mut self.own.inquiry else { return };
         let owed = inquiry.owed(&self.incident.tree);
         if owed.is_none() && !inquiry.awaits_team(self.now, &self.replica) {
+            // Or the next start would need the same distant word again.
+            if inquiry.guarantor != self.replica.crew_of(self.me) {
+                self.saver.save_soon(self.now);
+            }
             self.own.inquiry = None;
             return;
         }
@@ -178,6 +186,27 @@ impl Node {
         }
         for (crew, stage) in questions {
             self.post_hearing(crew, Hearing { device: self.me, start: self.incarnation, trail: Vec::new(), stage });
+        }
+    }
+
+    /// The crew whose word the device needs, if it has left that crew's team. It may be in range for a while yet.
+    pub(crate) fn former_crew(&self) -> Option<NodeId> {
+        let tree = &self.incident.tree;
+        let owed = self.own.inquiry.as_ref()?.owed(tree)?;
+        (tree.is_crew(owed) && tree.parent(owed) != tree.parent(self.replica.crew_of(self.me))).then_some(owed)
+    }
+
+    /// A move that is made on an old disk can have the version of one that the disk has lost, and then wipe out all
+    /// trace of it. So the device is told at once.
+    pub(crate) fn tell_of_rival_move(&mut self, device: NodeId, theirs: &Card) {
+        let known = self.replica.card(device).crew;
+        if known.version == theirs.crew.version
+            && known.value != theirs.crew.value
+            && let Some(start) = self.peers.get(&device).and_then(|peer| peer.starts[0])
+        {
+            let memory = Memory { moves: known.version.saturating_add(1), ..Memory::default() };
+            let stage = Stage::Answer { memory, witnesses: IdSet::default(), issuers: IdSet::default() };
+            self.post_hearing(device, Hearing { device, start, trail: Vec::new(), stage });
         }
     }
 

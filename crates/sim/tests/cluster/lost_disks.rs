@@ -364,3 +364,162 @@ fn a_lost_command_that_turns_up_late_makes_no_repeat_of_the_next_from_the_presen
         assert_eq!(entries, [[Applied], [Applied], [Repeat]], "seed {seed}");
     }
 }
+
+/// The device starts in `crew`, of a division whose node is dead and which has no way to the rest.
+fn start_in_lost_division(cluster: &mut Cluster, crew: &str, disk: StartDisk) {
+    cluster.run_for(10 * SECOND);
+    cluster.kill("d2");
+    cluster.cut("d2");
+    start_with(cluster, crew, disk);
+    cluster.run_for(15 * SECOND);
+}
+
+#[test]
+fn a_sound_disk_is_cleared_for_a_divisions_orders_by_any_crew_that_has_its_roster() {
+    let mut cluster = Cluster::ready("2x2x1x1", 22);
+    let order = cluster.at("d2").evacuate("d2");
+    cluster.kill(DEVICE);
+    start_in_lost_division(&mut cluster, STRANGER, StartDisk::Kept);
+    assert_eq!(cluster.at(DEVICE).entries_for(&order), [Applied]);
+}
+
+#[test]
+fn an_old_disk_is_found_out_by_any_crew_of_the_division_that_it_had_moved_to() {
+    // The two moves have the same version, and either may win.
+    for [lost, next] in [[STRANGER, "d2-s2-c1"], ["d2-s2-c1", STRANGER]] {
+        let mut cluster = Cluster::ready("2x2x1x1", 23);
+        let (order, old) = (cluster.at("d2").evacuate("d2"), cluster.snapshot(DEVICE));
+        cluster.walk(DEVICE, lost);
+        cluster.at(DEVICE).call(place(lost)).unwrap();
+        cluster.expect_delivery(DEVICE, &order);
+        cluster.run_for(10 * SECOND);
+        cluster.kill(DEVICE);
+        cluster.cut("d2-s1");
+        start_in_lost_division(&mut cluster, next, old);
+        assert_eq!(cluster.at(DEVICE).entries_for(&order), [Repeat], "{lost}, then {next}");
+    }
+}
+
+#[test]
+fn a_device_that_is_sent_away_as_it_starts_asks_its_old_crew_before_it_is_out_of_range() {
+    for (is_sound, entry) in [(true, Applied), (false, Repeat)] {
+        let mut cluster = Cluster::ready("2x1x1x1", 24);
+        let old = cluster.snapshot(DEVICE);
+        cluster.at(DEVICE).mayday("which the old disk lacks");
+        cluster.run_for(10 * SECOND);
+        cluster.kill(DEVICE);
+        // A crew that still had a session with it would beckon it.
+        cluster.restart(CREW, StartDisk::Kept);
+        let order = cluster.at("ic").evacuate("ic");
+        cluster.run_for(10 * SECOND);
+        cluster.cut("d2");
+        cluster.start(DEVICE, if is_sound { StartDisk::Kept } else { old });
+        cluster.at(DEVICE).call(place(STRANGER)).unwrap();
+        cluster.run_for(5 * SECOND);
+        cluster.walk(DEVICE, STRANGER);
+        cluster.expect_delivery(DEVICE, &order);
+        assert_eq!(cluster.at(DEVICE).entries_for(&order), [entry]);
+    }
+}
+
+#[test]
+fn a_disk_that_has_just_been_cleared_after_a_move_needs_only_its_new_crews_word() {
+    let mut cluster = Cluster::ready("2x1x1x1", 28);
+    cluster.kill(DEVICE);
+    start_with(&mut cluster, STRANGER, StartDisk::Kept);
+    cluster.run_for(10 * SECOND);
+    cluster.kill(DEVICE);
+    let missed = cluster.at("ic").evacuate("ic");
+    cluster.run_for(10 * SECOND);
+    cluster.cut(STRANGER);
+    cluster.start(DEVICE, StartDisk::Kept);
+    cluster.expect_delivery(DEVICE, &missed);
+    assert_eq!(cluster.at(DEVICE).entries_for(&missed), [Applied]);
+}
+
+/// `ic`, which is cut off, issues an evacuation. Returns the order, and a disk that has it.
+fn issue_unheard(cluster: &mut Cluster) -> (String, StartDisk) {
+    cluster.run_for(SECOND);
+    let order = cluster.at("ic").evacuate("ic");
+    cluster.run_for(20 * SECOND);
+    (order, cluster.snapshot("ic"))
+}
+
+#[test]
+fn orders_from_a_lost_disks_stand_in_are_applied_although_it_restarts_before_it_hears_anyone() {
+    for (seed, is_copy) in (1..=6).zip([false, true].into_iter().cycle()) {
+        let mut cluster = Cluster::ready("1x1x1x1", seed);
+        let old = cluster.snapshot("ic");
+        let mut orders = vec![cluster.at("ic").evacuate("ic")];
+        cluster.expect_delivery(DEVICE, &orders[0]);
+        cluster.cut("d1");
+        if is_copy {
+            cluster.restart_on_copy("ic", old)
+        } else {
+            cluster.restart("ic", StartDisk::Empty)
+        }
+        for _ in 0..2 {
+            orders.push(issue_unheard(&mut cluster).0);
+            cluster.restart("ic", StartDisk::Kept);
+        }
+        orders.push(cluster.at("ic").evacuate("ic"));
+        cluster.heal();
+        cluster.run_for(MINUTE);
+        orders.push(cluster.at("ic").evacuate("ic"));
+        cluster.run_for(10 * SECOND);
+        let entries: Vec<_> = orders.iter().map(|id| cluster.at(DEVICE).entries_for(id)).collect();
+        assert_eq!(entries, [[Applied]; 5], "seed {seed}");
+    }
+}
+
+#[test]
+fn an_unheard_order_on_a_copy_that_is_put_back_is_a_repeat_after_a_later_one() {
+    let mut cluster = Cluster::ready("1x1x1x1", 25);
+    cluster.cut("d1");
+    cluster.restart("ic", StartDisk::Empty);
+    let (first, copy) = issue_unheard(&mut cluster);
+    cluster.restart("ic", StartDisk::Empty);
+    cluster.heal();
+    let second = cluster.at("ic").evacuate("ic");
+    cluster.expect_delivery(DEVICE, &second);
+    cluster.cut("d1");
+    cluster.restart_on_copy("ic", copy);
+    cluster.run_for(10 * SECOND);
+    cluster.restart("ic", StartDisk::Kept);
+    cluster.heal();
+    cluster.expect_delivery(DEVICE, &first);
+    assert_eq!(cluster.at(DEVICE).entries_for(&first), [Repeat]);
+}
+
+#[test]
+fn a_device_that_learns_of_its_lost_moves_one_by_one_still_stays_with_the_crew_that_it_hears() {
+    let mut cluster = Cluster::ready("2x2x1x1", 26);
+    for crew in [STRANGER, "d2-s2-c1"] {
+        cluster.walk(DEVICE, crew);
+        cluster.at(DEVICE).call(place(crew)).unwrap();
+        cluster.run_for(20 * SECOND);
+        cluster.cut(CREW);
+    }
+    cluster.kill(DEVICE);
+    start_beside(&mut cluster, CREW);
+    cluster.heal();
+    cluster.expect("it is back on its crew's roster", |cluster| cluster.at("ic").summary(CREW).present == 1);
+}
+
+#[test]
+fn a_device_whose_crew_is_dead_rejoins_it_when_another_of_the_team_tells_of_a_lost_move() {
+    let mut cluster = Cluster::ready("2x1x2x1", 27);
+    cluster.walk(DEVICE, STRANGER);
+    cluster.at(DEVICE).call(place(STRANGER)).unwrap();
+    cluster.run_for(MINUTE);
+    [DEVICE, CREW].iter().for_each(|node| cluster.kill(node));
+    start_beside(&mut cluster, CREW);
+    cluster.expect("it is back on its crew's roster", |cluster| cluster.at("ic").summary(CREW).present == 1);
+}
+
+/// On an empty disk, and no one tells it where it is.
+fn start_beside(cluster: &mut Cluster, crew: &str) {
+    cluster.walk(DEVICE, crew);
+    cluster.start(DEVICE, StartDisk::Empty);
+    cluster.run_for(5 * SECOND);
+}
