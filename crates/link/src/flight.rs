@@ -22,7 +22,9 @@ pub const TIMED_FOR: Time = 30 * SECOND;
 const SHARP_WITHIN: Time = 5 * SECOND;
 
 /// A working link is confirmed more often than this, two round trips aside: an ordinary one, and a troubled one.
-const GAPS: [Time; 2] = [7 * SECOND, 30 * SECOND];
+const GAPS: [Time; 2] = [7 * SECOND, 45 * SECOND];
+/// An answer that may have been built longer ago than this says little of when the link began to work.
+const DATES_WITHIN: Time = 20 * SECOND;
 
 /// What became of a frame. One that is given up as lost stays lost, even if its acknowledgment comes after all.
 #[derive(Debug, PartialEq, Eq)]
@@ -85,7 +87,8 @@ pub struct Flight<T> {
     steady_since: Time,
     /// The steady spell before that gap.
     spell_before: Option<(Time, Time)>,
-    /// Whether the link was troubled at the last confirmation. An outage makes it look so, and must not excuse itself.
+    /// Whether the link was troubled at the last confirmation, or has flickered since. An outage makes it look
+    /// troubled, and must not excuse itself.
     pub was_troubled: bool,
     /// Since when a frame has waited for an acknowledgment with none at all coming.
     pub unanswered_since: Option<Time>,
@@ -184,7 +187,11 @@ impl<T> Flight<T> {
             if sharp { departure.air_so_far } else { self.departures.get(known).unwrap_or(&departure).air_so_far };
         // A prompt answer shows that both directions worked at about the same time.
         let is_prompt = ack.held() < SECOND && now - departure.at <= SHARP_WITHIN;
-        self.steady_since = self.steady_since(now).unwrap_or(if sharp && is_prompt { departure.at } else { now });
+        self.steady_since = self.steady_since(now).unwrap_or(match () {
+            () if sharp && is_prompt => departure.at,
+            () if sharp && now - earliest < DATES_WITHIN => earliest,
+            () => now,
+        });
         self.last_confirmation = now;
         self.unanswered_since = self.awaited.front().map(|frame| frame.due);
         // A few stay for acknowledgments that come out of order.

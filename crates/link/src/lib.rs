@@ -11,7 +11,9 @@ mod gauge;
 mod handshake;
 mod pacer;
 mod packet;
+mod reception;
 mod session;
+mod stride;
 
 pub use endpoint::{Endpoint, Incoming, Refusal, Transmit};
 pub use flight::Fate;

@@ -2,13 +2,14 @@
 //!
 //! It sends at the pace that the [`Gauge`] finds. A link that has fallen silent may have become slow, so it sends only
 //! so much that is unconfirmed, and then a trickle. On a faint link that would make the rare answers rarer still,
-//! so there it sends more, at a pace set by the frames that it hears.
+//! so there a [`Stride`] sets the pace.
 
 use echelon_incident::{Duplex, Radio};
 
 use crate::cipher::TAG_BYTES;
 use crate::gauge::{Gauge, Trip};
 use crate::packet::HEADER_BYTES;
+use crate::stride::{QUICK_TRIP, Stride};
 use crate::{MILLISECOND, SECOND, Time};
 
 /// How much we send at full pace with no answer, beyond twice what the link has lately shown that it carries.
@@ -17,16 +18,17 @@ const BLIND_BYTES: usize = 4_500;
 /// It is less behind a queue, or after this many frames, which are then short and mostly copies of each other.
 const COPIES: u64 = 18;
 const BLIND_BYTES_IF_WARY: usize = 1_500;
-/// It is more where most answers are lost: as much as a very slow radio sends in half a minute.
-const BLIND_BYTES_IF_FAINT: usize = 9_000;
+/// On a faint link it is what takes this long at its stride.
+const BLIND_FOR_IF_FAINT: Time = 20 * SECOND;
+/// A link that is faint again within this time is taken to be as fast as it was.
+const STRIDE_KEPT_FOR: Time = 10 * SECOND;
 const PROVEN_MAX: Time = 4 * SECOND;
 /// The pace after that, unless it is over a quarter of the configured rate.
 const TRICKLE_KBPS: f64 = 2.0;
 const TRICKLE_WAIT_MAX: Time = SECOND;
 /// A rest lasts this much longer than seems needed, so that no queue is taken for the link's length for long.
 const OVERSHOOT: Time = 300 * MILLISECOND;
-/// No very slow link is as quick as the first, and none is as long as the second without a queue.
-const QUICK_TRIP: Time = 250 * MILLISECOND;
+/// No link is this long without a deep queue.
 const LONGEST_TRIP: Time = 8 * SECOND;
 const SLOWEST_KBPS: f64 = 1.2;
 /// Above this slowdown, air time counts for more than a prompt acknowledgment.
@@ -41,10 +43,11 @@ pub struct Pacer {
     share: f64,
     is_shared: bool,
     trickle: f64,
-    /// The slowdown on a faint link, and the trip that the peer's last frame ended.
-    wariness: f64,
+    /// Once the link has been faint, with when it last was.
+    stride: Option<(Box<Stride>, Time)>,
+    /// The trip that the peer's last frame ended.
     heard_trip: Time,
-    pub is_faint: bool,
+    is_faint: bool,
     pub is_doubted: bool,
     gauge: Gauge,
     /// The air time of all our frames, and of the peer's if they share the radio.
@@ -59,9 +62,9 @@ pub struct Pacer {
     shared_free_at: Time,
     /// When our turn has come, however busy the peer is.
     turn_at: Time,
-    /// When it is free at a trickle, and at a faint link's pace.
+    /// When it is free at a trickle.
     trickle_at: Time,
-    wary_at: Time,
+    sent_at: Time,
     /// When the last queue that was found is gone.
     drained_at: Time,
     /// When a frame goes even so, to find out whether it has gone sooner. It may only have been a pause of the peer's.
@@ -77,7 +80,7 @@ impl Pacer {
             share: if is_shared { 0.8 } else { 0.98 },
             is_shared,
             trickle: (radio.kbps / TRICKLE_KBPS).max(4.0) * if is_shared { 1.5 } else { 1.0 },
-            wariness: 1.0,
+            stride: None,
             heard_trip: 0,
             is_faint: false,
             is_doubted: false,
@@ -88,7 +91,7 @@ impl Pacer {
             shared_free_at: Time::MIN,
             turn_at: Time::MIN,
             trickle_at: Time::MIN,
-            wary_at: Time::MIN,
+            sent_at: Time::MIN,
             heard_air: 0,
             drained_at: Time::MIN,
             sounding_at: Time::MIN,
@@ -113,29 +116,44 @@ impl Pacer {
         self.gauge.slowdown = slowdown;
     }
 
+    fn stride(&self) -> Option<&Stride> {
+        self.stride.as_ref().filter(|_| self.is_faint).map(|(stride, _)| &**stride)
+    }
+
+    pub fn set_faint(&mut self, now: Time, is_faint: bool) {
+        let was_faint = std::mem::replace(&mut self.is_faint, is_faint);
+        self.stride.take_if(|(_, faint_at)| !was_faint && now - *faint_at > STRIDE_KEPT_FOR);
+        if is_faint || was_faint {
+            // A faint peer is as busy as we are, though little of it is heard.
+            let (fastest, trickle) =
+                if self.is_shared { (2.0, 1.2 * self.trickle) } else { (1.0 / self.share, self.trickle) };
+            self.stride.get_or_insert_with(|| (Box::new(Stride::new(now, fastest, trickle)), now)).1 = now;
+        }
+    }
+
     /// Takes how many frames may still be in the radio's queue, and their air time.
     pub fn free_at(&self, (frames, air): (u64, Time)) -> Time {
-        let allowed = match () {
-            () if self.is_faint => BLIND_BYTES_IF_FAINT,
-            () if self.gauge.is_clear() && frames <= COPIES => BLIND_BYTES,
-            () => BLIND_BYTES_IF_WARY,
-        };
-        let paced_at = match () {
-            () if frames <= BLIND_FRAMES => Time::MIN,
-            () if air > 2 * self.proven.0 + self.air_time(allowed) => self.trickle_at,
-            () if self.is_faint => self.wary_at,
-            () => Time::MIN,
-        };
+        if let Some(stride) = self.stride() {
+            let is_blind = air as f64 * stride.slowdown > BLIND_FOR_IF_FAINT as f64;
+            return self.urgent_free_at().max(if is_blind { self.trickle_at } else { Time::MIN });
+        }
+        let allowed = if self.gauge.is_clear() && frames <= COPIES { BLIND_BYTES } else { BLIND_BYTES_IF_WARY };
+        let is_blind = frames > BLIND_FRAMES && air > 2 * self.proven.0 + self.air_time(allowed);
+        let paced_at = if is_blind { self.trickle_at } else { Time::MIN };
         let careful_at = self.drained_at.min(self.sounding_at).max(paced_at);
         self.urgent_free_at().max(self.shared_free_at.min(self.turn_at)).max(careful_at)
     }
 
     pub fn urgent_free_at(&self) -> Time {
-        if self.is_doubted { self.sounding_at } else { self.radio_free_at }
+        if self.is_doubted { self.sounding_at } else { self.stride().map_or(self.radio_free_at, Stride::free_at) }
     }
 
     /// For a bare acknowledgment. These take a quarter of a slow link at most.
     pub fn ack_free_at(&self) -> Time {
+        if let Some(stride) = self.stride() {
+            let spans = if stride.slowdown > SLOW { 3 } else { 1 };
+            return self.sent_at + spans * self.span(2 * TAG_BYTES, stride.slowdown);
+        }
         let slowdown = if self.heard_trip > LONGEST_TRIP { self.trickle } else { self.slowdown() };
         self.radio_free_at + if slowdown > SLOW { 3 * self.span(TAG_BYTES, slowdown) } else { 0 }
     }
@@ -145,22 +163,22 @@ impl Pacer {
     }
 
     pub fn sent(&mut self, now: Time, payload_bytes: usize, is_bare_ack: bool) {
-        self.air.0 += self.air_time(payload_bytes);
+        let air_time = self.air_time(payload_bytes);
+        self.air.0 += air_time;
+        self.stride.iter_mut().for_each(|(stride, _)| stride.sent(now, air_time));
         // Timers fire a little late. Making up for that keeps a saturated link full.
         let is_on_time = (0..=3 * MILLISECOND).contains(&now.saturating_sub(self.radio_free_at));
         let (start, span) =
             (if is_on_time { self.radio_free_at } else { now }, self.span(payload_bytes, self.slowdown()));
         if self.is_shared {
-            // A faint peer is as busy as we are, though little of it is heard.
-            self.shared_free_at = self.shared_free_at.max(start) + if self.is_faint { span * 3 / 2 } else { span };
+            self.shared_free_at = self.shared_free_at.max(start) + span;
         }
         if !is_bare_ack {
-            [self.trickle_at, self.wary_at] =
-                [self.trickle, self.wariness].map(|by| start + self.span(payload_bytes, by).min(TRICKLE_WAIT_MAX));
+            self.trickle_at = start + self.span(payload_bytes, self.trickle).min(TRICKLE_WAIT_MAX);
             self.sounding_at = now + (5 * span).clamp(SECOND, 3 * SECOND);
             self.turn_at = now + 3 * span + self.span(128, self.slowdown());
         }
-        self.radio_free_at = start + span;
+        (self.sent_at, self.radio_free_at) = (now, start + span);
     }
 
     /// A frame has come, after `skipped` that did not.
@@ -176,16 +194,11 @@ impl Pacer {
         }
     }
 
-    /// A frame has come this long after the one of ours that it answers, the peer's holding aside. On a faint link few of
-    /// these are news to the gauge, so the pace doubles with each until they grow.
-    pub fn heard_after(&mut self, trip: Time) {
-        let before = std::mem::replace(&mut self.heard_trip, trip);
-        self.wariness = match () {
-            () if trip < QUICK_TRIP => 1.0,
-            () if before < QUICK_TRIP => self.trickle / 2.0,
-            () if trip > before + 2 * QUICK_TRIP || trip > LONGEST_TRIP => self.trickle,
-            () => (self.wariness / 2.0).max(1.0),
-        };
+    /// A frame has come that can't have been built before `built_at`, `gap` after the last and after `skipped` that did not.
+    pub fn heard_after(&mut self, now: Time, built_at: Time, gap: Time, payload_bytes: usize, skipped: u64) {
+        let (air_time, lost_air) = (self.air_time(payload_bytes), self.air_time(2 * TAG_BYTES) * skipped as Time);
+        self.heard_trip = now - built_at - air_time;
+        self.stride.iter_mut().for_each(|(stride, _)| stride.heard(now, self.heard_trip, gap, air_time, lost_air));
     }
 
     pub fn is_quick(&self) -> bool {
@@ -193,6 +206,7 @@ impl Pacer {
     }
 
     pub fn observe(&mut self, now: Time, trip: Trip) {
+        self.stride.iter_mut().for_each(|(stride, _)| stride.observe(now, trip, self.air.0));
         let with_peers = Trip { air_so_far: trip.air_so_far + self.air.1, shared_air_time: self.heard_air, ..trip };
         if let Some(queued) = self.gauge.observe(with_peers, self.is_faint) {
             let behind = (self.air.0 - trip.air_so_far + trip.air_time) as f64 * self.slowdown();

@@ -113,7 +113,11 @@ impl Stamp {
     }
 
     pub fn since(self, at: Time) -> Time {
-        Time::from(self.0.wrapping_sub(Self::new(at).0) as i16) * Self::STEP
+        self.after(Self::new(at))
+    }
+
+    pub fn after(self, earlier: Self) -> Time {
+        Time::from(self.0.wrapping_sub(earlier.0) as i16) * Self::STEP
     }
 }
 

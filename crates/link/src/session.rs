@@ -3,15 +3,12 @@
 
 use echelon_incident::Radio;
 
+use crate::Time;
 use crate::cipher::{Keys, TAG_BYTES};
-use crate::flight::{Fate, Flight, LossRate, TIMED_FOR};
+use crate::flight::{Fate, Flight, TIMED_FOR};
 use crate::pacer::Pacer;
 use crate::packet::{Ack, Ask, HEADER_BYTES, Packet, ShortNumber, Stamp};
-use crate::{SECOND, Time};
-
-/// With no long gap in the peer's numbers for this long, those before are forgotten.
-const CLEAR_AFTER: Time = 15 * SECOND;
-const LONG_MEMORY: f64 = 1.0 - 1.0 / 128.0;
+use crate::reception::Reception;
 
 /// A frame that was sealed by the peer and has not been seen before.
 #[derive(Debug)]
@@ -47,12 +44,7 @@ pub struct Session<T> {
     /// What `expected` was in our last acknowledgment.
     acknowledged: u64,
     heard_at: Time,
-    loss_in: LossRate,
-    /// How many frames have been lost before each of the last few that came.
-    usual_gap: f64,
-    /// The share lost of the last few hundred frames, which one outage or one clear spell between fades moves little.
-    long_loss: f64,
-    long_gap_at: Time,
+    reception: Reception,
     sent_bytes: u64,
     received_bytes: u64,
 }
@@ -74,10 +66,7 @@ impl<T> Session<T> {
             ack_due: None,
             acknowledged: 0,
             heard_at: now,
-            loss_in: LossRate::default(),
-            usual_gap: 0.0,
-            long_loss: 0.0,
-            long_gap_at: now,
+            reception: Reception::default(),
             sent_bytes: 0,
             received_bytes: 0,
         }
@@ -87,7 +76,7 @@ impl<T> Session<T> {
     pub(crate) fn after(mut self, earlier: Option<&Self>) -> Self {
         if let Some(earlier) = earlier {
             self.pacer.set_slowdown(earlier.pacer.slowdown());
-            (self.usual_gap, self.long_loss) = (earlier.usual_gap, earlier.long_loss);
+            self.reception = earlier.reception.carried_over();
         }
         self
     }
@@ -124,7 +113,7 @@ impl<T> Session<T> {
         let skipped = number.saturating_sub(self.expected);
         self.admit(now, number)?;
         self.pacer.heard(now, sealed.len() + 1, skipped);
-        self.heard_at = now;
+        let gap = now - std::mem::replace(&mut self.heard_at, now);
         self.received_bytes += (sealed.len() + 1 + HEADER_BYTES) as u64;
         if let Some(delay) = ack.ask().delay() {
             self.ack_due = Some(self.ack_due.map_or(now + delay, |due| due.min(now + delay)));
@@ -133,29 +122,24 @@ impl<T> Session<T> {
         if self.ack_due.is_some() && self.expected - self.acknowledged >= Ack::EARLIER_BITS / 2 {
             self.ack_due = Some(now);
         }
-        (self.flight.is_faint, self.pacer.is_faint) = (self.is_faint(), self.is_faint());
+        self.flight.is_faint = self.is_faint();
+        self.pacer.set_faint(now, self.flight.is_faint);
+        self.flight.was_troubled |= self.reception.has_flickered();
         let confirmed = self.flight.confirmed;
         let (built_at, sharp) = self.flight.acknowledged(now, ack, &mut self.pacer).unwrap_or((self.began, false));
         if self.flight.confirmed > confirmed {
             self.flight.was_troubled = self.is_troubled();
+            self.reception.confirmed();
         }
         if ack.highest().is_some() && ack.held() < TIMED_FOR {
-            self.pacer.heard_after(now - built_at - self.pacer.air_time(sealed.len()));
+            self.pacer.heard_after(now, built_at, gap, sealed.len(), skipped);
         }
         Ok(Frame { number, built_at, sharp, payload: payload.to_vec() })
     }
 
     fn admit(&mut self, now: Time, number: u64) -> Result<(), Unreadable> {
         if let Some(skipped) = number.checked_sub(self.expected) {
-            (0..skipped.min(Ack::EARLIER_BITS)).for_each(|_| self.loss_in.record(true));
-            self.loss_in.record(false);
-            self.usual_gap += (skipped.min(16) as f64 - self.usual_gap) / 4.0;
-            if skipped > Ack::EARLIER_BITS {
-                self.long_gap_at = now;
-            } else if now - self.long_gap_at > CLEAR_AFTER {
-                self.long_loss = 0.0;
-            }
-            self.long_loss = (1.0 - (1.0 - self.long_loss) * LONG_MEMORY.powi(skipped.min(96) as i32)) * LONG_MEMORY;
+            self.reception.record(now - self.highest_at, skipped);
             let shift = (skipped + 1).min(u64::from(u64::BITS)) as u32;
             (self.seen, self.accepted) = (self.seen.unbounded_shl(shift), self.accepted.unbounded_shl(shift));
             (self.expected, self.highest_at) = (number + 1, now);
@@ -262,27 +246,27 @@ impl<T> Session<T> {
 
     /// The shares of recent frames lost towards the peer, and from it.
     pub fn loss(&self) -> (f64, f64) {
-        (self.flight.loss.observed(), self.loss_in.observed())
+        (self.flight.loss.observed(), self.reception.loss.observed())
     }
 
     /// Whether the link loses so much, or is so slow, that any other way is better.
     pub fn is_poor(&self) -> bool {
-        self.flight.loss.share.max(self.loss_in.share).max(self.long_loss) > 0.75 || self.pacer.slowdown() > 3.0
+        self.reception.is_poor(self.flight.loss) || self.pacer.slowdown() > 3.0
     }
 
-    /// Whether only the odd packet gets through just now. After an outage it seems so for a frame or two.
+    /// Whether only the odd packet gets through just now. After an outage it seems so for a moment.
     pub fn is_faint(&self) -> bool {
-        self.usual_gap > 3.5
-            || self.long_loss > 0.7
-            || self.flight.loss.is_surely_above(0.75)
-            || self.loss_in.is_surely_above(0.75)
+        self.reception.is_faint(self.flight.loss)
+    }
+
+    /// Whether it is poor or faint.
+    pub fn is_weak(&self) -> bool {
+        self.is_poor() || self.is_faint()
     }
 
     /// Whether long gaps between confirmations are to be expected while it works.
     fn is_troubled(&self) -> bool {
-        self.flight.loss.share.max(self.loss_in.share).max(self.long_loss) > 0.6
-            || self.usual_gap > 5.0
-            || self.pacer.is_slow()
+        self.reception.is_troubled(self.flight.loss) || self.pacer.is_slow()
     }
 
     /// Air bytes sent and received.

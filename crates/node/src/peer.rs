@@ -59,8 +59,6 @@ pub struct Exchange {
     /// When each unit's summary was last queued, and a hash of its totals then.
     pub summaries_sent: BTreeMap<NodeId, (Time, u64)>,
     pub rhythm: Rhythm,
-    /// When the roster class goes next, or again, without waiting for a ride or a timeout.
-    pub repeat_at: Option<Time>,
 }
 
 impl Exchange {

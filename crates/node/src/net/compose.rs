@@ -69,6 +69,10 @@ fn capacity_within(records: &Records, frame_bytes: usize) -> usize {
     frame_bytes.min(records.replica.incident.settings.radio.mtu.into()) - Session::<()>::OVERHEAD_BYTES
 }
 
+fn command(key: Key) -> Option<(CommandId, Part)> {
+    if let Key::Command(id, part) = key { Some((id, part)) } else { None }
+}
+
 impl<'a> Composer<'a> {
     pub fn new(records: Records<'a>, exchange: &'a mut Exchange, frame: u64, may_repeat: bool) -> Self {
         let (capacity, payload, sent) = (capacity_within(&records, FRAME_BYTES), Vec::new(), Vec::new());
@@ -111,6 +115,23 @@ impl<'a> Composer<'a> {
         let urgent = outbox.queued(Class::Urgent).next();
         let urgent = urgent.or_else(|| outbox.next_waiting(Class::Urgent)).map(|key| (Class::Urgent, key));
         _ = orders.into_iter().chain(urgent).all(|(class, key)| self.add_key(class, key));
+    }
+
+    /// For a faint link: as many of the vital keys as fit, in turn. Other issuers' commands wait for an evacuation.
+    pub fn add_round(&mut self) {
+        let issuers = self.evacuating_issuers();
+        let waits = |key| command(key).is_some_and(|(id, _)| !issuers.is_empty() && !issuers.contains(&id.issuer()));
+        self.capacity = capacity_within(&self.records, ORDERS_FRAME_BYTES);
+        let messages = self.exchange.outbox.message_count();
+        for (class, key) in self.exchange.rhythm.rota.round(&mut self.exchange.outbox, waits) {
+            if !self.add_key(class, key) {
+                return;
+            }
+            self.exchange.rhythm.rota.went(class, key);
+            if self.exchange.outbox.message_count() > messages {
+                return;
+            }
+        }
     }
 
     /// On a faint link, copies of what is periodic would make every frame longer, and so the tries fewer.
@@ -164,19 +185,22 @@ impl<'a> Composer<'a> {
         (self.payload, ask, self.sent)
     }
 
-    /// A command is of no use until its issuer's earlier ones have arrived too, so a backlog crosses one issuer at a
-    /// time: those with an evacuation waiting, or else the highest.
-    fn add_orders(&mut self) {
-        let outbox = &self.exchange.outbox;
-        let command = |key| if let Key::Command(id, part) = key { Some((id, part)) } else { None };
+    fn evacuating_issuers(&self) -> BTreeSet<NodeId> {
         let is_evacuation = |&(id, part): &(CommandId, Part)| {
             let body = self.records.replica.commands().get(&id).and_then(Entry::standing);
             part == Part::Body && body.is_some_and(|body| body.action == Action::Evacuate)
         };
-        let commands = || outbox.queued(Class::Orders).filter_map(command);
-        let mut issuers: BTreeSet<NodeId> = commands().filter(is_evacuation).map(|(id, _)| id.issuer()).collect();
+        let commands = self.exchange.outbox.queued(Class::Orders).filter_map(command);
+        commands.filter(is_evacuation).map(|(id, _)| id.issuer()).collect()
+    }
+
+    /// A command is of no use until its issuer's earlier ones have arrived too, so a backlog crosses one issuer at a
+    /// time: those with an evacuation waiting, or else the highest.
+    fn add_orders(&mut self) {
+        let outbox = &self.exchange.outbox;
+        let mut issuers = self.evacuating_issuers();
         if issuers.is_empty() {
-            issuers.extend(commands().next().map(|(id, _)| id.issuer()));
+            issuers.extend(outbox.queued(Class::Orders).find_map(command).map(|(id, _)| id.issuer()));
         }
         let is_next = |key: &Key| command(*key).is_none_or(|(id, _)| issuers.contains(&id.issuer()));
         let mut waiting: Vec<Key> = outbox.waiting(Class::Orders).filter(is_next).take(ORDERS_FRAME_BYTES).collect();

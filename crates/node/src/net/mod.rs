@@ -1,6 +1,7 @@
 //! Neighbours, the choice of an upstream among them, and frames in and out.
 
 mod compose;
+mod faint;
 mod peers;
 mod receive;
 mod records;

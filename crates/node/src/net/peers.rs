@@ -11,8 +11,8 @@ use crate::Node;
 use crate::peer::{DEAD_AFTER, Exchange, Peer};
 use crate::sync::Key;
 
-/// A poor link is used only for want of a better, so nothing is gained by giving it up between its rare answers.
-const POOR_DEAD_AFTER: Time = 30 * SECOND;
+/// A weak link is used only for want of a better, so nothing is gained by giving it up between its rare answers.
+const WEAK_DEAD_AFTER: Time = 30 * SECOND;
 /// A neighbour that is not ours to keep is dropped after this much silence. If it comes back, it dials again.
 const FORGOTTEN_AFTER: Time = 300 * SECOND;
 
@@ -118,7 +118,7 @@ impl Node {
     pub(super) fn review_liveness(&mut self, id: NodeId) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let is_alive = self.endpoint.session(id).is_some_and(|session| {
-            let limit = if session.is_poor() { POOR_DEAD_AFTER } else { DEAD_AFTER };
+            let limit = if session.is_weak() { WEAK_DEAD_AFTER } else { DEAD_AFTER };
             self.now - session.confirmed_at() < limit + session.round_trip().unwrap_or(0)
         });
         if std::mem::replace(&mut peer.is_alive, is_alive) == is_alive {

@@ -2,7 +2,7 @@
 
 use echelon_crdt::{MILLISECOND, SECOND, Time};
 use echelon_incident::NodeId;
-use echelon_link::{Ask, Fate, Transmit};
+use echelon_link::{Ask, Fate, HEADER_BYTES, Transmit};
 
 use super::compose::{Composer, Sent};
 use super::records::Records;
@@ -136,6 +136,7 @@ impl Node {
         report.flatten().into_iter().for_each(|report| composer.add_presence(report));
         match turn.carries {
             Carries::Nothing => {}
+            Carries::Round => composer.add_round(),
             Carries::Probe => composer.probe(),
             Carries::Records(lead) => composer.fill(lead, turn.repeats_criticals, turn.is_faint),
         }
@@ -146,8 +147,9 @@ impl Node {
         }
         let ask = if turn.is_probe { Ask::Now } else { ask };
         let carried = |class: Class| token.iter().any(|sent| sent.class() == Some(class));
-        exchange.rhythm.sent(now, ask, Class::ALL.map(carried), payload.len());
+        exchange.rhythm.sent(now, ask, Class::ALL.map(carried));
         let bytes = session.seal(now, &payload, ask, token);
+        turn.kind.into_iter().for_each(|kind| exchange.rhythm.rota.charge(kind, bytes.len() + HEADER_BYTES));
         let (free_at, is_lost) = (session.urgent_free_at(), now - session.heard_at() > ADDRESS_KEPT_FOR);
         let wake_at = if free_at > now { Turn::take(now, role, exchange, session).err() } else { None };
         self.counters.frames_sent += 1;

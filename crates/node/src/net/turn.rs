@@ -4,6 +4,7 @@ use echelon_crdt::{MILLISECOND, SECOND, Time};
 use echelon_link::Ask;
 
 use super::Sent;
+use super::faint::{Kind, Rota};
 use super::shares::Shares;
 use crate::peer::Exchange;
 use crate::sync::{Class, Key, Part};
@@ -18,10 +19,6 @@ const PROBE_PERIOD: Time = 500 * MILLISECOND;
 /// A link that passes only the odd packet is worth many tries, until it has passed none for this long.
 const FAINT_FOR: Time = 50 * SECOND;
 const FAINT_PROBE_PERIOD: Time = 40 * MILLISECOND;
-/// A short frame is as likely to cross as a long one. So once a faint link has gone unconfirmed for this long, frames
-/// with no more than these bytes get as much air as records do.
-const LEAN_AFTER: Time = 4 * SECOND;
-const PROBE_BYTES: usize = 24;
 /// On a link with a longer round trip than this, roster frames go again this often instead of waiting for a timeout.
 const REPEAT_PERIOD: Time = 400 * MILLISECOND;
 /// For this long a new order disregards the pacer's caution. A backlog must not, or a queue would never drain.
@@ -57,15 +54,16 @@ pub struct Rhythm {
     asked_at: Time,
     /// When the peer was last heard, as of the last turn.
     heard_at: Time,
-    /// How many bytes of short frames would match the last long one.
-    owed_to_probes: usize,
     /// When a frame last carried each class.
     sent_at: ByClass<Time>,
     /// Since when roster news has waited for a frame to ride on.
     lazy_since: Option<Time>,
     /// Since when there have been orders to send. No one waits for a header until an order follows it.
     orders_since: Option<Time>,
+    /// When the roster class goes next, or again, without waiting for a ride or a timeout.
+    pub repeat_at: Option<Time>,
     pub shares: Shares,
+    pub rota: Rota,
 }
 
 impl Default for Rhythm {
@@ -74,11 +72,12 @@ impl Default for Rhythm {
         Self {
             asked_at: never,
             heard_at: never,
-            owed_to_probes: 0,
             sent_at: [never; _],
             lazy_since: None,
             orders_since: None,
+            repeat_at: None,
             shares: Shares::default(),
+            rota: Rota::default(),
         }
     }
 }
@@ -88,10 +87,7 @@ impl Rhythm {
         self.orders_since.is_some_and(|since| now - since < HEAD_FOR)
     }
 
-    pub fn sent(&mut self, now: Time, ask: Ask, carried: ByClass<bool>, payload_bytes: usize) {
-        let bytes = payload_bytes + Session::OVERHEAD_BYTES;
-        self.owed_to_probes =
-            if payload_bytes > PROBE_BYTES { payload_bytes } else { self.owed_to_probes.saturating_sub(bytes) };
+    pub fn sent(&mut self, now: Time, ask: Ask, carried: ByClass<bool>) {
         if ask >= Ask::Soon {
             self.asked_at = now;
         }
@@ -105,6 +101,8 @@ pub enum Carries {
     Nothing,
     /// What is worth trying on a silent link.
     Probe,
+    /// What has a deadline, on a faint link.
+    Round,
     /// With the class that leads, if any is due.
     Records(Option<Class>),
 }
@@ -121,6 +119,8 @@ pub struct Turn {
     pub is_bulk: bool,
     /// Whether most frames are being lost.
     pub is_faint: bool,
+    /// Whose share of a faint link it takes.
+    pub kind: Option<Kind>,
     pub has_presence: bool,
     pub is_probe: bool,
     /// Whether it is worth sending with nothing in it.
@@ -174,18 +174,28 @@ impl Turn {
             return Err(due);
         }
 
-        let is_in_doubt = is_faint && role.is_in_tree && now - session.confirmed_at() > LEAN_AFTER;
-        if is_in_doubt && !is_pressing && exchange.rhythm.owed_to_probes > 0 {
-            let has_presence = role.tells_presence;
-            return Ok(Self { is_faint, has_presence, is_probe: true, goes_empty: true, ..Self::default() });
+        let has_come = |at: Option<Time>| at.is_some_and(|at| at <= now);
+        // A link that is back from an outage seems faint too, and its first order must not wait for its turn.
+        let kind = (is_faint && role.is_in_tree && !exchange.rhythm.is_at_head(now)).then(|| {
+            let has_other = agenda.into_iter().any(has_come);
+            exchange.rhythm.rota.choose(&exchange.outbox, has_other, now - session.confirmed_at())
+        });
+        let kind = kind.flatten();
+        let turn = Self { kind, is_faint, has_presence: role.tells_presence, is_probe: true, ..Self::default() };
+        match kind {
+            Some(Kind::Vital) => {
+                let has_presence = turn.has_presence && !exchange.rhythm.rota.is_stuck;
+                return Ok(Self { carries: Carries::Round, has_presence, ..turn });
+            }
+            Some(Kind::Lean) => return Ok(Self { goes_empty: true, ..turn }),
+            Some(Kind::Other) | None => {}
         }
 
-        let has_come = |at: Option<Time>| at.is_some_and(|at| at <= now);
         let lead = exchange.rhythm.shares.choose_lead(|class| has_come(agenda[class as usize]));
-        let is_bulk = fresh[Class::Roster as usize] == Some(now) || exchange.repeat_at.is_some();
+        let is_bulk = fresh[Class::Roster as usize] == Some(now) || exchange.rhythm.repeat_at.is_some();
         if is_bulk {
             let trip = session.round_trip().unwrap_or(2 * REPEAT_PERIOD);
-            exchange.repeat_at = (trip > REPEAT_PERIOD).then_some(now + REPEAT_PERIOD.max(trip / 3));
+            exchange.rhythm.repeat_at = (trip > REPEAT_PERIOD).then_some(now + REPEAT_PERIOD.max(trip / 3));
         }
         let is_lean = lead == Some(Class::Orders) && exchange.roll.due_at + 2 * SECOND > now;
         let is_lean = is_lean || (is_silent && silence > FAINT_FOR);
@@ -196,6 +206,7 @@ impl Turn {
                 .round_trip()
                 .is_some_and(|trip| now - exchange.rhythm.sent_at[Class::Urgent as usize] >= trip / 3),
             is_bulk,
+            kind,
             is_faint: is_faint || is_silent,
             has_presence: role.tells_presence && (is_faint || !is_lean),
             is_probe: has_come(unconfirmed_at) || has_come(probe_at),
@@ -241,7 +252,7 @@ impl Exchange {
         fresh: &ByClass<Option<Time>>,
     ) -> ByClass<Option<Time>> {
         let Self { outbox, rhythm, .. } = self;
-        self.repeat_at = self.repeat_at.filter(|_| outbox.has_any(Class::Roster, |_| true));
+        rhythm.repeat_at = rhythm.repeat_at.filter(|_| outbox.has_any(Class::Roster, |_| true));
         let is_idle = fresh.iter().flatten().all(|&at| at > now);
         Class::ALL.map(|class| {
             let spaced = Some(rhythm.sent_at[class as usize] + spacing);
@@ -252,7 +263,7 @@ impl Exchange {
                 Class::Urgent if is_idle || outbox.has_any(class, |key| matches!(key, Key::Receipts(..))) => spaced,
                 Class::Roster if is_faint => spaced.filter(|_| outbox.has_any(class, |key| !key.is_periodic())),
                 Class::Urgent | Class::Repair | Class::Archive if is_faint => spaced,
-                Class::Roster => self.repeat_at,
+                Class::Roster => rhythm.repeat_at,
                 _ => None,
             }
         })

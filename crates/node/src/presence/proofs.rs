@@ -77,7 +77,7 @@ impl Node {
             };
             *devices = devices.minus(&doubtful);
             // One that was there as the link last worked, and again after, is taken to have stayed.
-            let is_long_wait = !holds(*at) || session.is_faint() || session.is_poor();
+            let is_long_wait = !holds(*at) || session.is_weak();
             if let Some(worked) = session.last_worked(*at).filter(|_| is_long_wait && !doubtful.is_empty()) {
                 let there = match &roll.doubts.lively[0] {
                     _ if steady_since <= Some(worked) => self.presence.all.since(worked - blind_spot),

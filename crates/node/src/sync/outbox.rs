@@ -107,7 +107,12 @@ impl Outbox {
     }
 
     pub fn has_waiting(&self, class: Class) -> bool {
-        self.waiting(class).next().is_some() || self.criticals.keys().any(|(of, _)| *of == class)
+        self.waiting(class).next().is_some() || self.owes_criticals(class)
+    }
+
+    /// Whether any have yet to become keys.
+    pub fn owes_criticals(&self, class: Class) -> bool {
+        self.criticals.keys().any(|(of, _)| *of == class)
     }
 
     pub fn has_any(&self, class: Class, that: impl Fn(Key) -> bool) -> bool {
@@ -115,9 +120,12 @@ impl Outbox {
     }
 
     pub fn next_waiting(&mut self, class: Class) -> Option<Key> {
-        if let Some(key) = self.waiting(class).next() {
-            return Some(key);
-        }
+        let waiting = self.waiting(class).next();
+        waiting.or_else(|| self.next_critical(class))
+    }
+
+    /// Makes a key of one more critical event.
+    pub fn next_critical(&mut self, class: Class) -> Option<Key> {
         let (&(_, track), numbers) = self.criticals.iter_mut().find(|((of, _), _)| *of == class)?;
         let newest = numbers.iter().next_back()?;
         numbers.remove(newest);

@@ -47,9 +47,8 @@ impl Node {
             self.publish_watermark();
         }
         let divisions = self.route.below.intersection(&self.incident.tree.ids_below(NodeId::IC, Tier::Division).into());
-        let is_poor =
-            |&id: &NodeId| self.endpoint.session(id).is_some_and(|session| session.is_poor() || session.is_faint());
-        let poor: Vec<NodeId> = self.peers.keys().copied().filter(is_poor).collect();
+        let is_weak = |&id: &NodeId| self.endpoint.session(id).is_some_and(|session| session.is_weak());
+        let poor: Vec<NodeId> = self.peers.keys().copied().filter(is_weak).collect();
         self.each_onward(None, |replica, peer, way, exchange| {
             let extra = if poor.contains(&peer) { POOR_LINK_EXTRA } else { 0 };
             let (units, period): (Vec<NodeId>, _) = match way {
@@ -73,7 +72,7 @@ impl Node {
                     let last = exchange.summaries_sent.insert(unit, (now, hash));
                     if summary.is_settled && last.is_some_and(|(_, sent)| sent != hash) {
                         // Nor for a frame to ride on.
-                        exchange.repeat_at = Some(now);
+                        exchange.rhythm.repeat_at = Some(now);
                     }
                     if way == Way::Up && exchange.telemetry.is_crowded() {
                         exchange.telemetry.summaries.mark(unit);

@@ -104,12 +104,10 @@ impl Node {
         if exchange.root() == Some(NodeId::IC) {
             exchange.resync.urgent |= std::mem::take(&mut exchange.resync.awaits_ic);
         }
-        // A routine round would find little but the backlog that is already on its way.
-        let patience = if [Class::Repair, Class::Archive].into_iter().any(|class| exchange.outbox.has_waiting(class)) {
-            BACKLOG_PATIENCE
-        } else {
-            0
-        };
+        // A routine round would find little but the backlog that is already on its way. A faint link has no air for one.
+        let has_backlog = [Class::Repair, Class::Archive].into_iter().any(|class| exchange.outbox.has_waiting(class));
+        let is_faint = self.endpoint.session(id).is_some_and(|session| session.is_faint());
+        let patience = if has_backlog || is_faint { BACKLOG_PATIENCE } else { 0 };
         let mut round = match exchange.resync.round.take() {
             Some(round) => round,
             // The upstream must know what this side needs before it can compare.

@@ -1,0 +1,83 @@
+//! What the gaps in the peer's numbers say of the link.
+
+use crate::flight::LossRate;
+use crate::packet::Ack;
+use crate::{SECOND, Time};
+
+/// With no long gap in the peer's numbers for this long, those before are forgotten.
+const CLEAR_AFTER: Time = 15 * SECOND;
+const LONG_MEMORY: f64 = 1.0 - 1.0 / 128.0;
+/// An ordinary link all but never loses more frames in a row, unless it fades.
+const DARK_GAP: u64 = 6;
+/// How soon darkness falls, and how soon it lifts.
+const DARK_MEMORY: (Time, Time) = (10 * SECOND, 3 * SECOND);
+/// The most that one gap counts for, so that an outage makes a link only half dark.
+const DARK_GAP_MAX: Time = 7 * SECOND;
+/// Two such gaps make a link poor, and one makes it faint for a moment.
+const POOR_IF_DARK: f64 = 0.7;
+const FAINT_IF_DARK: f64 = 0.45;
+
+#[derive(Default, Clone, Copy)]
+pub struct Reception {
+    pub loss: LossRate,
+    /// How many frames have been lost before each of the last few that came.
+    usual_gap: f64,
+    /// The share lost of the last few hundred frames, which one outage or one clear spell between fades moves little.
+    long_loss: f64,
+    /// Since the last long gap.
+    clear_for: Time,
+    /// How much of recent time was spent in gaps. Unlike a count of frames, it is no slower to rise on a slow link.
+    dark: f64,
+    /// How many such gaps there have been since the link was last confirmed.
+    gaps: u8,
+}
+
+impl Reception {
+    /// For the next session on the same link.
+    pub fn carried_over(self) -> Self {
+        Self { loss: LossRate::default(), clear_for: 0, gaps: 0, ..self }
+    }
+
+    /// A frame has come this long after the last, and after `skipped` that did not.
+    pub fn record(&mut self, elapsed: Time, skipped: u64) {
+        (0..skipped.min(Ack::EARLIER_BITS)).for_each(|_| self.loss.record(true));
+        self.loss.record(false);
+        self.usual_gap += (skipped.min(16) as f64 - self.usual_gap) / 4.0;
+
+        self.clear_for = if skipped > Ack::EARLIER_BITS { 0 } else { self.clear_for + elapsed };
+        let kept = if self.clear_for > CLEAR_AFTER { 1.0 } else { 1.0 - self.long_loss };
+        self.long_loss = (1.0 - kept * LONG_MEMORY.powi(skipped.min(96) as i32)) * LONG_MEMORY;
+
+        let is_dark = skipped > DARK_GAP;
+        let memory = if is_dark { DARK_MEMORY.0 } else { DARK_MEMORY.1 };
+        let weight = 1.0 - (-elapsed.min(DARK_GAP_MAX) as f64 / memory as f64).exp();
+        self.dark += (f64::from(u8::from(is_dark)) - self.dark) * weight;
+        self.gaps = self.gaps.saturating_add(is_dark.into());
+    }
+
+    pub fn confirmed(&mut self) {
+        self.gaps = 0;
+    }
+
+    /// Whether the odd frame has crossed since the last confirmation. An outage would have left one gap.
+    pub fn has_flickered(&self) -> bool {
+        self.gaps > 1
+    }
+
+    fn lasting_loss(&self, outgoing: LossRate) -> f64 {
+        outgoing.share.max(self.loss.share).max(self.long_loss)
+    }
+
+    pub fn is_poor(&self, outgoing: LossRate) -> bool {
+        self.lasting_loss(outgoing) > 0.75 || self.dark > POOR_IF_DARK
+    }
+
+    pub fn is_faint(&self, outgoing: LossRate) -> bool {
+        let is_lossy = [outgoing, self.loss].iter().any(|loss| loss.is_surely_above(0.75));
+        is_lossy || self.usual_gap > 3.5 || self.long_loss > 0.7 || self.dark > FAINT_IF_DARK
+    }
+
+    pub fn is_troubled(&self, outgoing: LossRate) -> bool {
+        self.lasting_loss(outgoing) > 0.6 || self.usual_gap > 5.0 || self.dark > FAINT_IF_DARK
+    }
+}
