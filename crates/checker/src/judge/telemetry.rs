@@ -43,13 +43,7 @@ pub fn judge(truth: &Truth, findings: &mut Findings, report: &mut Report) {
             judge_ranges(truth, device, node, stayed, findings);
             let chain = &lineage[..=height];
             let intact = chain.iter().all(|&link| truth.facts.faults.of(link).losses.is_empty());
-            let uncongested = truth.congestions(device, node, Direction::Up).is_empty();
-            if stayed
-                && intact
-                && uncongested
-                && fits[node.0 as usize]
-                && chain[..height].iter().all(|link| roomy[link.0 as usize])
-            {
+            if stayed && intact && fits[node.0 as usize] && chain[..height].iter().all(|link| roomy[link.0 as usize]) {
                 judge_wholeness(truth, chain, findings);
             }
         }
@@ -116,7 +110,9 @@ fn judge_wholeness(truth: &Truth, chain: &[NodeId], findings: &mut Findings) {
     let (device, node, faults) = (chain[0], chain[chain.len() - 1], &truth.facts.faults);
     let cut =
         chain.windows(2).fold(Spans::default(), |all, pair| all.or(&faults.two_way(pair[0], pair[1]).complement()));
-    let outages = chain.iter().fold(cut, |all, &link| all.or(&faults.of(link).disk_full));
+    let congested: Spans =
+        truth.congestions(device, node, Direction::Up).iter().map(|wait| (wait.from, wait.until)).collect();
+    let outages = chain.iter().fold(cut.or(&congested), |all, &link| all.or(&faults.of(link).disk_full));
     // Outages with less than 60 s to recover between them count as one.
     let with_recovery: Spans = outages.iter().map(|(start, end)| (start, end.saturating_add(GRACE))).collect();
     let long = with_recovery.iter().filter(|(start, end)| end - start > 2 * GRACE);

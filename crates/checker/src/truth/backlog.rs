@@ -13,6 +13,7 @@ use super::Truth;
 use super::network::team;
 use super::orders::Order;
 use crate::facts::Fate;
+use crate::facts::events::Sample;
 use crate::history::Micros;
 use crate::report::Direction;
 use crate::spans::{NEVER, Spans};
@@ -70,28 +71,38 @@ pub fn backlogs(truth: &Truth) -> Backlogs {
 /// there, so teams that return together share their division's uplink.
 fn upward_loads(truth: &Truth) -> Vec<Vec<Load>> {
     let mut loads = vec![Vec::new(); truth.tree.node_count() as usize];
-    let mut add = |origin: NodeId, first_unit: NodeId, load: Load| {
+    let mut add = |origin: NodeId, first_unit: NodeId, load: Load, expired: Micros| {
         loads[origin.0 as usize].push(load);
         for unit in truth.tree.lineage(first_unit).filter(|&unit| unit != origin) {
             let at = truth.path(origin, unit).within(load.at, NEVER).first().unwrap_or(load.at);
-            loads[unit.0 as usize].push(Load { at, ..load });
+            loads[unit.0 as usize].extend((at < expired).then_some(Load { at, ..load }));
         }
     };
     for device in truth.devices() {
         let emissions = truth.facts.events.of(device);
         for (&index, detail) in &emissions.details {
             let sample = emissions.sample(index);
-            if sample.class == EventClass::Critical && sample.fate != Fate::Refused {
+            if sample.class == EventClass::Critical
+                && sample.fate != Fate::Refused
+                && !is_lost_unheard(truth, device, &sample)
+            {
                 let bytes = CRITICAL_BYTES + detail.text.as_ref().map_or(0, String::len) as u64;
                 // If it has to wait, it goes by whichever crew the device is in when it can.
                 let path = truth.path(device, NodeId::IC).within(sample.sent, NEVER);
                 let crew = truth.placements.of(device).crews_at(path.first().unwrap_or(sample.sent))[0];
-                add(device, crew, Load { at: sample.sent, bytes, needed_until: NEVER });
+                add(device, crew, Load { at: sample.sent, bytes, needed_until: NEVER }, NEVER);
             }
         }
     }
-    truth.orders.iter().for_each(|order| add(order.issuer, order.issuer, command_load(order)));
+    truth.orders.iter().for_each(|order| add(order.issuer, order.issuer, command_load(order), order.expiry.1));
     loads
+}
+
+/// Whether an event went with its device's disk before any other node could have had it.
+fn is_lost_unheard(truth: &Truth, device: NodeId, sample: &Sample) -> bool {
+    let faults = truth.facts.faults.of(device);
+    let lost = faults.lost_at(faults.over_by(sample.sent, sample.done()));
+    lost != NEVER && !truth.had_company(device, sample.sent, lost)
 }
 
 fn command_load(order: &Order) -> Load {

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use echelon_api::{Emitted, EntryType, EventClass, NewEvent, Reply, Request};
+use echelon_api::{CommandKind, Emitted, EntryType, EventClass, Issued, NewCommand, NewEvent, Reply, Request};
 use echelon_checker::Promise;
 use echelon_checker::history::{Disk, Entry, Micros, Outcome, Phase};
 
@@ -238,6 +238,10 @@ fn emit_kilobytes(history: &mut History, device: &str, at: Micros, numbers: Rang
     }
 }
 
+fn extended_links(history: &History) -> Vec<String> {
+    history.report().extensions.into_iter().map(|extension| extension.node).collect()
+}
+
 #[test]
 fn a_backlog_extends_the_quiet_period_by_the_formula() {
     let mut history = until_the_heal();
@@ -254,13 +258,60 @@ fn a_backlog_extends_the_quiet_period_by_the_formula() {
 
 #[test]
 fn backlogs_add_up_on_a_shared_link_only_if_they_meet_there() {
-    let extended_links = |other_sent_at| {
+    let links = |other_sent_at| {
         let mut history = until_the_heal();
         emit_kilobytes(&mut history, HIDDEN, s(121), 2..=41);
         emit_kilobytes(&mut history, "d1-s2-c1-u1", other_sent_at, 1..=40);
-        history.report().extensions.into_iter().map(|extension| extension.node).collect::<Vec<_>>()
+        extended_links(&history)
     };
     // The first 40 kB are behind the ridge until 200 s, and a link takes 52.5 kB without an extension.
-    assert_eq!(extended_links(s(201)), ["d1"]);
-    assert_eq!(extended_links(s(122)), [""; 0]);
+    assert_eq!(links(s(201)), ["d1"]);
+    assert_eq!(links(s(122)), [""; 0]);
+}
+
+#[test]
+fn events_that_went_with_a_disk_extend_nothing() {
+    let links = |disk| {
+        let mut history = until_the_heal();
+        for (at, up) in [(s(110), false), (s(200), true)] {
+            for (from, to) in ["d1-s1-c1", "d1-s1-c2"].into_iter().flat_map(|crew| [(crew, HIDDEN), (HIDDEN, crew)]) {
+                history.note(at, Entry::Link { from: from.into(), to: to.into(), up });
+            }
+        }
+        emit_kilobytes(&mut history, HIDDEN, s(121), 2..=71);
+        history.restart(HIDDEN, s(196), s(197), disk);
+        extended_links(&history)
+    };
+    assert_eq!(links(Disk::Kept), ["d1", "d1-s1", "d1-s1-c1", HIDDEN]);
+    assert_eq!(links(Disk::Empty), [""; 0]);
+}
+
+#[test]
+fn commands_that_expired_behind_a_cut_extend_no_link_beyond_it() {
+    let extends_the_division = |expires_s| {
+        let mut history = until_the_heal();
+        for number in 1..=70 {
+            let (kind, team, text) = (CommandKind::Evacuate, "d1-s1", "x".repeat(870));
+            let command = NewCommand { kind, target: team.into(), text, to: None, expires_s: Some(expires_s) };
+            let issued = Reply::Issued(Issued { id: format!("x{number}"), issuer: team.into() });
+            history.add(write(s(110) + number, team, Request::Issue { command, key: None }, Outcome::Reply(issued)));
+        }
+        extended_links(&history).contains(&"d1".to_owned())
+    };
+    assert!(extends_the_division(3600));
+    assert!(!extends_the_division(5));
+}
+
+#[test]
+fn a_backlog_excuses_coarsening_only_around_its_time() {
+    let is_excused = |first, last| {
+        let mut history = History::new();
+        // Slowly enough that the links have room.
+        (2..=61).for_each(|number| emit_kilobytes(&mut history, HIDDEN, s(101) + s(number) * 3 / 2, number..=number));
+        alter!(history, "ic", CHECK.., Events(page) => coarsen(&mut page.events, "d1-s2-c1-u1", first, last));
+        history.report().promises[&Promise::Telemetry].violations == 0
+    };
+    // A device emits every 5 s, and the backlog reaches the division's uplink at 200 s.
+    assert!(is_excused(41, 45));
+    assert!(!is_excused(5, 9));
 }
