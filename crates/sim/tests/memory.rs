@@ -13,8 +13,6 @@ use echelon_incident::Settings;
 use echelon_sim::{Cluster, Micros, StartDisk, running_node};
 use support::*;
 
-const HOUR: Micros = 60 * MINUTE;
-
 const NODES: usize = 8;
 
 thread_local! {

@@ -19,10 +19,6 @@ fn keyed(mut request: Request, name: &str) -> Request {
     request
 }
 
-fn reassignment(target: &str, to: &str) -> NewCommand {
-    NewCommand { kind: CommandKind::Reassign, to: Some(to.to_owned()), ..evacuation(target) }
-}
-
 #[test]
 fn calls_on_the_wrong_tier_are_refused() {
     let mut cluster = Cluster::ready("1x1x1x1", 1);

@@ -57,8 +57,15 @@ fn replay(cluster: &mut Cluster, datagrams: &[Datagram]) {
 #[test]
 fn text_never_crosses_a_link_in_the_clear() {
     let mut cluster = cluster();
-    let sent = cluster.capture(|cluster| cluster.expect_service(DEVICE));
-    let text = evacuation(DEVICE).text.into_bytes();
+    let notice = NewCommand { kind: CommandKind::Notice, ..evacuation(DEVICE) };
+    // Inside a frame, text is packed. A body has two tags before it, and the signature after.
+    let body = Body { action: Action::Notice, text: notice.text.clone(), signature: [0; 64].into() };
+    let body = postcard::to_stdvec(&Signed::Body(Arc::new(body))).unwrap();
+    let text = &body[2..body.len() - 64];
+    let sent = cluster.capture(|cluster| {
+        let id = cluster.at("ic").issue(notice);
+        cluster.expect_delivery(DEVICE, &id);
+    });
     assert!(!sent.iter().any(|datagram| datagram.bytes.windows(text.len()).any(|window| window == text)));
 }
 

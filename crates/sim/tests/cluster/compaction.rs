@@ -2,9 +2,7 @@
 
 use crate::support::*;
 use echelon_api::{EntryType, NewCommand};
-use echelon_sim::{Cluster, Micros, StartDisk};
-
-const HOUR: Micros = 60 * MINUTE;
+use echelon_sim::{Cluster, StartDisk};
 
 fn expiring(target: &str, seconds: u32) -> NewCommand {
     NewCommand { expires_s: Some(seconds), ..evacuation(target) }

@@ -1,7 +1,7 @@
 //! Adding devices to a running incident, and replacing lost radios.
 
 use crate::support::*;
-use echelon_api::{Answer, CommandKind, EntryType, ErrorCode, EventsQuery, NewCommand, NewDevice, Reply, Request};
+use echelon_api::{Answer, EntryType, ErrorCode, EventsQuery, NewDevice, Reply, Request};
 use echelon_incident::Tree;
 use echelon_scenario::StartDisk;
 use echelon_sim::{Cluster, SECOND};
@@ -14,10 +14,6 @@ fn cluster() -> Cluster {
 
 fn lists(cluster: &mut Cluster, node: &str, unit: &str, device: &str) -> bool {
     cluster.at(node).roster(unit).members.iter().any(|member| member.device == device && member.present)
-}
-
-fn reassignment(target: &str, to: &str) -> NewCommand {
-    NewCommand { kind: CommandKind::Reassign, to: Some(to.to_owned()), ..evacuation(target) }
 }
 
 #[test]

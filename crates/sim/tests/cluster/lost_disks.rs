@@ -3,9 +3,8 @@
 use crate::support::*;
 use echelon_api::EntryType::{Applied, Repeat};
 use echelon_api::{CommandKind, NewCommand};
-use echelon_sim::{Cluster, Micros, SECOND, StartDisk};
+use echelon_sim::{Cluster, SECOND, StartDisk};
 
-const HOUR: Micros = 60 * MINUTE;
 const STRANGER: &str = "d2-s1-c1";
 
 fn notice(target: &str) -> NewCommand {

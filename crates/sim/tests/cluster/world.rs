@@ -1,20 +1,13 @@
 //! What the simulator does to nodes. What nodes do about it is tested elsewhere.
 
-use echelon_api::{CursorQuery, ErrorCode, EventClass, EventsQuery, NewEvent, Reply, Request};
+use echelon_api::{CursorQuery, ErrorCode, EventClass, Request};
 use echelon_scenario::{Outcome, Scenario};
 use echelon_sim::{Cluster, MILLISECOND, Options, SECOND, StartDisk, run};
 
-const DEVICE: &str = "d1-s1-c1-u1";
+use crate::support::*;
 
 fn mayday() -> Request {
-    let event = NewEvent { class: EventClass::Critical, position: None, readings: [].into(), kind: None, text: None };
-    Request::Emit { event, key: None }
-}
-
-fn maydays_on(cluster: &mut Cluster, node: &str) -> usize {
-    let query = EventsQuery { class: Some(EventClass::Critical), ..EventsQuery::default() };
-    let Ok(Reply::Events(page)) = cluster.call(node, Request::Events(query)) else { panic!("{node} lists no events") };
-    page.events.len()
+    emit(event(EventClass::Critical, None))
 }
 
 /// A device that no neighbour can remind of anything.
@@ -33,7 +26,7 @@ fn a_node_starts_from_the_disk_that_it_is_given() {
     cluster.call(DEVICE, mayday()).unwrap();
     for (disk, kept) in [(StartDisk::Kept, 2), (old, 1), (StartDisk::Empty, 0)] {
         cluster.restart(DEVICE, disk);
-        assert_eq!(maydays_on(&mut cluster, DEVICE), kept, "{disk:?}");
+        assert_eq!(cluster.at(DEVICE).criticals().len(), kept, "{disk:?}");
     }
 }
 
@@ -44,7 +37,7 @@ fn a_write_that_a_kill_interrupts_is_sometimes_kept() {
         let call = cluster.begin_call(DEVICE, mayday());
         cluster.run_for(100);
         cluster.restart(DEVICE, StartDisk::Kept);
-        let kept = maydays_on(&mut cluster, DEVICE);
+        let kept = cluster.at(DEVICE).criticals().len();
         assert_eq!(cluster.take_outcome(call).unwrap().1, Outcome::Unknown);
         kept == 1
     };
@@ -93,11 +86,11 @@ fn a_cut_stops_datagrams_but_not_injected_ones() {
     let mut cluster = lone_device(1);
     cluster.begin_call(DEVICE, mayday());
     let mut sent = cluster.capture(|cluster| cluster.run_for(10 * SECOND));
-    assert_eq!(maydays_on(&mut cluster, "d1-s1-c1"), 0);
+    assert_eq!(cluster.at("d1-s1-c1").criticals().len(), 0);
     sent.retain(|datagram| datagram.from == cluster.id(DEVICE));
     sent.into_iter().for_each(|datagram| cluster.inject(datagram.from, datagram.to, datagram.bytes));
     cluster.run_for(SECOND);
-    assert_eq!(maydays_on(&mut cluster, "d1-s1-c1"), 1);
+    assert_eq!(cluster.at("d1-s1-c1").criticals().len(), 1);
 }
 
 #[test]

@@ -20,6 +20,10 @@ pub fn evacuation(target: &str) -> NewCommand {
     NewCommand { kind: CommandKind::Evacuate, target: target.to_owned(), text, to: None, expires_s: None }
 }
 
+pub fn reassignment(target: &str, to: &str) -> NewCommand {
+    NewCommand { kind: CommandKind::Reassign, to: Some(to.to_owned()), ..evacuation(target) }
+}
+
 pub fn emit(event: NewEvent) -> Request {
     Request::Emit { event, key: None }
 }

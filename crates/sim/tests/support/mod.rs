@@ -23,6 +23,7 @@ pub const CREW: &str = "d1-s1-c1";
 pub const STRIKE: &str = "d1-s1";
 /// The deadline of most promises.
 pub const MINUTE: Micros = 60 * SECOND;
+pub const HOUR: Micros = 60 * MINUTE;
 
 /// Like [`Cluster::ready`], with other settings.
 pub fn ready_with(shape: &str, settings: Settings) -> Cluster {
