@@ -90,3 +90,14 @@ fn a_node_that_cannot_start_says_why() {
     fs::write(incident.path("incident/settings.toml"), "neighbors = true").unwrap();
     incident.refused(&node, "unknown field `neighbors`");
 }
+
+#[test]
+fn a_simulation_gives_its_verdict_though_its_reader_has_left() {
+    let incident = Incident::empty();
+    fs::write(incident.path("small.toml"), "shape = '1x1x1x1'\nduration_s = 5").unwrap();
+    for line in ["sim small.toml", "sim --swarm 1..1", "sim --swarm-scenario 1"] {
+        let (_, unread) = std::io::pipe().unwrap();
+        let ran = incident.command(line).stdout(unread).output().unwrap();
+        assert!(ran.status.success(), "{line}: {}", String::from_utf8_lossy(&ran.stderr));
+    }
+}

@@ -24,7 +24,7 @@ pub use echelon_checker::history::{Micros, Outcome, Phase, Usage};
 pub use file::{Load, Scenario};
 pub use graph::{FaultId, LinkChange, LinkGraph};
 pub use random::{Generator, generator};
-pub use report_file::{clear_report, publish_report};
+pub use report_file::{clear_report, print, publish_report};
 pub use share::{HostId, Share};
 pub use step::*;
 pub use view::ProgressView;

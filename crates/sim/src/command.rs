@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 use std::ops::RangeInclusive;
 use std::process::ExitCode;
 
-use echelon_scenario::{RunArgs, publish_report};
+use echelon_scenario::{RunArgs, print, publish_report};
 use indicatif::ProgressBar;
 
 use crate::{Error, Options, run, swarm};
@@ -44,7 +44,7 @@ pub fn command(args: &Args) -> Result<ExitCode, Error> {
         }
         (_, Some(seeds), _) => run_swarm(seeds.clone(), args.threads),
         (.., seed) => {
-            print!("{}", swarm::scenario_text(seed.expect("the command line requires one of the three")));
+            print(swarm::scenario_text(seed.expect("the command line requires one of the three")));
             true
         }
     };
@@ -56,14 +56,16 @@ fn run_swarm(seeds: RangeInclusive<u64>, threads: Option<NonZeroUsize>) -> bool 
     let bar = ProgressBar::new(count);
     let failed = swarm::try_seeds(seeds, threads, |seed, result| {
         if let Err(failure) = result {
-            bar.suspend(|| println!("seed {seed} failed\n  {}", failure.replace('\n', "\n  ")));
+            bar.suspend(|| print(format_args!("seed {seed} failed\n  {}\n", failure.replace('\n', "\n  "))));
         }
         bar.inc(1);
     });
     bar.finish_and_clear();
-    println!("{} of {count} seeds passed", count - failed.len() as u64);
+    print(format_args!("{} of {count} seeds passed\n", count - failed.len() as u64));
     if let Some(first) = failed.first() {
-        println!("failed: {failed:?}\nto look into one: echelon sim --swarm-scenario {first} > {first}.toml");
+        print(format_args!(
+            "failed: {failed:?}\nto look into one: echelon sim --swarm-scenario {first} > {first}.toml\n"
+        ));
     }
     failed.is_empty()
 }
