@@ -17,6 +17,8 @@ use crate::sync::{Advert, Attachment, Class, Key};
 const DETOUR_AFTER: Time = 4 * SECOND;
 /// A start is given longer, as the parent may only be starting too.
 const DETOUR_AFTER_START: Time = 10 * SECOND;
+/// In a new team any crew may answer first. Turning to it would make our own drop the orders that it has queued.
+const DETOUR_AFTER_ARRIVAL: Time = 2 * SECOND;
 
 /// How long a device's link to its crew may go unconfirmed before any other crew looks better.
 const LOSING_AFTER: Time = 6 * SECOND;
@@ -141,8 +143,12 @@ impl Node {
 
         let chosen = if best.is_some_and(|best| best.is_detour && best.is_change) {
             let since = *self.route.detour_wanted_since.get_or_insert(self.now);
-            // A device relays for no one, so a wrong turn costs it little.
-            let wait = if is_device { 0 } else { DETOUR_AFTER };
+            let wait = match (is_device, &self.progress.arrival) {
+                (false, _) => DETOUR_AFTER,
+                (true, Some(_)) => DETOUR_AFTER_ARRIVAL,
+                // A device relays for no one, so a wrong turn costs it little.
+                (true, None) => 0,
+            };
             if self.now >= (since + wait).max(self.started_at + DETOUR_AFTER_START) { best } else { kept }
         } else {
             self.route.detour_wanted_since = None;
