@@ -153,6 +153,9 @@ impl Node {
             }
             Item::Message { serial, message } => self.receive_message(origin, serial, message),
             Item::Command { id, header, dated, age, slack, signed } => {
+                if matches!(signed, Signed::Body(_)) {
+                    self.hear_that_it_stands(id, peer);
+                }
                 self.receive_command(origin, id, header, dated, age, signed);
                 if self.replica.commands().contains_key(&id) && self.incident.tree.is_unit(peer) {
                     let by = self.now - (age.span() - slack.span()).max(0);

@@ -25,6 +25,13 @@ impl Node {
         arrival.untold_from.get_or_insert(from);
     }
 
+    /// The new crew sends a command's body only if it knows of no cancellation, so the comparison would add nothing.
+    pub(crate) fn hear_that_it_stands(&mut self, id: CommandId, from: NodeId) {
+        if let Some(arrival) = self.progress.arrival.as_mut().filter(|_| self.replica.parent() == Some(from)) {
+            self.own.inbox_may_grow |= arrival.stale.remove(&id);
+        }
+    }
+
     /// Tells the new crew, in the session's first frame, the last command that we have of each unit above it.
     pub(super) fn announce_arrival(&mut self, id: NodeId) {
         let Some(arrival) = self.progress.arrival.as_mut().filter(|_| self.replica.parent() == Some(id)) else {

@@ -18,6 +18,7 @@ mod hostile_disk;
 mod hostile_wire;
 mod lost_disks;
 mod maydays;
+mod movers;
 mod presence;
 mod readings;
 mod revoke;
