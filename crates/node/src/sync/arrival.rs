@@ -16,6 +16,8 @@ pub struct Arrival {
     pub stale: BTreeSet<CommandId>,
     /// The crew that it left, until the new one has been told.
     untold_from: Option<NodeId>,
+    /// The last command of each unit above, as of the move. A spare link may since have brought one past a gap.
+    lasts: Vec<CommandId>,
 }
 
 impl Node {
@@ -23,6 +25,8 @@ impl Node {
         let arrival = self.progress.arrival.get_or_insert_default();
         arrival.stale.extend(self.replica.standing().filter(|id| !bound_before.contains(id)));
         arrival.untold_from.get_or_insert(from);
+        let last_of = |issuer| self.replica.commands().range(CommandId::all_of(issuer)).next_back();
+        arrival.lasts = self.replica.units_above().filter_map(last_of).map(|(&id, _)| id).collect();
     }
 
     /// The new crew sends a command's body only if it knows of no cancellation, so the comparison would add nothing.
@@ -39,8 +43,7 @@ impl Node {
         };
         let Some(exchange) = self.peers.exchange_mut(id) else { return };
         if let Some(from) = arrival.untold_from.take() {
-            let last_of = |issuer| self.replica.commands().range(CommandId::all_of(issuer)).next_back();
-            let lasts = self.replica.units_above().filter_map(last_of).map(|(&id, _)| id).collect();
+            let lasts = std::mem::take(&mut arrival.lasts);
             exchange.outbox.post(self.now, Class::Orders, Message::Arrival { from, lasts });
         }
     }
