@@ -16,27 +16,21 @@ fn join(cluster: &mut Cluster, crew: &str) {
     cluster.call(DEVICE, place(crew)).unwrap();
 }
 
-/// Whether the device has an order within 2.5 s, if that is issued just as it joins a crew with much to catch up on.
-fn is_ordered_at_once(cluster: &mut Cluster, crew: &str) -> bool {
-    let team = &crew[..5];
-    (0..40).for_each(|_| _ = cluster.at(team).issue(notice(team)));
-    (0..4).for_each(|_| _ = cluster.at("ic").issue(notice(team)));
-    cluster.run_for(MINUTE);
-    join(cluster, crew);
-    cluster.run_for(200 * MILLISECOND);
-    let order = cluster.at("ic").evacuate("ic");
-    cluster.run_for(2_500 * MILLISECOND);
-    cluster.at(DEVICE).entries_for(&order) == [EntryType::Applied]
+#[test]
+fn it_turns_to_another_crew_only_once_its_own_has_had_time_to_answer() {
+    for seed in 1..=4 {
+        let mut cluster = Cluster::ready("2x1x5x1", seed);
+        cluster.pause(AWAY);
+        join(&mut cluster, AWAY);
+        let reaches_ic = |cluster: &mut Cluster| cluster.at(DEVICE).status().chain.last().unwrap().in_reach;
+        cluster.run_for(1_900 * MILLISECOND);
+        assert!(!reaches_ic(&mut cluster), "seed {seed}");
+        assert!(cluster.run_until(10 * SECOND, reaches_ic), "seed {seed}");
+    }
 }
 
 #[test]
-fn another_crew_that_answers_first_does_not_draw_it_away() {
-    let late = (1..=60).filter(|&seed| !is_ordered_at_once(&mut Cluster::ready("2x1x5x1", seed), AWAY));
-    assert_eq!(late.collect::<Vec<_>>(), [0; 0]);
-}
-
-#[test]
-fn a_command_that_it_once_held_for_another_crew_holds_nothing_up_unless_it_is_cancelled() {
+fn a_command_that_it_once_held_for_another_crew_holds_up_no_order_and_is_not_applied_if_cancelled() {
     for (seed, is_cancelled) in (1..=6).zip([false, true].into_iter().cycle()) {
         let mut cluster = Cluster::ready("2x1x2x1", seed);
         let held = cluster.at("ic").issue(notice(HOME));
@@ -46,7 +40,13 @@ fn a_command_that_it_once_held_for_another_crew_holds_nothing_up_unless_it_is_ca
         if is_cancelled {
             cluster.call("ic", cancel(&held)).unwrap();
         }
-        assert!(is_ordered_at_once(&mut cluster, HOME), "seed {seed}");
+        // So that the comparison takes seconds.
+        (0..40).for_each(|_| _ = cluster.at(STRIKE).issue(notice(STRIKE)));
+        cluster.run_for(MINUTE);
+        join(&mut cluster, HOME);
+        let order = cluster.at("ic").evacuate("ic");
+        cluster.run_for(2_500 * MILLISECOND);
+        assert_eq!(cluster.at(DEVICE).entries_for(&order), [EntryType::Applied], "seed {seed}");
         cluster.run_for(MINUTE);
         assert_eq!(cluster.at(DEVICE).entries_for(&held).len(), usize::from(!is_cancelled), "seed {seed}");
     }
