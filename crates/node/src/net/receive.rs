@@ -87,7 +87,9 @@ impl Node {
         let mut exchange = Exchange { interest, ..Exchange::default() };
         exchange.resync.restart();
         let peer = self.peers.entry(id).or_default();
-        let last = peer.exchange.replace(Box::new(exchange));
+        let last = peer.exchange.take();
+        last.iter().filter(|_| peer.is_upstream).for_each(|last| exchange.outbox.inherit(&last.outbox));
+        peer.exchange = Some(Box::new(exchange));
         peer.hello = None;
         peer.wake();
         if peer.is_upstream {

@@ -10,7 +10,7 @@ use crate::Node;
 use crate::peer::{Peer, WATCHED_FOR};
 use crate::progress::Standing;
 use crate::replica::Interest;
-use crate::sync::{Advert, Attachment, Class, Key};
+use crate::sync::{Advert, Attachment, Class, Key, Outbox};
 
 /// How long another way must look better before it is taken. When a unit dies, its other children notice at about
 /// the same time as we do, and until they have, their paths lead through it.
@@ -69,12 +69,13 @@ impl Node {
             return;
         }
         let upstreams = self.choose_upstreams();
-        let (mut fresh, mut cards) = (Vec::new(), Vec::new());
+        let (mut fresh, mut left) = (Vec::new(), Outbox::default());
         for (&id, peer) in self.peers.iter_mut() {
             let was_upstream = std::mem::replace(&mut peer.is_upstream, upstreams.contains(&id));
             if let Some(exchange) = peer.exchange.as_mut().filter(|_| was_upstream != peer.is_upstream) {
-                let unsent = exchange.outbox.queued(Class::Roster).filter(|_| was_upstream);
-                cards.extend(unsent.filter(|key| matches!(key, Key::Card(_))));
+                if was_upstream {
+                    left.inherit(&exchange.outbox);
+                }
                 exchange.drop_records();
                 exchange.resync.restart();
                 fresh.extend(peer.is_upstream.then_some(id));
@@ -82,10 +83,7 @@ impl Node {
         }
         self.survey();
         for id in fresh {
-            // A way up that keeps changing may never last until a comparison has reached the roster.
-            if let Some(exchange) = self.peers.exchange_mut(id) {
-                cards.iter().for_each(|&card| exchange.outbox.mark(Class::Roster, card));
-            }
+            self.peers.exchange_mut(id).into_iter().for_each(|exchange| exchange.outbox.inherit(&left));
             self.introduce_to(id);
         }
         self.advertise();

@@ -28,7 +28,7 @@ impl Node {
             Key::Receipts(id, rung) => (key, outbox.owed_receipts(id, rung).cloned()),
             _ => (key, None),
         };
-        let urgent: Vec<(Key, Option<IdSet>)> = outbox.queued(Class::Urgent).take(KEYS_MAX).map(with_devices).collect();
+        let urgent: Vec<(Key, Option<IdSet>)> = outbox.owed(Class::Urgent).take(KEYS_MAX).map(with_devices).collect();
         let spare = tree.ring_next(parent).and_then(|spare| self.peers.get_mut(&spare));
         let Some(peer) = spare.filter(|peer| !peer.is_upstream && !peer.is_attached()) else {
             return;

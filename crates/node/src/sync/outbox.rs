@@ -91,6 +91,13 @@ impl Outbox {
         self.of_class(class).map(|(key, _)| key)
     }
 
+    /// What is queued, and then the critical events that have yet to become keys.
+    pub fn owed(&self, class: Class) -> impl Iterator<Item = Key> + '_ {
+        let criticals = self.criticals.iter().filter(move |((of, _), _)| *of == class);
+        let keys = criticals.flat_map(|(&(_, track), numbers)| numbers.iter().map(move |n| Key::Critical(track, n)));
+        self.queued(class).chain(keys)
+    }
+
     pub fn waiting(&self, class: Class) -> impl Iterator<Item = Key> + '_ {
         self.of_class(class).filter_map(|(key, carried)| carried.is_none().then_some(key))
     }
@@ -195,6 +202,19 @@ impl Outbox {
         if !numbers.is_empty() {
             self.criticals.entry((class, track)).or_default().join(numbers);
         }
+    }
+
+    /// Takes on what an earlier way up left undelivered and can't wait for a comparison. That comes to history last, and
+    /// if the way keeps changing it may never reach the roster.
+    pub fn inherit(&mut self, last: &Self) {
+        for &(_, key) in last.keys.keys() {
+            match key {
+                Key::Card(_) => self.mark(Class::Roster, key),
+                Key::Critical(track, number) => self.owe_criticals(Class::Repair, track, &IdSet::of(number)),
+                _ => {}
+            }
+        }
+        last.criticals.iter().for_each(|(&(_, track), numbers)| self.owe_criticals(Class::Repair, track, numbers));
     }
 
     /// For a link that comes back to life.

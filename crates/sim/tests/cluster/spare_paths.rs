@@ -100,3 +100,27 @@ fn a_spare_link_that_was_found_dead_stays_down_until_it_is_heard() {
     cluster.start(STRIKE, StartDisk::Kept);
     assert!(!cluster.run_until(2 * MINUTE, is_up));
 }
+
+#[test]
+fn mayday_after_mayday_passes_a_dead_division_before_any_detour() {
+    let mut cluster = Cluster::ready("2x2x2x2", 1);
+    cluster.run_for(MINUTE);
+    cluster.kill("d1");
+    for _ in 0..4 {
+        let mayday = cluster.at(DEVICE).mayday("trapped");
+        cluster.run_for(3 * SECOND);
+        assert!(cluster.at("ic").has_critical(&mayday));
+    }
+}
+
+#[test]
+fn maydays_that_a_dead_parent_missed_do_not_wait_for_the_comparison() {
+    let mut cluster = Cluster::ready("1x4x2x2", 1);
+    cluster.kill("ic");
+    // Commands are compared before history, and these take 10 s to cross.
+    (0..150).for_each(|_| _ = cluster.at("d1").evacuate(STRIKE));
+    let mayday = cluster.at(DEVICE).mayday("trapped");
+    cluster.run_for(MINUTE);
+    cluster.start("ic", StartDisk::Kept);
+    assert!(cluster.run_until(5 * SECOND, |cluster| cluster.at("ic").has_critical(&mayday)));
+}
