@@ -1,5 +1,6 @@
 //! A set of numbers kept as runs. Ids are handed out down the tree, so "all of this division" is one run.
 
+use std::borrow::Borrow;
 use std::ops::Range;
 
 use echelon_incident::Tree;
@@ -18,8 +19,7 @@ type Steps = SmallVec<[(u32, u32); 4]>;
 
 impl From<IdSet> for Steps {
     fn from(set: IdSet) -> Self {
-        let mut previous = 0;
-        set.runs().map(|run| (run.start - std::mem::replace(&mut previous, run.end), run.end - run.start)).collect()
+        set.steps().collect()
     }
 }
 
@@ -155,6 +155,27 @@ impl IdSet {
 
     pub fn meets(&self, other: &Self) -> bool {
         self.runs().any(|run| other.runs_meeting(run).next().is_some())
+    }
+
+    pub fn union(sets: impl IntoIterator<Item = impl Borrow<Self>>) -> Self {
+        sets.into_iter().fold(Self::default(), |mut all, set| {
+            all.join(set.borrow());
+            all
+        })
+    }
+
+    fn steps(&self) -> impl Iterator<Item = (u32, u32)> + '_ {
+        let mut previous = 0;
+        self.runs().map(move |run| (run.start - std::mem::replace(&mut previous, run.end), run.end - run.start))
+    }
+
+    /// As many of the first runs as can be stored in the room, which is reduced by their bytes.
+    pub fn fitting(&self, room: &mut usize) -> Self {
+        let fits = |step: &(u32, u32)| {
+            let bytes = postcard::experimental::serialized_size(step).expect("numbers serialise");
+            room.checked_sub(bytes).map(|left| *room = left).is_some()
+        };
+        self.runs().take(self.steps().take_while(fits).count()).collect()
     }
 
     /// Bounds the set's size by filling its lowest gaps.

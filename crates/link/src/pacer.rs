@@ -18,7 +18,8 @@ const BLIND_BYTES: usize = 4_500;
 /// It is less behind a queue, or after this many frames, which are then short and mostly copies of each other.
 const COPIES: u64 = 18;
 const BLIND_BYTES_IF_WARY: usize = 1_500;
-/// On a faint link it is what takes this long at its stride.
+/// A faint link slows by degrees, and is at a trickle with this much unconfirmed, or what takes this long at its stride.
+const BLIND_BYTES_IF_FAINT: usize = 30_000;
 const BLIND_FOR_IF_FAINT: Time = 20 * SECOND;
 /// A link that is faint again within this time is taken to be as fast as it was.
 const STRIDE_KEPT_FOR: Time = 10 * SECOND;
@@ -134,8 +135,10 @@ impl Pacer {
     /// Takes how many frames may still be in the radio's queue, and their air time.
     pub fn free_at(&self, (frames, air): (u64, Time)) -> Time {
         if let Some(stride) = self.stride() {
-            let is_blind = air as f64 * stride.slowdown > BLIND_FOR_IF_FAINT as f64;
-            return self.urgent_free_at().max(if is_blind { self.trickle_at } else { Time::MIN });
+            let bytes_share = air as f64 / self.air_time(BLIND_BYTES_IF_FAINT) as f64;
+            let blindness = bytes_share.max(air as f64 * stride.slowdown / BLIND_FOR_IF_FAINT as f64).min(1.0);
+            let wait = self.trickle_at.saturating_sub(self.sent_at).max(0) as f64 * blindness.powi(3);
+            return self.urgent_free_at().max(self.sent_at + wait as Time);
         }
         let allowed = if self.gauge.is_clear() && frames <= COPIES { BLIND_BYTES } else { BLIND_BYTES_IF_WARY };
         let is_blind = frames > BLIND_FRAMES && air > 2 * self.proven.0 + self.air_time(allowed);

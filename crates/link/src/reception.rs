@@ -13,8 +13,7 @@ const DARK_GAP: u64 = 6;
 const DARK_MEMORY: (Time, Time) = (10 * SECOND, 3 * SECOND);
 /// The most that one gap counts for, so that an outage makes a link only half dark.
 const DARK_GAP_MAX: Time = 7 * SECOND;
-/// Two such gaps make a link poor, and one makes it faint for a moment.
-const POOR_IF_DARK: f64 = 0.7;
+/// One such gap makes a link faint for a moment.
 const FAINT_IF_DARK: f64 = 0.45;
 
 #[derive(Default, Clone, Copy)]
@@ -69,7 +68,7 @@ impl Reception {
     }
 
     pub fn is_poor(&self, outgoing: LossRate) -> bool {
-        self.lasting_loss(outgoing) > 0.75 || self.dark > POOR_IF_DARK
+        self.lasting_loss(outgoing) > 0.75
     }
 
     pub fn is_faint(&self, outgoing: LossRate) -> bool {

@@ -220,6 +220,11 @@ impl<T> Session<T> {
         self.flight.confirmed_at
     }
 
+    /// How long it has gone unconfirmed, beyond the two round trips by which a working link's last confirmation can lag.
+    pub fn doubted_for(&self, now: Time) -> Time {
+        now - self.confirmed_at() - 2 * self.round_trip().unwrap_or(0)
+    }
+
     /// Since when the link has worked both ways with no gap that could hide an outage of more than a few seconds.
     pub fn steady_since(&self, now: Time) -> Option<Time> {
         self.flight.steady_since(now)

@@ -60,9 +60,7 @@ impl Stride {
     /// own, and `lost_air` the least that those between them took. The link is taken to be as fast both ways.
     pub fn heard(&mut self, now: Time, trip: Time, gap: Time, air_time: Time, lost_air: Time) {
         if trip > LONGEST_TRIP {
-            if !std::mem::replace(&mut self.has_met_queue, true) {
-                self.slowdown = self.slowdown.max(0.9 * self.trickle);
-            }
+            (self.slowdown, self.has_met_queue) = (self.slowdown.max(0.85 * self.trickle), true);
             return;
         }
         let mut shown = (gap + READ_WITHIN) as f64 / (air_time + lost_air) as f64;

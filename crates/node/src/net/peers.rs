@@ -119,7 +119,7 @@ impl Node {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let is_alive = self.endpoint.session(id).is_some_and(|session| {
             let limit = if session.is_weak() { WEAK_DEAD_AFTER } else { DEAD_AFTER };
-            self.now - session.confirmed_at() < limit + session.round_trip().unwrap_or(0)
+            session.doubted_for(self.now) < limit
         });
         if std::mem::replace(&mut peer.is_alive, is_alive) == is_alive {
             return;

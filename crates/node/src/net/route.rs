@@ -92,7 +92,7 @@ impl Node {
 
     /// A device looks for another crew before its own gives it up, so that it is never unheard in between.
     pub(super) fn is_losing_crew(&self, id: NodeId) -> bool {
-        let is_in_doubt = |session: &Session<_>| self.now - session.confirmed_at() > LOSING_AFTER;
+        let is_in_doubt = |session: &Session<_>| session.doubted_for(self.now) > LOSING_AFTER;
         self.is_device() && self.replica.parent() == Some(id) && self.endpoint.session(id).is_some_and(is_in_doubt)
     }
 

@@ -3,7 +3,7 @@
 
 use std::ops::Range;
 
-use echelon_crdt::{IdSet, Join, SECOND, Time};
+use echelon_crdt::{IdSet, SECOND, Time};
 
 use super::Sightings;
 
@@ -33,11 +33,9 @@ pub fn stretches_of(list: &IdSet, seen: &Sightings) -> Vec<Stretch> {
 
 /// Those that are older than the freshest of their stretch by more than this. There are none unless stretches ran out.
 pub fn dragging(stretches: &[Stretch], list: &IdSet, seen: &Sightings, by: Time) -> IdSet {
-    let mut all = IdSet::default();
-    for stretch in stretches.iter().filter(|stretch| stretch.newest - stretch.oldest > by) {
-        all.join(&list.intersection(&stretch.ids.clone().into()).minus(&seen.since(stretch.newest - by)));
-    }
-    all
+    let old =
+        |stretch: &Stretch| list.intersection(&stretch.ids.clone().into()).minus(&seen.since(stretch.newest - by));
+    IdSet::union(stretches.iter().filter(|stretch| stretch.newest - stretch.oldest > by).map(old))
 }
 
 fn stretches(runs: &[(Range<u32>, Time)], spread: Time) -> Vec<Stretch> {

@@ -63,15 +63,12 @@ impl Presence {
             return Some(link.roll.teller.report(now, &self.below, &self.vouched_below, steady_since));
         }
         let tree = replica.tree();
-        let mut view = IdSet::default();
-        for &top in link.interest.tops() {
-            // Below a division, a node knows little but its own division.
-            view.join(&match tree.tier(top) {
-                Tier::Division => link.interest.members().clone(),
-                Tier::Strike => replica.members(tree.parent(top).expect("a strike team has a division")),
-                _ => tree.device_ids().into(),
-            });
-        }
+        // Below a division, a node knows little but its own division.
+        let view = IdSet::union(link.interest.tops().iter().map(|&top| match tree.tier(top) {
+            Tier::Division => link.interest.members().clone(),
+            Tier::Strike => replica.members(tree.parent(top).expect("a strike team has a division")),
+            _ => tree.device_ids().into(),
+        }));
         let view = view.minus(&link.roll.listener.list().intersection(link.interest.members()));
         let seen = self.all.filtered(|devices| devices.intersection(&view));
         Some(link.roll.teller.report(now, &seen, &self.vouched, Some(Time::MIN)))

@@ -1,6 +1,6 @@
 //! Which of a neighbour's proofs hold for this node too.
 
-use echelon_crdt::{IdSet, Join, SECOND, Time};
+use echelon_crdt::{IdSet, SECOND, Time};
 use echelon_incident::NodeId;
 
 use super::{Presence, Report, VOUCHES_FOR};
@@ -31,10 +31,8 @@ pub struct Doubts {
 
 impl Doubts {
     fn note_lively(&mut self, steady_since: Time, confirmed_at: Time, proofs: &[(Time, IdSet)]) {
-        let mut lively = IdSet::default();
-        for (_, devices) in proofs.iter().filter(|(at, _)| at + LIVELY_WITHIN > confirmed_at) {
-            lively.join(devices);
-        }
+        let fresh = proofs.iter().filter(|(at, _)| at + LIVELY_WITHIN > confirmed_at);
+        let lively = IdSet::union(fresh.map(|(_, devices)| devices));
         let last = std::mem::replace(&mut self.lively[1], (confirmed_at.max(steady_since), lively));
         if last.0 < steady_since {
             self.lively[0] = last;

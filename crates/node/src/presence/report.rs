@@ -1,7 +1,5 @@
 //! How sightings cross a link. Both ends keep the same list of devices, and a report dates it in a byte or a few.
 
-use std::ops::Range;
-
 use echelon_crdt::{IdSet, Join, MILLISECOND, SECOND, Time};
 use serde::{Deserialize, Serialize};
 
@@ -70,22 +68,13 @@ fn toggle(list: &IdSet, devices: &IdSet) -> IdSet {
     toggled
 }
 
-/// As many of the first runs as fit the room, which is reduced by their size.
-fn fitting(devices: &IdSet, room: &mut usize) -> IdSet {
-    let mut end = 0;
-    let fits = |run: &Range<u32>| {
-        let step = (run.start - std::mem::replace(&mut end, run.end), run.end - run.start);
-        let bytes = postcard::experimental::serialized_size(&step).expect("numbers serialise");
-        room.checked_sub(bytes).map(|left| *room = left).is_some()
-    };
-    devices.runs().take_while(fits).collect()
-}
-
 #[derive(Default)]
 pub struct Teller {
     version: u8,
     list: IdSet,
     toggled: IdSet,
+    /// The bytes that those take.
+    toggled_bytes: usize,
     /// Whether more changes wait behind those.
     pub is_behind: bool,
     /// What the peer has been told by name.
@@ -93,7 +82,8 @@ pub struct Teller {
 }
 
 impl Teller {
-    fn revise_list(&mut self, now: Time, seen: &Sightings, vouched: &IdSet) {
+    /// Returns the list's stretches, if it had to work them out.
+    fn revise_list(&mut self, now: Time, seen: &Sightings, vouched: &IdSet) -> Option<Vec<Stretch>> {
         let with_news = |within| seen.learned_since(now - within).intersection(vouched);
         let mut wanted = self.list.intersection(&with_news(STAYS_WITHIN));
         wanted.join(&with_news(JOINS_WITHIN));
@@ -102,23 +92,21 @@ impl Teller {
         let (leaving, joining) = (self.list.minus(&keeping_up(LAG_TO_STAY)), keeping_up(LAG_TO_JOIN).minus(&self.list));
         // Those that leave go first, as they hold back the date of the rest.
         let mut room = NAMED_BYTES_MAX;
-        self.toggled = fitting(&leaving, &mut room);
-        self.toggled.join(&fitting(&joining, &mut room));
+        self.toggled = leaving.fitting(&mut room);
+        self.toggled.join(&joining.fitting(&mut room));
+        self.toggled_bytes = NAMED_BYTES_MAX - room;
         self.is_behind = self.toggled.len() < leaving.len() + joining.len();
         if !self.toggled.is_empty() {
             (self.list, self.version) = (toggle(&self.list, &self.toggled), self.version.wrapping_add(1));
         }
+        (self.list == wanted).then_some(stretches)
     }
 
     /// The peer has no use for proofs from before the link became steady. If that time is unknown, it gets the freshest.
     pub fn report(&mut self, now: Time, seen: &Sightings, vouched: &IdSet, steady_since: Option<Time>) -> Report {
-        if self.toggled.is_empty() {
-            self.revise_list(now, seen, vouched);
-        }
-        let mut room = NAMED_BYTES_MAX;
-        fitting(&self.toggled, &mut room);
-        room = room.min(OTHER_BYTES_MAX);
-        let stretches = stretches_of(&self.list, seen);
+        let stretches = if self.toggled.is_empty() { self.revise_list(now, seen, vouched) } else { None };
+        let stretches = stretches.unwrap_or_else(|| stretches_of(&self.list, seen));
+        let mut room = (NAMED_BYTES_MAX - self.toggled_bytes).min(OTHER_BYTES_MAX);
         let listed_since = |time: Time| {
             let fresh = stretches.iter().filter(|stretch| stretch.oldest >= time);
             self.list.intersection(&fresh.map(|stretch| stretch.ids.clone()).collect())
@@ -135,7 +123,7 @@ impl Teller {
             if !untold.is_empty() && room > GROUP_BYTES {
                 let told = self.told.since(at - if is_first_proof { SECOND } else { WORTH_TELLING });
                 let mut left = room - GROUP_BYTES;
-                let part = fitting(&untold.minus(&told), &mut left);
+                let part = untold.minus(&told).fitting(&mut left);
                 if !part.is_empty() {
                     others.push((Ago::new(now, at), part));
                     room = left;

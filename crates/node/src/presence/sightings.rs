@@ -36,11 +36,11 @@ impl Sightings {
 
     /// Returns the devices that were last seen before then.
     pub fn drop_before(&mut self, time: Time) -> IdSet {
-        union(self.0.extract_if(..time, |_, _| true).map(|(_, group)| group.devices))
+        IdSet::union(self.0.extract_if(..time, |_, _| true).map(|(_, group)| group.devices))
     }
 
     pub fn since(&self, time: Time) -> IdSet {
-        union(self.0.range(time..).map(|(_, group)| group.devices.clone()))
+        IdSet::union(self.0.range(time..).map(|(_, group)| &group.devices))
     }
 
     /// A copy of the part that `keep` leaves of each group.
@@ -65,15 +65,8 @@ impl Sightings {
 
     /// Those of whom there has been news since then, however old that news was.
     pub fn learned_since(&self, time: Time) -> IdSet {
-        union(self.0.values().filter(|group| group.learned_at >= time).map(|group| group.devices.clone()))
+        IdSet::union(self.0.values().filter(|group| group.learned_at >= time).map(|group| &group.devices))
     }
-}
-
-fn union(sets: impl Iterator<Item = IdSet>) -> IdSet {
-    sets.fold(IdSet::default(), |mut all, set| {
-        all.join(&set);
-        all
-    })
 }
 
 #[cfg(test)]
