@@ -17,6 +17,12 @@ use crate::telemetry::encode_samples;
 const FRAME_BYTES: usize = 256;
 /// Room for two orders of 40 characters. Longer frames were slower for a backlog, as each loss costs more.
 const ORDERS_FRAME_BYTES: usize = 320;
+/// More keys than any frame takes, so that a long backlog is not copied for each one.
+const KEYS_MAX: usize = 256;
+/// The tag, track, first number and length around a backfill's samples.
+const BACKFILL_OVERHEAD_BYTES: usize = 16;
+/// Less is not worth coding samples for.
+const BACKFILL_ROOM_MIN_BYTES: usize = 2 * BACKFILL_OVERHEAD_BYTES;
 /// The tag, serial, numbering, age and length around a piece's bytes.
 const PIECE_OVERHEAD_BYTES: usize = 18;
 /// The most messages queued before another long item is cut into pieces.
@@ -110,7 +116,7 @@ impl<'a> Composer<'a> {
     /// For a silent link: the first of what is urgent, so that the first frame across is of use by itself.
     pub fn probe(&mut self) {
         let outbox = &mut self.exchange.outbox;
-        let orders: Vec<_> = outbox.queued(Class::Orders).take(FRAME_BYTES).map(|key| (Class::Orders, key)).collect();
+        let orders: Vec<_> = outbox.queued(Class::Orders).take(KEYS_MAX).map(|key| (Class::Orders, key)).collect();
         // Only one, as shorter probes go more often.
         let urgent = outbox.queued(Class::Urgent).next();
         let urgent = urgent.or_else(|| outbox.next_waiting(Class::Urgent)).map(|key| (Class::Urgent, key));
@@ -203,9 +209,9 @@ impl<'a> Composer<'a> {
             issuers.extend(outbox.queued(Class::Orders).find_map(command).map(|(id, _)| id.issuer()));
         }
         let is_next = |key: &Key| command(*key).is_none_or(|(id, _)| issuers.contains(&id.issuer()));
-        let mut waiting: Vec<Key> = outbox.waiting(Class::Orders).filter(is_next).take(ORDERS_FRAME_BYTES).collect();
+        let mut waiting: Vec<Key> = outbox.waiting(Class::Orders).filter(is_next).take(KEYS_MAX).collect();
         if waiting.is_empty() && !self.may_repeat {
-            waiting.extend(outbox.waiting(Class::Orders).take(ORDERS_FRAME_BYTES));
+            waiting.extend(outbox.waiting(Class::Orders).take(KEYS_MAX));
         }
         let in_flight: Vec<Key> = outbox.in_flight(Class::Orders).into_iter().filter(is_next).collect();
 
@@ -331,7 +337,7 @@ impl<'a> Composer<'a> {
 
     fn add_backfill(&mut self) {
         let catalogue = &self.records.replica.incident.settings.catalogue;
-        while self.capacity - self.payload.len() > 32
+        while self.capacity - self.payload.len() > BACKFILL_ROOM_MIN_BYTES
             && self.exchange.outbox.has_room_for_backfill()
             && let Some((track, first, samples)) = self.exchange.telemetry.take_backfill(self.records.recent)
         {
@@ -339,7 +345,7 @@ impl<'a> Composer<'a> {
             let mut count = samples.len();
             let item = loop {
                 let bytes = encode_samples(catalogue, self.records.now, &samples[samples.len() - count..]);
-                let fits = self.payload.len() + bytes.len() + 16 <= self.capacity;
+                let fits = self.payload.len() + bytes.len() + BACKFILL_OVERHEAD_BYTES <= self.capacity;
                 if fits || count == 1 {
                     break Item::Backfill { track, first: end - count as u32, samples: bytes };
                 }

@@ -8,7 +8,10 @@ use crate::replica::Replica;
 use crate::sync::{Age, Item, Key, Part, Preludes, Signed, dates_item};
 use crate::telemetry::{Recent, encode_samples};
 
+/// The rest go in a later frame.
 const RECEIPT_RUNS_MAX: usize = 40;
+/// The peer takes the rest for missing, and sends them again.
+const HOLDINGS_RUNS_MAX: usize = 160;
 
 /// What a frame for one neighbour is filled from.
 pub struct Records<'a> {
@@ -40,12 +43,10 @@ impl Records<'_> {
                     sample: encode_samples(&replica.incident.settings.catalogue, now, &[&sample]),
                 }
             }
-            Key::Card(device) => Item::Card { device, card: replica.cards().get(&device)?.clone() },
+            Key::Card(device) => Item::Card { device, card: replica.cards().get(&device)? },
             Key::Holdings(track, is_answer) => {
-                let held = replica
-                    .tracks()
-                    .get(&track)
-                    .map(|track| track.criticals.runs().take(4 * RECEIPT_RUNS_MAX).collect());
+                let held =
+                    replica.tracks().get(&track).map(|track| track.criticals.runs().take(HOLDINGS_RUNS_MAX).collect());
                 Item::Holdings { track, criticals: held.unwrap_or_default(), is_answer }
             }
             Key::Watermark => {

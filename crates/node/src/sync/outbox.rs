@@ -10,6 +10,8 @@ use super::{Age, Class, Key, Message, Part};
 type Carried = Option<(u64, u64)>;
 
 const GATHERED_FOR_TICKS: u8 = 3;
+/// Enough to keep a link busy.
+const BACKFILL_PIECES_MAX: u32 = 16;
 
 #[derive(Default)]
 pub struct Outbox {
@@ -264,29 +266,8 @@ impl Outbox {
         })
     }
 
-    /// Long events are cut into pieces a few at a time: enough to keep a link busy, and none before its turn.
+    /// Long events are cut into pieces a few at a time, and none before its turn.
     pub fn has_room_for_backfill(&self) -> bool {
-        self.counts[Class::Backfill as usize] < 16 && !self.has_waiting(Class::Backfill)
-    }
-}
-
-/// The pieces of long items that a neighbour is sending, by the serial of each.
-#[derive(Default)]
-pub struct Pieces(BTreeMap<u32, Vec<u8>>);
-
-impl Pieces {
-    /// Several times what an honest sender has in flight.
-    const HELD_MAX: usize = 512;
-
-    /// Returns the item once it is whole.
-    pub fn add(&mut self, serial: u32, index: u8, count: u8, bytes: Vec<u8>) -> Option<Vec<u8>> {
-        if self.0.len() >= Self::HELD_MAX {
-            self.0.pop_first();
-        }
-        self.0.insert(serial, bytes);
-        let first = serial - u32::from(index);
-        let serials = first..first.checked_add(count.into())?;
-        let is_whole = self.0.range(serials.clone()).count() == serials.len();
-        is_whole.then(|| serials.filter_map(|serial| self.0.remove(&serial)).flatten().collect())
+        self.counts[Class::Backfill as usize] < BACKFILL_PIECES_MAX && !self.has_waiting(Class::Backfill)
     }
 }
