@@ -249,7 +249,7 @@ impl<'a, C: Channel> Coder<'a, C> {
         if more >= RUN_EVENTS_MAX {
             return Err(Malformed);
         }
-        let (unknown, mut before, mut run) = (Sample::default(), None::<u32>, Vec::new());
+        let (unknown, mut before, mut run) = (Sample::default(), None::<u32>, Vec::with_capacity(more as usize + 1));
         for index in 0..=more as usize {
             let sample = samples.get(index).map_or(&unknown, Borrow::borrow);
             let moment = self.moment(sample.at, 1, |channel, age| match before {

@@ -37,11 +37,29 @@ const CROWDED_ITEM_BYTES_MIN: usize = 64;
 /// What ending an item can add to it.
 const END_BYTES: usize = 2;
 
+/// A track with news. It repeats what a sweep needs of the cursor, as each item looks at all of them.
+#[derive(Clone, Copy)]
+struct News {
+    since: Time,
+    /// Whether no entry of its device is in flight.
+    is_free: bool,
+    shown_at: Option<Time>,
+}
+
+impl News {
+    fn new(since: Time, id: TrackId, cursors: &Cursors) -> Self {
+        let cursor = cursors.get(&id.device);
+        let is_free = cursor.is_none_or(|cursor| cursor.flight.is_none());
+        Self { since, is_free, shown_at: cursor.and_then(|cursor| cursor.shown_at(id)) }
+    }
+}
+
+type Cursors = FxHashMap<NodeId, Box<Cursor>>;
+
 #[derive(Default)]
 pub struct Sender {
-    cursors: FxHashMap<NodeId, Box<Cursor>>,
-    /// The tracks with news, and since when.
-    news: BTreeMap<TrackId, Time>,
+    cursors: Cursors,
+    news: BTreeMap<TrackId, News>,
     retries: BTreeSet<TrackId>,
     /// The tracks that are back, by when their news came.
     hurried: BTreeSet<(Time, TrackId)>,
@@ -59,7 +77,19 @@ pub struct Sender {
 
 impl Sender {
     pub fn mark(&mut self, now: Time, id: TrackId) {
-        self.news.entry(id).or_insert(now);
+        self.news_since(now, id);
+    }
+
+    /// Since when a track has had news, which is `now` if it had none.
+    fn news_since(&mut self, now: Time, id: TrackId) -> Time {
+        self.news.entry(id).or_insert_with(|| News::new(now, id, &self.cursors)).since
+    }
+
+    /// Call once a device's cursor has turned, or its entry has left or settled.
+    fn follow_cursor(&mut self, device: NodeId) {
+        for (&id, news) in self.news.range_mut(TrackId::all_of(device)) {
+            *news = News::new(news.since, id, &self.cursors);
+        }
     }
 
     /// A marked track goes ahead of the others, of which a link takes only one for each device in a round trip.
@@ -69,7 +99,7 @@ impl Sender {
 
     /// `delta` takes the track on from event `from`.
     pub fn advance(&mut self, now: Time, id: TrackId, from: u32, delta: &Track) {
-        let since = *self.news.entry(id).or_insert(now);
+        let since = self.news_since(now, id);
         let Some(cursor) = self.cursors.get_mut(&id.device).filter(|cursor| cursor.incarnation == id.incarnation)
         else {
             return;
@@ -103,7 +133,7 @@ impl Sender {
         }
         let owes_from = |time| {
             let in_flight = self.cursors.values().filter(|cursor| cursor.flight.is_some()).map(|cursor| &cursor.since);
-            self.news.values().chain(in_flight).any(|&since| since <= time)
+            self.news.values().map(|news| &news.since).chain(in_flight).any(|&since| since <= time)
         };
         self.tide.advance(now, owes_from, ours)
     }
@@ -141,17 +171,15 @@ impl Sender {
 
     /// How many tracks could go now, counting no further than `enough`.
     pub fn ready(&self, enough: usize) -> usize {
-        self.news.keys().filter(|id| self.is_free(id)).take(enough).count() + self.summaries.due().count()
+        self.news.values().filter(|news| news.is_free).take(enough).count() + self.summaries.due().count()
     }
 
     /// The stalest of the tracks that could go now, in order of id from where the sweep left off.
     fn sweep(&self) -> impl Iterator<Item = TrackId> {
         let resume = self.swept.unwrap_or(*TrackId::all_of(NodeId::IC).start());
-        let dated = |(&id, _): (&TrackId, _)| match self.cursors.get(&id.device) {
-            Some(cursor) => cursor.flight.is_none().then(|| (id, cursor.shown_at(id))),
-            None => Some((id, None)),
-        };
-        let free: Vec<_> = self.news.range(resume..).chain(self.news.range(..resume)).filter_map(dated).collect();
+        let dated = |(&id, news): (&TrackId, &News)| news.is_free.then_some((id, news.shown_at));
+        let mut free = Vec::with_capacity(self.news.len());
+        free.extend(self.news.range(resume..).chain(self.news.range(..resume)).filter_map(dated));
         let count = (free.len() / STALEST_OF).max(STALEST_MIN);
         let limit = (count < free.len())
             .then(|| *free.iter().map(|&(_, at)| at).collect::<Vec<_>>().select_nth_unstable(count).1);
@@ -188,7 +216,7 @@ impl Sender {
             }
         }
         for (id, is_swept) in self.turn(ENTRIES_MAX.saturating_sub(devices.len())) {
-            let Some(&since) = self.news.get(&id).filter(|_| self.is_free(&id)) else { continue };
+            let Some(&News { since, is_free: true, .. }) = self.news.get(&id) else { continue };
             longest_wait = longest_wait.max(is_swept.then_some(now - since));
             let is_behind = self.is_behind || is_crowded || longest_wait >= Some(PATIENCE);
             let (cursor, track) = (self.cursors.entry(id.device).or_default(), &replica.tracks()[&id]);
@@ -206,12 +234,14 @@ impl Sender {
                 let fitting = written(&run).filter(|(coder, _)| fits(coder));
                 let Some((longer, flight)) = fitting.or_else(|| (must && devices.is_empty()).then(|| written(&[]))?)
                 else {
+                    self.follow_cursor(id.device);
                     break;
                 };
                 (coder, cursor.flight, cursor.since) = (longer, Some(Box::new(flight)), since);
                 devices.push(id.device);
             }
             self.news.remove(&id);
+            self.follow_cursor(id.device);
             self.retries.remove(&id);
             self.hurried.remove(&(since, id));
             if is_swept {
@@ -237,12 +267,13 @@ impl Sender {
                 self.mark(now, id);
             }
         } else {
-            let later = self.news.insert(id, cursor.since);
-            if later.is_some_and(|later| self.hurried.remove(&(later, id))) || cursor.hurried_until.is_some() {
+            let later = self.news.insert(id, News { since: cursor.since, is_free: true, shown_at: None });
+            if later.is_some_and(|later| self.hurried.remove(&(later.since, id))) || cursor.hurried_until.is_some() {
                 self.hurried.insert((cursor.since, id));
             }
             self.retries.insert(id);
         }
+        self.follow_cursor(device);
     }
 
     pub fn has_backfill(&self) -> bool {
