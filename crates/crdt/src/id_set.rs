@@ -112,6 +112,15 @@ impl IdSet {
         if run.is_empty() {
             return false;
         }
+        // Sets are mostly built in order.
+        match self.0.last_mut() {
+            Some((start, end)) if (*start..=*end).contains(&run.start) => return crate::raise(end, &run.end),
+            Some((_, end)) if *end > run.start => {}
+            _ => {
+                self.0.push((run.start, run.end));
+                return true;
+            }
+        }
         let first = self.0.partition_point(|&(_, end)| end < run.start);
         let after = self.0.partition_point(|&(start, _)| start <= run.end);
         if first == after {
