@@ -5,10 +5,9 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use echelon_daemon::Overrides;
-use echelon_incident::Tier;
 
 use crate::logging::LogArgs;
-use crate::{heap, parse};
+use crate::parse;
 
 #[derive(clap::Args)]
 pub struct NodeArgs {
@@ -32,11 +31,5 @@ pub struct NodeArgs {
 
 pub fn run(NodeArgs { folder, listen, api, peers, addresses, log }: NodeArgs) -> Result<()> {
     let _log = log.start();
-    // A division is short of processor time and not of memory. `ic` is short of both.
-    let choose_heap = |tier| {
-        if tier == Tier::Division {
-            heap::prefer_speed();
-        }
-    };
-    Ok(echelon_daemon::run(&folder, &Overrides { listen, api, addresses, peers }, choose_heap)?)
+    Ok(echelon_daemon::run(&folder, &Overrides { listen, api, addresses, peers })?)
 }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use echelon_incident::{Credentials, Incident, SettingError, Tier};
+use echelon_incident::{Credentials, Incident, SettingError};
 use echelon_node::{Node, StartError};
 use echelon_store::{Load, Store, StoreError};
 use tokio::net::TcpListener;
@@ -42,8 +42,8 @@ pub enum RunError {
     System(#[from] io::Error),
 }
 
-/// Runs the node in `path` until SIGTERM or SIGINT. `prepare` is told its tier before it starts.
-pub fn run(path: &Path, overrides: &Overrides, prepare: impl FnOnce(Tier)) -> Result<(), RunError> {
+/// Runs the node in `path` until SIGTERM or SIGINT.
+pub fn run(path: &Path, overrides: &Overrides) -> Result<(), RunError> {
     let folder = NodeFolder::open(path)?;
     let _claim = folder.claim()?;
     folder.withdraw();
@@ -54,18 +54,17 @@ pub fn run(path: &Path, overrides: &Overrides, prepare: impl FnOnce(Tier)) -> Re
         // Packets and timers are looked at after every few HTTP tasks, however many of those are ready.
         .event_interval(4)
         .build()?;
-    let result = runtime.block_on(serve(&folder, overrides, prepare));
+    let result = runtime.block_on(serve(&folder, overrides));
     folder.withdraw();
     result
 }
 
-async fn serve(folder: &NodeFolder, overrides: &Overrides, prepare: impl FnOnce(Tier)) -> Result<(), RunError> {
+async fn serve(folder: &NodeFolder, overrides: &Overrides) -> Result<(), RunError> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     // With a handler, a write past the file size limit fails as on a full disk. Without, it kills the process.
     let _ = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
 
     let (incident, credentials) = folder.identity()?;
-    prepare(incident.tree.tier(credentials.node));
     let (endpoints, token) = (folder.endpoints()?, folder.token()?);
     let book = overrides.addresses.clone().unwrap_or_else(|| folder.addresses_path());
     let mut addresses = AddressBook::read(&book, &incident.tree)?;

@@ -22,7 +22,5 @@ pub use addresses::Addresses;
 pub use check::CheckArgs;
 pub use drill::DrillArgs;
 pub use emulator::{Emulator, EmulatorStats};
-pub use hosts::HostsArgs;
-pub use rig::RigArgs;
 use stopwatch::Stopwatch;
 pub use up::UpArgs;

@@ -25,7 +25,7 @@ pub const DATA: &str = "data";
 pub const SHARED: [&str; 3] = [SETTINGS, DIRECTORY, ADDRESSES];
 
 pub const SECRET: u32 = 0o600;
-pub const PUBLIC: u32 = 0o644;
+const PUBLIC: u32 = 0o644;
 
 /// A binary file is this, a version byte, a BLAKE3 hash of the rest, and the value in postcard's encoding.
 const MAGIC: &[u8] = b"echelon";
