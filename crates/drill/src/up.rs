@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use echelon_daemon::folder::{BASE_PORT_DEFAULT, DIR_DEFAULT, IncidentDir};
 use echelon_incident::{NodeId, Radio, Settings, Shape, Tree};
 use echelon_radio::LinkConditions;
-use echelon_scenario::{Conductor, Endless, Load, ProgressView, Share, Stage};
+use echelon_scenario::{Conductor, Endless, Load, ProgressView, Share, Stage, print};
 
 use crate::field::Field;
 use crate::rig::{LOGS, RigArgs, Site, Turn};
@@ -113,22 +113,30 @@ fn serve(args: &UpArgs, site: Site, dir: &IncidentDir, seed: u64) -> Result<()> 
     drop(view);
     let (nodes, devices) = (share.nodes().count(), share.nodes().filter(|&node| tree.is_device(node)).count());
     let loss_pct = LinkConditions::default().loss * 100.0;
-    println!("{nodes} nodes are up, {devices} of them devices, on {kbps} kbps radios with {loss_pct}% loss.");
+    print(format_args!(
+        "{nodes} nodes are up, {devices} of them devices, on {kbps} kbps radios with {loss_pct}% loss.\n"
+    ));
     if let late @ 1.. = conductor.progress().late_nodes {
-        println!("{late} of them are still catching up; see their logs in {}.", dir.path().join(LOGS).display());
+        print(format_args!(
+            "{late} of them are still catching up; see their logs in {}.\n",
+            dir.path().join(LOGS).display()
+        ));
     }
     let console = |node| Ok(echelon_console::link(addresses.own(node), &dir.node(node).token()?));
     // A ridge would cut only this machine's links.
     let field = share.is_whole().then(|| Field::serve(tree.clone(), tree.nodes().map(console).collect::<Result<_>>()?));
     let mut field = field.transpose()?;
     if share.has(NodeId::IC) {
-        println!("\nIncident command's console:\n\n    {}\n", console(NodeId::IC)?);
+        print(format_args!("\nIncident command's console:\n\n    {}\n\n", console(NodeId::IC)?));
         if let Some(field) = &field {
-            println!("To send a strike team behind a ridge, or open any device's page:\n\n    {}\n", field.link());
+            print(format_args!(
+                "To send a strike team behind a ridge, or open any device's page:\n\n    {}\n\n",
+                field.link()
+            ));
         }
-        println!("Or in another terminal, try:\n\n    {}\n", example_order(&args.dir)?);
+        print(format_args!("Or in another terminal, try:\n\n    {}\n\n", example_order(&args.dir)?));
     }
-    println!("Ctrl-C stops every node{}.", if share.is_whole() { "" } else { " on this machine" });
+    print(format_args!("Ctrl-C stops every node{}.\n", if share.is_whole() { "" } else { " on this machine" }));
     while rig.turn(&mut conductor)? != Turn::Interrupted {
         field.iter_mut().for_each(|field| field.apply(&mut conductor));
     }

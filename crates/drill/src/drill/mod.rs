@@ -10,7 +10,7 @@ use anyhow::{Context, Result, bail};
 use echelon_daemon::folder::{AddressBook, Endpoints, IncidentDir, fresh_authority};
 use echelon_incident::{NodeId, Tree};
 use echelon_scenario::{
-    Conductor, Deed, Draw, Fault, Nodes, Phase, ProgressView, Recording, RunArgs, Scenario, publish_report,
+    Conductor, Deed, Draw, Fault, Nodes, Phase, ProgressView, Recording, RunArgs, Scenario, print, publish_report,
 };
 use tally::Tally;
 use tempfile::TempDir;
@@ -86,7 +86,7 @@ pub fn run(args: &DrillArgs) -> Result<ExitCode> {
         }
     };
     let report = conductor.finish()?;
-    println!("{stats}\n");
+    print(format_args!("{stats}\n\n"));
     publish_report(args.run.report.as_deref(), &report)?;
     Ok(if report.ok { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

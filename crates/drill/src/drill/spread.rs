@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use echelon_checker::history::Disk;
 use echelon_daemon::folder::IncidentDir;
-use echelon_scenario::{Conductor, SECOND, Scenario, Stage};
+use echelon_scenario::{Conductor, SECOND, Scenario, Stage, print};
 
 use super::{DrillArgs, INTERRUPTED, give_clock, play};
 use crate::history::{Opening, Scribe};
@@ -59,11 +59,11 @@ pub(super) fn run(args: &DrillArgs, scenario: &Scenario, hosts: &Hosts) -> Resul
     let mut scribe = rig.scribe.take().expect("it was set above");
     scribe.write(conductor.take_records())?;
     let folder = scribe.close(end.machine_since(&start))?;
-    println!(
-        "{}\nThis host's history is in {}. `echelon check` judges all hosts' together.",
+    print(format_args!(
+        "{}\nThis host's history is in {}. `echelon check` judges all hosts' together.\n",
         end.emulator,
         folder.display()
-    );
+    ));
     wait_for_the_others(&mut rig, &mut conductor)?;
     drop(rig);
     if !args.keep {
