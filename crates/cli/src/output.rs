@@ -120,7 +120,21 @@ pub fn pairs(map: &BTreeMap<String, impl Display>) -> String {
 }
 
 pub fn place(position: Option<Position>) -> String {
-    position.map(|Position { lat, lon }| format!("{lat:.5},{lon:.5}")).unwrap_or_default()
+    position.map(|Position { lat, lon }| [degrees(lat), degrees(lon)].join(",")).unwrap_or_default()
+}
+
+/// To five places, which is all that a node keeps. `{:.5}` is slow enough to show in a long table.
+pub fn degrees(angle: f64) -> String {
+    const PLACES: usize = 5;
+    let steps = (angle.abs() * 1e5).round() as u32;
+    let digits = steps.checked_ilog10().map_or(0, |log| log as usize).max(PLACES) + 1;
+    let mut text = String::with_capacity(digits + 2);
+    text.extend((angle < 0.0).then_some('-'));
+    for place in (0..digits).rev() {
+        text.push(char::from(b'0' + (steps / 10u32.pow(place as u32) % 10) as u8));
+        text.extend((place == PLACES).then_some('.'));
+    }
+    text
 }
 
 pub fn yes_or_no(flag: bool) -> String {
@@ -167,6 +181,14 @@ mod tests {
         assert_eq!(part(["a", "one"]), "A   B\na   one\n");
         assert_eq!([part(["long", "two"]), part(["a", "3"])], ["long  two\n", "a     3\n"]);
         assert_eq!(part(["火", "\t"]), "火    \\t\n");
+    }
+
+    #[test]
+    fn degrees_are_spelled_as_the_standard_formatter_does() {
+        for steps in (-18_000_000..=18_000_000).step_by(9_973).chain([0, 1, -1, 99_999, -100_000, 18_000_000]) {
+            let angle = f64::from(steps) / 1e5;
+            assert_eq!(degrees(angle), format!("{angle:.5}"));
+        }
     }
 
     #[test]

@@ -1,16 +1,15 @@
 //! Where devices last were, for lists that name them.
 
-use std::collections::HashMap;
-
 use anyhow::Result;
 use echelon_api::{Position, Request, Stale, UnitQuery, Whereabouts};
+use rustc_hash::FxHashMap;
 
 use crate::output::{age, place, yes_or_no};
 use crate::session::{Session, call};
 
 pub struct LastSeen {
     all: Whereabouts,
-    places: HashMap<String, usize>,
+    places: FxHashMap<String, usize>,
 }
 
 impl LastSeen {

@@ -4,7 +4,7 @@ use anyhow::Result;
 use echelon_api::{Feature, LinkStatus, Request, UnitQuery};
 
 use super::StaleArg;
-use crate::output::{self, age, line, pairs, table, warn_if_stale, word, yes_or_no};
+use crate::output::{self, age, degrees, line, pairs, table, warn_if_stale, word, yes_or_no};
 use crate::session::{SessionArgs, call};
 
 #[derive(clap::Args)]
@@ -106,7 +106,7 @@ pub fn positions(args: UnitArgs) -> Result<()> {
     session.show(&call!(session, Request::Positions(args.query()) => Positions)?, |positions| {
         let rows = positions.features.iter().map(|Feature { geometry, properties: seen }| {
             let [lon, lat] = geometry.coordinates;
-            [seen.device.clone(), format!("{lat:.5}"), format!("{lon:.5}"), age(seen.age_ms), pairs(&seen.readings)]
+            [seen.device.clone(), degrees(lat), degrees(lon), age(seen.age_ms), pairs(&seen.readings)]
         });
         table(["DEVICE", "LAT", "LON", "AGE", "READINGS"], rows)?;
         warn_if_stale(positions.stale)
