@@ -21,8 +21,9 @@ pub const TIMED_FOR: Time = 30 * SECOND;
 /// A longer trip has met a pause or a deep queue, at one end or the other.
 const SHARP_WITHIN: Time = 5 * SECOND;
 
-/// A working link is confirmed more often than this, two round trips aside: an ordinary one, and a troubled one.
-const GAPS: [Time; 2] = [7 * SECOND, 45 * SECOND];
+/// A working link is confirmed more often than this, two round trips aside: an ordinary one, a troubled one, and one that
+/// the odd frame has crossed meanwhile.
+const GAPS: [Time; 3] = [7 * SECOND, 30 * SECOND, 45 * SECOND];
 /// An answer that may have been built longer ago than this says little of when the link began to work.
 const DATES_WITHIN: Time = 20 * SECOND;
 
@@ -87,9 +88,9 @@ pub struct Flight<T> {
     steady_since: Time,
     /// The steady spell before that gap.
     spell_before: Option<(Time, Time)>,
-    /// Whether the link was troubled at the last confirmation, or has flickered since. An outage makes it look
-    /// troubled, and must not excuse itself.
+    /// Whether the link was troubled at the last confirmation. An outage makes it look so, and must not excuse itself.
     pub was_troubled: bool,
+    pub has_flickered: bool,
     /// Since when a frame has waited for an acknowledgment with none at all coming.
     pub unanswered_since: Option<Time>,
     pub loss: LossRate,
@@ -119,6 +120,7 @@ impl<T> Flight<T> {
             steady_since: began,
             spell_before: None,
             was_troubled: false,
+            has_flickered: false,
             unanswered_since: None,
             loss: LossRate::default(),
             round_trip: None,
@@ -189,10 +191,11 @@ impl<T> Flight<T> {
         let is_prompt = ack.held() < SECOND && now - departure.at <= SHARP_WITHIN;
         self.steady_since = self.steady_since(now).unwrap_or(match () {
             () if sharp && is_prompt => departure.at,
-            () if sharp && now - earliest < DATES_WITHIN => earliest,
+            // On any other link, a late answer has more likely waited out a pause.
+            () if sharp && self.is_faint && now - earliest < DATES_WITHIN => earliest,
             () => now,
         });
-        self.last_confirmation = now;
+        (self.last_confirmation, self.has_flickered) = (now, false);
         self.unanswered_since = self.awaited.front().map(|frame| frame.due);
         // A few stay for acknowledgments that come out of order.
         self.departures.drain(..known.saturating_sub(4));
@@ -234,7 +237,8 @@ impl<T> Flight<T> {
     }
 
     pub fn blind_spot(&self) -> Time {
-        GAPS[usize::from(self.was_troubled)] + 2 * self.round_trip.unwrap_or(0).min(SHARP_WITHIN)
+        let gap = GAPS[if self.has_flickered { 2 } else { self.was_troubled.into() }];
+        gap + 2 * self.round_trip.unwrap_or(0).min(SHARP_WITHIN)
     }
 
     fn time_trip(&mut self, trip: Time) {

@@ -124,7 +124,7 @@ impl<T> Session<T> {
         }
         self.flight.is_faint = self.is_faint();
         self.pacer.set_faint(now, self.flight.is_faint);
-        self.flight.was_troubled |= self.reception.has_flickered();
+        self.flight.has_flickered = self.reception.has_flickered();
         let confirmed = self.flight.confirmed;
         let (built_at, sharp) = self.flight.acknowledged(now, ack, &mut self.pacer).unwrap_or((self.began, false));
         if self.flight.confirmed > confirmed {

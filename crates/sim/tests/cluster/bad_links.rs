@@ -116,3 +116,49 @@ fn a_device_that_is_back_only_while_its_division_is_cut_off_had_no_path() {
     cluster.run_for(24 * SECOND);
     assert!(!cluster.at("ic").member(DEVICE).present);
 }
+
+#[test]
+fn a_device_that_dies_while_ic_is_paused_last_had_a_path_before_the_pause() {
+    for seed in 1..=6 {
+        let mut cluster = Cluster::ready("1x1x1x2", seed);
+        cluster.run_for(20 * SECOND);
+        cluster.pause("ic");
+        cluster.run_for(15 * SECOND);
+        cluster.kill(DEVICE);
+        cluster.run_for(SECOND);
+        cluster.resume("ic");
+        cluster.run_for(44 * SECOND);
+        assert!(!cluster.at("ic").member(DEVICE).present, "seed {seed}");
+    }
+}
+
+/// A link that has passed one packet in twenty for long enough that both ends know.
+fn with_faint_link(seed: u64, delay_ms: f64) -> Cluster {
+    let mut cluster = Cluster::ready("1x1x1x2", seed);
+    cluster.change_uplink(CREW, LinkOverride { loss: Some(0.95), delay_ms: Some(delay_ms), ..LinkOverride::default() });
+    cluster.run_for(MINUTE);
+    cluster
+}
+
+#[test]
+fn an_order_that_is_too_long_for_a_frame_crosses_a_faint_link() {
+    for seed in 1..=6 {
+        let mut cluster = with_faint_link(seed, 20.0);
+        let text = (0..100).map(|index| format!("{:x} ", index * 7_919)).collect::<String>();
+        let mut command = evacuation("ic");
+        command.text = text;
+        let order = cluster.at("ic").issue(command);
+        assert!(cluster.run_until(MINUTE, |cluster| !cluster.at(DEVICE).entries_for(&order).is_empty()), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_backlog_crosses_a_long_faint_link_without_waiting_for_answers() {
+    for seed in 1..=6 {
+        let mut cluster = with_faint_link(seed, 2_000.0);
+        let issuers = ["ic", "d1", STRIKE].repeat(4);
+        let orders: Vec<_> = issuers.into_iter().map(|issuer| cluster.at(issuer).evacuate(CREW)).collect();
+        cluster.run_for(MINUTE);
+        assert!(orders.iter().all(|order| cluster.at(DEVICE).entries_for(order).len() == 1), "seed {seed}");
+    }
+}
