@@ -170,6 +170,21 @@ neighbour in reach had shown. So the bug was in about one run in nine, where the
 | a2e91c1, 14 B more for a header after a lost disk | No promise is involved. An order without a prelude still fails it, and the old bound is asserted 5 s later |
 | e310802, clocks of several hosts | Stricter: it drops only impossible readings, and gives no verdict where the allowance on ages would reach a second |
 
+## The third pass
+
+The node's timing, its rules for repeats and its store had changed since the second pass. I listed the promises again, and
+compared them with what the load reaches.
+
+| Gap | Now |
+| --- | --- |
+| A run has about 20 moves and 75 commands at random times, so few moves fall within a round trip of an order that binds the mover. Likewise for a mayday and a relay's death | `--plan races` aims them at each other |
+| No relay was dead for over 20 s, so its restart alone could meet every deadline | one stays dead for 70 s |
+| No node was killed while it opened its store, or started on a full disk, which the manual allows | both are races |
+| `air_is_private` looks for a word on the air. Text is packed before it is sealed, so it would pass with no cipher | `frames_look_random` counts the bytes of frames. A calm run gives a chi squared of 256, where noise gives 255 |
+| The repeats of an issuer that restarted before it had heard anyone were excused | they are not: the node now claims to avoid them |
+
+The races are a plan of their own. Adding them to the others would have changed what each seed that once failed stands for.
+
 ## A roster that changes
 
 The audit assumed a fixed set of devices whose names gave their place in the tree. Call signs, enrolments and

@@ -66,7 +66,12 @@ CHECKS: dict[str, list[Callable[[Facts, Verdict], None]]] = {
         caught_up.current_means_caught_up,
         caught_up.current_means_roster_known,
     ],
-    "authentic": [calls.air_is_private, events.events_are_true, orders.commands_are_true],
+    "authentic": [
+        calls.air_is_private,
+        calls.frames_look_random,
+        events.events_are_true,
+        orders.commands_are_true,
+    ],
     "roster": [
         roster.enrolled_count_at_once,
         roster.revoked_stay_uncounted,

@@ -6,6 +6,9 @@ from audit.checks.verdict import Verdict
 from audit.model.facts import Facts
 from audit.record import Fault
 
+NOISE_CHI_SQUARED = 450
+"""Random bytes give about 255, and more than this less than once in 10^11 runs."""
+
 
 def _full_disks(facts: Facts, node: str) -> list[Fault]:
     return [fault for fault in facts.record.faults if fault.kind == "full" and fault.nodes == [node]]
@@ -102,3 +105,12 @@ def air_is_private(facts: Facts, verdict: Verdict) -> None:
     verdict.expect(air["delivered"] and air["replayed"] and air["garbage"], "the relay did too little:", air)
     verdict.expect(not air["readable"], air["readable"], "packets held a client's text in the clear")
     verdict.expect(not air["oversized"], air["oversized"], "packets were over the radios' MTU")
+
+
+def frames_look_random(facts: Facts, verdict: Verdict) -> None:
+    """Text is packed before it is sealed, so it would not show on the air even with no cipher."""
+    counts = facts.record.notes["sealed bytes"].value
+    mean = sum(counts) / len(counts)
+    if verdict.expect(mean, "the relay saw no frames"):
+        spread = sum((count - mean) ** 2 for count in counts) / mean
+        verdict.expect(spread < NOISE_CHI_SQUARED, f"frames are not noise: chi squared is {spread:.0f}")

@@ -6,9 +6,6 @@ from audit.model.inboxes import Entry
 from audit.model.writes import Command
 from audit.tree import sign, tier
 
-MEETING_S = 5
-"""How long after its first packet a node may need to open a session and hear what a neighbour holds."""
-
 
 def _entries(facts: Facts) -> list[tuple[str, Entry, Command]]:
     return [
@@ -83,18 +80,6 @@ def once_and_in_order(facts: Facts, verdict: Verdict) -> None:
                 latest[device, command.issuer] = command
 
 
-def _stopped_unheard(facts: Facts, command: Command, until: float) -> bool:
-    """Whether the issuer lost its disk, issued this, and was killed before it had heard a neighbour.
-    No node can tell that from a history in which the command came first, and its disk was put back."""
-    issuer, issued = command.issuer, command.issue
-    kills = (f.start for f in facts.record.faults if f.kind == "kill" and f.nodes == [issuer])
-    killed = min((at for at in kills if at > issued.start), default=float("inf"))
-    return killed < until and any(
-        loss.start < issued.end and facts.paths.listened_s(issuer, loss.end, killed) < MEETING_S
-        for loss in facts.disks.losses(issuer)
-    )
-
-
 def repeats_have_cause(facts: Facts, verdict: Verdict) -> None:
     for device, entry, command in _entries(facts):
         if entry.type != "repeat":
@@ -118,9 +103,7 @@ def repeats_have_cause(facts: Facts, verdict: Verdict) -> None:
             loss.start < seen and command.issue.start < facts.paths.deadline(device, command.issuer, loss.end)
             for loss in facts.disks.losses(device)
         )
-        has_cause = (
-            (newcomer and later_applied) or released or in_doubt or _stopped_unheard(facts, command, seen)
-        )
+        has_cause = (newcomer and later_applied) or released or in_doubt
         verdict.expect(has_cause, device, "has no cause to repeat", command)
 
 

@@ -44,13 +44,6 @@ class Paths:
         faults = (f for f in self._faults if f.start < span[1] and span[0] < f.end)
         return _linked(a, b, [f for f in faults if (f.kind, f.nodes) != ("pause", [a])])
 
-    def listened_s(self, node: str, since: float, until: float) -> float:
-        """How long a node went on running, and not paused, after the first packet to it in a span."""
-        spans = (span for link, spans in self._contacts.items() if link.split()[1] == node for span in spans)
-        heard = min([until, *(max(first, since) for first, last in spans if last > since)])
-        pauses = (f for f in self._faults if f.kind == "pause" and f.nodes == [node])
-        return until - heard - sum(max(0, min(f.end, until) - max(f.start, heard)) for f in pauses)
-
     def unheard_since(self, source: str, reader: str, span: Span) -> float:
         """Since when no new word of `source` can have reached `reader`, even by store and forward."""
         cuts = [f for f in self._faults if f.kind == "cut" and f.blocks(source, reader)]

@@ -71,7 +71,7 @@ class Faults:
                 elif kind == "kept":
                     await self.crash(node, for_s, rng)
                 else:
-                    await self._lose_disk(node, kind, for_s, rng)
+                    await self._start_on_lost_disk(node, kind, for_s, rng)
 
     async def _cut_uplink(self, name: str, for_s: float, rng: random.Random) -> None:
         incident = self._incident
@@ -91,10 +91,14 @@ class Faults:
         node.send_signal(signal.SIGCONT)
 
     async def _fill_disk(self, node: Node, for_s: float, rng: random.Random) -> None:
-        recorder = self._incident.recorder
         async with node.writing:
             node.limit_files(0)
-            start = recorder.now()
+            start = self._incident.recorder.now()
+        await self.stay_full(node, start, for_s, rng)
+
+    async def stay_full(self, node: Node, start: float, for_s: float, rng: random.Random) -> None:
+        """Tries a write on a disk that has been full since `start`, and later makes room."""
+        recorder = self._incident.recorder
         await self._load.write_something(node, rng)
         await self._incident.rest(for_s)
         async with node.writing:
@@ -107,58 +111,62 @@ class Faults:
     async def interrupt(self, node: Node, write: Awaitable[object], for_s: float, rng: random.Random) -> None:
         """Kills a node in the middle of a write, which its client then repeats."""
         await asyncio.sleep(rng.uniform(0, 0.004))
-        fault = self._kill(node)
+        fault = self.kill(node)
         await self._incident.rest(for_s)
-        await self._restart(node, fault)
+        await self.restart(node, fault)
         await write
         await self._load.repeat_writes(node)
 
-    async def _lose_disk(self, node: Node, disk: str, for_s: float, rng: random.Random) -> None:
-        """No write or packet is in flight at the copy or the kill, so the record shows what was lost."""
+    async def _start_on_lost_disk(self, node: Node, disk: str, for_s: float, rng: random.Random) -> None:
         incident = self._incident
         copied = 0.0
         if disk == "old":
-            async with node.writing:
-                with incident.relay.blocking("cut", [node.name]):
-                    copied = await self._copy_disk(node)
+            copied = await self.copy_disk(node)
             await incident.rest(rng.uniform(5, 30))
-        async with self.roster_spreading if node.name == "ic" else nullcontext(), node.writing:
-            with incident.relay.blocking("cut", [node.name]):
-                await self._last_look(node)
-                fault = self._kill(node)
-        fault.disk, fault.copied = disk, copied
-        node.replace_disk(disk, rng)
-        self._load.forget_writes(node)
+        fault = await self.lose_disk(node, disk, copied, rng)
         await incident.rest(for_s)
         with ExitStack() as stack:
             alone = rng.random() < 0.3
             if alone:
                 stack.enter_context(incident.relay.blocking("cut", [node.name]))
-            await self._restart(node, fault)
+            await self.restart(node, fault)
             await self._load.write_something(node, rng)
             await incident.rest(12 * alone)
 
-    async def _copy_disk(self, node: Node) -> float:
+    async def lose_disk(self, node: Node, disk: str, copied: float, rng: random.Random) -> Fault:
+        """No write or packet is in flight at the copy or the kill, so the record shows what was lost."""
+        async with self.roster_spreading if node.name == "ic" else nullcontext(), node.writing:
+            with self._incident.relay.blocking("cut", [node.name]):
+                await self._last_look(node)
+                fault = self.kill(node)
+        fault.disk, fault.copied = disk, copied
+        node.replace_disk(disk, rng)
+        self._load.forget_writes(node)
+        return fault
+
+    async def copy_disk(self, node: Node) -> float:
         """Copies again if the inbox changed meanwhile, since the record can't tell which one the copy has."""
-        inbox = await self._last_look(node)
-        while True:
-            before, copied = inbox, self._incident.recorder.now()
-            await node.copy_disk()
-            if inbox is None or (inbox := await self._last_look(node)) == before:
-                return copied
+        async with node.writing:
+            with self._incident.relay.blocking("cut", [node.name]):
+                inbox = await self._last_look(node)
+                while True:
+                    before, copied = inbox, self._incident.recorder.now()
+                    await node.copy_disk()
+                    if inbox is None or (inbox := await self._last_look(node)) == before:
+                        return copied
 
     async def _last_look(self, node: Node) -> Json:
         """A device's inbox, once it has settled."""
         await asyncio.sleep(SETTLE_S)
         return (await node.get("/v1/inbox")).reply["entries"] if tier(node.name) == "device" else None
 
-    def _kill(self, node: Node) -> Fault:
+    def kill(self, node: Node) -> Fault:
         node.raise_if_exited()
         node.kill()
         return Fault("kill", [node.name], self._incident.recorder.now())
 
-    async def _restart(self, node: Node, fault: Fault) -> None:
+    async def restart(self, node: Node, fault: Fault, file_limit: int = resource.RLIM_INFINITY) -> None:
         await node.until_calls_end()
         fault.end = self._incident.recorder.now()
         self._incident.recorder.write(fault)
-        await node.start()
+        await node.start(file_limit)

@@ -19,6 +19,10 @@ class Plan:
     """How long one strike team is cut off; 0 for never."""
     faults_per_tier: int
     changes: tuple[str, ...] = ("enrol", "replace", "revoke")
+    actions: int = 317
+    """About how many commands, critical events, moves and the like come at random times."""
+    rounds: int = 0
+    """How often each of the races is staged."""
 
 
 PLANS = {
@@ -30,6 +34,7 @@ PLANS = {
         changes=("enrol", "replace", "revoke", "reissue", "replace"),
     ),
     "short": Plan("2x2x2x3", load_s=75, ridge_s=68, faults_per_tier=3),
+    "races": Plan("2x2x2x3", load_s=100, ridge_s=0, faults_per_tier=0, actions=130, rounds=3),
     "calm": Plan("1x1x2x2", load_s=12, ridge_s=0, faults_per_tier=0),
 }
 

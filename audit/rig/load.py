@@ -36,7 +36,7 @@ class Load:
                 tasks.create_task(self._report(incident.nodes[device], weight / sum(weights) * len(devices)))
             rng = incident.rng("actions")
             actions = [self._command, self._critical, self._move, self._equip, self._answer, self._clear]
-            mean_gap_s = incident.plan.load_s / 317
+            mean_gap_s = incident.plan.load_s / incident.plan.actions
             while await incident.rest(rng.expovariate(1 / mean_gap_s)):
                 (action,) = rng.choices(actions, [6, 7, 1.5, 3, 5, 3])
                 tasks.create_task(action(random.Random(rng.random())))
@@ -46,7 +46,7 @@ class Load:
         if tier(node.name) == "device":
             await self.post(node, "/v1/events", self._telemetry(node.name, rng, every_reading=True))
         else:
-            await self._issue(node, rng)
+            await self.issue(node, rng)
 
     async def repeat_writes(self, node: Node) -> None:
         """Sends the last few answered writes again under their keys, as a forgetful client would."""
@@ -130,8 +130,14 @@ class Load:
 
     async def _move(self, rng: random.Random) -> None:
         node = self._device(rng)
+        await self.move(node, self.crew_near(node, rng))
+
+    def crew_near(self, node: Node, rng: random.Random) -> str:
+        """One in the device's team, in its division or anywhere."""
         reach = rng.choice(chain(self._incident.crew_of(node.name))[1:])
-        crew = rng.choice([crew for crew in self._incident.tree.crews if within(crew, reach)])
+        return rng.choice([crew for crew in self._incident.tree.crews if within(crew, reach)])
+
+    async def move(self, node: Node, crew: str) -> None:
         await node.write("PUT", "/v1/placement", {"crew": crew})
         self._incident.crews[node.name] = crew
 
@@ -148,13 +154,13 @@ class Load:
 
     async def _command(self, rng: random.Random) -> None:
         issuers = self._incident.tree.of_tier(rng.choice(["ic", "ic", "division", "strike", "crew"]))
-        await self._issue(self._incident.nodes[rng.choice(issuers)], rng)
+        await self.issue(self._incident.nodes[rng.choice(issuers)], rng)
 
-    async def _issue(self, node: Node, rng: random.Random) -> None:
+    async def issue(self, node: Node, rng: random.Random, target: str | None = None) -> None:
         incident = self._incident
         below = [name for name in incident.subtree(node.name) if name not in incident.tree.retired]
         units = [name for name in below if tier(name) != "device"]
-        target = rng.choice(rng.choice([[node.name], units, below, below]))
+        target = target or rng.choice(rng.choice([[node.name], units, below, below]))
         body: Json = {"kind": rng.choice(["evacuate", "notice"]), "target": target, "text": self._text(rng)}
         if rng.random() < {"device": 0.35, "crew": 0.05}.get(tier(target), 0):
             body |= {"kind": "reassign", "to": rng.choice([unit for unit in units if tier(unit) == "crew"])}

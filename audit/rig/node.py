@@ -9,7 +9,7 @@ import signal
 import subprocess
 import tomllib
 import uuid
-from functools import cached_property
+from functools import cached_property, partial
 from pathlib import Path
 
 from audit.record import Call, Json, Recorder
@@ -26,8 +26,9 @@ class NodeFailed(Exception):
     """A node exited, or did not start, on its own."""
 
 
-def _die_with_parent() -> None:
+def _prepare_child(file_limit: int) -> None:
     _LIBC.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (file_limit, resource.RLIM_INFINITY))
 
 
 def _address(text: str) -> Address:
@@ -75,7 +76,7 @@ class Node:
         (self._folder / "node.key").write_text(key)
         (self._folder / "api.token").write_text(uuid.uuid4().hex)
 
-    def spawn(self) -> subprocess.Popen[bytes]:
+    def spawn(self, file_limit: int = resource.RLIM_INFINITY) -> subprocess.Popen[bytes]:
         """Starts a process on this node's folder, which dies with the audit even after a SIGKILL."""
         with (self._folder / "log").open("ab") as log:
             return subprocess.Popen(
@@ -84,13 +85,20 @@ class Node:
                 stderr=log,
                 process_group=0,
                 restore_signals=False,  # SIGXFSZ stays ignored, so `limit_files` gives write errors
-                preexec_fn=_die_with_parent,  # noqa: PLW1509 - the audit has one thread
+                preexec_fn=partial(_prepare_child, file_limit),  # noqa: PLW1509 - the audit has one thread
             )
 
-    async def start(self) -> None:
+    async def start_briefly(self, for_s: float) -> None:
+        """Starts and kills the node, out of reach of the relay and of clients."""
+        self._process = self.spawn()
+        await asyncio.sleep(for_s)
+        self.raise_if_exited()
+        self.kill()
+
+    async def start(self, file_limit: int = resource.RLIM_INFINITY) -> None:
         bound = self._data / "bound.toml"
         bound.unlink(missing_ok=True)
-        self._process = self.spawn()
+        self._process = self.spawn(file_limit)
         deadline = self._recorder.now() + START_S
         while not (bound.exists() and "api" in (addresses := tomllib.loads(bound.read_text()))):
             self.raise_if_exited()

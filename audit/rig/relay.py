@@ -21,6 +21,8 @@ HEADER_BYTES = 28
 MTU = 1280
 QUEUE_BYTES = 3000
 CONTACT_GAP_S = 5
+FIRST_HANDSHAKE_BYTE = 0xC0
+"""A datagram that starts lower is a frame: a number of up to four bytes, and then sealed ones."""
 CANARY = "canary-word"
 """Part of every text that the clients send, so that it can be looked for on the air."""
 
@@ -35,6 +37,8 @@ def _loopback_socket() -> socket.socket:
 class Relay:
     def __init__(self, nodes: list[str], recorder: Recorder, rng: random.Random) -> None:
         self.tally: Counter[str] = Counter()
+        self.sealed_bytes: Counter[int] = Counter()
+        """How often each value was sent in the sealed part of a frame."""
         self.contacts: dict[str, list[list[float]]] = defaultdict(list)
         """By `SOURCE TARGET`, the spans in which packets were delivered at most `CONTACT_GAP_S` apart."""
         self._recorder = recorder
@@ -106,6 +110,8 @@ class Relay:
         self.tally["sent"] += 1
         self.tally["readable"] += CANARY.encode() in packet
         self.tally["oversized"] += size > MTU
+        if packet[0] < FIRST_HANDSHAKE_BYTE:
+            self.sealed_bytes.update(packet[4:])
         now = self._loop.time()
         free_at = max(now, self._busy_until.get((source, target), now))
         if size > MTU or (free_at - now) * BYTES_PER_S + size > QUEUE_BYTES:

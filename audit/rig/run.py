@@ -13,6 +13,7 @@ from audit.rig.incident import Incident, Plan
 from audit.rig.load import Load
 from audit.rig.node import Node
 from audit.rig.observers import read_everything, read_stream_midway, read_streams, watch
+from audit.rig.races import Races
 from audit.rig.refusals import try_refused_calls, try_second_process
 from audit.rig.relay import Relay
 from audit.rig.roster import Roster
@@ -57,6 +58,7 @@ async def _run(binary: Path, plan: Plan, seed: int, folder: Path, recorder: Reco
     try:
         await _play(Incident(plan, seed, tree, roster, nodes, relay, recorder))
         recorder.note("contacts", relay.contacts)
+        recorder.note("sealed bytes", [relay.sealed_bytes[value] for value in range(256)])
         recorder.note("air", relay.tally)
     finally:
         for node in nodes.values():
@@ -89,7 +91,10 @@ async def _play(incident: Incident) -> None:
         hung_s = incident.plan.load_s + HUNG_S
         # A loss of `ic`'s disk waits for the changes to the roster, so the faults may take as long as they do.
         async with asyncio.timeout(hung_s + check_in.overrun_s()):
-            await asyncio.gather(asyncio.wait_for(load.run(), hung_s), faults.run(), check_in.run())
+            races = Races(incident, load, faults)
+            await asyncio.gather(
+                asyncio.wait_for(load.run(), hung_s), faults.run(), races.run(), check_in.run()
+            )
 
         recorder.note("healed")
         quiet = asyncio.wait_for(stalls.until_quiet_for(QUIET_S), STARVED_S)

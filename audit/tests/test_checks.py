@@ -208,6 +208,11 @@ class Promises(Doctored):
         self.record.notes["air"].value["readable"] = 1
         self.assertEqual(self.broken(), {"air_is_private"})
 
+    def test_one_byte_in_two_hundred_is_a_zero_that_was_not_sealed(self) -> None:
+        counts = self.record.notes["sealed bytes"].value
+        counts[0] += sum(counts) // 200
+        self.assertEqual(self.broken(), {"frames_look_random"})
+
     def test_a_standing_command_does_not_come_back_after_a_lost_disk(self) -> None:
         entry = self.standing_entry()
         self.record.faults.append(
@@ -334,16 +339,9 @@ class Promises(Doctored):
     def test_an_issuers_loss_is_no_cause_to_repeat_what_it_issues_next(self) -> None:
         self.assertTrue(self.repeat_after_a_lost_disk(1, "ic"))
 
-    def kill_ic(self, after_s: float) -> None:
-        at = self.record.notes["load"].at + after_s
+    def test_nor_is_a_restart_before_it_has_heard_anyone(self) -> None:
+        at = self.record.notes["load"].at + 2
         self.record.faults.append(Fault("kill", ["ic"], at, at + 1))
-
-    def test_an_issuer_that_stops_before_it_hears_anyone_may_cause_a_repeat(self) -> None:
-        self.kill_ic(2)
-        self.assertFalse(self.repeat_after_a_lost_disk(1, "ic"))
-
-    def test_an_issuer_that_stops_later_may_not(self) -> None:
-        self.kill_ic(10)
         self.assertTrue(self.repeat_after_a_lost_disk(1, "ic"))
 
     def test_a_radio_is_owed_its_deadlines_until_it_is_revoked(self) -> None:

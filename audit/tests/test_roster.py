@@ -87,8 +87,9 @@ class Roster(Doctored):
         self.assertEqual(self.broken(), {"their_events_stay"})
 
     def show_under_a_code(self, node: str, after_s: float) -> set[str]:
-        """The checks that break if `node` lists the enrolled radio's first event under a code."""
-        event = self.facts.writes.saved(self.device("enrol"), "events")[0]
+        """The checks that break if `node` lists the enrolled radio's first telemetry under a code."""
+        events = self.facts.writes.saved(self.device("enrol"), "events")
+        event = next(e for e in events if e.body["class"] == "telemetry")
         entry = next(e for e in self.facts.final_events["ic"] if e["id"] == event.reply["id"])
         reply = {"events": [{**entry, "origin": "x256", "age_ms": None}]}
         at = event.start + after_s

@@ -40,7 +40,3 @@ class Model(unittest.TestCase):
 
     def test_a_stall_is_not_sure_to_break_a_path(self) -> None:
         self.assertFalse(covered(self.paths(Fault("stall", [], 30, 40)).without_path("d1", "ic"), 32, 38))
-
-    def test_a_paused_node_does_not_listen(self) -> None:
-        self.assertEqual(self.paths().listened_s("ic", 0, 20), 10)
-        self.assertEqual(self.paths(Fault("pause", ["ic"], 8, 18)).listened_s("ic", 0, 20), 2)
