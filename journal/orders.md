@@ -87,3 +87,22 @@ A device that joins another strike team just as an order is issued had a p99 of 
 quicker for little gain. A trace showed the order arriving in 0.4 s and then waiting for an earlier notice to the new division,
 of which the device held only the header. The device now says where it came from, and the crew sends what that place had no
 need of: 0.85 s.
+
+The last confirmation of `reference.toml` still missed on one seed in two, and it is always a mover's. So a scenario moves two
+devices to any crew 200 ms before each of 59 orders, and each of the slowest was traced. There were four causes.
+
+| what happened | cure |
+| --- | --- |
+| another crew of the team answered first, the device turned to it for a moment, and its own crew dropped the queued order | no detour for 2 s after a move |
+| the order waited behind an older command that the device had once held as a bystander, until the whole comparison had ended | the new crew's sending it again shows that it stands |
+| the order came over a spare link, so the device named it as its last, and was never sent the header before it | it names what it had when it left |
+| seven welcomes in a row were lost, with hellos by then a second apart | twelve quick hellos after a move |
+
+The last confirmation, worst of 59, on four new seeds: 4.0, 4.0, 4.3 and 6.5 s before, and 3.0, 2.8, 2.0 and 2.2 s after. Those that
+were traced since are lost handshakes, and earlier commands that the new place needs first.
+
+## A backlog's floor
+
+Thirty waiting orders reach the slowest 1% of a returning team in 4.5 to 5.0 s, against a goal of about 4.4. They are 15 frames, which
+take a link 2.0 s on average and about 2.7 s at its p99. The return takes 0.4 s to notice, the strict start costs 0.3 s, and two more
+hops each add the wait for a last lost frame. A trace showed nothing else. Only a second path would change it.

@@ -62,12 +62,40 @@ it. They now go once, and again on loss. With that, a device in two divisions of
 Not built: a second path that sends a backlog from its newest end, and one signature over a chain of orders. Thirty signed
 orders take 2 s on a link, so only those could confirm an order within 2.5 s when it is issued at the moment of the return.
 
-## Still open
+## Nine teams in one division
 
-At full size, three seeds had their last held mayday at `ic` in 30 to 35 s (8200 and 8201 at `22bac2b`, 8402 at `3afe841`). Seed 8401
-took 68 s, and 106 missed the deadline; the ten that the report names are all of one team in `d17`. I had taken two passes for a
-cure. My guess is that this draw cuts six or seven teams of that division, where the stand-in had five, and it has not been checked.
+Seed 8401 of `reference.toml` broke the promise again: 106 held maydays took 60 to 68 s. I had taken three passing seeds for a
+cure. That draw cuts eight or nine teams of `d17`, where the stand-in had five. With nine, the stand-in failed alike.
 
-If so, the flaw is that the promise counts only the maydays' own bytes, and gives no extension under 52 kB, while they get at most
-60% of what receipts, cards and returning readings leave. A share that rises with the backlog's age would bound that. Try it on
-the stand-in with eight teams first.
+**The checker was wrong too.** Some 750 maydays count 75 kB, so the promise gives them over 85 s. But the checker put each
+one in the division's queue when it was *sent*, and drained that queue through the half hour in which they were behind the ridge.
+It now starts when the event has a path there. A reader who had not written that change tried to break it, and found three
+ways in which it then excused too much; they are mended, with tests. The node was changed first, and judged by the 60 s.
+
+| maydays to readings, on 950 maydays (seeds 1 and 2) | last mayday | picture, p99 | position age, p99 |
+| --- | ---: | ---: | ---: |
+| 2 to 1, as before | 63.5, 62.7 | 9.5, 9.0 | 27, 30 |
+| 6 to 1 for the first 48 kB, then 2 to 1 | 53.7, 53.3 | 9.9, 10.6 | 42, 41 |
+| that, and a returning link's own readings first | 51.7, 52.3 | 10.8, 9.6 | 45, 40 |
+| **5 to 1** | **51.1, 52.1** | 9.9, 11.0 | 43, 40 |
+
+The link is the bound: those maydays are 46 kB, or 31 s of it. So this buys the last mayday 11 s, and costs everyone else's
+positions 13 s of age for half a minute. We took it for another reason. The promise assumes half the link for counted bytes,
+and text that does not pack would have needed 875 B/s where 2 to 1 gave about 850. The two phases were meant to spare the picture
+while `ic` fetches a lost disk's history, and were dropped for having more state and the same figures. I had guessed that the
+team's own link held up its picture. It does, by 2 s, but the division's uplink then takes as long anyway.
+
+## When the way up changes
+
+Looking for why positions were old after `ic` restarted, I found something worse. Maydays are queued by link, and the queue went
+with the session. The comparison found them again, but history is its last section. They are now handed to the next session or upstream.
+
+The bypass had a flaw of the same kind. It copied the keys queued for a silent parent, but maydays become keys one at a time, so
+the first passed and the rest waited for the detour. The test had sent only one.
+
+| single simulated runs, in s | before | handed over | and all bypassed |
+| --- | ---: | ---: | ---: |
+| `ic` dead for 34 s, 2,000 devices: held maydays, p50 and last | 16.9, 18.1 | 4.6, 10.6 | |
+| a division dead for 40 s, 800 devices: maydays, p99 | 10.5 | 8.4 | 1.5 |
+
+After that restart the picture takes 36 s, as each device's first reading in a session has nothing to be predicted from.
