@@ -17,6 +17,8 @@ from typing import Any
 UNITS = ["ic", "d1", "d1-s1", "d1-s1-c1", "d1-s1-c2"]
 # The incident's fourth device is never started, so every order is news to it.
 FIRST, MOVER, THIRD = DEVICES = ["d1-s1-c1-u1", "d1-s1-c1-u2", "d1-s1-c2-u1"]
+# Nor is this one, which is enrolled.
+ENROLLED = "drone"
 KEYED = [
     "order evacuate ic south --key first-order",
     f"emit --node {FIRST} --critical --kind mayday --text trapped --position=-33.5,150.25 --key first-mayday",
@@ -89,6 +91,9 @@ def play(incident: Incident, sweep: bool) -> dict[str, Any]:
     incident.until(f"emit --node {THIRD} --critical --kind spot_fire --text über")
     incident.order("order notice ic after-restarts", 3)
     incident.order("order notice d1 for-a-month --expires 3000000 --node d1", 3)
+    incident.until(f"enrol {ENROLLED} --crew d1-s1-c2 --kind drone --capability dozer=1")
+    incident.until("enrol stolen --crew d1-s1-c2")
+    incident.until("revoke stolen")
     # Devices save others' records every 30 s.
     time.sleep(40)
 
@@ -102,6 +107,7 @@ def play(incident: Incident, sweep: bool) -> dict[str, Any]:
             for name, lines in reads.items()
         },
         "keyed": {line: incident.until(line) for line in KEYED},
+        "enrolled": [ENROLLED],
     }
 
 

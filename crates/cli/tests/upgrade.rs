@@ -1,4 +1,4 @@
-//! Today's code on the folders and disks of a release. `scripts/record_release.py` makes the archive.
+//! Today's code on the folders and disks of each release. `scripts/record_release.py` makes the archives.
 
 mod common;
 
@@ -8,7 +8,6 @@ use common::{DEVICE, Incident};
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-const ARCHIVE: &[u8] = include_bytes!("releases/0.1.0.tar.gz");
 const UNITS: [&str; 5] = ["ic", "d1", "d1-s1", "d1-s1-c1", "d1-s1-c2"];
 const OLD_DEVICES: [&str; 3] = [DEVICE, "d1-s1-c1-u2", "d1-s1-c2-u1"];
 /// The release never ran it.
@@ -16,10 +15,28 @@ const NEWCOMER: &str = "d1-s1-c2-u2";
 /// These follow the clock or the links, or are opaque.
 const FLEETING: [&str; 7] = ["age_ms", "oldest_ms", "present", "digest", "roster_digest", "commands_digest", "next"];
 
+macro_rules! test_releases {
+    ($($module:ident: $archive:literal),*) => {$(
+        mod $module {
+            #[test]
+            fn each_node_alone_answers_as_the_release_did() {
+                super::assert_answers_alone(include_bytes!($archive));
+            }
+
+            #[test]
+            fn the_incident_carries_on_and_old_signatures_still_spread() {
+                super::assert_carries_on(include_bytes!($archive));
+            }
+        }
+    )*};
+}
+
+test_releases!(v0_1_0: "releases/0.1.0.tar.gz", v0_2_0: "releases/0.2.0.tar.gz");
+
 /// The incident, with nothing running, and what the release answered just before its nodes were killed.
-fn released() -> (Incident, Value) {
+fn released(archive: &[u8]) -> (Incident, Value) {
     let incident = Incident::empty();
-    tar::Archive::new(flate2::read::GzDecoder::new(ARCHIVE)).unpack(incident.path(".")).unwrap();
+    tar::Archive::new(flate2::read::GzDecoder::new(archive)).unpack(incident.path(".")).unwrap();
     fs::write(incident.path("incident/addresses.txt"), "").unwrap();
     let answers = serde_json::from_slice(&fs::read(incident.path("answers.json")).unwrap()).unwrap();
     (incident, answers)
@@ -45,9 +62,8 @@ fn texts(list: &Value) -> Vec<&str> {
     list.as_array().unwrap().iter().map(|entry| entry["text"].as_str().unwrap()).collect()
 }
 
-#[test]
-fn each_node_alone_answers_as_the_release_did() {
-    let (mut incident, answers) = released();
+fn assert_answers_alone(archive: &[u8]) {
+    let (mut incident, answers) = released(archive);
     for (node, reads) in answers["reads"].as_object().unwrap() {
         // The second start reads whatever the first one migrated.
         for _ in 0..2 {
@@ -62,25 +78,35 @@ fn each_node_alone_answers_as_the_release_did() {
     }
 }
 
-#[test]
-fn the_incident_carries_on_and_old_signatures_still_spread() {
-    let (mut incident, answers) = released();
+fn assert_carries_on(archive: &[u8]) {
+    let (mut incident, answers) = released(archive);
+    // The release never ran those that it enrolled either, and 0.1.0 could enrol none.
+    let enrolled = answers["enrolled"].as_array().into_iter().flatten().map(|name| name.as_str().unwrap());
+    let newcomers: Vec<_> = enrolled.chain([NEWCOMER]).collect();
+    let devices = OLD_DEVICES.len() + newcomers.len();
     fs::remove_dir_all(incident.folder("d1-s1-c2").data()).unwrap();
-    UNITS.iter().chain(&OLD_DEVICES).chain([&NEWCOMER]).for_each(|name| incident.start(name));
-    incident.until("summary", |summary| summary["present"] == 4);
+    UNITS.iter().chain(&OLD_DEVICES).chain(&newcomers).for_each(|name| incident.start(name));
+    incident.until("summary", |summary| summary["present"] == devices);
+    for node in ["ic", "d1-s1-c2"] {
+        incident.until(&format!("roster d1 --node {node}"), |roster| {
+            roster["members"].as_array().unwrap().len() == devices
+        });
+    }
 
     for (line, first_reply) in answers["keyed"].as_object().unwrap() {
         assert_keeps(&incident.json(line), first_reply, line);
     }
     let evacuation = answers["keyed"]["order evacuate ic south --key first-order"]["id"].as_str().unwrap();
-    let roll_call = incident.until(&format!("orders {evacuation}"), |roll_call| roll_call["applied"] == 4);
+    let roll_call = incident.until(&format!("orders {evacuation}"), |roll_call| roll_call["applied"] == devices);
     assert_eq!((&roll_call["accepted"], &roll_call["unable"]), (&json!(1), &json!(["d1-s1-c2-u1"])));
 
     incident.ok("order notice ic upgraded --wait --timeout 120");
     // The month's notice waits for an earlier one, so the old cancellation of that has been believed too.
-    let inbox = incident.until(&format!("inbox --node {NEWCOMER}"), |inbox| texts(&inbox["entries"]).len() == 4);
-    let from_command = texts(&inbox["entries"]).into_iter().filter(|&text| text != "for-a-month");
-    assert_eq!(from_command.collect::<Vec<_>>(), ["south", "after-restarts", "upgraded"]);
+    for newcomer in &newcomers {
+        let inbox = incident.until(&format!("inbox --node {newcomer}"), |inbox| texts(&inbox["entries"]).len() == 4);
+        let from_command = texts(&inbox["entries"]).into_iter().filter(|&text| text != "for-a-month");
+        assert_eq!(from_command.collect::<Vec<_>>(), ["south", "after-restarts", "upgraded"], "{newcomer}");
+    }
     for device in OLD_DEVICES {
         let before = texts(&answers["reads"][device]["inbox"]["entries"]);
         let now = incident.json(&format!("inbox --node {device}"));
@@ -99,7 +125,7 @@ fn the_incident_carries_on_and_old_signatures_still_spread() {
     incident.until("events --class critical", |page| texts(&page["events"]) == ["trapped", "über", "again"]);
     let events = answers["reads"]["ic"]["summary"]["events"].as_u64().unwrap();
     incident.until("summary", |summary| summary["events"] == events + 1);
-    for node in ["d1-s1-c2", NEWCOMER] {
+    for node in newcomers.into_iter().chain(["d1-s1-c2"]) {
         assert_eq!(incident.json(&format!("status --node {node}"))["counters"]["signatures_refused"], 0, "{node}");
     }
 }
