@@ -258,12 +258,14 @@ impl Outbox {
         self.messages.len()
     }
 
-    /// Backfill's don't count, as nothing waits for them.
+    /// Those of old events don't count, as nothing waits for them.
     pub fn has_pieces(&self) -> bool {
-        self.messages.iter().any(|(&serial, (message, _))| {
-            matches!(message, Message::Piece { .. })
-                && !self.keys.contains_key(&(Class::Backfill, Key::Message(serial)))
-        })
+        let is_history = |serial| {
+            [Class::Repair, Class::Backfill].iter().any(|&class| self.keys.contains_key(&(class, Key::Message(serial))))
+        };
+        self.messages
+            .iter()
+            .any(|(&serial, (message, _))| matches!(message, Message::Piece { .. }) && !is_history(serial))
     }
 
     /// Long events are cut into pieces a few at a time, and none before its turn.

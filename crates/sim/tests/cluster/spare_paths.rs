@@ -3,6 +3,8 @@
 use crate::support::*;
 use echelon_api::{EntryType, NewCommand, NodeState};
 use echelon_sim::{Cluster, SECOND, StartDisk};
+use rand::SeedableRng;
+use rand::distr::{Alphanumeric, SampleString};
 
 /// A link is given up only after 10 s.
 const BEFORE_ANY_DETOUR: u64 = 8 * SECOND;
@@ -123,4 +125,22 @@ fn maydays_that_a_dead_parent_missed_do_not_wait_for_the_comparison() {
     cluster.run_for(MINUTE);
     cluster.start("ic", StartDisk::Kept);
     assert!(cluster.run_until(5 * SECOND, |cluster| cluster.at("ic").has_critical(&mayday)));
+}
+
+#[test]
+fn a_unit_is_ready_before_it_has_the_long_maydays_that_went_round_it() {
+    let mut cluster = Cluster::ready("1x2x5x2", 1);
+    cluster.kill(STRIKE);
+    // Random letters, so that each takes several frames.
+    let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+    let mut maydays = Vec::new();
+    for number in 0..300 {
+        let device = format!("{STRIKE}-c{}-u{}", 1 + number % 5, 1 + number % 2);
+        maydays.push(cluster.at(&device).mayday(&Alphanumeric.sample_string(&mut random, 900)));
+        cluster.run_for(2 * SECOND);
+    }
+    cluster.start(STRIKE, StartDisk::Kept);
+    assert!(cluster.run_until(30 * SECOND, |cluster| cluster.at(STRIKE).status().state == NodeState::Ready));
+    cluster.run_for(3 * MINUTE);
+    assert!(maydays.iter().all(|mayday| cluster.at(STRIKE).has_critical(mayday)));
 }
