@@ -18,6 +18,27 @@ scenarios gave the same reports, byte for byte, before and after.
 
 With the stricter checker, 12 of swarm seeds 1 to 2,300 fail. The same 12 fail at release 0.2.0.
 
+## What went round a dead unit
+
+The checker queued every critical event on every uplink above its device. When a dead unit returned, it was granted time to send up
+what `ic` had held for minutes. The promise counts only what must cross a link. Those events need not go up again, but the unit is an
+ancestor and must still get them.
+
+| where to count them | for 289 kB that passed a dead strike team of five crews, the quiet period lasts | |
+| --- | --- | --- |
+| up the unit's uplink, as before | 330 s | They never cross it |
+| down that uplink, which is how the node fetches them | as long | It would excuse late orders too, and the promise doesn't make them come that way |
+| nowhere | 60 s | With one child, no node could do it |
+| up from the nearest node below that has them (chosen) | 76 s | Each child's link takes its own share |
+
+A path round the unit is no proof that an event took it: a backlog may still be waiting when the unit returns two seconds later.
+So an event has gone round only if `ic` has shown it. A history has no such record of commands, which are counted as before.
+
+The stricter checker failed that very run, on `caught_up`, `converged` and `exact`. The team was still catching up 76 s after its start. With 40
+characters in each event and as many bytes in all, it passed. A comparison's verdict waits for any pieces on its link, in case they are of a record that it
+vouches for, and the pieces of long events kept coming. So commands and the roster waited for history, which is meant to come last.
+A verdict no longer waits for the pieces of old events. The swarm had never found this, and seeds 1 to 400 give the same verdicts with both checkers.
+
 ## Structure
 
 | found | mended |
@@ -50,4 +71,3 @@ Most are in files whose behaviour was being changed at the time.
 - `sync/amend.rs` writes out `spread` again, and `telemetry/summaries.rs` does so for `Totals::empty`.
 - `net/turn.rs` and `presence/dating.rs` use `Time::MIN / 2` for "never".
 - The drill and `up` print with `println!`, which panics if the reader has left.
-- The checker still queues, on a dead unit's uplink, what went round that unit. That makes it too lenient there.

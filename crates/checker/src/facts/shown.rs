@@ -11,7 +11,7 @@ use super::{Read, Setup};
 use crate::findings::Findings;
 use crate::history::Micros;
 use crate::report::Promise;
-use crate::spans::Spans;
+use crate::spans::{NEVER, Spans};
 use crate::time::Secs;
 
 /// The readings whose extremes must outlive coarsening, and whether it is the highest that counts.
@@ -85,6 +85,12 @@ fn describe(setup: &Setup, read: Read, event: &Event) -> String {
 }
 
 impl Shown {
+    /// When `ic` first showed a critical event.
+    pub fn seen_at_ic(&self, event: EventKey) -> Micros {
+        let mut sightings = self.critical.get(&event).into_iter().flatten();
+        sightings.find(|sighting| sighting.0 == NodeId::IC).map_or(NEVER, |sighting| sighting.1)
+    }
+
     /// A node may learn again what it had not made durable, so a restart ends its passes.
     pub fn restart(&mut self, node: NodeId) {
         self.queries.entry(node).or_default().iter_mut().for_each(|query| query.round += 1);

@@ -25,6 +25,7 @@ struct Critical<'a> {
     sample: Sample,
     /// Who showed it, and when.
     sightings: &'a [(NodeId, Micros)],
+    seen_at_ic: Micros,
 }
 
 pub fn judge(truth: &Truth, findings: &mut Findings, report: &mut Report) {
@@ -35,13 +36,15 @@ pub fn judge(truth: &Truth, findings: &mut Findings, report: &mut Report) {
         for (place, log) in emissions.logs.iter().enumerate().filter(|(_, log)| log.class == EventClass::Critical) {
             for (number, index) in log.numbered() {
                 let sightings = truth.facts.shown.critical.get(&(device, place, number)).map_or(&[][..], Vec::as_slice);
-                let event = Critical { truth, device, log, number, sample: emissions.sample(index), sightings };
+                let (sample, seen_at_ic) =
+                    (emissions.sample(index), truth.facts.shown.seen_at_ic((device, place, number)));
+                let event = Critical { truth, device, log, number, sample, sightings, seen_at_ic };
                 event.judge_arrival(findings);
                 event.judge_holders(findings);
 
                 let detail = &emissions.details[&index];
                 let path = truth.path(device, NodeId::IC);
-                match passage(&path, detail.due, event.seen_at_ic(), event.lost().min(truth.facts.now)) {
+                match passage(&path, detail.due, seen_at_ic, event.lost().min(truth.facts.now)) {
                     Passage::Direct(wait) => {
                         direct.push(wait);
                         detail.label.iter().for_each(|label| labelled.entry(label).or_default().push(wait));
@@ -64,17 +67,13 @@ impl Critical<'_> {
         format!("critical event {number} of {device}'s log {log}, sent at {sent},")
     }
 
-    fn seen_at_ic(&self) -> Micros {
-        self.sightings.iter().find(|sighting| sighting.0 == NodeId::IC).map_or(NEVER, |sighting| sighting.1)
-    }
-
     fn lost(&self) -> Micros {
         let faults = self.truth.facts.faults.of(self.device);
         faults.lost_at(faults.over_by(self.sample.sent, self.sample.done()))
     }
 
     fn judge_arrival(&self, findings: &mut Findings) {
-        let (truth, seen) = (self.truth, self.seen_at_ic());
+        let (truth, seen) = (self.truth, self.seen_at_ic);
         let able = truth.path(self.device, NodeId::IC).minus(&truth.facts.faults.of(NodeId::IC).disk_full);
         let windows = able.within(self.sample.done(), self.lost());
         if let Some(deadline) = truth.deadline(&windows, self.device, NodeId::IC, Direction::Up) {

@@ -40,6 +40,8 @@ pub type Backlogs = BTreeMap<(NodeId, Direction), Vec<Congestion>>;
 struct Load {
     at: Micros,
     bytes: u64,
+    /// False if it has already gone round this node.
+    is_queued: bool,
     /// Until then, a node that loses its disk needs it again.
     needed_until: Micros,
 }
@@ -71,15 +73,24 @@ pub fn backlogs(truth: &Truth) -> Backlogs {
 /// there, so teams that return together share their division's uplink.
 fn upward_loads(truth: &Truth) -> Vec<Vec<Load>> {
     let mut loads = vec![Vec::new(); truth.tree.node_count() as usize];
-    let mut add = |origin: NodeId, first_unit: NodeId, load: Load, expired: Micros| {
-        loads[origin.0 as usize].push(load);
-        for unit in truth.tree.lineage(first_unit).filter(|&unit| unit != origin) {
-            let at = truth.path(origin, unit).within(load.at, NEVER).first().unwrap_or(load.at);
-            loads[unit.0 as usize].extend((at < expired).then_some(Load { at, ..load }));
+    let mut add = |origin: NodeId, first_unit: NodeId, load: Load, expired: Micros, at_ic: Micros| {
+        let units = truth.tree.lineage(first_unit).filter(|&unit| unit != origin);
+        let reached =
+            units.map(|unit| (unit, truth.path(origin, unit).within(load.at, NEVER).first().unwrap_or(load.at)));
+        let chain: Vec<_> = [(origin, load.at)].into_iter().chain(reached.filter(|&(_, at)| at < expired)).collect();
+        for (place, &(node, at)) in chain.iter().enumerate() {
+            let went_round = at_ic < at;
+            loads[node.0 as usize].push(Load { at, is_queued: !went_round, ..load });
+            // A unit that it went round is still owed it, by the nearest node below that has it. After a lost disk,
+            // all that it should hold is counted again anyway.
+            let is_owed = went_round && !truth.facts.faults.of(node).lost_disk_within(load.at, at);
+            if let Some((holder, _)) = chain[..place].iter().rfind(|below| is_owed && below.1 <= at) {
+                loads[holder.0 as usize].push(Load { at, needed_until: at, ..load });
+            }
         }
     };
     for device in truth.devices() {
-        let emissions = truth.facts.events.of(device);
+        let (emissions, shown_at_ic) = (truth.facts.events.of(device), shown_at_ic(truth, device));
         for (&index, detail) in &emissions.details {
             let sample = emissions.sample(index);
             if sample.class == EventClass::Critical
@@ -90,12 +101,23 @@ fn upward_loads(truth: &Truth) -> Vec<Vec<Load>> {
                 // If it has to wait, it goes by whichever crew the device is in when it can.
                 let path = truth.path(device, NodeId::IC).within(sample.sent, NEVER);
                 let crew = truth.placements.of(device).crews_at(path.first().unwrap_or(sample.sent))[0];
-                add(device, crew, Load { at: sample.sent, bytes, needed_until: NEVER }, NEVER);
+                let load = Load { at: sample.sent, bytes, is_queued: true, needed_until: NEVER };
+                add(device, crew, load, NEVER, shown_at_ic.get(&index).copied().unwrap_or(NEVER));
             }
         }
     }
-    truth.orders.iter().for_each(|order| add(order.issuer, order.issuer, command_load(order), order.expiry.1));
+    // A history doesn't say when `ic` got its copy of a command.
+    truth.orders.iter().for_each(|order| add(order.issuer, order.issuer, command_load(order), order.expiry.1, NEVER));
     loads
+}
+
+/// By sample: when `ic` first showed each of a device's critical events.
+fn shown_at_ic(truth: &Truth, device: NodeId) -> BTreeMap<usize, Micros> {
+    let logs = truth.facts.events.of(device).logs.iter().enumerate();
+    let logs = logs.filter(|(_, log)| log.class == EventClass::Critical);
+    let events =
+        logs.flat_map(|(place, log)| log.numbered().map(move |(number, index)| (index, (device, place, number))));
+    events.map(|(index, key)| (index, truth.facts.shown.seen_at_ic(key))).collect()
 }
 
 /// Whether an event went with its device's disk before any other node could have had it.
@@ -107,7 +129,7 @@ fn is_lost_unheard(truth: &Truth, device: NodeId, sample: &Sample) -> bool {
 
 fn command_load(order: &Order) -> Load {
     let bytes = COMMAND_BYTES + order.issue.command.text.len() as u64;
-    Load { at: order.sent, bytes, needed_until: order.stands_until() }
+    Load { at: order.sent, bytes, is_queued: true, needed_until: order.stands_until() }
 }
 
 /// The commands in a node's view that were issued outside it.
@@ -139,8 +161,9 @@ fn arrivals(truth: &Truth, node: NodeId, open: &Spans, loads: [Vec<Load>; 2]) ->
     let again = |loads: &[Load], at| {
         loads.iter().filter(|load| (load.at..load.needed_until).contains(&at)).map(|load| load.bytes).sum::<u64>()
     };
-    let [mut up, mut down] =
-        loads.each_ref().map(|loads| loads.iter().map(|load| (load.at, load.bytes)).collect::<Vec<_>>());
+    let [mut up, mut down] = loads
+        .each_ref()
+        .map(|loads| loads.iter().filter(|load| load.is_queued).map(|load| (load.at, load.bytes)).collect::<Vec<_>>());
 
     // Rows and newest readings cross after each outage, after each start of a node above, and when the load stops.
     let above: Vec<_> = placements.lineage(node).skip(1).collect();

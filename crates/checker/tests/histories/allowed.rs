@@ -2,11 +2,13 @@
 
 use std::ops::RangeInclusive;
 
-use echelon_api::{CommandKind, Emitted, EntryType, EventClass, Issued, NewCommand, NewEvent, Reply, Request};
+use echelon_api::{
+    CommandKind, Emitted, EntryType, Event, EventClass, EventsQuery, Issued, NewCommand, NewEvent, Reply, Request,
+};
 use echelon_checker::Promise;
 use echelon_checker::history::{Disk, Entry, Micros, Outcome, Phase};
 
-use crate::model::{CHECK, HIDDEN, MOVER, WITNESS, entry, inbox_page, s, write};
+use crate::model::{CHECK, HIDDEN, MOVER, WITNESS, entry, events_page, inbox_page, s, write};
 use crate::{EVERY_NODE, History, alter, coarsen, unconfirm};
 
 #[test]
@@ -300,6 +302,45 @@ fn commands_that_expired_behind_a_cut_extend_no_link_beyond_it() {
     };
     assert!(extends_the_division(3600));
     assert!(!extends_the_division(5));
+}
+
+#[test]
+fn what_went_round_a_dead_unit_waits_below_it_and_not_on_its_uplink() {
+    let links = |kilobytes_by_crew: &[u64], is_shown_at_ic: bool, disk| {
+        let mut history = until_the_heal();
+        history.restart("d2-s2", s(100), s(250), disk);
+        for (crew, &kilobytes) in (1..).zip(kilobytes_by_crew) {
+            let (origin, log) = (format!("d2-s2-c{crew}-u1"), "Critical".to_owned());
+            // Too slowly to congest any link that works.
+            for number in 1..=kilobytes {
+                let at = s(100 + 2 * number) + crew * 1000;
+                emit_kilobytes(&mut history, &origin, at, number..=number);
+                let event = Event {
+                    id: String::new(),
+                    origin: origin.clone(),
+                    class: EventClass::Critical,
+                    log: log.clone(),
+                    first: number,
+                    last: number,
+                    whole: true,
+                    age_ms: None,
+                    position: None,
+                    readings: [].into(),
+                    worst: [].into(),
+                    kind: None,
+                    text: Some("x".repeat(940)),
+                };
+                let query = EventsQuery { after: Some(String::new()), ..EventsQuery::default() };
+                history.add(is_shown_at_ic.then(|| events_page(at + s(1), "ic", query, vec![event])));
+            }
+        }
+        extended_links(&history)
+    };
+    assert_eq!(links(&[35, 35], true, Disk::Kept), [""; 0]);
+    assert_eq!(links(&[35, 35], true, Disk::Empty), [""; 0]);
+    assert_eq!(links(&[70], true, Disk::Kept), ["d2-s2-c1"]);
+    // What `ic` has yet to show may still be waiting when the unit returns.
+    assert_eq!(links(&[35, 35], false, Disk::Kept), ["d2-s2"]);
 }
 
 #[test]
