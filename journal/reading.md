@@ -37,7 +37,9 @@ So an event has gone round only if `ic` has shown it. A history has no such reco
 The stricter checker failed that very run, on `caught_up`, `converged` and `exact`. The team was still catching up 76 s after its start. With 40
 characters in each event and as many bytes in all, it passed. A comparison's verdict waits for any pieces on its link, in case they are of a record that it
 vouches for, and the pieces of long events kept coming. So commands and the roster waited for history, which is meant to come last.
-A verdict no longer waits for the pieces of old events. The swarm had never found this, and seeds 1 to 400 give the same verdicts with both checkers.
+A verdict no longer waits for the pieces of old events. Behind 300 maydays of 900 characters, a team was ready in 189 to 201 s on six
+seeds, and now in 7 to 17 s. The first test of this passed without the change: with no commands to compare, the team was level
+before any history crossed. Swarm seeds 1 to 400 give the same verdicts with both checkers.
 
 ## Structure
 

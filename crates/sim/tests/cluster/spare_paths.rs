@@ -129,18 +129,23 @@ fn maydays_that_a_dead_parent_missed_do_not_wait_for_the_comparison() {
 
 #[test]
 fn a_unit_is_ready_before_it_has_the_long_maydays_that_went_round_it() {
-    let mut cluster = Cluster::ready("1x2x5x2", 1);
+    let mut cluster = Cluster::ready("1x2x5x6", 1);
     cluster.kill(STRIKE);
     // Random letters, so that each takes several frames.
     let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
     let mut maydays = Vec::new();
     for number in 0..300 {
-        let device = format!("{STRIKE}-c{}-u{}", 1 + number % 5, 1 + number % 2);
+        let device = format!("{STRIKE}-c{}-u{}", 1 + number % 5, 1 + number % 6);
         maydays.push(cluster.at(&device).mayday(&Alphanumeric.sample_string(&mut random, 900)));
+        // With these to compare as well, history starts to cross before the unit is level.
+        if number % 10 == 0 {
+            cluster.at("d1").evacuate(&device);
+        }
         cluster.run_for(2 * SECOND);
     }
     cluster.start(STRIKE, StartDisk::Kept);
-    assert!(cluster.run_until(30 * SECOND, |cluster| cluster.at(STRIKE).status().state == NodeState::Ready));
+    assert!(cluster.run_until(MINUTE, |cluster| cluster.at(STRIKE).is_ready()));
     cluster.run_for(3 * MINUTE);
-    assert!(maydays.iter().all(|mayday| cluster.at(STRIKE).has_critical(mayday)));
+    let held: Vec<_> = cluster.at(STRIKE).criticals().into_iter().map(|event| event.id).collect();
+    assert!(maydays.iter().all(|mayday| held.contains(mayday)));
 }
