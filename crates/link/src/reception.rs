@@ -27,14 +27,21 @@ pub struct Reception {
     clear_for: Time,
     /// How much of recent time was spent in gaps. Unlike a count of frames, it is no slower to rise on a slow link.
     dark: f64,
-    /// How many such gaps there have been since the link was last confirmed.
-    gaps: u8,
+    unconfirmed: Tally,
+}
+
+/// What has come since the link was last confirmed.
+#[derive(Default, Clone, Copy)]
+struct Tally {
+    frames: u64,
+    lost: u64,
+    dark_gaps: u64,
 }
 
 impl Reception {
     /// For the next session on the same link.
     pub fn carried_over(self) -> Self {
-        Self { loss: LossRate::default(), clear_for: 0, gaps: 0, ..self }
+        Self { loss: LossRate::default(), clear_for: 0, unconfirmed: Tally::default(), ..self }
     }
 
     /// A frame has come this long after the last, and after `skipped` that did not.
@@ -51,16 +58,20 @@ impl Reception {
         let memory = if is_dark { DARK_MEMORY.0 } else { DARK_MEMORY.1 };
         let weight = 1.0 - (-elapsed.min(DARK_GAP_MAX) as f64 / memory as f64).exp();
         self.dark += (f64::from(u8::from(is_dark)) - self.dark) * weight;
-        self.gaps = self.gaps.saturating_add(is_dark.into());
+
+        let Tally { frames, lost, dark_gaps } = self.unconfirmed;
+        self.unconfirmed =
+            Tally { frames: frames + 1, lost: lost + skipped, dark_gaps: dark_gaps + u64::from(is_dark) };
     }
 
     pub fn confirmed(&mut self) {
-        self.gaps = 0;
+        self.unconfirmed = Tally::default();
     }
 
-    /// Whether the odd frame has crossed since the last confirmation. An outage would have left one gap.
+    /// Whether the odd frame has crossed since the last confirmation. An outage would have left one gap, and a cut of
+    /// the other direction alone would have let most through.
     pub fn has_flickered(&self) -> bool {
-        self.gaps > 1
+        self.unconfirmed.dark_gaps > 1 && self.unconfirmed.lost > 4 * self.unconfirmed.frames
     }
 
     fn lasting_loss(&self, outgoing: LossRate) -> f64 {
