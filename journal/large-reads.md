@@ -81,3 +81,8 @@ Median / longest in ms. The first two runs were built without link-time optimisa
 
 The order that took 7.5 s was not traced. It came as the load average passed 200 and other programs on the machine stalled
 for about 10 s, and neither later run had one like it.
+
+The roll call's table was profiled later, on a busy machine where it took 139 ms. About 68 were the client's, and most of the
+rest the node's two lists, one after the other. Spelling degrees from integers and a faster hash saved 10 ms, and 15 in the table of
+positions. Laying the table out from one string saved nothing. Reaching 50 ms needs one read that gives the missing with their places.
+The summary's verb is mostly the start of a process: loading, relocating and building the parser.

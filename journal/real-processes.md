@@ -1,6 +1,6 @@
 # Real processes against the simulator
 
-All runs are on a 32-core virtual AMD EPYC with one ext4 disk, which ran nothing else. Times are in ms, for the label `everyone`.
+All runs are on a 32-core virtual AMD EPYC with one ext4 disk, which ran nothing else unless a section says so. Times are in ms, for the label `everyone`.
 
 ## Against the baseline
 
@@ -32,7 +32,7 @@ some of that may belong to the drill, whose emulator is now less late. The wait 
 nothing, nor did a division's CPU. The first order after a return was slower on one seed, and the critical events on another.
 
 A division's memory got worse. It doubled between `06160ac` and `fcf2205`, probably when `b02c9d5` gave divisions mimalloc and
-huge pages to save CPU. That was not bisected.
+huge pages to save CPU. [They saved none](#a-divisions-processor-time), and are gone.
 
 The simulator's last confirmations take over 5 s, as `baseline`'s do here. One order falls at the moment that two teams
 return, so that figure probably depends on which side of the return it lands.
@@ -55,7 +55,7 @@ The p99 follows that order exactly, whichever commit ran. The medians of the two
 23%. So a drill's figure needs the stolen time or the emulator's lateness beside it. The five runs that finished kept every
 promise. In the sixth the drill itself ran out of open files, which was not traced.
 
-## Why the drill is 200 ms slower
+## Why the drill is slower: a wrong answer
 
 An order reaches 2,000 devices within some tens of milliseconds, and here they share 32 cores and a disk. We had blamed
 the disk. These runs are of the same scenario cut to 100 s, at `ed83511`, once each on seed 201:
@@ -70,7 +70,8 @@ the disk. These runs are of the same scenario cut to 100 s, at `ed83511`, once e
 | that, on a tmpfs | 424 | 932 | 2,227 | 348 | 570 |
 
 With no disk at all the median was still 140 ms above the simulator's, though the host was taking the cores away in that
-run. So the disk is the smaller part, and the rest is probably the wait for a core. It was not profiled. The last two runs
+run. So I took the disk for the smaller part, and the wait for a core for the rest. That was wrong: see the next section.
+The last two runs
 also broke `converged`, by a fault in presence that has since been fixed.
 
 - **Folding the log in a lull** was my guess for the p99: one commit in sixty took four syncs. It made no difference
@@ -86,4 +87,72 @@ also broke `converged`, by a fault in presence that has since been fixed.
   | the lowest | 514 | 673 | 1,262 | 2 |
 
   On the strength of that one pair, `CROWDED_NODES_PER_CORE` is back at 100, as in the full runs of `3afe841` above.
-  A lower priority for devices alone has not been tried.
+
+## Why the drill is slower: the disk
+
+`division.toml` cut to 60 s, with 11 orders and no ridge, at `f825097`. The runs on the disk and on a tmpfs alternated, and
+the host took 4 to 144 core-seconds from each. Each cell is for seeds 201, 202 and 203.
+
+| | applied p50 | p99 | confirmed p50 | p99 |
+| --- | --- | --- | --- | --- |
+| simulated, with syncs of 1 ms | 285, 251, 289 | 378, 367, 416 | 717, 653, 712 | 951, 770, 1,047 |
+| real, `--dir /dev/shm` | 317, 289, 305 | 442, 393, 442 | 723, 712, 705 | 911, 939, 814 |
+| real, on the disk | 430, 458, 448 | 575, 589, 569 | 882, 911, 910 | 1,056, 1,198, 1,206 |
+
+With no disk, the p99 for orders is 6 to 17% above the simulator's. The disk adds 130 to 200 ms, because 2,000 devices that
+would each have a card share one queue. A C program whose 2,000 threads each overwrite 4 KiB of their own file and sync, all at
+once, waits 108 to 138 ms at the median and 141 to 177 at p99 (on a machine in light use). `fdatasync` gave 106 to 118, 16 KiB
+no more than 4, and `O_DIRECT` with `O_DSYNC`, which SQLite can't use, 83 to 88. An order already takes one sync on each device, so
+nothing that keeps it durable will close that gap here. The published runs stay on the disk.
+
+### What a trace found on the way
+
+A temporary patch timed each device's steps, from the kernel's stamp on the order's packet to the drill's reading of the reply.
+Other work kept the machine's load average at 30 to 120, so these show where to look and no more.
+
+| step | median | what was done |
+| --- | --- | --- |
+| wait for a core, at each of three wakings | 4 to 15 each | nothing |
+| check the signature | 0.3 | nothing |
+| commit, in a node's first minute | 215 to 295 | the log is [laid out at the start](store.md#a-log-that-grows) |
+| commit, later | 5 to 26 | nothing |
+| the reply, until the drill has read it | 5 to 390, by order | devices' clients have threads that share nothing: 1 to 4 |
+
+The drill's clients ran in one pool of eight threads. In the 350 ms after orders arrived, `perf` showed them running for 2.6 s,
+waiting for a core for 4.5 s, and blocked on each other's locks for 1.2 s, most of it in glibc's allocator. They now have a
+runtime for every 64 devices, and mimalloc.
+
+Both faults are worst when cores are short, and the idle machine gained much less than these figures suggest: see the last section.
+
+- **Nodes at 8 more `nice`** halved the emulator's lateness (12 ms at p99, against 25 to 28). Orders had a p50 of 446 and 458
+  against 434 to 438, and a p99 of 539 and 595 against 582 to 626. That is no clear gain, so the priority is unchanged.
+- `SCHED_BATCH`, a lower priority for devices alone, and pinning each node to a core showed nothing through the noise.
+
+## A division's processor time
+
+It wakes about 230 times a second, receives 220 packets, sends 235, merges 2,000 events and commits 2.6 times. Its profile, on
+the busy machine and without link-time optimisation:
+
+| part | share |
+| --- | ---: |
+| decoding and merging events | 22% |
+| the store's thread, and making its rows | 10% |
+| sleeping and waking, in the kernel | 12% |
+| sending and receiving, in the kernel | 8% |
+| choosing and coding readings for `ic` | 7% |
+| presence reports | 5% |
+| opening and sealing frames | 5% |
+| the drill's reads | 3% |
+
+The rest is spread thin, and no function of ours has over 2%. **The target of 3% is still missed**, and no one change will meet it.
+
+| tried | result | kept |
+| --- | --- | --- |
+| the system's allocator, for mimalloc and huge pages | 5.2 and 5.1% in 8.4 MiB, against 4.9, 4.6 and 5.0% in 20 MiB. Strike teams, whose allocator did not change, rose as much in those runs | yes |
+| the sweep keeps what it needs beside each track, and looks up no cursor | it was 5% of the profile. The simulator's reports are identical, and its time the same | yes |
+| a core to itself, as I blamed caches that 2,000 processes keep cold | 4.9, 4.7 and 4.1%, against 4.9, 4.8 and 4.4%, on a tmpfs. On the disk it rose to 7.4%, perhaps as that core took the disk's interrupts | no |
+| the program's code on huge pages | devices 0.192%, against 0.186% in the same run | no |
+| fat link-time optimisation, in one unit | devices 0.181%, for twice the time to build | no |
+
+A third run with the system's allocator lost 2,338 core-seconds to the host, and showed 8.7%. What is left to try changes the
+protocol: fewer acknowledgments on 40 links, or fewer whole events at the division.

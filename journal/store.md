@@ -86,3 +86,16 @@ time in proportion to the store; a season's store at `ic` has not been measured.
   it, although the client was told that nothing was saved. The store now writes an empty commit over it. The test in
   `tests/failing_disk.rs` fails without that. A power cut while the disk is still failing its syncs could yet keep the
   refused batch, whole.
+
+## A log that grows
+
+In a drill of 2,242 processes on a busy machine, the commit of an order took 215 to 295 ms at the median in each node's first
+minute, and 5 to 26 ms afterwards. That minute ends when the log is first folded. Until then each commit lengthens the file, and
+its sync must also record new blocks. SQLite deletes the log when it closes, so this follows every clean start too.
+
+`Store::open` now lengthens the log with zeros, to a quarter more than its length at a fold: 320 KiB on a device. Seven of the
+next eight early orders that were traced took 6 to 14 ms, and one 181. `fallocate` was not tried, as the first write to each block would still change the
+file's record. The zeros go in 4 KiB at a time, so that the kernel caches the file in small pieces. A device's wear for each event
+stayed at about 12 KiB.
+
+A C program that appends and syncs in 2,000 files at once showed no such cost, so the cause is inferred from the cure.
