@@ -92,3 +92,19 @@ report now rests the link 12 ms for each run that it names. Held-back critical e
 Vouching alone still failed 2 of 5 other seeds of that scenario. During detours, watched neighbours list each other's devices in a
 circle, and one stretch stood still for 45 s: each device that joined it at its stale date counted as news for the rest. So the
 rule against dragging is back as a backstop, at 15 s, which a dead device never reaches. Then 1 of 8 failed, on two rows at crews.
+
+## A shuffled division on one long detour
+
+One of 700 random scenarios with large crews failed: 1,260 devices that moves had shuffled, with five of six teams going round a ring.
+Near and far devices then alternate in the ids, the stretches run out, and the far ones may not join a list. Named one by one, some
+lapsed. Each option ran on that scenario; counts are wrong rows at `ic` on its own seed.
+
+| option | wrong rows | seeds that fail |
+| --- | ---: | ---: |
+| as it was: a lag of 9 s to join, 15 s to stay | 873 | 4 of 7 |
+| name only those untold for 24 s, when room is short | 995 | 2 of 3 |
+| 22 stretches for 10 | 722 | 1 of 2 |
+| **a lag of 14 s to join, 18 s to stay** | **281** | **1 of 7** |
+
+My guess was the first option: that the freshest took all the room for names. A wider lag only makes a list's date older, so it can't
+show a device as present for too long. It also mends the other three seeds, on which a crew showed a mover in another team as absent.

@@ -17,8 +17,8 @@ const GROUP_BYTES: usize = 2;
 const JOINS_WITHIN: Time = 8 * SECOND;
 const STAYS_WITHIN: Time = 20 * SECOND;
 /// The most by which a device may hold back the date of others. The second is longer than a dead device is vouched for.
-const LAG_TO_JOIN: Time = 9 * SECOND;
-const LAG_TO_STAY: Time = 15 * SECOND;
+const LAG_TO_JOIN: Time = 14 * SECOND;
+const LAG_TO_STAY: Time = 18 * SECOND;
 /// A device that the list does not cover is named once we know this much more than the peer.
 const WORTH_TELLING: Time = 6 * SECOND;
 
