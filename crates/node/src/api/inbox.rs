@@ -15,8 +15,8 @@ const PROOF_WAIT: Time = 300 * SECOND;
 const PROOF_WAIT_IN_REACH: Time = 20 * SECOND;
 /// It matters more that an evacuation is seen than how it is marked.
 const EVACUATION_PROOF_WAIT: Time = 5 * SECOND;
-/// On long links it waits at least as many round trips as `ic` is hops away, and two for losses.
-const EVACUATION_PROOF_TRIPS: Time = 6;
+/// On long links it waits three round trips for each hop to `ic`, as a loss on any of them costs about one.
+const EVACUATION_PROOF_TRIPS: Time = 12;
 
 /// One issuer's commands, while they wait for proof.
 #[derive(Clone, Copy)]

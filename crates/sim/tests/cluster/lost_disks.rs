@@ -400,6 +400,15 @@ fn an_old_disk_is_found_out_by_any_crew_of_the_division_that_it_had_moved_to() {
 }
 
 #[test]
+fn such_a_crew_cannot_tell_whether_a_later_order_from_above_the_division_was_applied() {
+    let mut cluster = Cluster::ready("2x1x1x1", 29);
+    let earlier = cluster.at("ic").evacuate("d2");
+    let (_, old) = apply_and_stop(&mut cluster, evacuation("d1"));
+    start_in_lost_division(&mut cluster, STRANGER, old);
+    assert_eq!(cluster.at(DEVICE).entries_for(&earlier), [Repeat]);
+}
+
+#[test]
 fn a_device_that_is_sent_away_as_it_starts_asks_its_old_crew_before_it_is_out_of_range() {
     for (is_sound, entry) in [(true, Applied), (false, Repeat)] {
         let mut cluster = Cluster::ready("2x1x1x1", 24);
