@@ -106,7 +106,7 @@ That is 166 runs, of which 10 failed. Seed 1 passed 49 of 50.
 | 7517 | A device accepted an order whose issuer had gone back to an old disk, and moved to another division. The answer never arrived | the system's | fixed in 01a56c9 |
 | 7512 | After a lost disk and an outage, `ic` was ready up to 3 s before it had the commands of a division in reach | the system's, brought out by a stall | fixed in fce0c88 |
 | 7519 | Repeats of commands that `ic` issued after losing its disk, and never lost, on devices with sound disks | the system's | fixed in fce0c88 |
-| 7425 | The same, once | a listed shortfall | open: see below |
+| 7425 | The same, once | the system's: see below | [fixed](incarnations.md#speaking-for-an-earlier-start) in a9b1557 |
 | 7501 | A dead spare link showed as up again, with nothing heard for 61 s. The same was in 20 of 52 records, unchecked | the system's | fixed, and checked by `dead_links_stay_down` |
 | 1, 7310, 7408 | a starved relay | the audit's | mended |
 | 7408, too | `ic` was paused for all the time in which packets reached it, yet counted as having heard a neighbour | the audit's | mended |
@@ -137,7 +137,7 @@ The seeds that had failed each passed once. Timing differs between runs, so that
 | Seed | Seen | Whose fault | State |
 | --- | --- | --- | --- |
 | 9021 | A crew showed a revocation, and was killed 0.2 s later. Back on the same disk, it served the revoked radio for 1.5 s, and 13 of its events reached `ic` | the system's: the crew acted on the news before it had saved it | fixed in 27ef2df. The kill must fall within a moment of the news, so two passes of the seed show little |
-| 9046 | A device restarted on a sound disk and moved to the other division 1.2 s later, still catching up. That division's node was dead and `ic` was cut off. Two of the division's earlier orders, one an evacuation, entered as repeats | the system's: a restart out of touch | open. The audit fails on it |
+| 9046 | A device restarted on a sound disk and moved to the other division 1.2 s later, still catching up. That division's node was dead and `ic` was cut off. Two of the division's earlier orders, one an evacuation, entered as repeats | the system's: a restart out of touch | [fixed](incarnations.md#a-start-and-a-move-at-once) in a9b1557. It then passed 8 of 8 runs, and the old code 1 of 2 |
 | 9009 | At the end, `d1` listed a mayday of a new radio in `d2` under a code. It had come over a standby link | the audit's: the enrolment goes only to the radio's division, and the manual allows the code | mended. Any unit of a division that the radio was ever in still owes the name |
 
 ### Promise 13 was hardly checked

@@ -132,10 +132,16 @@ with no age. An earlier command's age now counts for all that follow it.
   the same state as after a crash just before the apply. Telling the crew first only moves the gap: a crash between that word
   and the fsync would give a needless repeat, and every order would wait for a lossy round trip. Calling all that the crew had
   sent a repeat would mark every order issued in the 10 s after a device dies. The checker still counts it.
+  The traces of seeds 49, 32280 and 34690 were read again for any witness. In 49 and 34690 the device died 7 and 34 ms after the
+  order came, and the crew had nothing from it since the copy. In 32280 the order landed 75 ms after the crew had died, and no
+  other crew was in range. Waiting could have brought nothing.
+- A device's disk names crew C. It starts out of reach of C and of all above C, and is offered an order of `ic` from before the
+  start. Either it was off when the order came, or it applied the order in C and has been restored block by block. All in reach
+  are in the same state. It is a repeat.
 - An issuer issues A, starts on an empty disk, issues X, and restarts before it has met anyone (seed 7855).
-  Compare: it issues X out of touch, a spare with an empty disk issues A, and the first is put back. Both disks hold X alone,
+  Compare: it issues X out of touch, a spare with an empty disk issues A, and the first is put back block by block. Both disks hold X alone,
   A names nothing, and X has no age, so every node is in the same state. The first history needs `applied`, and in the second
-  that is out of order. Only a repeat is safe in both, so the checker now allows one in just that case. Our first
+  that is out of order. Only a repeat is safe in both, so the checker allows one in just that case. We now [take the first](#speaking-for-an-earlier-start). Our first
   wording also excused an issuer that had had company for up to 60 s, and a review refused it. It was right: in seed 2997 the
   issuer had neighbours for 11 s, and learned nothing because it answers no comparison for 15 s while `ic` is away. Now each
   neighbour hands it its last command as the session opens.
@@ -149,12 +155,20 @@ That can still undo a real move. Never moving would be safer for the roster, but
 team's orders. Having any crew fetch a guest's orders would keep the roster, but if the lost move was real it would give
 the device the orders of a team that it has left, and not the evacuation of the crew that it stands beside. It was not built.
 
+Seed 2561 was stranded all the same. It heard of its lost moves in two steps, and the second made it forget which crew its disk
+had named. So did a device that heard of them from another crew of that team. Seed 33312 looked alike but lost no disk: a card
+waited on a division's dead uplink, was dropped at the detour, and no comparison lasted until the roster. A new upstream now inherits it.
+
 ## A question that died on its way
 
 Seed 8359 marked an evacuation as a repeat 0.3 s before the division's answer came. The first question had gone while the
 division was down, and the next was due 45 s later, so the order's 5 s had to cover a whole trip over links of 600 ms. The
 question now goes again after a third of the time since the start, and an evacuation waits at least six round trips. On
 ordinary links that is still 5 s.
+
+Six was marginal: that scenario gave a needless repeat under 15 of 200 values of `--seed`. In all ten that we read, the division restarted
+while the question was on its way. With twelve and the changes below it is 6 of 200. The price is that on such links an evacuation with no answer
+waits about twice as long, and 20 s at most.
 
 ## Ready too soon
 
@@ -174,5 +188,48 @@ start's next, without ages or the header that orders the two starts. It held bot
 then not prove that the other came after that. Starts don't overlap, so a start that the inbox has begun now goes first: a
 command of another start is either later than all of it, or a repeat already.
 
-Run 7425 is the case that can't be decided. `ic` ran for 50 s on its new disk, but was in touch with a division for only two
+Run 7425 was the case that can't be decided. `ic` ran for 50 s on its new disk, but was in touch with a division for only two
 spells of about a second, one with its disk full. It restarted before it had named its earlier starts.
+
+## Speaking for an earlier start
+
+The two histories of run 7425 look alike, but are not equally likely. One needs a lost disk and a restart. The other needs a
+disk that had never caught up to be lost too, and then put back in a way that its store can't see. So a disk that has never caught up,
+or was found to be a copy at an earlier start, takes any start that it knows nothing of to have come first. It opens a stream
+in the name of its first start that issued, and names them there. Devices needed no change, nor did the wire or the disk.
+
+| option | fault |
+| --- | --- |
+| give X the age that it would have if the node had not been off | looks fresher than it is |
+| every stream names the disk's previous start | sound, but no help on an empty disk |
+| presume it on every disk | the model finds a command out of order after one empty disk and one unseen rollback |
+
+This is a trade. With the model's rule weakened to believe any disk, order was the only promise that broke. That stream's first command has no age:
+an age counts for all that follow it, and later starts' commands were issued before it.
+
+## A start and a move at once
+
+In the audit's run 9046 a device moved to another division 1.2 s after its start, and got that division's orders as repeats.
+
+- It had dropped its link to the one crew that could clear it. It now dials that crew until someone has answered.
+- To have applied those orders, it must have moved into that division before, and the whole division would have its card. So when the wait runs out,
+  any crew there will do. The lost move and the new one have the same version, and the new one may win and wipe out the evidence, so a crew that sees such a tie tells the device.
+- An answer was saved only with the next full batch, so a second start could need the same distant word again.
+
+Believing any disk when the wait runs out would be simpler, but gives up "at most once" after a single rollback.
+
+**A wrong step.** The same argument seemed to hold for any order *to* that division, whoever gave it, and took seed 8359's scenario from 6 repeats to 4. The suites
+all passed. But the lost disk may have applied a *later* order of the same issuer without moving, and 5 of the 3,000 scenarios below then applied one out of order. It has a test now.
+
+## What is left
+
+We drew 3,000 scenarios of up to 16 devices, each with two to four nodes that are killed up to three times in a row, and move or issue as they start. Disks are restored block by block.
+
+| | needless repeats | applied twice | out of order |
+| --- | ---: | ---: | ---: |
+| before the last two sections | 36 | 5 | 0 |
+| after | 24 | 4 | 1 |
+
+The one out of order is the trade above, after four lost disks on `ic` in 40 s. Going by their faults, most of the repeats are of two kinds. A device moves as it starts while no
+witness is in reach. Or an emptied issuer's order arrives without the stream that places it: the issuer was cut off within a round trip, or a device carried the
+order over a ridge, and devices may not pass on a header. A cancellation would sign that header, but could then kill a real order of a lost disk.
