@@ -132,7 +132,7 @@ with no age. An earlier command's age now counts for all that follow it.
   the same state as after a crash just before the apply. Telling the crew first only moves the gap: a crash between that word
   and the fsync would give a needless repeat, and every order would wait for a lossy round trip. Calling all that the crew had
   sent a repeat would mark every order issued in the 10 s after a device dies. The checker still counts it.
-  The traces of seeds 49, 32280 and 34690 were read again for any witness. In 49 and 34690 the device died 7 and 34 ms after the
+  The traces of seeds 49, 32280 and 34690 were read again for any witness. In 49 and 34690 the device died 2 and 34 ms after the
   order came, and the crew had nothing from it since the copy. In 32280 the order landed 75 ms after the crew had died, and no
   other crew was in range. Waiting could have brought nothing.
 - A device's disk names crew C. It starts out of reach of C and of all above C, and is offered an order of `ic` from before the
@@ -166,7 +166,7 @@ division was down, and the next was due 45 s later, so the order's 5 s had to co
 question now goes again after a third of the time since the start, and an evacuation waits at least six round trips. On
 ordinary links that is still 5 s.
 
-Six was marginal: that scenario gave a needless repeat under 15 of 200 values of `--seed`. In all ten that we read, the division restarted
+Six was marginal: that scenario gave a needless repeat under 15 of 200 values of `--seed`. In nine of ten that we read, the division restarted
 while the question was on its way. With twelve and the changes below it is 6 of 200. The price is that on such links an evacuation with no answer
 waits about twice as long, and 20 s at most.
 
@@ -228,7 +228,7 @@ We drew 3,000 scenarios of up to 16 devices, each with two to four nodes that ar
 | | needless repeats | applied twice | out of order |
 | --- | ---: | ---: | ---: |
 | before the last two sections | 36 | 5 | 0 |
-| after | 24 | 4 | 1 |
+| after, at a9b1557 | 24 | 4 | 1 |
 
 The one out of order is the trade above, after four lost disks on `ic` in 40 s. Going by their faults, most of the repeats are of two kinds. A device moves as it starts while no
 witness is in reach. Or an emptied issuer's order arrives without the stream that places it: the issuer was cut off within a round trip, or a device carried the
