@@ -142,7 +142,9 @@ impl Node {
             Section::ALL.into_iter().filter(|section| !is_open(section) && !round.finished.contains(section)).collect();
         round.finished.extend(&ended);
         let is_level = [Section::Orders, Section::Roster].iter().all(|section| round.finished.contains(section))
-            && round.pushed.is_empty();
+            && round.pushed.is_empty()
+            // A long record leaves the queue as soon as it is cut up.
+            && !exchange.outbox.has_pieces();
         if is_level && !std::mem::replace(&mut exchange.resync.is_level, true) {
             self.route.is_stale = true;
         }

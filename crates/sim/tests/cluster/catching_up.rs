@@ -1,6 +1,7 @@
 //! A node that has lost its disk is not ready until it has what its neighbours hold, whatever interrupts it.
 
 use crate::support::*;
+use echelon_api::NewCommand;
 use echelon_radio::LinkOverride;
 use echelon_sim::{Cluster, MILLISECOND, Micros, SECOND, StartDisk};
 
@@ -75,4 +76,19 @@ fn a_child_that_stays_on_a_detour_does_not_keep_its_parent_catching_up() {
     cluster.restart(STRIKE, StartDisk::Empty);
     cluster.expect("it is ready", |cluster| cluster.at(STRIKE).is_ready());
     assert_eq!(cluster.at(STRIKE).standing(), [order]);
+}
+
+#[test]
+fn it_waits_for_the_last_piece_of_a_long_command() {
+    for seed in 1..=8 {
+        let mut cluster = Cluster::ready("1x1x1x1", seed);
+        // So that no receipts follow the commands, whose text does not pack.
+        cluster.kill(DEVICE);
+        let text: String = (0..330).filter_map(|n| char::from_u32(0x4e00 + n * 7_919 % 20_000)).collect();
+        (0..12).for_each(|_| _ = cluster.at("d1").issue(NewCommand { text: text.clone(), ..evacuation("d1") }));
+        cluster.run_for(MINUTE);
+        cluster.restart("ic", StartDisk::Empty);
+        cluster.expect("it is ready", |cluster| cluster.at("ic").is_ready());
+        assert_eq!(cluster.at("ic").standing().len(), 12, "seed {seed}");
+    }
 }
