@@ -33,7 +33,7 @@ impl Records<'_> {
             Key::Advert => Item::Advert { version: exchange.ours.0, advert: exchange.ours.1.clone() },
             Key::Message(serial) => Item::Message { serial, message: exchange.outbox.message(now, serial)? },
             Key::Prelude(slot) => Item::Prelude(self.preludes.get(slot)?),
-            Key::Command(id, part) => self.command(id, part)?,
+            Key::Command(id, part) => self.command(exchange, id, part)?,
             Key::Receipts(id, rung) => Item::Receipts { id, rung, devices: self.receipts(exchange, id, rung)? },
             Key::Critical(track, number) => {
                 let sample = self.saver.critical(track, number).ok().flatten()?;
@@ -71,12 +71,13 @@ impl Records<'_> {
         })
     }
 
-    fn command(&self, id: CommandId, part: Part) -> Option<Item> {
+    fn command(&self, exchange: &Exchange, id: CommandId, part: Part) -> Option<Item> {
         let entry = self.replica.commands().get(&id)?;
+        let may_lead_to_issuer = self.is_upstream || exchange.interest.has_over(self.replica.tree(), id.issuer());
         let signed = match part {
             Part::Header => Signed::Nothing,
             // In a dead command's place goes its header, so that later ones don't wait for it.
-            Part::Body if entry.cancel.is_some() || (entry.expired && !self.is_upstream) => Signed::Nothing,
+            Part::Body if entry.cancel.is_some() || (entry.expired && !may_lead_to_issuer) => Signed::Nothing,
             Part::Body => Signed::Body(entry.body.clone()?),
             Part::Cancel => Signed::Cancel(entry.cancel.clone()?),
             Part::Release => Signed::Release(entry.release.clone()?),

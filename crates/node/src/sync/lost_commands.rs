@@ -6,7 +6,7 @@ use echelon_crdt::{CommandId, Entry, Header, Incarnation, IssuedAt, SECOND, Time
 use echelon_incident::NodeId;
 
 use super::shared::signed_part;
-use super::{Class, Key};
+use super::{Class, Key, Part};
 use crate::Node;
 use crate::signing::Statement;
 
@@ -19,10 +19,13 @@ impl Node {
     /// At a session's first advert, hands a unit the last command of its earlier starts. If it has lost its disk, it must
     /// name that before it next stops, and a comparison may be a quarter of a minute away.
     pub(crate) fn remind_issuer(&mut self, issuer: NodeId, start: Incarnation) {
+        let is_device = self.is_device();
         let Some(exchange) = self.peers.exchange_mut(issuer).filter(|with| with.advert().is_none()) else { return };
         let held = self.replica.commands().range(CommandId::all_of(issuer)).rev();
         let mut earlier = held.take_while(|(id, _)| id.stream.incarnation != start);
-        if let Some(key) = earlier.find_map(|(&id, entry)| Some(Key::Command(id, signed_part(entry)?))) {
+        // An expired command will do, but a device can't date one, and would bring it back to life.
+        let part = |entry: &Entry| signed_part(entry).or((entry.body.is_some() && !is_device).then_some(Part::Body));
+        if let Some(key) = earlier.find_map(|(&id, entry)| Some(Key::Command(id, part(entry)?))) {
             exchange.outbox.mark(Class::Roster, key);
         }
     }

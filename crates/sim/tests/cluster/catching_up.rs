@@ -1,7 +1,7 @@
 //! A node that has lost its disk is not ready until it has what its neighbours hold, whatever interrupts it.
 
 use crate::support::*;
-use echelon_api::NewCommand;
+use echelon_api::{EntryType, NewCommand};
 use echelon_radio::LinkOverride;
 use echelon_sim::{Cluster, MILLISECOND, Micros, SECOND, StartDisk};
 
@@ -90,5 +90,24 @@ fn it_waits_for_the_last_piece_of_a_long_command() {
         cluster.restart("ic", StartDisk::Empty);
         cluster.expect("it is ready", |cluster| cluster.at("ic").is_ready());
         assert_eq!(cluster.at("ic").standing().len(), 12, "seed {seed}");
+    }
+}
+
+#[test]
+fn an_issuer_learns_of_a_lost_start_whose_commands_have_all_expired() {
+    for (seed, issuer) in (1..).zip(["ic", "d1", STRIKE, CREW]) {
+        let mut cluster = Cluster::ready("1x1x1x1", seed);
+        cluster.at(issuer).issue(NewCommand { expires_s: Some(3), ..evacuation(issuer) });
+        cluster.run_for(20 * SECOND);
+        // It issues on an empty disk, and stops again before it has heard anyone.
+        cluster.kill(issuer);
+        cut_around(&mut cluster, issuer);
+        cluster.start(issuer, StartDisk::Empty);
+        cluster.run_for(SECOND);
+        let order = cluster.at(issuer).evacuate(issuer);
+        cluster.restart(issuer, StartDisk::Kept);
+        cluster.heal();
+        cluster.run_for(MINUTE);
+        assert_eq!(cluster.at(DEVICE).entries_for(&order), [EntryType::Applied], "{issuer}");
     }
 }
