@@ -95,6 +95,62 @@ device must also have had a proof under 10 s old in that spell's last report. Th
 
 An exact design would send intervals, "a path throughout these times", and need no steady spells. It was not built.
 
+## The fourth round
+
+This grid has 1,500 random scenarios: two devices, no spare links, one link bad for 75 to 110 s, and a restart or cut in 30%.
+At `9f524f3`, 307 fail: 170 of the 279 at 2.4 kbps and 95% loss, 116 of the 817 faster ones at 95%, and 21 of 404 that are only slow.
+Any change of timing moves the count by about 8.
+
+We first told the node the link's true rate, to see what each part was worth.
+
+| the node is told | failures |
+| --- | --- |
+| the true rate, and whether the link is faint | 149 |
+| the same, with what has a deadline sent in turn | 118 |
+| the rate, only while it takes the link for faint | 162 |
+
+So the pace was half the trouble, and no pacer would get under about 40% of the old count. Many of the rest are due a second or
+two after the heal, as the checker drains their backlog at once, while the radio's queue is still emptying.
+
+| what happened | cure | grid failures |
+| --- | --- | --- |
+| one issuer's commands were repeated until an answer came, and lean frames took half the air | what has a deadline goes in turn (`net/faint.rs`) | 307 to 263 |
+| the pace doubled with each frame heard, even behind a full queue, and each new order overrode it for a second | a stride (`stride.rs`), and faintness judged by time in gaps | 263 to 189 |
+| the first long gap ended the steady spell, so proofs of presence were refused for the next 20 to 30 s | a gap that frames crossed is excused; routine resyncs wait; a faint link is dead after 30 s | 189 to about 165 |
+
+The finished code fails 173. We saw 138 on the way, and believed it until a second grid of 3,000 put that build level with a
+later one that scored 168 (358 against 341). We had been choosing among noise.
+
+Traces also showed that an order too long for a frame never crossed a faint link. It is cut into pieces only in an empty frame, and
+every frame began with presence. One of 600 characters came after the heal in 6 of 6 seeds, and now takes 2 to 8 s.
+And a device took a link with trips of 4 s for failing at all times, as its last confirmation is always over 6 s old when idle.
+
+### The stride
+
+The first version only ever went a little faster than the link had shown. It cut failures at 2.4 kbps from 161 to 130, and raised
+the faster ones from 84 to 123, as a fast link took a minute to find its rate. A trickle of 2 kbps proves nothing, since even a very
+slow link keeps up with it. So the stride starts at 3.2 kbps, where a very slow link shows a growing wait by the second answer, and a
+steady wait earns a fourfold jump. Starting at 4 kbps with a longer lead lost more on slow links (126 to 157) than it won (62 to 57).
+Frames that cross in one gap between fades also give the rate by their spacing.
+
+### Presence
+
+For each false absence we worked out, from the packets, the freshest round trip that any design could have used. In about 70% it
+was under 50 s old, so the loss was in our rules and not on the air. Two of the cures then showed a device as present with no path.
+
+- Dating a spell from when a late answer was built took a pause of `ic` for a working link. It now applies only to faint links.
+- Two fades during a cut of one direction looked like a faint link (seed 409). Now four in five frames must be missing too.
+
+### What did not work
+
+None of these moved the count by more than noise: waiting 10 s longer for acknowledgments, the stride or the turns on links that
+are only slow, taking a long handshake as a sign of faintness, capping repeated welcomes, and keeping a slow link poor until its
+trips are short again. Counting receipts among what has a deadline was slightly worse.
+
+Never detouring round a poor link removed about 9% of failures among 474 hard scenarios, twice. The swarm mostly spoils a node's
+spare links along with its uplink, so a detour there only costs a resync. With one bad radio path it would be the cure, so we kept it.
+Asking the other link for quick trips first gained nothing, and we don't know why.
+
 ## What no design can do
 
 A sender that fills a link of 95% loss with packets of one size has this chance that none arrives. A fade is redrawn every
@@ -115,15 +171,15 @@ are not shown to be unavoidable. We had claimed that they were.
 
 ## What is left
 
-At `a6f000f`, 34 of seeds 1 to 10,000 fail, and none shows a device as present without a path. Of the 34, 28 have a link that
-loses 95%, 14 of them at 2.4 kbps, and three have no `link` step. No failure on a bad link outlasts the heal. We tuned on the
-grid, where 309 of 1,728 became 181. Among the scenarios with a bad link in seeds 20,001 to 30,000, 68 failures became 52. The
-looser backdating gave 42 there, but we would rather show a device as absent in error than as present. Other changes to presence
-landed between those two counts.
+COUNT
 
 - A silent link gets a trickle that suits 2.4 kbps. On a fast link that has just turned faint, that is one packet heard in 5 to
   20 s, and half a minute can pass before both ends know.
-- A restart on a slow half-duplex link forgets the rate, and the handshake can queue 15 s.
+- A restart doubles the failures on a bad link. The handshake, adverts and resync need about seven crossings in a row.
+- A link that turns slow while it is faint or being dialled can fill a queue of 30 kB, and that outlasts the heal (seed 34553).
+- On long links with fades, a restart of `ic` can take most of a minute to settle (7604).
+- A device that wakes from a pause acknowledges frames that came during it. If its downlink has been cut meanwhile, it shows as
+  present though it never had a path (150043).
 - A node that detours round a poor parent link does not get that parent's summary until it turns back.
 
 [Performance](../docs/performance.md#random-faults) has the count.

@@ -50,7 +50,7 @@ On the 141 scenarios that had failed on ordinary links, false presence went from
 
 ### What is left
 
-An outage shorter than a link's usual gap can't be seen. And a link that passes 15 B/s may go 53 s without a usable proof.
+An outage shorter than a link's usual gap can't be seen ([links](links.md#presence) has how long that is on a faint one). And a link that passes 15 B/s may go 53 s without a usable proof.
 
 ### Hearsay
 

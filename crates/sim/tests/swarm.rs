@@ -17,6 +17,15 @@ const ONCE_FAILED_ON_COMMANDS: &[u64] = &[
     1149, 2568, 2997, 3590, 6694, 7855, 8125, 8359, 14897,
 ];
 
+/// Most of these have a link that loses 95%, where a deadline is partly luck.
+const ONCE_FAILED_ON_BAD_LINKS: &[u64] = &[
+    49, 66, 128, 228, 409, 507, 641, 669, 924, 1791, 1897, 2110, 2561, 2749, 2817, 2910, 3098, 3730, 3820, 3988, 4138,
+    4225, 4410, 4465, 4520, 4917, 4924, 5273, 5579, 5958, 6033, 6163, 6180, 6337, 6593, 6664, 6785, 6795, 6849, 7087,
+    7208, 7325, 7415, 7467, 7492, 7519, 7807, 7960, 8490, 8529, 8885, 9122, 9171, 9705, 9775, 30905, 30973, 31237,
+    31242, 31457, 31579, 32608, 33312, 33338, 34106, 34553, 34668, 35552, 35625, 37564, 37705, 38035, 38084, 38353,
+    38852, 39423,
+];
+
 fn assert_all_pass(seeds: impl Iterator<Item = u64> + Send) {
     let failed = try_seeds(seeds, None, |seed, result| println!("seed {seed}: {result:?}"));
     assert!(failed.is_empty(), "{failed:?} failed; to look into one: echelon sim --swarm-scenario SEED");
@@ -35,6 +44,11 @@ fn seeds_that_once_failed_keep_every_promise() {
 #[test]
 fn seeds_that_once_failed_on_commands_keep_every_promise() {
     assert_all_pass(ONCE_FAILED_ON_COMMANDS.iter().copied());
+}
+
+#[test]
+fn seeds_that_once_failed_on_bad_links_keep_every_promise() {
+    assert_all_pass(ONCE_FAILED_ON_BAD_LINKS.iter().copied());
 }
 
 /// The swarm's incidents are too small to show what only hundreds of movers do to a link's list of present devices.
