@@ -118,7 +118,7 @@ two after the heal, as the checker drains their backlog at once, while the radio
 | the pace doubled with each frame heard, even behind a full queue, and each new order overrode it for a second | a stride (`stride.rs`), and faintness judged by time in gaps | 263 to 189 |
 | the first long gap ended the steady spell, so proofs of presence were refused for the next 20 to 30 s | a gap that frames crossed is excused; routine resyncs wait; a faint link is dead after 30 s | 189 to about 165 |
 
-The finished code fails 173. We saw 138 on the way, and believed it until a second grid of 3,000 put that build level with a
+The finished code fails 176. We saw 138 on the way, and believed it until a second grid of 3,000 put that build level with a
 later one that scored 168 (358 against 341). We had been choosing among noise.
 
 Traces also showed that an order too long for a frame never crossed a faint link. It is cut into pieces only in an empty frame, and
@@ -136,10 +136,13 @@ Frames that cross in one gap between fades also give the rate by their spacing.
 ### Presence
 
 For each false absence we worked out, from the packets, the freshest round trip that any design could have used. In about 70% it
-was under 50 s old, so the loss was in our rules and not on the air. Two of the cures then showed a device as present with no path.
+was under 50 s old, so the loss was in our rules and not on the air. The cures then showed a device as present with no path.
 
-- Dating a spell from when a late answer was built took a pause of `ic` for a working link. It now applies only to faint links.
+- Dating a spell from when a late answer was built took a pause of `ic` for a working link. It now needs a link that was
+  already troubled, or that frames crossed in the gap.
 - Two fades during a cut of one direction looked like a faint link (seed 409). Now four in five frames must be missing too.
+- Counting time in gaps as trouble let an ordinary link with fades excuse an outage (52044 and 58993). Undoing that, with the
+  rule above, took the grid from 173 to 176.
 
 ### What did not work
 
@@ -171,15 +174,17 @@ are not shown to be unavoidable. We had claimed that they were.
 
 ## What is left
 
-COUNT
+Seeds 50,001 to 60,000 were kept untouched, and 28 of them failed, 20 with a link that loses 95%. The two ranges before had
+failed 35 and 48. Two of the 28 were the false presence above, and were fixed after the count. Of those 83 old failures, 43 remain,
+and other seeds fail in their place: a hard scenario that has failed once fails about 40% of the time with another seed.
 
 - A silent link gets a trickle that suits 2.4 kbps. On a fast link that has just turned faint, that is one packet heard in 5 to
   20 s, and half a minute can pass before both ends know.
 - A restart doubles the failures on a bad link. The handshake, adverts and resync need about seven crossings in a row.
-- A link that turns slow while it is faint or being dialled can fill a queue of 30 kB, and that outlasts the heal (seed 34553).
+- A link that turns slow while it is faint or being dialled can fill a queue of 30 kB, and that outlasts the heal (as 34553 did).
 - On long links with fades, a restart of `ic` can take most of a minute to settle (7604).
 - A device that wakes from a pause acknowledges frames that came during it. If its downlink has been cut meanwhile, it shows as
-  present though it never had a path (150043).
+  present though it never had a path (150043). Seed 52648 shows a false presence too, as it did before, and is not traced.
 - A node that detours round a poor parent link does not get that parent's summary until it turns back.
 
 [Performance](../docs/performance.md#random-faults) has the count.

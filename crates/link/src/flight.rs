@@ -191,8 +191,8 @@ impl<T> Flight<T> {
         let is_prompt = ack.held() < SECOND && now - departure.at <= SHARP_WITHIN;
         self.steady_since = self.steady_since(now).unwrap_or(match () {
             () if sharp && is_prompt => departure.at,
-            // On any other link, a late answer has more likely waited out a pause.
-            () if sharp && self.is_faint && now - earliest < DATES_WITHIN => earliest,
+            // On an ordinary link, a late answer has more likely waited out a pause.
+            () if sharp && (self.was_troubled || self.has_flickered) && now - earliest < DATES_WITHIN => earliest,
             () => now,
         });
         (self.last_confirmation, self.has_flickered) = (now, false);

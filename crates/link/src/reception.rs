@@ -88,6 +88,6 @@ impl Reception {
     }
 
     pub fn is_troubled(&self, outgoing: LossRate) -> bool {
-        self.lasting_loss(outgoing) > 0.6 || self.usual_gap > 5.0 || self.dark > FAINT_IF_DARK
+        self.lasting_loss(outgoing) > 0.6 || self.usual_gap > 5.0
     }
 }
