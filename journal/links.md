@@ -141,8 +141,9 @@ was under 50 s old, so the loss was in our rules and not on the air. The cures t
 - Dating a spell from when a late answer was built took a pause of `ic` for a working link. It now needs a link that was
   already troubled, or that frames crossed in the gap.
 - Two fades during a cut of one direction looked like a faint link (seed 409). Now four in five frames must be missing too.
-- Counting time in gaps as trouble let an ordinary link with fades excuse an outage (52044 and 58993). Undoing that, with the
-  rule above, took the grid from 173 to 176.
+- Counting time in gaps as trouble let an ordinary link with fades excuse an outage (58993). Undoing that, with the rule
+  above (52044 and 59911), took the grid from 173 to 176. It also cost seeds 128, 228, 1897, 4225, 4465, 6849, 30905 and 35552,
+  which had passed. Seven of them show a device as absent, which is the error that we prefer.
 
 ### What did not work
 
@@ -175,7 +176,8 @@ are not shown to be unavoidable. We had claimed that they were.
 ## What is left
 
 Seeds 50,001 to 60,000 were kept untouched, and 28 of them failed, 20 with a link that loses 95%. The two ranges before had
-failed 35 and 48. Two of the 28 were the false presence above, and were fixed after the count. Of those 83 old failures, 43 remain,
+failed 35 and 48. Three of the 28 were the false presence above. Its cure came after the count, and costs
+some absences, so the true figure is probably a little higher. Of those 83 old failures, 48 remain,
 and other seeds fail in their place: a hard scenario that has failed once fails about 40% of the time with another seed.
 
 - A silent link gets a trickle that suits 2.4 kbps. On a fast link that has just turned faint, that is one packet heard in 5 to
@@ -185,6 +187,7 @@ and other seeds fail in their place: a hard scenario that has failed once fails 
 - On long links with fades, a restart of `ic` can take most of a minute to settle (7604).
 - A device that wakes from a pause acknowledges frames that came during it. If its downlink has been cut meanwhile, it shows as
   present though it never had a path (150043). Seed 52648 shows a false presence too, as it did before, and is not traced.
+- Seed 59022 shows a summary as fresher than it is. It passed before this round, and is not traced.
 - A node that detours round a poor parent link does not get that parent's summary until it turns back.
 
 [Performance](../docs/performance.md#random-faults) has the count.
