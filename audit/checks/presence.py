@@ -55,12 +55,13 @@ def presence_follows_paths(facts: Facts, verdict: Verdict) -> None:
 
 def reach_follows_paths(facts: Facts, verdict: Verdict) -> None:
     """A node may be wrong about who is in reach while routes change, but not for 60 s, nor at the end."""
-    shown_since: dict[tuple[str, int, str, bool], float] = {}
+    runs: dict[tuple[str, int], dict[tuple[str, bool], float]] = {}
     for call in facts.reads("status"):
-        for link in call.reply["chain"] if call.node not in facts.tree.retired else []:
-            unit, shown = link["unit"], link["in_reach"]
-            shown_since.pop((call.node, call.boot, unit, not shown), None)
-            since = shown_since.setdefault((call.node, call.boot, unit, shown), call.start)
+        chain = call.reply["chain"] if call.node not in facts.tree.retired else []
+        before = runs.get((call.node, call.boot), {})
+        claims = [(link["unit"], link["in_reach"]) for link in chain]
+        shown_since = runs[call.node, call.boot] = {claim: before.get(claim, call.start) for claim in claims}
+        for (unit, shown), since in shown_since.items():
             if since < call.start - PATH_S or call.purpose == "final":
                 against = (facts.paths.without_path if shown else facts.paths.with_path)(call.node, unit)
                 wrong = covered(against, call.start - PATH_S, call.end)

@@ -281,6 +281,24 @@ class Promises(Doctored):
         self.final(DEVICE, "status")["chain"][-1]["in_reach"] = False
         self.assertEqual(self.broken(), {"reach_follows_paths"})
 
+    def is_wrong_for_a_minute(self, crew_between: str) -> bool:
+        """Three reads, 65 s from first to last. The outer two have the device's crew out of reach."""
+        status, crew = self.facts.final[DEVICE, "/v1/status"], self.facts.final_crews[DEVICE]
+        self.record.calls = [c for c in self.record.calls if (c.node, c.route) != (DEVICE, status.route)]
+        for before_s, unit in ((66, crew), (30, crew_between), (1, crew)):
+            reply = {**status.reply, "chain": [{"unit": unit, "in_reach": False}]}
+            at = status.start - before_s
+            self.record.calls.append(replace(status, purpose="watch", start=at, end=at, reply=reply))
+        self.record.calls.append(status)
+        return "reach_follows_paths" in self.broken()
+
+    def test_a_node_has_its_crew_out_of_reach_for_a_minute(self) -> None:
+        self.assertTrue(self.is_wrong_for_a_minute(self.facts.final_crews[DEVICE]))
+
+    def test_two_moments_with_another_crew_between_are_no_minute(self) -> None:
+        other = next(crew for crew in self.facts.tree.crews if crew != self.facts.final_crews[DEVICE])
+        self.assertFalse(self.is_wrong_for_a_minute(other))
+
     def test_a_node_does_not_notice_that_it_is_cut_off(self) -> None:
         self.record.faults.append(Fault("cut", [DEVICE], self.facts.final_at - 65))
         self.assertIn("reach_follows_paths", self.broken())
