@@ -14,7 +14,7 @@ scenarios gave the same reports, byte for byte, before and after.
 | The test that no text crosses in the clear passed with the cipher taken out, because text is packed first | It looks for the packed form, and fails without the cipher |
 | A backlog at any time excused coarsened telemetry on its links for the whole run | It counts as an outage, and excuses only the time around it |
 | Events that went with a disk, and commands that expired behind a cut, extended the deadlines of links that they never reached | They no longer count there |
-| `echelon sim` piped into `head` panicked | It finishes, and its exit status gives the verdict |
+| `sim`, `drill` and `up` piped into `head` panicked | They carry on, and the exit status gives the verdict |
 
 With the stricter checker, 12 of swarm seeds 1 to 2,300 fail. The same 12 fail at release 0.2.0.
 
@@ -39,16 +39,20 @@ characters in each event and as many bytes in all, it passed. A comparison's ver
 vouches for, and the pieces of long events kept coming. So commands and the roster waited for history, which is meant to come last.
 A verdict no longer waits for the pieces of old events. Behind 300 maydays of 900 characters, a team was ready in 189 to 201 s on six
 seeds, and now in 7 to 17 s. The first test of this passed without the change: with no commands to compare, the team was level
-before any history crossed. Swarm seeds 1 to 400 give the same verdicts with both checkers.
+before any history crossed. Of swarm seeds 1 to 1,300, six failed with the stricter checker, and all six fail with the old one.
 
 ## Structure
 
 | found | mended |
 | --- | --- |
-| "Up, and down where wanted" was written for cards, events and sweeps, with an extra arm for an unattached child | One `Node::spread`, and the arm is part of `backs_up` |
+| "Up, and down where wanted" was written for cards, events, sweeps, amendments and dates, with an extra arm for an unattached child | One `Node::spread`, and the arm is part of `backs_up` |
 | Five of the node's files had a second job | `status`, `view`, `repair`, `vetting`, `lost_commands` and `lost_starts` are files of their own |
 | `Time::MAX / 2` meant "not set", a nonce and `used_at` were one state in two fields, and `is_part` passed through two functions | An `Option`, an enum, and a type for the stand-in |
 | Adding a member's readings, empty totals, counting devices, certifying a key and telling a mayday were each written more than once | Each is a function of the crate that owns the type |
+| `disk/batch.rs` called up into `api` and `sync` | That half is `persist`, beside `recover` |
+| `api/own.rs` had three jobs, `net/route.rs` also handled adverts, `sync/outbox.rs` joined incoming pieces, and the link's `session.rs` judged its quality | `own_card`, `doubt`, `adverts`, `pieces` and `reception` |
+| A card's crew and capabilities were places 0 and 1 of an array | `CardParts`, which has the same bytes on disk |
+| Bounds on bytes were borrowed as counts of keys, and some thresholds had no names | Constants of their own |
 | The checker's judges imported each other for its members and its rule of binding | Both are in `truth` |
 | The simulator had two disks in memory | One |
 | The console wrote its warning three times, and kept a general memo in the picture's file | One `warning`, and `remembered.js` |
@@ -61,15 +65,9 @@ before any history crossed. Swarm seeds 1 to 400 give the same verdicts with bot
 - The simulator's `Air` and the emulator's `Links` are alike, but one is sharded in virtual time and the other runs on real sockets.
 - The disk's schema uses the API's `EntryType`. It is part of a released format.
 - `tak` depends on all of `daemon` for its `Client`. Both are in one program, so another crate would save nothing.
+- A link's "never sent" and a device's "no date" are `LONG_AGO`, not an `Option`. They are only compared and subtracted, and every use
+  would put the same value back.
+- A session copies `is_faint` into its flight and its pacer when a frame comes. The pacer acts on the change.
+- The checker still queues, on a dead unit's uplink, the commands that went round it, as explained above.
+- The archive of release 0.2.0 has no swept command, which takes 71 minutes to record. That of 0.1.0 has one, in the same disk format.
 - The two `index.html` files have the same head. The console has no build step.
-
-## Still to mend
-
-Most are in files whose behaviour was being changed at the time.
-
-- `disk/batch.rs` calls up into `api` and `sync`. It crosses the layers, as `recover` does, and belongs beside that.
-- `api/own.rs` has three jobs: the queue of requests, the device's own card, and the doubt of its disk.
-- The link's `session.rs` also judges the link's quality, and `net/route.rs` also handles adverts.
-- `sync/amend.rs` writes out `spread` again, and `telemetry/summaries.rs` does so for `Totals::empty`.
-- `net/turn.rs` and `presence/dating.rs` use `Time::MIN / 2` for "never".
-- The drill and `up` print with `println!`, which panics if the reader has left.

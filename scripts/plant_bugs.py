@@ -33,7 +33,7 @@ class Bug:
 BUGS = [
     Bug(
         "confirm-before-fsync",
-        "node/src/disk/batch.rs",
+        "node/src/persist.rs",
         "self.saver.out = Some(batch);",
         "for effect in &batch.effects { if let &Effect::Receipt(id, rung) = effect {"
         " self.merge_receipts(id, rung, &echelon_crdt::IdSet::of(self.me.0), None) } }"
@@ -41,7 +41,7 @@ BUGS = [
     ),
     Bug(
         "reply-before-fsync",
-        "node/src/disk/batch.rs",
+        "node/src/persist.rs",
         "self.saver.out = Some(batch);",
         "for (id, reply) in batch.acknowledgments.drain(..) {"
         " self.outputs.push_back(Output::Reply(id, Ok(reply))) }"
@@ -85,7 +85,7 @@ BUGS = [
     ),
     Bug(
         "miss-a-rollback",
-        "node/src/api/own.rs",
+        "node/src/api/doubt.rs",
         "self.own.inbox.doubt(self.started_at)",
         "false",
     ),

@@ -31,6 +31,8 @@ pub type Time = i64;
 
 pub const MILLISECOND: Time = 1_000;
 pub const SECOND: Time = 1_000_000;
+/// Before any clock began, yet near enough that the span since then does not overflow.
+pub const LONG_AGO: Time = Time::MIN / 2;
 
 /// A random name for one start of one node. No counter on a disk could serve, as the disk may be an old one.
 pub type Incarnation = [u8; 4];

@@ -52,7 +52,8 @@ pub struct Pacer {
     pub is_doubted: bool,
     gauge: Gauge,
     /// The air time of all our frames, and of the peer's if they share the radio.
-    air: (Time, Time),
+    our_air: Time,
+    peer_air: Time,
     /// That of the peer's last frame, likewise.
     heard_air: Time,
     /// The air time that has lately crossed without a queue, and the trip that last added to it.
@@ -86,7 +87,8 @@ impl Pacer {
             is_faint: false,
             is_doubted: false,
             gauge: Gauge::new((radio.kbps / SLOWEST_KBPS).max(4.0)),
-            air: (0, 0),
+            our_air: 0,
+            peer_air: 0,
             proven: (0, Trip::default()),
             radio_free_at: Time::MIN,
             shared_free_at: Time::MIN,
@@ -167,7 +169,7 @@ impl Pacer {
 
     pub fn sent(&mut self, now: Time, payload_bytes: usize, is_bare_ack: bool) {
         let air_time = self.air_time(payload_bytes);
-        self.air.0 += air_time;
+        self.our_air += air_time;
         self.stride.iter_mut().for_each(|(stride, _)| stride.sent(now, air_time));
         // Timers fire a little late. Making up for that keeps a saturated link full.
         let is_on_time = (0..=3 * MILLISECOND).contains(&now.saturating_sub(self.radio_free_at));
@@ -189,7 +191,7 @@ impl Pacer {
         self.is_doubted = false;
         if self.is_shared {
             self.heard_air = self.air_time(payload_bytes);
-            self.air.1 += self.heard_air * (1 + skipped.min(64) as Time);
+            self.peer_air += self.heard_air * (1 + skipped.min(64) as Time);
             let busy = self.span(payload_bytes, self.slowdown()) * (1 + skipped.min(3) as Time);
             let free_at = self.shared_free_at.max(now - busy) + (busy as f64 * YIELD) as Time;
             // After a pause, many frames are read at once whose air time is long past.
@@ -209,10 +211,10 @@ impl Pacer {
     }
 
     pub fn observe(&mut self, now: Time, trip: Trip) {
-        self.stride.iter_mut().for_each(|(stride, _)| stride.observe(now, trip, self.air.0));
-        let with_peers = Trip { air_so_far: trip.air_so_far + self.air.1, shared_air_time: self.heard_air, ..trip };
+        self.stride.iter_mut().for_each(|(stride, _)| stride.observe(now, trip, self.our_air));
+        let with_peers = Trip { air_so_far: trip.air_so_far + self.peer_air, shared_air_time: self.heard_air, ..trip };
         if let Some(queued) = self.gauge.observe(with_peers, self.is_faint) {
-            let behind = (self.air.0 - trip.air_so_far + trip.air_time) as f64 * self.slowdown();
+            let behind = (self.our_air - trip.air_so_far + trip.air_time) as f64 * self.slowdown();
             self.drains += u64::from(self.drained_at < trip.sent_at);
             // A queue that overflows is no longer than it was then.
             self.drained_at = (trip.sent_at + queued + behind as Time).min(now + queued + trip.took / 2) + OVERSHOOT;

@@ -9,12 +9,19 @@ const CLEAR_AFTER: Time = 15 * SECOND;
 const LONG_MEMORY: f64 = 1.0 - 1.0 / 128.0;
 /// An ordinary link all but never loses more frames in a row, unless it fades.
 const DARK_GAP: u64 = 6;
-/// How soon darkness falls, and how soon it lifts.
-const DARK_MEMORY: (Time, Time) = (10 * SECOND, 3 * SECOND);
+const DARK_FALLS_IN: Time = 10 * SECOND;
+const DARK_LIFTS_IN: Time = 3 * SECOND;
 /// The most that one gap counts for, so that an outage makes a link only half dark.
 const DARK_GAP_MAX: Time = 7 * SECOND;
 /// One such gap makes a link faint for a moment.
 const FAINT_IF_DARK: f64 = 0.45;
+/// Shares of frames lost.
+const TROUBLED_LOSS: f64 = 0.6;
+const FAINT_LONG_LOSS: f64 = 0.7;
+const POOR_LOSS: f64 = 0.75;
+/// Frames lost for each that comes.
+const FAINT_USUAL_GAP: f64 = 3.5;
+const TROUBLED_USUAL_GAP: f64 = 5.0;
 
 #[derive(Default, Clone, Copy)]
 pub struct Reception {
@@ -55,7 +62,7 @@ impl Reception {
         self.long_loss = (1.0 - kept * LONG_MEMORY.powi(skipped.min(96) as i32)) * LONG_MEMORY;
 
         let is_dark = skipped > DARK_GAP;
-        let memory = if is_dark { DARK_MEMORY.0 } else { DARK_MEMORY.1 };
+        let memory = if is_dark { DARK_FALLS_IN } else { DARK_LIFTS_IN };
         let weight = 1.0 - (-elapsed.min(DARK_GAP_MAX) as f64 / memory as f64).exp();
         self.dark += (f64::from(u8::from(is_dark)) - self.dark) * weight;
 
@@ -79,15 +86,15 @@ impl Reception {
     }
 
     pub fn is_poor(&self, outgoing: LossRate) -> bool {
-        self.lasting_loss(outgoing) > 0.75
+        self.lasting_loss(outgoing) > POOR_LOSS
     }
 
     pub fn is_faint(&self, outgoing: LossRate) -> bool {
-        let is_lossy = [outgoing, self.loss].iter().any(|loss| loss.is_surely_above(0.75));
-        is_lossy || self.usual_gap > 3.5 || self.long_loss > 0.7 || self.dark > FAINT_IF_DARK
+        let is_lossy = [outgoing, self.loss].iter().any(|loss| loss.is_surely_above(POOR_LOSS));
+        is_lossy || self.usual_gap > FAINT_USUAL_GAP || self.long_loss > FAINT_LONG_LOSS || self.dark > FAINT_IF_DARK
     }
 
     pub fn is_troubled(&self, outgoing: LossRate) -> bool {
-        self.lasting_loss(outgoing) > 0.6 || self.usual_gap > 5.0
+        self.lasting_loss(outgoing) > TROUBLED_LOSS || self.usual_gap > TROUBLED_USUAL_GAP
     }
 }

@@ -22,7 +22,9 @@ const GAIN: [f64; 2] = [4.0, 1.15];
 /// Jitter explains less than this.
 const MARGIN: Time = 250 * MILLISECOND;
 /// A wait under the first is no queue. One over the second must be drained, and one over the third may be a full queue.
-const WAITS: [Time; 3] = [700 * MILLISECOND, 2 * SECOND, 3 * SECOND];
+const QUEUE_WAIT: Time = 700 * MILLISECOND;
+const DRAIN_WAIT: Time = 2 * SECOND;
+const FULL_WAIT: Time = 3 * SECOND;
 const DRAINING: f64 = 1.3;
 /// Frames that are read together may not have arrived together.
 const READ_WITHIN: Time = 20 * MILLISECOND;
@@ -87,7 +89,7 @@ impl Stride {
         if elapsed > SECOND {
             let pace = (elapsed + growth) as f64 / (trip.air_so_far - earlier.air_so_far) as f64;
             self.slowdown = self.next_slowdown(pace, wait, growth, trip.took).clamp(1.0, 1.1 * self.trickle);
-            self.has_met_queue |= wait >= WAITS[0];
+            self.has_met_queue |= wait >= QUEUE_WAIT;
             self.anchor = Some((trip, wait));
         }
         let behind = ((air_so_far - trip.air_so_far) as f64 * self.slowdown) as Time;
@@ -99,11 +101,11 @@ impl Stride {
     fn next_slowdown(&self, pace: f64, wait: Time, growth: Time, took: Time) -> f64 {
         let is_untested = self.has_met_queue || growth.abs() >= MARGIN || pace >= self.trickle / BRISK;
         match () {
-            () if wait < WAITS[0] => self.slowdown.min(pace / GAIN[usize::from(is_untested)]),
+            () if wait < QUEUE_WAIT => self.slowdown.min(pace / GAIN[usize::from(is_untested)]),
             () if growth < -MARGIN => self.slowdown.min(pace),
             // A full queue drops what it can't hold, and so seems to keep up.
-            () if wait > WAITS[2] && took > LONGEST_TRIP + WAITS[1] => pace.max(self.trickle),
-            () if wait > WAITS[1] => pace * DRAINING,
+            () if wait > FULL_WAIT && took > LONGEST_TRIP + DRAIN_WAIT => pace.max(self.trickle),
+            () if wait > DRAIN_WAIT => pace * DRAINING,
             () => pace,
         }
     }

@@ -12,7 +12,7 @@
 //! - `replica`: what the node knows, and what follows from it.
 //! - `coding` and `signing`: range coding of numbers and text, and the signatures on commands.
 //!
-//! Three jobs cross the layers: `recover` at a start, `progress` in catching up, and `compact`.
+//! Four jobs cross the layers: `recover` at a start, `progress` in catching up, `persist` at each fsync, and `compact`.
 
 mod api;
 mod coding;
@@ -22,6 +22,7 @@ mod disk;
 mod io;
 mod net;
 mod peer;
+mod persist;
 mod presence;
 mod progress;
 mod recover;

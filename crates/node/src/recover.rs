@@ -10,7 +10,7 @@ use echelon_crdt::{
 use echelon_incident::{Amendment, Credentials, Incident, NodeId};
 
 use crate::api::Own;
-use crate::disk::{Counts, FORMAT_VERSION, InboxLine, Ledger, Logged, Meta, Saver, Table, get, sound};
+use crate::disk::{CardParts, Counts, FORMAT_VERSION, InboxLine, Ledger, Logged, Meta, Saver, Table, get, sound};
 use crate::replica::{Published, Replica};
 use crate::sync::Inquiry;
 use crate::telemetry::Recent;
@@ -63,9 +63,9 @@ pub fn recover(
         },
     )?;
     if incident.tree.is_device(me) {
-        own.reassert(&replica.card(me), meta.unsettled);
+        own.card.reassert(&replica.card(me), meta.unsettled);
         // Release 0.1.0 saved only that the device had moved before it asked.
-        let mut owed = meta.unsettled[0].then_some(NodeId::IC);
+        let mut owed = meta.unsettled.crew.then_some(NodeId::IC);
         Table::Guarantor.each(&*disk, |&unit| incident.tree.is_unit(unit), |unit| owed = Some(unit))?;
         own.inquiry = Some(Inquiry::new(&incident.tree, replica.crew_of(me), owed));
     }
@@ -129,7 +129,7 @@ fn read_meta(disk: &dyn Disk, credentials: &Credentials) -> Result<Meta, StartEr
             clock: 0,
             filled: false,
             doubt_before: None,
-            unsettled: [false; 2],
+            unsettled: CardParts::default(),
             ledger: Ledger::default(),
         }),
         Some(FORMAT_VERSION) => {

@@ -115,13 +115,13 @@ impl Node {
         self.draft_line(draft, entry_type, id, body);
         draft.own.effects.push(Effect::Receipt(id, Receipts::APPLIED));
         let mut card = self.replica.card(self.me);
-        let is_placed_since = self.own.placed_at > Some(self.replica.commands()[&id].issued.time());
+        let is_placed_since = self.own.card.placed_at > Some(self.replica.commands()[&id].issued.time());
         if let Action::Reassign { to, moves } = body.action
             && (entry_type == EntryType::Applied || (card.crew.version <= moves && !is_placed_since))
             && !self.replica.amendments.has_moved_on(self.replica.commands()[&id].header.target, moves)
             && card.crew.write(to)
         {
-            (draft.card, draft.own.card_written[0]) = (Some(card), true);
+            (draft.card, draft.own.card_written.crew) = (Some(card), true);
         }
     }
 

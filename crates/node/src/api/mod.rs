@@ -1,5 +1,6 @@
 //! Clients' reads and writes.
 
+mod doubt;
 mod draft;
 mod enrol;
 mod held;
@@ -12,6 +13,7 @@ mod members;
 mod names;
 mod overview;
 mod own;
+mod own_card;
 mod picture;
 mod roll_call;
 mod status;

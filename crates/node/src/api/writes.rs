@@ -24,13 +24,15 @@ impl Node {
             Request::SetCapabilities(capabilities) => {
                 self.require_device("has capabilities")?;
                 let values = self.parse_capabilities(capabilities)?;
-                self.draft_card(draft, 1).capabilities.overwrite(values);
+                draft.own.card_written.capabilities = true;
+                self.draft_card(draft).capabilities.overwrite(values);
                 Ok(Reply::Capabilities(capabilities.clone()))
             }
             Request::Place(placement) => {
                 self.require_device("moves")?;
                 let crew = self.find_crew(&placement.crew)?;
-                self.draft_card(draft, 0).crew.overwrite(crew);
+                draft.own.card_written.crew = true;
+                self.draft_card(draft).crew.overwrite(crew);
                 Ok(Reply::Placed(placement.clone()))
             }
             Request::Issue { command, .. } => self.draft_command(draft, command, None).map(Reply::Issued),
@@ -45,8 +47,8 @@ impl Node {
         }
     }
 
-    fn draft_card<'a>(&self, draft: &'a mut Draft, part: usize) -> &'a mut Card {
-        (draft.own.card_written[part], draft.own.needs_meta) = (true, true);
+    fn draft_card<'a>(&self, draft: &'a mut Draft) -> &'a mut Card {
+        draft.own.needs_meta = true;
         draft.card.get_or_insert_with(|| self.replica.card(self.me))
     }
 

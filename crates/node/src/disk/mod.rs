@@ -5,6 +5,6 @@ mod saver;
 mod schema;
 pub mod sound;
 
-pub use batch::{Effect, OwnWrites};
+pub use batch::{Batch, Effect, OwnWrites};
 pub use saver::Saver;
-pub use schema::{Counts, FORMAT_VERSION, InboxLine, Ledger, Logged, Meta, Row, Table, get, put};
+pub use schema::{CardParts, Counts, FORMAT_VERSION, InboxLine, Ledger, Logged, Meta, Row, Table, get, put};

@@ -18,23 +18,23 @@ const HISTORY_MAX: usize = 32_768;
 const CRITICALS_MAX: usize = 2_048;
 
 pub struct Saver {
-    pub(super) disk: Box<dyn Disk>,
+    pub disk: Box<dyn Disk>,
     incarnation: Incarnation,
     /// Its ledger is that of the last batch saved.
     pub meta: Meta,
     /// Other nodes' records can be fetched again, so they wait this long and share one fsync.
     lazy_for: Time,
-    pub(super) due: Time,
-    pub(super) retry_at: Time,
-    pub(super) dirty: BTreeSet<Row>,
-    pub(super) history: Vec<Logged>,
+    pub due: Time,
+    pub retry_at: Time,
+    pub dirty: BTreeSet<Row>,
+    pub history: Vec<Logged>,
     /// Whether history was dropped unsaved.
-    pub(super) has_hole: bool,
+    pub has_hole: bool,
     /// They stay here until they can be read from the disk.
-    pub(super) criticals: BTreeMap<(TrackId, u32), Sample>,
+    pub criticals: BTreeMap<(TrackId, u32), Sample>,
     /// Replies that show commands in `dirty`.
-    pub(super) replies: Vec<(RequestId, Reply)>,
-    pub(super) out: Option<Batch>,
+    pub replies: Vec<(RequestId, Reply)>,
+    pub out: Option<Batch>,
 }
 
 impl Saver {
@@ -99,7 +99,7 @@ impl Saver {
         self.bound_history();
     }
 
-    pub(super) fn bound_history(&mut self) {
+    pub fn bound_history(&mut self) {
         if self.history.len() > HISTORY_MAX {
             (self.history, self.has_hole) = (Vec::new(), true);
         }

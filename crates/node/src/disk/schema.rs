@@ -169,6 +169,42 @@ pub struct Ledger {
     pub history_bytes: u64,
 }
 
+impl Ledger {
+    pub fn append_history(&mut self, by: Incarnation, entries: &[Logged]) -> Write {
+        let write = put(Table::History.nth(self.counts.chunks), &(by, entries));
+        if let Write::Put { value, .. } = &write {
+            self.history_bytes += value.len() as u64;
+        }
+        self.counts.chunks += 1;
+        write
+    }
+
+    pub fn append_critical(&mut self, by: Incarnation, id: TrackId, number: u32, sample: &Sample) -> [Write; 2] {
+        self.counts.criticals += 1;
+        [
+            put(critical_key(id, number), &(by, sample)),
+            put(Table::CriticalOrder.nth(self.counts.criticals - 1), &(id, number)),
+        ]
+    }
+}
+
+/// A flag for each of a card's two registers.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CardParts {
+    pub crew: bool,
+    pub capabilities: bool,
+}
+
+impl CardParts {
+    pub fn any(self) -> bool {
+        self.crew || self.capabilities
+    }
+
+    pub fn or(self, other: Self) -> Self {
+        Self { crew: self.crew || other.crew, capabilities: self.capabilities || other.capabilities }
+    }
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Meta {
     /// Says whose disk this is, and of which incident.
@@ -177,8 +213,8 @@ pub struct Meta {
     /// Whether this disk has ever caught up.
     pub filled: bool,
     pub doubt_before: Option<Time>,
-    /// Whether the device's crew, and its capabilities, were written before it had heard from any neighbour.
-    pub unsettled: [bool; 2],
+    /// What of its card the device wrote before it had heard from any neighbour.
+    pub unsettled: CardParts,
     pub ledger: Ledger,
 }
 

@@ -1,5 +1,6 @@
 //! Neighbours, the choice of an upstream among them, and frames in and out.
 
+mod adverts;
 mod compose;
 mod faint;
 mod peers;

@@ -197,7 +197,9 @@ impl Node {
                 self.merge_backfill(track, first, samples, source);
             }
             Item::Backfill { .. } => {}
-            Item::Dates { .. } => self.receive_dates(peer, origin.sharp.then_some(built_at), item),
+            Item::Dates { stream, ages, is_question } => {
+                self.receive_dates(peer, origin.sharp.then_some(built_at), stream, ages, is_question);
+            }
             Item::Sweep { stream, sweep } => {
                 if Statement::Sweep(stream, &sweep.numbers).is_by(&self.incident, stream.issuer, &sweep.signature) {
                     self.merge_sweep(stream, sweep, source);

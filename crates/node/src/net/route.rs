@@ -3,14 +3,13 @@
 //! to wherever they are needed, so any path will do, and no node's place in the chain of command changes.
 
 use echelon_crdt::{IdSet, Join, SECOND, Time};
-use echelon_incident::{NodeId, Tier};
+use echelon_incident::NodeId;
 use echelon_link::Session;
 
 use crate::Node;
 use crate::peer::{Peer, WATCHED_FOR};
-use crate::progress::Standing;
 use crate::replica::Interest;
-use crate::sync::{Advert, Attachment, Class, Key, Outbox};
+use crate::sync::{Advert, Outbox};
 
 /// How long another way must look better before it is taken. When a unit dies, its other children notice at about
 /// the same time as we do, and until they have, their paths lead through it.
@@ -207,90 +206,5 @@ impl Node {
         let carriers = self.peers.iter().filter(|&(&id, peer)| peer.is_upstream || carries_others(id, peer));
         self.route.carriers = carriers.map(|(&id, _)| id).collect();
         self.replica.set_reach(reach);
-    }
-
-    fn advertise(&mut self) {
-        let (tree, me) = (&self.incident.tree, self.me);
-        let is_device = self.is_device();
-        let above = self.peers.live_upstreams().find_map(|(_, peer)| peer.advert());
-        let mut path = above.map(|advert| advert.path.clone()).unwrap_or_default();
-        if path.contains(&me) || path.len() >= Advert::PATH_MAX || path.first() > Some(&me) {
-            path.clear();
-        }
-        path.push(me);
-        self.route.is_poor = self.has_poor_upstream();
-        self.route.is_direct = path.iter().rev().copied().eq(tree.lineage(me));
-
-        for (&id, peer) in self.peers.iter_mut() {
-            let is_attached = peer.is_attached();
-            let Some(exchange) = &mut peer.exchange else { continue };
-            let mut view = IdSet::default();
-            for &top in exchange.interest.tops().iter().filter(|_| is_attached) {
-                let division = tree.ancestor(top, Tier::Division).unwrap_or(top);
-                view.insert(NodeId::IC.0);
-                Tier::ALL[1..4].iter().for_each(|&tier| _ = view.insert_run(tree.ids_below(division, tier)));
-            }
-            // Its own word, echoed back, could outlast what it has seen since.
-            if let Some(attachment) = exchange.advert().and_then(|advert| advert.attachment.as_ref()) {
-                view = view.minus(&attachment.below);
-            }
-            let has_given_all = self.progress.gathered && exchange.resync.is_level;
-            let attachment = peer.is_upstream.then(|| Attachment { below: self.route.below.clone(), has_given_all });
-            let told = match (is_device, tree.is_device(id)) {
-                (true, _) => &[],
-                (false, true) => &path[..1],
-                (false, false) => &path[..],
-            };
-            let advert = Advert {
-                incarnation: self.incarnation,
-                path: told.to_vec(),
-                is_poor: self.route.is_poor && !peer.is_upstream && !is_device,
-                crew: is_device.then(|| self.replica.crew_of(me)),
-                attachment,
-                standing: if is_attached { self.progress.standing } else { Standing::default() },
-                reach: self.replica.reach().intersection(&view),
-            };
-            if advert != exchange.ours.1 {
-                exchange.ours = (exchange.ours.0 + 1, advert);
-                exchange.outbox.mark(Class::Roster, Key::Advert);
-                peer.wake();
-            }
-        }
-    }
-
-    pub(super) fn receive_advert(&mut self, id: NodeId, version: u32, advert: Advert) {
-        let Some(peer) = self.peers.get_mut(&id) else { return };
-        // No restart brings an earlier start back.
-        let [latest, earlier] = peer.starts;
-        if latest != Some(advert.incarnation) {
-            self.counters.identity_clashes += u64::from(earlier == Some(advert.incarnation));
-            peer.starts = [Some(advert.incarnation), latest];
-        }
-        let (was_attached, is_upstream) = (peer.is_attached(), peer.is_upstream);
-        let Some(exchange) = &mut peer.exchange else { return };
-        if exchange.theirs.as_ref().is_some_and(|(known, _)| *known >= version) {
-            return;
-        }
-        let tree = &self.incident.tree;
-        let is_attached = advert.attachment.is_some();
-        let unit = advert.crew.filter(|_| tree.is_device(id)).unwrap_or_else(|| self.replica.unit_of(id));
-        match &advert.attachment {
-            None => exchange.interest = Interest::of_bystander(id, unit),
-            Some(_) if tree.is_device(id) => exchange.interest = Interest::of_device(id, unit),
-            Some(Attachment { below, .. }) => {
-                let tops = Interest::tops_of(tree, below);
-                if !was_attached || tops != exchange.interest.tops() {
-                    exchange.interest = Interest::of_units(&self.replica, tops);
-                }
-            }
-        }
-        if was_attached && !is_attached && !is_upstream {
-            exchange.drop_records();
-        }
-        if is_attached {
-            exchange.spare_until = None;
-        }
-        exchange.theirs = Some((version, advert));
-        self.route.is_stale = true;
     }
 }

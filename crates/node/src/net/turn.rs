@@ -1,6 +1,6 @@
 //! When a link sends, and what leads the frame.
 
-use echelon_crdt::{MILLISECOND, SECOND, Time};
+use echelon_crdt::{LONG_AGO, MILLISECOND, SECOND, Time};
 use echelon_link::Ask;
 
 use super::Sent;
@@ -68,11 +68,10 @@ pub struct Rhythm {
 
 impl Default for Rhythm {
     fn default() -> Self {
-        let never = Time::MIN / 2;
         Self {
-            asked_at: never,
-            heard_at: never,
-            sent_at: [never; _],
+            asked_at: LONG_AGO,
+            heard_at: LONG_AGO,
+            sent_at: [LONG_AGO; _],
             lazy_since: None,
             orders_since: None,
             repeat_at: None,

@@ -3,15 +3,13 @@
 
 use std::ops::Range;
 
-use echelon_crdt::{IdSet, SECOND, Time};
+use echelon_crdt::{IdSet, LONG_AGO, SECOND, Time};
 
 use super::Sightings;
 
 const STRETCHES_MAX: usize = 10;
 /// How much older than they are a stretch may make its devices look, unless that takes too many stretches.
 const SPREAD: Time = 8 * SECOND;
-/// The date of a device that has none.
-const NEVER: Time = Time::MIN / 2;
 
 pub struct Stretch {
     pub ids: Range<u32>,
@@ -22,7 +20,7 @@ pub struct Stretch {
 /// The first stretch starts at 0, and each ends where the next starts.
 pub fn stretches_of(list: &IdSet, seen: &Sightings) -> Vec<Stretch> {
     let mut runs: Vec<(Range<u32>, Time)> = Vec::new();
-    for (at, devices) in seen.groups().chain([(NEVER, &list.minus(&seen.since(Time::MIN)))]) {
+    for (at, devices) in seen.groups().chain([(LONG_AGO, &list.minus(&seen.since(Time::MIN)))]) {
         runs.extend(devices.intersection(list).runs().map(|run| (run, at)));
     }
     runs.sort_unstable_by_key(|(run, _)| run.start);

@@ -60,14 +60,11 @@ impl Node {
         self.revisions.commands += 1;
         self.revisions.events += 1;
         amendment.retires().iter().for_each(|&device| _ = self.shuts_out(device));
-        self.each_onward(source, |replica, _, way, exchange| {
-            let goes =
-                way == Way::Up || (way == Way::Down && exchange.interest.section_of(replica, amendment).is_some());
-            if goes {
-                exchange.outbox.mark(class, Key::Amendment(id));
-            }
-            goes
-        });
+        self.spread(
+            source,
+            |replica, side| side.section_of(replica, amendment).is_some(),
+            |outbox| outbox.mark(class, Key::Amendment(id)),
+        );
         if amendment.newcomer().is_some() && id.device != self.me {
             // It becomes a member of its units, and its predecessors' commands follow it there.
             self.follow_move(id.device, &[]);

@@ -4,7 +4,6 @@
 use echelon_crdt::{Entry, IssuedAt, StreamId, Time};
 use echelon_incident::NodeId;
 
-use super::spread::Way;
 use super::{Age, Class, Item, Key};
 use crate::Node;
 use crate::replica::Replica;
@@ -29,8 +28,14 @@ pub fn dates_item(replica: &Replica, now: Time, stream: StreamId, is_question: b
 
 impl Node {
     /// `built_at` is when the item was made, if that is known closely enough.
-    pub(crate) fn receive_dates(&mut self, from: NodeId, built_at: Option<Time>, item: Item) {
-        let Item::Dates { stream, ages, is_question } = item else { return };
+    pub(crate) fn receive_dates(
+        &mut self,
+        from: NodeId,
+        built_at: Option<Time>,
+        stream: StreamId,
+        ages: Vec<(u32, Age)>,
+        is_question: bool,
+    ) {
         if is_question && !self.is_device() {
             self.answer_source(Some(from), Key::Dates(stream, false), true);
         }
@@ -47,13 +52,12 @@ impl Node {
             }
         }
         // Its neighbours may have restarted with it.
-        self.each_onward(Some(from), |replica, _, way, exchange| {
-            let is_wanted = way == Way::Down && exchange.interest.holds_commands_of(replica.tree(), stream.issuer);
-            let goes = learned && !replica.is_of_device() && (way == Way::Up || is_wanted);
-            if goes {
-                exchange.outbox.mark(Class::Roster, Key::Dates(stream, false));
-            }
-            goes
-        });
+        if learned && !self.is_device() {
+            self.spread(
+                Some(from),
+                |replica, side| side.holds_commands_of(replica.tree(), stream.issuer),
+                |outbox| outbox.mark(Class::Roster, Key::Dates(stream, false)),
+            );
+        }
     }
 }

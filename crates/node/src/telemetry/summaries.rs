@@ -20,11 +20,7 @@ pub struct SummaryBase {
 
 impl SummaryBase {
     pub fn new(catalogue: &Catalogue) -> Self {
-        let totals = Totals {
-            capabilities: vec![0; catalogue.capabilities.len()],
-            readings: vec![Stat::default(); catalogue.readings.len()],
-            ..Totals::default()
-        };
+        let totals = Totals::empty(catalogue);
         Self {
             summary: Published { at: None, oldest: None, totals, members: 0, is_settled: false },
             series: Vec::new(),
