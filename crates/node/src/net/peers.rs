@@ -133,7 +133,6 @@ impl Node {
             exchange.resync.resume(self.now);
             // What an outage held back must not hold up the picture, or the next mayday.
             exchange.outbox.demote_backlog();
-            exchange.telemetry.resume();
         }
     }
 }

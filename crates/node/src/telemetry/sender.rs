@@ -63,8 +63,6 @@ pub struct Sender {
     retries: BTreeSet<TrackId>,
     /// The tracks that are back, by when their news came.
     hurried: BTreeSet<(Time, TrackId)>,
-    /// How many more entries would tell what the peer missed in the link's last outage.
-    held_back: usize,
     items: u8,
     swept: Option<TrackId>,
     /// Whether the sweep last came to news that had waited past `PATIENCE`.
@@ -162,14 +160,9 @@ impl Sender {
         self.news.len() >= CROWD || (self.is_behind && self.cursors.len() >= CROWD)
     }
 
-    /// For a link that comes back to life. To the peer, all its devices are back from a silence.
-    pub fn resume(&mut self) {
-        self.held_back = self.news.len();
-    }
-
     /// Whether a device that is back from a silence has news that could go now.
     pub fn has_returns(&self) -> bool {
-        self.held_back > 0 || self.hurried.iter().any(|(_, id)| self.is_free(id))
+        self.hurried.iter().any(|(_, id)| self.is_free(id))
     }
 
     fn is_free(&self, id: &TrackId) -> bool {
@@ -247,7 +240,6 @@ impl Sender {
                 (coder, cursor.flight, cursor.since) = (longer, Some(Box::new(flight)), since);
                 devices.push(id.device);
             }
-            self.held_back = self.held_back.saturating_sub(1);
             self.news.remove(&id);
             self.follow_cursor(id.device);
             self.retries.remove(&id);
@@ -279,7 +271,6 @@ impl Sender {
             if later.is_some_and(|later| self.hurried.remove(&(later.since, id))) || cursor.hurried_until.is_some() {
                 self.hurried.insert((cursor.since, id));
             }
-            self.held_back += usize::from(self.held_back > 0);
             self.retries.insert(id);
         }
         self.follow_cursor(device);
