@@ -191,3 +191,7 @@ and other seeds fail in their place: a hard scenario that has failed once fails 
 - A node that detours round a poor parent link does not get that parent's summary until it turns back.
 
 [Performance](../docs/performance.md#random-faults) has the count.
+
+At `49ce4c1`, 29 of seeds 1 to 10,000 fail, and 21 of the new 70,001 to 80,000. Two kinds give a wrong answer and look mendable. In seeds
+4792 and 59022 a division's summary at `ic` counts fewer events than the division had at its stated time. In 52648 and 150043 a device
+shows as present around a pause. Neither kind has been traced to its cause.

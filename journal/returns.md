@@ -85,6 +85,11 @@ and text that does not pack would have needed 875 B/s where 2 to 1 gave about 85
 while `ic` fetches a lost disk's history, and were dropped for having more state and the same figures. I had guessed that the
 team's own link held up its picture. It does, by 2 s, but the division's uplink then takes as long anyway.
 
+**The price showed on one team.** In `ridge.toml` the team's own uplink is the bottleneck, and there its readings now wait behind its maydays.
+Means of the p99 over six seeds: the last mayday came at 12.4 s for 15.0, and the picture at 8.6 s for 7.8. With the link's own readings
+first (the commit "Try sending a returning link's own readings before its maydays") they were 12.2 and 7.9 s. That looks better, but it
+made swarm seed 34553 miss its deadline for maydays on a very bad link, so it was undone.
+
 ## When the way up changes
 
 Looking for why positions were old after `ic` restarted, I found something worse. Maydays are queued by link, and the queue went
