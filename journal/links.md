@@ -186,12 +186,17 @@ and other seeds fail in their place: a hard scenario that has failed once fails 
 - A link that turns slow while it is faint or being dialled can fill a queue of 30 kB, and that outlasts the heal (as 34553 did).
 - On long links with fades, a restart of `ic` can take most of a minute to settle (7604).
 - A device that wakes from a pause acknowledges frames that came during it. If its downlink has been cut meanwhile, it shows as
-  present though it never had a path (150043). Seed 52648 shows a false presence too, as it did before, and is not traced.
+  present though it never had a path (150043).
 - Seed 59022 shows a summary as fresher than it is. It passed before this round, and is not traced.
 - A node that detours round a poor parent link does not get that parent's summary until it turns back.
 
 [Performance](../docs/performance.md#random-faults) has the count.
 
-At `49ce4c1`, 29 of seeds 1 to 10,000 fail, and 21 of the new 70,001 to 80,000. Two kinds give a wrong answer and look mendable. In seeds
-4792 and 59022 a division's summary at `ic` counts fewer events than the division had at its stated time. In 52648 and 150043 a device
-shows as present around a pause. Neither kind has been traced to its cause.
+At `49ce4c1`, 29 of seeds 1 to 10,000 fail, and 21 of the new 70,001 to 80,000. Those that looked like wrong answers were read again.
+
+- In 59022 a division has lost its disk and hears none of its teams. It publishes what it got back from `ic`, 23 events fewer than it once had, and says
+  truly that its oldest news is 97 s old. The checker takes a unit's count never to fall.
+- In 4792 `ic` shows fewer events than the division's own summary of that time. It has rightly taken out a device that had moved away, of which the division had not heard.
+- In 52648 a link that loses 60% is cut one way for 20 s, which is too short for it to notice, and the crew is paused meanwhile.
+
+The checker was left as it is for all three.
