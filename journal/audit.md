@@ -69,7 +69,7 @@ to them, the four records pass. An 11 s SIGSTOP of a live audit was recorded as 
 
 With no exception at all, the first failed 2 of 14 records (short 7104, full 7202). In both, `ic` lost its disk, issued at once, and
 was killed before it had met anyone. That is a fourth cause of repeats, which the promises list as a shortfall. No node can tell it from
-a history in which those commands came first and the disk was put back, so it is the one shortfall that the audit accepts.
+a history in which those commands came first and the disk was put back, so the audit accepted it until [the third pass](#the-third-pass).
 
 ## Promises that had no check
 
@@ -184,6 +184,40 @@ compared them with what the load reaches.
 | The repeats of an issuer that restarted before it had heard anyone were excused | they are not: the node now claims to avoid them |
 
 The races are a plan of their own. Adding them to the others would have changed what each seed that once failed stands for.
+
+14 runs of `races` had 192 moves within 1.1 s of an order to the mover, and 100 maydays within 1.1 s of a relay's death with a path to `ic`.
+
+| Nodes built from | Short | Races | Full | Failed |
+| --- | --- | --- | --- | --- |
+| ed84164 | 1, 9046 (4 times), 10001–10003 | 1–22 | 7425 (twice) | races 1 |
+| 8305350 | 1 (twice), 7104 | 1 (twice), 23–42 | 7202, 10201, 10202 | races 1 (once), 27, 37; full 7202 |
+| 6cdcde2 | 1, 100, 104, 111, 200, 202, 203, 7104, 7310, 7501, 9046 | 1 (twice), 27, 37 (twice) | 7202, 7408, 7425, 7426 | races 37 (once) |
+| 49ce4c1 | 1 (5 times), the 16 others that ever failed, 10101–10112 | 1, 27, 37, 101–112 | the 8 that ever failed, 10301–10304 | full 7202, races 110 |
+
+With one calm run that is 141, of which 8 failed; on 49ce4c1, 2 of 60. None had a stall. The first ten were judged by the
+checks of the second pass. Short 9046 passed 6 of 6, full 7425 4 of 4, and short seed 1 9 of 9. Later commits were not audited.
+
+| Seed | Seen | Whose fault | State |
+| --- | --- | --- | --- |
+| races 1 and 27 | A crew lost its disk, issued alone and restarted. Every command of its lost start had expired. Sound devices in reach waited 25 s for a notice and 11 s for an evacuation, and took them as repeats. Two later notices expired unseen | the system's | fixed in 6cdcde2. Seed 1 failed 2 of 3 runs before, and 0 of 3 after |
+| races 37 | A division on an empty disk gave its commands as current, for about a second, without an evacuation that a strike team in reach held | the system's | fixed in abde034. It was 1 of 44 runs, so the 20 since show little |
+| full 7202 on 8305350 | `ic` lost its disk, issued an evacuation and restarted. A device got it, and moved behind a ridge before `ic` had said which came first | the system's: a listed shortfall | open |
+| full 7202 on 49ce4c1 | The same start. `ic`'s word took about as long as the 5 s that an evacuation waits, so four devices took a repeat. A fifth did later, when `ic`'s disk was full for all of its 7 s in reach | likewise | open |
+| races 110 | `ic` lost its disk twice in 4 s, and restarted after each loss. Both divisions then died for 3 s. 25 devices took an evacuation as a repeat, 8 s after its issue | likewise | open |
+| races 37 on 6cdcde2 | A device had a crew out of reach for 74 s | the audit's: it joined two readings, each just after a move, with the device in another crew between | mended, and the record passes |
+
+The open ones are one kind, which the second pass excused: a repeat of what an issuer gave out between a lost disk and a restart.
+No order was lost, applied twice or applied out of order. But promise 5 allows three causes and this is a fourth, so the audit fails on it.
+A longer wait would make it rarer, and would hold up evacuations.
+
+Outside the checks:
+
+- **The README's two commands failed in a fresh clone.** The fuzz targets gave `cargo run` four programs to choose from. Fixed in
+  13a8597. On 076c555 both work as written, and 200 of 200 devices confirm the order.
+- **Those 100 maydays** reached `ic` in a median of 1.3 s, and 90% in 3.9 s, on ed84164. Three of the slowest took 9, 16 and 18 s. Each came within
+  4 s of a restart of `ic` too, and waited for the dead relay to return. No deadline was missed, and the cause is not traced.
+- **A disk that is really full.** The rig limits the size of files, which also refuses overwrites. On a full tmpfs a device started after
+  both SIGKILL and SIGTERM. After the kill it went on saving, with its log still in place. After the stop it refused until there was room. It lost nothing.
 
 ## A roster that changes
 
