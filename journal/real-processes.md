@@ -32,7 +32,7 @@ some of that may belong to the drill, whose emulator is now less late. The wait 
 nothing, nor did a division's CPU. The first order after a return was slower on one seed, and the critical events on another.
 
 A division's memory got worse. It doubled between `06160ac` and `fcf2205`, probably when `b02c9d5` gave divisions mimalloc and
-huge pages to save CPU. [They saved none](#a-divisions-processor-time), and are gone.
+huge pages to save CPU. [They saved little](#a-divisions-processor-time), and are gone.
 
 The simulator's last confirmations take over 5 s, as `baseline`'s do here. One order falls at the moment that two teams
 return, so that figure probably depends on which side of the return it lands.
@@ -148,7 +148,7 @@ The rest is spread thin, and no function of ours has over 2%. **The target of 3%
 
 | tried | result | kept |
 | --- | --- | --- |
-| the system's allocator, for mimalloc and huge pages | 5.2 and 5.1% in 8.4 MiB, against 4.9, 4.6 and 5.0% in 20 MiB. Strike teams, whose allocator did not change, rose as much in those runs | yes |
+| the system's allocator, for mimalloc and huge pages | 5.2 and 5.1% in 8.4 MiB, against 4.9, 4.6 and 5.0% in 20 MiB. Strike teams, whose allocator did not change, rose as much in those runs, which also had the lower priority | yes |
 | the sweep keeps what it needs beside each track, and looks up no cursor | it was 5% of the profile. The simulator's reports are identical, and its time the same | yes |
 | a core to itself, as I blamed caches that 2,000 processes keep cold | 4.9, 4.7 and 4.1%, against 4.9, 4.8 and 4.4%, on a tmpfs. On the disk it rose to 7.4%, perhaps as that core took the disk's interrupts | no |
 | the program's code on huge pages | devices 0.192%, against 0.186% in the same run | no |
@@ -156,3 +156,36 @@ The rest is spread thin, and no function of ours has over 2%. **The target of 3%
 
 A third run with the system's allocator lost 2,338 core-seconds to the host, and showed 8.7%. What is left to try changes the
 protocol: fewer acknowledgments on 40 links, or fewer whole events at the division.
+
+## What all that gained
+
+The whole of `division.toml`, alternating between `9f524f3` and `abde034`, each with its own drill. The later commit also has
+changes to the protocol. The seeds were new, and every run kept every promise. Each cell is for seeds 9301, 9302 and 9303, and
+is a p99 unless it says otherwise.
+
+| measure | `9f524f3` | `abde034` |
+| --- | --- | --- |
+| applied, p50 | 452, 469, 441 | 440, 413, 426 |
+| applied | 703, 615, 564 | 660, 666, 596 |
+| confirmed | 1,157, 1,139, 1,209 | 1,223, 1,178, 1,130 |
+| last confirmed | 1,242, 1,297, 1,384 | 1,298, 1,956, 1,263 |
+| critical event | 1,209, 1,496, 1,032 | 1,265, 1,059, 1,096 |
+| position's age | 13,306, 14,180, 13,348 | 12,731, 13,820, 14,334 |
+| summary's age | 2,839, 3,409, 2,358 | 2,932, 3,260, 2,986 |
+| first order after a return | 986, 1,129, 755 | 1,720, 1,358, 1,165 |
+| all waiting orders | 4,438, 4,702, 4,422 | 5,145, 5,969, 4,366 |
+| picture after a return | 5,194, 5,547, 4,780 | 5,968, 5,444, 6,256 |
+| critical events after a return | 3,421, 3,285, 1,116 | 1,860, 4,273, 1,691 |
+| a division's CPU, % | 6.06, 6.03, 6.00 | 6.49, 6.10, 6.42 |
+| a division's memory, MiB | 23.2, 21.9, 22.7 | 10.0, 10.4, 10.0 |
+| a strike team's CPU, % | 0.67, 0.66, 0.65 | 0.68, 0.63, 0.69 |
+| a device's air, B/s | 619, 614, 629 | 619, 609, 630 |
+| emulator late | 24, 24, 21 | 38, 25, 30 |
+| core-seconds taken by the host | 31, 27, 10 | 71, 23, 23 |
+
+A division's memory more than halved, and the median order gained 12 to 56 ms. **The p99s for orders did not improve.** The
+division's CPU rose by up to 7%, so mimalloc probably did save that much, and more than the faster sweep. I would still take
+13 MiB over it: the CPU misses its target either way, and with mimalloc a division under stress has passed its 32 MiB.
+
+The first order after a return is slower on all three seeds, by 230 to 730 ms, and the last on two. That was not traced. Each run
+has only one return, of two teams, and the earlier comparison's 955 to 1,449 for the first order overlaps both columns.
