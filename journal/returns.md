@@ -110,5 +110,7 @@ After that restart the picture takes 36 s, as each device's first reading in a s
 The first waiting order of `reference.toml` had a p99 of 1.2 and 1.3 s in 0.2.0, and has 1.9, 2.7 and 3.1 s at `336186f`. On seed 8401 alone
 it went from 1.2 to 3.1 s. Three drills of one division were each slower too, by 0.2 to 0.7 s. That p99 is the slowest of 40 teams, so luck
 moves it, and two small stand-ins show little: means of 1.3 s against 1.4 over twelve seeds, and 1.31 against 1.38 over sixteen.
-The new share for maydays alone changed nothing there. I suspect the new
-way of sending on a faint link (`f7074c7`), since a link that has just come back seems faint. It has not been traced.
+
+The new share for maydays changed nothing there. The likely cause is the new way of sending on a faint link, `f7074c7`: across that commit,
+`ridge.toml` went from 2.7 to 3.3 s on seed 9502 and from 1.1 to 1.6 s on 9503, while three other seeds were level or quicker. A link that has
+just come back seems faint, and is spared those rules only for a backlog's first 700 ms. That is a guess; trace seed 9503 first.
