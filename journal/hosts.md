@@ -37,13 +37,27 @@ on time, and the checker allows a second. So hosts find out for themselves:
 - **Death** is the end of a host's history. The merge adds the kills, as the host can't.
 - **A return** is a replay. The new conductor runs the script to the present with its nodes dead, and then starts them
   by the same code as the end of a `kill` step. Nothing is read back from the old history, so a new machine needs none.
-- **A pause** is a gap in the ticks of a thread that does nothing else. It writes no file, as a slow disk would then
-  pass for a pause, and excuse the nodes.
+- **A pause** is a gap in which no thread reads the clock. One of them does so ten times a second and writes no file, as a
+  slow disk would then pass for a pause, and excuse the nodes.
 - **A partition** is a second without an answer. The emulator then cuts those links for real, until the next answer, so
   the recorded end is exact, and a one-way partition becomes a two-way one. Packets that took over a second to cross are
   dropped, or news could arrive over a link that the checker holds to be down.
 
 The danger is that overload is read as a fault and excused. So the report lists every fault that it found.
+
+### Two false alarms of `true_age`
+
+The test that pauses one host and then kills two failed once: a division showed a position 2 s newer than any that could
+have reached it. I first suspected the node, and frames that had waited out the pause. Thirty runs at once gave two
+failures, and their histories showed two faults of the bench. The nodes' ages were true in both.
+
+- A host's death was put at its last sign of life, though it may live 0.6 s longer. In that time a link came back and a frame
+  crossed it. The merge now has its nodes *paused* for those 0.6 s: they owe nothing, and news may pass them. The failed
+  history then passes. Letting the checker delay every death would have done too, and weakened it for the simulator.
+- A pause ended when one thread noticed it, and another had already made a read, 2 ms sooner. The first reading of the clock
+  on any thread now ends it. A host on which only that one thread starves is no longer excused.
+
+Afterwards 60 of 60 runs passed, all at once. The test is unchanged.
 
 ## Keeping the history
 

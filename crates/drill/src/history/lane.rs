@@ -11,6 +11,7 @@ use echelon_checker::history::{Entry, ListChange, Phase, Record, RollCallChange,
 use echelon_scenario::Micros;
 
 use super::{DISORDER_MAX, Life, Note, READS, WRITES};
+use crate::hosts::UNNOTED_MAX;
 
 /// Takes each record with the length of its line, and says whether it wants more.
 pub(super) trait Sink: FnMut(Record, usize) -> bool {}
@@ -113,7 +114,11 @@ pub(super) fn writes(lives: &[Life], sink: impl Sink) -> Result<()> {
             undoing.insert(key, undo);
         })?;
         if life.machine().is_none() {
-            sorter.put_for_nodes(life.last_alive(), life, |node| Entry::Killed { node });
+            // Until it is surely dead its nodes owe nothing, but news may cross them, as while they are paused.
+            let seen = life.last_alive().max(sorter.floor);
+            let dead = lives.get(index + 1).map_or(Micros::MAX, |next| next.opening.at_us).min(seen + UNNOTED_MAX);
+            sorter.put_for_nodes(seen, life, |node| Entry::Paused { node });
+            sorter.put_for_nodes(dead, life, |node| Entry::Killed { node });
         }
     }
     Ok(())
@@ -151,5 +156,46 @@ impl Rolls {
         let removals =
             removals.map(|((list, name), count)| ListChange { list, added: Vec::new(), removed: vec![name; count] });
         roll.changes.splice(..0, removals);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use echelon_checker::history::Disk;
+    use echelon_scenario::{SECOND, Scenario};
+
+    use super::super::{Opening, Scribe};
+    use super::*;
+
+    #[test]
+    fn a_host_is_dead_only_after_its_last_record_and_before_its_next_life() {
+        let header = "shape = '1x1x1x1'\nduration_s = 60".parse::<Scenario>().unwrap().header(0);
+        let (folder, mut scribes) = (tempfile::tempdir().unwrap(), Vec::new());
+        let mut life = |at_us, alive, records| {
+            let (header, nodes) = (header.clone(), vec!["d1".to_owned()]);
+            let opening = Opening { run: 1, host: 1, hosts: 2, at_us, header, nodes, rejoined: true, disk: Disk::Kept };
+            let mut scribe = Scribe::start(folder.path(), opening.clone(), mpsc::channel(), false).unwrap();
+            scribe.write(records).unwrap();
+            scribes.push(scribe);
+            let folder = folder.path().join(format!("run-{:016x}-host-1-at-{at_us}", 1));
+            Life { folder, opening, notes: vec![Note::Alive { at_us: alive }] }
+        };
+        let link_is_back = Entry::Link { from: "d1".into(), to: "ic".into(), up: true };
+        let lives = [
+            life(0, 5 * SECOND, vec![Record { at_us: 5_200_000, entry: link_is_back }]),
+            life(9 * SECOND, 10 * SECOND, Vec::new()),
+            life(10_100_000, 20 * SECOND, Vec::new()),
+        ];
+        let (mut pauses, mut kills) = (Vec::new(), Vec::new());
+        let note = |Record { at_us, entry }, _| {
+            pauses.extend(matches!(entry, Entry::Paused { .. }).then_some(at_us));
+            kills.extend(matches!(entry, Entry::Killed { .. }).then_some(at_us));
+            true
+        };
+        writes(&lives, note).unwrap();
+        assert_eq!(pauses[..2], [5_200_000, 10 * SECOND]);
+        assert_eq!(kills[..2], [5_200_000 + UNNOTED_MAX, 10_100_000]);
     }
 }

@@ -16,7 +16,7 @@ use echelon_daemon::folder::{AddressBook, Endpoints, IncidentDir};
 use echelon_incident::{Authority, Settings, Tree};
 use echelon_scenario::{HostId, Share};
 pub(crate) use mesh::{Mesh, Radio};
-pub(crate) use pulse::{Pulse, Run, Standing};
+pub(crate) use pulse::{Pulse, Run, Standing, UNNOTED_MAX};
 pub(crate) use timekeeper::{Reading, Timekeeper};
 
 const HOSTS_MAX: usize = 1000;

@@ -1,7 +1,7 @@
 //! The beacons between hosts, on a thread that does nothing else.
 //!
 //! Ten times a second, a host asks the first host, and each that has the upper end of one of its links, for an answer.
-//! That gives them one clock and one start, and shows who is out of touch. A gap in its own ticks is a pause.
+//! That gives them one clock and one start, and shows who is out of touch. A gap in which no thread reads the clock is a pause.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,12 +19,13 @@ use super::{Hosts, Mesh};
 use crate::Stopwatch;
 use crate::event::Event;
 use crate::history::Note;
+use crate::stopwatch::GAP_MAX;
 
 const LEADER: HostId = 0;
 const TICK: Micros = 100 * MILLISECOND;
-/// The checker allows a fault this long to take effect after its record.
-const GAP_MAX: Micros = SECOND;
 const ALIVE_EVERY: Micros = 500 * MILLISECOND;
+/// How long a host may have lived on after it last noted that it was alive.
+pub(crate) const UNNOTED_MAX: Micros = ALIVE_EVERY + TICK;
 /// Time for all to hear of it.
 const LOAD_NOTICE: Micros = 3 * SECOND;
 /// At the end of a drill, a host that has been silent this long is not waited for.
@@ -224,8 +225,10 @@ impl Heart {
 
     fn keep_watch(&mut self, state: &mut State) {
         let now = self.clock.now();
+        if let Some(standstill) = self.clock.take_standstill() {
+            let _ = self.notes.send(Note::Pause { from_us: standstill.start, to_us: standstill.end });
+        }
         if now > self.ticked + GAP_MAX {
-            let _ = self.notes.send(Note::Pause { from_us: self.ticked, to_us: now });
             state.peers.values_mut().filter(|peer| !peer.is_silent).for_each(|peer| peer.answered = now);
         }
         for (&host, peer) in state.peers.iter_mut().filter(|(_, peer)| !peer.is_silent && now > peer.answered + GAP_MAX)
