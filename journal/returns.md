@@ -105,12 +105,32 @@ the first passed and the rest waited for the detour. The test had sent only one.
 
 After that restart the picture takes 36 s, as each device's first reading in a session has nothing to be predicted from.
 
-## Still open
+## The first order got slower
 
-The first waiting order of `reference.toml` had a p99 of 1.2 and 1.3 s in 0.2.0, and has 1.9, 2.7 and 3.1 s at `336186f`. On seed 8401 alone
-it went from 1.2 to 3.1 s. Three drills of one division were each slower too, by 0.2 to 0.7 s. That p99 is the slowest of 40 teams, so luck
-moves it, and two small stand-ins show little: means of 1.3 s against 1.4 over twelve seeds, and 1.31 against 1.38 over sixteen.
+Its p99 in `reference.toml` was 1.2 and 1.3 s in 0.2.0, and 1.9, 2.7 and 3.1 s at `336186f`. That is the slowest of 40 teams, and two small
+stand-ins showed almost nothing. Bisecting `ridge.toml` pointed at the new way of sending on a faint link, `f7074c7`: a link that has just
+come back seemed faint, and so was paced gently.
 
-The new share for maydays changed nothing there. The likely cause is the new way of sending on a faint link, `f7074c7`: across that commit,
-`ridge.toml` went from 2.7 to 3.3 s on seed 9502 and from 1.1 to 1.6 s on 9503, while three other seeds were level or quicker. A link that has
-just come back seems faint, and is spared those rules only for a backlog's first 700 ms. That is a guess; trace seed 9503 first.
+**That was the lesser cause.** I needed many more returns, at the true size. So one full division had 32 teams cut for 150 s, in
+four waves, with maydays waiting, and the checker printed every device's wait. In the slowest teams' frames, a second or more
+passed before *anything* crossed. A silent link sends a trickle of 2 kbps. The division's probe holds the first orders, and so goes once
+a second. The team's held a mayday, and so went every 350 ms. Both were meant to make the first frame across useful.
+
+| 192 returns, first order in ms | p50 | p90 | p99 | over 1,500 |
+| --- | ---: | ---: | ---: | ---: |
+| before | 679 | 1,125 | 1,649 | 2.1% |
+| a long gap does not make a link faint | 668 | 1,063 | 1,618 | 1.3% |
+| empty probes after 50 s of silence | 598 | 983 | 1,440 | 0.7% |
+| **both** | **581** | **918** | **1,335** | **0.3%** |
+
+The held maydays lose their ride on the first frame, which did not show: a mean p99 of 17.9 s against 18.2.
+
+A long gap was at first 60 s or 128 frames. Swarm seed 2817 then failed: on a link with long fades, such runs of lost frames are the very
+evidence that it is faint. Only the 60 s stayed, by when the deadlines are past anyway.
+
+Not tried: faster probes. They would fill the queue of a link that comes back slow, and use a shared channel's air all through an outage.
+
+## What bounds the rest of the backlog
+
+After 30 minutes a team of `reference.toml` lacks about 45 of `ic`'s orders and 200 headers, or 6.5 kB. That is 3.7 s of its link's goodput,
+before frames' own bytes. In a trace the link was busy with it from 1.0 to 6.4 s. To be quicker it must be shorter, or take two links.

@@ -11,7 +11,9 @@ const LONG_MEMORY: f64 = 1.0 - 1.0 / 128.0;
 const DARK_GAP: u64 = 6;
 const DARK_FALLS_IN: Time = 10 * SECOND;
 const DARK_LIFTS_IN: Time = 3 * SECOND;
-/// The most that one gap counts for, so that an outage makes a link only half dark.
+/// A longer gap was an outage, and says nothing of what the link is like when it works. A shorter one may be a fade.
+const OUTAGE_AFTER: Time = 60 * SECOND;
+/// The most that one gap counts for, so that a shorter outage makes a link only half dark.
 const DARK_GAP_MAX: Time = 7 * SECOND;
 /// One such gap makes a link faint for a moment.
 const FAINT_IF_DARK: f64 = 0.45;
@@ -53,6 +55,9 @@ impl Reception {
 
     /// A frame has come this long after the last, and after `skipped` that did not.
     pub fn record(&mut self, elapsed: Time, skipped: u64) {
+        if skipped > DARK_GAP && elapsed > OUTAGE_AFTER {
+            return;
+        }
         (0..skipped.min(Ack::EARLIER_BITS)).for_each(|_| self.loss.record(true));
         self.loss.record(false);
         self.usual_gap += (skipped.min(16) as f64 - self.usual_gap) / 4.0;
@@ -96,5 +101,20 @@ impl Reception {
 
     pub fn is_troubled(&self, outgoing: LossRate) -> bool {
         self.lasting_loss(outgoing) > TROUBLED_LOSS || self.usual_gap > TROUBLED_USUAL_GAP
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_fade_makes_a_link_faint_and_an_outage_does_not() {
+        let is_faint_after = |gap| {
+            let mut reception = Reception::default();
+            reception.record(gap, 200);
+            reception.is_faint(LossRate::default())
+        };
+        assert!(is_faint_after(40 * SECOND) && !is_faint_after(90 * SECOND));
     }
 }

@@ -127,16 +127,9 @@ impl<'a> Composer<'a> {
     pub fn add_round(&mut self) {
         let issuers = self.evacuating_issuers();
         let waits = |key| command(key).is_some_and(|(id, _)| !issuers.is_empty() && !issuers.contains(&id.issuer()));
-        self.capacity = capacity_within(&self.records, ORDERS_FRAME_BYTES);
-        let messages = self.exchange.outbox.message_count();
-        for (class, key) in self.exchange.rhythm.rota.round(&mut self.exchange.outbox, waits) {
-            if !self.add_key(class, key) {
-                return;
-            }
+        let keys = self.exchange.rhythm.rota.round(&mut self.exchange.outbox, waits);
+        if let Some((class, key)) = self.add_in_order(keys) {
             self.exchange.rhythm.rota.went(class, key);
-            if self.exchange.outbox.message_count() > messages {
-                return;
-            }
         }
     }
 
@@ -231,14 +224,21 @@ impl<'a> Composer<'a> {
         let sweeps: Vec<Key> = outbox.waiting(Class::Roster).filter(is_sweep).collect();
         let mut orders = waiting.into_iter().map(|key| (Class::Orders, key));
         let keys = orders.next().into_iter().chain(sweeps.into_iter().map(|key| (Class::Roster, key))).chain(orders);
+        self.add_in_order(keys);
+    }
+
+    /// Fills a frame of the size for orders, and returns the last key that it took.
+    fn add_in_order(&mut self, keys: impl IntoIterator<Item = (Class, Key)>) -> Option<(Class, Key)> {
         self.capacity = capacity_within(&self.records, ORDERS_FRAME_BYTES);
-        let messages = self.exchange.outbox.message_count();
+        let (messages, mut last) = (self.exchange.outbox.message_count(), None);
         for (class, key) in keys {
-            // Once a long command has been cut, its pieces go before another is.
-            if !self.add_key(class, key) || self.exchange.outbox.message_count() > messages {
+            // Once a long record has been cut, its pieces go before another is.
+            if self.exchange.outbox.message_count() > messages || !self.add_key(class, key) {
                 break;
             }
+            last = Some((class, key));
         }
+        last
     }
 
     /// On a full link, a critical event rides on every frame from when its first acknowledgment could have come. In a

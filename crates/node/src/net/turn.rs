@@ -197,9 +197,15 @@ impl Turn {
             exchange.rhythm.repeat_at = (trip > REPEAT_PERIOD).then_some(now + REPEAT_PERIOD.max(trip / 3));
         }
         let is_lean = lead == Some(Class::Orders) && exchange.roll.due_at + 2 * SECOND > now;
-        let is_lean = is_lean || (is_silent && silence > FAINT_FOR);
+        // The shorter its probes, the sooner the peer learns that an outage is over, and sends its orders.
+        let is_out = is_silent && silence > FAINT_FOR;
+        let is_lean = is_lean || is_out;
         Ok(Self {
-            carries: if is_silent { Carries::Probe } else { Carries::Records(lead) },
+            carries: match () {
+                () if is_out && !has_orders => Carries::Nothing,
+                () if is_silent => Carries::Probe,
+                () => Carries::Records(lead),
+            },
             may_repeat: lead.is_some_and(|lead| has_come(repeats[lead as usize])),
             repeats_criticals: session
                 .round_trip()

@@ -162,3 +162,21 @@ fn a_backlog_crosses_a_long_faint_link_without_waiting_for_answers() {
         assert!(orders.iter().all(|order| cluster.at(DEVICE).entries_for(order).len() == 1), "seed {seed}");
     }
 }
+
+/// At a trickle, a probe that carried this mayday could go only about once a second.
+#[test]
+fn a_waiting_mayday_does_not_slow_the_first_order_after_an_outage() {
+    let wait = |seed| {
+        let mut cluster = Cluster::ready("1x1x1x2", seed);
+        cluster.cut(STRIKE);
+        cluster.at(DEVICE).mayday(&"Q7 zx#K ".repeat(20));
+        let order = cluster.at("ic").evacuate("ic");
+        cluster.run_for(2 * MINUTE + seed * SECOND / 20);
+        cluster.heal();
+        let back = cluster.now();
+        assert!(cluster.run_until(MINUTE, |cluster| !cluster.at(DEVICE).entries_for(&order).is_empty()), "seed {seed}");
+        cluster.now() - back
+    };
+    let mean = (1..=60).map(wait).sum::<u64>() / 60;
+    assert!(mean < 560_000, "{mean} µs");
+}
