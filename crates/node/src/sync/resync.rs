@@ -105,16 +105,16 @@ impl Node {
             exchange.resync.urgent |= std::mem::take(&mut exchange.resync.awaits_ic);
         }
         // A routine round would find little but the backlog that is already on its way. A faint link has no air for one.
-        let has_backlog = [Class::Repair, Class::Archive].into_iter().any(|class| exchange.outbox.has_waiting(class));
-        let is_faint = self.endpoint.session(id).is_some_and(|session| session.is_faint());
-        let patience = if has_backlog || is_faint { BACKLOG_PATIENCE } else { 0 };
+        let is_put_off = || {
+            [Class::Repair, Class::Archive].into_iter().any(|class| exchange.outbox.has_waiting(class))
+                || self.endpoint.session(id).is_some_and(|session| session.is_faint())
+        };
+        let is_due = |due| self.now >= due && (self.now >= due + BACKLOG_PATIENCE || !is_put_off());
         let mut round = match exchange.resync.round.take() {
             Some(round) => round,
             // The upstream must know what this side needs before it can compare.
             None if exchange.outbox.is_pending(Key::Advert) || self.route.is_stale => return,
-            None if !exchange.resync.urgent && exchange.resync.due.is_none_or(|due| self.now < due + patience) => {
-                return;
-            }
+            None if !exchange.resync.urgent && !exchange.resync.due.is_some_and(is_due) => return,
             None => {
                 self.counters.resync_rounds += 1;
                 exchange.resync.due = None;
