@@ -34,7 +34,9 @@ struct Cli {
     command: Command,
 }
 
+// Only the chosen verb's options are built, as all would take longer than a small read does.
 #[derive(Subcommand)]
+#[command(defer = true)]
 enum Command {
     /// Start a whole incident on this machine, behind emulated radios, until Ctrl-C
     #[command(after_help = examples!("up", "up small --shape 1x1x2x3 --no-traffic"))]
@@ -206,6 +208,16 @@ fn main() -> ExitCode {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Options are added late, and a doc comment on their struct would then replace the verb's description.
+    #[test]
+    fn every_command_keeps_its_description() {
+        for mut command in Cli::command().get_subcommands().cloned() {
+            let listed = command.get_about().cloned();
+            command.build();
+            assert_eq!((command.get_about(), command.get_long_about()), (listed.as_ref(), None));
+        }
+    }
 
     #[test]
     fn every_command_has_examples_and_they_parse() {

@@ -43,7 +43,7 @@ pub struct SessionArgs {
     json: bool,
 }
 
-/// For a verb that is about the node itself.
+// For a verb that is about the node itself.
 #[derive(clap::Args)]
 pub struct NamedNode {
     /// The same as --node

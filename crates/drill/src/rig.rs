@@ -23,7 +23,7 @@ const AWAITED_TOLD_EVERY: Micros = 10_000_000;
 const EMULATED_ADDRESSES: &str = "emulated-addresses.txt";
 pub const LOGS: &str = "logs";
 
-/// What `drill` and `up` share on the command line.
+// What `drill` and `up` share on the command line.
 #[derive(Debug, Clone, Default, clap::Args)]
 pub struct RigArgs {
     /// Run the nodes with this build of echelon in place of the present one
