@@ -254,7 +254,7 @@ pub struct Commands {
 }
 
 /// `targets` is `applied` plus `pending` plus `left`. Those who answered count as applied too.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct RollCall {
     #[serde(flatten)]
     pub command: Command,
@@ -268,9 +268,26 @@ pub struct RollCall {
     pub applied_names: Option<Vec<String>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub accepted_names: Option<Vec<String>>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_seen: Option<Box<LastSeen>>,
     pub next: String,
     #[serde(default, skip_serializing_if = "is_false")]
     pub stale: bool,
+}
+
+/// But for `crews`, each list has a place for every name in `unable`, then in `left`, then in `pending`.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
+pub struct LastSeen {
+    /// A name may come more than once.
+    pub crews: Vec<String>,
+    /// Its crew's place in `crews`. Null for a device that is not below this node, of which the rest says nothing.
+    pub crew: Vec<Option<u32>>,
+    pub present: Vec<bool>,
+    /// Null if it has never reported a position.
+    pub lat: Vec<Option<f64>>,
+    pub lon: Vec<Option<f64>>,
+    /// Of the position; null if there is none, or this node can't know.
+    pub age_ms: Vec<Option<u64>>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

@@ -199,5 +199,8 @@ pub struct RollCallQuery {
     pub after: Option<String>,
     /// Also list those who applied and accepted.
     pub names: Option<bool>,
+    /// Also say where the unable, left and pending were last seen.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_seen: Option<bool>,
     pub stale: Option<Stale>,
 }

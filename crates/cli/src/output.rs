@@ -13,6 +13,8 @@ use unicode_width::UnicodeWidthStr;
 /// What a pipe holds.
 const BUFFER_BYTES: usize = 64 * 1024;
 const COLUMN_GAP: usize = 2;
+/// Of a degree. A node keeps no more.
+const PLACES: usize = 5;
 
 /// Control codes, and the marks that reorder or break a line.
 fn is_harmful(c: char) -> bool {
@@ -47,7 +49,11 @@ pub fn lines(texts: impl IntoIterator<Item = String>) -> Result<()> {
 }
 
 pub fn json(value: &impl Serialize) -> Result<()> {
-    Ok(writeln!(io::stdout(), "{}", harmless_json(&serde_json::to_string(value)?))?)
+    json_text(&serde_json::to_string(value)?)
+}
+
+pub fn json_text(json: &str) -> Result<()> {
+    Ok(writeln!(io::stdout(), "{}", harmless_json(json))?)
 }
 
 /// Compact JSON has such characters only inside strings, where an escape means the same.
@@ -55,7 +61,10 @@ fn harmless_json(json: &str) -> Cow<'_, str> {
     escape(json, |c| format!("\\u{:04x}", u32::from(c)))
 }
 
-pub fn table<const N: usize>(head: [&'static str; N], rows: impl IntoIterator<Item = [String; N]>) -> Result<()> {
+pub fn table<const N: usize>(
+    head: [&'static str; N],
+    rows: impl IntoIterator<Item = [impl AsRef<str>; N]>,
+) -> Result<()> {
     Feed::new(head.map(|title| (title, 0))).print(rows)
 }
 
@@ -80,28 +89,39 @@ impl<const N: usize> Feed<N> {
         Self { head: Some(columns.map(|(title, _)| title)), widths: columns.map(|(_, width)| width) }
     }
 
-    pub fn print(&mut self, rows: impl IntoIterator<Item = [String; N]>) -> Result<()> {
-        Ok(io::stdout().write_all(self.lay_out(rows).as_bytes())?)
+    pub fn print(&mut self, rows: impl IntoIterator<Item = [impl AsRef<str>; N]>) -> Result<()> {
+        Ok(self.write(rows, &mut io::stdout().lock())?)
     }
 
-    fn lay_out(&mut self, rows: impl IntoIterator<Item = [String; N]>) -> String {
-        let mut rows: Vec<_> = self.head.take().map(|head| head.map(str::to_owned)).into_iter().chain(rows).collect();
-        for (cell, column) in rows.iter_mut().flat_map(|row| row.iter_mut().zip(0..)) {
-            if let Cow::Owned(escaped) = harmless(cell) {
-                *cell = escaped;
+    /// The cells wait in one string, as a long table's time goes on touching new memory.
+    fn write(&mut self, rows: impl IntoIterator<Item = [impl AsRef<str>; N]>, to: &mut impl Write) -> io::Result<()> {
+        let (mut cells, mut sizes) = (String::new(), Vec::new());
+        let mut add = |row: [&str; N]| {
+            sizes.push(std::array::from_fn::<_, N, _>(|column| {
+                let cell = harmless(row[column]);
+                let width = width(&cell);
+                self.widths[column] = self.widths[column].max(width);
+                cells += &cell;
+                (cell.len() as u32, width as u32)
+            }));
+        };
+        self.head.take().into_iter().for_each(&mut add);
+        rows.into_iter().for_each(|row| add(row.each_ref().map(AsRef::as_ref)));
+
+        let (mut rest, mut text) = (cells.as_bytes(), Vec::new());
+        for row in sizes {
+            for ((bytes, width), widest) in row.into_iter().zip(self.widths) {
+                text.extend_from_slice(rest.split_off(..bytes as usize).unwrap_or_default());
+                text.resize(text.len() + widest - width as usize + COLUMN_GAP, b' ');
             }
-            self.widths[column] = self.widths[column].max(width(cell));
-        }
-        let mut text = String::new();
-        for row in &rows {
-            for (cell, widest) in row.iter().zip(self.widths) {
-                text += cell;
-                text.extend(std::iter::repeat_n(' ', widest - width(cell) + COLUMN_GAP));
+            while text.pop_if(|byte| *byte == b' ').is_some() {}
+            text.push(b'\n');
+            if text.len() >= BUFFER_BYTES {
+                to.write_all(&text)?;
+                text.clear();
             }
-            text.truncate(text.trim_end_matches(' ').len());
-            text.push('\n');
         }
-        text
+        to.write_all(&text)
     }
 }
 
@@ -120,21 +140,19 @@ pub fn pairs(map: &BTreeMap<String, impl Display>) -> String {
 }
 
 pub fn place(position: Option<Position>) -> String {
-    position.map(|Position { lat, lon }| [degrees(lat), degrees(lon)].join(",")).unwrap_or_default()
+    position.map(|Position { lat, lon }| format!("{lat:.PLACES$},{lon:.PLACES$}")).unwrap_or_default()
 }
 
-/// To five places, which is all that a node keeps. `{:.5}` is slow enough to show in a long table.
-pub fn degrees(angle: f64) -> String {
-    const PLACES: usize = 5;
-    let steps = (angle.abs() * 1e5).round() as u32;
-    let digits = steps.checked_ilog10().map_or(0, |log| log as usize).max(PLACES) + 1;
-    let mut text = String::with_capacity(digits + 2);
-    text.extend((angle < 0.0).then_some('-'));
-    for place in (0..digits).rev() {
-        text.push(char::from(b'0' + (steps / 10u32.pow(place as u32) % 10) as u8));
-        text.extend((place == PLACES).then_some('.'));
+/// The cells for where a device last was, and how long ago.
+pub fn last_position(lat: Option<f64>, lon: Option<f64>, age_ms: Option<u64>) -> [String; 2] {
+    match lat.zip(lon) {
+        Some((lat, lon)) => [place(Some(Position { lat, lon })), age(age_ms)],
+        None => ["none".to_owned(), String::new()],
     }
-    text
+}
+
+pub fn degrees(angle: f64) -> String {
+    format!("{angle:.PLACES$}")
 }
 
 pub fn yes_or_no(flag: bool) -> String {
@@ -177,18 +195,14 @@ mod tests {
     #[test]
     fn the_parts_of_a_feed_line_up() {
         let mut feed = Feed::new([("A", 2), ("B", 0)]);
-        let mut part = |cells: [&str; 2]| feed.lay_out([cells.map(str::to_owned)]);
+        let mut part = |cells: [&str; 2]| {
+            let mut text = Vec::new();
+            feed.write([cells], &mut text).unwrap();
+            String::from_utf8(text).unwrap()
+        };
         assert_eq!(part(["a", "one"]), "A   B\na   one\n");
         assert_eq!([part(["long", "two"]), part(["a", "3"])], ["long  two\n", "a     3\n"]);
         assert_eq!(part(["火", "\t"]), "火    \\t\n");
-    }
-
-    #[test]
-    fn degrees_are_spelled_as_the_standard_formatter_does() {
-        for steps in (-18_000_000..=18_000_000).step_by(9_973).chain([0, 1, -1, 99_999, -100_000, 18_000_000]) {
-            let angle = f64::from(steps) / 1e5;
-            assert_eq!(degrees(angle), format!("{angle:.5}"));
-        }
     }
 
     #[test]

@@ -37,6 +37,8 @@ fn a_stopped_device_is_named_as_missing_and_confirms_once_it_is_back() {
         missing.starts_with(DEVICE) && missing.contains("39.50000,-121.25000") && missing.ends_with(" s"),
         "{shown}"
     );
+    let waited = incident.run(&format!("orders {id} --wait --timeout 0"));
+    assert!(waited.code == Some(3) && waited.out.contains("39.50000,-121.25000"), "{}", waited.out);
 
     incident.stop("ic", Signal::KILL);
     incident.start("ic");

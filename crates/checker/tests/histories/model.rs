@@ -267,6 +267,7 @@ impl Model {
             left: Vec::new(),
             applied_names: Some(names(true)),
             accepted_names: Some(accepted),
+            last_seen: None,
             next: String::new(),
             stale: false,
         };

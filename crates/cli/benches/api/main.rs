@@ -45,7 +45,7 @@ struct Read {
     count: fn(&Value) -> Option<u64>,
 }
 
-fn reads(order: &str) -> [Read; 5] {
+fn reads(order: &str) -> [Read; 6] {
     fn length(list: &Value) -> Option<u64> {
         list.as_array().map(|list| list.len() as u64)
     }
@@ -57,6 +57,13 @@ fn reads(order: &str) -> [Read; 5] {
             path: format!("/v1/commands/{order}?names=true"),
             verb: Some(format!("orders {order}")),
             count: |reply| Some(length(&reply["pending"])? + length(&reply["applied_names"])?),
+        },
+        // What the roll call's verb reads for its table.
+        Read {
+            name: "roll call with places",
+            path: format!("/v1/commands/{order}?last_seen=true"),
+            verb: None,
+            count: |reply| Some(length(&reply["last_seen"]["lat"])? + reply["applied"].as_u64()?),
         },
         plain("roster", |reply| length(&reply["members"])),
         plain("positions", |reply| length(&reply["features"])),

@@ -1,12 +1,13 @@
 //! `mayday`, `maydays` and `clear`
 
-use anyhow::Result;
-use echelon_api::{Clearing, Mayday, MaydaysQuery, NewEvent, NodeState, Request};
+use std::collections::{HashMap, HashSet};
 
-use super::last_seen::LastSeen;
+use anyhow::Result;
+use echelon_api::{Clearing, DeviceColumns, Mayday, MaydaysQuery, NewEvent, NodeState, Request, Stale, UnitQuery};
+
 use super::{KeyArg, TextArg};
-use crate::output::{age, line, place, table, warn_if_stale};
-use crate::session::{SessionArgs, call};
+use crate::output::{age, last_position, line, place, table, warn_if_stale};
+use crate::session::{Session, SessionArgs, call};
 
 #[derive(clap::Args)]
 pub struct MaydayArgs {
@@ -46,10 +47,12 @@ pub fn maydays(args: MaydaysArgs) -> Result<()> {
         if list.total == 0 {
             line("No mayday is open.")?;
         } else {
-            let last_seen = LastSeen::read(&session).ok();
+            let lacks_position = list.maydays.iter().any(|mayday| mayday.position.is_none());
+            let last_seen = lacks_position.then(|| last_positions(&session, &list.maydays).ok()).flatten();
             let row = |Mayday { id, device, crew, text, age_ms, position }: &Mayday| {
-                let seen = last_seen.as_ref().filter(|_| position.is_none()).map(|all| all.row(device));
-                let [at, since] = seen.map_or_else(|| [place(*position), age(*age_ms)], |[.., at, since]| [at, since]);
+                let seen = last_seen.as_ref().filter(|_| position.is_none());
+                let seen = seen.map(|all| all.get(device).cloned().unwrap_or_default());
+                let [at, since] = seen.unwrap_or_else(|| [place(*position), age(*age_ms)]);
                 [id.clone(), device.clone(), crew.clone(), age(*age_ms), at, since, text.clone()]
             };
             table(["ID", "DEVICE", "CREW", "AGE", "POSITION", "ITS AGE", "TEXT"], list.maydays.iter().map(row))?;
@@ -59,6 +62,16 @@ pub fn maydays(args: MaydaysArgs) -> Result<()> {
         }
         warn_if_stale(list.stale)
     })
+}
+
+/// Of those that called and are below the node.
+fn last_positions(session: &Session, maydays: &[Mayday]) -> Result<HashMap<String, [String; 2]>> {
+    let callers: HashSet<&String> = maydays.iter().map(|mayday| &mayday.device).collect();
+    let query = UnitQuery { unit: None, stale: Some(Stale::Ok) };
+    let DeviceColumns { name, lat, lon, age_ms, .. } =
+        call!(session, Request::Whereabouts(query) => Whereabouts)?.devices;
+    let found = name.into_iter().enumerate().filter(|(_, name)| callers.contains(name));
+    Ok(found.map(|(at, name)| (name, last_position(lat[at], lon[at], age_ms[at]))).collect())
 }
 
 #[derive(clap::Args)]

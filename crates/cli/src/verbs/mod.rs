@@ -3,7 +3,6 @@
 pub mod device;
 pub mod enrol;
 pub mod events;
-mod last_seen;
 pub mod maydays;
 pub mod orders;
 pub mod picture;

@@ -90,10 +90,10 @@ pub fn orders(args: OrdersArgs) -> Result<ExitCode> {
     let session = args.session.open()?;
     match args.id {
         Some(id) if args.wait.wait => return roll_call::follow(&session, &id, &args.wait),
-        Some(id) => session.show(&roll_call::read(&session, &id, args.stale.query(), None)?, |roll_call| {
+        Some(id) => session.show(&roll_call::read(&session, &id, args.stale.query())?, |roll_call| {
             list([&roll_call.command])?;
             line("")?;
-            roll_call::report(&session, roll_call)
+            roll_call::report(roll_call)
         })?,
         None => {
             let state = args.all.then_some(StateFilter::All);

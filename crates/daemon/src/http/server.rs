@@ -177,7 +177,9 @@ async fn success(reply: Reply) -> Response {
         Reply::Roster(roster) => roster.members.len(),
         Reply::Positions(positions) => positions.features.len(),
         Reply::Commands(list) => list.commands.len(),
-        Reply::RollCall(call) => call.pending.len() + call.left.len() + call.applied_names.as_ref().map_or(0, Vec::len),
+        Reply::RollCall(call) => {
+            call.unable.len() + call.pending.len() + call.left.len() + call.applied_names.as_ref().map_or(0, Vec::len)
+        }
         Reply::Inbox(inbox) => inbox.entries.len(),
         Reply::Whereabouts(all) => all.devices.name.len(),
         _ => 0,

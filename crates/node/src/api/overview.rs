@@ -4,7 +4,8 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use echelon_api::{
-    CommandsQuery, DeviceColumns, Reply, StateFilter, Summaries, Tallies, Tally, UnitQuery, UnitRow, Whereabouts,
+    CommandsQuery, DeviceColumns, Position, Reply, StateFilter, Summaries, Tallies, Tally, UnitQuery, UnitRow,
+    Whereabouts,
 };
 use echelon_crdt::{Action, Body, CommandId, Entry};
 use echelon_incident::{NodeId, Tier};
@@ -33,14 +34,13 @@ impl Rows for WhereaboutsRows {
         }
         // It may have left since the read began.
         let Some(crew) = parent else { return };
-        let fix = node.replica.latest(id).1.fix;
-        let point = fix.map(|fix| position(fix.point));
+        let (point, age_ms) = node.last_position(id);
         devices.name.push(node.name(id));
         devices.crew.push(crew);
         devices.present.push(node.replica.is_present(id));
         devices.lat.push(point.map(|point| point.lat));
         devices.lon.push(point.map(|point| point.lon));
-        devices.age_ms.push(node.age_ms(fix.and_then(|fix| fix.at)));
+        devices.age_ms.push(age_ms);
     }
 
     fn finish(self: Box<Self>) -> Reply {
@@ -49,6 +49,12 @@ impl Rows for WhereaboutsRows {
 }
 
 impl Node {
+    /// With its age.
+    pub(super) fn last_position(&self, device: NodeId) -> (Option<Position>, Option<u64>) {
+        let fix = self.replica.latest(device).1.fix;
+        (fix.map(|fix| position(fix.point)), self.age_ms(fix.and_then(|fix| fix.at)))
+    }
+
     pub(super) fn summaries(&mut self, query: &UnitQuery) -> Outcome<Summaries> {
         let mut summaries = vec![self.summary(query)?];
         let unit = self.find(&summaries[0].unit)?;

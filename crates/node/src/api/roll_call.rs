@@ -1,8 +1,8 @@
 //! Who has a command, by name.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
-use echelon_api::{Answer, Reply, RollCall, RollCallQuery};
+use echelon_api::{Answer, LastSeen, Reply, RollCall, RollCallQuery};
 use echelon_crdt::{CommandId, Entry, IdSet, Join, Receipts, fingerprint};
 use echelon_incident::NodeId;
 use serde::Serialize;
@@ -31,25 +31,67 @@ pub(super) struct Roll {
     pub left: IdSet,
 }
 
+/// How many of a roll call's lists, from the first, name devices that someone may have to find.
+const SOUGHT_LISTS: usize = 3;
+
 /// A roll call whose counts are set, and whose lists are being named.
 struct RollRows {
     call: RollCall,
-    /// The unable, pending, left, applied and accepted.
-    lists: [(IdSet, BTreeSet<String>); 5],
+    /// The unable, left, pending, applied and accepted. Each name has its place in `sightings`, if it is there.
+    lists: [(IdSet, BTreeMap<String, usize>); 5],
     has_all_names: bool,
+    sightings: Option<Sightings>,
 }
 
 impl Rows for RollRows {
     fn add(&mut self, node: &Node, device: NodeId) {
-        for (_, names) in self.lists.iter_mut().filter(|(devices, _)| devices.contains(device.0)) {
-            names.insert(node.name(device));
+        let lists = self.lists.iter_mut().enumerate().filter(|(_, (devices, _))| devices.contains(device.0));
+        for (list, (_, names)) in lists {
+            let sightings = self.sightings.as_mut().filter(|_| list < SOUGHT_LISTS);
+            names.insert(node.name(device), sightings.map_or(0, |sightings| sightings.add(node, device)));
         }
     }
 
     fn finish(self: Box<Self>) -> Reply {
-        let [unable, pending, left, applied, accepted] = self.lists.map(|(_, names)| Vec::from_iter(names));
+        let sought = self.lists[..SOUGHT_LISTS].iter().flat_map(|(_, names)| names.values().copied());
+        let last_seen = self.sightings.map(|sightings| Box::new(sightings.in_order(&Vec::from_iter(sought))));
+        let [unable, left, pending, applied, accepted] = self.lists.map(|(_, names)| names.into_keys().collect());
         let [applied_names, accepted_names] = [applied, accepted].map(|names| self.has_all_names.then_some(names));
-        Reply::RollCall(RollCall { unable, pending, left, applied_names, accepted_names, ..self.call })
+        Reply::RollCall(RollCall { unable, pending, left, applied_names, accepted_names, last_seen, ..self.call })
+    }
+}
+
+/// In the order of the devices' ids, in which a crew's come together.
+#[derive(Default)]
+struct Sightings {
+    columns: LastSeen,
+    last_crew: Option<NodeId>,
+}
+
+impl Sightings {
+    /// Returns the device's place.
+    fn add(&mut self, node: &Node, device: NodeId) -> usize {
+        let (columns, crew) = (&mut self.columns, node.replica.crew_of(device));
+        let is_below = device == node.me || node.incident.tree.contains(node.me, crew);
+        if is_below && self.last_crew.replace(crew) != Some(crew) {
+            columns.crews.push(node.name(crew));
+        }
+        let (point, age_ms) = if is_below { node.last_position(device) } else { (None, None) };
+        columns.crew.push(is_below.then(|| columns.crews.len() as u32 - 1));
+        columns.present.push(is_below && node.replica.is_present(device));
+        columns.lat.push(point.map(|point| point.lat));
+        columns.lon.push(point.map(|point| point.lon));
+        columns.age_ms.push(age_ms);
+        columns.crew.len() - 1
+    }
+
+    fn in_order(self, places: &[usize]) -> LastSeen {
+        fn pick<T: Copy>(column: Vec<T>, places: &[usize]) -> Vec<T> {
+            places.iter().map(|&place| column[place]).collect()
+        }
+        let LastSeen { crews, crew, present, lat, lon, age_ms } = self.columns;
+        let (crew, present, age_ms) = (pick(crew, places), pick(present, places), pick(age_ms, places));
+        LastSeen { crews, crew, present, lat: pick(lat, places), lon: pick(lon, places), age_ms }
     }
 }
 
@@ -116,14 +158,16 @@ impl Node {
             left: Vec::new(),
             applied_names: None,
             accepted_names: None,
+            last_seen: None,
             next,
             stale,
         };
         let has_all_names = query.names.unwrap_or(false);
         let [applied, accepted] = if has_all_names { [roll.applied, roll.accepted] } else { Default::default() };
-        let lists = [roll.unable, roll.pending, roll.left, applied, accepted].map(|devices| (devices, BTreeSet::new()));
+        let lists = [roll.unable, roll.left, roll.pending, applied, accepted].map(|devices| (devices, BTreeMap::new()));
         let mut named = IdSet::default();
         lists.iter().for_each(|(devices, _)| _ = named.join(devices));
-        Ok(Some(Read::listing(Lane::RollCall, named, RollRows { call, lists, has_all_names })))
+        let sightings = (query.last_seen == Some(true)).then(Sightings::default);
+        Ok(Some(Read::listing(Lane::RollCall, named, RollRows { call, lists, has_all_names, sightings })))
     }
 }

@@ -127,7 +127,7 @@ impl Conductor {
             }
             Subject::RollCall { id, .. } => Request::RollCall {
                 id: id.clone(),
-                query: RollCallQuery { wait, after, names: Some(true), stale: None },
+                query: RollCallQuery { wait, after, names: Some(true), ..RollCallQuery::default() },
             },
         };
         self.read(poll.node, request, Purpose::Poll(poll));

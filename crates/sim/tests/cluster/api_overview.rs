@@ -42,6 +42,37 @@ fn whereabouts_and_summaries_follow_a_move_and_a_cut() {
 }
 
 #[test]
+fn a_roll_call_says_where_the_unable_and_missing_are_in_the_order_of_their_names() {
+    // More than a slice, and `u10` sorts before `u2`.
+    let mut cluster = Cluster::ready("1x6x5x10", 1);
+    let (unable, mover) = ("d1-s6-c1-u2", "d1-s2-c1-u10");
+    for (device, lat) in [(unable, 34.5), (mover, 35.5), ("d1-s2-c1-u2", 36.5)] {
+        cluster.at(device).emit(fix(lat));
+    }
+    cluster.walk(mover, "d1-s2-c3");
+    cluster.call(mover, place("d1-s2-c3")).unwrap();
+    cluster.run_for(MINUTE);
+    (1..6).for_each(|team| _ = cluster.cut(&format!("d1-s{team}")));
+    let id = cluster.at("ic").evacuate("ic");
+    cluster.expect_delivery(unable, &id);
+    cluster.call(unable, answer(&id, Answer::Unable)).unwrap();
+    cluster.run_for(MINUTE);
+
+    let query = RollCallQuery { names: Some(true), last_seen: Some(true), ..RollCallQuery::default() };
+    let Ok(Reply::RollCall(call)) = cluster.call("ic", Request::RollCall { id, query }) else { panic!() };
+    let Ok(Reply::Whereabouts(all)) = cluster.call("ic", Request::Whereabouts(unit("ic"))) else { panic!() };
+    let (seen, devices) = (call.last_seen.unwrap(), all.devices);
+    assert_eq!((call.unable.len(), call.pending.len(), seen.crew.len()), (1, 250, 251));
+    assert_eq!(seen.lat.iter().flatten().collect::<Vec<_>>(), [&34.5, &35.5, &36.5]);
+    for (at, name) in call.unable.iter().chain(&call.pending).enumerate() {
+        let place = devices.name.iter().position(|other| other == name).unwrap();
+        assert_eq!(seen.crews[seen.crew[at].unwrap() as usize], all.units[devices.crew[place] as usize].name);
+        assert_eq!((seen.lat[at], seen.lon[at]), (devices.lat[place], devices.lon[place]));
+        assert_eq!((seen.present[at], seen.age_ms[at] >= Some(120_000)), (name == unable, seen.lat[at].is_some()));
+    }
+}
+
+#[test]
 fn tallies_put_standing_evacuations_first_and_give_a_device_only_its_own() {
     let mut cluster = Cluster::ready("1x1x1x2", 2);
     let everyone = cluster.at("ic").evacuate("ic");
