@@ -116,13 +116,27 @@ macro_rules! call {
 }
 pub(crate) use call;
 
+fn takes_stale(request: &Request) -> bool {
+    use Request::*;
+    matches!(request, Roster(_) | Summary(_) | Positions(_) | Commands(_) | RollCall { .. })
+}
+
 impl Session {
     pub fn call(&self, request: Request) -> Result<Reply> {
-        let takes_stale = {
-            use Request::*;
-            matches!(request, Roster(_) | Summary(_) | Positions(_) | Commands(_) | RollCall { .. })
-        };
-        let result = self.runtime.block_on(self.client.call_within(PATIENCE, request));
+        self.run(takes_stale(&request), self.client.call_within(PATIENCE, request))
+    }
+
+    /// Makes a call and shows its reply, as `show` does. JSON is passed on as it came, since it may be megabytes.
+    pub fn call_and_show(&self, request: Request, for_people: impl FnOnce(Reply) -> Result<()>) -> Result<()> {
+        if !self.json {
+            return for_people(self.call(request)?);
+        }
+        output::json_text(&self.run(takes_stale(&request), self.client.json_within(PATIENCE, request))?)
+    }
+
+    /// Adds advice to an error.
+    fn run<T>(&self, takes_stale: bool, call: impl Future<Output = Result<T, CallError>>) -> Result<T> {
+        let result = self.runtime.block_on(call);
         let api = self.client.api();
         let advice = match &result {
             // A node that takes any free port has none until it runs.

@@ -1,7 +1,7 @@
 //! `status`, `console`, `roster`, `summary` and `positions`
 
 use anyhow::Result;
-use echelon_api::{Feature, LinkStatus, Request, UnitQuery};
+use echelon_api::{Feature, LinkStatus, Request, UnitQuery, body_of};
 
 use super::StaleArg;
 use crate::output::{self, age, degrees, line, pairs, table, warn_if_stale, word, yes_or_no};
@@ -67,7 +67,8 @@ fn link_row(link: &LinkStatus) -> [String; 9] {
 
 pub fn roster(args: UnitArgs) -> Result<()> {
     let session = args.session.open()?;
-    session.show(&call!(session, Request::Roster(args.query()) => Roster)?, |roster| {
+    session.call_and_show(Request::Roster(args.query()), |reply| {
+        let roster = body_of!(Roster)(reply);
         let rows = roster.members.iter().map(|member| {
             let (kind, capabilities) = (member.kind.clone().unwrap_or_default(), pairs(&member.capabilities));
             [member.device.clone(), member.crew.clone(), yes_or_no(member.present), kind, capabilities]
@@ -103,7 +104,8 @@ pub fn summary(args: UnitArgs) -> Result<()> {
 
 pub fn positions(args: UnitArgs) -> Result<()> {
     let session = args.session.open()?;
-    session.show(&call!(session, Request::Positions(args.query()) => Positions)?, |positions| {
+    session.call_and_show(Request::Positions(args.query()), |reply| {
+        let positions = body_of!(Positions)(reply);
         let rows = positions.features.iter().map(|Feature { geometry, properties: seen }| {
             let [lon, lat] = geometry.coordinates;
             [seen.device.clone(), degrees(lat), degrees(lon), age(seen.age_ms), pairs(&seen.readings)]

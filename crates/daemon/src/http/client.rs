@@ -10,6 +10,7 @@ use http_body_util::{BodyExt, Full};
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE};
 use hyper_util::client::legacy::{self, connect::HttpConnector};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
+use serde::de::IgnoredAny;
 
 use super::mapping::{self, Call, ErrorBody};
 
@@ -55,6 +56,22 @@ impl Client {
     /// Has no time limit of its own. Dropping the future closes its connection, and the node forgets a held read.
     pub async fn call(&self, request: Request) -> Result<Reply, CallError> {
         let (call, read_reply) = mapping::encode_request(&request);
+        read_reply(&self.fetch(call).await?).map_err(outcome_unknown)
+    }
+
+    pub async fn call_within(&self, patience: Duration, request: Request) -> Result<Reply, CallError> {
+        within(patience, self.call(request)).await
+    }
+
+    /// The reply as the node spelled it, which saves reading and writing a long one again.
+    pub async fn json_within(&self, patience: Duration, request: Request) -> Result<String, CallError> {
+        let body = within(patience, self.fetch(mapping::encode_request(&request).0)).await?;
+        let json = String::from_utf8(body.into()).map_err(outcome_unknown)?;
+        serde_json::from_str::<IgnoredAny>(&json).map_err(outcome_unknown)?;
+        Ok(json)
+    }
+
+    async fn fetch(&self, call: Call) -> Result<Bytes, CallError> {
         let response = self.pool.request(self.http_request(call)?).await.map_err(|error| match error.is_connect() {
             true => CallError::Unreachable(root_cause(&error)),
             false => outcome_unknown(error),
@@ -62,15 +79,10 @@ impl Client {
         let succeeded = response.status().is_success();
         let body = response.into_body().collect().await.map_err(outcome_unknown)?.to_bytes();
         if succeeded {
-            read_reply(&body).map_err(outcome_unknown)
+            Ok(body)
         } else {
             Err(CallError::Refused(serde_json::from_slice::<ErrorBody>(&body).map_err(outcome_unknown)?.error))
         }
-    }
-
-    pub async fn call_within(&self, patience: Duration, request: Request) -> Result<Reply, CallError> {
-        let result = tokio::time::timeout(patience, self.call(request)).await;
-        result.unwrap_or_else(|_| Err(CallError::OutcomeUnknown(format!("waited {patience:?}"))))
     }
 
     fn http_request(&self, call: Call) -> Result<hyper::Request<Full<Bytes>>, CallError> {
@@ -88,6 +100,11 @@ impl Client {
             CallError::Refused(ApiError::new(ErrorCode::BadRequest, message))
         })
     }
+}
+
+async fn within<T>(patience: Duration, call: impl Future<Output = Result<T, CallError>>) -> Result<T, CallError> {
+    let result = tokio::time::timeout(patience, call).await;
+    result.unwrap_or_else(|_| Err(CallError::OutcomeUnknown(format!("waited {patience:?}"))))
 }
 
 fn outcome_unknown(error: impl Error) -> CallError {
