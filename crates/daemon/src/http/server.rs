@@ -16,7 +16,7 @@ use hyper::{Method, StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use subtle::ConstantTimeEq;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{Mutex, Semaphore};
+use tokio::sync::{Mutex, OwnedMutexGuard, Semaphore, oneshot};
 use tokio::time::{sleep, timeout};
 use tracing::{debug, warn};
 
@@ -41,12 +41,12 @@ type Response = hyper::Response<Either<Full<Bytes>, stream::Body>>;
 struct Api {
     node: Handle,
     token: String,
-    /// A list of every device is tens of megabytes until it is serialised, so such lists take turns.
-    list_turn: Mutex<()>,
+    /// A list of every device is tens of megabytes until it is serialised and freed, so such lists take turns.
+    list_turn: Arc<Mutex<()>>,
 }
 
 pub async fn serve(listener: TcpListener, node: Handle, token: String) {
-    let api = Arc::new(Api { node, token, list_turn: Mutex::default() });
+    let api = Arc::new(Api { node, token, list_turn: Arc::default() });
     let places = Arc::new(Semaphore::new(CONNECTIONS_MAX));
     loop {
         match listener.accept().await {
@@ -122,12 +122,12 @@ impl Api {
             _ => {
                 let request = mapping::decode_request(&call)?;
                 let is_list = matches!(request, Request::Roster(_) | Request::Positions(_) | Request::Whereabouts(_));
-                let _turn = if is_list { Some(self.list_turn.lock().await) } else { None };
+                let turn = if is_list { Some(self.list_turn.clone().lock_owned().await) } else { None };
                 let reply = match request {
                     Request::Events(query) => event_pages::read_events(&self.node, query).await,
                     request => self.node.call(request).await,
                 };
-                Ok(success(reply?).await)
+                Ok(success(reply?, turn).await)
             }
         }
     }
@@ -171,7 +171,7 @@ async fn read_body(mut body: Incoming) -> Result<Vec<u8>, ApiError> {
     Err(too_large())
 }
 
-async fn success(reply: Reply) -> Response {
+async fn success(reply: Reply, turn: Option<OwnedMutexGuard<()>>) -> Response {
     let rows = match &reply {
         Reply::Events(page) => page.events.len(),
         Reply::Roster(roster) => roster.members.len(),
@@ -184,11 +184,17 @@ async fn success(reply: Reply) -> Response {
         Reply::Whereabouts(all) => all.devices.name.len(),
         _ => 0,
     };
-    // The closure owns the reply, so its rows are freed on the same thread as well.
-    let encode = move || mapping::encode_reply(&reply);
-    let (status, body) = match rows {
-        0..=INLINE_ROWS_MAX => encode(),
-        _ => tokio::task::spawn_blocking(encode).await.expect("replies serialise"),
+    let (status, body) = if rows <= INLINE_ROWS_MAX {
+        mapping::encode_reply(&reply)
+    } else {
+        let (done, encoded) = oneshot::channel();
+        tokio::task::spawn_blocking(move || {
+            // The client may have gone.
+            let _ = done.send(mapping::encode_reply(&reply));
+            // Freeing the rows takes as long as serialising them, and the client need not wait for it.
+            drop((reply, turn));
+        });
+        encoded.await.expect("replies serialise")
     };
     json(status, body)
 }
