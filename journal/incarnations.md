@@ -134,7 +134,8 @@ with no age. An earlier command's age now counts for all that follow it.
   sent a repeat would mark every order issued in the 10 s after a device dies. The checker still counts it.
   The traces of seeds 49, 32280 and 34690 were read again for any witness. In 49 and 34690 the device died 2 and 34 ms after the
   order came, and the crew had nothing from it since the copy. In 32280 the order landed 75 ms after the crew had died, and no
-  other crew was in range. Waiting could have brought nothing.
+  other crew was in range. Waiting could have brought nothing. Seed 75421 is the same: the device died 14 ms after the order came, its copy
+  was 2 s old, and it had no events and only one crew. That crew had no item from it between the copy and the next start.
 - A device's disk names crew C. It starts out of reach of C and of all above C, and is offered an order of `ic` from before the
   start. Either it was off when the order came, or it applied the order in C and has been restored block by block. All in reach
   are in the same state. It is a repeat.
@@ -207,6 +208,43 @@ in the name of its first start that issued, and names them there. Devices needed
 This is a trade. With the model's rule weakened to believe any disk, order was the only promise that broke. That stream's first command has no age:
 an age counts for all that follow it, and later starts' commands were issued before it.
 
+## A claim in place of names
+
+The audit's third pass still saw such repeats (full 7202, races 110). To name a lost start, the issuer must hear of it, save a stream and send
+that after the order, which has not waited. We drew 1,000 runs of a lost disk, an evacuation and a restart, on every tier, each with one more fault in the next 5 s.
+
+| the other fault | runs | with a repeat, before | with the claim | and its bound |
+| --- | ---: | ---: | ---: | ---: |
+| none | 203 | 0 | 0 | 0 |
+| the issuer's disk is full | 195 | 195 | 6 | 0 |
+| the issuer is paused | 189 | 8 | 0 | 0 |
+| a crew is cut off | 202 | 7 | 0 | 0 |
+| divisions and a strike team restart | 211 | 3 | 0 | 0 |
+
+The issuer's answer never depended on what it heard: *any* start that it did not know came first. So it can say that before it meets anyone. What hearing
+did add was a date, as only a running issuer could answer. So the next start opens its stream with a *claim*: whatever has been issued so far, and does not follow
+this disk's first start, came before that. A device compares the claim's age with the time by which each command in its inbox had been issued. It is the same trade as before, made sooner.
+
+| option | fault |
+| --- | --- |
+| wait longer | holds up evacuations, and no wait covers a full disk |
+| keep the order at the issuer until it has named the others | likewise, and it can't know when it has heard of all |
+| apply it if the inbox holds nothing that could be later | done already; with no age, anything of a lost start could be |
+| the order itself says "I follow all that I don't name" | true only until that disk is lost too. With no date, the model applies it after a later disk's order |
+| sign the order again, with the names | a stream may name only lower epochs, and an empty disk's is the lowest |
+
+The claim is a released number that expires after 0 s, which no command may. Release 0.2.0 passes it on as any other, so neither format changed. It is sent
+without waiting for the disk, since any batch with a later command saves it too.
+
+The six that were left had two lost disks within seconds. A restart had taken the first order's age, so the device knew only when it *arrived*, and that was after the second
+claim. A start that claims now also says that all its commands were issued by then. Our first draft told a lost header by its looks, which are also those of a first order to a whole unit, and so cured 7 of 213.
+
+**What no design can decide.** A device has applied A, and is handed X. They are from two disks of one issuer, neither names the other, and the issuer is out of reach. Every node that
+X came through has restarted since, or is a device. Either A's disk was lost and X was issued on the next. Or X went to a relay that was then cut off, its disk was lost, and A was issued on the next.
+With no wall clock, all in reach are in the same state in both. In the second, `applied` is out of order. Waiting hides an evacuation for as long as the issuer is away. So it is a repeat, and
+promise 5's third case must be read as "the issuer lost a disk, and the order can't be shown". Of 3,200 more runs with harsher faults, four had a repeat, each after two lost disks within seconds.
+Three of them had paused the issuer and restarted every relay at once. None was traced.
+
 ## A start and a move at once
 
 In the audit's run 9046 a device moved to another division 1.2 s after its start, and got that division's orders as repeats.
@@ -233,3 +271,4 @@ We drew 3,000 scenarios of up to 16 devices, each with two to four nodes that ar
 The one out of order is the trade above, after four lost disks on `ic` in 40 s. Going by their faults, most of the repeats are of two kinds. A device moves as it starts while no
 witness is in reach. Or an emptied issuer's order arrives without the stream that places it: the issuer was cut off within a round trip, or a device carried the
 order over a ridge, and devices may not pass on a header. A cancellation would sign that header, but could then kill a real order of a lost disk.
+The claim has since cured the first of those two.

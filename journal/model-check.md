@@ -57,7 +57,7 @@ by a 64-bit hash.
 
 ## That it can fail
 
-Fourteen mistakes in the use of the types are planted by the test itself, which requires the right promise to break:
+Fifteen mistakes in the use of the types are planted by the test itself, which requires the right promise to break:
 
 | planted | found as | steps |
 | --- | --- | ---: |
@@ -73,6 +73,7 @@ Fourteen mistakes in the use of the types are planted by the test itself, which 
 | the issuer never says which start came first | a needless repeat | 11 |
 | it says so only for the present start | a needless repeat | 12 |
 | it speaks for an earlier start on a disk that was put back | out of order | 15 |
+| its claim to be the latest disk holds for all time | out of order | 12 |
 | a sweep takes the command that orders two streams | out of order | 15 |
 | the device ignores sweeps | never delivered | 6 |
 
@@ -100,6 +101,7 @@ for earlier streams, no doubt after a lost disk, no comparison of times between 
 ## Not covered
 
 - The node's own code: outboxes, digests, routing, batches and the order of writes to disk. Catching up is one step.
+- An issuer's claims, in all but one set of rules. They multiply the states by ten or so. Every set passed once with them, in 7 minutes.
 - Deadlines. Delivery is shown to happen, not to happen within 60 s.
 - More than one device, issuer or relay; a relay that loses its disk; moves inside one strike team, or before catching up.
 - Expiry by the clock, and its undoing when a better time is learned. Here a relay simply declares it.

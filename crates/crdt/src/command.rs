@@ -76,6 +76,16 @@ impl Header {
     pub fn lost(issuer: NodeId) -> Self {
         Self { target: issuer, expires_s: None, after: Box::default() }
     }
+
+    /// A claim stands for no command, and no command expires as it is issued. `after` begins with one of the heir's.
+    pub(crate) fn claim(issuer: NodeId, after: Box<[CommandId]>) -> Self {
+        Self { target: issuer, expires_s: Some(0), after }
+    }
+
+    /// If it is a claim, the start that it is made for.
+    pub(crate) fn heir(&self) -> Option<Incarnation> {
+        self.after.first().filter(|_| self.expires_s == Some(0)).map(|last| last.stream.incarnation)
+    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -76,6 +76,26 @@ fn follows(log: &CommandLog, stream: StreamId) -> &[CommandId] {
     log.get(&stream.command(1)).map_or(&[], |first| &first.header.after)
 }
 
+/// Whether an issuer has claimed, at `time` or later, that the start of `id` was on the disk that took over from that of
+/// `other`. See [`Issuing::claim`].
+fn has_taken_over(log: &CommandLog, succession: &Succession, id: CommandId, other: CommandId, time: Time) -> bool {
+    let [ours, theirs] = [id, other].map(|id| succession.up_to(id.stream.incarnation));
+    let firsts = || stream_ends(log, id.issuer()).filter_map(|(end, _)| log.get_key_value(&end.stream.command(1)));
+    // A later stream that names none has lost its header, which may have shown that the other follows the heir too.
+    let is_cut_off = |first: &CommandId, entry: &Entry| first.stream.epoch > 1 && entry.header.after.is_empty();
+    if firsts().any(|(first, entry)| is_cut_off(first, entry) && theirs.contains(&first.stream.incarnation)) {
+        return false;
+    }
+    let is_late = |start| {
+        let mut all = log.range(CommandId::all_of(id.issuer()));
+        all.any(|(id, entry)| id.stream.incarnation == start && entry.issued.known() >= Some(time))
+    };
+    firsts().any(|(first, entry)| {
+        entry.header.heir().is_some_and(|heir| ours.contains(&heir) && !theirs.contains(&heir))
+            && is_late(first.stream.incarnation)
+    })
+}
+
 /// The highest key of each of an issuer's streams, from the last stream to the first.
 fn stream_ends<V>(map: &BTreeMap<CommandId, V>, issuer: NodeId) -> impl Iterator<Item = (&CommandId, &V)> {
     let all = CommandId::all_of(issuer);
@@ -191,7 +211,8 @@ impl Inbox {
         let is_in_order = lasts().all(|(&last, &entered)| {
             // A swept command is an hour old. Had it come later, it would have been kept, or its stream would name this one.
             log.get(&last).is_none_or(|entry| {
-                is_earlier(last) || id.is_issued_since(log, entered.min(entry.issued.time() + IssuedAt::ERROR_MAX) + 1)
+                let since = entered.min(entry.issued.time() + IssuedAt::ERROR_MAX) + 1;
+                is_earlier(last) || id.is_issued_since(log, since) || has_taken_over(log, succession, id, last, since)
             })
         });
         if is_in_order && doubt.is_none() { Delivery::Applied } else { Delivery::Unproven }

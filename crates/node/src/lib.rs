@@ -144,6 +144,7 @@ impl Node {
             incident,
         };
         node.choose_neighbours();
+        node.claim_succession();
         Ok(node)
     }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use echelon_incident::NodeId;
 
 use super::{Succession, follows, reachable, stream_ends};
-use crate::{CommandId, CommandLog, Entry, IdSet, Incarnation, StreamId, Sweeps};
+use crate::{CommandId, CommandLog, Entry, Header, IdSet, Incarnation, StreamId, Sweeps};
 
 /// One start of an issuer, as its log shows it.
 #[derive(Clone, Copy)]
@@ -69,6 +69,17 @@ impl<'a> Issuing<'a> {
         }
         let named = succession.up_to(self.last?.stream.incarnation);
         succession.0.keys().any(|start| !named.contains(start)).then(|| self.next())
+    }
+
+    /// A restart takes the ages of the heir's commands, and naming the starts before it needs word of each. So before it
+    /// meets anyone, the next start opens its stream with a claim: that whatever has been issued so far and does not
+    /// follow the heir came before it. That needs no names, and has an age.
+    pub fn claim(self) -> Option<(CommandId, Header)> {
+        let heir = self.heir.filter(|_| self.last.is_none())?;
+        let (&end, _) = stream_ends(self.log, self.issuer).find(|(end, _)| end.stream.incarnation == heir)?;
+        let after = std::iter::once(end).chain(self.heads().into_iter().filter(|&head| head != end));
+        let is_needed = self.log.range(CommandId::all_of(self.issuer)).any(|(_, entry)| entry.standing().is_some());
+        is_needed.then(|| (self.open_stream(self.incarnation), Header::claim(self.issuer, after.collect())))
     }
 
     /// Whether it has issued, and knows of no command of its own from another start.

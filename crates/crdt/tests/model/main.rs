@@ -34,6 +34,7 @@ const BASE: Rules = Rules {
     crews: &[HOME, AWAY],
     issuer_disks: ANY_DISK,
     device_disks: ANY_DISK,
+    claims: false,
     bug: None,
 };
 
@@ -53,6 +54,7 @@ const RESTARTS: Rules = Rules {
 };
 const ISSUER_LOSS: Rules = Rules { budget: Budget { commands: 3, issuer_starts: 1, ..NOTHING }, ..BASE };
 const ISSUER_LOSS_AND_RESTART: Rules = Rules { budget: Budget { commands: 2, issuer_starts: 2, ..NOTHING }, ..BASE };
+const CLAIMS: Rules = Rules { claims: true, ..ISSUER_LOSS_AND_RESTART };
 const DEVICE_LOSS: Rules = Rules {
     budget: Budget { commands: 2, endings: 1, moves: 1, device_starts: 1, ..NOTHING },
     orders: &[ToHome, Reassign],
@@ -123,6 +125,11 @@ fn promises_hold_when_the_issuer_loses_its_disk() {
 }
 
 #[test]
+fn promises_hold_when_the_issuer_claims_that_its_disk_is_the_latest() {
+    assert_kept("claims", CLAIMS, true);
+}
+
+#[test]
 fn promises_hold_when_the_device_loses_its_disk() {
     assert_kept("device's loss", DEVICE_LOSS, true);
 }
@@ -179,6 +186,7 @@ fn planted_bugs_are_found() {
         (Bug::NeverSaysWhichStartCameFirst, HASTE, Broken::NeedlessRepeat),
         (Bug::SpeaksOnlyForThisStart, ISSUER_LOSS_AND_RESTART, Broken::NeedlessRepeat),
         (Bug::TakesACopyForTheLatestDisk, ISSUER_LOSS_AND_RESTART, Broken::OutOfOrder),
+        (Bug::ClaimsForAllTime, CLAIMS, Broken::OutOfOrder),
         (Bug::SweepsWhatOrdersStreams, SWEEPS_AND_RESTARTS, Broken::OutOfOrder),
         (Bug::IgnoresSweeps, SWEEPS, Broken::NeverEntered),
     ];

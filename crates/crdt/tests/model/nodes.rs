@@ -28,6 +28,7 @@ pub enum Bug {
     NeverSaysWhichStartCameFirst,
     SpeaksOnlyForThisStart,
     TakesACopyForTheLatestDisk,
+    ClaimsForAllTime,
     SweepsWhatOrdersStreams,
     IgnoresSweeps,
 }
@@ -139,6 +140,15 @@ impl Issuer {
         self.store.merge(id, &Entry { body, release, expired: order.is_none(), ..Entry::new(header, issued) });
         self.last_issued = is_of_this_start.then_some(id).or(self.last_issued);
         id
+    }
+
+    pub fn claim(&mut self, now: Time, bug: Option<Bug>) -> Option<CommandId> {
+        let (id, header) = self.issuing().claim()?;
+        let issued = IssuedAt::Known(if bug == Some(Bug::ClaimsForAllTime) { Time::MAX / 2 } else { now });
+        self.store
+            .merge(id, &Entry { release: Some(Arc::new(signature())), expired: true, ..Entry::new(header, issued) });
+        self.last_issued = Some(id);
+        Some(id)
     }
 
     pub fn cancel(&mut self, id: CommandId) {

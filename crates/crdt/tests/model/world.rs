@@ -37,6 +37,8 @@ pub struct Rules {
     /// What each may find at a start.
     pub issuer_disks: &'static [Disk],
     pub device_disks: &'static [Disk],
+    /// Whether an issuer makes a claim as it starts. That multiplies the states by ten or so.
+    pub claims: bool,
     pub bug: Option<Bug>,
 }
 
@@ -310,6 +312,11 @@ impl World {
                 swap_disk(&mut self.issuer, &mut self.old_issuer, disk, starts);
                 self.issuer.edit(|issuer| issuer.start(name, disk == Disk::Kept, bug));
                 self.history.edit(|history| history.issuer_started(disk != Disk::Kept));
+                if rules.claims
+                    && let Some(id) = self.issuer.edit(|issuer| issuer.claim(now, bug))
+                {
+                    self.history.edit(|history| history.issued(id, now))?;
+                }
             }
             Step::StartDevice(disk) => {
                 let before = self.device.clone();

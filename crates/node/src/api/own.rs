@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use echelon_api::{Answer, ApiError, EntryType, ErrorCode, Request};
-use echelon_crdt::{Body, CommandId, Entry, IdSet, Inbox, Incarnation, Issuing, SECOND, Time};
+use echelon_crdt::{Body, CommandId, Entry, IdSet, Inbox, Incarnation, IssuedAt, Issuing, SECOND, Time};
 use echelon_incident::NodeId;
 
 use super::Outcome;
@@ -123,6 +123,17 @@ impl Node {
     pub(crate) fn issuing(&self) -> Issuing<'_> {
         let (log, last) = (self.replica.commands(), self.own.last_issued);
         Issuing { log, issuer: self.me, incarnation: self.incarnation, last, heir: self.own.heir }
+    }
+
+    /// At a start. The claim need not wait for a disk that may be full: any batch with a later command saves it too.
+    pub(crate) fn claim_succession(&mut self) {
+        let Some((id, header)) = self.issuing().claim() else { return };
+        // If this disk is lost in turn, the next one's claim must be seen to come after all that it holds.
+        let held: Vec<CommandId> =
+            self.replica.commands().range(CommandId::all_of(self.me)).map(|(&id, _)| id).collect();
+        self.replica.issued_by.extend(held.into_iter().map(|id| (id, self.now)));
+        self.own.last_issued = Some(id);
+        self.merge_entry(id, &self.released(id, header, IssuedAt::Known(self.now)), None);
     }
 
     pub(crate) fn own_command_was_saved(&mut self, id: CommandId, entry: &Entry) {

@@ -151,9 +151,7 @@ impl Node {
         draft.last_issued = is_of_this_start.then_some(id);
         // A command's age counts for all that come after it, and those of later starts were issued before now.
         let issued = if is_of_this_start { IssuedAt::Known(self.now) } else { IssuedAt::Before(self.now) };
-        let header = Header { target: self.me, expires_s: Some(1), after };
-        let release = Some(Arc::new(Statement::Release(id).sign(&self.signing_key)));
-        draft.add_entry(id, Entry { release, ..Entry::new(header, issued) });
+        draft.add_entry(id, self.released(id, Header { target: self.me, expires_s: Some(1), after }, issued));
     }
 
     fn draft_cancel(&self, draft: &mut Draft, name: &str) -> Outcome<Reply> {

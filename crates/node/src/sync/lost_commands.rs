@@ -5,8 +5,8 @@ use std::sync::Arc;
 use echelon_crdt::{CommandId, Entry, Header, Incarnation, IssuedAt, SECOND, Time};
 use echelon_incident::NodeId;
 
-use super::shared::signed_part;
-use super::{Class, Key, Part};
+use super::shared::part_for_issuer;
+use super::{Class, Key};
 use crate::Node;
 use crate::signing::Statement;
 
@@ -23,9 +23,7 @@ impl Node {
         let Some(exchange) = self.peers.exchange_mut(issuer).filter(|with| with.advert().is_none()) else { return };
         let held = self.replica.commands().range(CommandId::all_of(issuer)).rev();
         let mut earlier = held.take_while(|(id, _)| id.stream.incarnation != start);
-        // An expired command will do, but a device can't date one, and would bring it back to life.
-        let part = |entry: &Entry| signed_part(entry).or((entry.body.is_some() && !is_device).then_some(Part::Body));
-        if let Some(key) = earlier.find_map(|(&id, entry)| Some(Key::Command(id, part(entry)?))) {
+        if let Some(key) = earlier.find_map(|(&id, entry)| Some(Key::Command(id, part_for_issuer(entry, is_device)?))) {
             exchange.outbox.mark(Class::Roster, key);
         }
     }
@@ -44,12 +42,13 @@ impl Node {
             self.own.lost_since = None;
         }
         for id in lost {
-            let release = Some(Arc::new(Statement::Release(id).sign(&self.signing_key)));
-            self.merge_entry(
-                id,
-                &Entry { release, ..Entry::new(Header::lost(self.me), IssuedAt::Before(self.now)) },
-                None,
-            );
+            self.merge_entry(id, &self.released(id, Header::lost(self.me), IssuedAt::Before(self.now)), None);
         }
+    }
+
+    /// An entry for a number of our own that no one need wait for.
+    pub(crate) fn released(&self, id: CommandId, header: Header, issued: IssuedAt) -> Entry {
+        let release = Some(Arc::new(Statement::Release(id).sign(&self.signing_key)));
+        Entry { release, ..Entry::new(header, issued) }
     }
 }

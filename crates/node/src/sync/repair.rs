@@ -3,6 +3,7 @@
 use echelon_crdt::{IdSet, TrackId};
 use echelon_incident::{NodeId, Tier};
 
+use super::shared::part_for_issuer;
 use super::{Class, Key, Part};
 use crate::Node;
 
@@ -60,10 +61,9 @@ impl Node {
             Key::Command(id, Part::Header)
                 if peer.is_upstream && !self.route.interest.has_over(self.replica.tree(), id.issuer()) =>
             {
-                // An issuer that lost its disk takes no unsigned word of a command that it doesn't know, yet must know
-                // of it to sweep it. A device can't date a command, so it would bring an expired one back to life.
+                // Until it has expired, its signed parts are compared by themselves.
                 let entry = &self.replica.commands()[&id];
-                if !is_device && entry.expired && entry.body.is_some() {
+                if entry.expired && part_for_issuer(entry, is_device) == Some(Part::Body) {
                     exchange.outbox.mark(Class::Backfill, Key::Command(id, Part::Body));
                 } else if !is_device && entry.release.is_some() {
                     exchange.queue_command(true, id, Part::Header);

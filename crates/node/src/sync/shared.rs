@@ -50,6 +50,12 @@ pub fn signed_part(entry: &Entry) -> Option<Part> {
     if entry.cancel.is_some() { Some(Part::Cancel) } else { entry.standing().map(|_| Part::Body) }
 }
 
+/// An issuer that lost its disk takes no unsigned word of a command that it doesn't know, yet must name it and sweep it.
+/// So an expired body goes back too, but not from a device, which can't date it and would bring it back to life.
+pub fn part_for_issuer(entry: &Entry, is_device: bool) -> Option<Part> {
+    signed_part(entry).or((entry.body.is_some() && !is_device).then_some(Part::Body))
+}
+
 impl Interest {
     /// Whether that side needs this part, and we hold it.
     pub fn wants_part(&self, replica: &Replica, id: CommandId, entry: &Entry, part: Part) -> bool {

@@ -480,6 +480,55 @@ fn orders_from_a_lost_disks_stand_in_are_applied_although_it_restarts_before_it_
     }
 }
 
+/// `ic` loses its disk, issues an evacuation and starts again, on a full disk. So it can't name its earlier starts.
+fn issue_between_loss_and_restart(cluster: &mut Cluster) -> String {
+    // Ages can't order what is closer together than their error.
+    cluster.run_for(2 * SECOND);
+    cluster.restart("ic", StartDisk::Empty);
+    let order = cluster.at("ic").evacuate("ic");
+    cluster.restart("ic", StartDisk::Kept);
+    cluster.set_disk_full("ic", true);
+    order
+}
+
+#[test]
+fn an_order_from_between_a_lost_disk_and_a_restart_is_applied_though_its_issuer_never_names_the_lost_starts() {
+    for seed in 1..=6 {
+        let mut cluster = Cluster::ready("1x1x1x1", seed);
+        let mut orders = vec![cluster.at("ic").evacuate("ic")];
+        cluster.expect_delivery(DEVICE, &orders[0]);
+        for _ in 0..2 {
+            orders.push(issue_between_loss_and_restart(&mut cluster));
+            cluster.expect_delivery(DEVICE, orders.last().unwrap());
+            cluster.set_disk_full("ic", false);
+        }
+        let entries: Vec<_> = orders.iter().map(|id| cluster.at(DEVICE).entries_for(id)).collect();
+        assert_eq!(entries, [[Applied]; 3], "seed {seed}");
+    }
+}
+
+#[test]
+fn such_an_order_is_a_repeat_if_it_turns_up_after_one_from_a_still_later_disk() {
+    let mut cluster = Cluster::ready("2x1x1x1", 30);
+    cluster.cut("d1");
+    let first = issue_between_loss_and_restart(&mut cluster);
+    cluster.expect_delivery("d2-s1-c1-u1", &first);
+    cluster.kill("ic");
+    cluster.set_disk_full("ic", false);
+    let holders = ["d2", "d2-s1"];
+    holders.iter().for_each(|node| cluster.pause(node));
+    cluster.heal();
+    cluster.cut("d2");
+    cluster.start("ic", StartDisk::Empty);
+    let second = cluster.at("ic").evacuate("ic");
+    cluster.expect_delivery(DEVICE, &second);
+    cluster.kill("ic");
+    cluster.heal();
+    holders.iter().for_each(|node| cluster.resume(node));
+    cluster.expect_delivery(DEVICE, &first);
+    assert_eq!(cluster.at(DEVICE).entries_for(&first), [Repeat]);
+}
+
 #[test]
 fn an_unheard_order_on_a_copy_that_is_put_back_is_a_repeat_after_a_later_one() {
     let mut cluster = Cluster::ready("1x1x1x1", 25);
