@@ -86,3 +86,56 @@ The roll call's table was profiled later, on a busy machine where it took 139 ms
 rest the node's two lists, one after the other. Spelling degrees from integers and a faster hash saved 10 ms, and 15 in the table of
 positions. Laying the table out from one string saved nothing. Reaching 50 ms needs one read that gives the missing with their places.
 The summary's verb is mostly the start of a process: loading, relocating and building the parser.
+
+## The verbs again
+
+The verbs still missed, so both ends were profiled. The machine was never idle, and was slower than in the first runs: the
+plain roll call over HTTP took 26 to 34 ms where it had taken 14, on the old code as on the new. So old and new alternated, each
+against its own `ic`. Medians of 15 in ms, without link-time optimisation, at load averages of 25 to 40:
+
+| verb | `de84b65` | all but the last change below | all of them |
+| --- | ---: | ---: | ---: |
+| `summary` (300 calls) | 8.0 | | 7.3 |
+| `orders ID`, 10 missing | 65 | | 7.5 |
+| `orders ID`, 39,999 missing | 154 | 130 | 123 |
+| `orders ID --json` | 49 | 47 | 43 |
+| `roster` | 293 | 249 | 217 |
+| `roster --json` | 212 | 162 | 134 |
+| `positions` | 191 | 196 | 178 |
+| `positions --json` | 209 | 145 | 121 |
+
+- **One read for the roll call's table.** It read the names of all who had the order, and everyone's whereabouts, even to print
+  three rows. `last_seen=true` gives the places of the missing alone, in the order of their names.
+- **Only the chosen verb's options are built,** which took a start from 305 page faults to 251. A doc comment on a struct of
+  options then replaces the verb's description, so a test watches for that.
+- **A table's cells wait in one string.** That had saved no time before, but here the client's largest cost was the kernel's
+  clearing of new memory: 55 ms of a roster's 130. It was not timed alone.
+- **Degrees use the standard formatter again.** It takes 9.5 ms for 80,000, which the table of positions has barely won back.
+- **A list's JSON is printed as it came.** It had been read into a map for each device, and written again.
+- **A reply is sent before its rows are freed.** Freeing a roster took as long as serialising it. The next list waits until that
+  is done, so the bound on memory is the same.
+
+Two things were tried and dropped, and one was ruled out:
+
+- The first single read put a whole `Whereabouts` in the roll call, to reuse its code. It was slower than two reads, 168 ms against
+  149. Each name was still made, sent and parsed twice, and looking the rows up by name cost the client 14 ms.
+- Without huge pages the roster's table took 224 ms against 264, and that of positions 223 against 202. That is no clear gain.
+- `litemap` would shrink each row's map, but it writes an empty one as `[]`, which would change the API.
+
+Every run of the benchmark, as median / longest in ms. The last is in the docs:
+
+| | `de84b65`, without link-time optimisation | before the last change | after it | `2722167` |
+| --- | ---: | ---: | ---: | ---: |
+| load average | about 23 | 19 to 20 | 43 to 65 | 66 to 71 |
+| roll call over HTTP, plain | 29 / 30 | 26 / 36 | 34 / 42 | 31 / 43 |
+| the summary's verb | 6 / 8 | 7 / 14 | 8 / 11 | 8 / 9 |
+| the roll call's verb | 172 / 283 | 116 / 178 | 159 / 225 | 119 / 171 |
+| the roster's verb | 306 / 395 | 248 / 452 | 211 / 385 | 193 / 341 |
+| the positions' verb | 229 / 404 | 247 / 353 | 208 / 400 | 228 / 358 |
+| longest order during any read | 35 | 83 | 36 | 37 |
+
+**The summary's verb, and the roll call's table with everyone missing, still miss their goals.** Starting `/bin/true` takes 2.8 ms
+here, and nearly half of the verb's remaining page faults are the loader's, for 24,000 relocations. Only a second, smaller program
+or a fixed load address would avoid those. The table's time is now spread out: on the node about 19 ms in reaching each device's track, 9
+in naming, 8 in sorting and 7 in serialising, and 38 in the client's own code. These steps run one after another, so the next gain is
+probably a reply that is sent and read in parts.

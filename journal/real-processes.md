@@ -152,6 +152,7 @@ The rest is spread thin, and no function of ours has over 2%. **The target of 3%
 | the sweep keeps what it needs beside each track, and looks up no cursor | it was 5% of the profile. The simulator's reports are identical, and its time the same | yes |
 | a core to itself, as I blamed caches that 2,000 processes keep cold | 4.9, 4.7 and 4.1%, against 4.9, 4.8 and 4.4%, on a tmpfs. On the disk it rose to 7.4%, perhaps as that core took the disk's interrupts | no |
 | the program's code on huge pages | devices 0.192%, against 0.186% in the same run | no |
+| looking for a backlog only when a routine comparison is due, and not at each poll of the uplink | not timed. The simulator's reports are identical on 27 runs | yes |
 | fat link-time optimisation, in one unit | devices 0.181%, for twice the time to build | no |
 
 A third run with the system's allocator lost 2,338 core-seconds to the host, and showed 8.7%. What is left to try changes the
