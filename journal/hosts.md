@@ -57,7 +57,8 @@ failures, and their histories showed two faults of the bench. The nodes' ages we
 - A pause ended when one thread noticed it, and another had already made a read, 2 ms sooner. The first reading of the clock
   on any thread now ends it. A host on which only that one thread starves is no longer excused.
 
-Afterwards 60 of 60 runs passed, all at once. The test is unchanged.
+Afterwards 60 of 60 runs passed, all at once. The test is unchanged. A reader who had not written this ran 50 more, with the kills
+spread over a second. All passed, where the old merge fails three of the same histories. With every age made 1.5 s too short, both caught all 50.
 
 ## Keeping the history
 

@@ -34,16 +34,22 @@ impl Stopwatch {
     }
 
     pub fn now(&self) -> Micros {
-        let Works { start, offset_us, floor, standstill } = &*self.0;
-        let now = (start.elapsed().as_micros() as Micros).saturating_add_signed(offset_us.load(SeqCst));
+        let Works { floor, standstill, .. } = &*self.0;
+        let mut now = self.read();
         if now > floor.load(SeqCst) + GRAIN {
             let mut standstill = standstill.lock();
+            // The clock may have been set meanwhile.
+            now = self.read();
             let last = floor.fetch_max(now, SeqCst);
             if now > last + GAP_MAX {
                 *standstill = Some(last..now);
             }
         }
         now.max(floor.load(SeqCst))
+    }
+
+    fn read(&self) -> Micros {
+        (self.0.start.elapsed().as_micros() as Micros).saturating_add_signed(self.0.offset_us.load(SeqCst))
     }
 
     /// The latest long span in which no thread read the time, once. Whichever wakes first ends it, so nothing is timed
@@ -58,10 +64,10 @@ impl Stopwatch {
 
     /// The time may go back, so this is only for a clock that nothing has been timed by.
     pub fn jump(&self, by_us: i64) {
+        let mut standstill = self.0.standstill.lock();
         self.0.offset_us.fetch_add(by_us, SeqCst);
-        self.0.floor.store(0, SeqCst);
-        self.now();
-        self.take_standstill();
+        self.0.floor.store(self.read(), SeqCst);
+        *standstill = None;
     }
 
     /// The time stands still rather than going back.
