@@ -28,6 +28,8 @@ pub struct Peer {
     /// Whether it is worth knowing at once if this link works: the parent's, or one that would be better than ours.
     pub is_watched: bool,
     pub watched_until: Time,
+    /// When it last stopped being watched, if it was dead then.
+    pub missed_at: Option<Time>,
     pub is_alive: bool,
     pub wake_at: Time,
     /// The last two of its starts that we have heard, the latest first.
@@ -125,10 +127,10 @@ impl Peer {
         !self.is_upstream && !self.is_watched && !self.is_attached()
     }
 
-    /// For people. A spare link is confirmed only now and then, and counts as up in between, unless it was silent
+    /// For people. A spare link is confirmed only now and then, and counts as up in between, unless it was dead
     /// when last it was watched.
     pub fn is_up(&self, now: Time, heard_at: Option<Time>) -> bool {
-        let is_recent = |at: Time| now - at < 3 * SPARE_QUIET && at + DEAD_AFTER > self.watched_until;
+        let is_recent = |at: Time| now - at < 3 * SPARE_QUIET && Some(at) > self.missed_at;
         self.is_alive || (self.is_spare() && heard_at.is_some_and(is_recent))
     }
 

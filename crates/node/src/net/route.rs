@@ -160,6 +160,7 @@ impl Node {
             let is_watched = peer.watched_until > self.now;
             self.route.is_unsettled |= is_watched && id != parent;
             if std::mem::replace(&mut peer.is_watched, is_watched) != is_watched {
+                peer.missed_at = (!is_watched && !peer.is_alive).then_some(self.now);
                 peer.wake();
             }
         }

@@ -104,6 +104,25 @@ fn a_spare_link_that_was_found_dead_stays_down_until_it_is_heard() {
 }
 
 #[test]
+fn a_spare_link_that_dies_as_its_watch_ends_stays_down() {
+    for seed in 0..100 {
+        let mut cluster = Cluster::ready("1x2x1x1", seed);
+        let is_up =
+            |cluster: &mut Cluster| cluster.at(CREW).status().links.iter().any(|link| link.peer == "d1-s2" && link.up);
+        cluster.kill(STRIKE);
+        cluster.run_for(20 * SECOND);
+        cluster.start(STRIKE, StartDisk::Kept);
+        cluster.run_for(30 * SECOND + seed % 50 * SECOND / 10);
+        // So the link is last heard some time after it is last confirmed.
+        cluster.at("ic").evacuate("ic");
+        cluster.run_for(SECOND / 5);
+        cluster.kill("d1-s2");
+        assert!(cluster.run_until(2 * MINUTE, |cluster| !is_up(cluster)), "seed {seed}");
+        assert!(!cluster.run_until(MINUTE, is_up), "seed {seed}");
+    }
+}
+
+#[test]
 fn mayday_after_mayday_passes_a_dead_division_before_any_detour() {
     let mut cluster = Cluster::ready("2x2x2x2", 1);
     cluster.run_for(MINUTE);
