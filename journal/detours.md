@@ -34,4 +34,21 @@ The *bypass* copies whatever is urgent to the standby link at each tick while th
 otherwise, and took critical events in that scenario from 14,567 to 2,400. Orders were also made shorter between the first
 two columns, and the last three come from its first 500 s.
 
+## Maydays that missed the bypass
+
+In the audit a few maydays took 9 to 18 s to pass a dead relay, each soon after a restart of `ic`. We guessed that the restart had upset the routes.
+We drew 1,500 simulated runs in which a relay dies within a second of a mayday, two thirds of them just after such a restart. A third had a text of 600 B.
+
+| maydays that took over 6 s | long, of 504 | short, of 996 |
+| --- | ---: | ---: |
+| before | 422 | 6 |
+| the last 16 are remembered, and offered once if pieces are waiting | 9 | 6 |
+| they are offered once whenever the upstream falls silent | 0 | 0 |
+
+The routes were not at fault. The bypass copies what the outbox still owes, and the outbox forgets a mayday in two ways. A long one is replaced by its pieces,
+restart or not. Its median wait behind a dead division fell from 16 s to 2.5 s. Or the relay acknowledges it and dies before passing it on, which is likelier while its own link to `ic` is opening.
+
+The second row is built. The third sends needless copies whenever a bad link stalls, and six of the swarm's old seeds on such links then failed. That looks like luck:
+seven such scenarios under 40 values of `--seed` each failed 92 times without it and 85 with. It waits until those links are mended, and until then such a mayday waits for the detour.
+
 [links.md](links.md) is about links that are slow or nearly useless.

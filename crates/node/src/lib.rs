@@ -51,7 +51,7 @@ use crate::net::{Peers, Route, Sent};
 use crate::presence::Presence;
 use crate::progress::Progress;
 use crate::replica::Replica;
-use crate::sync::{Preludes, RecentCommands, UnfoundedReceipts};
+use crate::sync::{Preludes, RecentCommands, RecentCriticals, UnfoundedReceipts};
 use crate::telemetry::Recent;
 
 /// How often the node looks at everything that is not worth a timer of its own.
@@ -77,6 +77,7 @@ pub struct Node {
     presence: Presence,
     preludes: Preludes,
     recent_commands: RecentCommands,
+    recent_criticals: RecentCriticals,
     recent: Recent,
     unfounded: UnfoundedReceipts,
     own: Own,
@@ -127,6 +128,7 @@ impl Node {
             presence: Presence::default(),
             preludes: Preludes::new(blake3::derive_key("echelon 2 preludes", &seed)),
             recent_commands: RecentCommands::default(),
+            recent_criticals: RecentCriticals::default(),
             recent: found.recent,
             own: found.own,
             progress: Progress::new(me, found.saver.meta.filled),

@@ -4,7 +4,7 @@ use echelon_crdt::{IdSet, SECOND, Sample, Snapshot, Time, TrackId};
 use echelon_incident::NodeId;
 
 use super::onward::Links;
-use super::{Class, Source};
+use super::{Class, Key, Source};
 use crate::Node;
 use crate::disk::{Logged, Row};
 use crate::telemetry::Update;
@@ -118,6 +118,9 @@ impl Node {
             }
         }
         self.replica.holdings_mut(id).1.insert(number);
+        if class == Class::Urgent && !self.is_from_above(source) {
+            self.recent_criticals.add(self.now, Key::Critical(id, number));
+        }
         self.spread(
             source,
             |_, side| side.members().contains(id.device.0),

@@ -30,6 +30,7 @@ mod wire;
 
 pub use allowance::UnfoundedReceipts;
 pub use arrival::Arrival;
+pub use bypass::RecentCriticals;
 pub use dates::dates_item;
 pub use inquiry::{Hearing, Inquiry};
 pub use key::{Class, Key, Part};

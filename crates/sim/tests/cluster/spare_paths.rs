@@ -135,6 +135,19 @@ fn mayday_after_mayday_passes_a_dead_division_before_any_detour() {
 }
 
 #[test]
+fn a_mayday_that_takes_several_frames_passes_a_dead_relay_too() {
+    let text = Alphanumeric.sample_string(&mut rand_chacha::ChaCha8Rng::seed_from_u64(1), 900);
+    for (seed, relay) in (1..).zip(["d1", STRIKE, CREW]) {
+        let mut cluster = Cluster::ready("2x2x2x2", seed);
+        cluster.run_for(MINUTE);
+        cluster.kill(relay);
+        let mayday = cluster.at(DEVICE).mayday(&text);
+        cluster.run_for(BEFORE_ANY_DETOUR);
+        assert!(cluster.at("ic").has_critical(&mayday), "without {relay}");
+    }
+}
+
+#[test]
 fn maydays_that_a_dead_parent_missed_do_not_wait_for_the_comparison() {
     let mut cluster = Cluster::ready("1x4x2x2", 1);
     cluster.kill("ic");
