@@ -59,12 +59,14 @@ CHECKS: dict[str, list[Callable[[Facts, Verdict], None]]] = {
         ages.summaries_show_their_age,
         ages.events_show_their_age,
         ages.commands_show_their_age,
+        ages.links_show_their_silence,
     ],
     "caught up": [
         calls.writes_succeed,
         caught_up.alone_stays_catching_up,
         caught_up.current_means_caught_up,
         caught_up.current_means_roster_known,
+        caught_up.stale_reads_are_marked,
     ],
     "authentic": [
         calls.air_is_private,
@@ -84,6 +86,7 @@ CHECKS: dict[str, list[Callable[[Facts, Verdict], None]]] = {
         presence.dead_links_stay_down,
         counters.alarms_have_cause,
         counters.losses_are_counted,
+        counters.counters_only_grow,
     ],
     "API": [
         console.console_reads_agree,

@@ -8,6 +8,8 @@ from audit.model.writes import is_at
 from audit.record import Call
 
 ROUNDING_S = 0.001
+UNREAD_S = 5
+"""How long a packet may wait for a node on a busy machine."""
 
 
 def _expect_age(verdict: Verdict, call: Call, what: str, age_ms: int | None, since: float) -> None:
@@ -64,3 +66,27 @@ def commands_show_their_age(facts: Facts, verdict: Verdict) -> None:
     for call in facts.reads("tallies"):
         for tally in call.reply["tallies"]:
             _expect_age(verdict, call, tally["id"], tally["age_ms"], facts.commands[tally["id"]].issue.end)
+
+
+def links_show_their_silence(facts: Facts, verdict: Verdict) -> None:
+    """Only a packet that the relay carried from a peer ends its silence. Replays and noise don't."""
+    contacts = facts.record.notes["contacts"].value
+    for call in facts.reads("status"):
+        stops = [
+            f for f in facts.record.faults if f.kind == "stall" or (f.kind, f.nodes) == ("pause", [call.node])
+        ]
+        for link in call.reply["links"]:
+            if link["peer"] not in facts.tree.nodes:
+                continue
+            spans = (
+                s
+                for radio in facts.tree.radios_of(link["peer"]) or [link["peer"]]
+                for s in contacts.get(f"{radio} {call.node}", [])
+            )
+            read_by = (
+                max((last for first, last in spans if first <= call.end + UNREAD_S), default=0) + UNREAD_S
+            )
+            for stop in sorted(stops, key=lambda stop: stop.start):
+                if stop.start <= read_by:
+                    read_by = max(read_by, stop.end + UNREAD_S)
+            _expect_age(verdict, call, f"its last word from {link['peer']}", link["silent_ms"], read_by)

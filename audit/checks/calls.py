@@ -4,20 +4,37 @@ from collections import Counter
 
 from audit.checks.verdict import Verdict
 from audit.model.facts import Facts
-from audit.record import Fault
+from audit.record import Call, Fault
 
 NOISE_CHI_SQUARED = 450
 """Random bytes give about 255, and more than this less than once in 10^11 runs."""
+NEVER_CATCHING_UP = ("/v1/status", "/v1/events", "/v1/inbox", "/v1/maydays")
 
 
 def _full_disks(facts: Facts, node: str) -> list[Fault]:
     return [fault for fault in facts.record.faults if fault.kind == "full" and fault.nodes == [node]]
 
 
+def _changes_something(facts: Facts, call: Call) -> bool:
+    """A write that only says again what was said before may need no disk."""
+    what = call.route.rpartition("/")[2]
+    if what == "placement":
+        return all(
+            move.value != call.body["crew"] for move in facts.moves[call.node] if move.start < call.start
+        )
+    earlier = [c for c in facts.writes.answered if c.ok and c.path == call.path and c.start < call.start]
+    if what in ("cancel", "clear"):
+        return not earlier
+    said = [c.body for c in earlier if c.node == call.node]
+    if what == "capabilities":
+        return bool(call.body) and call.body not in [*said, facts.radios.rows[call.node]["capabilities"]]
+    return what != "reply" or call.body not in said
+
+
 def full_disk_refuses(facts: Facts, verdict: Verdict) -> None:
     for call in facts.writes.answered:
         during = any(f.start < call.start and call.end < f.end for f in _full_disks(facts, call.node))
-        if during and call.route in ("/v1/events", "/v1/commands", "/v1/enrolments", "/v1/revocations"):
+        if during and _changes_something(facts, call):
             verdict.expect(not call.ok, call, "succeeded on a disk that takes no writes")
 
 
@@ -98,6 +115,8 @@ def reads_succeed(facts: Facts, verdict: Verdict) -> None:
             # A cursor may be handed to a node that has just lost the disk which gave it out.
             allowed = (200, 404, 503, 400) if call.query.get("after") else (200, 404, 503)
             verdict.expect(call.status in allowed, call, "failed:", call.reply)
+            if call.status == 503 and call.route in NEVER_CATCHING_UP:
+                verdict.expect(call.reply["error"]["code"] == "busy", call, "failed:", call.reply)
 
 
 def air_is_private(facts: Facts, verdict: Verdict) -> None:

@@ -103,3 +103,15 @@ def current_means_roster_known(facts: Facts, verdict: Verdict) -> None:
                         "in",
                         row["crew"],
                     )
+
+
+def stale_reads_are_marked(facts: Facts, verdict: Verdict) -> None:
+    """A node that is catching up gives what it has if asked to, with no one twice, and says that it is stale."""
+    calls = facts.record.calls
+    refused_until = {(c.node, c.boot): c.start for c in calls if c.route == "/v1/summary" and c.status == 503}
+    for call in calls:
+        if call.purpose == "stale" and call.status and verdict.expect(call.ok, call, "failed:", call.reply):
+            names = [row["device"] for row in call.reply["members"]]
+            verdict.expect(len(names) == len(set(names)), call, "lists a device twice")
+            if call.end <= refused_until.get((call.node, call.boot), 0):
+                verdict.expect(call.reply.get("stale"), call, "is not marked as stale")

@@ -3,6 +3,7 @@
 from audit.checks.events import held, keys
 from audit.checks.verdict import Verdict
 from audit.model.facts import Facts
+from audit.record import Call
 
 ALARMS = ("identity_clashes", "signatures_refused")
 """Operators are told to alert on these. No run has a cloned folder or a forger."""
@@ -29,3 +30,16 @@ def losses_are_counted(facts: Facts, verdict: Verdict) -> None:
             verdict.expect(counted >= folded, call, "counts", counted, "of", folded, "coarsened events")
     for name in ("packets_replayed", "packets_unreadable"):
         verdict.expect(any(call.reply["counters"][name] for call in statuses), "no node counts", name)
+
+
+def counters_only_grow(facts: Facts, verdict: Verdict) -> None:
+    """Within one start. Sizes, and the count that is kept for each session, may fall."""
+    latest: dict[tuple[str, int], Call] = {}
+    for call in facts.reads("status"):
+        before = latest.get((call.node, call.boot))
+        latest[call.node, call.boot] = call
+        if before and before.end <= call.start:
+            counters = before.reply["counters"].items()
+            fallen = [name for name, count in counters if call.reply["counters"][name] < count]
+            fallen = [name for name in fallen if not name.startswith("held_") and name != "link_drains"]
+            verdict.expect(not fallen, call, "counts fewer", fallen, "than before")

@@ -30,7 +30,7 @@ class Facts:
         self.radios = Radios(self.tree, record.notes["roster"].value["rows"], self.writes, self.disks)
         self._reads: dict[str, list[Call]] = defaultdict(list)
         for call in record.calls:
-            if call.method == "GET" and call.ok and not call.purpose.startswith("refused"):
+            if call.method == "GET" and call.ok and not call.purpose.startswith(("refused", "stale")):
                 part = "roll_call" if call.route.startswith("/v1/commands/") else call.route[4:]
                 self._reads[part].append(call)
         self.final = {(call.node, call.path): call for call in record.calls if call.purpose == "final"}

@@ -76,7 +76,8 @@ async def _sample(incident: Incident, node: Node) -> None:
         issued = [command for issuer, command in incident.commands if issuer == node.name]
         paths += [f"commands/{command}?names=true" for command in issued[-3:]]
         for path in paths:
-            await node.get(f"/v1/{path}")
+            if (await node.get(f"/v1/{path}")).status == 503 and path == "roster":
+                await node.get("/v1/roster?stale=ok", "stale")
 
 
 async def read_stream_midway(incident: Incident, node: Node) -> Call:

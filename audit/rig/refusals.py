@@ -3,6 +3,7 @@
 import asyncio
 
 from audit.rig.incident import Incident
+from audit.tree import chain, tier
 
 
 async def try_refused_calls(incident: Incident) -> None:
@@ -29,6 +30,17 @@ async def try_refused_calls(incident: Incident) -> None:
     await crew.call("POST", "/v1/revocations", "refused 409 wrong_tier", {"device": device.name})
     saved = await device.write("POST", "/v1/events", {"class": "critical", "text": "first body"})
     await device.call("POST", "/v1/events", "refused 409 conflict", event, saved.key)
+
+
+async def try_cancels_from_below(incident: Incident) -> None:
+    """Each node tries to cancel a standing command of a unit above it."""
+    for name in incident.tree.nodes:
+        node = incident.nodes[name]
+        above = incident.tree.units if tier(name) == "device" else chain(name)[1:]
+        listed = await node.get("/v1/commands")
+        theirs = [c["id"] for c in listed.reply["commands"] if c["issuer"] in above] if listed.ok else []
+        for command in theirs[:1]:
+            await node.call("POST", f"/v1/commands/{command}/cancel", "refused 403 forbidden")
 
 
 async def try_second_process(incident: Incident) -> None:

@@ -14,7 +14,7 @@ from audit.rig.load import Load
 from audit.rig.node import Node
 from audit.rig.observers import read_everything, read_stream_midway, read_streams, watch
 from audit.rig.races import Races
-from audit.rig.refusals import try_refused_calls, try_second_process
+from audit.rig.refusals import try_cancels_from_below, try_refused_calls, try_second_process
 from audit.rig.relay import Relay
 from audit.rig.roster import Roster
 from audit.rig.stalls import Stalls
@@ -103,6 +103,7 @@ async def _play(incident: Incident) -> None:
         recorder.note("final")
         async with asyncio.timeout(HUNG_S):
             await asyncio.gather(*(read_everything(incident, node) for node in nodes))
+            await try_cancels_from_below(incident)
         await stalls.until_quiet_for(0)  # so that one during the final reads is recorded
         for watcher in watchers:
             watcher.cancel()

@@ -5,6 +5,7 @@ from copy import deepcopy
 from dataclasses import replace
 
 from audit.checks import judge
+from audit.checks.calls import full_disk_refuses
 from audit.checks.events import criticals_arrive
 from audit.checks.orders import repeats_have_cause
 from audit.checks.verdict import Verdict
@@ -308,7 +309,7 @@ class Promises(Doctored):
         self.assertEqual(self.broken(), {"alarms_have_cause"})
 
     def test_replays_are_not_counted(self) -> None:
-        for call in self.facts.final_reads("status"):
+        for call in self.facts.reads("status"):
             call.reply["counters"]["packets_replayed"] = 0
         self.assertEqual(self.broken(), {"losses_are_counted"})
 
@@ -378,3 +379,35 @@ class Promises(Doctored):
         before.reply["links"][0]["up"] = False
         last.reply["links"][0] |= {"up": True, "silent_ms": 60_000}
         self.assertEqual(self.broken(), {"dead_links_stay_down"})
+
+    def test_a_replay_ends_a_links_silence(self) -> None:
+        link = self.final("ic", "status")["links"][0]
+        self.record.notes["contacts"].value[f"{link['peer']} ic"] = [[0, 20]]
+        self.assertEqual(self.broken(), {"links_show_their_silence"})
+
+    def test_a_counter_falls(self) -> None:
+        self.final("ic", "status")["counters"]["frames_sent"] = 0
+        self.assertEqual(self.broken(), {"counters_only_grow"})
+
+    def test_maydays_are_refused_while_catching_up(self) -> None:
+        call = self.facts.reads("maydays")[0]
+        call.status, call.reply = 503, {"error": {"code": "catching_up"}}
+        self.assertEqual(self.broken(), {"reads_succeed"})
+
+    def test_a_stale_roster_is_not_marked(self) -> None:
+        call = self.facts.final["ic", "/v1/roster?unit=ic"]
+        stale = replace(call, purpose="stale", start=1, end=1, reply=dict(call.reply))
+        refused = replace(call, path="/v1/summary", purpose="watch", start=2, end=2, status=503)
+        self.record.calls[:0] = [stale, refused]
+        self.assertEqual(self.broken(), {"stale_reads_are_marked"})
+        stale.reply["stale"] = True
+        self.assertEqual(self.broken(), set())
+
+    def test_a_full_disk_takes_a_move_unless_it_changes_nothing(self) -> None:
+        self.record.faults.append(Fault("full", [DEVICE], 1, 3))
+        move = Call(DEVICE, 1, "PUT", "/v1/placement", {}, None, "write", 2, 2, 200, {})
+        self.record.calls.insert(0, move)
+        for crew, broken in ((parent(DEVICE), False), ("d1-s1-c9", True)):
+            move.body["crew"] = crew
+            full_disk_refuses(Facts(self.record), verdict := Verdict())
+            self.assertEqual(bool(verdict.violations), broken)
