@@ -49,6 +49,7 @@ The routes were not at fault. The bypass copies what the outbox still owes, and 
 restart or not. Its median wait behind a dead division fell from 16 s to 2.5 s. Or the relay acknowledges it and dies before passing it on, which is likelier while its own link to `ic` is opening.
 
 The second row is built. The third sends needless copies whenever a bad link stalls, and six of the swarm's old seeds on such links then failed. That looks like luck:
-seven such scenarios under 40 values of `--seed` each failed 92 times without it and 85 with. It waits until those links are mended, and until then such a mayday waits for the detour.
+seven such scenarios under 40 values of `--seed` each failed 92 times without it and 85 with. Sparing links that are already weak left the same six failing.
+It is in history as "Try sending again the maydays that a dead relay took with it". Until those links are mended, such a mayday waits for the detour.
 
 [links.md](links.md) is about links that are slow or nearly useless.

@@ -14,11 +14,10 @@ const WHILE_OVERDUE: Range<Time> = 500 * MILLISECOND..30 * SECOND;
 /// A backlog can wait for the detour.
 const KEYS_MAX: usize = 16;
 
-/// How long a relay may hold a critical event before it has passed it on: time for its own way up to open.
-const HELD_FOR: Time = 5 * SECOND;
+/// How long before a relay fell silent a critical event may have set out, and still not have crossed.
+const CROSSING: Time = 5 * SECOND;
 
-/// The last critical events to set out upwards, each with when. The outbox forgets one once it is cut into pieces, or
-/// acknowledged by a relay that may die with it.
+/// The last critical events to set out upwards, each with when. The outbox forgets one once it is cut into pieces.
 #[derive(Default)]
 pub struct RecentCriticals(VecDeque<(Time, Key)>);
 
@@ -43,7 +42,7 @@ impl Node {
         let Some(parent) = self.replica.parent() else { return };
         let session = self.endpoint.session(parent);
         let heard_at = session.map_or(now, |session| session.heard_at());
-        self.recent_criticals.drop_before(heard_at.max(now - WHILE_OVERDUE.end) - HELD_FOR);
+        self.recent_criticals.drop_before(heard_at.max(now - WHILE_OVERDUE.end) - CROSSING);
         let is_silent =
             session.is_some_and(|session| WHILE_OVERDUE.contains(&session.overdue(now).min(now - heard_at)));
         let Some(held) = self.peers.get(&parent).filter(|peer| peer.is_upstream && is_silent) else { return };
@@ -54,6 +53,7 @@ impl Node {
         };
         let mut urgent: Vec<(Key, Option<IdSet>)> =
             outbox.owed(Class::Urgent).take(KEYS_MAX).map(with_devices).collect();
+        let has_pieces = outbox.has_pieces();
         let spare = tree.ring_next(parent).and_then(|spare| self.peers.get_mut(&spare));
         let Some(peer) = spare.filter(|peer| !peer.is_upstream && !peer.is_attached()) else {
             return;
@@ -61,7 +61,9 @@ impl Node {
         peer.watch(now);
         self.route.is_unsettled = true;
         let Some(exchange) = &mut peer.exchange else { return };
-        urgent.extend(self.recent_criticals.0.drain(..).map(|(_, key)| (key, None)));
+        if has_pieces {
+            urgent.extend(self.recent_criticals.0.drain(..).map(|(_, key)| (key, None)));
+        }
         if urgent.is_empty() {
             return;
         }

@@ -148,22 +148,6 @@ fn a_mayday_that_takes_several_frames_passes_a_dead_relay_too() {
 }
 
 #[test]
-fn a_mayday_passes_a_relay_that_took_it_and_died_before_ic_was_back() {
-    for seed in 1..=3 {
-        let mut cluster = Cluster::ready("2x2x2x2", seed);
-        cluster.run_for(MINUTE);
-        cluster.kill("ic");
-        let mayday = cluster.at(DEVICE).mayday("trapped");
-        cluster.expect("d1 has it", |cluster| cluster.at("d1").has_critical(&mayday));
-        cluster.run_for(SECOND / 2);
-        cluster.kill("d1");
-        cluster.start("ic", StartDisk::Kept);
-        cluster.run_for(BEFORE_ANY_DETOUR);
-        assert!(cluster.at("ic").has_critical(&mayday), "seed {seed}");
-    }
-}
-
-#[test]
 fn maydays_that_a_dead_parent_missed_do_not_wait_for_the_comparison() {
     let mut cluster = Cluster::ready("1x4x2x2", 1);
     cluster.kill("ic");
