@@ -122,7 +122,7 @@ Two things were tried and dropped, and one was ruled out:
 - Without huge pages the roster's table took 224 ms against 264, and that of positions 223 against 202. That is no clear gain.
 - `litemap` would shrink each row's map, but it writes an empty one as `[]`, which would change the API.
 
-Every run of the benchmark, as median / longest in ms. The last is in the docs:
+Earlier runs of the benchmark, as median / longest in ms:
 
 | | `de84b65`, without link-time optimisation | before the last change | after it | `2722167` |
 | --- | ---: | ---: | ---: | ---: |
@@ -133,6 +133,9 @@ Every run of the benchmark, as median / longest in ms. The last is in the docs:
 | the roster's verb | 306 / 395 | 248 / 452 | 211 / 385 | 193 / 341 |
 | the positions' verb | 229 / 404 | 247 / 353 | 208 / 400 | 228 / 358 |
 | longest order during any read | 35 | 83 | 36 | 37 |
+
+We blamed the load, but the run in the docs had a nearly idle machine and is no quicker. Nor is it our code: alternating with 0.2.0 that day,
+whereabouts took 42 to 43 ms against 47 to 49, where that release's own figure had been 24. The virtual machine's speed varies from day to day.
 
 **The summary's verb, and the roll call's table with everyone missing, still miss their goals.** Starting `/bin/true` takes 2.8 ms
 here, and nearly half of the verb's remaining page faults are the loader's, for 24,000 relocations. Only a second, smaller program
