@@ -239,10 +239,14 @@ without waiting for the disk, since any batch with a later command saves it too.
 The six that were left had two lost disks within seconds. A restart had taken the first order's age, so the device knew only when it *arrived*, and that was after the second
 claim. A start that claims now also says that all its commands were issued by then. Our first draft told a lost header by its looks, which are also those of a first order to a whole unit, and so cured 7 of 213.
 
+The audit's next pass found the claim late in turn (full 7425). `ic` had a path for 1.2 s, and the order crossed without it. Sending the claim first would
+only make that rarer, as either frame can be lost, and holding the order until the claim is acknowledged would delay evacuations. So each such order now has
+the claim beside it, in one frame or one set of pieces. That is about 100 B more, on those orders alone.
+
 **What no design can decide.** A device has applied A, and is handed X. They are from two disks of one issuer, neither names the other, and the issuer is out of reach. Every node that
 X came through has restarted since, or is a device. Either A's disk was lost and X was issued on the next. Or X went to a relay that was then cut off, its disk was lost, and A was issued on the next.
-With no wall clock, all in reach are in the same state in both. In the second, `applied` is out of order. Waiting hides an evacuation for as long as the issuer is away. So it is a repeat, and
-promise 5's third case must be read as "the issuer lost a disk, and the order can't be shown". Of 3,200 more runs with harsher faults, four had a repeat, each after two lost disks within seconds.
+With no wall clock, all in reach are in the same state in both. In the second, `applied` is out of order. Waiting hides an evacuation for as long as the issuer is away. So it is a repeat.
+That is none of the three causes that were first promised, as no gap was released. It is a shortfall, and the audit would fail on it. Of 3,200 more runs with harsher faults, four had a repeat, each after two lost disks within seconds.
 Three of them had paused the issuer and restarted every relay at once. None was traced.
 
 ## A start and a move at once

@@ -80,7 +80,7 @@ fn follows(log: &CommandLog, stream: StreamId) -> &[CommandId] {
 /// `other`. See [`Issuing::claim`].
 fn has_taken_over(log: &CommandLog, succession: &Succession, id: CommandId, other: CommandId, time: Time) -> bool {
     let [ours, theirs] = [id, other].map(|id| succession.up_to(id.stream.incarnation));
-    let firsts = || stream_ends(log, id.issuer()).filter_map(|(end, _)| log.get_key_value(&end.stream.command(1)));
+    let firsts = || stream_firsts(log, id.issuer());
     // A later stream that names none has lost its header, which may have shown that the other follows the heir too.
     let is_cut_off = |first: &CommandId, entry: &Entry| first.stream.epoch > 1 && entry.header.after.is_empty();
     if firsts().any(|(first, entry)| is_cut_off(first, entry) && theirs.contains(&first.stream.incarnation)) {
@@ -103,7 +103,18 @@ fn stream_ends<V>(map: &BTreeMap<CommandId, V>, issuer: NodeId) -> impl Iterator
     std::iter::successors(map.range(all).next_back(), move |(id, _)| map.range(first..id.stream.command(0)).next_back())
 }
 
+/// The first command of each of an issuer's streams, from the last stream to the first.
+fn stream_firsts(log: &CommandLog, issuer: NodeId) -> impl Iterator<Item = (&CommandId, &Entry)> {
+    stream_ends(log, issuer).filter_map(|(end, _)| log.get_key_value(&end.stream.command(1)))
+}
+
 impl CommandId {
+    /// The latest claim for the start that issued it. See [`Issuing::claim`].
+    pub fn claim(self, log: &CommandLog) -> Option<Self> {
+        let mut firsts = stream_firsts(log, self.issuer());
+        firsts.find(|(_, entry)| entry.header.heir() == Some(self.stream.incarnation)).map(|(&id, _)| id)
+    }
+
     /// Whether it is known to have been issued at `time` or later: by its own age, or that of an earlier command.
     pub fn is_issued_since(self, log: &CommandLog, time: Time) -> bool {
         let is_late = |entry: &Entry| entry.issued.known() >= Some(time);

@@ -71,6 +71,12 @@ impl Records<'_> {
         })
     }
 
+    /// What must cross with this order, lest a link break between the two and leave it to be taken as a repeat.
+    pub fn claim_for(&self, exchange: &Exchange, key: Key) -> Option<Item> {
+        let Key::Command(id, Part::Body) = key else { return None };
+        self.command(exchange, id.claim(self.replica.commands())?, Part::Release)
+    }
+
     fn command(&self, exchange: &Exchange, id: CommandId, part: Part) -> Option<Item> {
         let entry = self.replica.commands().get(&id)?;
         let may_lead_to_issuer = self.is_upstream || exchange.interest.has_over(self.replica.tree(), id.issuer());

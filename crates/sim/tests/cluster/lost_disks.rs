@@ -2,7 +2,7 @@
 
 use crate::support::*;
 use echelon_api::EntryType::{Applied, Repeat};
-use echelon_api::{CommandKind, NewCommand};
+use echelon_api::{CommandKind, NewCommand, Request, RollCallQuery, Stale};
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
 const STRANGER: &str = "d2-s1-c1";
@@ -481,11 +481,11 @@ fn orders_from_a_lost_disks_stand_in_are_applied_although_it_restarts_before_it_
 }
 
 /// `ic` loses its disk, issues an evacuation and starts again, on a full disk. So it can't name its earlier starts.
-fn issue_between_loss_and_restart(cluster: &mut Cluster) -> String {
+fn issue_between_loss_and_restart(cluster: &mut Cluster, order: NewCommand) -> String {
     // Ages can't order what is closer together than their error.
     cluster.run_for(2 * SECOND);
     cluster.restart("ic", StartDisk::Empty);
-    let order = cluster.at("ic").evacuate("ic");
+    let order = cluster.at("ic").issue(order);
     cluster.restart("ic", StartDisk::Kept);
     cluster.set_disk_full("ic", true);
     order
@@ -498,7 +498,7 @@ fn an_order_from_between_a_lost_disk_and_a_restart_is_applied_though_its_issuer_
         let mut orders = vec![cluster.at("ic").evacuate("ic")];
         cluster.expect_delivery(DEVICE, &orders[0]);
         for _ in 0..2 {
-            orders.push(issue_between_loss_and_restart(&mut cluster));
+            orders.push(issue_between_loss_and_restart(&mut cluster, evacuation("ic")));
             cluster.expect_delivery(DEVICE, orders.last().unwrap());
             cluster.set_disk_full("ic", false);
         }
@@ -508,10 +508,33 @@ fn an_order_from_between_a_lost_disk_and_a_restart_is_applied_though_its_issuer_
 }
 
 #[test]
+fn such_an_order_is_applied_however_soon_after_it_the_issuer_falls_silent() {
+    for seed in 1..=120 {
+        let mut cluster = Cluster::ready("1x1x1x1", seed);
+        let earlier = cluster.at("ic").evacuate("ic");
+        cluster.expect_delivery(DEVICE, &earlier);
+        cluster.cut("d1");
+        let text = "Q7 zx#K ".repeat(1 + seed as usize % 40);
+        let order = issue_between_loss_and_restart(&mut cluster, NewCommand { text, ..evacuation("ic") });
+        cluster.run_for(15 * SECOND);
+        cluster.heal();
+        cluster.set_disk_full("ic", true);
+        let read = Request::RollCall {
+            id: order.clone(),
+            query: RollCallQuery { stale: Some(Stale::Ok), ..RollCallQuery::default() },
+        };
+        cluster.expect("d1 has the order", |cluster| cluster.call("d1", read.clone()).is_ok());
+        cluster.kill("ic");
+        cluster.expect_delivery(DEVICE, &order);
+        assert_eq!(cluster.at(DEVICE).entries_for(&order), [Applied], "seed {seed}");
+    }
+}
+
+#[test]
 fn such_an_order_is_a_repeat_if_it_turns_up_after_one_from_a_still_later_disk() {
     let mut cluster = Cluster::ready("2x1x1x1", 30);
     cluster.cut("d1");
-    let first = issue_between_loss_and_restart(&mut cluster);
+    let first = issue_between_loss_and_restart(&mut cluster, evacuation("ic"));
     cluster.expect_delivery("d2-s1-c1-u1", &first);
     cluster.kill("ic");
     cluster.set_disk_full("ic", false);
