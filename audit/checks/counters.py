@@ -20,7 +20,8 @@ def alarms_have_cause(facts: Facts, verdict: Verdict) -> None:
 
 def losses_are_counted(facts: Facts, verdict: Verdict) -> None:
     """A unit that has run all along counts at least the events that it has only as ranges."""
-    statuses = facts.final_reads("status")
+    # More ranges may come during the final reads, so the count must be read after the events.
+    statuses = {call.node: call for call in facts.reads("status")}.values()
     for call in statuses:
         if call.node in facts.tree.units and call.boot == 1:
             entries = facts.final_events[call.node]

@@ -69,7 +69,11 @@ def their_events_stay(facts: Facts, verdict: Verdict) -> None:
     holdings = {unit: held(facts, unit) for unit in facts.tree.units}
     for key, event in facts.writes.events.items():
         if event.node in facts.tree.retired and event.body["class"] == "critical":
-            holders = {call.node for call in facts.critical_sightings[key] if facts.disks.keeps(call)}
+            # A follower may see it come by a detour after that node's final read.
+            in_time = (
+                c for c in facts.critical_sightings[key] if c.end < facts.final_at or c.purpose == "final"
+            )
+            holders = {call.node for call in in_time if facts.disks.keeps(call)}
             holders.discard(event.node)
             for unit in holders and holders | {"ic"}:
                 verdict.expect(key in holdings[unit], unit, "lacks", key, "of the revoked", event.node)

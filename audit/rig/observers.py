@@ -122,3 +122,4 @@ async def read_everything(incident: Incident, node: Node) -> None:
     after = ""
     while (page := await node.get(f"/v1/events?after={after}", "final")).ok and page.reply["more"]:
         after = page.reply["next"]
+    await node.get("/v1/status")

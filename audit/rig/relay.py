@@ -9,7 +9,7 @@ import random
 import socket
 from collections import Counter, defaultdict, deque
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 from audit.record import Fault, Recorder
 from audit.rig.http import Address
@@ -102,10 +102,14 @@ class Relay:
             sock.close()
 
     def _receive(self, target: str) -> None:
-        packet, address = self._stand_ins[target].recvfrom(65_536)
-        source = self._names.get(address)
-        if source is None or not packet:
-            return
+        """Takes all that waits. At one packet for each turn of a busy loop, a unit's would queue for seconds."""
+        with suppress(BlockingIOError):
+            while True:
+                packet, address = self._stand_ins[target].recvfrom(65_536)
+                if packet and (source := self._names.get(address)):
+                    self._carry(source, target, packet)
+
+    def _carry(self, source: str, target: str, packet: bytes) -> None:
         size = len(packet) + HEADER_BYTES
         self.tally["sent"] += 1
         self.tally["readable"] += CANARY.encode() in packet

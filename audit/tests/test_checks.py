@@ -411,3 +411,13 @@ class Promises(Doctored):
             move.body["crew"] = crew
             full_disk_refuses(Facts(self.record), verdict := Verdict())
             self.assertEqual(bool(verdict.violations), broken)
+
+    def test_ranges_may_be_counted_after_the_first_final_read(self) -> None:
+        status = self.facts.final["ic", "/v1/status"]
+        later = deepcopy(replace(status, purpose="watch", start=self.facts.end, end=self.facts.end))
+        self.record.calls.append(later)
+        for event in self.facts.final_events["ic"]:
+            event["whole"] = event["class"] == "critical"
+        self.assertIn("losses_are_counted", self.broken())
+        later.reply["counters"]["telemetry_coarsened"] += self.final("ic", "summary?unit=ic")["events"] * 2
+        self.assertNotIn("losses_are_counted", self.broken())
