@@ -200,3 +200,13 @@ At `49ce4c1`, 29 of seeds 1 to 10,000 fail, and 21 of the new 70,001 to 80,000. 
 - In 52648 a link that loses 60% is cut one way for 20 s, which is too short for it to notice, and the crew is paused meanwhile.
 
 The checker was left as it is for all three.
+
+At `04e47c7` the first 10,000 have 29 failures again, and the new 90,001 to 100,000 have 34. Seven have no step that makes a link bad. Five of those
+fail on the code of `de84b65` too, and the two that don't are marked.
+
+- 93090 and 97569 apply a command twice after a device's disk is put back. By their faults they are rollbacks with no witness: the device dies just
+  after the order, or its crew's disk is old too. Their frames were not read.
+- In 93479 a device visits a crew for a second, within a 3 s cut of that crew's uplink, and shows as present above it. That is presence's blind spot.
+- In 93106 (new) a crew comes back on an old disk and lacks some of a device's events until its first routine comparison, 52 s later. The right count then
+  reaches one device a few seconds too late. Why the first comparison missed them is not known.
+- 7604, 94111 (new) and 97127 have not converged after 60 s. All their links add 600 ms, and two lose 40%.

@@ -100,6 +100,11 @@ Its median was 0.68 at `baseline`, and then rose to 2.04, behind the peers' 1.5 
 before. At `3afe841` it is 0.97 against their 1.58 to 1.68, and it was 0.95 at `fcf2205`. The change that mended it was not
 isolated. The tail is still long: the slowest of 60 took 3.15, though no order took over 0.94 to arrive.
 
+## Measured again
+
+At `fd34110` the whole table was run again, at a higher priority beside other work. Echelon had 0.72 / 1.20, and 0.92 after a cut. The best of the others
+were NATS with 1.14 for delivery, where it had had 1.28, and Zenoh with 2.05 for confirmation. The slowest confirmation after a cut was 2.64.
+
 ## What is missed
 
 Against the peers as first tuned, Echelon is at under half on all three counts. Against the peers with settled timers it
