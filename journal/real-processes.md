@@ -190,3 +190,27 @@ division's CPU rose by up to 7%, so mimalloc probably did save that much, and mo
 
 The first order after a return is slower on all three seeds, by 230 to 730 ms, and the last on two. That was not traced. Each run
 has only one return, of two teams, and the earlier comparison's 955 to 1,449 for the first order overlaps both columns.
+
+## Against the baseline again
+
+Alternating between `baseline` and `fd34110` on an idle machine, each with its own drill. Seeds 9701, 9702 and 9703 were new, and every run kept every promise.
+
+| p99, in ms | `baseline` | `fd34110` |
+| --- | --- | --- |
+| applied | 922, 903, 892 | 577, 585, 612 |
+| confirmed | 1,387, 1,502, 1,520 | 1,111, 1,155, 1,381 |
+| last confirmed | 6,380, 6,555, 4,514 | 1,191, 1,434, 1,381 |
+| critical event | 3,764, 2,657, 2,383 | 866, 1,200, 1,089 |
+| position's age | 28,989, 33,598, 29,764 | 12,574, 13,458, 13,055 |
+| summary's age | 15,635, 19,345, 16,583 | 2,177, 2,592, 2,589 |
+| first order after a return | 1,708, 3,299, 955 | 829, 1,439, 1,089 |
+| all waiting orders | 4,998, 4,731, 4,856 | 4,251, 5,014, 4,644 |
+| picture after a return | 22,559, 27,978, 23,236 | 4,719, 4,704, 5,913 |
+| critical events after a return | 6,492, 6,549, 1,732 | 1,808, 3,759, 2,899 |
+| a division's CPU, % | 5.79, 6.15, 6.12 | 6.12, 6.15, 6.09 |
+| a division's memory, MiB | 15.8, 16.9, 15.4 | 9.9, 10.1, 10.2 |
+| a device's air, B/s | 740, 766, 769 | 610, 613, 625 |
+| emulator late | 94, 124, 112 | 25, 26, 26 |
+
+The old emulator was later by 70 to 100 ms, so some of the gain for orders is the drill's. The backlog of orders and the division's CPU have not
+improved since the baseline. On seed 9703 the first order and the held maydays were slower than the baseline's; each run has only one return.
