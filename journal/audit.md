@@ -195,18 +195,18 @@ The races are a plan of their own. Adding them to the others would have changed 
 | 49ce4c1 | 1 (5 times), the 16 others that ever failed, 10101–10112 | 1, 27, 37, 101–112 | the 8 that ever failed, 10301–10304 | full 7202, races 110 |
 
 With one calm run that is 141, of which 8 failed; on 49ce4c1, 2 of 60. None had a stall. The first ten were judged by the
-checks of the second pass. Short 9046 passed 6 of 6, full 7425 4 of 4, and short seed 1 9 of 9. Later commits were not audited.
+checks of the second pass. Short 9046 passed 6 of 6, full 7425 4 of 4, and short seed 1 9 of 9.
 
 | Seed | Seen | Whose fault | State |
 | --- | --- | --- | --- |
 | races 1 and 27 | A crew lost its disk, issued alone and restarted. Every command of its lost start had expired. Sound devices in reach waited 25 s for a notice and 11 s for an evacuation, and took them as repeats. Two later notices expired unseen | the system's | fixed in 6cdcde2. Seed 1 failed 2 of 3 runs before, and 0 of 3 after |
 | races 37 | A division on an empty disk gave its commands as current, for about a second, without an evacuation that a strike team in reach held | the system's | fixed in abde034. It was 1 of 44 runs, so the 20 since show little |
-| full 7202 on 8305350 | `ic` lost its disk, issued an evacuation and restarted. A device got it, and moved behind a ridge before `ic` had said which came first | the system's: a listed shortfall | open |
-| full 7202 on 49ce4c1 | The same start. `ic`'s word took about as long as the 5 s that an evacuation waits, so four devices took a repeat. A fifth did later, when `ic`'s disk was full for all of its 7 s in reach | likewise | open |
-| races 110 | `ic` lost its disk twice in 4 s, and restarted after each loss. Both divisions then died for 3 s. 25 devices took an evacuation as a repeat, 8 s after its issue | likewise | open |
+| full 7202 on 8305350 | `ic` lost its disk, issued an evacuation and restarted. A device got it, and moved behind a ridge before `ic` had said which came first | the system's: a listed shortfall | [fixed](incarnations.md#a-claim-in-place-of-names) in 6f3cd95 and 04e47c7 |
+| full 7202 on 49ce4c1 | The same start. `ic`'s word took about as long as the 5 s that an evacuation waits, so four devices took a repeat. A fifth did later, when `ic`'s disk was full for all of its 7 s in reach | likewise | likewise |
+| races 110 | `ic` lost its disk twice in 4 s, and restarted after each loss. Both divisions then died for 3 s. 25 devices took an evacuation as a repeat, 8 s after its issue | likewise | likewise |
 | races 37 on 6cdcde2 | A device had a crew out of reach for 74 s | the audit's: it joined two readings, each just after a move, with the device in another crew between | mended, and the record passes |
 
-The open ones are one kind, which the second pass excused: a repeat of what an issuer gave out between a lost disk and a restart.
+Those three are one kind, which the second pass excused: a repeat of what an issuer gave out between a lost disk and a restart.
 No order was lost, applied twice or applied out of order. But promise 5 allows three causes and this is a fourth, so the audit fails on it.
 A longer wait would make it rarer, and would hold up evacuations.
 
@@ -218,6 +218,48 @@ Outside the checks:
   4 s of a restart of `ic` too, and waited for the dead relay to return. No deadline was missed, and the cause is not traced.
 - **A disk that is really full.** The rig limits the size of files, which also refuses overwrites. On a full tmpfs a device started after
   both SIGKILL and SIGTERM. After the kill it went on saving, with its log still in place. After the stop it refused until there was room. It lost nothing.
+
+## The fourth pass
+
+I compared the list of promises with the manual again. Each new check fails on a doctored record, and none has caught the system.
+
+| Promised, but unchecked | Now |
+| --- | --- |
+| A full disk refuses moves, capabilities, answers, cancellations and clearings too | `full_disk_refuses` takes every write that surely changes something |
+| A replay does not make a silent peer look heard | `links_show_their_silence` compares `silent_ms` with what the relay carried |
+| While a node catches up, `stale=ok` is answered and marked, and maydays are listed | `stale_reads_are_marked`, `reads_succeed` |
+| No node cancels a command of a unit above it | each tries, after the final reads. I guessed 409 for a device; it is 403, which the manual allows. That failed 16 trial runs, in which all else held |
+| Counters only grow | `counters_only_grow` |
+
+The order of a page of events, and most of its filters, are now listed as having no check.
+
+| Nodes built from | Short | Races | Full | Failed | No verdict |
+| --- | --- | --- | --- | --- | --- |
+| fd34110 | 1 (8 times), the 16 others that ever failed, 11201–11214 | 1, 27, 37, 110 (4 times), 301–314 | the 8 that ever failed (7202 4 times), 11301–11306 | short 1, races 310, full 7425, 11302, 11305 | 7 full |
+| fd34110, with the audit mended | 1 (3 times) | 1, 27, 110 | those 7, and 7408, 7425, 9103, 11307, 11308 | none | none |
+| 04e47c7 | 1 (twice), the 16 others, 11501–11512 | 1, 27, 37, 110, 310, 401–412 | the 8 (7425 3 times), 11302, 11305, 11401–11404 | none | none |
+
+On fd34110, 82 of 94 runs passed. **On 04e47c7 all 63 passed,** 12 at a time and with no stall.
+
+| Seed | Seen | Whose fault | State |
+| --- | --- | --- | --- |
+| full 7202 on de84b65, outside these runs | A spare link was down after 10 s of silence, and up after 15. The relay had carried nothing | the system's: it died just as its watch ended | fixed in 34b52c1 |
+| full 7425 | `ic` lost its disk, issued and restarted, and then had a path for 1.2 s. The order crossed, and a device with an earlier one took it as a repeat. By the count of its team's records, the claim had not crossed | the system's | fixed in 04e47c7. The seed also passed once without the fix, so its three passes since show little |
+| races 310, full 11302 and 11305 | Fewer coarsened events counted than held | the audit's: it read the counter up to 30 s before the events, and a detour brought more | mended, and the records pass |
+| short 1 | A unit lacked a revoked radio's mayday that it had shown | the audit's: the mayday came by a detour after that unit's final read | mended |
+| the same run | Nodes had units out of reach at the end, for a few seconds | the audit's: 9 s before, its starved relay had made round trips take over 2 s, with no stall on record | the check is unchanged, and that record still fails |
+| 7 full runs | The final reads took over 45 s in all | the audit's: the load average was 80 to 115, partly from 18 runs at once | no verdict; each seed passed at 13 runs at once |
+
+The relay took one packet from a socket for each turn of its loop. A slow loop, too quick to count as a stall, could thus queue a busy unit's
+packets for seconds. I could have lowered the bar for a stall, but each stall excuses deadlines. The relay now takes all that waits.
+
+### The repeat that no design can avoid
+
+[One case remains](incarnations.md#a-claim-in-place-of-names): an order from an issuer's new disk has lost its age, and the issuer is away.
+The argument holds. Two histories look the same to everyone in reach, and applying the order is wrong in one of them.
+It was first offered as a reading of promise 5's third cause. But that cause is a *released gap*, and here nothing is released. So the
+argument shows that the promise can't always be kept, not that it is kept. The check is unchanged, and would fail on that case. No run met it.
+7425 looked like it and was not: the issuer held the claim as it sent the order.
 
 ## A roster that changes
 
