@@ -6,8 +6,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use echelon_api::{CommandState, ErrorCode, LastSeen, Request, RollCall, RollCallQuery, Stale};
-use echelon_daemon::CallError;
+use echelon_api::{CommandState, LastSeen, Request, RollCall, RollCallQuery, Stale};
 
 use crate::output::{last_position, line, lines, table, warn_if_stale, word, yes_or_no};
 use crate::session::{HOLD_S, Session, call};
@@ -35,17 +34,8 @@ fn ask(session: &Session, id: &str, query: RollCallQuery) -> Result<RollCall> {
 
 /// Asks for no more than will be printed.
 pub fn read(session: &Session, id: &str, stale: Option<Stale>) -> Result<RollCall> {
-    let plain = RollCallQuery { stale, ..RollCallQuery::default() };
-    if session.json {
-        return ask(session, id, RollCallQuery { names: Some(true), ..plain });
-    }
-    ask(session, id, RollCallQuery { last_seen: Some(true), ..plain.clone() }).or_else(|error| {
-        match error.downcast_ref() {
-            // A node of 0.2.0 does not know that parameter.
-            Some(CallError::Refused(refusal)) if refusal.code == ErrorCode::BadRequest => ask(session, id, plain),
-            _ => Err(error),
-        }
-    })
+    let (names, last_seen) = if session.json { (Some(true), None) } else { (None, Some(true)) };
+    ask(session, id, RollCallQuery { names, last_seen, stale, ..RollCallQuery::default() })
 }
 
 pub fn follow(session: &Session, id: &str, args: &WaitArgs) -> Result<ExitCode> {
