@@ -123,6 +123,8 @@ a second. The team's held a mayday, and so went every 350 ms. Both were meant to
 | empty probes after 50 s of silence | 598 | 983 | 1,440 | 0.7% |
 | **both** | **581** | **918** | **1,335** | **0.3%** |
 
+In `reference.toml` itself, two new seeds then gave 1,166 and 1,238. The three slow seeds were not run again.
+
 The held maydays lose their ride on the first frame, which did not show: a mean p99 of 17.9 s against 18.2.
 
 A long gap was at first 60 s or 128 frames. Swarm seed 2817 then failed: on a link with long fades, such runs of lost frames are the very
