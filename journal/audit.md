@@ -334,13 +334,43 @@ Of these 67 runs, 12 failed: 8 by a fault of the system, and 4 only by one of th
 | races 502 | `ic` listed an enrolled radio's mayday, was killed 30 ms later, and left it off its stale list for 2 s. It had shown the radio's name before saving it | the system's | fixed in b986092 |
 | stories 11, full 12007 on fa7bcf9 | A clearing's notice went to a call sign outside its issuer's unit, and was cancelled. That device stayed pending for good | the system's | fixed in 6384989. Stories 11 failed both runs before, and passed the one after |
 | full 12007 on 226011e | Two devices left a cut-off team after an order's issue. Its issuer and `ic` then lost their disks, and the roll call named neither device | the system's | the seed passed once after a fix. A rarer form is a listed shortfall |
-| full 12015 | `ic` cleared a mayday and lost its disk a second later. The notice of the clearing had left it, and the clearing had not. The mayday ended open on every node, beside a notice that it was cleared | the system's | **not fixed** |
+| full 12015 | `ic` cleared a mayday and lost its disk a second later. The notice of the clearing had left it, and the clearing had not. The mayday ended open on every node, beside a notice that it was cleared | the system's | fixed: [the notice carries the clearing](maydays.md#word-of-a-clearing-without-the-clearing). The seed was not run again |
 | stories 11, once | A device named its new crew as unheard half a second after a move | the audit's | mended, and the record passes that check |
 | full 12006, 12011 | A replacement obeyed a reassignment whose receipt `ic` had, but not yet its move. It ended where the last reassignment put it | the audit's | mended, and the records pass |
 | full 12009 | A resumed stream repeated 28 events that a full disk had never taken | the audit's | mended, and the record passes. The API's page now says so |
 | full 12013 | A backup that was taken 0.4 s after a full disk had room lacked maydays that the node had shown | the audit's | mended, and the record passes |
 
 Each of those four mends excuses something, and the same model judged the failure and changed the check. [The review](test-review.md#changes-made-during-the-review) lists them.
+
+## The seventh pass: nets, and what a node can't tell
+
+The audit had never run on a net, and read none of the new doubts. It now has its own channels and KISS modems, five more checks, and two stories that raise those doubts.
+With two crews in each team, a net gives the same paths as links do, so every check applies unchanged. The nodes were dev builds, two runs went side by side, and none had a stall.
+
+| Nodes built from | Short | Races | Stories | Full | Nets | Failed |
+| --- | --- | --- | --- | --- | --- | --- |
+| 6118da6 | | 13002 | | 13001 | 13003 | none |
+| 20d64c4 | | | 13004, 13006 | 13008 | 13005, 13007, 13009 | full 13008; all three on nets |
+| 5bd5988 | 13012 | 13011 | 13010 | 13013 | 13007, with no replays on the nets | full 13013; nets 13007 |
+| d283bb2 | 13018 | 13017 | 13015 | 13014 | 13016 | nets 13016 |
+
+| Run | What failed | Whose | Now |
+| --- | --- | --- | --- |
+| full 13008 | An emptied `ic` reassigned two devices and was killed at once. Both stayed where earlier orders had put them. One had two undated orders, and asked only about the older | the system's | **not fixed**, and a listed shortfall |
+| full 13013 | A crew that had yet to hear of a visitor's arrival was taken to know that it had left | the audit's | mended, and the record passes |
+| nets 13005 | A new radio whose crew died for 17 s was catching up for 83 s, and had a team-mate's mayday 21 s late | the system's | **not fixed** |
+| nets 13007, 13009, 13016 | Pictures had not converged after the quiet minute. A restarted strike team was still catching up in 13007 and 13016, and in 13016 an emptied device still lacked an evacuation. 13009 was not traced node by node | the system's | **not fixed** |
+
+To tell the system's lateness from that of the audit's own medium, I tried the like in the simulator at `5bd5988`. The scenario was 2x2x2x3 on three tiers of nets, with a cut team, 22 maydays,
+ten moves, five standing orders of 800 B, and four crews and four devices that lose their disks. My first try had none of the last three, and passed all 12 seeds.
+
+| Scenario | Seeds that fail, of 20 |
+| --- | ---: |
+| as above | 13 |
+| without those moves | 9 |
+| with orders of 40 B | 3 |
+| with no emptied disks | 1 |
+| on private links | 0 |
 
 ## A roster that changes
 

@@ -23,9 +23,29 @@ variant and every kind of statement. The packet traces of 24 runs (`--example tr
 
 ## What is still shared
 
-- Sets, readings and a reassignment's movers have one encoder in `layout.rs` for both the disk and signatures. The wire has its own.
-- An amendment has one serde encoding everywhere: signed, on the wire, on disk and in an enrolled radio's key. Golden bytes pin it.
+- Sets, readings and a reassignment's movers have one encoder in the `layout.rs` files for both the disk and signatures. The wire has its own.
 - The hash that goes with an idempotency key is of the request's serde encoding. Golden bytes pin one request of each kind.
 - Digests hash serde encodings, and so belong to the wire. The two in a saved summary may be wrong after such a change, until the next summary comes.
-- A node that meets an item that it can't read still drops the rest of that frame, and acknowledges it. Nodes of different wire versions
-  open no session, so an honest neighbour never sends one. Items would need a length each before one version could skip another's.
+
+## Amendments
+
+An amendment had one serde encoding for four uses: the wire, the disk, `ic`'s signature and an enrolled radio's key. The last two are made in
+`incident`, below `node`, so the macro moved down there. Each use but the wire now has its own list. The key's list also gives the bytes from which its
+secret is derived. The golden key and signatures are unchanged. The disk had no golden row for an amendment, and has two now, whose bytes were taken from that old file.
+
+## An item that can't be read
+
+Items have no length, so one that can't be read hides the rest of its frame. That frame used to be acknowledged, and the sender then took all of it for delivered.
+
+| option | for | against |
+| --- | --- | --- |
+| a length on every item | any item can be skipped | a byte more on every order |
+| a length on kinds that are added later | no cost today | it does nothing for a known kind that is garbled, and a skipped item would still count as delivered |
+| end the session | no change to acknowledgments | one bad item that keeps coming would stop all orders on that link |
+| **don't acknowledge the frame** | no bytes, and nothing counts as delivered that was not | what shares a frame with such an item keeps being sent |
+
+Only the last was built. A link could already disown a frame, but not the highest, which an acknowledgment names without a bit. It now names the highest
+that it owns up to, with that frame's own time of arrival, so ages and round trips stay true. A replay of the frame is still refused. If no frame can be read, the
+link counts as dead and a detour is taken.
+
+An item that came in pieces is alone, and hides nothing. It is still dropped and counted, like one that is read and found ill formed.

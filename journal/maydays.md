@@ -58,6 +58,9 @@ unit in between. Repeating it costs about 25 B a link for each caller, and means
 The first version kept whichever position had the later time. That was wrong in about 7% of simulated runs. A time is only a
 bound, which loosens at every hop and is lost at a restart. Positions are now ordered by the device's own count of starts and events.
 
+A lost disk can have used a higher count, so a fix that was taken after the held one came wins regardless. In seed 150181 a paused division got the lost disk's
+position only after the caller's last fix, and kept it. The node that has the proof now gives the later fix the higher version, and sends it up every 10 s.
+
 ## Disks of older releases
 
 At its first start a node reads its critical events once, and makes a record of each mayday and of each `clear` event. An old
@@ -92,8 +95,7 @@ rosters would never agree. My first cure for 22954 fell back on the crew's older
 
 Now the roster follows the crew at once, and the list goes by the dropped card until a newer one comes. No comparison covers such a mayday, so the device
 sends it up every 10 s and [asks for confirmation](custody.md). The answer is its clearing, or the caller's newer card. If the move was lost for good,
-the device lists a mayday of another team until it is cleared, which is the safe mistake. Having the crew sign the card, so that a team-mate could hand the
-move back, would avoid that. It would cost each team-mate 66 B at each move of a caller, and I did not build it.
+the device used to list a mayday of another team until it was cleared. It now [asks the caller](#a-move-that-one-team-mate-remembers).
 
 The audit found one more. An emptied `ic` listed an enrolled radio's mayday before it had saved the enrolment, and after a crash held the mayday back for want of
 the name. A list now waits for enrolments to be saved too. Seed 81305 was the checker's: it took a radio's code, which a node gives after waiting 20 s for the name, for a stranger.
@@ -102,10 +104,97 @@ Seed 104741 came from that wait. A team-mate restarted with a replacement radio'
 and listed the mayday by the radio's code. Then it heard of the radio again, took that for the first time, and began a second wait, which hid the mayday for 2.7 s.
 A node now notes at its start which radios its disk has maydays or commands of without a name, and never waits for those again. No packet changes.
 
-## What it does not cover
+## Three ways to list one too many
 
-A device that has had over 64 maydays cleared can have an earlier one listed again, by a node that can't read its disk. Hiding
-what may be a new mayday would be worse.
+These stood in the manual as shortfalls. Each was set up in a cluster test first, which failed.
+
+### Word of a clearing, without the clearing
+
+A unit's notice is an order, and goes first. Its clearing went with the roster. If the unit lost its disk in between, the caller's phone
+said "cleared" beside an open mayday (audit seed 12015). In the test that happened on the first seed. A device's own `clear` event and its clearing
+were two records as well, though 60 seeds never parted them.
+
+| option | why not |
+| --- | --- |
+| send the clearing first | it narrows the window, and a lost frame opens it again |
+| take any notice with that text for a clearing | anyone who typed the words would close a mayday, even one that had yet to be raised |
+| let the notice's own signature serve as the clearing's | every clearing would carry a command's id and header, in a third variant on disk |
+| **the notice's action holds the clearing's signature** | 64 B more on a rare command |
+
+Whoever merges the notice now merges the clearing, and saves both in one batch. A `clear` event likewise clears the mayday that it names, as it did in release 0.2, unless
+that has a later number. A typed notice with an expiry is no longer shown as a clearing.
+
+### A disk that can't say what was cleared
+
+Memory has a device's last 64 cleared ids. For any other, a failed read left a guess, and the guess was "open".
+
+| option | why not |
+| --- | --- |
+| keep every cleared id, at 12 B each | exact, and less code. But it grows with the season, against promise 12 |
+| keep runs of numbers | a device's own clearing takes the next number, so each is a run. Each start adds another |
+| refuse the copy, and mark the list as stale | it could hide an open mayday |
+| **list it, and mark the list as stale until the disk answers** | a cleared mayday can still show, but never in a current list |
+
+The test showed three more faults of that kind, all only past 64.
+
+- A clearing that came during the failure was dropped, so the mayday stayed open. One that is open in memory is now known not to be cleared, and
+  needs no read. Any other clearing closes its mayday at once, and is counted and passed on when the disk answers.
+- A failed scan of a device's clearings gave an empty list, so the link became level without them, and the neighbour on an old disk was current with a
+  cleared mayday. The verdict now waits for the scan.
+- With over 64 open, one failed read refused the whole list, and the text that stayed in memory was that of the lowest device id. So one flood
+  hid every other caller. Each caller's newest now stays in memory, and the list leaves out what can't be read and says that it is stale.
+
+### A move that one team-mate remembers
+
+| option | why not |
+| --- | --- |
+| drop the mayday once `ic` places the caller elsewhere | the caller may be beside this device, and out of every crew's reach |
+| have the crew sign the card, for a team-mate to hand back | 66 B on each link at each move of a caller. A card that came before the crew had the mayday would still be unsigned, so a fallback is needed anyway |
+| have the caller write its present crew above the lost move | a cut-off unit may hold that move too, and then an old disk would undo it |
+| **send the card to the caller, which knows its own by the tag** | one short message every 10 s, and only while there is doubt |
+
+The caller takes the move back, just as it would from a unit that had remembered it, and every roster follows. Until then the device lists the mayday, and calls its list
+stale. No timeout ends that: if the caller is never heard again, it lasts until the mayday is cleared. A captured device can replay only moves that were really made.
+
+At first any such card made the list stale, and in swarm seed 150372 it stayed so for good: the caller's radio had been replaced, and its lost move was within the team.
+The list is now stale only if the card alone puts the mayday on it. A radio that is known to be retired can confirm nothing, so it counts where the units have it.
+
+The checker saw none of the three. It now requires that no current list ends with a stranger's mayday, and that none is open whose notice survives.
+
+## Maydays that were late
+
+Few of the swarm's scenarios have many maydays, so I took the 196 of seeds 150001 to 170000 that raise 150 or more. Five were late, against 0.3% of
+all seeds, and in three of those a team-mate lacked part of a flood on a half-duplex link.
+
+**Ages.** Whether a mayday's age was known was part of its hash, so after a restart each crossed every link again, whole. Ages now have records of
+their own, as commands' do: one for each 32 numbers of a track. With 100 long maydays open and all but one node restarted, the division was still stale after 30 s. Now
+every node is current and has every age by then.
+
+My first hash for an open mayday was that of its bare id. That is also its share of the digest of cleared ones, so "open" and "cleared" compared as equal, and
+an existing test caught it.
+
+**Floods.** I printed every mayday that was put in a frame. On the way to a team-mate one takes 125 to 139 B, of which 66 are the crew's signature, so a frame of
+204 B took just one, and each drew an acknowledgment. An emptied crew also passed all that it fetched to devices that had it already. These are means of ten seeds, with 300 open
+in one team on half-duplex links:
+
+| change | an emptied team-mate has them all | an emptied crew is current | that crew sends one device |
+| --- | ---: | ---: | ---: |
+| none | 40.5 s | 30.7 s | 83 kB |
+| long frames for a backlog on the last hop | 31.7 s | 29.4 s | 76 kB |
+| and a unit that has yet to compare its roster leaves a flood to the comparisons below it | 31.7 s | 27.2 s | 20 kB |
+
+Leaving the signature off a flood would save more, but a team-mate could then not hand back what it had shown.
+
+| of the 196 | late seeds | missed deadlines in 157605, 159322 and 165798 |
+| --- | ---: | ---: |
+| before | 5 | 68, 830 and 82 |
+| with ages apart | 4 | 110, 578 and 81 |
+| and both changes for floods | 3 | 29, 128 and 0 |
+
+Five against three is within chance, and other changes to the node came between the rows. Of the three that are left, one has a bad link, one runs at 9.6 kbps, and in one a new radio fetches over 500 maydays through
+a cut. The promises count 60 B and the text for each, which leaves no room for the signature.
+
+## What it does not cover
 
 Nothing limits how many maydays one device may have open. Each takes some tens of bytes of memory on the nodes that hold it, as
 only 64 keep their text there. A list that is too long for a page gives each device's newest first, so a flood hides no one.

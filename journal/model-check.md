@@ -12,7 +12,7 @@ order, which random runs of a whole incident are unlikely to find.
 
     cargo test -p echelon-crdt --test model -- --nocapture
 
-The log and its joins, `Inbox`, `Gaps`, `Issuing`, `Movers`, `Register::place` and `obey`, `Receipts` and `IssuedAt` are the
+The log and its joins, `Inbox`, `Gaps`, `Issuing`, `Movers`, `Lineage`, `Card::place`, `precedence` and `obey`, `Receipts` and `IssuedAt` are the
 node's own code. Catching up, who is sent what, and how a device stands by its own move are **a second, smaller writing of the
 node's rules**, and must be kept in step with the node by hand. The search is a short loop of our own, so that states can
 share their unchanged nodes and hashes; no library was tried.
@@ -43,11 +43,11 @@ on any disk unless the row says otherwise. A spoilt age is 20 s early, loose or 
 | search | allows | states | transitions |
 | --- | --- | ---: | ---: |
 | `CALM` | 3 commands; a cancellation, an expiry and a sweep. No repeat may occur | 88,090 | 248,613 |
-| `MOVES` | 3 commands (crew, device, reassign); 2 moves, one crew being outside the issuer | 423,971 | 1,506,644 |
+| `MOVES` | 3 commands (crew, device, reassign); 2 moves, one crew being outside the issuer | 446,179 | 1,564,331 |
 | `GAPS` | 4 commands, to all or to two other crews; a move | 115,649 | 461,343 |
 | `CANCELLATIONS` | 3 commands; a cancellation; a move | 165,634 | 552,067 |
-| `ROLL_CALLS` | 1 command, with its targets listed; a cancellation; 2 moves; the device restarts | 225,703 | 858,381 |
-| `RETURNS` | 1 command; a cancellation; 3 moves; the device restarts | 290,180 | 960,164 |
+| `ROLL_CALLS` | 1 command, with its targets listed; a cancellation; 2 moves; the device restarts | 232,618 | 873,843 |
+| `RETURNS` | 1 command; a cancellation; 3 moves; the device restarts | 307,562 | 997,617 |
 | `EXPIRIES` | 2 commands that may expire; a spoilt age; the device restarts | 168,814 | 696,395 |
 | `EXPIRIES_AND_LOSSES` | 1 command that expires; all three nodes restart | 263,290 | 1,165,871 |
 | `RESTARTS` | 3 commands; the issuer and the device restart on their own disks | 589,278 | 3,251,739 |
@@ -55,34 +55,37 @@ on any disk unless the row says otherwise. A spoilt age is 20 s early, loose or 
 | `ISSUER_LOSS` | 3 commands; the issuer restarts | 43,255 | 195,503 |
 | `ISSUER_LOSSES` | 2 commands; the issuer restarts twice | 15,913 | 65,270 |
 | `RELAY_LOSSES` | 2 commands; a cancellation; the relay restarts twice | 310,999 | 2,243,312 |
-| `DEVICE_LOSS` | 2 commands (crew, reassign); a cancellation; a move; the device restarts | 798,391 | 3,518,989 |
+| `DEVICE_LOSS` | 2 commands (crew, reassign); a cancellation; a move; the device restarts | 828,551 | 3,621,965 |
 | `DEVICE_LOSSES` | 2 commands; a spoilt age; the device restarts twice | 101,195 | 652,375 |
 | `BOTH_LOSE` | 2 commands; the issuer and the device restart | 100,417 | 487,300 |
 | `LOWER_LOSE` | 2 commands; the relay and the device restart | 630,405 | 4,288,552 |
 | `ALL_LOSE` | 1 command; a cancellation; all three nodes restart | 217,282 | 1,176,717 |
 | `HASTE` | 2 commands 10 s apart; 2 empty disks at the issuer; a spoilt age | 15,067 | 53,326 |
 | `ANSWERS` | 1 command; 4 answers; the device restarts twice | 29,046 | 139,281 |
-| `REASSIGNMENTS` | 3 reassigns (device, crew, all); a move | 77,673 | 236,696 |
-| `FOLLOWING` | 3 commands, to all or reassigning the crew; a cancellation | 124,234 | 476,257 |
-| `OVERTAKING` | 2 reassigns; one out of reach; a spoilt age; the device restarts on its own or an empty disk | 280,047 | 1,351,177 |
-| `RIVALS` | 2 reassigns; the issuer and the device restart on their own or empty disks | 667,315 | 3,127,031 |
+| `REASSIGNMENTS` | 3 reassigns (device, crew, all); a move | 87,241 | 258,001 |
+| `FOLLOWING` | 3 commands, to all or reassigning the crew; a cancellation | 126,978 | 484,909 |
+| `OVERTAKING` | 2 reassigns; one out of reach; a spoilt age; the device restarts on its own or an empty disk | 288,603 | 1,376,109 |
+| `RIVALS` | 2 reassigns; the issuer and the device restart on their own or empty disks | 682,601 | 3,166,685 |
 | `CREW_RIVALS` | 2 reassigns of one crew; the issuer restarts | 30,808 | 108,283 |
-| `UNDATED_RIVALS` | 2 reassigns; a spoilt age; the issuer restarts on an empty disk | 62,267 | 212,136 |
-| `THREE_RIVALS` | 3 reassigns; the issuer restarts on an empty disk | 449,095 | 1,673,564 |
-| `LOST_MOVES` | 1 reassign; 2 moves; the device restarts twice | 209,550 | 899,176 |
-| `LOST_CARDS` | 1 reassign; 2 moves; the relay and the device restart on empty disks | 282,680 | 1,303,048 |
+| `UNDATED_RIVALS` | 2 reassigns; a spoilt age; the issuer restarts on an empty disk | 62,747 | 213,000 |
+| `THREE_RIVALS` | 3 reassigns; the issuer restarts on an empty disk | 449,671 | 1,674,652 |
+| `LOST_MOVES` | 1 reassign; 2 moves; the device restarts twice | 295,815 | 1,169,704 |
+| `LOST_CARDS` | 1 reassign; 2 moves; the relay and the device restart on empty disks | 313,044 | 1,439,286 |
+| `THREE_UNDATED_RIVALS` | 3 reassigns, each to another crew; a spoilt age; the issuer restarts on an empty disk | 590,821 | 2,480,405 |
+| `MOVES_MADE_AGAIN` | 1 reassign; 2 moves to one crew; the relay restarts, and the device twice, on their own or empty disks | 1,272,113 | 6,198,670 |
+| `FORKS` | 3 moves; the device restarts 3 times | 76,179 | 264,091 |
 | `SWEEPS` | 3 commands; a cancellation; a sweep; a move | 150,766 | 524,298 |
 | `SWEEPS_AND_RESTARTS` | 3 commands; a cancellation; a sweep; the issuer restarts on its own disk | 423,756 | 2,105,083 |
 | `SWEEPS_AND_ISSUER_LOSS` | 2 commands; a cancellation; a sweep; the issuer restarts | 50,143 | 186,991 |
 | `SWEEPS_AND_RELAY_LOSS` | likewise, with the relay | 69,405 | 349,502 |
 | `SWEEPS_AND_DEVICE_LOSS` | likewise, with the device | 19,798 | 77,823 |
 
-That is 7.6 million states, in 104 s on four cores of a busy virtual machine. States are told
+That is 9.7 million states, in 315 s on two threads of a busy virtual machine. States are told
 apart by a 64-bit hash.
 
 ## That it can fail
 
-The test itself plants 33 mistakes in the use of the types, and requires the right promise to break:
+The test itself plants 35 mistakes in the use of the types, and requires the right promise to break:
 
 | planted | found as | steps |
 | --- | --- | ---: |
@@ -109,10 +112,12 @@ The test itself plants 33 mistakes in the use of the types, and requires the rig
 | `OwnMovesTakeOneStep` | `UndidAnOwnMove` | 4 |
 | `IgnoresAgesOfReassignments` | `DidNotMove` | 9 |
 | `ForgetsWhenItWasReassigned` | `UndidALaterReassignment` | 9 |
-| `IgnoresEarlierReassignments` | `DidNotMove` | 8 |
-| `ForgetsItsOwnMove` | `EndedInTheWrongCrew` | 9 |
+| `IgnoresEarlierReassignments` | `DidNotMove` | 9 |
+| `ForgetsItsOwnMove` | `EndedInTheWrongCrew` | 7 |
 | `StandsByAnEarlierStartsMove` | `DidNotMove` | 9 |
-| `NeverLeaps` | `EndedInTheWrongCrew` | 6 |
+| `TakesOneMoveForAnother` | `UndidAnOwnMove` | 11 |
+| `TakesAnyHigherCard` | `EndedInTheWrongCrew` | 7 |
+| `TakesAHigherVersionForALater` | `UndidALaterReassignment` | 11 |
 | `ObeysWhatFollowsALostMove` | `UndidAnOwnMove` | 11 |
 | `SendsNoGaps` | `NeverEntered` | 5 |
 | `TrustsGapsAnywhere` | `PassedAnEarlierOne` | 8 |
@@ -142,10 +147,9 @@ had taken out of the crew.
 - A command that is swept at its issuer may still reach a device as a repeat, from a relay that has missed its end.
 - Later commands don't wait for a crew's reassign that follows a device out of the crew. A gap or a bare header can hide
   it, and it then enters as a repeat.
-- Two reassigns that have not heard of each other may win either way, if the age of one is not closely known.
-- So may the own moves of two disks that never heard of each other, once the earlier disk is put back. With three starts, which no search
-  allows, the same holds if both moved before catching up and the later disk restarts before it has. No node can tell those two cases apart.
-- A move that is made again after a lost disk leaves the same card, so a reassign may take it as heard.
+- Of two reassigns that have not heard of each other, the device may stay with the earlier if the age of one is not closely known. It must then ask its holder.
+- The own moves of two disks that never heard of each other may win either way once the later disk is lost. [unordered-moves.md](unordered-moves.md) has why.
+- A move that is made again after a lost disk leaves the same crew and version, so a reassign that is issued after it may take it as heard.
 - A spoilt age excuses a repeat.
 - An answer may lose to a lost disk's if the device restarts again before it has caught up. Both were a person's.
 

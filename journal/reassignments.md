@@ -83,15 +83,10 @@ and `roll_calls` set up.
 Seed 25068 once applied a reassignment twice. It passes at `5b1de7a` and at `1284daf`, and 260 other draws of its scenario at `1284daf` do not show
 that fault, so it has not been traced.
 
-## What is left
+## What was left
 
-- If a device moves twice, or it or a relay restarts, before the issuer hears of any of it, a stay that the issuer never knew of is not listed. The
-  same goes for one that was only on a list that has been lost.
-- A rival with a higher version than the card's is obeyed after 5 s without an age, as its issuer may have heard of the other.
-- A start can't tell a disk whose last move was never delivered from a copy that has been put back. So if the lost disk had also moved before catching
-  up, and the device restarts before it has caught up, the earlier move can win.
-- Capabilities that were set before catching up are still asserted at the next start. Most programs set them at every start, so a leap would not tell
-  one disk's from another's. A copy of such a disk brings back its own.
+Four cases were left wrong: a stay that the issuer heard of late, a rival with a higher version, the moves of two disks, and capabilities on a copied disk.
+[unordered-moves.md](unordered-moves.md) has how each was mended, which outdates some of the above.
 
 ## Names that dropped out while an issuer caught up
 
@@ -108,5 +103,5 @@ In 110128 the device was in the target for 11 s around the issue, and went back 
 crew, saw no move, and passed the card on as dating from its own start. Any later card now renews that date.
 
 That scenario still fails, at another issuer. This one was paused from before a command was sent to it until 32 s later. It names a device as pending while stale,
-and drops it once current, as the device had left before the command was really issued. The checker goes by when the call was sent. So the checker may be the one
-that is wrong, and it has been left alone until someone else has judged that. The next 20,000 seeds had one more of this kind, 121412, which is not traced.
+and drops it once current, as the device had left before the command was really issued. The checker goes by when the call was sent. Another model has since
+[judged the checker to be wrong](unordered-moves.md#three-seeds-that-were-the-checkers), here and in 121412. A card's list of stays has replaced the last rule in the table.

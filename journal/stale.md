@@ -83,8 +83,8 @@ duplex, 48 commands crossed one uplink 176 times. With those left out, a move th
 With 600 ms of delay and ten commands a minute, a division's restart can take over 60 s with its links idle, as each tier compares only once
 the one above has (seed 94141).
 
-After restarts, every open mayday crosses each link again whole, only to bring its age, and the link is not level until it has. With
-hundreds open, that takes over 60 s (seeds 42611 and 48218). An item with the ages alone, as commands have, should cure it.
+After restarts, every open mayday crossed each link again whole, only to bring its age, and the link was not level until it had. With
+hundreds open, that took over 60 s (seeds 42611 and 48218). They now have [an item of their own](maydays.md#maydays-that-were-late).
 
 A crew is not ready while any device that has come to it is still comparing. If newcomers never stop, on slow links, that can take over 60 s
 (seed 41751). We kept the wait, as a newcomer may hold a mayday that the crew has lost.

@@ -155,7 +155,7 @@ The check still sets no limit while faults keep coming, and in one full run `ic`
 ## The reviewer's own changes
 
 Another model, which wrote none of them, read six loosened checks against the promises. Each had a true cause, but most excuse more than that cause
-needs, and two excuse something that promise 1 forbids. Those two, the last in the table, now have their tighter rules. The others are as they were.
+needs, and two excuse something that promise 1 forbids. All now have their tighter rules.
 
 | change | verdict | the tighter rule |
 | --- | --- | --- |
@@ -166,4 +166,50 @@ needs, and two excuse something that promise 1 forbids. Those two, the last in t
 | audit: a read within 2 s of a full disk's having room is not yet saved (329d3de) | sound for reads, as promise 13 asks only of a disk that had room. **Not sound for writes**, which go through the same `Disks.keeps`. With a disk full from 10 to 20 s, a write that succeeds at 21 s and a kill at 21.5 s that keeps the disk, the model calls the write lost, so `origin_keeps` would not miss it. Promise 1 has no such allowance | judge a successful write by `saved_lost_at` |
 | checker: an issuer's missing command to a device gets the second run (432ca5a) | sound for a device that has been outside the issuer's unit. **Not as strict for one that never moved**: an issuer that lacks that saved command is called late if it comes back, or expires, before the second check. That still fails a run with no bad link. The new case has no test | keep it wrong if the device was surely in the issuer's unit throughout |
 
-The same model then let the checker take a radio's code for an event's `origin`, as [the checker's journal](checker.md) tells. No one else has read that change.
+The same model then let the checker take a radio's code for an event's `origin`, as [the checker's journal](checker.md) tells. A third model has read that change (51bee51), and found it sound.
+The code must begin the name of a log that a call to that very device returned, the event is still compared with what was sent, and the name is required at the check.
+It does not time the 20 s that the API waits before giving a code, and no promise does.
+
+The third model applied the other four rules, each with a test but for the field guide's sentence. A history holds no key, and so no enrolled radio's code. So a code stands for a command's target
+only if a radio may have been enrolled under that name in that code's crew, and no log shows the code to be another device's.
+
+# The third review
+
+A model that wrote none of the code read what had changed in the checker, the audit, existing tests and the promises since `5f514d1`.
+That covers the nets, moves by proof, and the last cases of maydays.
+
+## Verdicts
+
+| change | verdict | now |
+| --- | --- | --- |
+| checker: a name may drop out of a roll call if the device was no target between the call's return and the read | sound for its three seeds, where only a stale read had named the device. But it also excused a name that a current read had given | the old span holds for such a name. Seeds 110128, 121412, 151360 and 170878 pass, and none of 180001 to 180600 is wrong |
+| checker: on nets, naming a device that had left is late | its first draft excused a leaver of any age | it is bounded by a further 60 s. Without a bad link it still fails the run |
+| checker: a status does not settle a move that the device asks about | sound: it leaves open only the crew that is named, and only if that was already possible | |
+| checker: paths on nets | as the promise has them. Overhearing counts only as a way for news to have come | |
+| checker: a channel's queue and goodput | as the promise has them. A command counts again for a child that returns, and a mayday on each crew's net of its team, as both must cross again. A mover gets the extensions of every net that it has been on, as it does of links | |
+| checker: voice ends a steady path, and over two thirds of voice is a bad link | sound, but voice on any net turns those rules off for all | |
+| checker: whole telemetry is owed only where all of a channel's events fit in half its goodput | sound. That leaves out a strike team's net of 50 devices, whose 99% is only a measure | |
+| checker: a radio's code, a clearing's notice, strangers' maydays; audit: `streams_resume`, `catching_up_ends` | stricter, each with a test | |
+| the model: a device may stay and ask | stricter: an undated rival could win either way, and now may not move the device | |
+| the model: no crew is required after forks, if a unit has lost its disk too | wider, and sound: the later write was on a lost disk. But nothing in the model now needs a leap | |
+| `released-rows.txt`: a reassignment's row has changed | sound: no release has that variant | |
+| `maydays`: a lost move ends with the next move; a 60 s wait before an old release's notice | as strict: the list must now be stale too, and one move must do where three were made | |
+| `reassignments`: the copied disk's test is gone | it is in `two_disks`, for capabilities too | |
+| `mayday()` became `emit_critical()` in many tests | only a name: it never raised a mayday | |
+| the three mayday cases left the shortfalls | sound: each has a test, and a list in doubt keeps the mayday and is stale | the audit also checks that no list ends with a stranger's |
+
+The reviewer loosened one check, which no one else has read. The audit's `earlier_movers_are_not_named` took a roster without a visitor for proof that its unit knew it gone.
+The unit must now first have shown that it came. That keeps 64 of 76 cases in the record that failed, and all 60 in another.
+
+## The three new doubts
+
+A doubt is the safe answer only if those who act on it see it, and if it lasts until someone settles it.
+
+| answer | verdict | now |
+| --- | --- | --- |
+| `maybe_left` | the name was given, but `--wait` exited 0 and the console said that no one was missing the order. Its test required that 0 | both treat it as they do `left`. The list of orders still shows no doubt, and nor does a visitor's issuer |
+| `maybe_crew`, for reassignments | staying is safe, as either guess can be wrong, and the question outlives a restart. But a later order can lose for good while its issuer sees `applied`, and of several rivals the device names one | listed as a shortfall. It had moved from that list into promise 5 |
+| `maybe_crew` and `maybe_capabilities`, for two disks | the surviving disk's write is the right one to keep. But the copied disk's case was narrowed, not ended, and the question is not saved | listed as a shortfall |
+
+To see the last, take the test `a_copy_that_is_older_than_the_card_remembers` in `two_disks`, and make its first write out of reach, just before the copy.
+The oldest of six writes then holds on `ic`. The device asks, and after one more restart it no longer does.

@@ -44,17 +44,20 @@ def leavers_are_named(facts: Facts, verdict: Verdict) -> None:
 
 
 def _knew_it_gone(facts: Facts, unit: str, device: str, command: Command) -> bool:
-    """Whether a unit had shown, before the issue, that a device was not in the target, where it never came again."""
-    return any(
-        call.end < command.issue.start
-        and (call.reply["unit"] == unit or within(command.target, call.reply["unit"]))
-        and facts.disks.keeps(call, command.issue.end)
-        and not facts.visited(device, command.target, call.start, facts.end)
-        and not any(
-            row["device"] == device and within(row["crew"], command.target) for row in call.reply["members"]
-        )
-        for call in facts.reads("roster", unit)
-    )
+    """Whether a unit had shown, before the issue, that a device was not in the target, where it never came again.
+    If the device had joined the target, the unit must first have shown that, or it may only have yet to hear."""
+    joined_at = max(move.start for move in facts.moves.own_view[device] if within(move.value, command.target))
+    knew_it_there = not joined_at
+    for call in facts.reads("roster", unit):
+        covers = call.reply["unit"] == unit or within(command.target, call.reply["unit"])
+        if not (covers and call.end < command.issue.start and facts.disks.keeps(call, command.issue.end)):
+            continue
+        rows = call.reply["members"]
+        if any(row["device"] == device and within(row["crew"], command.target) for row in rows):
+            knew_it_there |= call.end > joined_at
+        elif knew_it_there and not facts.visited(device, command.target, call.start, facts.end):
+            return True
+    return False
 
 
 def earlier_movers_are_not_named(facts: Facts, verdict: Verdict) -> None:

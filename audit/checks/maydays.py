@@ -137,3 +137,15 @@ def maydays_settle(facts: Facts, verdict: Verdict) -> None:
             case None:
                 agreed = not (open_on and lacking)
                 verdict.expect(agreed, name, "of", event.node, "is open on", open_on, "and not on", lacking)
+
+
+def maydays_follow_their_callers(facts: Facts, verdict: Verdict) -> None:
+    """At the end no list has the mayday of a device that is elsewhere. A revoked radio's stay where it was."""
+    for call in facts.final_reads("maydays"):
+        if call.node in facts.tree.retired:
+            continue
+        unit = parent(facts.final_crews[call.node]) if tier(call.node) == "device" else call.node
+        for name in listed(call) & facts.writes.maydays.keys():
+            if (caller := facts.writes.maydays[name].node) not in facts.tree.retired:
+                is_there = call.query.get("unit", unit) in facts.final_chain(caller)
+                verdict.expect(is_there, call, "lists", name, "of", caller, "which is elsewhere")

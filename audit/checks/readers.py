@@ -24,17 +24,16 @@ def stream_matches_lists(facts: Facts, verdict: Verdict) -> None:
 
 
 def streams_resume(facts: Facts, verdict: Verdict) -> None:
-    """A stream goes on from an id, across restarts. If the node has lost what it had sent, with a disk
-    or because a full one never took it, it may repeat, but skips nothing."""
+    """A stream goes on from an id, across restarts. It may repeat if the node has lost its disk, or a unit has
+    lost events that a full one never took, but it skips nothing."""
     lists, earlier = _calls(facts, "before resumed stream"), _calls(facts, "early stream")
     for node, call in _calls(facts, "resumed stream").items():
         early = earlier[node]
         if verdict.expect(call.ok and lists[node].ok, call, "failed") and early.ok:
             due = listed(lists[node])
             sent = streamed(node, early.reply)[0] + streamed(node, call.reply)[0]
-            if facts.disks.lost_between(node, early.start, call.end) or not facts.disks.keeps(
-                early, call.end
-            ):
+            was_unsaved = node in facts.tree.units and not facts.disks.keeps(early, call.end)
+            if was_unsaved or facts.disks.lost_between(node, early.start, call.end):
                 verdict.expect(set(due) <= set(sent), call, "skipped", set(due) - set(sent))
             else:
                 verdict.expect(sent[: len(due)] == due, call, "did not go on from", early)

@@ -92,7 +92,8 @@ def _is_steady(node: str, faults: list[Fault], minute: tuple[float, float]) -> b
 
 def catching_up_ends(facts: Facts, verdict: Verdict) -> None:
     """Once those in reach have stayed the same for 60 s, a node is ready with them, or alone.
-    It no longer names a unit that has had a path for as long, unless it has moved, and so has new units to hear."""
+    It no longer names a unit that has had a path for as long. One that has moved has new units to hear, but not
+    those above all of its crews."""
     for call in facts.reads("status"):
         minute = (call.start - PATH_S, call.end)
         faults = [f for f in facts.record.faults if f.start < minute[1] and minute[0] < f.end]
@@ -100,10 +101,11 @@ def catching_up_ends(facts: Facts, verdict: Verdict) -> None:
             continue
         if _is_steady(call.node, faults, minute):
             verdict.expect_in_time(call.reply["state"] == "ready", call, "is still catching up after 60 s")
-        if tier(call.node) == "device" and len(facts.crews(call.node, *minute)) > 1:
-            continue
+        crews = facts.crews(call.node, *minute) if tier(call.node) == "device" else set()
         restarted = {fault.nodes[0] for fault in faults if fault.kind == "kill"}
         for unit in set(call.reply.get("unheard", [])) & set(facts.tree.units):
+            if len(crews) > 1 and not all(within(crew, unit) for crew in crews):
+                continue
             heard = covered(facts.paths.with_path(call.node, unit), *minute) and restarted.isdisjoint(
                 chain(unit)
             )

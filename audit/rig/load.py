@@ -130,10 +130,11 @@ class Load:
                 await self.post(node, f"/v1/commands/{notice}/cancel")
 
     async def _equip(self, rng: random.Random) -> None:
+        await self.equip(self._device(rng), rng)
+
+    async def equip(self, node: Node, rng: random.Random) -> None:
         names = rng.sample(CAPABILITIES, rng.randint(0, 3))
-        await self._device(rng).write(
-            "PUT", "/v1/capabilities", {name: rng.randint(1, 400) for name in names}
-        )
+        await node.write("PUT", "/v1/capabilities", {name: rng.randint(1, 400) for name in names})
 
     async def _move(self, rng: random.Random) -> None:
         node = self._device(rng)

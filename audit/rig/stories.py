@@ -5,6 +5,7 @@ import random
 from collections.abc import Callable
 from contextlib import ExitStack
 
+from audit.model.moves import PLAINLY_LATER_S
 from audit.record import Call, Json
 from audit.rig.faults import Faults
 from audit.rig.incident import Incident
@@ -41,6 +42,8 @@ class Stories:
             (self._issuer_swaps_disks, 25),
             (self._unit_is_alone_on_an_old_disk, 35),
             (self._mayday_meets_a_full_disk, LONG_FULL_S),
+            (self._device_writes_on_two_disks, 30),
+            (self._rival_loses_its_age, 45),
         ][: incident.plan.stories]
         rng = incident.rng("stories")
         founders = [name for name in incident.tree.devices if name not in incident.tree.late]
@@ -231,3 +234,40 @@ class Stories:
             await self._load.raise_mayday(device, rng)
             await self._incident.rest(LONG_FULL_S)
             await unit.get("/v1/maydays")
+
+    async def _device_writes_on_two_disks(self, device: Node, rng: random.Random) -> None:
+        """The second disk meets no one before a restart, so nothing shows that its writes are the later."""
+        incident, load, faults = self._incident, self._load, self._faults
+        first, second = rng.sample(incident.tree.crews, 2)
+        async with faults.turns[device.name]:
+            for crew in (second, first):
+                await load.move(device, crew)
+                await load.equip(device, rng)
+            await incident.rest(SPREAD_S)
+            fault = await faults.lose_disk(device, "empty", 0.0, rng)
+            with incident.relay.blocking("cut", [device.name]):
+                await faults.restart(device, fault)
+                await load.move(device, second)
+                await load.equip(device, rng)
+                await faults.restart(device, faults.kill(device))
+            await incident.rest(3 * SPREAD_S)
+            await device.get("/v1/status")
+            await load.equip(device, rng)
+            await device.get("/v1/status")
+
+    async def _rival_loses_its_age(self, device: Node, rng: random.Random) -> None:
+        """A division reassigns a device unheard, and restarts. Its strike team's later order must hold."""
+        incident, load, faults = self._incident, self._load, self._faults
+        crew, team, division, _ = self._above(device)
+        elsewhere = [c for c in incident.tree.crews if within(c, division.name) and not within(c, team.name)]
+        async with faults.turns[division.name]:
+            with incident.relay.blocking("cut", [division.name]):
+                for issuer, to, wait_s in (
+                    (division, rng.choice(elsewhere), PLAINLY_LATER_S + 1),
+                    (team, incident.tree.next_in_ring(crew.name), SPREAD_S),
+                ):
+                    await load.order(issuer, rng, {"kind": "reassign", "target": device.name, "to": to})
+                    await incident.rest(wait_s)
+                await faults.restart(division, faults.kill(division))
+        await incident.rest(3 * SPREAD_S)
+        await device.get("/v1/status")

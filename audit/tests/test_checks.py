@@ -7,6 +7,7 @@ from dataclasses import replace
 from audit.checks import judge
 from audit.checks.calls import full_disk_refuses
 from audit.checks.events import criticals_arrive
+from audit.checks.readers import streams_resume
 from audit.checks.verdict import Verdict
 from audit.model.facts import Facts
 from audit.record import Call, Fault, Json
@@ -178,6 +179,17 @@ class Promises(Doctored):
     def test_a_resumed_stream_skips_an_entry(self) -> None:
         self.drop_from_stream("resumed stream")
         self.assertEqual(self.broken(), {"streams_resume"})
+
+    def test_only_a_unit_may_repeat_a_stream_after_a_restart_on_a_full_disk(self) -> None:
+        calls = {(call.node, call.purpose): call for call in self.record.calls}
+        for node, is_full, is_wrong in (("ic", False, True), ("ic", True, False), (DEVICE, True, True)):
+            early, resumed = calls[node, "early stream"], calls[node, "resumed stream"]
+            faults = [Fault("kill", [node], early.end + 1, early.end + 2)]
+            faults += [Fault("full", [node], early.start - 1, early.end + 3)] * is_full
+            repeated = replace(resumed, reply=calls[node, "stream"].reply)
+            doctored = [repeated if call is resumed else call for call in self.record.calls]
+            streams_resume(Facts(replace(self.record, calls=doctored, faults=faults)), verdict := Verdict())
+            self.assertEqual(bool(verdict.violations), is_wrong, node)
 
     def test_a_cursor_skips_an_event(self) -> None:
         for call in self.facts.reads("events"):

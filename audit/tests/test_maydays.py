@@ -4,6 +4,7 @@ from audit.checks.caught_up import current_means_maydays_known
 from audit.checks.maydays import (
     clearings_hold,
     maydays_arrive,
+    maydays_follow_their_callers,
     maydays_have_positions,
     maydays_settle,
     maydays_stay_up,
@@ -40,6 +41,12 @@ class Mayday(Staged):
 
     def clear(self, node: str, at: float) -> None:
         self.post(node, "maydays/help/clear", at, id="help", notice="notice")
+
+    def test_a_crew_still_lists_it_after_its_caller_has_gone(self) -> None:
+        self.lists(CREW, 0, True)
+        self.assert_holds(maydays_follow_their_callers)
+        self.end_in(OTHER_CREW)
+        self.assert_wrong(maydays_follow_their_callers)
 
     def test_an_ancestor_with_a_full_disk_lacks_it_after_a_minute(self) -> None:
         self.fault("full", ["ic"], -70, -1)

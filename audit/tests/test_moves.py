@@ -139,3 +139,13 @@ class Left(Staged):
         self.assert_holds(earlier_movers_are_not_named)
         self.roster(CREW, -35, None)
         self.assert_wrong(earlier_movers_are_not_named)
+
+    def test_a_visitor_is_known_to_have_gone_only_by_those_who_knew_that_it_came(self) -> None:
+        order = self.issue(OTHER_CREW, OTHER_CREW, -30)
+        self.move(OTHER_CREW, -50)
+        self.move(CREW, -40)
+        self.roll_call(OTHER_CREW, order, 0, left=[DEVICE])
+        self.roster(OTHER_CREW, -35, None)
+        self.assert_holds(earlier_movers_are_not_named)
+        self.roster(OTHER_CREW, -45, OTHER_CREW)
+        self.assert_wrong(earlier_movers_are_not_named)

@@ -82,6 +82,8 @@ class Unheard(Staged):
         self.assert_late(catching_up_ends)
         self.move(OTHER_CREW, -5)
         self.assert_holds(catching_up_ends)
+        self.final(DEVICE, "status")["unheard"] = ["ic"]
+        self.assert_late(catching_up_ends)
 
     def test_a_fault_beyond_a_cut_is_no_excuse(self) -> None:
         self.record.faults = []

@@ -5,13 +5,13 @@ use serde::{Deserialize, Serialize};
 
 use crate::{EventClass, NewEvent, Position};
 
-/// A mayday is an event of this `kind`, in any letter case. It is critical, whatever `class` it was given.
+/// A mayday is an event of this `kind`, in any letter case and with any spaces or punctuation. It is critical, whatever `class` it was given.
 const MAYDAY_KIND: &str = "mayday";
 /// The `kind` of the critical event with which a device clears a mayday of its own.
 pub const CLEAR_KIND: &str = "clear";
 
 pub fn is_mayday_kind(kind: &str) -> bool {
-    kind.eq_ignore_ascii_case(MAYDAY_KIND)
+    kind.chars().filter(|each| each.is_alphanumeric()).map(|each| each.to_ascii_lowercase()).eq(MAYDAY_KIND.chars())
 }
 
 impl NewEvent {

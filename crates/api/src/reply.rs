@@ -80,6 +80,12 @@ pub struct Status {
     /// On a device that hears no crew of its own strike team, the crew that it is served through.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stranger: Option<String>,
+    /// On a device that can't tell which of two moves came last, the crew that it has not taken. A placement settles it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub maybe_crew: Option<String>,
+    /// Likewise, the capabilities that it has not taken. Setting them settles it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub maybe_capabilities: Option<Capabilities>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -295,6 +301,9 @@ pub struct RollCall {
     pub unable: Vec<String>,
     pub pending: Vec<String>,
     pub left: Vec<String>,
+    /// Devices that have left the target, where restarts have lost whether that was before the issue. They are not in `targets`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub maybe_left: Vec<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub applied_names: Option<Vec<String>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -92,6 +92,7 @@ fn a_wait_succeeds_only_if_the_order_is_known_to_have_reached_everyone() {
         check(&wait(json!({})), 0, &["2 of 2 devices have the order"], &["STALE", "only"]);
         check(&wait(json!({"targets": 0, "applied": 0})), 3, &["NO ONE has the order"], &["0 of 0"]);
         check(&wait(json!({"applied": 1, "left": ["Baker"]})), 3, &["Left before it came", "Baker"], &[]);
+        check(&wait(json!({"maybe_left": ["Baker"]})), 3, &["perhaps before the order was given", "Baker"], &[]);
         check(&wait(json!({"applied": 0, "state": "cancelled"})), 3, &["0 of 2 devices had"], &[]);
         check(&wait(unheard()), 3, &["that this node knows of", "not heard from Ridge, Valley"], &["catching up"]);
     }
@@ -116,6 +117,8 @@ fn a_cancellation_is_waited_for_by_name() {
     }
     let stale = [("GET /v1/commands/A", roll_call(with(unheard(), json!({"state": "cancelled"}))))];
     check(&run("cancel A --wait --timeout 0", &stale), 3, &["no device that this node knows of"], &[]);
+    let unsure = [("GET /v1/commands/A", roll_call(json!({"state": "cancelled", "maybe_left": ["Baker"]})))];
+    check(&run("cancel A --wait", &unsure), 3, &["perhaps before the order was given", "Baker"], &[]);
     let printed = run("cancel A --wait --json", &calls).out;
     assert_eq!(serde_json::from_str::<Value>(&printed).unwrap()["pending"], json!([]));
 }
@@ -176,7 +179,9 @@ fn a_mayday_is_placed_where_its_own_radio_last_was() {
 #[test]
 fn status_raises_each_warning_only_when_it_holds() {
     let shown = |changes| run("status", &[("GET /v1/status", with(device(true), changes))]);
-    check(&shown(json!({})), 0, &[], &["two radios", "ALARM", "REVOKED", "OTHER CREW"]);
+    check(&shown(json!({})), 0, &[], &["two radios", "ALARM", "REVOKED", "OTHER CREW", "WHICH CREW", "CHECK"]);
+    let unsure = shown(json!({"parent": "Engine 7", "maybe_crew": "Engine 9", "maybe_capabilities": {}}));
+    check(&unsure, 0, &["to Engine 7 or to Engine 9", "move 'Engine 7'", "move 'Engine 9'", "CHECK CAPABILITIES"], &[]);
     let strayed = shown(json!({"parent": "Engine 7", "stranger": "Engine 9"}));
     check(&strayed, 0, &["can't hear Engine 7, only Engine 9", "echelon move 'Engine 9' --node Ortiz"], &[]);
     check(&shown(json!({"clashes": ["Ortiz"]})), 0, &["ALARM: Ortiz runs on two radios"], &[]);

@@ -228,6 +228,7 @@ test("a roll call is an all-clear only if it is whole, and a cancelled one names
     "It may be for others too. This node has not heard from Ridge, Saddle": UNHEARD,
     "No one has it": { targets: 0, applied: 0, next: "empty" },
     "2 of 3 devices have it": { applied: 2, left: ["Chen"], next: "left" },
+    "Moved away, perhaps before it was given": { maybe_left: ["Chen"], next: "maybe" },
     "1 of 3 devices may still obey it": { ...cancelled, pending: ["Baker"], next: "cancelled" },
   };
   for (const [words, change] of Object.entries(cases)) {
@@ -340,6 +341,18 @@ test("a radio that hears only a strange crew asks its holder, and moves when tol
   await button(ortiz, "Join this crew").tap();
   await see(ortiz, "Crew Hotshots");
   await assertUnsaid(ortiz, /hears another crew/);
+});
+
+test("a radio that can't tell which move came last lets its holder choose", async () => {
+  const ortiz = await open("Ortiz", {
+    "/v1/status": ({ parent }) => (parent === "Engine 7" ? {} : { maybe_crew: "Engine 7" }),
+  });
+  await see(ortiz, "Which crew are you with?");
+  await assertAccessible(ortiz);
+  await button(ortiz, /Engine 7.*…/).tap();
+  await button(ortiz, "Join this crew").tap();
+  await see(ortiz, "Crew Engine 7");
+  await assertUnsaid(ortiz, /Which crew/);
 });
 
 test("keys that come before the next frame each start from what the last one chose", async () => {

@@ -30,6 +30,8 @@
  * @property {string[]} [clashes]
  * @property {boolean} [revoked]
  * @property {string} [stranger]
+ * @property {string} [maybe_crew]
+ * @property {Record<string, number>} [maybe_capabilities]
  *
  * @typedef {object} Summary
  * @property {string} unit
@@ -75,6 +77,7 @@
  * @property {string[]} pending
  * @property {string[]} unable
  * @property {string[]} left
+ * @property {string[]} [maybe_left]
  * @property {string[]} [applied_names]
  * @property {string[]} [accepted_names]
  * @typedef {Command & Names & Doubt} RollCall

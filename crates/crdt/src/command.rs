@@ -85,6 +85,8 @@ pub enum Action {
         to: NodeId,
         movers: Arc<Movers>,
     },
+    /// A notice whose text tells of a mayday's clearing. With the signature of that clearing, so that it carries it.
+    Clear(Box<Signature>),
 }
 
 impl Action {
@@ -95,7 +97,7 @@ impl Action {
     /// The crew that a reassignment leads to.
     pub fn destination(&self) -> Option<NodeId> {
         match *self {
-            Self::Evacuate | Self::Notice => None,
+            Self::Evacuate | Self::Notice | Self::Clear(_) => None,
             Self::ReassignUnlisted { to, .. } | Self::Reassign { to, .. } => Some(to),
         }
     }
@@ -103,7 +105,7 @@ impl Action {
     /// If it reassigns this device, the version that the device's crew has after the move.
     pub fn version_for(&self, tree: &Topology, target: NodeId, device: NodeId) -> Option<u32> {
         match self {
-            Self::Evacuate | Self::Notice => None,
+            Self::Evacuate | Self::Notice | Self::Clear(_) => None,
             // Of a unit, only those at home there are known to have been meant.
             Self::ReassignUnlisted { moves, .. } => {
                 let was_meant = device == target || (!tree.is_spare(device) && tree.contains(target, device));
@@ -205,6 +207,10 @@ impl Entry {
 
     pub fn is_reassignment(&self) -> bool {
         self.body.as_ref().is_some_and(|body| body.action.destination().is_some())
+    }
+
+    pub fn movers(&self) -> Option<&Movers> {
+        if let Action::Reassign { movers, .. } = &self.body.as_ref()?.action { Some(movers) } else { None }
     }
 
     pub fn expires_at(&self) -> Option<Time> {

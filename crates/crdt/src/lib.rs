@@ -5,7 +5,8 @@
 
 mod command;
 mod gaps;
-
+mod layout;
+mod lineage;
 mod mayday;
 mod moves;
 mod order;
@@ -15,21 +16,24 @@ mod register;
 mod rollup;
 mod track;
 mod values;
+mod visits;
 
 pub use command::{Action, Body, Cancel, CommandId, CommandLog, Entry, Header, IssuedAt, StreamId, Sweep, Sweeps};
 pub use echelon_incident::IdSet;
 pub use gaps::{Gap, Gaps};
+pub use lineage::{Lineage, Ruling};
 pub use mayday::{Clearing, Location, Witness};
-pub use moves::{LOST_WRITES_MAX, Movers, OWN_MOVE, Span};
+pub use moves::{LOST_WRITES_MAX, Mark, Movers, OWN_MOVE, Precedence, Span};
 pub use order::{Doubt, Holdings, Inbox, Issuing, Next, Numbers};
 pub use packed::{Packed, PackedMap};
 pub use receipts::Receipts;
-pub use register::{Card, Register};
+pub use register::{Card, Provenance, Register};
 pub use rollup::{Member, Rollup, Stat, Totals};
 use serde::Serialize;
 use smallvec::SmallVec;
 pub use track::{EventId, Fix, Note, Point, Sample, Snapshot, Track, TrackId};
 pub use values::Values;
+pub use visits::{Visit, Visits};
 
 /// Microseconds on one node's own clock, which counts its running time. Links translate times between clocks, always
 /// towards the past, so a time in a record means "no earlier than this" and nothing looks fresher than it is.

@@ -3,13 +3,17 @@
 //! The version of a card's crew counts the device's own moves in its high bits, and the reassignments since then in its
 //! low ones. An issuer signs the version that each device is to take. So obeying twice changes nothing, and a move of
 //! the device's own outranks every reassignment whose issuer had not heard of it.
+//!
+//! Versions don't order two reassignments, whose issuers may not have heard of each other's. One replaces another only if it
+//! names that one, or their ages prove it the later.
 
-use std::collections::BTreeMap;
+use std::cmp::Ordering;
+use std::collections::{BTreeMap, BTreeSet};
 
 use echelon_incident::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::{IdSet, IssuedAt, Register, Time};
+use crate::{Card, CommandId, CommandLog, IdSet, Incarnation, Register, Time, fingerprint};
 
 /// The step in version that a device's own move takes.
 pub const OWN_MOVE: u32 = 1 << 10;
@@ -18,35 +22,40 @@ const CREWS_TOLD_APART: u32 = 64;
 /// More writes than a lost disk can have made that its successor has not heard of.
 pub const LOST_WRITES_MAX: u32 = 64;
 
-/// The devices that a reassignment moves, by the version that it gives them.
+/// A short name for a move: that of a reassignment, or of the start in which a device moved itself.
+pub type Mark = [u8; 4];
+
+impl CommandId {
+    pub fn mark(self) -> Mark {
+        (fingerprint(&self) as u32).to_le_bytes()
+    }
+}
+
+/// The devices that a reassignment moves.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Movers(BTreeMap<u32, IdSet>);
+pub struct Movers {
+    /// By the version that it gives them.
+    pub by_version: BTreeMap<u32, IdSet>,
+    /// The last moves of those devices that its issuer had heard of.
+    pub after: BTreeSet<Mark>,
+}
 
 impl FromIterator<(NodeId, u32)> for Movers {
     fn from_iter<I: IntoIterator<Item = (NodeId, u32)>>(all: I) -> Self {
         let mut movers = Self::default();
-        all.into_iter().for_each(|(device, version)| _ = movers.0.entry(version).or_default().insert(device.0));
+        all.into_iter()
+            .for_each(|(device, version)| _ = movers.by_version.entry(version).or_default().insert(device.0));
         movers
     }
 }
 
-impl From<BTreeMap<u32, IdSet>> for Movers {
-    fn from(by_version: BTreeMap<u32, IdSet>) -> Self {
-        Self(by_version)
-    }
-}
-
 impl Movers {
-    pub fn by_version(&self) -> &BTreeMap<u32, IdSet> {
-        &self.0
-    }
-
     pub fn version(&self, device: NodeId) -> Option<u32> {
-        self.0.iter().find_map(|(&version, devices)| devices.contains(device.0).then_some(version))
+        self.by_version.iter().find_map(|(&version, devices)| devices.contains(device.0).then_some(version))
     }
 
     pub fn devices(&self) -> IdSet {
-        IdSet::union(self.0.values())
+        IdSet::union(self.by_version.values())
     }
 }
 
@@ -58,10 +67,6 @@ pub struct Span {
 }
 
 impl Span {
-    fn is_close(self) -> bool {
-        self.earliest >= Some(self.latest - IssuedAt::ERROR_MAX)
-    }
-
     fn is_after(self, other: Self) -> bool {
         self.earliest > Some(other.latest)
     }
@@ -85,29 +90,68 @@ impl Register<NodeId> {
     pub fn awaits(&self, order: &Self) -> bool {
         self.version <= order.version && self != order && self.version / OWN_MOVE == order.version / OWN_MOVE
     }
+}
 
-    /// Whether the order's issuer had not heard of the reassignment that decided this crew.
-    pub fn has_rival_in(&self, order: &Self) -> bool {
-        order.version == self.version && order.value != self.value
+/// How a reassignment stands to whatever decided a device's crew.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Precedence {
+    /// It moves the device.
+    Later,
+    /// Or it is that very one.
+    Earlier,
+    /// The device stays until it knows more, and asks its holder.
+    Unknown,
+}
+
+impl Card {
+    /// A move of the device's own, in this start.
+    pub fn place(&mut self, crew: NodeId, start: Incarnation) {
+        self.crew.place(crew);
+        self.past.order = None;
+        self.past.moved_by.sign(start);
     }
 
-    /// Obeys a reassignment, unless something later has moved the device. `last` is when the present crew was decided,
-    /// and `is_new` whether there is no sign that the device has had this order before. Returns whether it moved.
-    pub fn obey(&mut self, order: Self, issued: Span, last: Span, is_new: bool) -> bool {
-        // Issuers that have not heard of each other's orders may give any versions, so time counts first. If it can't
-        // tell two of one version apart, the device follows the order that its holder has seen last. But it stays until that
-        // one's age is closely known, as it could not learn that from another crew.
-        let is_later = if order.version > self.version {
-            !last.is_after(issued)
-        } else {
-            let is_rival = is_new && self.has_rival_in(&order) && issued.is_close();
-            order.version / OWN_MOVE == self.version / OWN_MOVE
-                && ((issued.is_after(last) && (is_new || order.version == self.version))
-                    || (is_rival && !last.is_after(issued)))
-        };
-        if is_later {
-            *self = Self { version: order.version.max(self.version.saturating_add(1)), value: order.value };
+    /// `named` is what the order and the one that decided this crew say of each other, and `last` is when that was decided.
+    pub fn precedence(&self, order: &Register<NodeId>, named: Precedence, issued: Span, last: Span) -> Precedence {
+        match (order.version / OWN_MOVE).cmp(&(self.crew.version / OWN_MOVE)) {
+            Ordering::Less => Precedence::Earlier,
+            _ if named == Precedence::Earlier || last.is_after(issued) => Precedence::Earlier,
+            Ordering::Greater => Precedence::Later,
+            Ordering::Equal if named == Precedence::Later || issued.is_after(last) => Precedence::Later,
+            Ordering::Equal => Precedence::Unknown,
         }
-        is_later
+    }
+
+    /// `None` if it has never moved, or only under release 0.2.
+    pub fn last_move(&self) -> Option<Mark> {
+        self.past.order.or(self.past.moved_by.last())
+    }
+
+    /// A card of release 0.2 does not name its reassignment.
+    pub fn is_decided_by(&self, id: CommandId, order: &Register<NodeId>) -> bool {
+        self.past.order.map_or(self.crew == *order, |mark| mark == id.mark())
+    }
+
+    pub fn obey(&mut self, id: CommandId, order: &Register<NodeId>) {
+        self.crew = Register { version: order.version.max(self.crew.version.saturating_add(1)), value: order.value };
+        self.past.order = Some(id.mark());
+    }
+
+    /// What a reassignment and the move that decided this crew say of each other.
+    pub fn named(&self, id: CommandId, order: &Register<NodeId>, log: &CommandLog) -> Precedence {
+        let names = |id, mark| log[&id].movers().is_some_and(|movers| movers.after.contains(&mark));
+        let has_heard = self.last_move().is_none_or(|mark| names(id, mark));
+        match self.cause_in(log) {
+            _ if has_heard && (self.past.order.is_some() || order.version > self.crew.version) => Precedence::Later,
+            Some(cause) if cause.stream == id.stream && cause.number < id.number => Precedence::Later,
+            Some(cause) if cause.stream == id.stream || names(cause, id.mark()) => Precedence::Earlier,
+            _ => Precedence::Unknown,
+        }
+    }
+
+    /// The reassignment that decided this crew.
+    pub fn cause_in(&self, log: &CommandLog) -> Option<CommandId> {
+        let mark = self.past.order?;
+        log.iter().find(|(id, entry)| entry.is_reassignment() && id.mark() == mark).map(|(&id, _)| id)
     }
 }

@@ -6,8 +6,8 @@ use std::fmt::Debug;
 use std::sync::Arc;
 
 use echelon_crdt::{
-    Action, Body, Cancel, Card, Entry, Fix, Gap, Header, IdSet, IssuedAt, Join, Point, Receipts, Register, Snapshot,
-    StreamId, Sweep, Time, Track, Values,
+    Action, Body, Cancel, Card, Entry, Fix, Gap, Header, IdSet, IssuedAt, Join, Lineage, Point, Provenance, Receipts,
+    Register, Snapshot, StreamId, Sweep, Time, Track, Values, Visit, Visits,
 };
 use echelon_incident::NodeId;
 use ed25519_dalek::Signature;
@@ -134,8 +134,13 @@ fn register() -> impl Strategy<Value = Register<IdSet>> {
 }
 
 fn card() -> impl Strategy<Value = Card> {
-    (register_of((3..6u32).prop_map(NodeId)), register_of(values()), option::of((0..2u8).prop_map(|byte| [byte; 4])))
-        .prop_map(|(crew, capabilities, tag)| Card { crew, capabilities, tag })
+    let (crew, name) = (|| (3..6u32).prop_map(NodeId), || (0..2u8).prop_map(|byte| [byte; 4]));
+    let lineage = || (0..2u32, vec(name(), 0..2)).prop_map(|(forgotten, starts)| Lineage { forgotten, starts });
+    let visit = crew().prop_map(|crew| Visit { crew, version: 1, before_s: 0, is_exact: true });
+    let past = (lineage(), option::of(name()), vec(visit, 0..2).prop_map(Visits), lineage())
+        .prop_map(|(moved_by, order, visits, set_by)| Provenance { moved_by, order, visits, set_by });
+    (register_of(crew()), register_of(values()), option::of(name()), past)
+        .prop_map(|(crew, capabilities, tag, past)| Card { crew, capabilities, tag, past })
 }
 
 fn snapshot() -> impl Strategy<Value = Snapshot> {
@@ -225,7 +230,7 @@ proptest! {
     #[test]
     fn a_write_beats_all_that_its_writer_has_seen(seen in register(), value in id_set()) {
         let mut written = seen.clone();
-        prop_assert_eq!(written.write(value.clone()), value != seen.value);
+        written.overwrite(value.clone());
         prop_assert_eq!(joined(&seen, &written).value, value);
     }
 

@@ -6,6 +6,7 @@
 use ed25519_dalek::{Signature, Signer};
 use serde::{Deserialize, Serialize};
 
+use crate::layout::{self, layouts};
 use crate::{Amounts, Credentials, Incident, Listing, NodeId, name};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,7 +31,7 @@ pub enum Change {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Amendment {
     pub change: Change,
-    signature: Signature,
+    pub signature: Signature,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,6 +39,16 @@ pub struct AmendmentId {
     /// The one that is enrolled or revoked.
     pub device: NodeId,
     pub tag: u32,
+}
+
+/// The format of what `ic` signs. Disks and keys keep signatures, so these bytes can never change.
+enum Signed {}
+
+layouts! { Signed:
+    struct Newcomer {
+        device: NodeId, name: String, kind: String, capabilities: Amounts, replaces: Vec<NodeId>, moves: Vec<u32>,
+    }
+    enum Change { 0 = Enrol { 0: Box<Newcomer> }, 1 = Revoke { 0: NodeId } }
 }
 
 impl Newcomer {
@@ -48,7 +59,7 @@ impl Newcomer {
 
 impl Change {
     fn signed_bytes(&self) -> Vec<u8> {
-        postcard::to_stdvec(&("echelon 1 amendment", self)).expect("a change serialises")
+        layout::to_bytes::<Signed>(&("echelon 1 amendment", self))
     }
 }
 

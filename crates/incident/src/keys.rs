@@ -6,7 +6,8 @@ use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
 use crate::Topology;
-use crate::{Amendment, NodeId, Tree};
+use crate::layout::{self, layouts};
+use crate::{Amendment, Amounts, Change, Newcomer, NodeId, Tree};
 
 /// The incident's root secret. The key of every node of the tree derives from it; no node holds it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -59,6 +60,18 @@ pub struct Credentials {
     pub enrolment: Option<Arc<Amendment>>,
 }
 
+/// The format of an enrolled device's key, and of the enrolment that its secret is derived from. Radios hold such keys.
+enum EnrolledKey {}
+
+layouts! { EnrolledKey:
+    struct Credentials { node: NodeId, secret: [u8; 32], certificate: Signature, enrolment: Option<Arc<Amendment>> }
+    struct Amendment { change: Change, signature: Signature }
+    struct Newcomer {
+        device: NodeId, name: String, kind: String, capabilities: Amounts, replaces: Vec<NodeId>, moves: Vec<u32>,
+    }
+    enum Change { 0 = Enrol { 0: Box<Newcomer> }, 1 = Revoke { 0: NodeId } }
+}
+
 impl Credentials {
     /// How the text of an enrolled device's credentials begins.
     pub const TEXT_PREFIX: &str = "echelon-enrolled-1:";
@@ -71,7 +84,7 @@ impl Credentials {
     /// On `ic`: the credentials of the device that an amendment enrols.
     pub fn for_newcomer(&self, enrolment: Arc<Amendment>) -> Self {
         let mut hasher = blake3::Hasher::new_derive_key("echelon 1 newcomer");
-        hasher.update(&self.secret).update(&postcard::to_stdvec(&enrolment).expect("an amendment serialises"));
+        hasher.update(&self.secret).update(&layout::to_bytes::<EnrolledKey>(&enrolment));
         let (node, key) = (enrolment.id().device, SigningKey::from_bytes(hasher.finalize().as_bytes()));
         Self { enrolment: Some(enrolment), ..Self::certify(node, &key, &self.signing_key()) }
     }
@@ -82,14 +95,13 @@ impl Credentials {
     }
 
     pub fn to_text(&self) -> String {
-        let bytes = postcard::to_stdvec(&(self, &self.enrolment)).expect("credentials serialise");
+        let bytes = layout::to_bytes::<EnrolledKey>(self);
         format!("{}{}", Self::TEXT_PREFIX, hex::encode(bytes))
     }
 
     pub fn from_text(text: &str) -> Option<Self> {
         let bytes = hex::decode(text.trim().strip_prefix(Self::TEXT_PREFIX)?).ok()?;
-        let (credentials, enrolment) = postcard::from_bytes(&bytes).ok()?;
-        Some(Self { enrolment, ..credentials })
+        layout::from_bytes::<EnrolledKey, _>(&bytes).ok()
     }
 
     pub fn signing_key(&self) -> SigningKey {

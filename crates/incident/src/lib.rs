@@ -4,6 +4,7 @@ mod amendment;
 mod catalogue;
 mod id_set;
 mod keys;
+pub mod layout;
 mod listings;
 pub mod name;
 mod ranges;

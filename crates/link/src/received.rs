@@ -14,6 +14,9 @@ pub struct Received {
     /// One more than the highest number received, and when that one came.
     pub expected: u64,
     pub highest_at: Time,
+    /// The same two for the highest that we own up to, and for the one that was before the last frame came.
+    owned: (u64, Time),
+    owned_before: (u64, Time),
     /// Bit n is for the frame n below the highest: whether it came, and whether we own up to it.
     seen: u64,
     accepted: u64,
@@ -29,7 +32,18 @@ pub struct Received {
 impl Received {
     pub fn new(now: Time) -> Self {
         let untold = VecDeque::new();
-        Self { expected: 0, highest_at: now, seen: 0, accepted: 0, untold, ack_due: None, acknowledged: 0, trip: 0 }
+        Self {
+            expected: 0,
+            highest_at: now,
+            owned: (0, now),
+            owned_before: (0, now),
+            seen: 0,
+            accepted: 0,
+            untold,
+            ack_due: None,
+            acknowledged: 0,
+            trip: 0,
+        }
     }
 
     /// Returns false for a frame that has come before, or is too old to tell.
@@ -45,6 +59,10 @@ impl Received {
         }
         self.seen |= bit;
         self.accepted |= bit;
+        self.owned_before = self.owned;
+        if number >= self.owned.0 {
+            self.owned = (number + 1, now);
+        }
         if let Some(delay) = ask.delay() {
             self.ack_due = Some(self.ack_due.map_or(now + delay, |due| due.min(now + delay)));
         }
@@ -74,23 +92,22 @@ impl Received {
         }
     }
 
-    /// Treats a frame as lost after all. That fails unless a later one has come, as the highest is always acknowledged.
+    /// Treats the frame that has just come as lost after all. Returns whether a later one had come before it.
     pub fn disown(&mut self, number: u64) -> bool {
-        let is_overtaken = number + 1 < self.expected;
-        if is_overtaken {
-            self.accepted &= !self.bit(number);
-            self.untold.retain(|&(other, _)| other != number);
-        }
-        is_overtaken
+        self.accepted &= !self.bit(number);
+        self.untold.retain(|&(other, _)| other != number);
+        self.owned = self.owned_before;
+        number + 1 < self.expected
     }
 
     /// For our frame with this number.
     pub fn acknowledge(&mut self, now: Time, number: u64, ask: Ask) -> Ack {
         (self.ack_due, self.acknowledged) = (None, self.expected);
-        let held = now - self.highest_at;
+        let (expected, highest_at) = self.owned;
+        let earlier = u32::try_from(self.expected - expected + 1).map_or(0, |shift| self.accepted.unbounded_shr(shift));
+        let held = now - highest_at;
         let is_stamped = (self.trip >= QUICK || number % STAMPED_EVERY == 1) && held < TIMED_FOR;
-        let arrived = is_stamped.then(|| Stamp::new(self.highest_at));
-        Ack::new(ask, self.expected, (self.accepted >> 1) as u8, held, arrived)
-            .with_older(self.untold.iter().map(|&(number, _)| number))
+        let arrived = is_stamped.then(|| Stamp::new(highest_at));
+        Ack::new(ask, expected, earlier as u8, held, arrived).with_older(self.untold.iter().map(|&(number, _)| number))
     }
 }

@@ -146,7 +146,7 @@ impl<T> Session<T> {
         Ok(Frame { number, built_at, sharp, payload: payload.to_vec() })
     }
 
-    /// Treats a frame as lost after all. That fails unless a later one has come, as the highest is always acknowledged.
+    /// Treats the frame that has just come as lost after all. Returns whether a later one had come before it.
     pub fn disown(&mut self, number: u64) -> bool {
         self.received.disown(number)
     }

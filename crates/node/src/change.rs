@@ -5,7 +5,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use echelon_crdt::{CommandId, Entry, IdSet, StreamId, Sweep};
+use echelon_crdt::{Card, CommandId, Entry, IdSet, StreamId, Sweep};
 use echelon_incident::{Amendment, NodeId};
 
 use crate::wire::Section;
@@ -57,6 +57,8 @@ pub enum Change {
     OwnMove { from: NodeId, bound_before: Vec<CommandId>, source: Option<NodeId> },
     /// A neighbour has remembered something that this disk did not.
     DiskWasOld(Forgotten),
+    /// This neighbour has brought a card that is said to be its own, and that no unit has checked.
+    Reminded(Box<Card>, NodeId),
 
     // From the replicator, of links.
     /// A comparison of one section with this upstream has ended.

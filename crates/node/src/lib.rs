@@ -18,7 +18,6 @@
 //! - `telemetry`: the compact, newest-first way in which readings cross a link.
 //! - `replica`: what the node knows, and what follows from it.
 //! - `signing` and `coding`: what is signed, and how numbers and text are coded.
-//! - `layout`: how the disk and signatures spell values, apart from the wire.
 //! - `counters` and `io`: what the node counts, and what passes between it and its driver.
 
 mod change;
@@ -27,7 +26,6 @@ mod coding;
 mod counters;
 mod disk;
 mod io;
-mod layout;
 mod net;
 mod node;
 mod peer;

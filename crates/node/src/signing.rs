@@ -6,11 +6,10 @@ use curve25519_dalek::{EdwardsPoint, Scalar};
 use echelon_crdt::{
     Action, Clearing, CommandId, Entry, EventId, Header, IdSet, Movers, Note, Point, Sample, StreamId, TrackId, Values,
 };
+use echelon_incident::layout::{self, Encode, layouts};
 use echelon_incident::{Incident, NodeId};
 use ed25519_dalek::{Signature, Signer, SigningKey};
 use sha2::{Digest, Sha512};
-
-use crate::layout::{self, Encode, layouts};
 
 /// The format of what is signed. Disks keep signatures, so these bytes can never change. A new statement takes a new number.
 enum Signed {}
@@ -24,6 +23,7 @@ layouts! { Signed:
         1 = Notice,
         2 = ReassignUnlisted { to: NodeId, moves: u32 },
         3 = Reassign { to: NodeId, movers: Arc<Movers> },
+        4 = Clear { 0: Box<Signature> },
     }
     struct TrackId { device: NodeId, incarnation: [u8; 4] }
     struct EventId { track: TrackId, number: u32 }

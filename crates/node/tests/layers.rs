@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// From the top down.
-const LAYERS: [&str; 21] = [
+const LAYERS: [&str; 20] = [
     "node",
     "views",
     "writer",
@@ -22,7 +22,6 @@ const LAYERS: [&str; 21] = [
     "replica",
     "signing",
     "coding",
-    "layout",
     "counters",
     "io",
     "lib",

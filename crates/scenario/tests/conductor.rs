@@ -57,6 +57,8 @@ impl StandIns {
         let mut outcomes = Vec::new();
         let reply = match request.clone() {
             Request::Status => Reply::Status(Status {
+                maybe_crew: None,
+                maybe_capabilities: None,
                 node: name,
                 tier: self.tree.tier(node).name().to_owned(),
                 parent: self.crews.get(&node).cloned().or(self.tree.parent(node).map(|home| self.tree.name(home))),

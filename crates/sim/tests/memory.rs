@@ -71,7 +71,7 @@ fn work(cluster: &mut Cluster, span: Micros) {
             cluster.at(device).emit(fix((minute % 90) as f64));
         }
         if minute % 30 == 0 {
-            cluster.at(DEVICE).mayday("help");
+            cluster.at(DEVICE).emit_critical("help");
         }
         for issuer in ["ic", "d1", STRIKE].into_iter().filter(|_| minute % 5 == 0) {
             let is_cancelled = minute % 15 == 0;

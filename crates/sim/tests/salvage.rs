@@ -82,7 +82,7 @@ fn a_device_shows_each_order_once_and_applies_none_again() {
         let entries: Vec<_> = orders.iter().map(|order| device.entries_for(order)).collect();
         assert!(entries.iter().all(|entries| entries.len() == 1), "seed {seed}: {entries:?}");
         assert!(device.inbox()[kept..].iter().all(|entry| entry.entry_type == EntryType::Repeat), "seed {seed}");
-        let mayday = device.mayday("again");
-        device.expect(&mut cluster, "ic has the new one", |_, cluster| cluster.at("ic").has_critical(&mayday));
+        let critical = device.emit_critical("again");
+        device.expect(&mut cluster, "ic has the new one", |_, cluster| cluster.at("ic").has_critical(&critical));
     }
 }

@@ -41,6 +41,8 @@ pub struct Name {
     issued: bool,
     /// As it was first shown.
     pub wording: Option<(Read, Wording)>,
+    /// Each radio's code that has stood for its target's name, and where first.
+    pub codes: BTreeMap<String, Read>,
 }
 
 pub struct List {
@@ -79,7 +81,7 @@ impl Commands {
         self.ids.get(text).copied().unwrap_or_else(|| {
             let id = Id(self.names.len() as u32);
             self.ids.insert(text.to_owned(), id);
-            self.names.push(Name { text: text.to_owned(), issued: false, wording: None });
+            self.names.push(Name { text: text.to_owned(), issued: false, wording: None, codes: BTreeMap::new() });
             id
         })
     }
@@ -114,18 +116,19 @@ impl Commands {
         findings: &mut Findings,
     ) -> Id {
         let id = self.id(text);
-        let (first, known) = self.names[id.0 as usize].wording.get_or_insert_with(|| {
+        let Name { wording, codes, .. } = &mut self.names[id.0 as usize];
+        let (first, known) = wording.get_or_insert_with(|| {
             let (issuer, text, to) = (shown.issuer.to_owned(), shown.text.to_owned(), shown.to.map(str::to_owned));
             (read, Wording { issuer, kind: shown.kind, text, to, target: None })
         });
         // A node that has waited long for an enrolled radio's name gives its code.
-        let is_code =
-            shown.target.and_then(|code| setup.tree.find_code(code)).is_some_and(|id| setup.tree.is_spare(id));
-        let same_target = if is_code {
+        let code = shown.target.filter(|code| setup.tree.find_code(code).is_some_and(|id| setup.tree.is_spare(id)));
+        let same_target = if let Some(code) = code {
             findings.check_settled(Promise::Converged, !read.is_final, || {
                 format!("{} still had only the code of the target of command {text}", setup.shown(read))
             });
-            known.target.as_deref().is_none_or(|name| setup.device(name).is_some())
+            codes.entry(code.to_owned()).or_insert(read);
+            true
         } else {
             shown.target.is_none_or(|target| known.target.get_or_insert_with(|| target.to_owned()) == target)
         };

@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use echelon_api as api;
 use echelon_incident::NodeId;
 
+use super::commands::Id;
 use super::events::{Events, Spot};
 use super::{Read, Setup, Write};
 use crate::findings::Findings;
@@ -49,6 +50,8 @@ pub struct Maydays {
     pub all: Vec<Mayday>,
     pub lists: Vec<List>,
     pub clearings: Vec<Write<MaydayId>>,
+    /// The notices with which units have told of their clearings.
+    pub notices: HashMap<Id, MaydayId>,
 }
 
 impl Maydays {

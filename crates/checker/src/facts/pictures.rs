@@ -23,6 +23,8 @@ pub struct Status {
     /// Whether it is ready, and names no unit as unheard.
     pub current: bool,
     pub parent: Option<NodeId>,
+    /// The crew that it asks its holder about.
+    pub maybe_crew: Option<NodeId>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -126,9 +128,9 @@ impl Pictures {
     }
 
     pub fn status(&mut self, setup: &Setup, read: Read, status: &api::Status) {
-        let parent = status.parent.as_ref().and_then(|name| setup.tree.find(name));
+        let [parent, maybe_crew] = [&status.parent, &status.maybe_crew].map(|name| setup.tree.find(name.as_ref()?));
         let ready = status.state == NodeState::Ready;
-        self.statuses.push(Status { read, ready, current: ready && status.unheard.is_empty(), parent });
+        self.statuses.push(Status { read, ready, current: ready && status.unheard.is_empty(), parent, maybe_crew });
     }
 
     pub fn roster(

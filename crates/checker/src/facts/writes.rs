@@ -167,6 +167,8 @@ impl Facts {
             }
             (Kind::Issue, Outcome::Reply(Reply::Cleared(Cleared { notice: Some(id), .. }))) => {
                 self.commands.issued(&self.setup, call, slot, id, findings);
+                let mayday = pending.clearing.map(|clearing| self.maydays.clearings[clearing].value);
+                self.maydays.notices.extend(mayday.map(|mayday| (self.commands.id(id), mayday)));
             }
             // Whether it saved anything new shows only in later reads.
             (_, Outcome::Reply(Reply::Cleared(_))) => {}

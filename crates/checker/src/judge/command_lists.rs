@@ -7,7 +7,7 @@ use echelon_incident::NodeId;
 
 use super::currency::held_at_start;
 use crate::facts::commands::{Id, List};
-use crate::facts::{Fate, Read};
+use crate::facts::{Change, Fate, Read, Write};
 use crate::findings::{Breach, Findings};
 use crate::history::Micros;
 use crate::report::{Direction, Promise};
@@ -46,12 +46,35 @@ fn judge_origins(truth: &Truth, findings: &mut Findings) {
                 format!("{}, but it is {:?}", what(), write.value.command)
             });
         }
+        for (code, &read) in &name.codes {
+            let is_its_radio =
+                truth.orders.get(id).is_none_or(|order| may_have_code(truth, order.target, code, read.at));
+            findings.check(Promise::Delivered, is_its_radio, || {
+                format!(
+                    "{} showed command {} as for {code}, which was no radio of its target",
+                    truth.shown(read),
+                    name.text
+                )
+            });
+        }
         findings.check(Promise::Saved, truth.orders.get(id).is_some(), || {
             let refused =
                 commands.issues.iter().any(|write| write.call.fate == Fate::Refused && matches(facts, write, wording));
             format!("{}, which {}", what(), if refused { "its issuer refused" } else { "no client issued" })
         });
     }
+}
+
+/// Whether a radio with that code may have been enrolled under this name. A history has no codes but those that begin the names of logs.
+fn may_have_code(truth: &Truth, node: NodeId, code: &str, at: Micros) -> bool {
+    let (facts, home) = (truth.facts, truth.tree.find_code(code).and_then(|radio| truth.tree.parent(radio)));
+    let enrols = |write: &Write<Change>| {
+        let Change { device, is_revocation, crew } = write.value;
+        let may_be_saved = write.call.fate != Fate::Refused && write.call.sent <= at;
+        device == node && !is_revocation && may_be_saved && (crew.is_none() || crew == home)
+    };
+    let has_used = |device| facts.events.of(device).logs.iter().any(|log| log.name.split('.').next() == Some(code));
+    facts.changes.iter().any(enrols) && (has_used(node) || !truth.devices().any(has_used))
 }
 
 /// A state that a node shows has its cause, and what it has seen cancelled never stands there again.

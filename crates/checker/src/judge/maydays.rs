@@ -51,6 +51,9 @@ pub fn judge(truth: &Truth, members: &Members, findings: &mut Findings) {
         let crew =
             || if list.read.is_final { truth.placements.unit(node) } else { truth.placements.of(node).crews_at(at)[0] };
         let scope = list.unit.or_else(|| truth.tree.ancestor(crew(), Tier::Strike)).expect("a crew has a strike team");
+        if list.read.is_final {
+            judge_strangers(truth, list, scope, findings);
+        }
         let witnesses = held_at_start(truth, list.read, &truth.facts.maydays.lists, |list| list.read);
         for case in by_unit.get(&scope).into_iter().flatten() {
             let mut in_scope = truth.placements.surely_in(case.device, scope);
@@ -71,6 +74,23 @@ pub fn judge(truth: &Truth, members: &Members, findings: &mut Findings) {
                 }
             }
         }
+    }
+}
+
+/// At the check, a list that is given as current has no mayday of a device that is elsewhere.
+fn judge_strangers(truth: &Truth, list: &List, scope: NodeId, findings: &mut Findings) {
+    for mayday in list.open.iter().map(|open| truth.facts.maydays.get(open.0)) {
+        // The maydays of a radio that was replaced stay where it was.
+        let belongs =
+            truth.placements.ends_in(mayday.device, scope) || truth.placements.of(mayday.device).was_replaced();
+        findings.check_settled(Promise::Converged, belongs || list.stale, || {
+            format!(
+                "{} listed the mayday {}, of a device outside {}",
+                truth.shown(list.read),
+                mayday.name,
+                truth.name(scope)
+            )
+        });
     }
 }
 
@@ -102,6 +122,11 @@ fn cases(truth: &Truth) -> Vec<Case> {
     for case in cases.iter_mut().filter(|case| case.clearing_sent != NEVER) {
         let is_kept = case.clearings.iter().any(|call| facts.faults.of(call.node).keeps(call.done));
         case.ends_open = if is_kept { Some(false) } else { at_ic.map(|list| list.has(case.id)) };
+    }
+    // But none is lost while its notice survives.
+    let last_shown = facts.commands.states().filter(|(_, read, _)| read.is_final);
+    for mayday in last_shown.filter_map(|(notice, ..)| maydays.notices.get(&notice)) {
+        cases[mayday.0 as usize].ends_open = Some(false);
     }
     cases
 }

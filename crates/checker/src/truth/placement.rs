@@ -136,16 +136,31 @@ fn moves(facts: &Facts, orders: &Orders, device: NodeId) -> Vec<Move> {
     moves
 }
 
+/// Whether, by `at`, it had a reassignment to `other` that may have been issued after every move to `crew`.
+fn may_be_proved_later(orders: &Orders, moves: &[Move], at: Micros, crew: NodeId, other: NodeId) -> bool {
+    let to = |crew| moves.iter().filter(move |moved| moved.version.value == crew && moved.version.sent <= at);
+    let order = |moved: &Move| if let Cause::Order(id) = moved.cause { orders.get(id) } else { None };
+    let decided = to(crew).map(|moved| order(moved).map_or(moved.version.sent, |order| order.sent)).max();
+    to(other).filter_map(order).any(|order| Some(order.done) >= decided)
+}
+
 /// Where moves leave a choice, the device's own status settles it. After a lost disk it may yet learn better.
-fn register(facts: &Facts, device: NodeId, moves: &[Move], statuses: &[&Status]) -> Register<NodeId> {
+fn register(facts: &Facts, orders: &Orders, device: NodeId, moves: &[Move], statuses: &[&Status]) -> Register<NodeId> {
     let (home, faults) = (facts.setup.tree.parent(device).expect("a device has a home crew"), facts.faults.of(device));
     let mut register = Register::new(home, moves.iter().map(|moved| moved.version));
-    for &&Status { read, parent, .. } in statuses.iter().filter(|status| !faults.lost_disk_within(0, status.read.at)) {
+    for &&Status { read, parent, maybe_crew, .. } in
+        statuses.iter().filter(|status| !faults.lost_disk_within(0, status.read.at))
+    {
         // The read was sent after all else that has the same time.
         let (sent, done) = (read.sent + 1, read.at + 1);
         let crews = register.candidates(sent, done);
         if let Some(value) = parent.filter(|crew| crews.len() > 1 && crews.contains(crew)) {
-            register.versions.push(Version { sent, done, certain: true, lost: faults.lost_at(done), value });
+            let settled = Version { sent, done, certain: true, lost: faults.lost_at(done), value };
+            // Proof may yet come for the move that it asks about.
+            let open = maybe_crew
+                .filter(|&other| crews.contains(&other) && may_be_proved_later(orders, moves, done, value, other));
+            register.versions.push(settled);
+            register.versions.extend(open.map(|value| Version { sent: done, certain: false, value, ..settled }));
         }
     }
     register
@@ -160,7 +175,7 @@ impl<'a> Placements<'a> {
         let mut all = Self { tree, devices: Vec::new(), visitors: by_unit.clone(), members: by_unit };
         for device in tree.below(NodeId::IC, Tier::Device) {
             let (moves, statuses) = (moves(facts, orders, device), &statuses[device.0 as usize]);
-            let timeline = register(facts, device, &moves, statuses).timeline();
+            let timeline = register(facts, orders, device, &moves, statuses).timeline();
             let crews = timeline.iter().flat_map(|stretch| &stretch.2);
             let mut units: Vec<_> = crews.flat_map(|&crew| tree.lineage(crew)).collect();
             units.sort_unstable();

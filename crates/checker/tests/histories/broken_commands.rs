@@ -1,5 +1,7 @@
 use echelon_api::EntryType::{Applied, Cancelled, Repeat};
-use echelon_api::{ApiError, Command, CommandState, ErrorCode, InboxEntry, Issued, NewCommand, Reply, Request};
+use echelon_api::{
+    ApiError, Command, CommandState, ErrorCode, InboxEntry, Issued, NewCommand, NewDevice, Reply, Request,
+};
 use echelon_checker::Promise::*;
 use echelon_checker::history::{Disk, Entry, Outcome};
 
@@ -178,10 +180,14 @@ fn a_command_lost_with_its_issuers_disk_though_others_showed_it() {
 }
 
 #[test]
-fn a_target_goes_by_a_code_only_if_it_is_a_radio_and_only_before_the_check() {
+fn a_target_goes_by_a_code_only_if_that_may_be_its_radio_and_only_before_the_check() {
     const CODE: &str = "d2-s1-c1-x1";
     let listed = |target: &str, shown: &str, at| {
         let mut history = History::new();
+        // The call gets no answer, and no new radio starts.
+        let device =
+            NewDevice { device: WITNESS.into(), crew: Some("d2-s1-c1".into()), replace: true, ..NewDevice::default() };
+        history.add(write(s(155), "ic", Request::Enrol { device, key: None }, Outcome::Unknown));
         let InboxEntry { id, issuer, kind, text, .. } = entry(Applied, "o5");
         let command = NewCommand { kind, target: target.into(), text: text.clone(), to: None, expires_s: Some(30) };
         let issued = Reply::Issued(Issued { id: id.clone(), issuer: issuer.clone() });
@@ -200,6 +206,8 @@ fn a_target_goes_by_a_code_only_if_it_is_a_radio_and_only_before_the_check() {
     listed(WITNESS, CODE, s(220)).passes();
     listed(WITNESS, HIDDEN, s(220)).breaks(&[Delivered], "showed command o5");
     listed("d2-s1-c1", CODE, s(220)).breaks(&[Delivered], "showed command o5");
+    listed(HIDDEN, CODE, s(220)).breaks(&[Delivered], "no radio of its target");
+    listed(WITNESS, "d2-s1-c2-x1", s(220)).breaks(&[Delivered], "no radio of its target");
     listed(WITNESS, CODE, CHECK).breaks(&[Converged], "only the code");
 }
 

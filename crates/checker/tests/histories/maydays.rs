@@ -1,6 +1,6 @@
 //! A mayday is listed from when it is due until it is cleared. `WITNESS` calls at 30 s, and `HIDDEN` at 120 s.
 
-use echelon_api::{CLEAR_KIND, Cleared, Clearing, Emitted, Event, EventClass, Reply, Request};
+use echelon_api::{CLEAR_KIND, Cleared, Clearing, Command, CommandKind, Emitted, Event, EventClass, Reply, Request};
 use echelon_checker::Promise::{CaughtUp, Converged, Critical, TrueAge};
 use echelon_checker::history::{Disk, Entry, Micros, Outcome};
 
@@ -85,6 +85,29 @@ fn a_clearing_of_unknown_outcome_holds_everywhere_or_nowhere() {
     history.passes();
     history.add([maydays(CHECK + s(2), TEAM_MATE, &[WITNESS])]);
     history.breaks(&[Critical], "after its clearing");
+}
+
+#[test]
+fn a_clearing_is_lost_with_a_disk_only_if_its_notice_is_too() {
+    let mut history = History::new();
+    let request = Request::ClearMayday { id: mayday_id(WITNESS), clearing: Clearing::default(), key: None };
+    let cleared = Reply::Cleared(Cleared { id: mayday_id(WITNESS), notice: Some("notice".to_owned()) });
+    history.add(write(s(130), "d2", request, Outcome::Reply(cleared)));
+    history.restart("d2", s(131), s(132), Disk::Empty);
+    let complaints = |history: &History| history.report().promises[&Critical].examples.join("; ");
+    assert!(!complaints(&history).contains("after its clearing"));
+    alter!(history, "d2", CHECK.., Commands(list) => {
+        let (id, issuer, target) = ("notice".to_owned(), "d2".to_owned(), WITNESS.to_owned());
+        list.commands.push(Command { id, issuer, target, kind: CommandKind::Notice, ..list.commands[0].clone() })
+    });
+    assert!(complaints(&history).contains("after its clearing"));
+}
+
+#[test]
+fn a_current_list_ends_with_no_mayday_of_another_team() {
+    let mut history = History::new();
+    history.add([maydays(CHECK + s(2), "d2-s2-c1-u1", &[WITNESS])]);
+    history.breaks(&[Converged], "of a device outside d2-s2");
 }
 
 #[test]

@@ -292,6 +292,7 @@ impl Model {
         };
         let accepted = Vec::from_iter((command.id == "o1" && at > s(26)).then(|| WITNESS.to_owned()));
         let roll = RollCall {
+            maybe_left: Vec::new(),
             command: command.clone(),
             targets: targets.len() as u64,
             applied: names(true).len() as u64,
@@ -415,6 +416,8 @@ impl Model {
             revoked: false,
             unheard: Vec::new(),
             stranger: None,
+            maybe_crew: None,
+            maybe_capabilities: None,
         };
         self.records.push(read(at, &name, Request::Status, Reply::Status(status)));
         let commands = Commands { commands: self.standing.clone(), stale: false, unheard: Vec::new() };

@@ -55,6 +55,40 @@ fn a_later_reassignment_wins_whichever_comes_first() {
 }
 
 #[test]
+fn a_device_that_stayed_obeys_later_only_a_reassignment_that_it_asked_about() {
+    let having_asked = |maybe_crew: Option<&str>| {
+        let mut history = reassigned(&[(s(140), s(144), THERE), (s(142), s(143), HERE)]);
+        history.read_again(MOVER, s(145), |reply| matches!(reply, Reply::Status(_)));
+        alter!(history, MOVER, s(144)..s(146), Status(status) => {
+            (status.parent, status.maybe_crew) = (Some(THERE.into()), maybe_crew.map(String::from));
+        });
+        history.read_again(MOVER, s(147), |reply| matches!(reply, Reply::Status(_)));
+        history.report().promises[&OnceInOrder].examples.iter().all(|example| !example.contains("nothing had put it"))
+    };
+    assert!(having_asked(Some(HERE)));
+    assert!(!having_asked(None) && !having_asked(Some("d2-s1-c1")));
+}
+
+#[test]
+fn asking_about_an_earlier_move_does_not_let_a_device_go_back_to_it() {
+    let goes_back = |orders: &[(Micros, Micros, &str)], stays: &str, asks: &str| {
+        let mut history = reassigned(orders);
+        for (at, parent, maybe_crew) in [(145, stays, asks), (147, asks, stays)] {
+            history.read_again(MOVER, s(at), |reply| matches!(reply, Reply::Status(_)));
+            alter!(history, MOVER, s(at - 1)..s(at + 1), Status(status) => {
+                (status.parent, status.maybe_crew) = (Some(parent.into()), Some(maybe_crew.into()));
+            });
+        }
+        let wrong = format!("gave its crew as {asks}, where nothing had put it");
+        let examples = &history.report().promises[&OnceInOrder].examples;
+        assert!(examples.iter().any(|example| example.contains(&wrong)), "{examples:?}");
+    };
+    goes_back(&[(s(140), s(144), THERE), (s(142), s(143), HERE)], HERE, THERE);
+    // Only its holder can take it back to its own move.
+    goes_back(&[(s(140), s(141), THERE)], THERE, HERE);
+}
+
+#[test]
 fn a_lost_disk_undoes_no_move_that_had_been_heard_of() {
     let losing_it_at = |killed| {
         let mut history = reassigned(&[(s(140), s(141), THERE)]);

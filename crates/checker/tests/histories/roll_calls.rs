@@ -16,6 +16,7 @@ fn roll_call(at: Micros, node: &str, command: &Command, [applied, pending, left]
     let names = |names: &[&str]| names.iter().map(|&name| name.to_owned()).collect::<Vec<_>>();
     let only_pending = pending.iter().filter(|name| !applied.contains(name)).count();
     let roll = RollCall {
+        maybe_left: Vec::new(),
         command: command.clone(),
         targets: (applied.len() + only_pending + left.len()) as u64,
         applied: applied.len() as u64,
@@ -79,6 +80,38 @@ fn a_target_never_vanishes_from_a_roll_call_and_only_one_that_moved_is_left() {
     let (mut history, command) = evacuation(JUST_BEFORE_THE_MOVE, &[MOVER]);
     history.add([roll_call(s(71), "ic", &command, [&TEAM[1..], &[], &[MOVER, WITNESS]])]);
     history.breaks(&[TrueAcknowledgments], "d2-s1-c1-u1 [0, 0, 1] times");
+}
+
+#[test]
+fn a_name_may_drop_out_only_if_it_was_stale_and_the_device_need_not_yet_have_been_a_target() {
+    let named_and_dropped = |history: &mut History, command: &Command, at, stale| {
+        let mut naming = roll_call(at, "ic", command, [&TEAM, &[MOVER], &[]]);
+        if let Entry::Read { outcome: Outcome::Reply(Reply::RollCall(roll)), .. } = &mut naming.entry {
+            roll.stale = stale;
+        }
+        history.add([naming]);
+        history.add([roll_call(at + s(1), "ic", command, [&TEAM, &[], &[]])]);
+        let report = history.report();
+        report.promises[&TrueAcknowledgments]
+            .examples
+            .iter()
+            .any(|example| example.starts_with("ic at 81.") && example.contains("having named it before"))
+    };
+    // It left just before the issue, and comes back before the first read or after the second.
+    for (returns_at, stale, is_wrong) in [(s(76), true, true), (s(90), true, false), (s(90), false, true)] {
+        let (mut history, command) = evacuation(s(75), &[]);
+        let placement = Placement { crew: "d2-s1-c1".into() };
+        let reply = Outcome::Reply(Reply::Placed(placement.clone()));
+        history.add(crate::model::write(returns_at, MOVER, Request::Place(placement), reply));
+        assert_eq!(named_and_dropped(&mut history, &command, s(80), stale), is_wrong);
+    }
+    // It leaves at 70 s, just after the call has returned or while that is still under way.
+    for (returned_at, stale, is_wrong) in [(s(69), true, true), (s(71), true, false), (s(71), false, true)] {
+        let (mut history, command) = evacuation(s(68), &[MOVER]);
+        let is_the_reply = |entry: &Entry| matches!(entry, Entry::Return { outcome: Outcome::Reply(Reply::Issued(issued)), .. } if issued.id == "x");
+        history.0.iter_mut().filter(|record| is_the_reply(&record.entry)).for_each(|record| record.at_us = returned_at);
+        assert_eq!(named_and_dropped(&mut history, &command, s(80), stale), is_wrong);
+    }
 }
 
 #[test]

@@ -47,6 +47,18 @@ pub fn warn_of_stranger(status: &Status) -> Result<()> {
     line(format_args!("OTHER CREW: this radio can't hear {own}, only {other}. If you have joined them: {join}"))
 }
 
+pub fn ask_holder(status: &Status) -> Result<()> {
+    if let (Some(own), Some(other)) = (&status.parent, &status.maybe_crew) {
+        let [stay, join] = [own, other].map(|crew| command(&["move", crew, "--node", &status.node]));
+        let doubt = format!("this radio can't tell whether its last move was to {own} or to {other}");
+        line(format_args!("WHICH CREW: {doubt}. Ask your crew boss, then run {} or {}", stay?, join?))?;
+    }
+    if status.maybe_capabilities.is_some() {
+        line("CHECK CAPABILITIES: this radio can't tell which of two lists was set last. Set them again.")?;
+    }
+    Ok(())
+}
+
 pub fn warn_of_clashes(status: &Status) -> Result<()> {
     status.clashes.iter().try_for_each(|name| {
         line(format_args!(

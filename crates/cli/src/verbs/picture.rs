@@ -4,7 +4,7 @@ use anyhow::Result;
 use echelon_api::{Feature, LinkStatus, Request, UnitQuery, body_of};
 
 use super::StaleArg;
-use super::caveats::{warn_if_isolated, warn_if_stale, warn_of_clashes, warn_of_stranger};
+use super::caveats::{ask_holder, warn_if_isolated, warn_if_stale, warn_of_clashes, warn_of_stranger};
 use crate::output::{self, age, degrees, line, pairs, table, word, yes_or_no};
 use crate::session::{SessionArgs, call};
 
@@ -32,6 +32,7 @@ pub fn status(args: SessionArgs) -> Result<()> {
         warn_of_clashes(status)?;
         warn_if_isolated(status, "")?;
         warn_of_stranger(status)?;
+        ask_holder(status)?;
         warn_if_stale(false, &status.unheard)?;
         line("")?;
         let head = ["PEER", "ROLE", "UP", "SILENT", "ROUND TRIP", "LOSS OUT", "LOSS IN", "KBPS OUT", "KBPS IN"];

@@ -52,9 +52,10 @@ pub enum Goal {
 
 impl Goal {
     fn is_met(self, roll_call: &RollCall) -> bool {
+        let is_known = is_settled(roll_call) && roll_call.maybe_left.is_empty();
         match self {
-            Self::Delivery => is_settled(roll_call) && roll_call.targets > 0 && roll_call.applied == roll_call.targets,
-            Self::End => is_settled(roll_call) && roll_call.command.state == CommandState::Cancelled,
+            Self::Delivery => is_known && roll_call.targets > 0 && roll_call.applied == roll_call.targets,
+            Self::End => is_known && roll_call.command.state == CommandState::Cancelled,
         }
     }
 }
@@ -168,6 +169,11 @@ pub fn report(roll_call: &RollCall, status: &Status) -> Result<()> {
             Some(seen) => table(HEAD, names.iter().zip(&mut places).map(|(name, at)| row(name, seen, at)))?,
             None => lines(names.iter().cloned())?,
         }
+    }
+    if !roll_call.maybe_left.is_empty() {
+        line("")?;
+        line(format_args!("Moved away, perhaps before the order was given ({}):", roll_call.maybe_left.len()))?;
+        lines(roll_call.maybe_left.iter().cloned())?;
     }
     warn_if_stale(roll_call.stale, &roll_call.unheard)
 }

@@ -31,6 +31,9 @@ export function devicePage(contact) {
             "Orders and cancellations may not be reaching you. What you send goes when contact returns.",
           ),
           !contact.isLost && strangeCrew(contact.status),
+          !contact.isLost && whichCrew(contact.status),
+          contact.status.maybe_capabilities &&
+            banner("warn", "Check your capabilities", "Your radio can't tell which were set last. Set them again."),
         ),
         h(
           "main",
@@ -58,15 +61,6 @@ export function devicePage(contact) {
  */
 function strangeCrew({ parent, stranger: crew }) {
   if (!crew) return null;
-  const askToMove = () =>
-    ask({
-      body: () => [
-        heading("Join ", quoted(crew), "?"),
-        h("p", {}, "You then get its orders, and no longer your crew's."),
-      ],
-      yes: () => "Join this crew",
-      act: () => put("/v1/placement", { crew }),
-    });
   const words = [
     "It can't hear ",
     quoted(parent ?? ""),
@@ -74,5 +68,23 @@ function strangeCrew({ parent, stranger: crew }) {
     quoted(crew),
     ". If you have joined them, say so. ",
   ];
-  return banner("warn", "Your radio hears another crew", ...words, button("", "I have joined them…", askToMove));
+  const join = button("", "I have joined them…", () => askToJoin(crew));
+  return banner("warn", "Your radio hears another crew", ...words, join);
+}
+
+/** @param {import("../types.js").Status} status */
+function whichCrew({ parent, maybe_crew: other }) {
+  if (!parent || !other) return null;
+  const choices = [parent, other].flatMap((crew) => [" ", button("", [quoted(crew), "…"], () => askToJoin(crew))]);
+  const doubt = "Your radio can't tell which of two moves came last. Ask your crew boss, then choose.";
+  return banner("warn", "Which crew are you with?", doubt, ...choices);
+}
+
+/** @param {string} crew */
+function askToJoin(crew) {
+  ask({
+    body: () => [heading("Join ", quoted(crew), "?"), h("p", {}, "You then get its orders, and no other crew's.")],
+    yes: () => "Join this crew",
+    act: () => put("/v1/placement", { crew }),
+  });
 }

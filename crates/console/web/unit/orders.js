@@ -3,7 +3,7 @@
 import { commandPath } from "../api.js";
 import { ask, heading } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
-import { staleNote } from "../doubt.js";
+import { names as someNames, staleNote } from "../doubt.js";
 import { ago, count, number, whom } from "../words.js";
 import { MOVES_NO_ONE_BACK } from "./compose.js";
 import { People } from "./people.js";
@@ -160,7 +160,8 @@ export function rollCall(desk, picture) {
   );
   const names = desk.part === "silent" ? silent(call) : call[desk.part];
   const words = wordsFor(call, desk.part);
-  let none = isOurs && !call.stale && call.targets > 0 ? words.none : "This node knows of no one.";
+  const isWhole = isOurs && !call.stale && !call.maybe_left && call.targets > 0;
+  let none = isWhole ? words.none : "This node knows of no one.";
   if (words === PARTS.pending && left.length > 0) none = "No one else, but those who moved away never got it.";
   const cancel = () => askToCancel(call, Boolean(tally?.clears));
   return [
@@ -184,6 +185,8 @@ export function rollCall(desk, picture) {
           ".",
         ),
       staleNote(call, "It may be for others too."),
+      call.maybe_left &&
+        h("p", { key: "maybe" }, "Moved away, perhaps before it was given: ", ...someNames(call.maybe_left), "."),
       h("p.note", {}, `${number(accepted)} accepted. A device's receipt is not a person's answer.`),
       h("div.parts", { role: "group", "aria-label": "Whom to list" }, parts),
     ),

@@ -22,7 +22,7 @@ export function reports(desk) {
  */
 function card(desk, { id, origin, kind, text, position, readings, age_ms, at }) {
   const title =
-    kind?.toLowerCase() === "mayday"
+    kind?.toLowerCase().replace(/[^\p{L}\p{N}]/gu, "") === "mayday"
       ? h("b.kind.mayday", {}, "▲ mayday")
       : h("b.kind", {}, quoted(label(kind ?? "report")));
   const figures = Object.entries(readings).map(([name, value]) => `${label(name)} ${number(value)}`);

@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use echelon_crdt::{
-    CommandId, Doubt, Entry, Gaps, Holdings, IdSet, Inbox, IssuedAt, Next, OWN_MOVE, Receipts, Register, Span,
-    StreamId, Time,
+    CommandId, Doubt, Entry, Gaps, Holdings, IdSet, Inbox, Incarnation, IssuedAt, Next, OWN_MOVE, Precedence, Receipts,
+    Register, SECOND, Span, StreamId, Time,
 };
 use echelon_incident::NodeId;
 use serde::Serialize;
 
 use crate::bugs::Bug;
-use crate::places::{Cause, DEVICE, ISSUER, binds, concerns, move_for};
+use crate::places::{Cause, DEVICE, ISSUER, Place, binds, concerns, move_for};
 use crate::store::{Delta, Part, Store};
 
 #[derive(Clone, Default, Serialize)]
@@ -18,8 +18,12 @@ pub struct Device {
     pub store: Store,
     /// The commands that the inbox on this disk shows.
     pub lines: BTreeSet<CommandId>,
-    /// It moved before it had caught up. Only a planted bug notes that.
+    /// It moved before it had caught up.
     is_unsettled: bool,
+    /// The starts that have moved it on this disk.
+    movers: BTreeSet<Incarnation>,
+    /// The reassignments that have entered the inbox since the one that decided its crew.
+    since_cause: BTreeSet<CommandId>,
     /// A start forgets the rest.
     inbox: Inbox,
     #[serde(skip)]
@@ -32,7 +36,10 @@ pub struct Device {
     pub is_caught_up: bool,
     unconfirmed: BTreeSet<CommandId>,
     answers: BTreeMap<CommandId, bool>,
-    own_move: Option<(NodeId, Cause)>,
+    start: Incarnation,
+    /// Whether this start has written its crew.
+    has_moved: bool,
+    undecided: BTreeSet<CommandId>,
     decided: Span,
     was_old: bool,
     has_leapt: bool,
@@ -45,20 +52,34 @@ pub fn answer_of(rung: u8) -> Option<bool> {
 
 impl Device {
     pub fn start(&mut self, now: Time, bug: Option<Bug>) {
-        let Self { mut store, lines, is_unsettled, .. } = std::mem::take(self);
+        let Self { mut store, lines, is_unsettled, movers, since_cause, .. } = std::mem::take(self);
         store.start(now, IssuedAt::Before);
         let mut inbox = Inbox::new(if bug == Some(Bug::TrustsItsDisk) { 0 } else { now });
         lines.iter().filter(|_| bug != Some(Bug::ForgetsItsInbox)).for_each(|&id| inbox.enter(id, now));
-        let own_move = is_unsettled.then_some((store.place.crew.value, store.place.cause));
+        let start = ((now / SECOND) as u32).to_be_bytes();
+        let has_moved = is_unsettled && bug == Some(Bug::StandsByAnEarlierStartsMove);
         let decided = Span { earliest: None, latest: now };
-        *self = Self { store, lines, is_unsettled, inbox, own_move, decided, ..Self::default() };
+        let undecided = if store.place.card.past.order.is_some() { since_cause.clone() } else { BTreeSet::new() };
+        *self = Self {
+            store,
+            lines,
+            is_unsettled,
+            movers,
+            since_cause,
+            undecided,
+            inbox,
+            start,
+            has_moved,
+            decided,
+            ..Self::default()
+        };
         if bug != Some(Bug::ShowsWhatItsDiskHolds) {
             self.unconfirmed = self.standing().map(|(id, _)| id).collect();
         }
     }
 
     pub fn crew(&self) -> NodeId {
-        self.store.place.crew.value
+        self.store.place.card.crew.value
     }
 
     fn standing(&self) -> impl Iterator<Item = (CommandId, &Entry)> {
@@ -74,7 +95,10 @@ impl Device {
     }
 
     pub fn receive(&mut self, delta: &Delta, now: Time, bug: Option<Bug>) {
-        let (from, had) = (self.store.place.crew.clone(), self.store.receipts.clone());
+        let (from, had) = (self.store.place.card.crew.clone(), self.store.receipts.clone());
+        if let Delta::Place(theirs) = delta {
+            self.weigh(theirs, bug);
+        }
         self.store.merge(delta, now);
         match *delta {
             Delta::Command { id, part: Part::Body, .. } => {
@@ -103,7 +127,7 @@ impl Device {
             }
             Delta::Place(_) => self.was_old = true,
         }
-        self.stand_by_own_move(bug);
+        self.outrun_lost_moves();
         self.arrive_from(&from, bug);
     }
 
@@ -125,7 +149,7 @@ impl Device {
             let gap = self.gaps.apart_from(stream, &concerns);
             IdSet::union(swept.map(|sweep| &sweep.numbers).into_iter().chain([&gap.numbers]))
         };
-        let binds = |_, entry: &Entry| binds(entry, &self.store.place.crew);
+        let binds = |_, entry: &Entry| binds(entry, &self.store.place.card.crew);
         let next = self.inbox.next(&Holdings { log: &self.store.log, now, binds: &binds, needless: &needless }, ISSUER);
         let Next::Enters(id, doubt) = next else { return next };
         let entry = &self.store.log[&id];
@@ -148,42 +172,79 @@ impl Device {
     }
 
     pub fn enter(&mut self, id: CommandId, doubt: Option<Doubt>, now: Time, bug: Option<Bug>) {
-        let is_new = !self.store.has_receipt(id, Receipts::APPLIED);
+        if !self.store.has_receipt(id, Receipts::APPLIED) && move_for(&self.store.log[&id]).is_some() {
+            self.undecided.insert(id);
+        }
         self.inbox.enter(id, self.store.issued_by(id, now));
         self.lines.insert(id);
         self.store.confirm(id, Receipts::APPLIED);
-        self.obey(id, doubt, is_new, now, bug);
-    }
-
-    pub fn obey(&mut self, id: CommandId, doubt: Option<Doubt>, is_new: bool, now: Time, bug: Option<Bug>) {
-        let Some(order) = move_for(&self.store.log[&id]) else { return };
-        let (from, issued, last) = (self.store.place.crew.clone(), self.span_of(id, now), self.crew_decided(now));
-        let (crew, unknown) = (&mut self.store.place.crew, Span { earliest: None, latest: now });
-        let moved = match bug {
-            Some(Bug::ObeysWhatFollowsALostMove) => crew.obey(order, issued, last, is_new),
-            _ if self.own_move.is_some() && order.version / OWN_MOVE > crew.version / OWN_MOVE => false,
-            Some(Bug::ReassignmentsAlwaysMove) => crew.write(order.value),
-            Some(Bug::RepeatsNeverMove) if doubt.is_some() => false,
-            Some(Bug::IgnoresAgesOfReassignments) => crew.obey(order, unknown, unknown, is_new),
-            Some(Bug::ForgetsWhenItWasReassigned) => crew.obey(order, issued, unknown, is_new),
-            _ => crew.obey(order, issued, last, is_new),
-        };
-        if moved {
-            (self.decided, self.own_move) = (issued, None);
-            self.arrive_from(&from, bug);
+        if doubt.is_none() || bug != Some(Bug::RepeatsNeverMove) {
+            self.obey(id, now, bug);
+        }
+        if self.store.place.card.past.order == Some(id.mark()) {
+            self.since_cause.clear();
+        } else if move_for(&self.store.log[&id]).is_some() {
+            self.since_cause.insert(id);
         }
     }
 
-    /// The standing reassignment in its inbox that has turned out to be later than its rival, if any.
-    pub fn late_move(&self, now: Time) -> Option<CommandId> {
-        let crew = &self.store.place.crew;
-        let shown = self
-            .standing()
-            .filter(|(id, _)| self.lines.contains(id) && self.may_apply && !self.unconfirmed.contains(id));
-        let rivals =
-            shown.filter_map(|(id, entry)| Some((id, move_for(entry).filter(|order| crew.has_rival_in(order))?)));
-        let (id, order) = rivals.max_by_key(|&(id, _)| self.span_of(id, now).earliest)?;
-        crew.clone().obey(order, self.span_of(id, now), self.crew_decided(now), false).then_some(id)
+    /// `None` unless it is a reassignment that could still move the device.
+    fn precedence(&self, id: CommandId, now: Time, bug: Option<Bug>) -> Option<Precedence> {
+        let (card, order) = (&self.store.place.card, move_for(&self.store.log[&id])?);
+        if card.is_decided_by(id, &order) {
+            return None;
+        } else if bug == Some(Bug::ReassignmentsAlwaysMove) && self.undecided.contains(&id) {
+            return Some(Precedence::Later);
+        } else if order.version < card.crew.version && !self.undecided.contains(&id) {
+            return None;
+        }
+        let unknown = Span { earliest: None, latest: now };
+        let (issued, last) = match bug {
+            Some(Bug::IgnoresAgesOfReassignments) => (unknown, unknown),
+            Some(Bug::ForgetsWhenItWasReassigned) => (self.span_of(id, now), Span { latest: 0, ..unknown }),
+            _ => (self.span_of(id, now), self.crew_decided(now)),
+        };
+        let named = match bug {
+            Some(Bug::TakesAHigherVersionForALater) if order.version > card.crew.version => Precedence::Later,
+            Some(Bug::TakesOneMoveForAnother) if card.past.order.is_none() => Precedence::Later,
+            _ => card.named(id, &order, &self.store.log),
+        };
+        let is_ahead = order.version / OWN_MOVE > card.crew.version / OWN_MOVE;
+        Some(match card.past.moved_by.last().filter(|_| is_ahead && bug != Some(Bug::ObeysWhatFollowsALostMove)) {
+            Some(start) if start == self.start => Precedence::Earlier,
+            Some(start) if self.movers.contains(&start) => Precedence::Unknown,
+            _ => card.precedence(&order, named, issued, last),
+        })
+    }
+
+    pub fn obey(&mut self, id: CommandId, now: Time, bug: Option<Bug>) {
+        match self.precedence(id, now, bug) {
+            Some(Precedence::Later) => {
+                let (from, order) = (self.store.place.card.crew.clone(), move_for(&self.store.log[&id]).unwrap());
+                self.store.place.card.obey(id, &order);
+                (self.decided, self.has_moved) = (self.span_of(id, now), false);
+                self.undecided.remove(&id);
+                self.arrive_from(&from, bug);
+            }
+            Some(Precedence::Earlier) => _ = self.undecided.remove(&id),
+            Some(Precedence::Unknown) | None => {}
+        }
+    }
+
+    fn shown(&self) -> impl Iterator<Item = CommandId> {
+        let standing = self.standing().map(|(id, _)| id);
+        standing.filter(|id| self.lines.contains(id) && self.may_apply && !self.unconfirmed.contains(id))
+    }
+
+    /// The standing reassignment in its inbox that has turned out to be the later, if any.
+    pub fn late_move(&self, now: Time, bug: Option<Bug>) -> Option<CommandId> {
+        let later = self.shown().filter(|&id| self.precedence(id, now, bug) == Some(Precedence::Later));
+        later.max_by_key(|&id| (self.span_of(id, now).earliest, move_for(&self.store.log[&id])))
+    }
+
+    /// Whether its holder is asked about this reassignment.
+    pub fn asks_of(&self, id: CommandId, now: Time) -> bool {
+        self.precedence(id, now, None) == Some(Precedence::Unknown)
     }
 
     fn span_of(&self, id: CommandId, now: Time) -> Span {
@@ -192,39 +253,57 @@ impl Device {
     }
 
     fn crew_decided(&self, now: Time) -> Span {
-        let mut log = self.store.log.iter().filter(|_| self.decided.earliest.is_none());
-        let cause = log.find(|(_, entry)| move_for(entry).as_ref() == Some(&self.store.place.crew));
-        let issued = cause.map(|(&id, _)| self.span_of(id, now));
-        issued.map_or(self.decided, |issued| Span { latest: issued.latest.min(self.decided.latest), ..issued })
+        let issued = self.store.place.card.cause_in(&self.store.log).map(|id| self.span_of(id, now));
+        issued.map_or(self.decided, |issued| Span {
+            earliest: issued.earliest.max(self.decided.earliest),
+            latest: issued.latest.min(self.decided.latest),
+        })
     }
 
     pub fn move_to(&mut self, crew: NodeId, cause: Cause, now: Time, bug: Option<Bug>) {
-        let from = self.store.place.crew.clone();
+        let (from, card) = (self.store.place.card.crew.clone(), &mut self.store.place.card);
+        card.place(crew, self.start);
         if bug == Some(Bug::OwnMovesTakeOneStep) {
-            self.store.place.crew.overwrite(crew);
-        } else {
-            self.store.place.crew.place(crew);
+            card.crew.version = from.version + 1;
         }
-        if !self.may_apply && self.own_move.is_none() && bug != Some(Bug::NeverLeaps) {
-            self.store.place.crew.leap();
+        if !self.may_apply && !self.has_moved {
+            card.crew.leap();
         }
         self.store.place.cause = cause;
-        self.own_move = Some((crew, cause));
+        self.movers.insert(self.start);
+        self.has_moved = true;
         self.decided = Span { earliest: Some(now), latest: now };
-        self.is_unsettled |= !self.may_apply && bug == Some(Bug::StandsByAnEarlierStartsMove);
-        self.stand_by_own_move(bug);
+        self.is_unsettled |= !self.may_apply;
+        self.outrun_lost_moves();
         self.arrive_from(&from, bug);
     }
 
-    fn stand_by_own_move(&mut self, bug: Option<Bug>) {
-        let Some((crew, cause)) = self.own_move.filter(|_| bug != Some(Bug::ForgetsItsOwnMove)) else { return };
-        let place = &mut self.store.place;
-        if place.crew.value != crew {
-            place.crew.place(crew);
+    /// Before a neighbour's card is merged.
+    fn weigh(&mut self, theirs: &Place, bug: Option<Bug>) {
+        let Place { card, cause } = &mut self.store.place;
+        if theirs.card.crew_rank() <= card.crew_rank() {
+            return;
         }
-        place.cause = Cause { own_moves: place.cause.own_moves | cause.own_moves, order: None };
-        if self.was_old && !std::mem::replace(&mut self.has_leapt, true) {
-            place.crew.leap();
+        let moved_by = &card.past.moved_by;
+        let is_own = moved_by.last().is_some_and(|start| self.movers.contains(&start));
+        let stands_by = match bug {
+            Some(Bug::ForgetsItsOwnMove) => false,
+            Some(Bug::TakesAnyHigherCard) => self.has_moved,
+            _ => self.has_moved || moved_by.rule_on(&theirs.card.past.moved_by, is_own, self.is_unsettled).stands_by,
+        };
+        if stands_by {
+            card.overrule_crew(&theirs.card, self.start);
+            *cause = Cause { own_moves: cause.own_moves | theirs.cause.own_moves, order: None };
+            self.movers.insert(self.start);
+            self.has_moved = true;
+        } else {
+            self.decided = Span { earliest: None, latest: Time::from(u32::from_be_bytes(self.start)) * SECOND };
+        }
+    }
+
+    fn outrun_lost_moves(&mut self) {
+        if self.has_moved && self.was_old && !std::mem::replace(&mut self.has_leapt, true) {
+            self.store.place.card.crew.leap();
         }
     }
 
@@ -242,7 +321,7 @@ impl Device {
         let is_owed = move |&(&id, entry): &(&CommandId, &Entry)| {
             let has_concerned = self.store.receipts.get(&id).is_some_and(|all| all.concerns(&IdSet::of(DEVICE.0)));
             (entry.cancel.is_some() || bug == Some(Bug::ConfirmsAnEndUnseen))
-                && (binds(entry, &self.store.place.crew) || has_concerned)
+                && (binds(entry, &self.store.place.card.crew) || has_concerned)
                 && !self.store.has_receipt(id, Receipts::ENDED)
         };
         self.store.log.iter().filter(is_owed).map(|(&id, _)| id)

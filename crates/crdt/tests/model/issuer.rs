@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use echelon_crdt::{
-    Action, Body, Cancel, CommandId, Entry, Header, IdSet, Incarnation, IssuedAt, Issuing, Join, Receipts, StreamId,
-    Sweep, Time,
+    Action, Body, Cancel, CommandId, Entry, Header, IdSet, Incarnation, IssuedAt, Issuing, Join, Movers, Receipts,
+    StreamId, Sweep, Time,
 };
 use ed25519_dalek::Signature;
 use serde::Serialize;
@@ -43,11 +43,16 @@ impl Issuer {
         let header = Header { target: order.target(), expires_s: order.expires_s(), after };
         let action = match order {
             Order::Reassign(target, to) => {
-                let crew = &self.store.place.crew;
-                let earlier = self.store.log.values().filter(|_| bug != Some(Bug::IgnoresEarlierReassignments));
-                let version = earlier.filter_map(move_for).map(|order| order.version).fold(crew.version, u32::max) + 1;
-                let is_listed = covers(target, crew.value) || bug == Some(Bug::ListsEveryone);
-                Action::Reassign { to, movers: Arc::new(is_listed.then_some((DEVICE, version)).into_iter().collect()) }
+                let card = &self.store.place.card;
+                let earlier = self.store.log.iter().filter(|_| bug != Some(Bug::IgnoresEarlierReassignments));
+                let earlier = earlier.filter_map(|(id, entry)| Some((id.mark(), move_for(entry)?.version)));
+                let (marks, versions): (Vec<_>, Vec<_>) =
+                    earlier.filter(|&(_, version)| version >= card.crew.version).unzip();
+                let version = versions.into_iter().fold(card.crew.version, u32::max) + 1;
+                let is_listed = covers(target, card.crew.value) || bug == Some(Bug::ListsEveryone);
+                let after = marks.into_iter().chain(card.last_move()).collect();
+                let movers = Movers { after, ..is_listed.then_some((DEVICE, version)).into_iter().collect() };
+                Action::Reassign { to, movers: Arc::new(movers) }
             }
             Order::To(_) | Order::Brief => Action::Evacuate,
         };
@@ -60,7 +65,7 @@ impl Issuer {
 
     /// The standing commands that bind the device where the issuer takes it to be, and don't list it yet.
     pub fn unlisted(&self) -> impl Iterator<Item = CommandId> {
-        let crew = &self.store.place.crew;
+        let crew = &self.store.place.card.crew;
         let bound = self.store.log.iter().filter(move |(_, entry)| entry.standing().is_some() && binds(entry, crew));
         bound.map(|(&id, _)| id).filter(|&id| !self.store.has_receipt(id, Receipts::LISTED))
     }

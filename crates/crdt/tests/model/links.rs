@@ -97,7 +97,7 @@ impl World {
 
     fn device_wants_body(&self, id: CommandId) -> bool {
         let entry = &self.relay.log[&id];
-        reaches(&entry.header, self.device.crew()) || follows(entry, &self.relay.place.crew)
+        reaches(&entry.header, self.device.crew()) || follows(entry, &self.relay.place.card.crew)
     }
 
     fn device_wants_header(&self, id: CommandId) -> bool {

@@ -36,6 +36,7 @@ const BASE: Rules = Rules {
     budget: NOTHING,
     gap: 2 * IssuedAt::ERROR_MAX,
     orders: &[To(ISSUER)],
+    in_turn: false,
     crews: &[HOME, AWAY],
     disks: &[Disk::Kept, Disk::Old, Disk::Swapped, Disk::Empty],
     lists: false,
@@ -111,6 +112,11 @@ searches! {
         { orders: &[Reassign(DEVICE, YONDER)], crews: &[HOME, AWAY, YONDER], } repeats: true;
     a_reassigned_device_and_its_relay_lose_their_moves: LOST_CARDS = { commands: 1, moves: 2, starts: [0, 1, 1] }
         { orders: &[Reassign(DEVICE, HOME)], crews: &[AWAY, YONDER], disks: &[Disk::Empty], } repeats: true;
+    a_rival_with_a_higher_version_has_no_age: THREE_UNDATED_RIVALS = { commands: 3, misdated: 1, starts: [1, 0, 0] }
+        { orders: &[Reassign(DEVICE, HOME), Reassign(DEVICE, AWAY), Reassign(DEVICE, YONDER)], in_turn: true, disks: &[Disk::Empty], } repeats: true;
+    a_lost_move_is_made_again: MOVES_MADE_AGAIN = { commands: 1, moves: 2, starts: [0, 1, 2] }
+        { orders: &[Reassign(DEVICE, YONDER)], crews: &[AWAY], disks: &[Disk::Kept, Disk::Empty], } repeats: true;
+    a_device_moves_on_several_disks: FORKS = { moves: 3, starts: [0, 0, 3] } { crews: &[HOME, AWAY, YONDER], } repeats: false;
     ended_commands_are_swept: SWEEPS = { commands: 3, cancellations: 1, sweeps: 1, moves: 1 }
         { orders: &[To(ISSUER), To(AWAY)], } repeats: true;
     the_issuer_restarts_around_a_sweep: SWEEPS_AND_RESTARTS = { commands: 3, cancellations: 1, sweeps: 1, starts: [1, 0, 0] }
@@ -150,11 +156,13 @@ fn planted_bugs_are_found() {
         (Bug::OwnMovesTakeOneStep, REASSIGNMENTS, Broken::UndidAnOwnMove),
         (Bug::IgnoresAgesOfReassignments, RIVALS, Broken::DidNotMove),
         (Bug::ForgetsWhenItWasReassigned, RIVALS, Broken::UndidALaterReassignment),
-        (Bug::IgnoresEarlierReassignments, OVERTAKING, Broken::DidNotMove),
-        (Bug::ForgetsItsOwnMove, LOST_CARDS, Broken::EndedInTheWrongCrew),
+        (Bug::IgnoresEarlierReassignments, Rules { disks: &[Disk::Kept], ..UNDATED_RIVALS }, Broken::DidNotMove),
+        (Bug::ForgetsItsOwnMove, FORKS, Broken::EndedInTheWrongCrew),
         (Bug::StandsByAnEarlierStartsMove, LOST_MOVES, Broken::DidNotMove),
-        (Bug::NeverLeaps, LOST_MOVES, Broken::EndedInTheWrongCrew),
+        (Bug::TakesOneMoveForAnother, MOVES_MADE_AGAIN, Broken::UndidAnOwnMove),
         (Bug::ObeysWhatFollowsALostMove, LOST_CARDS, Broken::UndidAnOwnMove),
+        (Bug::TakesAnyHigherCard, FORKS, Broken::EndedInTheWrongCrew),
+        (Bug::TakesAHigherVersionForALater, THREE_UNDATED_RIVALS, Broken::UndidALaterReassignment),
         (Bug::SendsNoGaps, CALM, Broken::NeverEntered),
         (Bug::TrustsGapsAnywhere, GAPS, Broken::PassedAnEarlierOne),
         (Bug::SweepsWhatOrdersStreams, SWEEPS_AND_RESTARTS, Broken::PassedAnEarlierOne),

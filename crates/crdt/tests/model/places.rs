@@ -1,6 +1,6 @@
 //! Who issues, who is commanded, and where that device can be.
 
-use echelon_crdt::{Action, Entry, Header, IdSet, Register};
+use echelon_crdt::{Action, Card, Entry, Header, IdSet, Register, Values};
 use echelon_incident::NodeId;
 use serde::Serialize;
 
@@ -85,12 +85,12 @@ impl Cause {
 
 #[derive(Debug, Clone, PartialEq, Serialize)]
 pub struct Place {
-    pub crew: Register<NodeId>,
+    pub card: Card,
     pub cause: Cause,
 }
 
 impl Default for Place {
     fn default() -> Self {
-        Self { crew: Register { version: 0, value: HOME }, cause: Cause::default() }
+        Self { card: Card::at_home(HOME, Values::default()), cause: Cause::default() }
     }
 }

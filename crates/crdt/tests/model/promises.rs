@@ -79,15 +79,17 @@ impl Command {
     }
 
     /// A reassignment may follow a device that it lists, if only other reassignments have taken it from the target.
-    fn may_bind(&self, Place { crew, cause }: &Place) -> bool {
+    fn may_bind(&self, Place { card, cause }: &Place) -> bool {
+        let crew = &card.crew;
         let may_follow = |heard: &Place| crew.value != OUTSIDE && heard.cause.takes_in(*cause);
         self.covers(crew.value) || self.heard.as_ref().is_some_and(may_follow)
     }
 
     /// It must follow if those were earlier ones, and left the device elsewhere.
     fn binds(&self, place: &Place) -> bool {
-        let would_move = matches!(self.order, Order::Reassign(_, to) if to != place.crew.value);
-        self.covers(place.crew.value) || (self.may_bind(place) && would_move && place.cause.order < Some(self.place))
+        let would_move = matches!(self.order, Order::Reassign(_, to) if to != place.card.crew.value);
+        self.covers(place.card.crew.value)
+            || (self.may_bind(place) && would_move && place.cause.order < Some(self.place))
     }
 }
 
@@ -96,6 +98,7 @@ pub struct History {
     /// In the true order of issue.
     commands: Vec<Command>,
     own_moves: u8,
+    moved_at: Time,
     /// The last of all that has moved the device, and its crew for as long as a running node knows of that.
     last_cause: Cause,
     last_crew: Option<NodeId>,
@@ -128,7 +131,7 @@ impl History {
     pub fn issued(&mut self, id: CommandId, order: Order, issued_at: Time, before: &World) -> Result<(), Broken> {
         require(self.commands.iter().all(|command| command.id != id), Broken::IdUsedTwice)?;
         let held = &before.issuer.store;
-        let is_listed = matches!(order, Order::Reassign(target, _) if covers(target, held.place.crew.value));
+        let is_listed = matches!(order, Order::Reassign(target, _) if covers(target, held.place.card.crew.value));
         self.commands.push(Command {
             id,
             place: self.commands.len() as u8,
@@ -220,17 +223,14 @@ impl History {
             self.repeated = true;
         }
         (self.commands[place].ever_entered, self.commands[place].is_calm) = (true, false);
-        self.reassigned(place, device, after)
+        self.reassigned(place, device, after, now)
     }
 
-    /// It must be the later, however loosely either is dated.
-    pub fn moved_late(&mut self, id: CommandId, before: &Device, after: &Device) -> Result<Cause, Broken> {
-        let place = self.place_of(id);
-        require(before.store.place.cause.order < Some(place as u8), Broken::UndidALaterReassignment)?;
-        self.reassigned(place, before, after)
+    pub fn moved_late(&mut self, id: CommandId, before: &Device, after: &Device, now: Time) -> Result<Cause, Broken> {
+        self.reassigned(self.place_of(id), before, after, now)
     }
 
-    fn reassigned(&mut self, place: usize, before: &Device, after: &Device) -> Result<Cause, Broken> {
+    fn reassigned(&mut self, place: usize, before: &Device, after: &Device, now: Time) -> Result<Cause, Broken> {
         let (command, cause) = (&self.commands[place], before.store.place.cause);
         let (Order::Reassign(_, to), Some(heard)) = (command.order, &command.heard) else {
             return Ok(cause);
@@ -249,10 +249,10 @@ impl History {
                 || (is_dated(place) && is_dated(rival))
         };
         let is_open = if cause.own_moves > heard_moves {
-            // A move that was made again after a lost disk leaves the very card that the issuer had.
-            heard.crew == before.store.place.crew
+            // A move that was made again after a lost disk leaves the very crew and version that the issuer had.
+            heard.card.crew == before.store.place.card.crew && command.issued_at > self.moved_at
         } else {
-            !own.takes_in(cause) || !cause.order.map(usize::from).is_none_or(is_ordered)
+            !own.takes_in(cause)
         };
         if is_open {
             self.last_crew = None;
@@ -261,6 +261,12 @@ impl History {
             require(stays, Broken::UndidAnOwnMove).map(|()| cause)
         } else if cause.order >= own.order {
             require(stays, Broken::UndidALaterReassignment).map(|()| cause)
+        } else if after.asks_of(command.id, now) {
+            // It may wait for a lost move that the issuer had heard of, or for an age.
+            let is_known = cause.own_moves == heard_moves && cause.order.map(usize::from).is_none_or(is_ordered);
+            require(!is_known, Broken::DidNotMove)?;
+            self.last_crew = None;
+            Ok(cause)
         } else {
             require(after.crew() == to, Broken::DidNotMove)?;
             self.last_crew = (own >= self.last_cause).then_some(to);
@@ -269,7 +275,8 @@ impl History {
         }
     }
 
-    pub fn moved(&mut self, crew: NodeId, from: Cause) -> Cause {
+    pub fn moved(&mut self, crew: NodeId, from: Cause, at: Time) -> Cause {
+        self.moved_at = at;
         self.last_cause = Cause { own_moves: from.own_moves | 1 << self.own_moves, order: None };
         (self.own_moves, self.last_crew) = (self.own_moves + 1, Some(crew));
         self.last_cause
@@ -291,7 +298,10 @@ impl History {
         self.end_calm();
         self.unit_lost_a_disk |= lost_its_disk && role != Role::Device;
         // Nothing can order the moves of two disks that never heard of each other's, once both have been put aside.
-        let is_forked = role == Role::Device && !self.last_cause.takes_in(after.device.store.place.cause);
+        // If a unit has lost its disk too, the earlier may never have reached the later one's.
+        let is_beside = |store: &&Store| !self.last_cause.takes_in(store.place.cause);
+        let is_forked = role == Role::Device
+            && (is_beside(&&after.device.store) || (self.unit_lost_a_disk && after.stores().iter().any(is_beside)));
         if lost_its_disk && (is_forked || after.stores().iter().all(|store| store.place.cause != self.last_cause)) {
             self.last_crew = None;
         }
@@ -325,7 +335,7 @@ impl World {
     /// What must hold once the nodes have nothing left to do.
     pub fn check_settled(&self) -> Result<(), Broken> {
         let (stores @ [issuer, relay, held], device) = (self.stores(), &self.device);
-        require(relay.place.crew == held.place.crew, Broken::NotRecovered)?;
+        require(relay.place.card.crew == held.place.card.crew, Broken::NotRecovered)?;
         require(self.history.last_crew.is_none_or(|crew| crew == device.crew()), Broken::EndedInTheWrongCrew)?;
         for command @ &Command { id, last_word, .. } in &self.history.commands {
             let stands_in = |store: &Store| store.log.get(&id).is_some_and(|entry| entry.standing().is_some());

@@ -51,6 +51,8 @@ pub struct Rules {
     /// The time from each issue, move, start of the device or wait to the next.
     pub gap: Time,
     pub orders: &'static [Order],
+    /// Whether the orders are issued as they are listed, in place of any at any time.
+    pub in_turn: bool,
     pub crews: &'static [NodeId],
     pub disks: &'static [Disk],
     /// Whether the issuer lists its targets, and the device confirms cancellations.

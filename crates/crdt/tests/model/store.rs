@@ -100,7 +100,7 @@ impl Store {
             Delta::Receipts(id, receipts) => {
                 !self.is_swept(*id) && self.receipts.get(id).is_none_or(|known| known.clone().join(receipts))
             }
-            Delta::Place(place) => place.crew > self.place.crew,
+            Delta::Place(place) => place.card.crew_rank() > self.place.card.crew_rank(),
         }
     }
 
@@ -121,7 +121,7 @@ impl Store {
             }
             Delta::Receipts(id, receipts) => _ = self.receipts.entry(*id).or_default().join(receipts),
             Delta::Place(place) => {
-                if self.place.crew.join(&place.crew) {
+                if self.place.card.join(&place.card) {
                     self.place.cause = place.cause;
                 }
             }

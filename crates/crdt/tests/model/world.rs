@@ -139,7 +139,7 @@ impl World {
             }
             Next::Nothing => {}
         }
-        work.extend(self.device.late_move(self.now).map(Step::MoveLate));
+        work.extend(self.device.late_move(self.now, rules.bug).map(Step::MoveLate));
         work.extend(self.device.has_given_up.then_some(Step::Regain));
         let count = work.len();
         work.append(&mut choices);
@@ -150,7 +150,9 @@ impl World {
         let Self { issuer, relay, device, left, .. } = self;
         let mut steps = Vec::new();
         if left.commands > 0 {
-            steps.extend(rules.orders.iter().map(|&order| Step::Issue(order)));
+            let next = usize::from(rules.budget.commands - self.left.commands);
+            let orders = if rules.in_turn { &rules.orders[next..=next] } else { rules.orders };
+            steps.extend(orders.iter().map(|&order| Step::Issue(order)));
         }
         if left.cancellations > 0 {
             let standing = issuer.store.log.iter().filter(|(_, entry)| entry.standing().is_some());
@@ -220,8 +222,8 @@ impl World {
                 self.device.edit(|device| device.store.place.cause = cause);
             }
             Step::MoveLate(id) => {
-                self.device.edit(|device| device.obey(id, None, false, now, bug));
-                let cause = self.history.edit(|history| history.moved_late(id, &before.device, &self.device))?;
+                self.device.edit(|device| device.obey(id, now, bug));
+                let cause = self.history.edit(|history| history.moved_late(id, &before.device, &self.device, now))?;
                 self.device.edit(|device| device.store.place.cause = cause);
             }
             Step::Issue(order) => {
@@ -246,7 +248,7 @@ impl World {
             Step::Move(crew) => {
                 self.left.moves -= 1;
                 let at = self.tick(rules);
-                let cause = self.history.edit(|history| history.moved(crew, before.device.store.place.cause));
+                let cause = self.history.edit(|history| history.moved(crew, before.device.store.place.cause, at));
                 self.device.edit(|device| device.move_to(crew, cause, at, bug));
             }
             Step::Answer(id, accepts) => {
@@ -346,7 +348,7 @@ impl World {
             }
             Delta::Sweep(..) => "Sweep".to_owned(),
             Delta::Receipts(id, _) => format!("Receipts({})", place(id)),
-            Delta::Place(ref place) => format!("{:?}", place.crew),
+            Delta::Place(ref place) => format!("{:?}", place.card.crew),
         };
         match *step {
             Step::Send(link, ref delta) => format!("{link:?} {}", name(delta)),

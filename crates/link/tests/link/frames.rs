@@ -82,6 +82,25 @@ fn a_disowned_frame_is_reported_lost_and_still_cannot_be_replayed() {
 }
 
 #[test]
+fn the_highest_frame_can_be_disowned_too() {
+    let mut pair = Pair::connected(0, clear());
+    pair.sides.iter_mut().for_each(|side| side.talk = None);
+    pair.run_for(5 * SECOND);
+    let (now, first) = (pair.clock(DEVICE), pair.sides[DEVICE].session().next_number());
+    for token in 0..4 {
+        let packet = pair.sides[DEVICE].session().seal(now, b"", Ask::Now, token);
+        pair.receive(CREW, &packet);
+        if token >= 2 {
+            pair.sides[CREW].session().disown(first + token);
+        }
+    }
+    pair.sides[DEVICE].fates.clear();
+    pair.run_for(5 * SECOND);
+    let fates: BTreeSet<_> = pair.sides[DEVICE].fates.iter().map(|fate| (fate.token, fate.delivered)).collect();
+    assert_eq!(fates, [(0, true), (1, true), (2, false), (3, false)].into());
+}
+
+#[test]
 fn replayed_and_reflected_frames_are_refused_at_any_age() {
     let mut pair = Pair::connected(0, clear());
     // Frames sent while unanswered carry the long form of their number.

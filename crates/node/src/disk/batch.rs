@@ -20,7 +20,7 @@ pub enum Effect {
     /// With the parts that were written.
     Card(Card, CardParts),
     /// A reassignment has decided the crew. It was issued then.
-    Reassigned(Span),
+    Reassigned(CommandId, Span),
     Command(CommandId, Entry),
     /// Its first targets.
     Listed(CommandId, IdSet),

@@ -4,14 +4,15 @@
 use std::sync::Arc;
 
 use echelon_crdt::{
-    Action, Body, Cancel, Card, Clearing, CommandId, Entry, EventId, Fix, Header, IdSet, IssuedAt, Location, Movers,
-    Note, Point, Receipts, Register, Sample, Snapshot, Stat, StreamId, Sweep, Totals, Track, TrackId, Values, Witness,
+    Action, Body, Cancel, Card, Clearing, CommandId, Entry, EventId, Fix, Header, IdSet, IssuedAt, Lineage, Location,
+    Movers, Note, Point, Provenance, Receipts, Register, Sample, Snapshot, Stat, StreamId, Sweep, Totals, Track,
+    TrackId, Values, Visit, Visits, Witness,
 };
-use echelon_incident::NodeId;
+use echelon_incident::layout::{Decode, Encode, Result, layouts};
+use echelon_incident::{Amendment, Amounts, Change, Newcomer, NodeId};
 use ed25519_dalek::Signature;
 
 use super::schema::{CardParts, Counts, InboxLine, Ledger, LineKind, Logged, Meta};
-use crate::layout::{Decode, Encode, Result, layouts};
 use crate::replica::Call;
 
 /// The format of the store's records.
@@ -25,8 +26,18 @@ layouts! { Stored:
     struct Ledger { incarnation: [u8; 4], counts: Counts, first_chunk: u64, history_bytes: u64 }
     struct Counts { inbox: u64, criticals: u64, chunks: u64, replies: u64 }
 
+    struct Amendment { change: Change, signature: Signature }
+    struct Newcomer {
+        device: NodeId, name: String, kind: String, capabilities: Amounts, replaces: Vec<NodeId>, moves: Vec<u32>,
+    }
+    enum Change { 0 = Enrol { 0: Box<Newcomer> }, 1 = Revoke { 0: NodeId } }
+
     struct Register<NodeId> { version: u32, value: NodeId }
     struct Register<Values> { version: u32, value: Values }
+    struct Provenance { moved_by: Lineage, order: Option<[u8; 4]>, visits: Visits, set_by: Lineage }
+    struct Lineage { forgotten: u32, starts: Vec<[u8; 4]> }
+    struct Visits { 0: Vec<Visit> }
+    struct Visit { crew: NodeId, version: u32, before_s: u32, is_exact: bool }
     struct Stat { count: u32, sum: i64, min: i32, max: i32 }
 
     struct StreamId { issuer: NodeId, epoch: u32, incarnation: [u8; 4] }
@@ -43,6 +54,7 @@ layouts! { Stored:
         1 = Notice,
         2 = ReassignUnlisted { to: NodeId, moves: u32 },
         3 = Reassign { to: NodeId, movers: Arc<Movers> },
+        4 = Clear { 0: Box<Signature> },
     }
     struct Cancel { by: NodeId, signature: Signature }
     struct Sweep { numbers: IdSet, signature: Signature }
@@ -78,19 +90,27 @@ impl Decode<Stored> for Receipts {
     }
 }
 
-/// Its tag, if it has one, is the last four bytes of its row.
+/// It ends its row. With a blank past only its tag follows, if it has one, and any other ending is longer than that.
 impl Encode<Stored> for Card {
     fn encode(&self, out: &mut Vec<u8>) {
         let registers: (&Register<NodeId>, &Register<Values>) = (&self.crew, &self.capabilities);
         Encode::<Stored>::encode(&registers, out);
-        out.extend(self.tag.iter().flatten());
+        if self.past == Provenance::default() {
+            out.extend(self.tag.iter().flatten());
+        } else {
+            Encode::<Stored>::encode(&(self.tag, &self.past), out);
+        }
     }
 }
 
 impl Decode<Stored> for Card {
     fn decode(bytes: &mut &[u8]) -> Result<Self> {
         let (crew, capabilities) = Decode::<Stored>::decode(bytes)?;
-        Ok(Self { crew, capabilities, tag: Decode::<Stored>::decode(bytes).ok() })
+        let (tag, past) = match bytes.len() {
+            0 | 4 => (Decode::<Stored>::decode(bytes).ok(), Provenance::default()),
+            _ => Decode::<Stored>::decode(bytes)?,
+        };
+        Ok(Self { crew, capabilities, tag, past })
     }
 }
 

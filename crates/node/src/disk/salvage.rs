@@ -6,13 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use echelon_crdt::{CommandId, Entry, IdSet, Incarnation, Sample, Time, Track, TrackId};
+use echelon_incident::layout::{self, Decode};
 use echelon_incident::{Credentials, Incident, NodeId, Topology};
 
 use super::layouts::Stored;
 use super::maydays::is_sound_mayday;
 use super::schema::{CardParts, FORMAT_VERSION, InboxLine, Ledger, Logged, Meta, Row, Table, decode, get, put};
 use super::sound;
-use crate::layout::{self, Decode};
 use crate::replica::is_sound_clearing;
 use crate::{Disk, DiskError, Write};
 

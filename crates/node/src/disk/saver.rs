@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 
 use echelon_api::Reply;
 use echelon_crdt::{CommandId, EventId, Incarnation, SECOND, Sample, Time, Track, TrackId};
+use echelon_incident::layout::Decode;
 use echelon_incident::{NodeId, Tier};
 
 use super::batch::Batch;
 use super::layouts::Stored;
 use super::schema::{Counts, Logged, Meta, Row, Table, critical_key, get};
 use super::unsaved::UnsavedCriticals;
-use crate::layout::Decode;
 use crate::replica::Replica;
 use crate::{Disk, DiskError, RequestId};
 

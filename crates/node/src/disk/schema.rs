@@ -4,15 +4,15 @@ use echelon_api::{EntryType, RepeatReason};
 use echelon_crdt::{
     Action, CommandId, EventId, IdSet, Incarnation, Receipts, Sample, Snapshot, StreamId, Time, Track, TrackId, Values,
 };
+use echelon_incident::layout::{self, Decode, Encode};
 use echelon_incident::{AmendmentId, NodeId};
 use ed25519_dalek::Signature;
 
 use super::layouts::Stored;
-use crate::layout::{self, Decode, Encode};
 use crate::{Disk, DiskError, Write};
 
 /// Version 2 adds variants and tables to version 1, so both are read alike.
-pub const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 3;
 
 /// `G`, `H` and `U` are taken: older disks have rows there that nothing reads.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -317,6 +317,6 @@ impl Meta {
 
     /// Once these parts of the card have been written. A device that has compared with a neighbour leaves none unsettled.
     pub fn unsettled_after(&self, written: CardParts, has_compared: bool) -> CardParts {
-        if has_compared { self.unsettled } else { self.unsettled.or(CardParts { crew: false, ..written }) }
+        if has_compared { self.unsettled } else { self.unsettled.or(written) }
     }
 }

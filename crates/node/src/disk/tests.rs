@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use echelon_api::Request;
 use echelon_crdt::*;
-use echelon_incident::NodeId;
+use echelon_incident::layout::{Decode, Encode};
+use echelon_incident::{Amendment, Change, Newcomer, NodeId};
 use ed25519_dalek::Signature;
 
 use super::layouts::Stored;
 use super::schema::decode;
 use super::*;
 use crate::Write;
-use crate::layout::{Decode, Encode};
 use crate::replica::Call;
 
 const STREAM: StreamId = StreamId { issuer: NodeId(3), epoch: 200, incarnation: [1, 2, 3, 4] };
@@ -38,13 +38,14 @@ fn sample() -> Sample {
     Sample { at: Some(-1_000), point: Some(FIX.point), readings: values(), note: Some(note.into()) }
 }
 
-fn actions() -> [Action; 4] {
+fn actions() -> [Action; 5] {
     let (to, movers) = (NodeId(7), [(NodeId(400), 1), (NodeId(401), 1), (NodeId(500), 1_025)].into_iter().collect());
     [
         Action::Evacuate,
         Action::Notice,
         Action::ReassignUnlisted { to, moves: 2 },
         Action::Reassign { to, movers: Arc::new(movers) },
+        Action::Clear(Box::new(signature())),
     ]
 }
 
@@ -81,6 +82,7 @@ impl Dump {
             crew: Register { version: 1_025, value: NodeId(7) },
             capabilities: Register { version: 2, value: values() },
             tag: None,
+            past: Default::default(),
         };
         self.put(Row::Card(TRACK.device).key(), (TRACK.device, card));
         let totals = Totals {
@@ -98,7 +100,7 @@ impl Dump {
     fn commands(&mut self) {
         let header = Header { target: NodeId(6), expires_s: Some(3_600), after: [STREAM.command(1)].into() };
         let dates = [IssuedAt::Known(1), IssuedAt::Before(-2), IssuedAt::Between(3, 4), IssuedAt::Known(5)];
-        for (action, issued) in actions().into_iter().zip(dates) {
+        for (action, issued) in actions().into_iter().zip(dates.into_iter().cycle()) {
             let body = Some(Arc::new(Body { action, text: "Go".into(), signature: signature() }));
             self.put(Row::Command(COMMAND).key(), (COMMAND, Entry { body, ..Entry::new(header.clone(), issued) }));
         }
@@ -149,6 +151,21 @@ impl Dump {
         }
     }
 
+    fn amendments(&mut self) {
+        let newcomer = Newcomer {
+            device: NodeId(400),
+            name: "Engine 12".into(),
+            kind: "engine".into(),
+            capabilities: [(1, 1_900)].into_iter().collect(),
+            replaces: vec![NodeId(9)],
+            moves: vec![2],
+        };
+        for change in [Change::Enrol(newcomer.into()), Change::Revoke(NodeId(9))] {
+            let amendment = Amendment { change, signature: signature() };
+            self.put(Row::Amendment(amendment.id()).key(), amendment);
+        }
+    }
+
     /// A row of `Replies` holds one of these, and a request that is repeated after an upgrade must match it.
     fn hashes_of_requests(&mut self) {
         for request in [
@@ -176,6 +193,7 @@ fn every_kind_of_row_has_its_released_bytes() {
     dump.events();
     dump.maydays();
     dump.hashes_of_requests();
+    dump.amendments();
     let released = include_str!("released-rows.txt");
     for (now, released) in dump.0.lines().zip(released.lines()) {
         assert_eq!(now, released);

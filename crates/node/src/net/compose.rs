@@ -215,11 +215,15 @@ impl<'a> Composer<'a> {
         (self.payload, ask, self.sent)
     }
 
-    /// Maydays keep to short frames even in a flood, as the next may be another device's first.
+    /// Maydays keep to short frames even in a flood, as the next may be another device's first. But on the last hop to a
+    /// team-mate each has a signature, and a short frame would take only one.
     fn has_backlog(&self, class: Class) -> bool {
         let outbox = &self.exchange.outbox;
         match class {
             Class::Repair => outbox.backlog(class).nth(BULK_EVENTS_MIN).is_some(),
+            Class::Maydays if self.exchange.interest.is_device() && !self.records.is_upstream => {
+                outbox.backlog(class).nth(BULK_EVENTS_MIN).is_some()
+            }
             Class::Roster => outbox.waiting(class).nth(BULK_RECORDS_MIN).is_some(),
             _ => false,
         }
@@ -407,6 +411,7 @@ impl<'a> Composer<'a> {
         if bytes.len() <= self.capacity.max(smallest) || !self.payload.is_empty() || !has_room {
             return Placed::NoRoom;
         }
+        let bytes = postcard::to_stdvec(item).expect("an item serialises");
         self.exchange.outbox.post_in_pieces(self.records.now, class, key, &bytes, smallest - PIECE_OVERHEAD_BYTES);
         Placed::InPieces
     }

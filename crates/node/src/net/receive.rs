@@ -31,11 +31,14 @@ impl Framing<'_> {
             let taken = postcard::take_from_bytes::<Item>(bytes).ok();
             let Some((item, rest)) = taken.filter(|(_, rest)| bytes.len() - rest.len() <= Item::BYTES_MAX) else {
                 self.counters.items_malformed += 1;
+                // Where an item ends can't be told without reading it, so those after this one are lost too.
+                self.disown(*origin);
                 return None;
             };
             *bytes = rest;
             let item = match (&item, &last_item) {
                 (Item::NextItem(next), Some(last_item)) => last_item.expand(next.clone()).unwrap_or(item),
+                (Item::NextCard(next), Some(last_item)) => last_item.expand_card(next.clone()).unwrap_or(item),
                 _ => item,
             };
             *last_item = LastItem::of(&item);
@@ -49,6 +52,13 @@ impl Framing<'_> {
             }
         }
         None
+    }
+
+    /// The sender must not take the frame for delivered.
+    fn disown(&mut self, origin: Origin) {
+        if let Some((number, session)) = origin.frame.zip(self.endpoint.session_mut(origin.peer)) {
+            session.disown(number);
+        }
     }
 
     /// A record can be merged twice, but a message must be acted on once.
@@ -73,10 +83,8 @@ impl Framing<'_> {
         let Some(exchange) = self.peers.exchange_mut(origin.peer) else { return Ok(None) };
         let only = Some(origin.peer).filter(|&peer| self.incident.tree.is_device(peer));
         let received = exchange.readings.decode(self.incident, origin.built_at, origin.frame, bytes, only)?;
-        if let Some((number, session)) =
-            origin.frame.filter(|_| received.is_overtaken).zip(self.endpoint.session_mut(origin.peer))
-        {
-            session.disown(number);
+        if received.is_overtaken {
+            self.disown(origin);
         }
         Ok(Some(received))
     }

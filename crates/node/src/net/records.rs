@@ -8,7 +8,7 @@ use crate::disk::Saver;
 use crate::peer::Exchange;
 use crate::peer::{Key, Part};
 use crate::replica::{Call, LastMove, Replica};
-use crate::sync::{Custody, Preludes, bare, dates_item};
+use crate::sync::{Custody, Preludes, bare, dates_item, mayday_ages_item};
 use crate::telemetry::{Recent, encode_samples};
 use crate::wire::{Age, Dating, Item, Signed, Stay, Whereabouts};
 
@@ -80,6 +80,7 @@ impl Records<'_> {
             Key::Command(id, part) => self.command(exchange, id, part)?,
             Key::Receipts(id, rung) => Item::Receipts { id, rung, devices: self.receipts(exchange, id, rung)? },
             Key::Confirmation(id) => Item::Confirmation(id),
+            Key::MaydayAges(first, is_question) => mayday_ages_item(replica, now, first, is_question)?,
             Key::MaydayFix(device) => {
                 Item::MaydayFix { device, whereabouts: Whereabouts::new(now, replica.location(device)?, None) }
             }
@@ -109,8 +110,8 @@ impl Records<'_> {
     }
 
     fn card(&self, device: NodeId) -> Option<(Card, Option<Stay>)> {
-        let (card, LastMove { by, from }) = (self.replica.cards().get(&device)?, self.replica.last_move(device));
-        let stay = (card.crew.version > 0).then_some(Stay { length: Age::at_most(self.now - by), from });
+        let (card, LastMove { by, is_exact }) = (self.replica.cards().get(&device)?, self.replica.last_move(device));
+        let stay = (card.crew.version > 0).then_some(Stay { length: Age::at_most(self.now - by), is_exact });
         Some((card, stay))
     }
 

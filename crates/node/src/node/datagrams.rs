@@ -90,7 +90,7 @@ impl Node {
                 }
             }
             Item::Card { device, ref card, .. } => {
-                self.writer().refute_false_move(device, card);
+                self.writer().weigh_own_card(device, card);
                 return self.replicator().receive_item(origin, item);
             }
             item => return self.replicator().receive_item(origin, item),

@@ -51,6 +51,7 @@ pub fn read_back(
         |line| sound::inbox_line(&incident.tree, line),
         |line: InboxLine| {
             own.enter(&line);
+            own.card.recall(&line, &replica, me);
             if !replica.commands().contains_key(&line.id) {
                 // Without a sweep its row was lost, and the inbox must still know it when it comes again.
                 let sweep = get::<(StreamId, Sweep)>(&*disk, &Row::Sweep(line.id.stream).key()).ok().flatten();
@@ -62,9 +63,6 @@ pub fn read_back(
             }
         },
     )?;
-    if incident.tree.is_device(me) {
-        own.card.reassert(&replica.card(me), meta.unsettled);
-    }
     let Ledger { counts, history_bytes, .. } = &mut meta.ledger;
     let tails = [
         (Table::CriticalOrder, &mut counts.criticals),
@@ -127,7 +125,7 @@ fn read_replica(disk: &dyn Disk, incident: &Arc<Incident>, me: NodeId, clock: Ti
     )?;
     Table::Cards.each(
         disk,
-        |(device, card): &(NodeId, Card)| tree.is_device(*device) && tree.is_crew(card.crew.value),
+        |(device, card): &(NodeId, Card)| tree.is_device(*device) && card.fits(tree),
         |(device, card): (NodeId, Card)| {
             fits &= card.capabilities.value.fits(catalogue.capabilities.len());
             if fits {

@@ -39,6 +39,8 @@ pub enum Key {
     Critical(EventId),
     /// An open one, with its event.
     Mayday(EventId),
+    /// The ages of a block of a track's open maydays, and whether we ask for the peer's.
+    MaydayAges(EventId, bool),
     /// Where a device that has one open is now.
     MaydayFix(NodeId),
     /// All of a device's clearings. It is never queued as such.

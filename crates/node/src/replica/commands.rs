@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use echelon_crdt::{
-    Action, CommandId, CommandLog, Entry, Header, IdSet, IssuedAt, Join, OWN_MOVE, Receipts, Register, StreamId, Sweep,
-    Sweeps, Time, fingerprint,
+    CommandId, CommandLog, Entry, Header, IdSet, IssuedAt, Join, OWN_MOVE, Receipts, Register, StreamId, Sweep, Sweeps,
+    Time, fingerprint,
 };
 use echelon_incident::NodeId;
 
@@ -59,9 +59,7 @@ impl Replica {
 
     /// Those whom a reassignment of a unit lists, by their present radios.
     pub fn movers_of(&self, entry: &Entry) -> IdSet {
-        let Some(Action::Reassign { movers, .. }) = entry.body.as_ref().map(|body| &body.action) else {
-            return IdSet::default();
-        };
+        let Some(movers) = entry.movers() else { return IdSet::default() };
         let radios = movers.devices().intersection(&self.tree().devices());
         let replaced = radios.intersection(self.amendments.retired());
         IdSet::union([replaced.iter().map(|radio| self.amendments.current_radio(NodeId(radio)).0).collect(), radios])

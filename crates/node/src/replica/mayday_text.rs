@@ -1,7 +1,7 @@
 //! How a mayday is told from other events, and how a notice or an event names the mayday whose clearing it tells of.
 
 use echelon_api::is_mayday_kind;
-use echelon_crdt::{Action, Entry, EventId, Sample, TrackId};
+use echelon_crdt::{Action, Clearing, CommandId, Entry, EventId, Sample, TrackId};
 use echelon_incident::NodeId;
 
 use crate::coding::{hex, parse_hex};
@@ -25,6 +25,15 @@ pub fn parse_clearing(device: NodeId, text: &str) -> Option<(EventId, &str)> {
 
 /// The mayday of whose clearing a notice tells, and the reason.
 pub fn cleared_by(entry: &Entry) -> Option<(EventId, &str)> {
-    let body = entry.body.as_deref().filter(|body| body.action == Action::Notice)?;
-    parse_clearing(entry.header.target, &body.text)
+    let body = entry.body.as_deref()?;
+    let is_of_old_release = body.action == Action::Notice && entry.header.expires_s.is_none();
+    let clears = is_of_old_release || matches!(body.action, Action::Clear(_));
+    clears.then(|| parse_clearing(entry.header.target, &body.text))?
+}
+
+/// The clearing that a notice carries, with its signature unchecked.
+pub fn clearing_in(id: CommandId, entry: &Entry) -> Option<(EventId, Clearing)> {
+    let Action::Clear(signature) = &entry.body.as_ref()?.action else { return None };
+    let (mayday, reason) = cleared_by(entry)?;
+    Some((mayday, Clearing::ByUnit { unit: id.issuer(), text: reason.to_owned(), signature: **signature }))
 }

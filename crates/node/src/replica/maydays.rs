@@ -1,8 +1,8 @@
 //! The open maydays, and which of each device's have been cleared. The clearings themselves are on disk.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use echelon_crdt::{Clearing, EventId, Location, Register, SECOND, Sample, Time, Witness, fingerprint};
+use echelon_crdt::{Card, Clearing, EventId, Location, SECOND, Sample, Time, Witness, fingerprint};
 use echelon_incident::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -10,9 +10,9 @@ use super::{Interest, Replica};
 use echelon_api::TEXT_BYTES_MAX;
 use echelon_incident::Incident;
 
-/// With more open than this, the rest of the events are read from the disk. Their text may be a kilobyte each.
+/// Memory has each caller's newest event, and this many others. The rest are read from the disk, as each may be a kilobyte.
 const EVENTS_HELD_MAX: usize = 64;
-/// Of a device's cleared maydays, this many are known without the disk, so that a failed read opens none of them again.
+/// Of a device's cleared maydays, this many are known without the disk.
 const CLEARED_HELD_MAX: usize = 64;
 /// A device with more maydays open than this has raised the alarm, and copies of the rest would only slow its backlog.
 const FEW_MAYDAYS: usize = 8;
@@ -51,11 +51,14 @@ pub struct Maydays {
     /// Where each device with an open mayday was last known to be, for the nodes that don't get its telemetry.
     /// Each is with when it came.
     locations: BTreeMap<NodeId, (Location, Time)>,
-    /// On a device, the newest crew of each caller whose card it has had to drop.
-    dropped_crews: BTreeMap<NodeId, Register<NodeId>>,
+    /// On a device, the newest card of each caller that it has had to drop.
+    dropped_cards: BTreeMap<NodeId, Card>,
     cleared: BTreeMap<NodeId, Cleared>,
     /// The clearings that may not be on disk yet.
     unsaved: BTreeMap<EventId, Clearing>,
+    /// Those of which only the disk can say whether they were cleared before, and it has failed to. Each is open, or
+    /// else has the clearing that has come meanwhile.
+    pub undecided: BTreeMap<EventId, Option<Clearing>>,
 }
 
 impl Maydays {
@@ -69,6 +72,11 @@ impl Maydays {
 
     pub fn open_of(&self, device: NodeId) -> impl Iterator<Item = EventId> + '_ {
         self.open.range(EventId::all_of(device)).map(|(&id, _)| id)
+    }
+
+    /// The last that this node learned of.
+    pub fn newest_of(&self, device: NodeId) -> Option<EventId> {
+        self.open.range(EventId::all_of(device)).max_by_key(|(_, open)| open.order).map(|(&id, _)| id)
     }
 
     /// Whether it is one of many that its device has just raised, or an old one of many that are open.
@@ -94,7 +102,8 @@ impl Maydays {
     pub fn is_cleared(&self, id: EventId) -> Option<bool> {
         let Some(cleared) = self.cleared.get(&id.device()) else { return Some(false) };
         let is_held = cleared.latest.contains(&id);
-        (is_held || !cleared.has_more).then_some(is_held)
+        let is_surely_open = self.open.contains_key(&id) && !self.undecided.contains_key(&id);
+        (is_held || !cleared.has_more || is_surely_open).then_some(is_held)
     }
 
     /// Whether the device has any, open or cleared.
@@ -106,14 +115,17 @@ impl Maydays {
         &self.unsaved
     }
 
-    /// It must not have been cleared. Returns whether it is new here, or now has an age for the first time.
-    pub fn raise(&mut self, id: EventId, call: Call) -> bool {
-        let is_news = self.open.get(&id).is_none_or(|known| known.at.is_none() && call.event.at.is_some());
-        match self.open.get_mut(&id) {
-            Some(known) => known.at = known.at.max(call.event.at),
-            None => self.insert(id, self.next_order, call),
-        }
-        is_news
+    /// It must be neither open nor cleared.
+    pub fn raise(&mut self, id: EventId, call: Call) {
+        self.insert(id, self.next_order, call);
+    }
+
+    /// Returns whether it is open, and now has an age for the first time.
+    pub fn date(&mut self, id: EventId, at: Option<Time>) -> bool {
+        let Some(open) = self.open.get_mut(&id) else { return false };
+        let is_first = open.at.is_none() && at.is_some();
+        open.at = open.at.max(at);
+        is_first
     }
 
     fn insert(&mut self, id: EventId, order: u64, call: Call) {
@@ -125,28 +137,32 @@ impl Maydays {
     pub fn load(&mut self, id: EventId, order: u64, mut call: Call) {
         call.event.at = None;
         self.insert(id, order, call);
-        if self.open.len() > EVENTS_HELD_MAX {
-            self.open.entry(id).and_modify(|open| open.call = None);
+        if self.open.len().is_multiple_of(EVENTS_HELD_MAX) {
+            self.page_out();
         }
     }
 
-    /// The newer of this and the one held. A lost disk can use a version twice, but what was taken after the held one
-    /// came is certainly newer.
+    /// The newer of this and the one held. A lost disk can have used a higher version, but what was taken after the held one
+    /// came is certainly newer. It then takes that version over, so that it also wins where the other came later.
     fn newer(&self, device: NodeId, other: Location) -> Location {
         let order = |location: &Location| (location.version, location.fix.at);
-        let held = self
-            .locations
-            .get(&device)
-            .filter(|(held, came_at)| order(held) > order(&other) && other.fix.at <= Some(*came_at));
-        held.map_or(other, |&(held, _)| held)
+        match self.locations.get(&device).filter(|(held, _)| order(held) > order(&other)) {
+            Some(&(held, came_at)) if other.fix.at > Some(came_at) => Location { version: held.version, ..other },
+            Some(&(held, _)) => held,
+            None => other,
+        }
     }
 
     /// It is kept only while the device has a mayday open. Returns whether the device has moved on.
     pub fn locate(&mut self, now: Time, device: NodeId, location: Location) -> bool {
-        if self.open_of(device).next().is_none() || self.newer(device, location) != location {
+        let newer = self.newer(device, location);
+        if self.open_of(device).next().is_none() || newer.fix != location.fix {
             return false;
         }
-        self.locations.insert(device, (location, now)).is_none_or(|(last, _)| last.version != location.version)
+        let location = newer;
+        self.locations
+            .insert(device, (location, now))
+            .is_none_or(|(last, _)| (last.version, last.fix.point) != (location.version, location.fix.point))
     }
 
     /// Returns whether it was open.
@@ -154,7 +170,7 @@ impl Maydays {
         let was_open = self.open.remove(&id).is_some();
         if self.open_of(id.device()).next().is_none() {
             self.locations.remove(&id.device());
-            self.dropped_crews.remove(&id.device());
+            self.dropped_cards.remove(&id.device());
         }
         was_open
     }
@@ -177,27 +193,46 @@ impl Maydays {
     /// All of it must have been saved.
     pub fn page_out(&mut self) {
         self.unsaved.clear();
-        self.open
-            .values_mut()
-            .filter(|open| open.call.is_some())
-            .skip(EVENTS_HELD_MAX)
-            .for_each(|open| open.call = None);
+        let newest: BTreeSet<EventId> = self.callers().filter_map(|device| self.newest_of(device)).collect();
+        let others = self.open.iter_mut().filter(|(id, open)| open.call.is_some() && !newest.contains(id));
+        others.skip(EVENTS_HELD_MAX).for_each(|(_, open)| open.call = None);
     }
 }
 
 impl Replica {
+    /// A device is believed only about itself.
+    pub fn speaks_for(&self, device: NodeId) -> bool {
+        !self.is_of_device() || device == self.me
+    }
+
     /// A device's roster follows its crew's, which may have lost a move. That must not take a mayday off its list.
     pub fn drop_card(&mut self, device: NodeId) {
-        let crew = self.card(device).crew;
         if self.maydays.open_of(device).next().is_some() && self.dropped_crew(device).is_none() {
-            self.maydays.dropped_crews.insert(device, crew);
+            self.maydays.dropped_cards.insert(device, self.card(device));
         }
         self.replace_card(device, None);
     }
 
     /// Where a caller was by a card that has been dropped, until one as new has come.
     pub fn dropped_crew(&self, device: NodeId) -> Option<NodeId> {
-        self.maydays.dropped_crews.get(&device).filter(|&crew| *crew > self.card(device).crew).map(|crew| crew.value)
+        self.dropped_card(device).map(|card| card.crew.value)
+    }
+
+    fn dropped_card(&self, device: NodeId) -> Option<&Card> {
+        // A radio that has been retired can confirm no move, and stays where the units have it.
+        let may_answer = || !self.amendments.retired().contains(device.0);
+        self.maydays.dropped_cards.get(&device).filter(|card| card.crew > self.card(device).crew && may_answer())
+    }
+
+    /// Such a card, if it puts the caller in this device's strike team.
+    pub fn lost_move(&self, device: NodeId) -> Option<&Card> {
+        self.dropped_card(device).filter(|card| !self.has_left_team_of(card.crew.value))
+    }
+
+    /// Whether its location has a version that none of its tracks has reached, so that telemetry will not correct it above.
+    pub fn is_located_beyond_tracks(&self, device: NodeId) -> bool {
+        let all = self.all_starts(device);
+        all.latest.fix.is_some() && self.location(device).is_some_and(|location| location.version.0 > all.located.0)
     }
 
     /// The newer of what a device's tracks say and what came with its maydays.

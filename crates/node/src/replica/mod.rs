@@ -22,7 +22,7 @@ use echelon_crdt::{
 };
 use echelon_incident::{Incident, NodeId, Tier, Topology};
 pub use interest::Interest;
-pub use mayday_text::{cleared_by, clearing_text, is_mayday, parse_clearing};
+pub use mayday_text::{cleared_by, clearing_in, clearing_text, is_mayday, parse_clearing};
 pub use maydays::{Call, Maydays, is_sound_clearing};
 use past::Past;
 pub use past::{FEW_STARTS, Unfolding};
@@ -34,13 +34,13 @@ use watermarks::Watermarks;
 /// A device that shows as present was heard at most this long ago.
 const PRESENCE_LAG: Time = 60 * SECOND;
 
-/// How a device came to its present crew. No disk keeps this.
+/// When a device came to its present crew. No disk keeps this.
 #[derive(Clone, Copy)]
 pub struct LastMove {
     /// It had joined that crew by then.
     pub by: Time,
-    /// The crew that it left. If that is known, `by` is the time of the move but for the delays of links.
-    pub from: Option<NodeId>,
+    /// Whether that is the time of the move, but for the delays of links.
+    pub is_exact: bool,
 }
 
 pub struct Replica {
@@ -50,6 +50,8 @@ pub struct Replica {
     cards: PackedMap<Card>,
     /// The crews of the devices that are not in their home crew.
     away: BTreeMap<NodeId, NodeId>,
+    /// The devices whose cards name crews that they have left.
+    travelled: IdSet,
     /// For the moves that it has heard of since the start.
     last_moves: BTreeMap<NodeId, LastMove>,
     started_at: Time,
@@ -93,6 +95,7 @@ impl Replica {
             amendments: Amendments::default(),
             cards: PackedMap::default(),
             away: BTreeMap::new(),
+            travelled: IdSet::default(),
             last_moves: BTreeMap::new(),
             started_at: now,
             moves: 0,
@@ -146,11 +149,17 @@ impl Replica {
     }
 
     pub fn last_move(&self, device: NodeId) -> LastMove {
-        self.last_moves.get(&device).copied().unwrap_or(LastMove { by: self.started_at, from: None })
+        self.last_moves.get(&device).copied().unwrap_or(LastMove { by: self.started_at, is_exact: false })
     }
 
-    pub fn last_moves(&self) -> impl Iterator<Item = (NodeId, LastMove)> {
-        self.last_moves.iter().map(|(&device, &moved)| (device, moved))
+    /// The crew that a device's last move took it from, if that and the time are known.
+    pub fn came_from(&self, device: NodeId) -> Option<NodeId> {
+        let last = self.cards.get(&device)?.past.visits.0.first().copied()?;
+        (self.last_move(device).is_exact && last.is_exact && last.before_s == 0).then_some(last.crew)
+    }
+
+    pub fn travelled(&self) -> &IdSet {
+        &self.travelled
     }
 
     pub fn note_move(&mut self, device: NodeId, moved: LastMove) {
@@ -176,7 +185,11 @@ impl Replica {
 
     /// This node's child units, or on a crew its present-day devices.
     pub fn children(&self) -> IdSet {
-        if self.tree().is_crew(self.me) { self.members(self.me) } else { self.tree().child_set(self.me) }
+        self.children_of(self.me)
+    }
+
+    pub fn children_of(&self, unit: NodeId) -> IdSet {
+        if self.tree().is_crew(unit) { self.members(unit) } else { self.tree().child_set(unit) }
     }
 
     /// Its members, and the retired radios that were last there, whose events still belong to it.
@@ -211,6 +224,11 @@ impl Replica {
         let (from, home) = (self.crew_of(device), self.home_crew(device));
         let to = card.as_ref().map_or(home, |card| card.crew.value);
         self.cards.set(device, card.as_ref());
+        if card.as_ref().is_some_and(|card| !card.past.visits.0.is_empty()) {
+            self.travelled.insert(device.0);
+        } else {
+            self.travelled.remove(device.0);
+        }
         if card.is_none() {
             self.last_moves.remove(&device);
         }

@@ -1,13 +1,23 @@
 //! Who has been a command's target. Its issuer lists them, and the list is replicated like its receipts. So whoever has
 //! left is the same at every node, in whatever order it hears of commands and moves.
 
-use echelon_crdt::{CommandId, Entry, IdSet, Receipts, Time};
+use echelon_crdt::{CommandId, Entry, IdSet, Receipts, Time, Visit};
 use echelon_incident::NodeId;
 
-use super::Replicating;
+use super::leavers::{Leavers, Verdict};
 use super::spread::Way;
+use super::{Replicating, Replicator};
+use crate::disk::Saver;
 use crate::peer::Class;
-use crate::replica::{LastMove, Replica};
+use crate::replica::Replica;
+
+impl Replicator {
+    /// Whether this disk has held one of its node's commands ever since the issue.
+    pub fn has_kept(&self, id: CommandId, saver: &Saver) -> bool {
+        let start = id.stream.incarnation;
+        saver.is_this_start(start) || (self.issued_on_disk.contains(&id) && saver.has_run(start))
+    }
+}
 
 impl Replicating<'_> {
     /// A command has been saved with its first list. Others may have come meanwhile.
@@ -21,11 +31,14 @@ impl Replicating<'_> {
     /// A neighbour has brought part of a command. If this node had issued and lost it, its list may be lost too, and no one
     /// has listed those who came meanwhile.
     pub(super) fn list_regained(&mut self, id: CommandId) {
-        if id.issuer() != self.me || self.replica.commands().get(&id).is_none_or(|entry| entry.body.is_none()) {
+        if self.replica.commands().get(&id).is_none_or(|entry| entry.body.is_none()) || self.is_kept(id) {
             return;
         }
-        let leavers = self.replica.last_moves().filter(|&(device, moved)| self.has_left(id, device, moved));
-        self.merge_receipts(id, Receipts::LISTED, &leavers.map(|(device, _)| device.0).collect(), None);
+        let leavers = self.leavers().all(id, Verdict::Left);
+        self.merge_receipts(id, Receipts::LISTED, &leavers, None);
+        if id.issuer() != self.me {
+            return;
+        }
         // A crew counts as heard to itself from its start, but learns from above who has left.
         if self.replica.parent().is_none_or(|parent| self.progress.heard.has(parent)) {
             self.list_among(id, &self.progress.heard.members(self.replica));
@@ -50,9 +63,7 @@ impl Replicating<'_> {
         }
         for id in self.own_commands(|_| true) {
             let had_gone = id.earliest(self.replica.commands(), self.now) > Some(moved_by);
-            let start = id.stream.incarnation;
-            let is_kept = start == self.incarnation || self.state.issued_on_disk.contains(&id);
-            if !is_kept || !self.saver.has_run(start) {
+            if !self.is_kept(id) {
                 continue;
             }
             if !had_gone {
@@ -63,33 +74,32 @@ impl Replicating<'_> {
         }
     }
 
-    /// A device that a roll call has named, and that may have moved since the issue, can't be shown to have been elsewhere.
-    pub(super) fn list_possible_target(&mut self, device: NodeId, moved_by: Time) {
-        let named = self.state.possible_targets.iter().filter(|(_, devices)| devices.contains(device.0));
-        let ids =
-            named.map(|(&id, _)| id).filter(|id| id.earliest(self.replica.commands(), self.now) <= Some(moved_by));
-        for id in ids.collect::<Vec<_>>() {
+    /// A card tells of stays that this node had not heard of. The device was a target there, even if they are over.
+    pub(super) fn list_visits(&mut self, device: NodeId, visits: &[Visit]) {
+        if visits.is_empty() || self.is_device {
+            return;
+        }
+        let leavers = self.leavers();
+        let has_left = |&id: &CommandId| {
+            leavers.answers_for(id, device)
+                && visits.iter().any(|visit| match leavers.judge(id, device, visit) {
+                    Verdict::Left => true,
+                    // For a command that it has lost, it may have heard of this stay before, and known better.
+                    Verdict::MayHaveLeft => self.is_kept(id) && leavers.ended_in_time(id, device, visit),
+                    Verdict::WasNoTarget => false,
+                })
+        };
+        for id in self.replica.commands().keys().copied().filter(has_left).collect::<Vec<_>>() {
             self.merge_receipts(id, Receipts::LISTED, &IdSet::of(device.0), None);
         }
     }
 
-    /// A device says which crew it has left. It was a target there, even if its stay was over before this node heard of it.
-    pub(super) fn list_past_member(&mut self, device: NodeId, moved: LastMove) {
-        for id in self.own_commands(|_| true) {
-            if self.has_left(id, device, moved) {
-                self.merge_receipts(id, Receipts::LISTED, &IdSet::of(device.0), None);
-            }
-        }
+    fn is_kept(&self, id: CommandId) -> bool {
+        id.issuer() == self.me && self.state.has_kept(id, self.saver)
     }
 
-    /// Whether the move was from a crew that one of our commands binds, between its issue and its expiry.
-    fn has_left(&self, id: CommandId, device: NodeId, moved: LastMove) -> bool {
-        let entry = &self.replica.commands()[&id];
-        let at_latest = if id.stream.incarnation == self.incarnation { self.now } else { self.started_at };
-        self.replica.issued_by(id, self.now).min(at_latest) <= moved.by
-            && entry.expires_at().is_none_or(|at| moved.by < at)
-            && needs_list(self.replica, id, entry)
-            && moved.from.is_some_and(|crew| self.replica.binds_in(id, entry, device, crew))
+    fn leavers(&self) -> Leavers<'_> {
+        Leavers { replica: self.replica, me: self.me, started_at: self.started_at, now: self.now }
     }
 
     /// A device has moved, or been enrolled.
@@ -139,7 +149,7 @@ impl Replicating<'_> {
 }
 
 /// No one can leave the incident, so `ic` needs no list for the main order, nor for one to a device.
-fn needs_list(replica: &Replica, id: CommandId, entry: &Entry) -> bool {
+pub(super) fn needs_list(replica: &Replica, id: CommandId, entry: &Entry) -> bool {
     let (tree, target) = (replica.tree(), entry.header.target);
     !tree.is_command(id.issuer()) || (!tree.is_command(target) && tree.is_unit(target))
 }

@@ -1,6 +1,6 @@
-//! Spreads maydays and their clearings, to every unit above the device and throughout its strike team.
+//! Spreads maydays, to every unit above the device and throughout its strike team.
 //!
-//! Both are compared with the roster, so two nodes that are level have the same ones open and the same ones cleared.
+//! They and their clearings are compared with the roster, so two nodes that are level have the same ones open and the same ones cleared.
 //! Only this record opens a mayday. The critical event alone, as history brings it back, does not.
 
 use std::cmp::Reverse;
@@ -16,6 +16,7 @@ use crate::disk::Row;
 use crate::peer::{Class, Key, Source};
 use crate::replica::Call;
 use crate::signing::Statement;
+use crate::wire::Section;
 
 /// How often a caller's position goes to the rest of its strike team, which gets none of its telemetry. It goes
 /// even if it has not changed, so no comparison need cover it.
@@ -24,9 +25,8 @@ const FOLLOW_PERIOD: Time = 10 * SECOND;
 const UNASKED_MAX: usize = 16;
 /// How often a node looks at the maydays that it holds for devices that have left.
 const STRAYS_PERIOD: Time = 600 * SECOND;
-/// Bounds on what waits for a failing disk: one device's open maydays, and all clearings.
+/// A bound on one device's open maydays that wait for a failing disk.
 const UNSAVED_OPEN_MAX: usize = 256;
-const UNSAVED_CLEARINGS_MAX: usize = 1_024;
 const ENDED_MAX: usize = 8;
 /// How long a device goes on telling the other crews of a clearing.
 const ENDED_TOLD_FOR: Time = 120 * SECOND;
@@ -52,7 +52,12 @@ impl MaydayWatch {
         self.deferred.keys().any(|track| devices.contains(track.device.0))
     }
 
-    fn no_longer_lacks(&mut self, id: EventId) {
+    pub(super) fn note_ended(&mut self, now: Time, id: EventId, clearing: &Clearing) {
+        self.ended.truncate(ENDED_MAX - 1);
+        self.ended.push_front((now, id, clearing.clone()));
+    }
+
+    pub(super) fn no_longer_lacks(&mut self, id: EventId) {
         self.deferred.entry(id.track).and_modify(|numbers| numbers.remove(id.number));
         self.deferred.retain(|_, numbers| !numbers.is_empty());
     }
@@ -63,24 +68,18 @@ fn raised(id: EventId, event: &Sample) -> Statement<'static> {
 }
 
 impl Replicating<'_> {
-    pub(crate) fn is_cleared(&mut self, id: EventId) -> Result<bool, crate::DiskError> {
-        let maydays = &self.replica.maydays;
-        let on_disk = || self.saver.clearing(maydays, id).map(|clearing| clearing.is_some());
-        maydays.is_cleared(id).map_or_else(on_disk, Ok).inspect_err(|_| self.counters.disk_errors += 1)
-    }
-
-    fn is_hearsay(&self, id: EventId, from: NodeId) -> bool {
+    pub(super) fn is_hearsay(&self, id: EventId, from: NodeId) -> bool {
         from != id.device() && self.incident.tree.is_device(from)
     }
 
-    fn is_witnessed(&mut self, statement: &Statement, witness: Option<&Witness>) -> bool {
+    pub(super) fn is_witnessed(&mut self, statement: &Statement, witness: Option<&Witness>) -> bool {
         let holds = witness.is_some_and(|by| statement.is_by(self.incident, by.unit, &by.signature));
         self.counters.signatures_refused += u64::from(witness.is_some() && !holds);
         holds
     }
 
     /// `None` except on a crew.
-    fn witness(&self, statement: &Statement) -> Option<Witness> {
+    pub(super) fn witness(&self, statement: &Statement) -> Option<Witness> {
         let is_crew = self.incident.tree.is_crew(self.me);
         is_crew.then(|| Witness { unit: self.me, signature: statement.sign(self.signing_key) })
     }
@@ -90,8 +89,9 @@ impl Replicating<'_> {
     }
 
     pub(crate) fn receive_mayday(&mut self, id: EventId, mut call: Call, mut location: Option<Location>, from: NodeId) {
-        // If neither memory nor the disk can say, it is open. A neighbour that has the clearing will bring that again.
-        let is_cleared = self.is_cleared(id).unwrap_or(false);
+        // If neither memory nor the disk can say, it is listed, and the list is stale until the disk has answered.
+        let verdict = self.is_cleared(id).ok();
+        let is_cleared = verdict == Some(true) || matches!(self.replica.maydays.undecided.get(&id), Some(Some(_)));
         if is_cleared {
             self.answer_source(Some(from), Key::Clearing(id), true);
         }
@@ -105,6 +105,9 @@ impl Replicating<'_> {
         self.ask_name(id.device(), Some(from));
         let event = call.event.clone();
         let has_spread = !is_cleared && self.raise_mayday(id, call, Some(from));
+        if has_spread && verdict.is_none() {
+            self.replica.maydays.undecided.insert(id, None);
+        }
         location.into_iter().for_each(|location| _ = self.replica.maydays.locate(self.now, id.device(), location));
         if !self.is_from_above(Some(from)) || self.route.interest.members().contains(id.device().0) {
             if has_spread {
@@ -120,11 +123,14 @@ impl Replicating<'_> {
         self.keep_critical(id, event, None);
     }
 
-    /// Returns whether it was news, and so has been passed on.
+    /// Returns whether it is new here, and so has been passed on.
     fn raise_mayday(&mut self, id: EventId, call: Call, source: Source) -> bool {
+        if self.replica.maydays.open().contains_key(&id) {
+            self.date_mayday(id, call.event.at, source);
+            return false;
+        }
         let call = self.witnessed(id, call);
-        let maydays = &mut self.replica.maydays;
-        let is_unsaved = source.is_some() && !maydays.open().contains_key(&id);
+        let (maydays, is_unsaved) = (&mut self.replica.maydays, source.is_some());
         if is_unsaved && self.saver.is_failing && maydays.open_of(id.device()).nth(UNSAVED_OPEN_MAX).is_some() {
             self.counters.criticals_deferred += 1;
             self.changes.push_back(Change::Maydays);
@@ -132,16 +138,17 @@ impl Replicating<'_> {
             return false;
         }
         self.state.mayday_watch.no_longer_lacks(id);
-        if !maydays.raise(id, call) {
-            return false;
-        }
+        maydays.raise(id, call);
         if is_unsaved {
             self.save_mayday_row(Row::Mayday(id));
         }
         self.changes.push_back(Change::Maydays);
+        // Those below a node that is fetching a flood back mostly have it, and have yet to compare.
+        let is_left_to_comparisons =
+            !self.progress.readiness.can_answer(Section::Roster) && self.replica.maydays.is_in_flood(id, self.now);
         self.spread(
             source,
-            |replica, side| side.wants_maydays_of(replica, id.device()),
+            |replica, side| !is_left_to_comparisons && side.wants_maydays_of(replica, id.device()),
             |outbox| outbox.owe_mayday(id),
         );
         // Another's is taken into custody only if the sender asks, as one that a comparison finds is seldom urgent.
@@ -156,92 +163,10 @@ impl Replicating<'_> {
         self.saver.save_soon(self.now);
     }
 
-    pub(crate) fn receive_clearing(&mut self, id: EventId, clearing: Clearing, from: NodeId) {
-        let holds = match &clearing {
-            Clearing::Own(witness) => {
-                !self.is_hearsay(id, from) || self.is_witnessed(&Statement::ClearedOwn(id), witness.as_ref())
-            }
-            Clearing::ByUnit { unit, text, signature } => {
-                self.is_witnessed(&Statement::Clear(id, text), Some(&Witness { unit: *unit, signature: *signature }))
-            }
-        };
-        if holds {
-            self.merge_clearing(id, clearing, Some(from));
-        }
-    }
-
-    /// One that can't be taken now leaves our digest unlike the sender's, until a comparison brings it again.
-    pub(crate) fn merge_clearing(&mut self, id: EventId, clearing: Clearing, source: Source) {
-        let has_room = !self.saver.is_failing || self.replica.maydays.unsaved().len() < UNSAVED_CLEARINGS_MAX;
-        match self.is_cleared(id) {
-            Ok(true) => self.close_mayday(id, &clearing),
-            Ok(false) if has_room => {
-                self.save_mayday_row(Row::Clearing(id));
-                self.add_clearing(id, clearing, source);
-            }
-            Ok(false) => self.counters.criticals_deferred += 1,
-            Err(_) => {}
-        }
-    }
-
-    /// The mayday had no clearing when this one was drafted.
-    pub(crate) fn own_clearing_was_saved(&mut self, id: EventId, clearing: Clearing) {
-        if !self.replica.maydays.unsaved().contains_key(&id) {
-            self.add_clearing(id, clearing, None);
-        }
-    }
-
-    fn add_clearing(&mut self, id: EventId, mut clearing: Clearing, source: Source) {
-        if let Clearing::Own(witness) = &mut clearing {
-            *witness = self.witness(&Statement::ClearedOwn(id)).or(witness.take());
-        }
-        self.close_mayday(id, &clearing);
-        self.replica.maydays.add_clearing(id, clearing);
-        self.guard(Key::Clearing(id), source);
-        self.each_onward(source, |replica, _, way, exchange| {
-            let class = match way {
-                Way::Up => Class::Urgent,
-                Way::Down if exchange.interest.wants_maydays_of(replica, id.device()) => Class::Roster,
-                _ => return false,
-            };
-            exchange.outbox.mark(class, Key::Clearing(id));
-            true
-        });
-    }
-
-    fn close_mayday(&mut self, id: EventId, clearing: &Clearing) {
-        self.state.mayday_watch.no_longer_lacks(id);
-        if !self.replica.maydays.remove(id) {
-            return;
-        }
-        self.changes.push_back(Change::Maydays);
-        self.saver.mark(self.now, Row::Mayday(id));
-        self.release_mayday(id, Key::Clearing(id));
-        if id.device() == self.me {
-            self.state.mayday_watch.ended.truncate(ENDED_MAX - 1);
-            self.state.mayday_watch.ended.push_front((self.now, id, clearing.clone()));
-        }
-        // The ancestors that it has yet to reach still need the event.
-        self.each_onward(None, |_, _, way, exchange| {
-            let needs_event = way == Way::Up || exchange.interest.members().contains(id.device().0);
-            let goes = exchange.outbox.withdraw_mayday(id) && needs_event;
-            if goes {
-                exchange.outbox.owe_events(Class::Urgent, id.track, &IdSet::of(id.number));
-            }
-            goes
-        });
-    }
-
-    /// The keys of a device's clearings.
-    pub(super) fn clearing_keys(&mut self, device: NodeId) -> Vec<Key> {
-        let cleared = self.saver.cleared_of(&self.replica.maydays, device);
-        self.counters.disk_errors += u64::from(cleared.is_err());
-        cleared.unwrap_or_default().into_iter().map(Key::Clearing).collect()
-    }
-
     /// The strike team that a device joins, and the units above that, get its maydays without waiting for a comparison.
     pub(super) fn send_maydays_after(&mut self, device: NodeId, from: NodeId) {
-        let (clearings, open) = (self.clearing_keys(device), self.replica.maydays.open_of(device).collect::<Vec<_>>());
+        let clearings = self.clearing_keys(device).unwrap_or_default();
+        let open: Vec<EventId> = self.replica.maydays.open_of(device).collect();
         if clearings.is_empty() && open.is_empty() {
             return;
         }
@@ -267,7 +192,11 @@ impl Replicating<'_> {
     fn spread_location(&mut self, device: NodeId, source: Source) {
         self.each_onward(source, |replica, _, way, exchange| {
             let side = &exchange.interest;
-            let goes = way == Way::Down && side.wants_maydays_of(replica, device) && !side.members().contains(device.0);
+            let goes = match way {
+                Way::Up => !replica.is_of_device() && replica.is_located_beyond_tracks(device),
+                Way::Down => side.wants_maydays_of(replica, device) && !side.members().contains(device.0),
+                Way::Spare => false,
+            };
             if goes {
                 exchange.outbox.mark(Class::Roster, Key::MaydayFix(device));
             }
@@ -278,14 +207,14 @@ impl Replicating<'_> {
     /// The newest mayday of each of the last few callers on our side.
     pub(super) fn introduce_maydays(&mut self, upstream: NodeId) {
         let (maydays, members) = (&self.replica.maydays, self.route.interest.members());
-        let newest = |device| maydays.open_of(device).max_by_key(|id| maydays.open()[id].order);
+        let newest = |device| maydays.newest_of(device);
         let ids = self.newest_maydays(maydays.callers().filter(|device| members.contains(device.0)).filter_map(newest));
         if let Some(exchange) = self.peers.exchange_mut(upstream) {
             ids.into_iter().for_each(|id| exchange.outbox.owe_mayday(id));
         }
     }
 
-    fn newest_maydays(&self, open: impl Iterator<Item = EventId>) -> Vec<EventId> {
+    pub(super) fn newest_maydays(&self, open: impl Iterator<Item = EventId>) -> Vec<EventId> {
         let mut ids: Vec<EventId> = open.collect();
         ids.sort_unstable_by_key(|id| Reverse(self.replica.maydays.open()[id].order));
         ids.truncate(UNASKED_MAX);
@@ -314,21 +243,6 @@ impl Replicating<'_> {
         });
     }
 
-    /// Whether a device lists this caller's maydays by a card that it has dropped. No comparison covers them then.
-    fn is_in_doubt(&self, device: NodeId) -> bool {
-        let is_in_team = |crew| self.route.interest.holds_commands_of(&self.incident.tree, crew);
-        self.replica.dropped_crew(device).is_some_and(is_in_team) && self.is_stray(device)
-    }
-
-    /// The answer to each is its clearing, or the caller's card, if there is one.
-    fn ask_after_maydays_in_doubt(&mut self) {
-        let maydays = &self.replica.maydays;
-        let in_doubt = maydays.callers().filter(|&device| self.is_in_doubt(device));
-        for id in self.newest_maydays(in_doubt.flat_map(|device| maydays.open_of(device))) {
-            self.send_for_confirmation(id, None);
-        }
-    }
-
     /// A device's crew has changed. If that has brought its maydays into a comparison half way through, they are neither
     /// compared nor offered as strays, so the comparison starts again.
     pub(super) fn compare_maydays_of(&mut self, device: NodeId) {
@@ -338,7 +252,7 @@ impl Replicating<'_> {
         }
     }
 
-    fn is_stray(&self, device: NodeId) -> bool {
+    pub(super) fn is_stray(&self, device: NodeId) -> bool {
         !self.route.interest.wants_maydays_of(self.replica, device)
     }
 
@@ -350,7 +264,7 @@ impl Replicating<'_> {
     pub(super) fn offer_stray_maydays(&mut self, upstream: NodeId) {
         let devices = self.replica.maydays.cleared().keys().copied().filter(|&device| self.is_stray(device));
         let mut keys: Vec<Key> = self.stray_maydays().into_iter().map(Key::Mayday).collect();
-        devices.collect::<Vec<_>>().into_iter().for_each(|device| keys.extend(self.clearing_keys(device)));
+        devices.collect::<Vec<_>>().into_iter().for_each(|device| keys.extend(self.clearings_for(upstream, device)));
         keys.into_iter().for_each(|key| self.repair(upstream, key));
     }
 
@@ -375,6 +289,7 @@ impl Replicating<'_> {
 
     /// At every tick.
     pub(crate) fn review_maydays(&mut self) {
+        self.review_clearings();
         if self.now < self.state.mayday_watch.follow_at {
             return;
         }
@@ -384,7 +299,7 @@ impl Replicating<'_> {
         }
         if self.is_device {
             self.call_other_crews();
-            self.ask_after_maydays_in_doubt();
+            self.ask_after_lost_moves();
         } else {
             let callers: Vec<NodeId> = self.replica.maydays.callers().collect();
             callers.into_iter().for_each(|device| self.spread_location(device, None));
@@ -392,6 +307,7 @@ impl Replicating<'_> {
         if self.progress.ready && self.now >= self.state.mayday_watch.strays_at {
             self.state.mayday_watch.strays_at = self.now + STRAYS_PERIOD;
             self.sign_old_clearings();
+            self.clear_by_notices();
             self.review_stray_maydays();
         }
     }

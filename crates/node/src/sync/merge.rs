@@ -9,7 +9,7 @@ use crate::change::Change;
 use crate::change::Forgotten;
 use crate::disk::Row;
 use crate::peer::{Class, Key, Part, Source};
-use crate::replica::{LastMove, Published};
+use crate::replica::{LastMove, Published, clearing_in};
 
 impl Replicating<'_> {
     /// Keeps the link to `source` from sending a record that it has just brought, or has it answer an older copy.
@@ -19,21 +19,17 @@ impl Replicating<'_> {
     }
 
     pub(crate) fn merge_card(&mut self, device: NodeId, card: &Card, moved: LastMove, source: Source) {
-        let from = self.replica.crew_of(device);
-        let is_later = card.crew > self.replica.card(device).crew;
-        // It may have been to a crew and back, unknown to this node.
-        let (moves, left) = (is_later && card.crew.value != from, moved.from.filter(|_| is_later));
+        let held = self.replica.card(device);
+        let (from, is_later) = (held.crew.value, card.crew_rank() > held.crew_rank());
+        let moves = is_later && card.crew.value != from;
+        // It may have been to other crews and back, unknown to this node.
+        let visits = if is_later { card.visits_beyond(&held) } else { Vec::new() };
         let bound_before: Vec<CommandId> =
             if moves && device == self.me { self.replica.standing_over(device).collect() } else { Vec::new() };
-        if is_later {
-            self.list_possible_target(device, moved.by);
-        }
         if moves {
             self.list_leaver(device, moved.by);
         }
-        // A later card for the same crew may follow a stay elsewhere, of which an old disk knows nothing.
-        if moves || left.is_some() || (is_later && self.replica.last_move(device).from.is_none()) {
-            self.list_past_member(device, moved);
+        if is_later {
             self.replica.note_move(device, moved);
         }
         let changed = self.replica.join_card(device, card);
@@ -51,8 +47,10 @@ impl Replicating<'_> {
         }
         self.changes.push_back(Change::Card);
         self.saver.mark(self.now, Row::Card(device));
-        // The old crew's division must hear that the device has left, and its home division where it is.
-        let about = [self.replica.crew_of(device), from, left.unwrap_or(from), device];
+        self.list_visits(device, &visits);
+        // The old crews' divisions must hear that the device has left, and its home division where it is.
+        let left = visits.iter().map(|visit| visit.crew);
+        let about: Vec<NodeId> = left.chain([self.replica.crew_of(device), from, device]).collect();
         self.spread(
             source,
             |replica, side| about.iter().any(|&node| side.wants_roster_of(replica.tree(), node)),
@@ -161,6 +159,9 @@ impl Replicating<'_> {
         self.command_changed(id);
         if entry.body.is_some() {
             self.ask_name(entry.header.target, source);
+        }
+        if let Some((mayday, clearing)) = clearing_in(id, entry) {
+            self.receive_clearing(mayday, clearing, source);
         }
         if before.is_none() {
             self.spread_as_gap(id, source);

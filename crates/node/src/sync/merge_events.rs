@@ -145,6 +145,7 @@ impl Replicating<'_> {
         if !self.keep_critical(id, sample.clone(), source) {
             return;
         }
+        self.clear_by_event(id, &sample, source);
         let is_old = sample.at.is_some_and(|at| self.now - at > URGENT_FOR);
         let class = if is_old || self.state.floods.count(self.now, id.device(), &sample) {
             Class::Repair

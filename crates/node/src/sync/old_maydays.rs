@@ -5,15 +5,14 @@
 
 use std::collections::BTreeSet;
 
-use echelon_api::CLEAR_KIND;
-use echelon_crdt::{Clearing, CommandId, EventId, Sample};
+use echelon_crdt::{CommandId, EventId, Sample};
 
 use super::Replicating;
 use crate::DiskError;
 use crate::disk::{Row, Table};
 use crate::replica::Call;
 use crate::replica::Replica;
-use crate::replica::{cleared_by, is_mayday, parse_clearing};
+use crate::replica::{cleared_by, is_mayday};
 use crate::signing::sign_clearing;
 
 impl Replicating<'_> {
@@ -24,6 +23,7 @@ impl Replicating<'_> {
             Ok(false) => {}
             Err(_) => self.counters.disk_errors += 1,
         }
+        self.clear_by_notices();
     }
 
     /// Returns false if that has been done before.
@@ -45,11 +45,8 @@ impl Replicating<'_> {
         if is_mayday(event) && !self.replica.maydays.open().contains_key(&id) && !self.is_cleared(id)? {
             self.replica.maydays.raise(id, self.witnessed(id, Call { event: event.clone(), witness: None }));
             self.save_mayday_row(Row::Mayday(id));
-        } else if let Some(note) = event.note.as_deref().filter(|note| note.kind.as_deref() == Some(CLEAR_KIND))
-            && let Some((cleared, _)) = note.text.as_deref().and_then(|text| parse_clearing(id.device(), text))
-        {
-            self.merge_clearing(cleared, Clearing::Own(None), None);
         }
+        self.clear_by_event(id, event, None);
         Ok(())
     }
 

@@ -25,7 +25,10 @@ impl Replicating<'_> {
         let (me, now) = (self.me, self.now);
         let ours = self.replica.watermarks.reached(me, now, |id| self.peers.get(&id).is_some_and(|peer| peer.is_alive));
         self.each_onward(None, |_, _, way, exchange| {
-            let has_risen = way == Way::Up && exchange.telemetry.raise_watermark(now, || ours.clone());
+            // Earlier starts that go from the disk are news as much as readings are.
+            let owes_starts = exchange.starts.owes_tracks()
+                || exchange.outbox.has_any(Class::Archive, |key| matches!(key, Key::Start(_)));
+            let has_risen = way == Way::Up && !owes_starts && exchange.telemetry.raise_watermark(now, || ours.clone());
             if has_risen {
                 exchange.outbox.mark(Class::Roster, Key::Watermark);
             }

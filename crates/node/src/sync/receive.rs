@@ -7,7 +7,7 @@ use super::probe::Probe;
 use super::{Replicating, bare};
 use crate::change::Change;
 use crate::coding::Malformed;
-use crate::peer::Peer;
+use crate::peer::{Key, Peer};
 use crate::replica::{Call, LastMove, Published, Watermark, is_mayday};
 use crate::signing::{self, Statement};
 use crate::telemetry::{Received, Update, decode_samples};
@@ -52,8 +52,8 @@ impl Replicating<'_> {
             // No version could correct this lie, so the device stays where it is, and gets that crew's orders.
             Item::Card { device, card, .. } if device == self.me && card.crew.version == u32::MAX => {}
             Item::Card { device, card, stay } => {
-                let Stay { length, from } = stay.unwrap_or_default();
-                self.merge_card(device, &card, LastMove { by: built_by - length.span(), from }, source);
+                let Stay { length, is_exact } = stay.unwrap_or_default();
+                self.merge_card(device, &card, LastMove { by: built_by - length.span(), is_exact }, source);
             }
             Item::Prelude(prelude) => self.receive_prelude(peer, origin.frame.ok_or(Malformed)?, prelude),
 
@@ -87,7 +87,13 @@ impl Replicating<'_> {
             Item::MaydayFix { device, whereabouts } => {
                 self.merge_location(device, whereabouts.location(built_at, None).ok_or(Malformed)?, source);
             }
-            Item::Clearing { id, clearing } => self.receive_clearing(id, clearing, peer),
+            Item::Clearing { id, clearing } => self.receive_clearing(id, clearing, source),
+            Item::MaydayAges { first, ages, is_question } => {
+                self.receive_mayday_ages(peer, built_at, first, &ages);
+                if is_question {
+                    self.answer_source(source, Key::MaydayAges(first, false), true);
+                }
+            }
             Item::Backfill { track, first, samples } if track != self.own_track => {
                 let samples = decode_samples(catalogue, built_at, &samples)?;
                 self.merge_backfill(track, first, samples, source);
@@ -110,7 +116,12 @@ impl Replicating<'_> {
                 }
             }
             // These are for other parts, or should have been expanded.
-            Item::Advert { .. } | Item::Presence(_) | Item::Readings(_) | Item::Brief(_) | Item::NextItem(_) => {
+            Item::Advert { .. }
+            | Item::Presence(_)
+            | Item::Readings(_)
+            | Item::Brief(_)
+            | Item::NextCard(_)
+            | Item::NextItem(_) => {
                 return Err(Malformed);
             }
         }
@@ -198,6 +209,7 @@ impl Replicating<'_> {
             Message::AskStock(stream) => self.tell_stock(origin.peer, stream),
             Message::Stock(stream, stock) => self.receive_stock(origin.peer, stream, &stock),
             Message::WhoIs(device) => self.tell_name(device, origin.peer),
+            Message::LostMove(device, card) => self.receive_lost_move(device, *card, origin.peer),
             Message::Verdict(verdict) => self.receive_verdict(origin.peer, verdict),
             Message::Piece { .. } => self.counters.items_malformed += 1,
         }

@@ -37,7 +37,7 @@ impl Replicating<'_> {
     /// The keys that a comparison's record stands for.
     pub(super) fn spell_out(&mut self, peer: NodeId, key: Key) -> Vec<Key> {
         if let Key::Cleared(device) = key {
-            return self.clearing_keys(device);
+            return self.clearings_for(peer, device);
         }
         // An upstream that lacks even the header may be an issuer that has lost the command, and ours the only copy.
         if let Key::Command(id, Part::Header) = key

@@ -93,7 +93,11 @@ pub struct Resync {
 
     // On the upper node.
     /// A leaf's verdict waits until the records that it calls for are delivered, and so vouches for them.
-    verdicts: Vec<(Message, Vec<Key>)>,
+    verdicts: Vec<(Section, Message, Vec<Key>)>,
+
+    // On both.
+    /// The devices whose clearings the peer may lack, and the disk has failed to list.
+    pub(super) unlisted: BTreeSet<NodeId>,
 }
 
 impl Resync {
@@ -131,6 +135,14 @@ impl Resync {
         self.round.iter_mut().for_each(|round| _ = round.undated.remove(&stream));
     }
 
+    /// A device's clearings have been queued after all, and what waited for their names now waits for them to cross.
+    pub(super) fn have_been_listed(&mut self, device: NodeId, keys: &[Key]) {
+        self.unlisted.remove(&device);
+        let verdicts = self.verdicts.iter_mut().filter(|(section, ..)| *section == Section::Roster);
+        let pushed = self.round.iter_mut().map(|round| &mut round.pushed);
+        verdicts.map(|(.., owed)| owed).chain(pushed).for_each(|awaited| awaited.extend(keys));
+    }
+
     pub fn is_answering(&self) -> bool {
         !self.verdicts.is_empty()
     }
@@ -145,9 +157,12 @@ impl Replicating<'_> {
 
         let Some(exchange) = &mut peer.exchange else { return };
         let mut verdicts = std::mem::take(&mut exchange.resync.verdicts);
-        verdicts.iter_mut().for_each(|(_, owed)| exchange.drop_delivered(owed));
+        verdicts.iter_mut().for_each(|(.., owed)| exchange.drop_delivered(owed));
         let has_pieces = exchange.outbox.has_pieces();
-        for (verdict, _) in verdicts.extract_if(.., |(_, owed)| owed.is_empty() && !has_pieces) {
+        let is_listed = |section| section != Section::Roster || exchange.resync.unlisted.is_empty();
+        for (_, verdict, _) in
+            verdicts.extract_if(.., |(section, _, owed)| owed.is_empty() && !has_pieces && is_listed(*section))
+        {
             exchange.outbox.post(self.now, Class::Roster, verdict);
         }
         exchange.resync.verdicts = verdicts;
@@ -230,7 +245,7 @@ impl Replicating<'_> {
             Section::ALL.into_iter().filter(|section| !is_open(section) && !round.finished.contains(section)).collect();
         round.finished.extend(&ended);
         // A long command leaves the queue as soon as it is cut up.
-        let is_level = round.is_level() && !exchange.outbox.has_pieces();
+        let is_level = round.is_level() && !exchange.outbox.has_pieces() && exchange.resync.unlisted.is_empty();
         if is_level && !std::mem::replace(&mut exchange.resync.is_level, true) {
             self.changes.push_back(Change::Level);
         }
@@ -291,7 +306,7 @@ impl Replicating<'_> {
                     }
                     // It has just been replaced. Had the upstream's copy been older, it was answered with ours.
                     Key::Card(_) if probe.leaf && records.len() == 1 && !is_unchanged => {}
-                    // Its age has come from the upstream since, or else is on its way to it already.
+                    // Others have come from the upstream since, and we may have had this one from it.
                     Key::Mayday(_) if probe.leaf && !is_unchanged => {}
                     _ => {
                         round.awaits_cards |= is_first && matches!(key, Key::Card(node) if is_visitor(node));
@@ -345,7 +360,7 @@ impl Replicating<'_> {
                     exchange.telemetry.put_first(track);
                 }
             }
-            exchange.resync.verdicts.push((Message::Verdict(verdict), awaited));
+            exchange.resync.verdicts.push((probe.section, Message::Verdict(verdict), awaited));
         }
     }
 }

@@ -4,10 +4,11 @@ use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use echelon_crdt::{CommandId, Entry, IdSet, Receipts, StreamId, fingerprint};
+use echelon_crdt::{CommandId, Entry, EventId, IdSet, Receipts, StreamId, fingerprint};
 use echelon_incident::NodeId;
 
 use super::dates::lacks_date;
+use super::mayday_ages::block_of;
 use crate::peer::{Key, Part};
 use crate::replica::{Interest, Replica};
 use crate::wire::Section;
@@ -25,6 +26,8 @@ const ISSUER_SHIFT: u32 = 42;
 const AMENDMENTS: u64 = 1 << 32;
 /// Past every amendment.
 const MAYDAYS: u64 = 1 << 62;
+/// From a mayday's place to that of its age. The ages lie together, as a restart changes them all.
+const UNDATED_MAYDAYS: u64 = 1 << 62;
 /// Past every command.
 const UNDATED: u64 = 1 << 62;
 const OWN_RECORDS: u64 = 1 << 63;
@@ -196,7 +199,7 @@ impl Listing<'_> {
         }
     }
 
-    /// Each open one, and whether its age is known; and for each device, the digest of its cleared ones.
+    /// Each open one; for each device, the digest of its cleared ones; and for each block, those that lack their ages.
     fn maydays(&mut self) {
         let Self { replica, interest, .. } = *self;
         let place = |device: NodeId| MAYDAYS + (u64::from(device.0) << 32);
@@ -205,10 +208,20 @@ impl Listing<'_> {
                 interest.wants_maydays_of(replica, device).then_some(cleared.digest)
             });
         }
+        let place_of = |id: EventId| place(id.device()) + u64::from((fingerprint(&id) as u32).max(1));
+        let mut undated: BTreeMap<EventId, IdSet> = BTreeMap::new();
         for (&id, open) in replica.maydays.open() {
-            let within = (fingerprint(&id) as u32).max(1);
-            self.add(place(id.device()) + u64::from(within), Key::Mayday(id), || {
-                interest.wants_maydays_of(replica, id.device()).then(|| fingerprint(&(id, open.at.is_some())))
+            self.add(place_of(id), Key::Mayday(id), || {
+                // Its bare id is what it adds to the digest once it is cleared.
+                interest.wants_maydays_of(replica, id.device()).then(|| fingerprint(&(id, "open")))
+            });
+            if open.at.is_none() {
+                undated.entry(block_of(id)).or_default().insert(id.number);
+            }
+        }
+        for (first, numbers) in undated {
+            self.add(place_of(first) + UNDATED_MAYDAYS, Key::MaydayAges(first, true), || {
+                interest.wants_maydays_of(replica, first.device()).then(|| fingerprint(&(first, numbers)))
             });
         }
     }

@@ -43,6 +43,11 @@ impl OwedStarts {
         self.0.get(&(device, is_holdings)).is_some_and(|places| places.contains(u32::MAX - 1))
     }
 
+    /// Whether any start's track is owed, which has its tally.
+    pub fn owes_tracks(&self) -> bool {
+        self.0.keys().any(|&(_, is_holdings)| !is_holdings)
+    }
+
     pub fn owe_all(&mut self, device: NodeId, is_holdings: bool) {
         self.0.insert((device, is_holdings), (0..u32::MAX).into());
     }

@@ -43,31 +43,45 @@ impl View<'_> {
             .map(|(&id, open)| (id, open.order))
             .partition(|(id, _)| self.replica.awaits_name(id.device(), self.now));
         let (stale, unheard) = self.staleness(scope);
-        let stale = stale || !unnamed.is_empty() || self.replicator.mayday_watch().lacks_any_of(&members);
+        let is_in_doubt = |&(id, _): &(EventId, u64)| {
+            let is_by_roster =
+                id.device() == scope || self.incident.tree.contains(scope, self.replica.crew_of(id.device()));
+            self.replica.maydays.undecided.contains_key(&id)
+                || (!is_by_roster && self.replica.lost_move(id.device()).is_some())
+        };
+        let lacks_any = !unnamed.is_empty() || self.replicator.mayday_watch().lacks_any_of(&members);
+        let stale = stale || lacks_any || open.iter().any(is_in_doubt);
         let next = digest(fingerprint(&(&open, stale, &unheard)));
         if may_wait && query.after.as_ref() == Some(&next) {
             return Ok(None);
         }
-        let (maydays, cleared) = (self.describe_maydays(&mut open)?, self.own_cleared_maydays());
+        let (maydays, has_unread) = self.describe_maydays(&mut open);
+        let (stale, cleared) = (stale || has_unread, self.own_cleared_maydays());
         Ok(Some(Maydays { maydays, total: open.len() as u64, next, stale, unheard, cleared }))
     }
 
     /// Each comes with its order of arrival. The devices take turns to fill the page, so that no flood hides another's.
-    fn describe_maydays(&self, open: &mut [(EventId, u64)]) -> Outcome<Vec<Mayday>> {
+    /// Also returns whether the disk has failed to give any, which is never a device's newest.
+    fn describe_maydays(&self, open: &mut [(EventId, u64)]) -> (Vec<Mayday>, bool) {
         open.sort_unstable_by_key(|&(id, order)| (id.device(), Reverse(order)));
         let by_device = open.chunk_by(|one, other| one.0.device() == other.0.device());
         let mut turns: Vec<_> = by_device.flat_map(|of_device| of_device.iter().enumerate()).collect();
         turns.sort_unstable_by_key(|&(turn, &(_, order))| (turn, Reverse(order)));
-        let mut page = self.page(LISTED_MAX);
+        let (mut page, mut has_unread) = (self.page(LISTED_MAX), false);
         for &(_, &(id, order)) in &turns {
             if !page.has_room() {
                 break;
             }
-            page.push((order, self.describe_mayday(id)?));
+            // A failing disk is slow, so it is asked only once.
+            let is_skipped = has_unread && self.replica.maydays.open()[&id].call.is_none();
+            match (!is_skipped).then(|| self.describe_mayday(id)) {
+                Some(Ok(mayday)) => page.push((order, mayday)),
+                _ => has_unread = true,
+            }
         }
         let mut listed = page.into_entries();
         listed.sort_unstable_by_key(|&(order, _)| Reverse(order));
-        Ok(listed.into_iter().map(|(_, mayday)| mayday).collect())
+        (listed.into_iter().map(|(_, mayday)| mayday).collect(), has_unread)
     }
 
     fn describe_mayday(&self, id: EventId) -> Outcome<Mayday> {

@@ -12,6 +12,7 @@ use super::listing::{Lane, Read, Rows};
 use crate::client::Outcome;
 use crate::client::answer_of;
 use crate::client::digest;
+use crate::sync::{Leavers, Verdict};
 
 #[derive(Default, Serialize)]
 pub(super) struct Roll {
@@ -135,6 +136,19 @@ impl View<'_> {
         roll
     }
 
+    /// Those who were in the target at a time that no node can place before or after the issue. An issuer that has kept the
+    /// command knows which stays it had heard of, and so has listed the others.
+    fn maybe_left(&self, id: CommandId, entry: &Entry, roll: &Roll) -> Vec<String> {
+        if entry.expired || (id.issuer() == self.me && self.replicator.has_kept(id, self.saver)) {
+            return Vec::new();
+        }
+        let leavers = Leavers { replica: self.replica, me: self.me, started_at: self.started_at, now: self.now };
+        let devices = self.replica.on_roster(&leavers.all(id, Verdict::MayHaveLeft)).minus(&roll.targets);
+        let mut names: Vec<String> = devices.iter().map(|device| self.name(NodeId(device))).collect();
+        names.sort();
+        names
+    }
+
     /// Changes whenever the roll call may have, and costs far less.
     pub(super) fn roll_call_trigger(&self, name: &str) -> u64 {
         let id = self.parse_command_id(name);
@@ -151,7 +165,8 @@ impl View<'_> {
         let roll = self.roll(id, entry);
         let command = self.describe(id, entry, body);
         let (stale, unheard) = self.staleness(self.replica.scope(id.issuer(), &entry.header).unwrap_or(id.issuer()));
-        let next = digest(fingerprint(&(&roll, command.state, &unheard)));
+        let maybe_left = self.maybe_left(id, entry, &roll);
+        let next = digest(fingerprint(&(&roll, &maybe_left, command.state, &unheard)));
         if may_wait
             && (query.after.is_some() || !roll.pending.is_empty())
             && *query.after.get_or_insert(next.clone()) == next
@@ -166,6 +181,7 @@ impl View<'_> {
             unable: Vec::new(),
             pending: Vec::new(),
             left: Vec::new(),
+            maybe_left,
             applied_names: None,
             accepted_names: None,
             last_seen: None,

@@ -74,6 +74,8 @@ impl View<'_> {
                 .guide
                 .filter(|guide| self.peers.get(guide).is_some_and(|peer| peer.is_alive))
                 .map(|crew| self.name(crew)),
+            maybe_crew: self.own.card.maybe_crew().map(|crew| self.name(crew)),
+            maybe_capabilities: self.own.card.maybe_capabilities().map(|values| self.capabilities(values)),
         }
     }
 }

@@ -10,7 +10,7 @@ use echelon_incident::{Amendment, NodeId};
 use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
 
-use super::{Brief, NextItem, Prelude, Report, Word};
+use super::{Brief, NextCard, NextItem, Prelude, Report, Word};
 
 /// A span of time in eighths of a second.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,13 +39,13 @@ impl Age {
     }
 }
 
-/// How a device came to its crew.
+/// When a device came to its crew.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stay {
     /// It has been there for at least this long.
     pub length: Age,
-    /// The crew that it left then, if every node on the way knows.
-    pub from: Option<NodeId>,
+    /// Whether it has been there for no longer, but for the delays of links. A restart on the way loses that.
+    pub is_exact: bool,
 }
 
 /// Where a node stands, as told to one neighbour. It lasts only as long as the session.
@@ -182,6 +182,8 @@ pub enum Message {
     /// Asks what the upstream holds of a stream, of which the sender has strays.
     AskStock(StreamId),
     Stock(StreamId, Stock),
+    /// For a device with an open mayday: a card of its own that a team-mate has, and that team-mate's crew lacks.
+    LostMove(NodeId, Box<Card>),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -310,6 +312,14 @@ pub enum Item {
     },
     /// `ic` has this mayday.
     Confirmation(EventId),
+    /// For each open mayday from `first` on whose age the sender knows, its number's distance from that, and its age.
+    MaydayAges {
+        first: EventId,
+        ages: Vec<(u8, Age)>,
+        is_question: bool,
+    },
+    /// It is checked as a `Card`.
+    NextCard(NextCard),
 }
 
 /// On disk and under its signature, a command's text is plain.
@@ -352,4 +362,5 @@ impl Item {
     pub const BYTES_MAX: usize = 32 << 10;
     /// The most runs of numbers that an item lists. They fit, at ten bytes each.
     pub const RUNS_MAX: usize = 3_000;
+    pub const MAYDAY_AGES_MAX: usize = 32;
 }

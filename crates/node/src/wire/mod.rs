@@ -8,7 +8,7 @@ mod vetting;
 mod word;
 
 pub use items::*;
-pub use next_item::{LastItem, NextItem};
+pub use next_item::{LastItem, NextCard, NextItem};
 pub use prelude::{Brief, Prelude};
 pub use presence::{Ago, Report};
 pub use word::{Challenge, Word};

@@ -1,7 +1,7 @@
 //! In a backlog, each item is mostly like the one before it in the frame, and says only what differs. That takes a
 //! command's header from 18 bytes to 8, and a few receipts from 12 to 4. A mayday leaves out its caller's card and position.
 
-use echelon_crdt::{Header, IdSet, Witness};
+use echelon_crdt::{Header, IdSet, Incarnation, Values, Witness};
 use echelon_incident::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +41,10 @@ pub enum NextItem {
     },
 }
 
+/// A card that is like the one before it but for its capabilities and who set them. Its byte is twice the step to its device, plus that to its crew.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NextCard(u8, Values, Vec<Incarnation>);
+
 pub struct LastItem(Item);
 
 impl LastItem {
@@ -48,7 +52,9 @@ impl LastItem {
     pub fn of(item: &Item) -> Option<Self> {
         let may_lead = match item {
             Item::Receipts { devices, .. } => devices.runs().len() <= RUNS_MAX,
-            other => matches!(other, Item::Command { .. } | Item::Critical { .. } | Item::Mayday { .. }),
+            other => {
+                matches!(other, Item::Card { .. } | Item::Command { .. } | Item::Critical { .. } | Item::Mayday { .. })
+            }
         };
         may_lead.then(|| Self(item.clone()))
     }
@@ -56,6 +62,12 @@ impl LastItem {
     /// `None` unless it expands to the very same item.
     pub fn shorten(&self, item: &Item) -> Option<Item> {
         let step = |from: u32, to: u32| to.wrapping_sub(from).cast_signed();
+        if let (Item::Card { device: last, card: before, .. }, Item::Card { device, card, .. }) = (&self.0, item) {
+            let steps = 2 * i64::from(step(last.0, device.0)) + i64::from(card.crew.value != before.crew.value);
+            let next =
+                NextCard(steps.try_into().ok()?, card.capabilities.value.clone(), card.past.set_by.starts.clone());
+            return (self.expand_card(next.clone()).as_ref() == Some(item)).then_some(Item::NextCard(next));
+        }
         let next = match (&self.0, item) {
             (Item::Command { age: last, .. }, Item::Command { header, age, slack, signed, .. }) => {
                 let younger_by = Age::at_most(last.span() - age.span());
@@ -79,6 +91,15 @@ impl LastItem {
             _ => return None,
         };
         (self.expand(next.clone()).as_ref() == Some(item)).then_some(Item::NextItem(next))
+    }
+
+    pub fn expand_card(&self, NextCard(steps, capabilities, set_by): NextCard) -> Option<Item> {
+        let mut item = self.0.clone();
+        let Item::Card { device, card, .. } = &mut item else { return None };
+        device.0 = device.0.wrapping_add((steps / 2).into());
+        card.crew.value.0 = card.crew.value.0.wrapping_add((steps % 2).into());
+        (card.capabilities.value, card.past.set_by.starts) = (capabilities, set_by);
+        Some(item)
     }
 
     /// `None` if the two are of different kinds.

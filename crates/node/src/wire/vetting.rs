@@ -1,7 +1,7 @@
 //! The checks that an item passes before anything acts on it. Signatures are checked later, by what takes it.
 
 use echelon_api::TEXT_BYTES_MAX;
-use echelon_crdt::{Body, EventId, IdSet, Receipts};
+use echelon_crdt::{Body, Card, EventId, IdSet, Receipts};
 use echelon_incident::{Incident, NodeId};
 
 use super::{Advert, Item, Message, Signed};
@@ -31,6 +31,9 @@ impl Item {
             }
             Self::Message { message: Message::Missing(stream, _) | Message::OutOfReach(stream, ..), .. }
             | Self::Gap { stream, .. } => tree.is_unit(stream.issuer),
+            Self::Message { message: Message::LostMove(device, card), .. } => {
+                Self::Card { device: *device, card: Card::clone(card), stay: None }.is_well_formed(incident)
+            }
             Self::Message { .. } | Self::Readings(_) => true,
             Self::Command { id, header, signed, .. } => {
                 let is_sound = |body: &Body| body.text.len() <= TEXT_BYTES_MAX && body.action.fits(tree);
@@ -49,19 +52,19 @@ impl Item {
                         .all(|values| values.fits(catalogue.readings.len()))
             }
             Self::Mayday { id, .. } | Self::Confirmation(id) => id.fits(tree),
+            Self::MaydayAges { first, ages, .. } => {
+                tree.is_device(first.device()) && ages.len() <= Self::MAYDAY_AGES_MAX
+            }
             Self::MaydayFix { device, .. } => tree.is_device(*device),
             Self::Clearing { id, clearing } => is_sound_clearing(incident, *id, clearing),
             Self::Amendment(amendment) => amendment.is_well_formed(incident),
             Self::Sweep { stream, .. } | Self::Dates { stream, .. } => tree.is_unit(stream.issuer),
             Self::Holdings { track, .. } => tree.is_device(track.device),
-            Self::Card { device, card, stay } => {
-                tree.is_device(*device)
-                    && stay.and_then(|stay| stay.from).is_none_or(|crew| tree.is_crew(crew))
-                    && tree.is_crew(card.crew.value)
-                    && card.capabilities.value.fits(catalogue.capabilities.len())
+            Self::Card { device, card, .. } => {
+                tree.is_device(*device) && card.fits(tree) && card.capabilities.value.fits(catalogue.capabilities.len())
             }
             Self::Prelude(prelude) => prelude.slot(tree).is_some(),
-            Self::Brief(_) | Self::NextItem(_) => true,
+            Self::Brief(_) | Self::NextCard(_) | Self::NextItem(_) => true,
             Self::Presence(report) => report.sets().all(are_devices),
             Self::Watermark { units, .. } => are_units(units),
             Self::Summary { unit, totals, .. } => {
@@ -92,6 +95,7 @@ impl Item {
             Self::Sweep { .. } | Self::Amendment(_) => true,
             // Of its team-mates' maydays it is believed only in what a unit signed.
             Self::Mayday { .. } | Self::Clearing { .. } => true,
+            Self::MaydayAges { first, ages, .. } => ages.is_empty() || first.device() == sender,
             Self::Dates { ages, least_ages, .. } => ages.is_empty() && least_ages.is_empty(),
             Self::Advert { advert, .. } => {
                 advert.path.is_empty()
@@ -111,6 +115,7 @@ impl Item {
             Self::Presence(_)
             | Self::Prelude(_)
             | Self::Brief(_)
+            | Self::NextCard(_)
             | Self::NextItem(_)
             | Self::Summary { .. }
             | Self::Confirmation(_)

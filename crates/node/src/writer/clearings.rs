@@ -9,7 +9,7 @@ use super::{Draft, Drafting};
 use crate::client::{Outcome, check_length};
 use crate::disk::{Effect, put_clearing};
 use crate::replica::clearing_text;
-use crate::signing::sign_clearing;
+use crate::signing::Statement;
 
 /// The notice that tells a device's holder of a clearing lasts a shift. The clearing itself is for good.
 const NOTICE_EXPIRES_S: u32 = 12 * 3_600;
@@ -33,7 +33,9 @@ impl Drafting<'_> {
     pub(super) fn draft_clearing(&self, draft: &mut Draft, name: &str, reason: &str) -> Outcome<Cleared> {
         let (id, known) = self.find_mayday(name)?;
         check_length("text", reason, TEXT_BYTES_MAX - clearing_text(id, "").len() - 1)?;
-        let text = clearing_text(id, reason);
+        // The notice's text must give the signed reason back.
+        let reason = reason.trim();
+        let (text, first_effect) = (clearing_text(id, reason), draft.own.effects.len());
         let (clearing, notice) = match known {
             Some(Clearing::ByUnit { unit, .. }) if !self.is_device => {
                 let message = format!("this mayday has been cleared already, by {}", self.name(unit));
@@ -52,14 +54,14 @@ impl Drafting<'_> {
             None => {
                 let (kind, target) = (CommandKind::Notice, self.name(id.device()));
                 let notice = NewCommand { kind, target, text, to: None, expires_s: Some(NOTICE_EXPIRES_S) };
-                (
-                    sign_clearing(self.signing_key, self.me, id, reason),
-                    Some(self.draft_command(draft, &notice, Some(id.device()))?.id),
-                )
+                let signature = Statement::Clear(id, reason).sign(self.signing_key);
+                let notice = self.draft_command(draft, &notice, Some((id.device(), signature)))?.id;
+                (Clearing::ByUnit { unit: self.me, text: reason.to_owned(), signature }, Some(notice))
             }
         };
         draft.own.writes.push(put_clearing(id, &clearing));
-        draft.own.effects.push(Effect::Clearing(id, clearing));
+        // Its notice or event would find it on the disk, and take it to be counted already.
+        draft.own.effects.insert(first_effect, Effect::Clearing(id, clearing));
         Ok(Cleared { id: self.mayday_name(id), notice })
     }
 }

@@ -87,6 +87,7 @@ impl Drafting<'_> {
             draft.own.writes.push(put(Row::Track(self.own_track).key(), &(self.own_track, track)));
         }
         if let Some(mut card) = draft.card.take() {
+            self.note_departure(&mut card);
             card.tag = tag_of(&card.crew, self.signing_key);
             draft.own.writes.push(put(Row::Card(self.me).key(), &(self.me, &card)));
             draft.own.effects.push(Effect::Card(card, draft.own.card_written));

@@ -1,6 +1,6 @@
 //! What a device adds to its inbox in the next batch.
 
-use echelon_crdt::{Body, CommandId, Doubt, Entry, Holdings, IdSet, IssuedAt, Next, Numbers, Receipts, Span, StreamId};
+use echelon_crdt::{Body, CommandId, Doubt, Entry, Holdings, IdSet, Next, Numbers, Receipts, StreamId};
 use echelon_incident::NodeId;
 
 use super::Draft;
@@ -23,6 +23,7 @@ impl Drafting<'_> {
                 match self.next_of(issuer) {
                     Next::Enters(id, doubt) if self.may_show(id) && !self.waits_for_age(id, doubt) => {
                         self.draft_delivery(draft, id, doubt);
+                        self.draft_move(draft, id);
                         self.own.inbox.enter(id, self.lookup.replica.issued_by(id, self.lookup.now));
                         drafted.push(id);
                     }
@@ -63,7 +64,7 @@ impl Drafting<'_> {
 
     /// Its disk may have lost a move. Until a neighbour or its holder has said where it is, it shows only what binds it
     /// anywhere. A reassignment needs the neighbour, who knows which moves came before.
-    fn may_show(&self, id: CommandId) -> bool {
+    pub(super) fn may_show(&self, id: CommandId) -> bool {
         let entry = &self.replica.commands()[&id];
         let binds_anywhere = id.issuer() == self.incident.tree.command()
             && [self.incident.tree.command(), self.me].contains(&entry.header.target);
@@ -84,47 +85,6 @@ impl Drafting<'_> {
         };
         self.draft_line(draft, kind, id, entry.body.as_deref().expect("a command that is due has its body"));
         draft.own.effects.push(Effect::Receipt(id, Receipts::APPLIED));
-        self.draft_move(draft, id);
-    }
-
-    /// A reassignment in the inbox may turn out to be later than its rival, once its age is known.
-    fn draft_late_move(&self, draft: &mut Draft) {
-        let (replica, crew) = (&self.replica, self.replica.card(self.me).crew);
-        let is_rival = |id: &CommandId| {
-            replica.move_for(&replica.commands()[id], self.me).is_some_and(|order| crew.has_rival_in(&order))
-        };
-        let rivals = replica.standing().filter(is_rival).filter(|&id| self.own.inbox.has(id) && self.may_show(id));
-        if let Some(id) = rivals.max_by_key(|&id| self.span_of(id).earliest) {
-            self.draft_move(draft, id);
-        }
-    }
-
-    fn draft_move(&self, draft: &mut Draft, id: CommandId) {
-        let replica = &self.replica;
-        let Some(order) = replica.move_for(&replica.commands()[&id], self.me) else { return };
-        let (issued, mut card) = (self.span_of(id), replica.card(self.me));
-        if !self.own.card.has_moved_since(&card.crew, &order)
-            && card.crew.obey(order, issued, self.crew_decided(), !replica.has_receipt(id, Receipts::APPLIED, self.me))
-        {
-            draft.own.effects.push(Effect::Reassigned(issued));
-            (draft.card, draft.own.needs_meta) = (Some(card), true);
-        }
-    }
-
-    fn span_of(&self, id: CommandId) -> Span {
-        let log = self.replica.commands();
-        let by_its_age = log[&id].issued.known().map_or(self.now, |at| at + IssuedAt::ERROR_MAX);
-        Span { earliest: id.earliest(log, self.now), latest: self.replica.issued_by(id, self.now).min(by_its_age) }
-    }
-
-    /// If that was before this start, and by a reassignment, the neighbours have said when it was issued.
-    fn crew_decided(&self) -> Span {
-        let (crew, decided) = (self.replica.card(self.me).crew, self.own.card.decided());
-        let mut log = self.replica.commands().iter().filter(|_| decided.earliest.is_none());
-        let cause = log.find(|(_, entry)| self.replica.move_for(entry, self.me).as_ref() == Some(&crew));
-        cause
-            .map(|(&id, _)| self.span_of(id))
-            .map_or(decided, |issued| Span { latest: issued.latest.min(decided.latest), ..issued })
     }
 
     fn draft_cancellations(&self, draft: &mut Draft) {

@@ -9,13 +9,14 @@ mod enrol;
 mod inbox;
 mod own;
 mod own_card;
+mod reassigned;
 mod writes;
 
 use std::ops::Deref;
 
 use draft::Draft;
-use echelon_crdt::Receipts;
-use echelon_incident::Credentials;
+use echelon_crdt::{Card, Receipts};
+use echelon_incident::{Credentials, NodeId};
 use ed25519_dalek::SigningKey;
 pub use own::Own;
 
@@ -67,7 +68,7 @@ impl Writing<'_> {
             }
             Effect::Clearing(id, clearing) => self.sync.own_clearing_was_saved(id, clearing),
             Effect::Card(card, written) => self.own_card_was_saved(&card, written),
-            Effect::Reassigned(issued) => self.own.card.reassigned(issued),
+            Effect::Reassigned(id, issued) => self.own.card.reassigned(id, issued),
             Effect::Command(id, entry) => self.sync.own_command_was_saved(id, &entry),
             Effect::Listed(id, devices) => self.sync.list_as_saved(id, &devices),
             Effect::Receipt(id, rung) => self.own_receipt_was_saved(id, rung),
@@ -103,18 +104,33 @@ impl Writing<'_> {
                 self.settle_own_card();
             }
             Change::DiskWasOld(ref forgotten) => return self.stand_by(forgotten),
+            Change::Reminded(ref card, by) => return self.check_reminder(card, by),
             _ => return,
         }
         self.own.inbox_may_grow = true;
     }
 
+    fn check_reminder(&mut self, card: &Card, by: NodeId) {
+        if card.tag.is_some() && card.tag == own_card::tag_of(&card.crew, self.sync.signing_key) {
+            // The tag covers only the move.
+            let own = self.sync.replica.card(self.sync.me);
+            let mut card = Card { capabilities: own.capabilities, ..card.clone() };
+            card.past.set_by = own.past.set_by;
+            self.weigh_own_card(self.sync.me, &card);
+            self.sync.take_back_own_move(&card, by);
+        } else {
+            self.sync.counters.signatures_refused += 1;
+        }
+    }
+
     /// What this start has written comes after all that its disk had forgotten.
     fn stand_by(&mut self, forgotten: &Forgotten) {
         self.own_disk_was_old();
+        // A reassignment may have been waiting for a lost move.
+        self.own.inbox_may_grow |= matches!(forgotten, Forgotten::Card);
         match *forgotten {
-            Forgotten::Card => self.stand_by_own_card(),
             Forgotten::Receipt(id) => self.stand_by_own_answer(id),
-            Forgotten::Events => {}
+            Forgotten::Card | Forgotten::Events => {}
         }
     }
 }

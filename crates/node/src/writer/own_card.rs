@@ -1,24 +1,32 @@
 //! How a device keeps its own card true, against its lost disks and its relays.
 
-use echelon_crdt::{Card, LOST_WRITES_MAX, OWN_MOVE, Register, Span, Time, Values};
+use std::collections::BTreeSet;
+
+use echelon_crdt::{Card, CommandId, Incarnation, LOST_WRITES_MAX, Lineage, Register, Ruling, Span, Time, Values};
 use echelon_incident::NodeId;
 use ed25519_dalek::SigningKey;
 
 use super::Writing;
-use crate::disk::CardParts;
-use crate::replica::LastMove;
+use crate::disk::{CardParts, InboxLine, LineKind};
+use crate::replica::{LastMove, Replica};
 
 #[derive(Default)]
 pub struct OwnCard {
-    /// What this device has written that is newer than anything its neighbours hold, whatever the versions say.
-    crew: Option<NodeId>,
-    capabilities: Option<Values>,
+    /// What this start has written. That is newer than anything its neighbours hold, whatever the versions say.
+    written: CardParts,
     /// Whether each of those two has been raised clear of a lost disk's versions.
     has_leapt: CardParts,
     /// When the present crew was decided, as far as this start can tell.
     decided: Span,
     /// Whether a neighbour has remembered something of this device that its disk did not.
     was_old: bool,
+    /// The reassignments in the inbox that it has neither obeyed nor found to be overtaken.
+    pub(super) undecided: BTreeSet<CommandId>,
+    /// Where a reassignment leads that may be later than the present crew, or earlier.
+    pub(super) rival: Option<NodeId>,
+    /// What it has set aside, of two disks' writes that can't be put in order.
+    other_crew: Option<NodeId>,
+    other_capabilities: Option<Values>,
 }
 
 impl OwnCard {
@@ -30,29 +38,51 @@ impl OwnCard {
         self.decided
     }
 
-    /// Whether the order follows a count of moves that this start has not written, and so a lost disk's earlier move.
-    pub fn has_moved_since(&self, crew: &Register<NodeId>, order: &Register<NodeId>) -> bool {
-        self.crew.is_some() && order.version / OWN_MOVE > crew.version / OWN_MOVE
+    /// For its holder to settle.
+    pub fn maybe_crew(&self) -> Option<NodeId> {
+        self.rival.or(self.other_crew)
     }
 
-    /// A reassignment has a version of its own, and needs no standing by.
-    pub fn reassigned(&mut self, issued: Span) {
-        (self.decided, self.crew) = (issued, None);
+    pub fn maybe_capabilities(&self) -> Option<&Values> {
+        self.other_capabilities.as_ref()
     }
 
-    /// Stands by the card's crew, its capabilities, or both.
-    pub fn reassert(&mut self, card: &Card, CardParts { crew, capabilities }: CardParts) {
-        self.crew = crew.then_some(card.crew.value).or(self.crew);
-        self.capabilities = capabilities.then(|| card.capabilities.value.clone()).or(self.capabilities.take());
+    /// For each line of the inbox at a start. What came after the order that decided the crew is weighed again.
+    pub fn recall(&mut self, line: &InboxLine, replica: &Replica, me: NodeId) {
+        if line.kind == LineKind::Cancelled || line.action.destination().is_none() {
+            return;
+        }
+        match replica.card(me).past.order {
+            Some(mark) if mark == line.id.mark() => self.undecided.clear(),
+            Some(_) if replica.commands().contains_key(&line.id) => _ = self.undecided.insert(line.id),
+            _ => {}
+        }
     }
 
-    /// Until a device has caught up, its neighbours may hold a lost disk's moves. This one must beat those by its version
-    /// alone: a later start can't stand by it, as that may be on a copy of this disk, after later moves.
-    pub(super) fn place(&self, card: &mut Card, crew: NodeId, has_compared: bool) {
-        card.crew.place(crew);
-        if !has_compared && self.crew.is_none() {
+    pub fn reassigned(&mut self, id: CommandId, issued: Span) {
+        self.undecided.remove(&id);
+        (self.decided, self.written.crew, self.rival, self.other_crew) = (issued, false, None, None);
+    }
+
+    /// Until a device has caught up, a reassignment may be on its way that follows a lost disk's moves. This one beats that
+    /// by its version.
+    pub(super) fn place(&self, card: &mut Card, crew: NodeId, start: Incarnation, has_compared: bool) {
+        card.place(crew, start);
+        if !has_compared && !self.written.crew {
             card.crew.leap();
         }
+    }
+
+    /// Every node of the division holds the card. So it does not name the starts that make the two usual writes: the first of
+    /// all, and the same again.
+    pub(super) fn set(&self, card: &mut Card, values: Values, start: Incarnation, has_compared: bool) {
+        let is_usual = card.capabilities.value == values || (has_compared && card.capabilities.version == 0);
+        if !is_usual {
+            card.past.set_by.sign(start);
+        } else if card.past.set_by.last() != Some(start) {
+            card.past.set_by.forget();
+        }
+        card.capabilities.overwrite(values);
     }
 }
 
@@ -65,75 +95,132 @@ pub(super) fn tag_of(crew: &Register<NodeId>, key: &SigningKey) -> Option<[u8; 4
 
 impl Writing<'_> {
     pub(super) fn own_card_was_saved(&mut self, card: &Card, written: CardParts) {
-        self.own.card.reassert(card, written);
+        let (own, now) = (&mut self.own.card, self.sync.now);
+        own.written = own.written.or(written);
         if written.crew {
-            self.own.card.decided = Span { earliest: Some(self.sync.now), latest: self.sync.now };
+            (own.decided, own.rival, own.other_crew) = (Span { earliest: Some(now), latest: now }, None, None);
             self.own.inbox_may_grow = true;
         }
+        own.other_capabilities.take_if(|_| written.capabilities);
         self.sync.saver.meta.unsettled = self.sync.saver.meta.unsettled_after(written, self.sync.progress.may_apply);
-        // Until it has caught up, the crew on its disk may not be the one that it has left.
-        let from = Some(self.sync.replica.crew_of(self.sync.me));
-        let from = from.filter(|&from| self.sync.progress.may_apply && from != card.crew.value);
-        self.sync.merge_card(self.sync.me, card, LastMove { by: self.sync.now, from }, None);
-        self.stand_by_own_card();
+        // A lost disk's card may have come during the fsync.
+        let (mut card, held) = (card.clone(), self.sync.replica.card(self.sync.me));
+        let beaten = CardParts {
+            crew: written.crew && held.crew_rank() > card.crew_rank(),
+            capabilities: written.capabilities && held.capabilities_rank() > card.capabilities_rank(),
+        };
+        self.overrule(&mut card, &held, beaten);
+        let moved = LastMove { by: now, is_exact: true };
+        if beaten.any() {
+            self.rewrite_own_card(card, moved)
+        } else {
+            self.sync.merge_card(self.sync.me, &card, moved, None)
+        }
     }
 
-    fn rewrite_own_card(&mut self, mut card: Card) {
+    fn rewrite_own_card(&mut self, mut card: Card, moved: LastMove) {
         card.tag = tag_of(&card.crew, self.sync.signing_key);
-        let (me, replica) = (self.sync.me, &self.sync.replica);
-        let by = if card.crew.value == replica.crew_of(me) { replica.last_move(me).by } else { self.sync.now };
-        self.sync.merge_card(me, &card, LastMove { by, from: None }, None);
+        self.sync.merge_card(self.sync.me, &card, moved, None);
         self.sync.saver.save_soon(self.sync.now);
     }
 
-    /// Writes again, above the version that beat it, whatever this device wrote after that version was made.
-    pub(super) fn stand_by_own_card(&mut self) {
-        let mut card = self.sync.replica.card(self.sync.me);
-        let moved =
-            self.own.card.crew.filter(|&crew| crew != card.crew.value).map(|crew| card.crew.place(crew)).is_some();
-        if self.own.card.capabilities.clone().is_some_and(|capabilities| card.capabilities.write(capabilities)) | moved
-        {
-            self.rewrite_own_card(card);
+    fn overrule(&self, card: &mut Card, theirs: &Card, parts: CardParts) {
+        if parts.crew {
+            card.overrule_crew(theirs, self.sync.incarnation);
+        }
+        if parts.capabilities {
+            card.overrule_capabilities(theirs, self.sync.incarnation);
         }
     }
 
-    /// At every tick. A lost disk's last writes may be held up somewhere, and turn up when a later start no longer knows
-    /// that they are the older. So what a person has set since is given a version far above theirs.
+    /// Before a neighbour's card is merged. If it is this device's, it replaces only what it is known to have followed.
+    pub fn weigh_own_card(&mut self, device: NodeId, theirs: &Card) {
+        if device != self.sync.me || theirs.crew.version == u32::MAX {
+            return;
+        }
+        self.refute_false_move(theirs);
+        let mut card = self.sync.replica.card(device);
+        let beaten = CardParts {
+            crew: theirs.crew_rank() > card.crew_rank() && self.stands_by_crew(&card, theirs),
+            capabilities: theirs.capabilities_rank() > card.capabilities_rank()
+                && self.stands_by_capabilities(&card, theirs),
+        };
+        if beaten.any() {
+            self.own_disk_was_old();
+            self.own.card.written = self.own.card.written.or(beaten);
+            self.overrule(&mut card, theirs, beaten);
+            self.rewrite_own_card(card, self.sync.replica.last_move(device));
+        }
+    }
+
+    fn rule(&self, ours: &Lineage, theirs: &Lineage, is_written: bool, is_unsettled: bool) -> Ruling {
+        if is_written {
+            return Ruling { stands_by: true, is_proved: true };
+        }
+        ours.rule_on(theirs, ours.last().is_some_and(|start| self.sync.saver.has_run(start)), is_unsettled)
+    }
+
+    fn stands_by_crew(&mut self, ours: &Card, theirs: &Card) -> bool {
+        let (moved_by, is_unsettled) = (&ours.past.moved_by, self.sync.saver.meta.unsettled.crew);
+        let Ruling { stands_by, is_proved } =
+            self.rule(moved_by, &theirs.past.moved_by, self.own.card.written.crew, is_unsettled);
+        let own = &mut self.own.card;
+        // If only reassignments have moved it, those are weighed again against theirs.
+        if !is_proved && (moved_by.last().is_some() || is_unsettled) && ours.crew.value != theirs.crew.value {
+            own.other_crew = Some(if stands_by { theirs } else { ours }.crew.value);
+        }
+        if !stands_by {
+            own.decided = Span { earliest: None, latest: self.sync.started_at };
+            own.other_crew.take_if(|crew| *crew == theirs.crew.value);
+        }
+        stands_by
+    }
+
+    fn stands_by_capabilities(&mut self, ours: &Card, theirs: &Card) -> bool {
+        let (is_written, is_unsettled) =
+            (self.own.card.written.capabilities, self.sync.saver.meta.unsettled.capabilities);
+        let Ruling { stands_by, is_proved } =
+            self.rule(&ours.past.set_by, &theirs.past.set_by, is_written, is_unsettled);
+        if !is_proved && ours.capabilities.version > 0 && ours.capabilities.value != theirs.capabilities.value {
+            self.own.card.other_capabilities = Some(if stands_by { theirs } else { ours }.capabilities.value.clone());
+        }
+        stands_by
+    }
+
+    /// At every tick. A lost disk's last writes may be held up somewhere, with reassignments that follow them. What a person
+    /// has set since is given a version far above theirs.
     pub(super) fn outrun_lost_cards(&mut self) {
         let own = &mut self.own.card;
-        let is_written = CardParts { crew: own.crew.is_some(), capabilities: own.capabilities.is_some() };
         let leaps = CardParts {
-            crew: is_written.crew && !own.has_leapt.crew,
-            capabilities: is_written.capabilities && !own.has_leapt.capabilities,
+            crew: own.written.crew && !own.has_leapt.crew,
+            capabilities: own.written.capabilities && !own.has_leapt.capabilities,
         };
         if !own.was_old || !leaps.any() {
             return;
         }
-        own.has_leapt = is_written;
+        own.has_leapt = own.written;
         let mut card = self.sync.replica.card(self.sync.me);
         if leaps.crew {
             card.crew.leap();
         }
         if leaps.capabilities {
             card.capabilities.version = card.capabilities.version.saturating_add(LOST_WRITES_MAX);
+            card.past.set_by.sign(self.sync.incarnation);
         }
-        self.rewrite_own_card(card);
+        self.rewrite_own_card(card, self.sync.replica.last_move(self.sync.me));
     }
 
     /// A device that has caught up and hears its crew knows where it is, whatever a relay says. But a move with its own tag
     /// is true, though its disk has lost it.
-    pub fn refute_false_move(&mut self, device: NodeId, theirs: &Card) {
+    fn refute_false_move(&mut self, theirs: &Card) {
         // Until then the card may tell of such a move from a release that had no tags.
-        let is_current = || self.sync.replica.units_above().all(|unit| self.sync.progress.heard.has(unit));
-        if device != self.sync.me || theirs.crew.version == u32::MAX || !is_current() {
-            return;
-        }
-        let mut card = self.sync.replica.card(device);
+        let is_current = self.sync.replica.units_above().all(|unit| self.sync.progress.heard.has(unit));
+        let mut card = self.sync.replica.card(self.sync.me);
         let is_with_crew = self.sync.peers.get(&card.crew.value).is_some_and(|crew| crew.is_alive);
         let is_true = || theirs.tag == tag_of(&theirs.crew, self.sync.signing_key);
-        if is_with_crew && theirs.crew > card.crew && theirs.crew.value != card.crew.value && !is_true() {
+        if is_current && is_with_crew && theirs.crew > card.crew && theirs.crew.value != card.crew.value && !is_true() {
             card.crew.version = theirs.crew.version.saturating_add(1);
-            self.rewrite_own_card(card);
+            self.rewrite_own_card(card, self.sync.replica.last_move(self.sync.me));
         }
     }
 

@@ -1,5 +1,6 @@
 //! Checks each kind of write, and adds it to a draft. A write that is refused adds nothing.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use echelon_api::{
@@ -26,6 +27,8 @@ use ed25519_dalek::Signature;
 
 /// Over a division. Their list must fit one item, at up to 12 bytes each.
 const MOVERS_MAX: u64 = 2_500;
+/// How many earlier moves a reassignment names. Only their ages put it after any others.
+const NAMED_MAX: usize = 128;
 /// Each prelude costs a device about 350 B of air.
 const BYSTANDERS_MAX: u64 = 250;
 
@@ -38,14 +41,14 @@ impl Drafting<'_> {
                 self.require_device("has capabilities")?;
                 let values = self.parse_capabilities(capabilities)?;
                 draft.own.card_written.capabilities = true;
-                self.draft_card(draft).capabilities.overwrite(values);
+                self.own.card.set(self.draft_card(draft), values, self.incarnation, self.progress.may_apply);
                 Ok(Reply::Capabilities(capabilities.clone()))
             }
             Request::Place(placement) => {
                 self.require_device("moves")?;
                 let crew = self.find_crew(&placement.crew)?;
                 draft.own.card_written.crew = true;
-                self.own.card.place(self.draft_card(draft), crew, self.progress.may_apply);
+                self.own.card.place(self.draft_card(draft), crew, self.incarnation, self.progress.may_apply);
                 Ok(Reply::Placed(placement.clone()))
             }
             Request::Issue { command, .. } => self.draft_command(draft, command, None).map(Reply::Issued),
@@ -121,12 +124,12 @@ impl Drafting<'_> {
         Ok(Emitted { id: format!("{log}.{number}"), log, number: number.into(), ignored })
     }
 
-    /// With `radio`, the target is that very one, whoever has its name now.
+    /// `clearing` has the radio that called, whoever has its name now, and the signature that the notice carries.
     pub(super) fn draft_command(
         &self,
         draft: &mut Draft,
         command: &NewCommand,
-        radio: Option<NodeId>,
+        clearing: Option<(NodeId, Signature)>,
     ) -> Outcome<Issued> {
         let (tree, me) = (&self.incident.tree, self.me);
         if self.is_device {
@@ -141,7 +144,7 @@ impl Drafting<'_> {
                 "expires_s is 0; give at least 1, or leave it out for a command that stands until cancelled",
             ));
         }
-        let target = radio.map_or_else(|| self.find_target(&command.target), Ok)?;
+        let target = clearing.map_or_else(|| self.find_target(&command.target), |(radio, _)| Ok(radio))?;
         if !tree.contains(me, self.replica.unit_of(target)) {
             let message =
                 format!("{} is not under {}; issue the command from a unit above it", command.target, self.name(me));
@@ -149,7 +152,7 @@ impl Drafting<'_> {
         }
         let action = match (command.kind, &command.to) {
             (CommandKind::Evacuate, None) => Action::Evacuate,
-            (CommandKind::Notice, None) => Action::Notice,
+            (CommandKind::Notice, None) => clearing.map_or(Action::Notice, |(_, by)| Action::Clear(Box::new(by))),
             (CommandKind::Reassign, Some(to)) => {
                 Action::Reassign { to: self.find_crew(to)?, movers: Arc::new(self.movers(draft, target)?) }
             }
@@ -182,12 +185,24 @@ impl Drafting<'_> {
             .own
             .effects
             .iter()
-            .filter_map(|effect| if let Effect::Command(_, entry) = effect { Some(entry) } else { None });
-        let earlier: Vec<&Entry> =
-            self.replica.commands().values().chain(drafted).filter(|entry| entry.is_reassignment()).collect();
+            .filter_map(|effect| if let Effect::Command(id, entry) = effect { Some((id, entry)) } else { None });
+        let earlier: Vec<_> =
+            self.replica.commands().iter().chain(drafted).filter(|(_, entry)| entry.is_reassignment()).collect();
+        let mut after = BTreeSet::new();
         let next_version = |device| {
-            let ordered = earlier.iter().filter_map(|entry| Some(self.replica.move_for(entry, device)?.version));
-            (device, ordered.fold(self.replica.card(device).crew.version, u32::max).saturating_add(1))
+            let card = self.replica.card(device);
+            after.extend(card.last_move());
+            let mut highest = card.crew.version;
+            for (id, entry) in &earlier {
+                // The device may have obeyed this one since it wrote that card.
+                if let Some(order) =
+                    self.replica.move_for(entry, device).filter(|order| order.version >= card.crew.version)
+                {
+                    after.insert(id.mark());
+                    highest = highest.max(order.version);
+                }
+            }
+            (device, highest.saturating_add(1))
         };
         let members = self.replica.members(target);
         if members.len() > MOVERS_MAX {
@@ -198,7 +213,8 @@ impl Drafting<'_> {
             );
             return Err(ApiError::new(ErrorCode::TooLarge, message));
         }
-        Ok(members.iter().map(NodeId).map(next_version).collect())
+        let movers = members.iter().map(NodeId).map(next_version).collect();
+        Ok(Movers { after: after.into_iter().take(NAMED_MAX).collect(), ..movers })
     }
 
     fn draft_cancel(&self, draft: &mut Draft, name: &str) -> Outcome<Reply> {

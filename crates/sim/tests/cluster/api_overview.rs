@@ -118,7 +118,7 @@ fn a_status_says_how_far_up_the_node_reaches_and_what_its_links_carry() {
 
     cluster.mend(ridge);
     cluster.expect("it is back", |cluster| reach(cluster).len() == 4);
-    (0..60).for_each(|_| _ = cluster.at(DEVICE).mayday(&"x".repeat(1_000)));
+    (0..60).for_each(|_| _ = cluster.at(DEVICE).emit_critical(&"x".repeat(1_000)));
     cluster.run_for(22 * SECOND);
     let link = uplink(&mut cluster);
     assert!((10.0..=20.5).contains(&link.kbps_out) && link.kbps_in > 0.0 && link.kbps_in < 5.0, "{link:?}");

@@ -91,8 +91,8 @@ fn a_node_on_an_old_disk_has_what_it_missed_by_the_time_that_it_is_ready() {
 fn an_event_cursor_goes_on_after_a_restart_and_skips_nothing_after_an_old_or_empty_disk() {
     let texts = |page: Events| -> Vec<String> { page.events.into_iter().filter_map(|event| event.text).collect() };
     let report = |cluster: &mut Cluster, text| {
-        let mayday = cluster.at(DEVICE).mayday(text);
-        cluster.expect("ic has it", |cluster| cluster.at("ic").has_critical(&mayday));
+        let critical = cluster.at(DEVICE).emit_critical(text);
+        cluster.expect("ic has it", |cluster| cluster.at("ic").has_critical(&critical));
     };
     let mut cluster = Cluster::ready("1x1x1x1", 1);
     report(&mut cluster, "a");
@@ -135,7 +135,7 @@ fn an_inbox_cursor_from_a_lost_disk_hides_no_order() {
 fn small_pages_give_every_event_once() {
     let mut cluster = Cluster::ready("1x1x1x1", 1);
     let mut saved: Vec<_> =
-        (0..10).flat_map(|_| [cluster.at(DEVICE).mayday("x"), cluster.at(DEVICE).emit(fix(1.0))]).collect();
+        (0..10).flat_map(|_| [cluster.at(DEVICE).emit_critical("x"), cluster.at(DEVICE).emit(fix(1.0))]).collect();
     let (mut seen, mut query) = (Vec::new(), EventsQuery { limit: Some(3), ..EventsQuery::default() });
     for _ in 0..saved.len() {
         let Ok(Reply::Events(page)) = cluster.call(DEVICE, Request::Events(query.clone())) else { panic!() };

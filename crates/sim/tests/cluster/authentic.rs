@@ -38,10 +38,10 @@ fn capture_with_order(cluster: &mut Cluster, name: &str, above: &str) -> (Captur
     (captured, order, parts)
 }
 
-/// What the device sent its crew while it reported a mayday.
-fn record_mayday(cluster: &mut Cluster) -> Vec<Datagram> {
+/// What the device sent its crew while it reported a critical event.
+fn record_critical(cluster: &mut Cluster) -> Vec<Datagram> {
     let mut sent = cluster.capture(|cluster| {
-        cluster.at(DEVICE).mayday("a secret worth keeping");
+        cluster.at(DEVICE).emit_critical("a secret worth keeping");
         cluster.run_for(5 * SECOND);
     });
     sent.retain(|datagram| (datagram.from, datagram.to) == (cluster.id(DEVICE), cluster.id(CREW)));
@@ -95,7 +95,7 @@ fn a_stranger_gets_no_session() {
 #[test]
 fn a_replayed_packet_is_refused() {
     let mut cluster = cluster();
-    let recorded = record_mayday(&mut cluster);
+    let recorded = record_critical(&mut cluster);
     // Those that the radio lost are new to the crew the first time.
     replay(&mut cluster, &recorded);
     let before = cluster.at(CREW).counter("packets_replayed");
@@ -126,7 +126,7 @@ fn a_whole_session_replayed_to_an_empty_node_tells_it_nothing() {
 fn a_packet_with_any_bit_changed_is_refused() {
     let mut cluster = cluster();
     cluster.cut(DEVICE);
-    let genuine = record_mayday(&mut cluster).into_iter().max_by_key(|datagram| datagram.bytes.len()).unwrap();
+    let genuine = record_critical(&mut cluster).into_iter().max_by_key(|datagram| datagram.bytes.len()).unwrap();
     let flip = |bit: usize| {
         let mut altered = genuine.clone();
         altered.bytes[bit / 8] ^= 1 << (bit % 8);
@@ -157,8 +157,8 @@ fn a_captured_device_is_heard_by_no_unit_above_a_crew() {
     let mut device = Captured::take(&mut cluster, DEVICE);
     for unit in [STRIKE, "ic"] {
         device.link(&mut cluster, unit);
-        let mayday = critical_item(&cluster, DEVICE, 1, "let me in");
-        device.say(&mut cluster, unit, &[mayday]);
+        let critical = critical_item(&cluster, DEVICE, 1, "let me in");
+        device.say(&mut cluster, unit, &[critical]);
         assert!(cluster.at(unit).counter("handshakes_refused") > 0);
     }
     assert_eq!(device.heard, []);
@@ -171,7 +171,7 @@ fn a_captured_device_speaks_for_no_one_else() {
     let mut device = Captured::take(&mut cluster, DEVICE);
     device.link(&mut cluster, CREW);
     let [mate, other_crew] = [MATE, OTHER_CREW].map(|name| cluster.id(name));
-    let card = |crew| Card { crew: Register { version: 9, value: crew }, capabilities: Register::default(), tag: None };
+    let card = |crew| Card { crew: Register { version: 9, value: crew }, ..Card::at_home(crew, Default::default()) };
     let totals = Totals::empty(&cluster.incident().settings.catalogue);
     let carrying_a_crew = Some(Attachment { below: IdSet::of(other_crew.0), ..Attachment::default() });
     let lies = [

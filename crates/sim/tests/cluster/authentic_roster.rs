@@ -15,7 +15,8 @@ fn a_relay_cannot_move_a_device_of_another_division_out_of_its_reach() {
     relay.link(&mut cluster, STRIKE);
     let attachment = Some(Attachment { below: IdSet::of(relay.id().0), ..Attachment::default() });
     let advert = Item::Advert { version: 1, advert: Advert { attachment, ..Advert::default() } };
-    let card = Card { crew: Register { version: 9, value: relay.id() }, capabilities: Register::default(), tag: None };
+    let card =
+        Card { crew: Register { version: 9, value: relay.id() }, ..Card::at_home(relay.id(), Default::default()) };
     let lie = Item::Card { device: cluster.id(victim), card, stay: None };
     relay.say(&mut cluster, STRIKE, &[advert, lie]);
     cluster.run_for(MINUTE);
@@ -31,8 +32,10 @@ fn a_false_move_that_cannot_be_outbid_keeps_no_evacuation_from_the_device_and_a_
     relay.link(&mut cluster, "d2-s1");
     let attachment = Some(Attachment { below: IdSet::of(relay.id().0), ..Attachment::default() });
     let advert = Item::Advert { version: 1, advert: Advert { attachment, ..Advert::default() } };
-    let card =
-        Card { crew: Register { version: u32::MAX, value: relay.id() }, capabilities: Register::default(), tag: None };
+    let card = Card {
+        crew: Register { version: u32::MAX, value: relay.id() },
+        ..Card::at_home(relay.id(), Default::default())
+    };
     let lie = Item::Card { device: cluster.id(DEVICE), card, stay: None };
     relay.say(&mut cluster, "d2-s1", &[advert, lie]);
     for _ in ["as it runs", "after a restart"] {

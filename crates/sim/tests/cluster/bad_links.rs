@@ -5,7 +5,7 @@ use echelon_radio::LinkOverride;
 use echelon_scenario::CutDirection;
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
-/// For three minutes, each order and mayday crosses in time and the device stays present.
+/// For three minutes, each order and critical event crosses in time and the device stays present.
 fn assert_service(link: LinkOverride, restarts: Option<&str>) {
     for seed in 1..=6 {
         let mut cluster = Cluster::ready("1x1x1x2", seed);
@@ -13,11 +13,11 @@ fn assert_service(link: LinkOverride, restarts: Option<&str>) {
         cluster.change_uplink(STRIKE, link);
         restarts.into_iter().for_each(|node| cluster.restart(node, StartDisk::Kept));
         for minute in 0..3 {
-            let (order, mayday) = (cluster.at("ic").evacuate("ic"), cluster.at(DEVICE).mayday("trapped"));
+            let (order, critical) = (cluster.at("ic").evacuate("ic"), cluster.at(DEVICE).emit_critical("trapped"));
             let was_absent = cluster.run_until(MINUTE, |cluster| !cluster.at("ic").member(DEVICE).present);
             assert!(!was_absent, "seed {seed}, minute {minute}");
             assert_eq!(cluster.at(DEVICE).entries_for(&order).len(), 1, "seed {seed}, minute {minute}");
-            assert!(cluster.at("ic").has_critical(&mayday), "seed {seed}, minute {minute}");
+            assert!(cluster.at("ic").has_critical(&critical), "seed {seed}, minute {minute}");
         }
     }
 }
@@ -97,8 +97,8 @@ fn unanswered_hellos_do_not_fill_the_queue_of_a_slow_link() {
     cluster.run_for(2 * MINUTE);
     cluster.heal();
     cluster.start("d1", StartDisk::Kept);
-    let mayday = cluster.at(DEVICE).mayday("trapped");
-    assert!(cluster.run_until(50 * SECOND, |cluster| cluster.at("ic").has_critical(&mayday)));
+    let critical = cluster.at(DEVICE).emit_critical("trapped");
+    assert!(cluster.run_until(50 * SECOND, |cluster| cluster.at("ic").has_critical(&critical)));
 }
 
 /// A link that has passed one packet in twenty for long enough that both ends know.
@@ -132,13 +132,13 @@ fn a_backlog_crosses_a_long_lossy_link_without_waiting_for_answers() {
     }
 }
 
-/// At a trickle, a probe that carried this mayday could go only about once a second.
+/// At a trickle, a probe that carried this critical event could go only about once a second.
 #[test]
-fn a_waiting_mayday_does_not_slow_the_first_order_after_an_outage() {
+fn a_waiting_critical_event_does_not_slow_the_first_order_after_an_outage() {
     let wait = |seed| {
         let mut cluster = Cluster::ready("1x1x1x2", seed);
         cluster.cut(STRIKE);
-        cluster.at(DEVICE).mayday(&"Q7 zx#K ".repeat(20));
+        cluster.at(DEVICE).emit_critical(&"Q7 zx#K ".repeat(20));
         let order = cluster.at("ic").evacuate("ic");
         cluster.run_for(2 * MINUTE + seed * SECOND / 20);
         cluster.heal();

@@ -68,7 +68,7 @@ fn earlier_starts_leave_memory_but_still_count_and_refill_an_empty_disk() {
     let mut cluster = Cluster::ready("1x1x1x2", 4);
     for start in 0..6 {
         cluster.at(DEVICE).emit(fix(f64::from(start)));
-        cluster.at(DEVICE).mayday(&start.to_string());
+        cluster.at(DEVICE).emit_critical(&start.to_string());
         cluster.restart(DEVICE, StartDisk::Kept);
         cluster.run_for(MINUTE);
     }

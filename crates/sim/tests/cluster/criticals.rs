@@ -148,12 +148,12 @@ fn a_reader_of_unsaved_events_misses_none_after_a_restart() {
     let (mut cluster, mut feed) = (Cluster::ready("1x1x1x2", 6), Feed::of(CREW, EventClass::Critical));
     cluster.set_disk_full(CREW, true);
     cluster.restart(CREW, StartDisk::Kept);
-    let first = cluster.at(DEVICE).mayday("first");
+    let first = cluster.at(DEVICE).emit_critical("first");
     assert!(feed.wait_for(&mut cluster, &first, |_| {}) < MINUTE);
     cluster.kill(CREW);
     cluster.kill(DEVICE);
     cluster.cut(CREW);
-    let second = cluster.at(MATE).mayday("second");
+    let second = cluster.at(MATE).emit_critical("second");
     cluster.start(CREW, StartDisk::Kept);
     cluster.run_for(30 * SECOND);
     assert!(feed.wait_for(&mut cluster, &second, |_| {}) < MINUTE);

@@ -3,6 +3,7 @@
 use crate::criticals::garble;
 use crate::maydays::critical;
 use crate::support::*;
+use echelon_radio::LinkOverride;
 use echelon_scenario::CutDirection;
 use echelon_sim::{Cluster, SECOND};
 
@@ -55,7 +56,7 @@ fn a_mayday_that_is_confirmed_takes_no_other_way() {
     let mut cluster = settled(1);
     // A few losses can rightly keep it unconfirmed for long enough to take one.
     for node in [DEVICE, CREW, STRIKE, "d1"] {
-        cluster.change_uplink(node, echelon_radio::LinkOverride { loss: Some(0.0), ..Default::default() });
+        cluster.change_uplink(node, LinkOverride { loss: Some(0.0), ..Default::default() });
     }
     let id = cluster.at(DEVICE).emit(critical("mayday", "trapped"));
     expect_soon(&mut cluster, &id, "all is well");
@@ -90,4 +91,16 @@ fn a_mayday_waits_for_no_piece_of_another_device_s_flood() {
         cluster.run_for(5 * SECOND);
     }
     assert!(waited < 20 * SECOND * 3 / 4, "{waited} us in all");
+}
+
+#[test]
+fn a_frame_that_cannot_be_read_to_its_end_is_not_acknowledged() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    cluster.change_uplink(DEVICE, LinkOverride { loss: Some(0.0), ..Default::default() });
+    let mut device = Captured::take(&mut cluster, DEVICE);
+    device.link(&mut cluster, CREW);
+    let event = encode(&critical_item(&cluster, DEVICE, 1, "behind us"));
+    let unknown_kind = [0x7f];
+    assert!(!device.is_acknowledged(&mut cluster, CREW, &[&unknown_kind[..], &event].concat()));
+    assert!(device.is_acknowledged(&mut cluster, CREW, &event));
 }

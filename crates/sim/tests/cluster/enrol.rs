@@ -36,14 +36,14 @@ fn a_newcomer_is_missing_until_it_is_switched_on_and_then_is_like_any_other() {
     let direct = cluster.at("ic").evacuate(ENGINE);
     radio.expect(&mut cluster, "its receipt", |_, cluster| cluster.at("ic").roll_call(&direct).applied == 1);
     assert_eq!(radio.entries_for(&order), [EntryType::Repeat]);
-    radio.mayday("help");
+    radio.emit_critical("help");
     radio.emit(fix(34.5));
     radio.expect(&mut cluster, "its events", |_, cluster| {
         let mut ic = cluster.at("ic");
         let summary = ic.summary("ic");
         ic.latitude(ENGINE) == Some(34.5) && (summary.devices, summary.present, summary.events) == (17, 17, 2)
     });
-    radio.expect(&mut cluster, "its mayday", |_, cluster| {
+    radio.expect(&mut cluster, "its event", |_, cluster| {
         cluster.at("ic").criticals().iter().any(|one| one.origin == ENGINE)
     });
 }
@@ -56,7 +56,7 @@ fn a_replacement_gets_the_standing_orders_and_answers_for_itself() {
     cluster.expect_delivery(DEVICE, &orders[0]);
     cluster.at(DEVICE).call(answer(&orders[0], Answer::Accepted)).unwrap();
     cluster.expect("its answer", |cluster| cluster.at("ic").roll_call(&orders[0]).accepted == 1);
-    cluster.at(DEVICE).mayday("before");
+    cluster.at(DEVICE).emit_critical("before");
     cluster.run_for(10 * SECOND);
 
     let credentials = enrol(&mut cluster, replacement(DEVICE));
@@ -71,7 +71,7 @@ fn a_replacement_gets_the_standing_orders_and_answers_for_itself() {
         ErrorCode::Forbidden
     );
     let mut radio = switch_on(&cluster, credentials);
-    radio.mayday("after");
+    radio.emit_critical("after");
     radio.run_for(&mut cluster, MINUTE);
     for order in orders.iter().chain([&later]) {
         assert_eq!(radio.entries_for(order), [EntryType::Repeat]);
@@ -94,7 +94,7 @@ fn a_replacement_applies_nothing_twice_through_compaction_and_restarts_on_any_di
     let inherited = cluster.at("ic").evacuate(DEVICE);
     let credentials = enrol(&mut cluster, replacement(DEVICE));
     let mut radio = switch_on(&cluster, credentials.clone());
-    radio.mayday("before any order");
+    radio.emit_critical("before any order");
     let old = radio.image();
     radio.emit(fix(34.5));
     radio.run_for(&mut cluster, 11 * MINUTE);
@@ -233,7 +233,7 @@ fn no_unit_shows_a_newcomers_events_before_it_knows_its_name() {
         for emptied in [None, Some("ic"), Some("d2")] {
             emptied.into_iter().for_each(|unit| cluster.restart(unit, StartDisk::Empty));
             radio.emit(fix(34.5));
-            let mayday = radio.mayday("help");
+            let critical = radio.emit_critical("help");
             for _ in 0..300 {
                 radio.run_for(&mut cluster, SECOND / 10);
                 for unit in [AWAY, "d2-s1", "d2", "ic"] {
@@ -243,7 +243,7 @@ fn no_unit_shows_a_newcomers_events_before_it_knows_its_name() {
                     assert!(page.events.iter().all(|event| event.origin == ENGINE), "{unit}: {page:?}");
                 }
             }
-            assert!(cluster.at("ic").has_critical(&mayday));
+            assert!(cluster.at("ic").has_critical(&critical));
         }
     }
 }

@@ -134,10 +134,10 @@ fn restored_relays_do_not_send_out_a_cancelled_evacuation() {
 }
 
 #[test]
-fn a_mayday_outlasts_time_a_full_history_and_its_sender() {
+fn a_critical_event_outlasts_time_a_full_history_and_its_sender() {
     let mut cluster = ready_with("1x1x1x2", Settings { telemetry_cap_kib: 16, ..Settings::default() });
-    let mayday = cluster.at(DEVICE).mayday("trapped");
-    cluster.expect("ic has it", |cluster| cluster.at("ic").has_critical(&mayday));
+    let critical = cluster.at(DEVICE).emit_critical("trapped");
+    cluster.expect("ic has it", |cluster| cluster.at("ic").has_critical(&critical));
     cluster.kill(DEVICE);
     for count in 0..1_800 {
         cluster.at(MATE).emit(reading("wind_kph", (count % 500).into()));
@@ -158,7 +158,7 @@ fn a_bridge_whose_buffers_filled_works_when_its_link_returns() {
     // The radio is far slower than the bridge was told, and the queue for its disk overflows.
     cluster.change_uplink(STRIKE, LinkOverride { kbps: Some(1.0), ..LinkOverride::default() });
     cluster.set_disk_full(STRIKE, true);
-    let maydays: BTreeSet<_> = (0..2_500).map(|_| cluster.at(DEVICE).mayday("x")).collect();
+    let criticals: BTreeSet<_> = (0..2_500).map(|_| cluster.at(DEVICE).emit_critical("x")).collect();
     let orders: Vec<_> = (0..50).map(|_| cluster.at("ic").evacuate(MATE)).collect();
     cluster.run_for(10 * MINUTE);
     assert!(cluster.at(STRIKE).counter("criticals_deferred") > 0);
@@ -171,7 +171,7 @@ fn a_bridge_whose_buffers_filled_works_when_its_link_returns() {
     // So many earn a longer deadline.
     cluster.run_for(3 * MINUTE);
     let arrived = cluster.at("ic").criticals().into_iter().filter(|event| event.origin == DEVICE);
-    assert_eq!(arrived.filter(|event| maydays.contains(&event.id)).count(), maydays.len());
+    assert_eq!(arrived.filter(|event| criticals.contains(&event.id)).count(), criticals.len());
 }
 
 #[test]
@@ -198,7 +198,7 @@ fn a_change_that_was_acknowledged_and_then_dropped_arrives_and_sync_ends() {
     let mut cluster = Cluster::ready("1x1x1x1", 1);
     cluster.cut(CREW);
     cluster.set_disk_full(CREW, true);
-    let mayday = cluster.at(DEVICE).mayday("trapped");
+    let critical = cluster.at(DEVICE).emit_critical("trapped");
     cluster.call(DEVICE, Request::SetCapabilities([("medic".to_owned(), 1)].into())).unwrap();
     cluster.expect("the crew has it in memory", |cluster| !cluster.at(CREW).member(DEVICE).capabilities.is_empty());
     cluster.run_for(10 * SECOND);
@@ -206,7 +206,7 @@ fn a_change_that_was_acknowledged_and_then_dropped_arrives_and_sync_ends() {
     cluster.set_disk_full(CREW, false);
     cluster.heal();
     cluster.expect("ic has both", |cluster| {
-        cluster.at("ic").has_critical(&mayday) && !cluster.at("ic").member(DEVICE).capabilities.is_empty()
+        cluster.at("ic").has_critical(&critical) && !cluster.at("ic").member(DEVICE).capabilities.is_empty()
     });
 
     let repairs_after = |cluster: &mut Cluster, span| {

@@ -34,11 +34,11 @@ fn restarts_and_swapped_radios_raise_no_alarm() {
 #[test]
 fn neither_copys_events_overwrite_the_others() {
     let mut cluster = Cluster::ready("1x1x1x2", 1);
-    let mut sent = vec![(cluster.at(DEVICE).mayday("before"), "before".to_owned())];
+    let mut sent = vec![(cluster.at(DEVICE).emit_critical("before"), "before".to_owned())];
     let mut copy = copy_of(&cluster, DEVICE);
     for round in 0..10 {
         let [first, second] = ["original", "copy"].map(|who| format!("{who} {round}"));
-        sent.extend([(cluster.at(DEVICE).mayday(&first), first), (copy.mayday(&second), second)]);
+        sent.extend([(cluster.at(DEVICE).emit_critical(&first), first), (copy.emit_critical(&second), second)]);
         copy.run_for(&mut cluster, 3 * SECOND);
     }
     assert_eq!(sent.iter().map(|(id, _)| id).collect::<BTreeSet<_>>().len(), sent.len(), "ids collide: {sent:?}");

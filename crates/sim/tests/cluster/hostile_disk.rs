@@ -27,7 +27,7 @@ fn lived_in(seed: u64) -> Cluster {
         cluster.call(DEVICE, Request::SetCapabilities([("medic".to_owned(), 1)].into())).unwrap();
         cluster.call(DEVICE, Request::Emit { event: reading("wind_kph", 30.0), key: Some("key".to_owned()) }).unwrap();
         cluster.at(DEVICE).emit(fix(34.0));
-        cluster.at(DEVICE).mayday("help");
+        cluster.at(DEVICE).emit_critical("help");
     }
     cluster.call(MATE, place("d1-s1-c2")).unwrap();
     cluster.run_for(40 * SECOND);
@@ -76,8 +76,8 @@ fn a_node_refuses_a_changed_disk_or_runs_on_it() {
         }
         cluster.start(name, StartDisk::Empty);
         cluster.run_until_ready();
-        let mayday = cluster.at(DEVICE).mayday("still here");
-        cluster.expect("ic has the mayday", |cluster| cluster.at("ic").has_critical(&mayday));
+        let critical = cluster.at(DEVICE).emit_critical("still here");
+        cluster.expect("ic has the event", |cluster| cluster.at("ic").has_critical(&critical));
     });
     assert!(STARTED.load(Ordering::Relaxed) > 0, "every disk was refused, so nothing ran on one");
 }

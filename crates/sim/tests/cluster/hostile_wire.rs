@@ -5,7 +5,7 @@ use std::mem::discriminant;
 use std::sync::Arc;
 
 use echelon_api::{Answer, EventClass, NewCommand, NewEvent, Request};
-use echelon_crdt::{Action, Card, Header, IdSet, Register, StreamId};
+use echelon_crdt::{Action, Card, Header, IdSet, Lineage, Provenance, Register, StreamId, Visit, Visits};
 use echelon_incident::NodeId;
 use echelon_node::wire::{Advert, Age, Ago, Attachment, Item, Message, Report, Signed, Stay};
 use echelon_sim::{Cluster, MILLISECOND, SECOND, StartDisk};
@@ -67,8 +67,11 @@ fn written_items(cluster: &Cluster, captured: &Captured, device: &str) -> Vec<It
     let movers = Arc::new([(track.device, 1)].into_iter().collect());
     let reassignment = captured.body(id, &header, Action::Reassign { to: cluster.id("d1-s1-c2"), movers }, "");
     let later = Header { after: [id].into(), expires_s: Some(5), ..header.clone() };
+    let lineage = Lineage { forgotten: 1, starts: vec![[2; 4]] };
+    let visits = Visits(vec![Visit { crew: cluster.id(CREW), version: 1, before_s: 1, is_exact: true }]);
     let card = Card {
         tag: Some([1; 4]),
+        past: Provenance { moved_by: lineage.clone(), order: Some([3; 4]), visits, set_by: lineage },
         crew: Register { version: 1, value: crew },
         capabilities: Register { version: 1, value: [(0, 1)].into_iter().collect() },
     };
@@ -91,6 +94,8 @@ fn written_items(cluster: &Cluster, captured: &Captured, device: &str) -> Vec<It
         },
         Item::MaydayFix { device: track.device, whereabouts },
         Item::Clearing { id: track.event(3), clearing: echelon_crdt::Clearing::Own(None) },
+        Item::MaydayAges { first: track.event(0), ages: vec![(2, Age::at_most(0))], is_question: true },
+        Item::Message { serial: 3, message: Message::LostMove(track.device, Box::new(card.clone())) },
         Item::Start { id: track, track: Default::default() },
         own_order,
         command_item(id, header.clone(), reassignment),
@@ -100,11 +105,7 @@ fn written_items(cluster: &Cluster, captured: &Captured, device: &str) -> Vec<It
         command_item(StreamId { epoch: 2, ..id.stream }.command(1), later, Signed::Nothing),
         captured.cancellation(id, &header, captured.id()),
         Item::Receipts { id, rung: 1, devices: IdSet::of(track.device.0) },
-        Item::Card {
-            device: track.device,
-            card,
-            stay: Some(Stay { length: Age::at_most(0), from: Some(cluster.id(CREW)) }),
-        },
+        Item::Card { device: track.device, card, stay: Some(Stay { length: Age::at_most(0), is_exact: true }) },
         Item::Presence(Report {
             version: 1,
             toggled: IdSet::of(track.device.0),
@@ -252,8 +253,8 @@ fn nothing_that_a_captured_relay_says_brings_a_node_down() {
 
         Fuzzer::new(random, crew, items).attack(&mut cluster, &[STRIKE, MATE]);
         // It may trouble those behind it, but no one in another division.
-        let mayday = cluster.at(OTHER_DIVISIONS_DEVICE).mayday("help");
-        cluster.expect("ic has the mayday", |cluster| cluster.at("ic").has_critical(&mayday));
+        let critical = cluster.at(OTHER_DIVISIONS_DEVICE).emit_critical("help");
+        cluster.expect("ic has the event", |cluster| cluster.at("ic").has_critical(&critical));
         expect_survival(&mut cluster, CREW);
     });
 }

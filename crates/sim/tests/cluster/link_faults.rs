@@ -23,16 +23,16 @@ fn run_with_replay(cluster: &mut Cluster, hello: &[u8]) {
 }
 
 #[test]
-fn a_mayday_gets_out_though_an_old_hello_is_replayed_after_each_new_one() {
+fn a_critical_event_gets_out_though_an_old_hello_is_replayed_after_each_new_one() {
     for (seed, restarted) in [DEVICE, CREW].into_iter().cycle().take(6).enumerate() {
         let mut cluster = Cluster::ready("1x1x1x2", seed as u64);
         let credentials = cluster.authority().credentials(cluster.id(DEVICE));
         let mut earlier_start = Endpoint::<()>::new(cluster.incident().clone(), &credentials, [1; 32]);
         let (recorded, _) = earlier_start.dial(0, cluster.id(CREW)).unwrap();
         cluster.restart(restarted, StartDisk::Kept);
-        let mayday = cluster.at(DEVICE).mayday("help");
+        let critical = cluster.at(DEVICE).emit_critical("help");
         let end = cluster.now() + 30 * SECOND;
-        while !cluster.at("ic").has_critical(&mayday) {
+        while !cluster.at("ic").has_critical(&critical) {
             assert!(cluster.now() < end, "seed {seed}");
             run_with_replay(&mut cluster, &recorded.bytes);
         }

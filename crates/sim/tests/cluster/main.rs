@@ -11,6 +11,7 @@ mod bad_links;
 mod bulk;
 mod captured_limits;
 mod catching_up;
+mod clearings;
 mod compaction;
 mod criticals;
 mod current;
@@ -38,5 +39,6 @@ mod stale;
 mod strays;
 #[path = "../support/mod.rs"]
 mod support;
+mod two_disks;
 mod values;
 mod world;

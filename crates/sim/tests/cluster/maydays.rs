@@ -1,5 +1,7 @@
 //! A mayday stays open at every ancestor, and throughout its strike team, until its device, or a unit above it, clears it.
 
+use std::collections::BTreeSet;
+
 use crate::criticals::garble;
 use crate::support::*;
 use echelon_api::*;
@@ -21,11 +23,11 @@ pub fn list(cluster: &mut Cluster, node: &str) -> Maydays {
     }
 }
 
-fn clearing(id: &str) -> Request {
+pub fn clearing(id: &str) -> Request {
     Request::ClearMayday { id: id.to_owned(), clearing: Clearing { text: "Found safe".to_owned() }, key: None }
 }
 
-fn clear(cluster: &mut Cluster, node: &str, id: &str) -> Option<String> {
+pub fn clear(cluster: &mut Cluster, node: &str, id: &str) -> Option<String> {
     match cluster.call(node, clearing(id)) {
         Ok(Reply::Cleared(cleared)) => cleared.notice,
         other => panic!("{other:?}"),
@@ -33,7 +35,7 @@ fn clear(cluster: &mut Cluster, node: &str, id: &str) -> Option<String> {
 }
 
 #[track_caller]
-fn expect_open(cluster: &mut Cluster, nodes: &[&str], ids: &[&String]) {
+pub fn expect_open(cluster: &mut Cluster, nodes: &[&str], ids: &[&String]) {
     for node in nodes {
         cluster.expect(&format!("{node} lists {ids:?}"), |cluster| {
             let list = list(cluster, node);
@@ -328,33 +330,92 @@ fn a_team_mate_goes_on_listing_a_newcomer_s_mayday_while_its_crew_s_old_disk_lac
     }
 }
 
+const CALLER: &str = "d2-s1-c1-u1";
+
+/// `DEVICE` alone remembers that `CALLER` has joined its crew. The caller is paused, and within reach of `within_reach`.
+fn after_a_lost_move(within_reach: &str) -> (Cluster, String) {
+    let mut cluster = Cluster::ready("3x1x1x1", 17);
+    let id = cluster.at(CALLER).emit(critical("mayday", "trapped"));
+    expect_open(&mut cluster, &["ic"], &[&id]);
+    cluster.cut(CREW);
+    let disks = [CALLER, CREW].map(|node| (node, cluster.snapshot(node)));
+    cluster.walk(CALLER, CREW);
+    cluster.at(CALLER).call(place(CREW)).unwrap();
+    cluster.run_for(10 * SECOND);
+    disks.into_iter().for_each(|(node, disk)| cluster.restart(node, disk));
+    cluster.walk(CALLER, within_reach);
+    cluster.heal();
+    cluster.pause(CALLER);
+    cluster.run_for(15 * MINUTE);
+    let shown = list(&mut cluster, DEVICE);
+    assert_eq!((shown.total, shown.stale), (1, true));
+    (cluster, id)
+}
+
+#[test]
+fn a_caller_s_move_that_one_team_mate_alone_remembers_is_brought_back_to_it() {
+    let (mut cluster, id) = after_a_lost_move("d2-s1-c1");
+    cluster.resume(CALLER);
+    expect_open(&mut cluster, &[DEVICE, CREW, "d1", "ic"], &[&id]);
+    assert_eq!(list(&mut cluster, CALLER).maydays[0].crew, CREW);
+    expect_open(&mut cluster, &["d2-s1-c1", "d2"], &[]);
+}
+
 #[test]
 fn a_mayday_that_is_listed_by_a_move_that_all_others_have_lost_ends_with_its_clearing_or_the_next_move() {
-    for is_cleared in [true, false] {
-        let caller = "d2-s1-c1-u1";
-        let mut cluster = Cluster::ready("3x1x1x1", 17);
-        let id = cluster.at(caller).emit(critical("mayday", "trapped"));
-        expect_open(&mut cluster, &["ic"], &[&id]);
-        cluster.cut(CREW);
-        let disks = [caller, CREW].map(|node| (node, cluster.snapshot(node)));
+    let (mut cluster, id) = after_a_lost_move("d2-s1-c1");
+    clear(&mut cluster, "d2", &id);
+    expect_open(&mut cluster, &[DEVICE], &[]);
+
+    let (mut cluster, id) = after_a_lost_move("d3-s1-c1");
+    cluster.resume(CALLER);
+    cluster.at(CALLER).call(place("d3-s1-c1")).unwrap();
+    expect_open(&mut cluster, &[DEVICE], &[]);
+    expect_open(&mut cluster, &["d3-s1-c1"], &[&id]);
+}
+
+#[test]
+fn a_lost_move_leaves_no_list_stale_once_the_caller_is_revoked_or_if_it_was_within_the_team() {
+    let mut cluster = Cluster::ready("1x2x2x1", 23);
+    let callers = ["d1-s1-c2-u1", "d1-s2-c1-u1"];
+    let ids = callers.map(|caller| cluster.at(caller).emit(critical("mayday", "trapped")));
+    cluster.expect("ic has them", |cluster| list(cluster, "ic").total == 2);
+    cluster.cut(CREW);
+    let old = cluster.snapshot(CREW);
+    for caller in callers {
+        cluster.cut("d1-s1-c2");
         cluster.walk(caller, CREW);
         cluster.at(caller).call(place(CREW)).unwrap();
-        cluster.run_for(10 * SECOND);
-        disks.into_iter().for_each(|(node, disk)| cluster.restart(node, disk));
-        cluster.walk(caller, "d2-s1-c1");
-        cluster.heal();
-        cluster.run_for(15 * MINUTE);
-        assert_eq!(list(&mut cluster, DEVICE).total, 1);
-        if is_cleared {
-            clear(&mut cluster, caller, &id);
-        } else {
-            cluster.walk(caller, "d3-s1-c1");
-            for crew in ["d3-s1-c1", "d2-s1-c1", "d3-s1-c1"] {
-                cluster.at(caller).call(place(crew)).unwrap();
-            }
-        }
-        expect_open(&mut cluster, &[DEVICE], &[]);
     }
+    cluster.run_for(10 * SECOND);
+    callers.into_iter().for_each(|caller| cluster.kill(caller));
+    cluster.restart(CREW, old);
+    cluster.restart("d1-s1-c2", StartDisk::Empty);
+    cluster.heal();
+    cluster.run_for(3 * MINUTE);
+    let shown = list(&mut cluster, DEVICE);
+    assert_eq!((shown.stale, shown.total), (true, 2));
+    revoke(&mut cluster, callers[1]);
+    expect_open(&mut cluster, &[DEVICE], &[&ids[0]]);
+    expect_open(&mut cluster, &["d1-s2"], &[&ids[1]]);
+}
+
+#[test]
+fn no_device_moves_a_caller_by_a_move_that_it_never_made() {
+    let mut cluster = Cluster::ready("2x1x1x2", 18);
+    let id = cluster.at(CALLER).emit(critical("mayday", "trapped"));
+    expect_open(&mut cluster, &["ic"], &[&id]);
+    let mut mate = Captured::take(&mut cluster, MATE);
+    mate.link(&mut cluster, CREW);
+    for (serial, tag) in (0..).zip([None, Some([1; 4])]) {
+        let mut card = echelon_crdt::Card { tag, ..echelon_crdt::Card::at_home(cluster.id(CREW), Default::default()) };
+        card.crew.version = 5_000;
+        let message = echelon_node::wire::Message::LostMove(cluster.id(CALLER), Box::new(card));
+        mate.say(&mut cluster, CREW, &[Item::Message { serial, message }]);
+    }
+    mate.run_for(&mut cluster, 30 * SECOND);
+    assert_eq!(cluster.at(CALLER).counter("signatures_refused"), 2);
+    expect_open(&mut cluster, &["d2-s1-c1"], &[&id]);
 }
 
 #[test]
@@ -602,6 +663,10 @@ fn the_kind_makes_a_mayday_whatever_the_class() {
     let id = cluster.at(DEVICE).emit(NewEvent { class: EventClass::Telemetry, ..critical("Mayday", "trapped") });
     expect_open(&mut cluster, &ANCESTORS, &[&id]);
     assert!(cluster.at("ic").has_critical(&id));
+    for kind in [" mayday\r\n", "MAY DAY!", "mayday_drill", "no mayday"] {
+        cluster.at(DEVICE).emit(critical(kind, ""));
+    }
+    assert_eq!(list(&mut cluster, DEVICE).total, 3);
 }
 
 #[test]
@@ -620,6 +685,8 @@ fn one_device_s_many_long_maydays_fill_no_more_than_a_page_and_hide_no_other_s()
 #[test]
 fn a_notice_of_an_older_release_clears_for_good_once_its_issuer_has_started() {
     let mut cluster = Cluster::ready("2x1x1x1", 9);
+    // The crew stands for an older release, so its own first look for such notices must be over.
+    cluster.run_for(MINUTE);
     let ids = ["cleared", "taken back"].map(|text| cluster.at(DEVICE).emit(critical("mayday", text)));
     cluster.expect("ic has them", |cluster| list(cluster, "ic").total == 2);
     let [_, taken_back] = ids.each_ref().map(|id| {
@@ -685,4 +752,102 @@ fn a_mayday_from_the_disk_that_is_listed_by_its_caller_s_code_stays_listed_when_
     division.link(&mut cluster, "ic");
     division.say(&mut cluster, "ic", &[mayday(2)]);
     assert_eq!(list(&mut cluster, "ic").total, 2);
+}
+
+#[test]
+fn after_restarts_maydays_get_their_ages_without_crossing_again() {
+    let mut cluster = Cluster::ready("1x1x1x2", 19);
+    let raised_from = cluster.now();
+    (0..100).for_each(|seed| _ = cluster.at(DEVICE).emit(critical("mayday", &garble(300, seed))));
+    let raised_by = cluster.now();
+    cluster.run_for(3 * MINUTE);
+    for restarted in [&[DEVICE, MATE, CREW, STRIKE, "d1"][..], &[MATE, CREW, STRIKE, "d1", "ic"]] {
+        restarted.iter().for_each(|node| cluster.restart(node, StartDisk::Kept));
+        let before = cluster.air_bytes(STRIKE);
+        cluster.run_for(30 * SECOND);
+        for node in cluster.names() {
+            let (shown, now) = (list(&mut cluster, &node), cluster.now());
+            let ages = (now - raised_by) / 1_000..(now - raised_from) / 1_000 + 15_000;
+            let right = shown.maydays.iter().filter(|mayday| mayday.age_ms.is_some_and(|age| ages.contains(&age)));
+            assert_eq!((shown.stale, right.count()), (false, 100), "{node}");
+        }
+        let bytes: u64 = cluster.air_bytes(STRIKE).into_iter().zip(before).map(|(after, before)| after - before).sum();
+        assert!(bytes < 20_000, "{bytes}");
+    }
+}
+
+/// Three devices of a team have 100 maydays open each, on half-duplex links.
+fn after_a_flood_in_the_team(seed: u64) -> Cluster {
+    let link = echelon_radio::LinkConditions { duplex: echelon_incident::Duplex::Half, ..Default::default() };
+    let tree = echelon_incident::Tree::from_shape("1x1x2x2".parse().unwrap());
+    let mut cluster = Cluster::new(tree, Default::default(), link, seed);
+    cluster.run_until_ready();
+    for (number, caller) in (0..300).zip([DEVICE, "d1-s1-c2-u1", "d1-s1-c2-u2"].into_iter().cycle()) {
+        let position = fix(40.0 + number as f64 / 1_000.0).position;
+        cluster.at(caller).emit(NewEvent { position, ..critical("mayday", &garble(30, number)) });
+    }
+    cluster.run_for(3 * MINUTE);
+    cluster
+}
+
+#[test]
+fn a_flood_goes_to_a_team_mate_several_to_a_frame() {
+    let mut cluster = after_a_flood_in_the_team(20);
+    cluster.restart(MATE, StartDisk::Empty);
+    let before = cluster.at(CREW).counter("frames_sent");
+    cluster.expect("it has them all", |cluster| list(cluster, MATE).total == 300);
+    let frames = cluster.at(CREW).counter("frames_sent") - before;
+    assert!(frames < 400, "{frames}");
+}
+
+#[test]
+fn an_emptied_crew_does_not_send_a_flood_again_to_those_who_have_it() {
+    let mut cluster = after_a_flood_in_the_team(21);
+    let [_, before] = cluster.air_bytes(MATE);
+    cluster.restart(CREW, StartDisk::Empty);
+    cluster.run_for(2 * MINUTE);
+    let (shown, [_, after]) = (list(&mut cluster, CREW), cluster.air_bytes(MATE));
+    assert_eq!((shown.stale, cluster.at(CREW).counter("held_maydays")), (false, 300));
+    assert!(after - before < 35_000, "{}", after - before);
+}
+
+#[test]
+fn a_team_mate_that_was_emptied_with_its_crew_has_all_of_a_flood_before_it_is_current() {
+    let mut cluster = after_a_flood_in_the_team(22);
+    [CREW, MATE].into_iter().for_each(|node| cluster.restart(node, StartDisk::Empty));
+    cluster.expect("it lists each caller", |cluster| {
+        let callers: BTreeSet<_> = list(cluster, MATE).maydays.into_iter().map(|mayday| mayday.device).collect();
+        callers.len() == 3
+    });
+    assert!(cluster.run_until(2 * MINUTE, |cluster| !list(cluster, MATE).stale));
+    assert_eq!(list(&mut cluster, MATE).total, 300);
+}
+
+#[test]
+fn a_position_from_a_lost_disk_gives_way_to_a_later_one_even_where_it_arrives_after_that() {
+    for seed in 0..5 {
+        let mut cluster = Cluster::ready("1x1x1x1", seed);
+        let note = echelon_crdt::Note { kind: Some("mayday".to_owned()), text: None };
+        let event = echelon_crdt::Sample { note: Some(Box::new(note)), ..Default::default() };
+        let sample = echelon_node::wire::encode_samples(&cluster.incident().settings.catalogue, 0, &[&event]);
+        // It is from a start of a high rank, of which nothing else survives.
+        let point = echelon_crdt::Point { lat: 100_000, lon: 100_000 };
+        let whereabouts = Some(echelon_node::wire::Whereabouts { version: (50, 1), fix: Some((point, None)) });
+        let id = track_of(cluster.id(DEVICE)).event(1);
+        let mayday = Item::Mayday { id, sample, whereabouts, witness: None, moved: None, wants_confirmation: true };
+        let mut lost_start = Captured::take(&mut cluster, DEVICE);
+        lost_start.link(&mut cluster, CREW);
+        cluster.pause("d1");
+        (0..5).for_each(|_| lost_start.say(&mut cluster, CREW, std::slice::from_ref(&mayday)));
+        cluster.start(DEVICE, StartDisk::Kept);
+        cluster.run_for(5 * SECOND);
+        cluster.at(DEVICE).emit(fix(40.5));
+        cluster.run_for(5 * SECOND);
+        cluster.resume("d1");
+        cluster.run_for(MINUTE);
+        for node in ANCESTORS {
+            let shown = list(&mut cluster, node).maydays.remove(0).last_position;
+            assert_eq!(shown.map(|at| at.lat), Some(40.5), "{node}, seed {seed}");
+        }
+    }
 }

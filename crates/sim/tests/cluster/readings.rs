@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use crate::support::*;
 use echelon_api::{EventClass, Reply, Request};
+use echelon_radio::LinkOverride;
 use echelon_scenario::CutDirection;
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
@@ -153,4 +154,27 @@ fn a_busy_start_does_not_hold_back_the_last_events_of_the_one_before() {
         };
         assert!(page.events.iter().any(|event| event.id == last.id && event.whole), "seed {seed}");
     }
+}
+
+#[test]
+fn a_summary_is_no_fresher_than_the_earlier_starts_that_have_yet_to_cross() {
+    const STARTS: u64 = 150;
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    let cut = cluster.cut_uplink(STRIKE, CutDirection::Both);
+    for start in 0..STARTS {
+        cluster.at(DEVICE).emit(fix(start as f64 / 10.0));
+        cluster.restart(DEVICE, StartDisk::Kept);
+        cluster.run_for(2 * SECOND);
+    }
+    cluster.expect("the team has them all", |cluster| cluster.at(STRIKE).summary(STRIKE).events == STARTS);
+    let complete_at = cluster.now();
+    cluster.change_uplink(STRIKE, LinkOverride { kbps: Some(2.4), ..LinkOverride::default() });
+    cluster.mend(cut);
+    let is_fresh = |cluster: &mut Cluster| {
+        let summary = cluster.at("d1").summary(STRIKE);
+        let is_fresh = summary.age_ms.is_some_and(|age_ms| age_ms * 1000 < cluster.now() - complete_at);
+        assert!(!is_fresh || summary.events == STARTS, "{} events as of {:?} ms ago", summary.events, summary.age_ms);
+        is_fresh
+    };
+    assert!(cluster.run_until(10 * MINUTE, is_fresh));
 }

@@ -226,19 +226,6 @@ fn move_unheard(cluster: &mut Cluster, disk: StartDisk, crew: &str) {
 }
 
 #[test]
-fn a_disk_that_was_copied_between_a_move_and_catching_up_undoes_no_later_move() {
-    let mut cluster = Cluster::ready("1x1x3x1", 11);
-    move_unheard(&mut cluster, StartDisk::Kept, SECOND_CREW);
-    let copy = cluster.snapshot(DEVICE);
-    cluster.heal();
-    assert_settles_in(&mut cluster, SECOND_CREW);
-    cluster.at(DEVICE).call(place(THIRD_CREW)).unwrap();
-    assert_settles_in(&mut cluster, THIRD_CREW);
-    cluster.restart(DEVICE, copy);
-    assert_settles_in(&mut cluster, THIRD_CREW);
-}
-
-#[test]
 fn a_move_on_an_empty_disk_outlives_a_restart_before_catching_up() {
     let mut cluster = Cluster::ready("1x1x3x1", 12);
     for crew in [THIRD_CREW, CREW, THIRD_CREW] {
@@ -266,8 +253,10 @@ fn one_that_a_device_has_carried_in_without_its_age_wins_only_if_it_proves_the_l
         cluster.run_for(30 * SECOND);
         cluster.walk("d1-s2-c1-u1", THIRD_CREW);
         cluster.expect_delivery(DEVICE, &ids[0]);
+        assert_eq!(cluster.at(DEVICE).status().maybe_crew.as_deref(), Some(THIRD_CREW));
         cluster.heal();
         assert_settles_in(&mut cluster, orders[1].2);
+        assert_eq!(cluster.at(DEVICE).status().maybe_crew, None);
     }
 }
 
@@ -288,4 +277,57 @@ fn a_lost_move_of_which_news_comes_late_is_not_taken_for_a_lie() {
     cluster.run_for(MINUTE);
     assert_eq!(cluster.at(DEVICE).status().parent.unwrap(), AWAY);
     assert_eq!(cluster.at("ic").summary(AWAY).devices, 2);
+}
+
+/// `ic` and a strike team that is cut off each reassign the device, and `ic` loses the age of its order. `higher` has given
+/// and cancelled another before, which raises its version.
+fn rivals_without_an_age(is_ics_later: bool, higher: Option<&str>) -> Cluster {
+    let mut cluster = Cluster::ready("1x1x3x1", 18);
+    cluster.cut(STRIKE);
+    if let Some(issuer) = higher {
+        let first = cluster.at(issuer).issue(reassignment(DEVICE, CREW));
+        cluster.at(issuer).call(cancel(&first)).unwrap();
+    }
+    let mut orders = [("ic", THIRD_CREW), (STRIKE, SECOND_CREW)];
+    orders.rotate_left(is_ics_later.into());
+    for (issuer, to) in orders {
+        cluster.at(issuer).issue(reassignment(DEVICE, to));
+        cluster.run_for(30 * SECOND);
+    }
+    ["ic", "d1"].iter().for_each(|node| cluster.kill(node));
+    ["ic", "d1"].iter().for_each(|node| cluster.start(node, StartDisk::Kept));
+    cluster.heal();
+    cluster
+}
+
+#[test]
+fn one_that_cannot_be_dated_moves_no_one_over_a_rival_and_the_holder_is_asked() {
+    for (is_ics_later, higher) in
+        [None, Some("ic"), Some(STRIKE)].into_iter().flat_map(|higher| [(false, higher), (true, higher)])
+    {
+        let mut cluster = rivals_without_an_age(is_ics_later, higher);
+        assert_settles_in(&mut cluster, SECOND_CREW);
+        assert_eq!(cluster.at(DEVICE).status().maybe_crew.as_deref(), Some(THIRD_CREW));
+        cluster.restart(DEVICE, StartDisk::Kept);
+        assert_settles_in(&mut cluster, SECOND_CREW);
+        assert_eq!(cluster.at(DEVICE).status().maybe_crew.as_deref(), Some(THIRD_CREW));
+        cluster.at(DEVICE).call(place(SECOND_CREW)).unwrap();
+        assert_settles_in(&mut cluster, SECOND_CREW);
+        assert_eq!(cluster.at(DEVICE).status().maybe_crew, None);
+    }
+}
+
+#[test]
+fn one_whose_issuer_had_heard_of_the_last_needs_no_age() {
+    let mut cluster = Cluster::ready("1x1x3x1", 19);
+    cluster.at(STRIKE).issue(reassignment(DEVICE, SECOND_CREW));
+    assert_settles_in(&mut cluster, SECOND_CREW);
+    cluster.kill(DEVICE);
+    cluster.at("ic").issue(reassignment(DEVICE, THIRD_CREW));
+    cluster.run_for(10 * SECOND);
+    let nodes = cluster.names();
+    nodes.iter().filter(|&node| node != DEVICE).for_each(|node| cluster.kill(node));
+    nodes.iter().for_each(|node| cluster.start(node, StartDisk::Kept));
+    assert_settles_in(&mut cluster, THIRD_CREW);
+    assert_eq!(cluster.at(DEVICE).status().maybe_crew, None);
 }

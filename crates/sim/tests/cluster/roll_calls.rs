@@ -321,3 +321,112 @@ fn an_old_move_takes_no_one_off_the_roll_call_of_an_issuer_that_is_catching_up()
     let roll = cluster.at("ic").roll_call(&id);
     assert_eq!((roll.stale, roll.pending), (true, vec![DEVICE.to_owned()]));
 }
+
+const YONDER: &str = "d3-s1-c1";
+
+fn go_to(cluster: &mut Cluster, crew: &str) {
+    cluster.walk(DEVICE, crew);
+    cluster.at(DEVICE).call(place(crew)).unwrap();
+    cluster.run_for(10 * SECOND);
+}
+
+#[test]
+fn a_stay_that_the_issuer_never_knew_of_is_named_whatever_the_device_does_next() {
+    let cases = ["ic", "d2"]
+        .into_iter()
+        .flat_map(|issuer| [(issuer, false, true), (issuer, true, true), (issuer, false, false)]);
+    for (seed, (issuer, restarts, stays_for_it)) in (1..).zip(cases) {
+        let mut cluster = Cluster::ready("3x1x1x1", seed);
+        cluster.cut(DEVICE);
+        let mut crews = [AWAY, YONDER, CREW].into_iter();
+        crews.by_ref().take(if stays_for_it { 1 } else { 2 }).for_each(|crew| {
+            cluster.at(DEVICE).call(place(crew)).unwrap();
+            cluster.run_for(10 * SECOND);
+        });
+        let id = cluster.at(issuer).evacuate(AWAY);
+        for crew in crews {
+            cluster.run_for(10 * SECOND);
+            cluster.at(DEVICE).call(place(crew)).unwrap();
+        }
+        if restarts {
+            cluster.restart(DEVICE, StartDisk::Kept);
+        }
+        cluster.heal();
+        cluster.run_for(MINUTE);
+        for node in ["ic", "d2", AWAY] {
+            let left = Vec::from_iter(stays_for_it.then_some(DEVICE));
+            assert_eq!(cluster.at(node).roll_call(&id).left, left, "on {node}, seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn ic_names_a_visitor_for_an_issuer_that_was_off_when_word_of_it_came() {
+    let mut cluster = Cluster::ready("3x1x1x1", 17);
+    cluster.cut(DEVICE);
+    cluster.at(DEVICE).call(place(AWAY)).unwrap();
+    let id = cluster.at("d2").evacuate(AWAY);
+    cluster.run_for(10 * SECOND);
+    let division = ["d2", "d2-s1", AWAY];
+    division.iter().for_each(|node| cluster.kill(node));
+    cluster.heal();
+    go_to(&mut cluster, CREW);
+    cluster.run_for(MINUTE);
+    division.iter().for_each(|node| cluster.start(node, StartDisk::Kept));
+    cluster.run_for(MINUTE);
+    assert_eq!(cluster.at("d2").roll_call(&id).left, [DEVICE]);
+}
+
+/// The issuer loses the only copy of its list. The device leaves before the order or after it, and then moves again.
+fn lose_the_list(seed: u64, leaves_first: bool, restarts: bool) -> (Vec<String>, Vec<String>) {
+    let mut cluster = Cluster::ready("3x2x1x1", seed);
+    if leaves_first {
+        go_to(&mut cluster, AWAY);
+    }
+    cluster.cut(STRIKE);
+    cluster.kill("ic");
+    let id = cluster.at("d1").evacuate("d1");
+    cluster.expect_delivery("d1-s2-c1-u1", &id);
+    cluster.run_for(10 * SECOND);
+    cluster.cut("d1-s2");
+    cluster.kill("d1");
+    ["d2", "d3"].iter().for_each(|division| cluster.restart(division, StartDisk::Empty));
+    cluster.start("ic", StartDisk::Empty);
+    if !leaves_first {
+        go_to(&mut cluster, AWAY);
+    }
+    if restarts {
+        cluster.restart(DEVICE, StartDisk::Kept);
+    }
+    go_to(&mut cluster, YONDER);
+    cluster.start("d1", StartDisk::Empty);
+    cluster.run_for(MINUTE);
+    cluster.heal();
+    cluster.run_for(MINUTE);
+    let roll = cluster.at("d1").roll_call(&id);
+    (roll.left, roll.maybe_left)
+}
+
+#[test]
+fn an_issuer_that_has_lost_its_list_names_a_leaver_that_has_moved_again() {
+    assert_eq!(lose_the_list(18, false, false), (vec![DEVICE.to_owned()], vec![]));
+    assert_eq!(lose_the_list(18, true, false), (vec![], vec![]));
+}
+
+#[test]
+fn if_a_restart_has_also_lost_the_time_of_the_move_it_says_that_it_cannot_tell() {
+    for leaves_first in [false, true] {
+        assert_eq!(lose_the_list(19, leaves_first, true), (vec![], vec![DEVICE.to_owned()]));
+    }
+}
+
+#[test]
+fn a_device_that_left_long_ago_is_not_named_for_placing_itself_on_an_empty_disk() {
+    let mut cluster = cluster(20);
+    let id = cluster.at("d1").evacuate(CREW);
+    cluster.run_for(10 * SECOND);
+    cluster.restart(MATE, StartDisk::Empty);
+    cluster.at(MATE).call(place(AWAY)).unwrap();
+    cluster.run_for(MINUTE);
+    assert_eq!(cluster.at("d1").roll_call(&id).left, [""; 0]);
+}

@@ -10,17 +10,17 @@ use rand::distr::{Alphanumeric, SampleString};
 const BEFORE_ANY_DETOUR: u64 = 8 * SECOND;
 
 #[test]
-fn an_order_its_receipt_and_a_mayday_pass_a_relay_that_has_just_died() {
+fn an_order_its_receipt_and_a_critical_event_pass_a_relay_that_has_just_died() {
     for (seed, relay) in (1..).zip(["d1", STRIKE, CREW]) {
         let mut cluster = Cluster::ready("2x2x2x2", seed);
         cluster.run_for(MINUTE);
         cluster.kill(relay);
         let order = cluster.at("ic").evacuate(DEVICE);
-        let mayday = cluster.at(DEVICE).mayday("trapped");
+        let critical = cluster.at(DEVICE).emit_critical("trapped");
         cluster.run_for(BEFORE_ANY_DETOUR);
         assert_eq!(cluster.at(DEVICE).entries_for(&order), [EntryType::Applied], "without {relay}");
         assert_eq!(cluster.at("ic").roll_call(&order).applied, 1, "without {relay}");
-        assert!(cluster.at("ic").has_critical(&mayday), "without {relay}");
+        assert!(cluster.at("ic").has_critical(&critical), "without {relay}");
     }
 }
 
@@ -93,8 +93,8 @@ fn a_link_comes_back_although_its_last_packet_came_by_way_of_a_stranger() {
     cluster.inject(ELSEWHERE, last.to, last.bytes.clone());
     cluster.restart("ic", StartDisk::Kept);
     cluster.mend(fault);
-    let mayday = cluster.at(DEVICE).mayday("trapped");
-    assert!(cluster.run_until(MINUTE, |cluster| cluster.at("ic").has_critical(&mayday)));
+    let critical = cluster.at(DEVICE).emit_critical("trapped");
+    assert!(cluster.run_until(MINUTE, |cluster| cluster.at("ic").has_critical(&critical)));
 }
 
 #[test]
@@ -144,52 +144,52 @@ fn a_spare_link_that_dies_as_its_watch_ends_stays_down() {
 }
 
 #[test]
-fn mayday_after_mayday_passes_a_dead_division_before_any_detour() {
+fn critical_event_after_critical_event_passes_a_dead_division_before_any_detour() {
     let mut cluster = Cluster::ready("2x2x2x2", 1);
     cluster.run_for(MINUTE);
     cluster.kill("d1");
     for _ in 0..4 {
-        let mayday = cluster.at(DEVICE).mayday("trapped");
+        let critical = cluster.at(DEVICE).emit_critical("trapped");
         cluster.run_for(3 * SECOND);
-        assert!(cluster.at("ic").has_critical(&mayday));
+        assert!(cluster.at("ic").has_critical(&critical));
     }
 }
 
 #[test]
-fn a_mayday_that_takes_several_frames_passes_a_dead_relay_too() {
+fn a_critical_event_that_takes_several_frames_passes_a_dead_relay_too() {
     let text = Alphanumeric.sample_string(&mut rand_chacha::ChaCha8Rng::seed_from_u64(1), 900);
     for (seed, relay) in (1..).zip(["d1", STRIKE, CREW]) {
         let mut cluster = Cluster::ready("2x2x2x2", seed);
         cluster.run_for(MINUTE);
         cluster.kill(relay);
-        let mayday = cluster.at(DEVICE).mayday(&text);
+        let critical = cluster.at(DEVICE).emit_critical(&text);
         cluster.run_for(BEFORE_ANY_DETOUR);
-        assert!(cluster.at("ic").has_critical(&mayday), "without {relay}");
+        assert!(cluster.at("ic").has_critical(&critical), "without {relay}");
     }
 }
 
 #[test]
-fn maydays_that_a_dead_parent_missed_do_not_wait_for_the_comparison() {
+fn critical_events_that_a_dead_parent_missed_do_not_wait_for_the_comparison() {
     let mut cluster = Cluster::ready("1x4x2x2", 1);
     cluster.kill("ic");
     // Commands are compared before history, and these take 10 s to cross.
     (0..150).for_each(|_| _ = cluster.at("d1").evacuate(STRIKE));
-    let mayday = cluster.at(DEVICE).mayday("trapped");
+    let critical = cluster.at(DEVICE).emit_critical("trapped");
     cluster.run_for(MINUTE);
     cluster.start("ic", StartDisk::Kept);
-    assert!(cluster.run_until(5 * SECOND, |cluster| cluster.at("ic").has_critical(&mayday)));
+    assert!(cluster.run_until(5 * SECOND, |cluster| cluster.at("ic").has_critical(&critical)));
 }
 
 #[test]
-fn a_unit_is_ready_before_it_has_the_long_maydays_that_went_round_it() {
+fn a_unit_is_ready_before_it_has_the_long_critical_events_that_went_round_it() {
     let mut cluster = Cluster::ready("1x2x5x6", 1);
     cluster.kill(STRIKE);
     // Random letters, so that each takes several frames.
     let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
-    let mut maydays = Vec::new();
+    let mut criticals = Vec::new();
     for number in 0..300 {
         let device = format!("{STRIKE}-c{}-u{}", 1 + number % 5, 1 + number % 6);
-        maydays.push(cluster.at(&device).mayday(&Alphanumeric.sample_string(&mut random, 900)));
+        criticals.push(cluster.at(&device).emit_critical(&Alphanumeric.sample_string(&mut random, 900)));
         // With these to compare as well, history starts to cross before the unit is level.
         if number % 10 == 0 {
             cluster.at("d1").evacuate(&device);
@@ -200,5 +200,5 @@ fn a_unit_is_ready_before_it_has_the_long_maydays_that_went_round_it() {
     assert!(cluster.run_until(MINUTE, |cluster| cluster.at(STRIKE).is_ready()));
     cluster.run_for(3 * MINUTE);
     let held: Vec<_> = cluster.at(STRIKE).criticals().into_iter().map(|event| event.id).collect();
-    assert!(maydays.iter().all(|mayday| held.contains(mayday)));
+    assert!(criticals.iter().all(|critical| held.contains(critical)));
 }

@@ -64,11 +64,11 @@ fn a_device_brings_its_old_team_the_command_that_all_there_have_lost() {
 }
 
 #[test]
-fn a_mayday_leaves_the_only_team_that_holds_it_when_word_of_a_move_overtakes_the_comparison() {
+fn a_critical_event_leaves_the_only_team_that_holds_it_when_word_of_a_move_overtakes_the_comparison() {
     for step in 0..20 {
         let mut cluster = Cluster::ready("1x2x1x2", step);
         cluster.cut(STRIKE);
-        let mayday = cluster.at(DEVICE).mayday("help");
+        let critical = cluster.at(DEVICE).emit_critical("help");
         cluster.run_for(10 * SECOND);
         [STRIKE, CREW].into_iter().for_each(|node| cluster.kill(node));
         cluster.heal();
@@ -76,20 +76,20 @@ fn a_mayday_leaves_the_only_team_that_holds_it_when_word_of_a_move_overtakes_the
         cluster.start(STRIKE, StartDisk::Kept);
         cluster.run_for(step * SECOND / 100);
         walk_over(&mut cluster, ELSEWHERE);
-        cluster.expect("ic has the mayday", |cluster| cluster.at("ic").has_critical(&mayday));
+        cluster.expect("ic has the event", |cluster| cluster.at("ic").has_critical(&critical));
     }
 }
 
 #[test]
-fn a_mayday_from_an_earlier_start_returns_from_the_team_that_its_device_has_left() {
+fn a_critical_event_from_an_earlier_start_returns_from_the_team_that_its_device_has_left() {
     let mut cluster = Cluster::ready("1x2x1x2", 1);
-    let mayday = cluster.at(DEVICE).mayday("help");
+    let critical = cluster.at(DEVICE).emit_critical("help");
     cluster.run_for(10 * SECOND);
     cluster.restart(DEVICE, StartDisk::Kept);
     cluster.run_for(20 * SECOND);
     strand(&mut cluster, StartDisk::Empty);
     [STRIKE, CREW].into_iter().for_each(|node| cluster.restart(node, StartDisk::Kept));
-    cluster.expect("ic has the mayday", |cluster| cluster.at("ic").has_critical(&mayday));
+    cluster.expect("ic has the event", |cluster| cluster.at("ic").has_critical(&critical));
 }
 
 #[test]

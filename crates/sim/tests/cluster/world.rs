@@ -6,7 +6,7 @@ use echelon_sim::{Cluster, MILLISECOND, Options, SECOND, StartDisk, run};
 
 use crate::support::*;
 
-fn mayday() -> Request {
+fn critical() -> Request {
     emit(event(EventClass::Critical, None))
 }
 
@@ -21,9 +21,9 @@ fn lone_device(seed: u64) -> Cluster {
 #[test]
 fn a_node_starts_from_the_disk_that_it_is_given() {
     let mut cluster = lone_device(1);
-    cluster.call(DEVICE, mayday()).unwrap();
+    cluster.call(DEVICE, critical()).unwrap();
     let old = cluster.snapshot(DEVICE);
-    cluster.call(DEVICE, mayday()).unwrap();
+    cluster.call(DEVICE, critical()).unwrap();
     for (disk, kept) in [(StartDisk::Kept, 2), (old, 1), (StartDisk::Empty, 0)] {
         cluster.restart(DEVICE, disk);
         assert_eq!(cluster.at(DEVICE).criticals().len(), kept, "{disk:?}");
@@ -34,7 +34,7 @@ fn a_node_starts_from_the_disk_that_it_is_given() {
 fn a_write_that_a_kill_interrupts_is_sometimes_kept() {
     let is_kept = |&seed: &u64| {
         let mut cluster = lone_device(seed);
-        let call = cluster.begin_call(DEVICE, mayday());
+        let call = cluster.begin_call(DEVICE, critical());
         cluster.run_for(100);
         cluster.restart(DEVICE, StartDisk::Kept);
         let kept = cluster.at(DEVICE).criticals().len();
@@ -49,18 +49,18 @@ fn a_full_disk_refuses_writes_until_it_has_room() {
     let mut cluster = lone_device(1);
     cluster.set_disk_full(DEVICE, true);
     let before = cluster.disk(DEVICE);
-    assert_eq!(cluster.call(DEVICE, mayday()).unwrap_err().code, ErrorCode::Storage);
+    assert_eq!(cluster.call(DEVICE, critical()).unwrap_err().code, ErrorCode::Storage);
     assert_eq!(cluster.disk(DEVICE), before);
     cluster.set_disk_full(DEVICE, false);
     cluster.run_for(5 * SECOND);
-    cluster.call(DEVICE, mayday()).unwrap();
+    cluster.call(DEVICE, critical()).unwrap();
     assert_ne!(cluster.disk(DEVICE), before);
 }
 
 #[test]
 fn an_unreadable_disk_fails_reads_and_loses_nothing() {
     let mut cluster = lone_device(1);
-    cluster.call(DEVICE, mayday()).unwrap();
+    cluster.call(DEVICE, critical()).unwrap();
     cluster.set_disk_unreadable(DEVICE, 1.0);
     cluster.restart(DEVICE, StartDisk::Kept);
     assert_eq!(cluster.at(DEVICE).refusal(Request::Events(EventsQuery::default())), ErrorCode::Storage);
@@ -120,7 +120,7 @@ fn a_kill_ends_held_reads_and_later_calls_are_never_sent() {
 #[test]
 fn a_cut_stops_datagrams_but_not_injected_ones() {
     let mut cluster = lone_device(1);
-    cluster.begin_call(DEVICE, mayday());
+    cluster.begin_call(DEVICE, critical());
     let mut sent = cluster.capture(|cluster| cluster.run_for(10 * SECOND));
     assert_eq!(cluster.at("d1-s1-c1").criticals().len(), 0);
     sent.retain(|datagram| datagram.from == cluster.id(DEVICE));

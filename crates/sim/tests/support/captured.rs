@@ -22,6 +22,8 @@ pub struct Captured {
     pub peers: BTreeSet<NodeId>,
     endpoint: Endpoint<()>,
     dials: BTreeSet<NodeId>,
+    /// The frames that were acknowledged.
+    delivered: BTreeSet<(NodeId, u64)>,
     beat_at: Micros,
 }
 
@@ -34,7 +36,15 @@ impl Captured {
 
     pub fn with(cluster: &Cluster, credentials: Credentials) -> Self {
         let endpoint = Endpoint::new(cluster.incident().clone(), &credentials, [7; 32]);
-        Self { credentials, heard: Vec::new(), peers: BTreeSet::new(), endpoint, dials: BTreeSet::new(), beat_at: 0 }
+        Self {
+            credentials,
+            heard: Vec::new(),
+            peers: BTreeSet::new(),
+            endpoint,
+            dials: BTreeSet::new(),
+            delivered: BTreeSet::new(),
+            beat_at: 0,
+        }
     }
 
     pub fn id(&self) -> NodeId {
@@ -60,6 +70,15 @@ impl Captured {
     pub fn send(&mut self, cluster: &mut Cluster, to: NodeId, payload: &[u8]) {
         let frame = self.seal(cluster.now() as Time, to, payload);
         cluster.inject(self.seat(), to, frame);
+    }
+
+    /// Sends one frame, waits for a while, and says whether it was acknowledged.
+    pub fn is_acknowledged(&mut self, cluster: &mut Cluster, to: &str, payload: &[u8]) -> bool {
+        let to = cluster.id(to);
+        let number = self.endpoint.session(to).expect("there is a session").next_number();
+        self.send(cluster, to, payload);
+        self.run_for(cluster, 5 * BEAT);
+        self.delivered.contains(&(to, number))
     }
 
     /// Sends the items in one frame, and gives it time to be taken in.
@@ -89,7 +108,9 @@ impl Captured {
 
     fn seal(&mut self, now: Time, to: NodeId, payload: &[u8]) -> Vec<u8> {
         let session = self.endpoint.session_mut(to).expect("there is a session");
-        while session.poll_fate(now).is_some() {}
+        while let Some(fate) = session.poll_fate(now) {
+            self.delivered.extend(fate.delivered.then_some((to, fate.number)));
+        }
         session.seal(now, payload, Ask::Now, ())
     }
 

@@ -88,7 +88,7 @@ pub trait Client {
     }
 
     #[track_caller]
-    fn mayday(&mut self, text: &str) -> String {
+    fn emit_critical(&mut self, text: &str) -> String {
         self.emit(event(EventClass::Critical, Some(text)))
     }
 

@@ -45,7 +45,7 @@ pub trait Drive {
     /// Until the command is in the device's inbox.
     fn expect_delivery(&mut self, device: &str, id: &str);
 
-    /// An order goes from `ic` to the device and is confirmed, and a mayday comes back.
+    /// An order goes from `ic` to the device and is confirmed, and a critical event comes back.
     fn expect_service(&mut self, device: &str);
 }
 
@@ -72,9 +72,9 @@ impl Drive for Cluster {
 
     #[track_caller]
     fn expect_service(&mut self, device: &str) {
-        let (order, mayday) = (self.at("ic").evacuate(device), self.at(device).mayday("help"));
+        let (order, critical) = (self.at("ic").evacuate(device), self.at(device).emit_critical("help"));
         self.expect_delivery(device, &order);
         self.expect("ic has the receipt", |cluster| cluster.at("ic").roll_call(&order).pending.is_empty());
-        self.expect("ic has the mayday", |cluster| cluster.at("ic").has_critical(&mayday));
+        self.expect("ic has the event", |cluster| cluster.at("ic").has_critical(&critical));
     }
 }

@@ -3,7 +3,7 @@
 mod cancelled;
 mod standing;
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use echelon_api::{Answer, CommandState, EntryType};
 use echelon_incident::NodeId;
@@ -64,6 +64,7 @@ pub fn judge(truth: &Truth, findings: &mut Findings) -> Confirmations {
                 order,
                 names: BTreeMap::new(),
                 named_at: HashMap::new(),
+                named_as_current: HashSet::new(),
                 totals: Counts::default(),
                 last: None,
                 is_complete: false,
@@ -86,6 +87,8 @@ struct Replay<'a> {
     names: BTreeMap<NodeId, Counts>,
     /// The first read that named each device, and the last that is known to have.
     named_at: HashMap<NodeId, (Micros, Micros)>,
+    /// Those whom a read that was not stale is known to have named.
+    named_as_current: HashSet<NodeId>,
     totals: Counts,
     /// Unless a read differs from this one in kind, only its changes need a look.
     last: Option<&'a Roll>,
@@ -182,6 +185,7 @@ impl<'a> Replay<'a> {
             if self.is_whole(naming) {
                 let at = naming.read.at;
                 self.named_at.entry(device).and_modify(|named| named.1 = named.1.max(at)).or_insert((at, at));
+                self.named_as_current.extend((!naming.stale).then_some(device));
             }
         }
         self.judge_counts(roll, findings);

@@ -7,7 +7,7 @@ use super::Replay;
 use crate::facts::Fate;
 use crate::facts::commands::Roll;
 use crate::findings::Findings;
-use crate::history::RollList;
+use crate::history::{Micros, RollList};
 use crate::report::Promise;
 use crate::spans::NEVER;
 
@@ -39,20 +39,22 @@ impl Replay<'_> {
             let vanished = roll.read.node == order.issuer
                 && (roll.state == CommandState::Standing || self.was_listed(device))
                 && self.was_named(roll, device)
-                && self.was_in_reach(device);
+                && self.was_in_reach(device, at);
             findings.check(Promise::TrueAcknowledgments, !vanished, || format!("{}, having named it before", what()));
         } else if !roll.stale {
             let joined = !truth.is_one_act(order) && truth.placements.maybe_in(device, reach).touches(order.sent, at);
-            findings.check(Promise::TrueAcknowledgments, joined || truth.listed(order, device) != Some(false), || {
-                format!("{}, which was no target", what())
-            });
+            let is_right = joined || truth.listed(order, device) != Some(false);
+            findings.check(Promise::TrueAcknowledgments, is_right, || format!("{}, which was no target", what()));
         }
     }
 
-    fn was_in_reach(&self, device: NodeId) -> bool {
+    /// Whether it was surely in reach after the issue. A stale read may name one that is no target, as it left before the
+    /// issuing call returned and is not back by `at`.
+    fn was_in_reach(&self, device: NodeId, at: Micros) -> bool {
         let (truth, order) = (self.truth, self.order);
-        truth.is_owed(order, device)
-            && truth.placements.surely_in(device, truth.reach(order)).touches(order.sent, NEVER)
+        let (from, until) =
+            if self.named_as_current.contains(&device) { (order.sent, NEVER) } else { (order.done, at) };
+        truth.is_owed(order, device) && truth.placements.surely_in(device, truth.reach(order)).touches(from, until)
     }
 
     /// At the check, a node has each device in the same list as the issuer. Below the issuer it answers for its own only.

@@ -1,16 +1,16 @@
-//! Spells values as bytes for the formats that must stay readable for good: the disk, and what is signed.
+//! Spells values as bytes for the formats that must stay readable for good: the disk, keys, and what is signed.
 //!
 //! The wire goes by the types' serde derives, and may change with them. These formats each list the fields of every type
 //! themselves, with [`layouts!`]. A change to a type then fails to compile until each format says how to keep its bytes.
 //! Numbers, text, options and lists are in postcard's encoding.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use echelon_crdt::{IdSet, Movers, Values};
-use echelon_incident::NodeId;
 use ed25519_dalek::Signature;
 pub use postcard::{Error, Result};
+use smallvec::{Array, SmallVec};
+
+use crate::{IdSet, NodeId};
 
 pub trait Encode<Format> {
     fn encode(&self, out: &mut Vec<u8>);
@@ -33,6 +33,7 @@ pub fn from_bytes<Format, T: Decode<Format>>(mut bytes: &[u8]) -> Result<T> {
 }
 
 /// Gives a format the layout of each type: its fields in order, and for an enum the number of each variant before them.
+#[macro_export]
 macro_rules! layouts {
     ($format:ty:) => {};
     ($format:ty: struct $name:ty { $($field:tt: $type:ty),* $(,)? } $($rest:tt)*) => {
@@ -77,9 +78,9 @@ macro_rules! layouts {
         $crate::layout::layouts!($format: $($rest)*);
     };
 }
-pub(crate) use layouts;
+pub use layouts;
 
-/// For types whose serde encoding is itself a released format.
+/// Numbers and text.
 macro_rules! by_serde {
     ($($type:ty),*) => {$(
         impl<F> Encode<F> for $type {
@@ -98,7 +99,7 @@ macro_rules! by_serde {
     )*};
 }
 
-by_serde!((), bool, u8, u32, u64, usize, i32, i64, String, echelon_incident::Amendment);
+by_serde!((), bool, u8, u32, u64, usize, i32, i64, String);
 
 impl<F> Encode<F> for str {
     fn encode(&self, out: &mut Vec<u8>) {
@@ -133,13 +134,13 @@ impl<F, T: Decode<F>> Decode<F> for Option<T> {
     }
 }
 
-fn encode_list<F>(length: usize, items: impl Iterator<Item: Encode<F>>, out: &mut Vec<u8>) {
+pub fn encode_list<F>(length: usize, items: impl Iterator<Item: Encode<F>>, out: &mut Vec<u8>) {
     Encode::<F>::encode(&length, out);
     items.for_each(|item| item.encode(out));
 }
 
 /// A damaged length reserves nothing, as the list grows only by what is read.
-fn decode_list<F, T: Decode<F>, List: FromIterator<T>>(bytes: &mut &[u8]) -> Result<List> {
+pub fn decode_list<F, T: Decode<F>, List: FromIterator<T>>(bytes: &mut &[u8]) -> Result<List> {
     (0..<usize as Decode<F>>::decode(bytes)?).map(|_| T::decode(bytes)).collect()
 }
 
@@ -156,6 +157,18 @@ impl<F, T: Encode<F>> Encode<F> for Vec<T> {
 }
 
 impl<F, T: Decode<F>> Decode<F> for Vec<T> {
+    fn decode(bytes: &mut &[u8]) -> Result<Self> {
+        decode_list(bytes)
+    }
+}
+
+impl<F, A: Array<Item: Encode<F>>> Encode<F> for SmallVec<A> {
+    fn encode(&self, out: &mut Vec<u8>) {
+        self.as_slice().encode(out);
+    }
+}
+
+impl<F, A: Array<Item: Decode<F>>> Decode<F> for SmallVec<A> {
     fn decode(bytes: &mut &[u8]) -> Result<Self> {
         decode_list(bytes)
     }
@@ -252,31 +265,5 @@ impl<F> Decode<F> for IdSet {
         };
         let steps: Vec<_> = decode_list::<F, _, _>(bytes)?;
         steps.into_iter().map(run).collect::<Option<_>>().ok_or(Error::DeserializeBadEncoding)
-    }
-}
-
-/// A list of places in the catalogue, each with its value.
-impl<F> Encode<F> for Values {
-    fn encode(&self, out: &mut Vec<u8>) {
-        encode_list::<F>(self.iter().count(), self.iter(), out);
-    }
-}
-
-impl<F> Decode<F> for Values {
-    fn decode(bytes: &mut &[u8]) -> Result<Self> {
-        decode_list::<F, (u8, i32), _>(bytes)
-    }
-}
-
-/// A list of versions, each with its devices.
-impl<F> Encode<F> for Movers {
-    fn encode(&self, out: &mut Vec<u8>) {
-        encode_list::<F>(self.by_version().len(), self.by_version().iter(), out);
-    }
-}
-
-impl<F> Decode<F> for Movers {
-    fn decode(bytes: &mut &[u8]) -> Result<Self> {
-        decode_list::<F, (u32, IdSet), BTreeMap<_, _>>(bytes).map(Self::from)
     }
 }

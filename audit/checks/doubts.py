@@ -1,0 +1,79 @@
+"""What a node says that it can't tell. Each doubt must have a cause, and end when a person answers it."""
+
+from audit.checks.verdict import Verdict
+from audit.model.facts import Facts
+from audit.record import Call
+from audit.tree import tier
+
+
+def _answered_at(facts: Facts, call: Call, what: str) -> float | None:
+    """When the device's holder last began such a write, if this start has saved one."""
+    writes = (w for w in facts.writes.saved(call.node, what) if w.boot == call.boot and w.end < call.start)
+    return max((write.start for write in writes), default=None)
+
+
+def _reassigned_to(facts: Facts, call: Call, since: float) -> set[str]:
+    """Where the reassignments lead that were issued after a time, and may be in the device's inbox."""
+    entries = (entry for entry in facts.inboxes[call.node].ever if entry.after < call.end)
+    orders = (command.issue for entry in entries if (command := facts.commands.get(entry.id)))
+    return {order.body["to"] for order in orders if "to" in order.body and order.end > since}
+
+
+def _device_statuses(facts: Facts) -> list[Call]:
+    """A revoked radio's card no longer counts."""
+    calls = (call for call in facts.reads("status") if tier(call.node) == "device")
+    return [call for call in calls if not facts.radios.is_revoked(call.node, call.end)]
+
+
+def crew_doubts_have_cause(facts: Facts, verdict: Verdict) -> None:
+    """`maybe_crew` is where a reassignment leads, or where the device was on a disk that it has lost or regained.
+    Once its holder has answered, only a later reassignment can raise the question again."""
+    for call in _device_statuses(facts):
+        if other := call.reply.get("maybe_crew"):
+            answered_at = _answered_at(facts, call, "placement")
+            causes = _reassigned_to(facts, call, answered_at or 0)
+            if facts.disks.lost_between(call.node, 0, call.end) and (causes or not answered_at):
+                causes |= facts.crews(call.node, 0, call.end) | _reassigned_to(facts, call, 0)
+            verdict.expect(other in causes - {call.reply["parent"]}, call, "asks for no cause about", other)
+
+
+def capability_doubts_have_cause(facts: Facts, verdict: Verdict) -> None:
+    """`maybe_capabilities` needs a lost disk, is what the device once had, and ends when they are set again."""
+    for call in _device_statuses(facts):
+        if (other := call.reply.get("maybe_capabilities")) is not None:
+            writes = facts.writes.saved(call.node, "capabilities")
+            had = [
+                facts.radios.rows[call.node]["capabilities"],
+                *(w.body for w in writes if w.start < call.end),
+            ]
+            has_cause = other in had and facts.disks.lost_between(call.node, 0, call.end)
+            is_open = _answered_at(facts, call, "capabilities") is None
+            verdict.expect(has_cause and is_open, call, "asks for no cause about", other)
+
+
+def maybe_left_has_cause(facts: Facts, verdict: Verdict) -> None:
+    """Only `ic` and an issuer that has lost its disk give it. It names devices that have been in the command's reach
+    and out of it, and that are in no other list. `leavers_are_named` does not take it for `left`."""
+    for call in facts.reads("roll_call"):
+        roll, command = call.reply, facts.commands[call.reply["id"]]
+        has_lost_it = call.node == command.issuer and not facts.disks.keeps(command.issue, call.end)
+        for device in roll.get("maybe_left", []):
+            verdict.expect(call.node == "ic" or has_lost_it, call, "has no cause to doubt", device)
+            has_left = any(
+                facts.visited(radio, command.reach, 0, call.end)
+                and not facts.stayed_in(radio, command.reach, 0, call.end)
+                for radio in facts.tree.radios_of(device)
+            )
+            verdict.expect(has_left, call, "doubts", device, "which never left its reach")
+            is_listed = device in roll["applied_names"] + roll["pending"] + roll["left"]
+            verdict.expect(not is_listed, call, "both lists and doubts", device)
+
+
+def strangers_were_heard(facts: Facts, verdict: Verdict) -> None:
+    """`stranger` is another crew, whose packets have reached the device since its start."""
+    for call in _device_statuses(facts):
+        if crew := call.reply.get("stranger"):
+            heard = facts.contacts.heard_by(
+                call.node, facts.disks.started_at(call.node, call.start), call.end
+            )
+            verdict.expect(crew in heard - {call.reply["parent"]}, call, "says that it hears only", crew)

@@ -1,0 +1,167 @@
+//! Spreads the clearings of maydays, wherever the maydays go.
+//!
+//! Whatever tells people of a clearing also brings it: a unit's notice, and a device's own event. So neither can outlive it.
+
+use echelon_api::CLEAR_KIND;
+use echelon_crdt::{Clearing, EventId, IdSet, Sample, Witness};
+use echelon_incident::NodeId;
+
+use super::Replicating;
+use super::spread::Way;
+use crate::DiskError;
+use crate::change::Change;
+use crate::disk::Row;
+use crate::peer::{Class, Key, Peer, Source};
+use crate::replica::{clearing_in, parse_clearing};
+use crate::signing::Statement;
+
+/// A bound on the clearings that wait for a disk that fails to write, and on those that wait for one that fails to read.
+const WAITING_MAX: usize = 1_024;
+
+impl Replicating<'_> {
+    pub(crate) fn is_cleared(&mut self, id: EventId) -> Result<bool, DiskError> {
+        let maydays = &self.replica.maydays;
+        let on_disk = || self.saver.clearing(maydays, id).map(|clearing| clearing.is_some());
+        maydays.is_cleared(id).map_or_else(on_disk, Ok).inspect_err(|_| self.counters.disk_errors += 1)
+    }
+
+    pub(crate) fn receive_clearing(&mut self, id: EventId, clearing: Clearing, source: Source) {
+        let holds = match &clearing {
+            Clearing::Own(witness) => {
+                !source.is_some_and(|from| self.is_hearsay(id, from))
+                    || self.is_witnessed(&Statement::ClearedOwn(id), witness.as_ref())
+            }
+            Clearing::ByUnit { unit, text, signature } => {
+                self.is_witnessed(&Statement::Clear(id, text), Some(&Witness { unit: *unit, signature: *signature }))
+            }
+        };
+        if holds {
+            self.merge_clearing(id, clearing, source);
+        }
+    }
+
+    /// A disk that was failing may have saved a notice without its clearing.
+    pub(crate) fn clear_by_notices(&mut self) {
+        let carried = self.replica.commands().iter().filter_map(|(&id, entry)| clearing_in(id, entry));
+        let lacked: Vec<_> = carried.filter(|&(id, _)| self.replica.maydays.is_cleared(id) != Some(true)).collect();
+        lacked.into_iter().for_each(|(id, clearing)| self.receive_clearing(id, clearing, None));
+    }
+
+    /// For any critical event that is new here. None clears a mayday that was raised after it.
+    pub(super) fn clear_by_event(&mut self, id: EventId, event: &Sample, source: Source) {
+        if event.note.as_ref().is_some_and(|note| note.kind.as_deref() == Some(CLEAR_KIND))
+            && let Some((mayday, _)) = parse_clearing(id.device(), event.text())
+            && (mayday.track != id.track || mayday.number < id.number)
+        {
+            self.merge_clearing(mayday, Clearing::Own(None), source);
+        }
+    }
+
+    /// One that can't be taken now leaves our digest unlike the sender's, until a comparison brings it again.
+    pub(crate) fn merge_clearing(&mut self, id: EventId, clearing: Clearing, source: Source) {
+        let has_room = !self.saver.is_failing || self.replica.maydays.unsaved().len() < WAITING_MAX;
+        match self.is_cleared(id) {
+            Ok(true) => self.close_mayday(id, &clearing),
+            Ok(false) if has_room => self.take_clearing(id, clearing, source),
+            Ok(false) => self.counters.criticals_deferred += 1,
+            // It is over, though only the disk can say whether the digest has counted it.
+            Err(_) => {
+                let undecided = &self.replica.maydays.undecided;
+                if undecided.contains_key(&id) || undecided.len() < WAITING_MAX {
+                    self.close_mayday(id, &clearing);
+                    self.replica.maydays.undecided.insert(id, Some(clearing));
+                }
+            }
+        }
+    }
+
+    /// At every tick, asks the disk again what it could not answer.
+    pub(super) fn review_clearings(&mut self) {
+        while let Some((&id, _)) = self.replica.maydays.undecided.first_key_value()
+            && let Ok(saved) = self.saver.clearing(&self.replica.maydays, id)
+        {
+            match (saved, self.replica.maydays.undecided.remove(&id).flatten()) {
+                (Some(saved), _) => self.close_mayday(id, &saved),
+                (None, Some(clearing)) => self.take_clearing(id, clearing, None),
+                (None, None) => {}
+            }
+            self.changes.push_back(Change::Maydays);
+        }
+        self.offer_unlisted_clearings();
+    }
+
+    fn take_clearing(&mut self, id: EventId, clearing: Clearing, source: Source) {
+        self.save_mayday_row(Row::Clearing(id));
+        self.add_clearing(id, clearing, source);
+    }
+
+    /// The mayday had no clearing when this one was drafted.
+    pub(crate) fn own_clearing_was_saved(&mut self, id: EventId, clearing: Clearing) {
+        if !self.replica.maydays.unsaved().contains_key(&id) {
+            self.add_clearing(id, clearing, None);
+        }
+    }
+
+    fn add_clearing(&mut self, id: EventId, mut clearing: Clearing, source: Source) {
+        if let Clearing::Own(witness) = &mut clearing {
+            *witness = self.witness(&Statement::ClearedOwn(id)).or(witness.take());
+        }
+        self.close_mayday(id, &clearing);
+        self.replica.maydays.add_clearing(id, clearing);
+        self.guard(Key::Clearing(id), source);
+        self.each_onward(source, |replica, _, way, exchange| {
+            let class = match way {
+                Way::Up => Class::Urgent,
+                Way::Down if exchange.interest.wants_maydays_of(replica, id.device()) => Class::Roster,
+                _ => return false,
+            };
+            exchange.outbox.mark(class, Key::Clearing(id));
+            true
+        });
+    }
+
+    fn close_mayday(&mut self, id: EventId, clearing: &Clearing) {
+        self.state.mayday_watch.no_longer_lacks(id);
+        if !self.replica.maydays.remove(id) {
+            return;
+        }
+        self.changes.push_back(Change::Maydays);
+        self.saver.mark(self.now, Row::Mayday(id));
+        self.release_mayday(id, Key::Clearing(id));
+        if id.device() == self.me {
+            self.state.mayday_watch.note_ended(self.now, id, clearing);
+        }
+        // The ancestors that it has yet to reach still need the event.
+        self.each_onward(None, |_, _, way, exchange| {
+            let needs_event = way == Way::Up || exchange.interest.members().contains(id.device().0);
+            let goes = exchange.outbox.withdraw_mayday(id) && needs_event;
+            if goes {
+                exchange.outbox.owe_events(Class::Urgent, id.track, &IdSet::of(id.number));
+            }
+            goes
+        });
+    }
+
+    /// The keys of a device's clearings.
+    pub(super) fn clearing_keys(&mut self, device: NodeId) -> Result<Vec<Key>, DiskError> {
+        let cleared = self.saver.cleared_of(&self.replica.maydays, device);
+        Ok(cleared.inspect_err(|_| self.counters.disk_errors += 1)?.into_iter().map(Key::Clearing).collect())
+    }
+
+    /// For a neighbour that may lack some. If the disk can't list them, the link is not level until it has, and they have crossed.
+    pub(super) fn clearings_for(&mut self, peer: NodeId, device: NodeId) -> Vec<Key> {
+        self.clearing_keys(device).unwrap_or_else(|_| {
+            self.peers.exchange_mut(peer).into_iter().for_each(|with| _ = with.resync.unlisted.insert(device));
+            Vec::new()
+        })
+    }
+
+    fn offer_unlisted_clearings(&mut self) {
+        let first = |(&id, peer): (&NodeId, &Peer)| Some((id, *peer.exchange.as_ref()?.resync.unlisted.first()?));
+        for (peer, device) in self.peers.iter().filter_map(first).collect::<Vec<_>>() {
+            let Ok(keys) = self.clearing_keys(device) else { continue };
+            keys.iter().for_each(|&key| self.repair(peer, key));
+            self.peers.exchange_mut(peer).into_iter().for_each(|with| with.resync.have_been_listed(device, &keys));
+        }
+    }
+}
