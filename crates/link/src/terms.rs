@@ -117,8 +117,8 @@ mod tests {
         let tree = Tree::from_shape("1x1x1x1".parse().unwrap());
         let ours =
             Terms::of(&Incident::new(tree, Settings::default(), &Authority::from_seed([1; 32])).unwrap(), NodeId(1));
-        let body = postcard::to_stdvec(&(Terms { wire: 4, whole: [0; 4], ..ours }, "more")).unwrap();
+        let body = postcard::to_stdvec(&(Terms { wire: WIRE_VERSION + 1, whole: [0; 4], ..ours }, "more")).unwrap();
         let theirs = Terms::parse(&[body.as_slice(), &digest(&body)].concat()).unwrap();
-        assert_eq!(ours.differ_from(&theirs), Some(Cause::Wire(Some(4))));
+        assert_eq!(ours.differ_from(&theirs), Some(Cause::Wire(Some(WIRE_VERSION + 1))));
     }
 }
