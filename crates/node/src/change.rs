@@ -53,8 +53,8 @@ pub enum Change {
     Swept(Arc<Sweep>, Vec<(CommandId, Option<Entry>)>),
 
     // From the replicator, of this device.
-    /// It has changed crew. With the commands that bound it in its old crew, and the neighbour that told it of the move.
-    OwnMove { from: NodeId, bound_before: Vec<CommandId>, source: Option<NodeId> },
+    /// It has changed crew. With the commands that bound it in its old crew.
+    OwnMove { from: NodeId, bound_before: Vec<CommandId> },
     /// A neighbour has remembered something that this disk did not.
     DiskWasOld(Forgotten),
     /// This neighbour has brought a card that is said to be its own, and that no unit has checked.
@@ -69,7 +69,7 @@ pub enum Change {
     Watched,
 
     // From the router.
-    /// A link or the path to a unit above has come or gone, or a device has left its guide. The node sends it too, at a
+    /// A link or the path to a unit above has come or gone, or a device has another host. The node sends it too, at a
     /// session's first frame.
     Link,
     /// This neighbour has become an upstream.

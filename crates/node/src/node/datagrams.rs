@@ -33,8 +33,8 @@ impl Node {
                 self.counters.keys_worn_out += 1;
                 self.framer().seek_new_session(peer);
             }
-            Incoming::Beckoned(crew) if !self.progress.may_apply => self.router().follow_beckon(crew),
-            Incoming::Beckoned(_) | Incoming::Ignored => {}
+            Incoming::Beckoned(crew) => self.router().follow_beckon(crew),
+            Incoming::Ignored => {}
             Incoming::Refused(refusal, hint) => {
                 *match refusal {
                     Refusal::Malformed => &mut self.counters.packets_malformed,

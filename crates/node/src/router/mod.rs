@@ -1,6 +1,7 @@
 //! The router: which neighbours a node keeps, which are alive, which it sends up through, and what it tells them of that.
 
 mod adverts;
+mod hosts;
 mod neighbours;
 mod route;
 #[cfg(test)]
@@ -41,7 +42,7 @@ pub struct Routing<'a> {
 impl Routing<'_> {
     pub fn tick(&mut self) {
         self.review_peers();
-        self.review_guide();
+        self.review_hosts();
     }
 
     pub fn note(&mut self, change: &Change) {
@@ -50,13 +51,7 @@ impl Routing<'_> {
                 self.route.is_stale = true
             }
             Change::Placed(device) => self.follow_move(device),
-            Change::OwnMove { source, .. } => {
-                let tree = &self.incident.tree;
-                // The card may be from before a move back, which went with the disk. So the crew that told of it is kept.
-                self.route.guide =
-                    source.filter(|&crew| tree.team_of(crew) != tree.team_of(self.replica.crew_of(self.me)));
-                self.choose_neighbours();
-            }
+            Change::OwnMove { from, .. } => self.keep_hosts_after_move(from),
             Change::Amendment(ref amendment) => amendment.retires().iter().for_each(|&radio| self.shut_out(radio)),
             _ => {}
         }

@@ -8,7 +8,6 @@ use super::Routing;
 use crate::change::Change;
 use crate::peer::{DEAD_AFTER, Exchange, Peer};
 use crate::replica::Interest;
-use echelon_incident::Tier;
 
 /// A neighbour that is not ours to keep is dropped after this much silence. If it comes back, it dials again.
 const FORGOTTEN_AFTER: Time = 300 * SECOND;
@@ -20,9 +19,9 @@ impl Routing<'_> {
     pub fn choose_neighbours(&mut self) {
         let (tree, me) = (&self.incident.tree, self.me);
         let parent = self.replica.parent();
-        let mut wanted: Vec<NodeId> = [parent, self.route.guide].into_iter().flatten().collect();
+        let mut wanted: Vec<NodeId> = parent.into_iter().chain(self.route.hosts.dialled.iter().copied()).collect();
         if self.is_device {
-            wanted.extend(tree.units_of_tier(tree.team_of(self.replica.crew_of(me)), Tier::Crew).iter().map(NodeId));
+            wanted.extend(self.crews_beside(self.replica.crew_of(me)));
         } else if self.incident.settings.neighbours {
             wanted.extend(tree.spare_neighbours(me));
         }
@@ -38,16 +37,6 @@ impl Routing<'_> {
             peer.wake();
         }
         self.route.is_stale = true;
-    }
-
-    /// For a device that has yet to learn its crew from a neighbour.
-    pub fn follow_beckon(&mut self, crew: NodeId) {
-        let is_lost = self.is_device && !self.peers.values().any(|peer| peer.is_alive);
-        if is_lost && self.incident.tree.is_crew(crew) && !self.peers.contains_key(&crew) && self.route.guide.is_none()
-        {
-            self.route.guide = Some(crew);
-            self.choose_neighbours();
-        }
     }
 
     pub(super) fn review_peers(&mut self) {
@@ -117,15 +106,6 @@ impl Routing<'_> {
         peer.wake();
         self.route.is_stale = true;
         Ok(last)
-    }
-
-    /// A device that hears no crew of its own team is served through its guide. Only its holder can say that it has moved.
-    pub(super) fn review_guide(&mut self) {
-        if self.route.guide.is_some_and(|guide| self.peers.iter().any(|(&crew, peer)| peer.is_alive && crew != guide)) {
-            self.route.guide = None;
-            self.changes.push_back(Change::Link);
-            self.choose_neighbours();
-        }
     }
 
     /// Ends a retired radio's session, and any that it is opening. It then dials again, and is told why.

@@ -7,6 +7,7 @@ use echelon_incident::NodeId;
 use echelon_link::Session;
 
 use super::Routing;
+use super::hosts::Hosts;
 use crate::change::Change;
 use crate::peer::Outbox;
 use crate::peer::{Peer, WATCHED_FOR};
@@ -38,8 +39,7 @@ pub struct Route {
     pub interest: Interest,
     /// The upstreams, and the units below that carry others than their own.
     pub carriers: Vec<NodeId>,
-    /// A crew that has beckoned a device that may not know where it is.
-    pub guide: Option<NodeId>,
+    pub hosts: Hosts,
     detour_wanted_since: Option<Time>,
 }
 
@@ -60,6 +60,7 @@ struct Offer {
     root: Precedence,
     is_to_lone_crew: bool,
     is_poor: bool,
+    is_strange: bool,
     is_detour: bool,
     is_change: bool,
     hops: usize,
@@ -96,7 +97,8 @@ impl Routing<'_> {
     /// A device looks for another crew before its own gives it up, so that it is never unheard in between.
     pub(super) fn is_losing_crew(&self, id: NodeId) -> bool {
         let is_in_doubt = |session: &Session<_>| session.unconfirmed_for(self.now) > LOSING_AFTER;
-        self.is_device && self.replica.parent() == Some(id) && self.endpoint.session(id).is_some_and(is_in_doubt)
+        let is_relied_on = self.replica.parent() == Some(id) || self.is_strange(id);
+        self.is_device && is_relied_on && self.endpoint.session(id).is_some_and(is_in_doubt)
     }
 
     fn is_poor(&self, id: NodeId) -> bool {
@@ -116,6 +118,7 @@ impl Routing<'_> {
             root: tree.precedence(root),
             is_to_lone_crew: tree.is_crew(root),
             is_poor,
+            is_strange: self.is_strange(id),
             is_detour: Some(id) != parent,
             is_change: !peer.is_upstream,
             hops: path.len(),
@@ -175,6 +178,8 @@ impl Routing<'_> {
         // With nowhere better we stay with a dead parent, so that its return costs no resync. A device keeps a live
         // crew even beside a better way, since it can't relay and may be that crew's only way to hear it.
         let stays = (upstreams.is_empty() && !self.peers[&parent].is_attached()) || (is_device && direct.is_some());
+        // A guest is on its way to its own crew, whose first frame should find it attached.
+        let stays = stays || chosen.is_some_and(|offer| offer.is_strange);
         if stays && !upstreams.contains(&parent) {
             upstreams.push(parent);
         }

@@ -61,7 +61,7 @@ impl Replicating<'_> {
             self.send_maydays_after(device, from);
             self.changes.push_back(Change::Placed(device));
             if device == self.me {
-                self.changes.push_back(Change::OwnMove { from, bound_before, source });
+                self.changes.push_back(Change::OwnMove { from, bound_before });
             }
         }
         if device == self.me && source.is_some() {

@@ -69,11 +69,7 @@ impl View<'_> {
             clashes: clashes.intersection(&members).iter().map(|id| self.name(NodeId(id))).collect(),
             revoked: self.is_revoked(),
             unheard: self.unheard(self.me),
-            stranger: self
-                .route
-                .guide
-                .filter(|guide| self.peers.get(guide).is_some_and(|peer| peer.is_alive))
-                .map(|crew| self.name(crew)),
+            stranger: self.route.hosts.stranger.map(|crew| self.name(crew)),
             maybe_crew: self.own.card.maybe_crew().map(|crew| self.name(crew)),
             maybe_capabilities: self.own.card.maybe_capabilities().map(|values| self.capabilities(values)),
         }

@@ -19,6 +19,7 @@ mod custody;
 mod enrol;
 mod field;
 mod field_clones;
+mod guests;
 mod hostile_disk;
 mod hostile_wire;
 mod link_faults;

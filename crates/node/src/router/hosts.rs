@@ -1,0 +1,129 @@
+//! The crews of other strike teams that a device turns to while it hears none of its own.
+//!
+//! Being told to join a crew does not bring a radio into its range. So a device keeps the crews that it has left until
+//! its own team serves it as well as they do, and dials them again whenever it has lost that team.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use echelon_crdt::{SECOND, Time};
+use echelon_incident::{NodeId, Tier};
+
+use super::Routing;
+use crate::change::Change;
+use crate::peer::Peer;
+
+/// How long a device goes without its own team before it dials the crews that it has left, or names a host to its holder.
+const LOST_AFTER: Time = 10 * SECOND;
+/// A beckon may have been altered or forged, so none shuts out the next. The oldest gives way.
+const BECKONS_MAX: usize = 8;
+
+#[derive(Default)]
+pub struct Hosts {
+    /// Those that it dials. None is of its own team.
+    pub(super) dialled: BTreeSet<NodeId>,
+    /// The latest last.
+    beckons: VecDeque<NodeId>,
+    /// When it last heard a crew of its own team, or else joined that team.
+    at_home_at: Time,
+    /// The one that serves it, once its own team has had time to answer.
+    pub stranger: Option<NodeId>,
+}
+
+impl Routing<'_> {
+    pub(super) fn is_strange(&self, crew: NodeId) -> bool {
+        let tree = &self.incident.tree;
+        self.is_device && tree.team_of(crew) != tree.team_of(self.replica.crew_of(self.me))
+    }
+
+    pub(super) fn crews_beside(&self, crew: NodeId) -> Vec<NodeId> {
+        let tree = &self.incident.tree;
+        tree.units_of_tier(tree.team_of(crew), Tier::Crew).iter().map(NodeId).collect()
+    }
+
+    /// This device has a new crew. It may be walking away from those that it heard, so each must answer again.
+    pub(super) fn keep_hosts_after_move(&mut self, from: NodeId) {
+        let heard = self.peers.iter().filter(|(_, peer)| peer.is_alive).map(|(&crew, _)| crew);
+        let known = heard.chain([from]).flat_map(|crew| self.crews_beside(crew));
+        let hosts: BTreeSet<NodeId> = known.filter(|&crew| self.is_strange(crew)).collect();
+        if self.is_strange(from) {
+            self.route.hosts.at_home_at = self.now;
+            let left = self.crews_beside(from);
+            self.peers.iter_mut().filter(|(crew, _)| left.contains(crew)).for_each(|(_, peer)| peer.is_alive = false);
+        }
+        self.route.hosts.beckons.clear();
+        self.route.hosts.dialled = hosts;
+        self.route.hosts.stranger = None;
+        self.choose_neighbours();
+    }
+
+    /// For a device that may not know where it is.
+    pub fn follow_beckon(&mut self, crew: NodeId) {
+        let is_lost = self.is_device && !self.peers.values().any(|peer| peer.is_alive);
+        if !is_lost || !self.incident.tree.is_crew(crew) || self.peers.contains_key(&crew) {
+            return;
+        }
+        let hosts = &mut self.route.hosts;
+        if hosts.beckons.len() == BECKONS_MAX {
+            hosts.beckons.pop_front().into_iter().for_each(|oldest| _ = hosts.dialled.remove(&oldest));
+        }
+        hosts.beckons.push_back(crew);
+        hosts.dialled.insert(crew);
+        self.choose_neighbours();
+    }
+
+    /// Where a lost device may be standing: at home, or with a crew that its card says it has left.
+    fn earlier_crews(&self) -> Vec<NodeId> {
+        let left: Vec<NodeId> = self.replica.card(self.me).past.visits.0.iter().map(|visit| visit.crew).collect();
+        let known = left.into_iter().chain(self.incident.tree.parent(self.me));
+        let mut crews: Vec<NodeId> = known.filter(|&crew| self.is_strange(crew)).collect();
+        crews.extend(crews.first().map(|&latest| self.crews_beside(latest)).unwrap_or_default());
+        crews
+    }
+
+    /// At every tick. Only its holder can say that a device has moved.
+    pub(super) fn review_hosts(&mut self) {
+        if !self.is_device {
+            return;
+        }
+        let tree = &self.incident.tree;
+        let root = |peer: &Peer| Some(tree.precedence(peer.exchange.as_ref()?.root()?));
+        let live = self.peers.iter().filter(|(_, peer)| peer.is_alive).map(|(&crew, peer)| (crew, peer));
+        let (strange, own): (Vec<_>, Vec<_>) = live.partition(|&(crew, _)| self.is_strange(crew));
+        let at_home_at = if own.is_empty() { self.route.hosts.at_home_at.max(self.started_at) } else { self.now };
+        let is_lost = self.now - at_home_at >= LOST_AFTER;
+
+        let mut dialled = self.route.hosts.dialled.clone();
+        if let Some(best) = own.iter().filter_map(|(_, peer)| root(peer)).min() {
+            // A host that has yet to answer again is given as long as the new team was.
+            let leads_higher = |crew: &NodeId| {
+                let may_answer = |peer: &&Peer| peer.is_alive || self.was_heard_within(*crew, 2 * LOST_AFTER);
+                self.peers.get(crew).filter(may_answer).and_then(root).is_some_and(|root| root < best)
+            };
+            dialled.retain(leads_higher);
+        } else if is_lost {
+            dialled.extend(strange.iter().flat_map(|&(crew, _)| self.crews_beside(crew)));
+            dialled.extend(self.earlier_crews().into_iter().filter(|_| strange.is_empty()));
+        }
+        let has_answered = |crew: NodeId| {
+            self.endpoint.session(crew).is_some_and(|session| session.confirmed_at() >= at_home_at + LOST_AFTER)
+        };
+        let serving = strange.iter().find(|&&(crew, peer)| peer.is_upstream && has_answered(crew));
+        let stranger = serving.map(|&(crew, _)| crew);
+
+        let hosts = &mut self.route.hosts;
+        hosts.at_home_at = at_home_at;
+        hosts.beckons.retain(|crew| dialled.contains(crew));
+        if std::mem::replace(&mut hosts.stranger, stranger) != stranger {
+            self.changes.push_back(Change::Link);
+        }
+        if dialled != hosts.dialled {
+            hosts.dialled = dialled;
+            self.changes.push_back(Change::Link);
+            self.choose_neighbours();
+        }
+    }
+
+    fn was_heard_within(&self, crew: NodeId, span: Time) -> bool {
+        self.endpoint.session(crew).is_some_and(|session| self.now - session.heard_at() < span)
+    }
+}
