@@ -15,9 +15,10 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-UNITS = ["ic", "d1", "d1-s1", "d1-s1-c1", "d1-s1-c2"]
+UNITS = ["ic", "d1", "d1-s1", "d1-s1-c1", "d1-s1-c2", "d1-s1-c3"]
 FIRST, MOVER, THIRD = DEVICES = ["d1-s1-c1-u1", "d1-s1-c1-u2", "d1-s1-c2-u1"]
 LEAVER, REPLACED, REVOKED = LATECOMERS = ["Peña", "Engine#12", "stolen"]
+RESIDENT, VISITOR, BYSTANDER = THIRD_CREW = ["resident", "visitor", "bystander"]
 # Neither d1-s1-c2-u2 nor the enrolled device is ever started, so every order is news to them.
 ENROLLED = "drone"
 ROSTER = f"""division,strike team,crew,device,kind,medic,pump_lpm
@@ -27,6 +28,9 @@ d1,d1-s1,d1-s1-c1,{LEAVER},handheld,yes,
 d1,d1-s1,d1-s1-c2,{THIRD},,,
 d1,d1-s1,d1-s1-c2,d1-s1-c2-u2,,yes,
 d1,d1-s1,d1-s1-c2,{REPLACED},engine,,1900
+d1,d1-s1,d1-s1-c2,{VISITOR},,,
+d1,d1-s1,d1-s1-c3,{RESIDENT},,,
+d1,d1-s1,d1-s1-c3,{BYSTANDER},,,
 """
 KEYED = [
     "order evacuate ic south --key first-order",
@@ -119,6 +123,20 @@ def leave_before_an_order(incident: Incident) -> None:
     incident.until(f"orders {missed}", lambda roll_call: roll_call["left"] == [LEAVER])
 
 
+def reassign_a_crew(incident: Incident) -> None:
+    """The visitor is out of reach, so the order still stands for it. The bystander had left before it was given."""
+    incident.start(*THIRD_CREW)
+    incident.until(f"move d1-s1-c3 --node {VISITOR}")
+    incident.until(f"move d1-s1-c1 --node {BYSTANDER}")
+    incident.until(
+        "roster d1-s1-c3",
+        lambda roster: {member["device"] for member in roster["members"]} == {RESIDENT, VISITOR},
+    )
+    incident.until(f"inbox --node {VISITOR}", lambda inbox: len(inbox["entries"]) == 3)
+    incident.kill(VISITOR)
+    incident.order("order reassign d1-s1-c3 regroup --to d1-s1-c2", 1)
+
+
 def play(incident: Incident, sweep: bool) -> dict[str, Any]:
     incident.start(*UNITS, *DEVICES)
     if sweep:
@@ -146,6 +164,7 @@ def play(incident: Incident, sweep: bool) -> dict[str, Any]:
     change_the_roster(incident)
     clear_maydays(incident)
     leave_before_an_order(incident)
+    reassign_a_crew(incident)
     # Devices save others' records every 30 s.
     time.sleep(40)
 
@@ -153,7 +172,7 @@ def play(incident: Incident, sweep: bool) -> dict[str, Any]:
     everywhere = ["events", "roster d1", "orders", "maydays"]
     reads = {name: [*everywhere, "positions d1-s1-c1"] for name in UNITS[:4]}
     reads["ic"] += [*orders, "summary"]
-    reads |= {name: [*everywhere, "inbox"] for name in [*DEVICES, LEAVER, REPLACED]}
+    reads |= {name: [*everywhere, "inbox"] for name in [*DEVICES, LEAVER, REPLACED, RESIDENT, BYSTANDER]}
     return {
         "reads": {
             name: {line: incident.until(f"{line} --node {name}") for line in lines}
@@ -161,6 +180,8 @@ def play(incident: Incident, sweep: bool) -> dict[str, Any]:
         },
         "keyed": {line: incident.until(line) for line in KEYED},
         "enrolled": [ENROLLED],
+        "more_units": UNITS[5:],
+        "to_be_reassigned": {VISITOR: "d1-s1-c2"},
     }
 
 

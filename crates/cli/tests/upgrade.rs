@@ -11,9 +11,19 @@ use serde_json::{Value, json};
 const UNITS: [&str; 5] = ["ic", "d1", "d1-s1", "d1-s1-c1", "d1-s1-c2"];
 /// The release never ran it.
 const NEWCOMER: &str = "d1-s1-c2-u2";
-/// These follow the clock or the links, or are opaque.
-const FLEETING: [&str; 8] =
-    ["age_ms", "oldest_ms", "present", "stale", "digest", "roster_digest", "commands_digest", "next"];
+/// These follow the clock or the links, last for one start, or are opaque.
+const FLEETING: [&str; 10] = [
+    "age_ms",
+    "last_position_age_ms",
+    "cleared",
+    "oldest_ms",
+    "present",
+    "stale",
+    "digest",
+    "roster_digest",
+    "commands_digest",
+    "next",
+];
 
 macro_rules! test_releases {
     ($($module:ident: $archive:literal),*) => {$(
@@ -31,7 +41,12 @@ macro_rules! test_releases {
     )*};
 }
 
-test_releases!(v0_1_0: "releases/0.1.0.tar.gz", v0_2_0: "releases/0.2.0.tar.gz", ffcb3ca: "releases/ffcb3ca.tar.gz");
+test_releases!(
+    v0_1_0: "releases/0.1.0.tar.gz",
+    v0_2_0: "releases/0.2.0.tar.gz",
+    ffcb3ca: "releases/ffcb3ca.tar.gz",
+    at_5f514d1: "releases/5f514d1.tar.gz"
+);
 
 /// The incident, with nothing running, and what the release answered just before its nodes were killed.
 fn released(archive: &[u8]) -> (Incident, Value) {
@@ -93,19 +108,21 @@ fn assert_answers_alone(archive: &[u8]) {
 fn assert_carries_on(archive: &[u8]) {
     let (mut incident, answers) = released(archive);
     // The release never ran those that it enrolled either, and 0.1.0 could enrol none.
-    let enrolled = answers["enrolled"].as_array().into_iter().flatten().map(|name| name.as_str().unwrap());
-    let newcomers: Vec<_> = enrolled.chain([NEWCOMER]).collect();
+    let names = |list: &str| answers[list].as_array().into_iter().flatten().map(|name| name.as_str().unwrap());
+    let newcomers: Vec<_> = names("enrolled").chain([NEWCOMER]).collect();
+    // These were out of reach when their crew was reassigned.
+    let absent: Vec<_> = answers["to_be_reassigned"].as_object().into_iter().flatten().collect();
     let reads = answers["reads"].as_object().unwrap();
     let old_devices: Vec<_> = reads.keys().map(String::as_str).filter(|name| !UNITS.contains(name)).collect();
-    let devices = old_devices.len() + newcomers.len();
+    let devices = old_devices.len() + newcomers.len() + absent.len();
     fs::remove_dir_all(incident.folder("d1-s1-c2").data()).unwrap();
-    UNITS.iter().chain(&old_devices).for_each(|name| incident.start(name));
+    UNITS.into_iter().chain(names("more_units")).chain(old_devices.clone()).for_each(|name| incident.start(name));
     // `enrol` is repeated only while the radio that it made is not running.
     for (line, first_reply) in answers["keyed"].as_object().unwrap() {
         assert_keeps(&incident.until(line, |_| true), first_reply, line);
     }
     newcomers.iter().for_each(|name| incident.start(name));
-    incident.until("summary", |summary| summary["present"] == devices);
+    incident.until("summary", |summary| summary["present"] == devices - absent.len());
     for node in ["ic", "d1-s1-c2"] {
         incident.until(&format!("roster d1 --node {node}"), |roster| {
             roster["members"].as_array().unwrap().len() == devices
@@ -119,6 +136,13 @@ fn assert_carries_on(archive: &[u8]) {
             _ if line.starts_with("orders ") => assert_eq!(incident.json(line)["left"], before["left"], "{line}"),
             _ => {}
         }
+    }
+    for (device, crew) in absent {
+        incident.start(device);
+        incident.until("roster d1", |roster| {
+            let mut members = roster["members"].as_array().unwrap().iter();
+            members.any(|member| member["device"] == *device && member["crew"] == *crew)
+        });
     }
     let evacuation = answers["keyed"]["order evacuate ic south --key first-order"]["id"].as_str().unwrap();
     let roll_call = incident.until(&format!("orders {evacuation}"), |roll_call| roll_call["applied"] == devices);
