@@ -43,6 +43,11 @@ impl Published {
 }
 
 impl Replica {
+    /// A device below this node was last heard no earlier than this. No disk keeps it.
+    pub fn heard_at(&self, device: NodeId) -> Option<Time> {
+        self.rollup.borrow().member(device)?.heard
+    }
+
     /// `None` unless the unit is this node or below it.
     pub fn summarise(&self, unit: NodeId, now: Time) -> Option<Published> {
         let mut summary = self.summarise_rows(unit, now)?;

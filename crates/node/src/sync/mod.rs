@@ -22,6 +22,7 @@ mod merge_events;
 mod missing;
 mod old_maydays;
 mod onward;
+mod outstanding;
 mod own_writes;
 mod parked;
 mod prelude;

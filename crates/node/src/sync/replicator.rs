@@ -15,6 +15,7 @@ use super::custody::Custody;
 use super::floods::Floods;
 use super::maydays::MaydayWatch;
 use super::missing::Missing;
+use super::outstanding::Outstanding;
 use super::parked::Parked;
 use super::reopening::RecentCommands;
 use super::starts::Crowded;
@@ -39,6 +40,7 @@ pub struct Replicator {
     pub(super) unfounded: UnfoundedReceipts,
     pub(super) missing: Missing,
     pub(super) arrival: Option<Arrival>,
+    pub(super) outstanding: Outstanding,
     /// When each loosely dated command stops waiting for a closer date.
     pub(super) dates_due_at: BTreeMap<CommandId, Time>,
     /// For each of this node's commands, those that a card has moved out of it before their crews were heard. A later card may
@@ -69,6 +71,7 @@ impl Replicator {
             unfounded: UnfoundedReceipts::recount(replica),
             missing: Missing::default(),
             arrival: None,
+            outstanding: Outstanding::default(),
             dates_due_at: BTreeMap::new(),
             possible_targets: BTreeMap::new(),
             last_issued: None,

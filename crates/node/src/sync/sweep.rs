@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use echelon_crdt::{CommandId, Entry, Join, SECOND, StreamId, Sweep, Time};
+use echelon_crdt::{CommandId, Entry, IdSet, Join, SECOND, StreamId, Sweep, Time};
 
 use super::Replicating;
 use crate::change::Change;
@@ -10,14 +10,18 @@ use crate::disk::Row;
 use crate::peer::{Class, Key, Source};
 use crate::signing::Statement;
 
-/// How long an ended command and its roll call can still be read.
+/// How long an ended command and its roll call can still be read. For a cancellation it counts from the last confirmation
+/// that was awaited.
 const KEPT_FOR: Time = 3_600 * SECOND;
 
 impl Replicating<'_> {
     pub(super) fn sweep_own_commands(&mut self) {
+        self.review_outstanding();
         // A command with an expiry stays until then, even if cancelled. So a device that finds one swept without
         // having seen it end knows what to show: if it had no expiry, it was cancelled.
-        let ended_at = |id, entry: &Entry| entry.expires_at().or(self.replica.cancelled_at(id));
+        let ended_at = |id, entry: &Entry| {
+            entry.expires_at().or(self.replica.cancelled_at(id)).max(self.state.outstanding.last_at(id))
+        };
         let is_long_over = |id, entry: &Entry| ended_at(id, entry).is_some_and(|at| self.now - at > KEPT_FOR);
         for (stream, mut numbers) in self.state.issuing(self.replica, self.me, self.incarnation).sweepable(is_long_over)
         {
@@ -54,6 +58,8 @@ impl Replicating<'_> {
     /// The signature has been checked.
     pub(super) fn merge_sweep(&mut self, stream: StreamId, sweep: Arc<Sweep>, source: Source) {
         self.recall_sweep(stream);
+        let rolls = self.replica.receipts.range(stream.commands()).filter(|(id, _)| sweep.numbers.contains(id.number));
+        let targets = IdSet::union(rolls.flat_map(|(_, receipts)| receipts.rungs()).map(|(_, devices)| devices));
         let ended = self.replica.join_sweep(stream, sweep.clone());
         self.answer_source(source, Key::Sweep(stream), self.replica.sweeps()[&stream] != sweep);
         let Some(ended) = ended else { return };
@@ -70,7 +76,10 @@ impl Replicating<'_> {
         self.spread(
             source,
             |replica, side| {
-                side.holds_commands_of(replica.tree(), stream.issuer) || side.is_under(replica.tree(), stream.issuer)
+                // Like a cancellation, it follows those who have left.
+                side.holds_commands_of(replica.tree(), stream.issuer)
+                    || side.is_under(replica.tree(), stream.issuer)
+                    || side.members().meets(&targets)
             },
             |outbox| outbox.mark(Class::Roster, Key::Sweep(stream)),
         );

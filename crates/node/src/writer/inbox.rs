@@ -38,7 +38,8 @@ impl Drafting<'_> {
                 }
             }
         }
-        drafted.into_iter().for_each(|id| self.own.inbox.take_back(id));
+        drafted.iter().for_each(|&id| self.own.inbox.take_back(id));
+        self.own.entering = drafted;
         self.replicator.set_awaited(self.lookup.now, awaited);
     }
 

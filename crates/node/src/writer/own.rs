@@ -24,6 +24,8 @@ pub struct Own {
     pub(super) requests: VecDeque<(RequestId, Request)>,
 
     pub inbox: Inbox,
+    /// The commands that the last batch was to put in the inbox.
+    pub(super) entering: Vec<CommandId>,
     /// The commands whose cancellation is in the inbox.
     pub(super) cancellations: BTreeSet<CommandId>,
     /// Commands in the inbox that were swept before their cancellation came.
@@ -67,13 +69,16 @@ impl Own {
         }
     }
 
+    /// For each of a sweep's commands in turn, from the first.
     pub fn command_was_swept(&mut self, id: CommandId, entry: Option<Entry>, swept: &IdSet) {
         self.answers.remove(&id);
-        let is_unannounced = !self.cancellations.remove(&id) && self.inbox.has(id);
-        if let Some(entry) = entry.filter(|entry| is_unannounced && entry.header.expires_s.is_none()) {
+        let is_unannounced = !self.cancellations.remove(&id) && (self.inbox.has(id) || self.entering.contains(&id));
+        let was_cancelled = |entry: &Entry| entry.cancel.is_some() || entry.header.expires_s.is_none();
+        if let Some(entry) = entry.filter(|entry| is_unannounced && was_cancelled(entry)) {
             self.ended_unseen.extend(entry.body.map(|body| (id, body)));
         }
-        self.inbox.forget_swept(id.stream, swept);
+        // The inbox must still know the later ones at their turns.
+        self.inbox.forget_swept(id.stream, &swept.intersection(&(0..id.number + 1).into()));
     }
 
     /// Whether the request is a write. The reads are named too, so that a new request must be sorted here.

@@ -16,8 +16,10 @@ fn ended_commands_leave_every_node_and_a_node_that_returns_revives_none() {
     cluster.expect_delivery(DEVICE, &expired);
     cluster.run_for(MINUTE);
     let (old_device, old_crew) = (cluster.snapshot(DEVICE), cluster.snapshot(CREW));
-    cluster.kill(DEVICE);
     cluster.at("ic").call(cancel(&cancelled)).unwrap();
+    // The sweep waits for its confirmation, of which its old disk knows nothing.
+    cluster.run_for(MINUTE);
+    cluster.kill(DEVICE);
     cluster.run_for(2 * HOUR);
     for node in ["ic", "d1", STRIKE, CREW, MATE] {
         assert_eq!(cluster.at(node).counter("held_commands"), 1, "{node}");

@@ -40,6 +40,7 @@ mod stale;
 mod strays;
 #[path = "../support/mod.rs"]
 mod support;
+mod sweeps;
 mod two_disks;
 mod values;
 mod world;

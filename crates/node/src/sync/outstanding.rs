@@ -1,0 +1,68 @@
+//! A cancelled command is not swept while a device may still obey it. So its roll call goes on naming that device, and the
+//! device gets the cancellation itself when it returns.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use echelon_crdt::{Action, CommandId, Entry, IdSet, Receipts, SECOND, Time};
+use echelon_incident::NodeId;
+
+use super::Replicating;
+
+/// A radio that is lost never confirms, so an issuer waits with no more commands than these. The sweep of any other still puts
+/// its cancellation in the inbox of a radio that returns.
+const OUTSTANDING_MAX: usize = 64;
+/// A device can get a command for this long after the last time that it is known to have been heard.
+const UNSEEN_CONTACT: Time = 120 * SECOND;
+
+/// On an issuer, the last time that each of its cancellations was found to be outstanding.
+#[derive(Default)]
+pub struct Outstanding(BTreeMap<CommandId, Time>);
+
+impl Outstanding {
+    pub fn last_at(&self, id: CommandId) -> Option<Time> {
+        self.0.get(&id).copied()
+    }
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Evidence {
+    /// The command may have reached a device whose receipt has not come back.
+    InReach,
+    Receipt,
+}
+
+impl Replicating<'_> {
+    /// Before each sweep.
+    pub(super) fn review_outstanding(&mut self) {
+        let rank = |(&id, entry): (&CommandId, &Entry)| {
+            let is_evacuation = entry.body.as_ref()?.action == Action::Evacuate;
+            Some(Reverse((!entry.expired, is_evacuation, self.may_be_obeyed(id, entry)?, id)))
+        };
+        let cancelled = self.replica.own_commands().filter(|(_, entry)| entry.cancel.is_some());
+        let ranked: BTreeSet<_> = cancelled.filter_map(rank).collect();
+        let all = &mut self.state.outstanding.0;
+        all.extend(ranked.into_iter().take(OUTSTANDING_MAX).map(|Reverse((.., id))| (id, self.now)));
+        all.retain(|id, _| self.replica.commands().contains_key(id));
+    }
+
+    /// Why a target that has not confirmed the cancellation may have the command.
+    fn may_be_obeyed(&self, id: CommandId, entry: &Entry) -> Option<Evidence> {
+        let (replica, tree) = (&self.replica, &self.incident.tree);
+        let rung = |rung| replica.receipts.get(&id).and_then(|all| all.rung(rung)).cloned().unwrap_or_default();
+        let targets = IdSet::union([replica.bound_by(id, entry), rung(Receipts::LISTED), rung(Receipts::APPLIED)]);
+        let pending = replica.on_roster(&targets).minus(&rung(Receipts::ENDED));
+        if pending.meets(&rung(Receipts::APPLIED)) {
+            return Some(Evidence::Receipt);
+        }
+        // Any command from before the start may have gone anywhere.
+        let since = entry.issued.earliest().filter(|&at| at >= self.started_at).map(|at| at - UNSEEN_CONTACT);
+        let was_in_reach = |device| replica.is_present(NodeId(device)) || replica.heard_at(NodeId(device)) >= since;
+        // A team that got it may have passed it on after it was cut off.
+        let crews = pending.iter().map(|device| replica.crew_of(NodeId(device)));
+        let cut_off = crews.filter(|crew| !replica.reach().contains(crew.0));
+        let teams: BTreeSet<NodeId> = cut_off.map(|crew| tree.team_of(crew)).collect();
+        let mates = teams.into_iter().map(|team| replica.placed_in(team));
+        IdSet::union(mates.chain([pending])).iter().any(was_in_reach).then_some(Evidence::InReach)
+    }
+}

@@ -1,0 +1,124 @@
+//! A cancellation outlives what it ends, however long a radio or its disk has been away.
+
+use echelon_api::{CommandState, EntryType, ErrorCode, NewCommand, Request, RollCallQuery};
+use echelon_sim::{Cluster, SECOND, StartDisk};
+
+use crate::support::*;
+
+const ENDED: [EntryType; 2] = [EntryType::Applied, EntryType::Cancelled];
+
+fn deliver(cluster: &mut Cluster, issuer: &str, orders: impl IntoIterator<Item = NewCommand>) -> Vec<String> {
+    let ids: Vec<String> = orders.into_iter().map(|order| cluster.at(issuer).issue(order)).collect();
+    cluster.expect_delivery(DEVICE, ids.last().unwrap());
+    cluster.run_for(MINUTE);
+    ids
+}
+
+fn cancel_all(cluster: &mut Cluster, issuer: &str, ids: &[String]) {
+    ids.iter().for_each(|id| _ = cluster.at(issuer).call(cancel(id)).unwrap());
+}
+
+fn is_gone(cluster: &mut Cluster, node: &str, id: &str) -> bool {
+    let read = Request::RollCall { id: id.to_owned(), query: RollCallQuery::default() };
+    cluster.at(node).call(read).is_err_and(|error| error.code == ErrorCode::NotFound)
+}
+
+#[test]
+fn a_disk_from_before_several_cancellations_gets_them_all_from_their_sweep() {
+    let mut cluster = Cluster::ready("1x1x1x2", 1);
+    let ids = deliver(&mut cluster, "ic", [(); 3].map(|()| evacuation("ic")));
+    let old = cluster.snapshot(DEVICE);
+    cancel_all(&mut cluster, "ic", &ids);
+    cluster.run_for(2 * HOUR);
+    assert_eq!(cluster.at("ic").counter("held_commands"), 0);
+
+    cluster.restart(DEVICE, old);
+    cluster.run_for(MINUTE);
+    ids.iter().for_each(|id| assert_eq!(cluster.at(DEVICE).entries_for(id), ENDED, "{id}"));
+}
+
+#[test]
+fn a_sweep_follows_a_radio_to_another_division() {
+    for seed in 0..4 {
+        let mut cluster = Cluster::ready("2x1x1x1", seed);
+        let ids = deliver(&mut cluster, STRIKE, [evacuation(STRIKE)]);
+        let old = cluster.snapshot(DEVICE);
+        cancel_all(&mut cluster, STRIKE, &ids);
+        cluster.run_for(2 * HOUR);
+        cluster.walk(DEVICE, "d2-s1-c1");
+        cluster.restart(DEVICE, old);
+        cluster.at(DEVICE).call(place("d2-s1-c1")).unwrap();
+        cluster.expect("the cancellation", |cluster| cluster.at(DEVICE).entries_for(&ids[0]) == ENDED);
+    }
+}
+
+#[test]
+fn an_order_stays_until_an_hour_after_those_who_have_it_confirm_its_cancellation() {
+    let mut cluster = Cluster::ready("1x2x1x1", 2);
+    let expiring = NewCommand { expires_s: Some(600), ..evacuation("ic") };
+    let ids = deliver(&mut cluster, "ic", [evacuation("ic"), expiring]);
+    let ridge = cluster.cut(STRIKE);
+    cancel_all(&mut cluster, "ic", &ids);
+    cluster.run_for(2 * HOUR);
+    cluster.restart("ic", StartDisk::Kept);
+    cluster.run_for(2 * HOUR);
+    ids.iter().for_each(|id| assert_eq!(cluster.at("ic").roll_call(id).pending, [DEVICE]));
+
+    cluster.mend(ridge);
+    cluster.run_for(HOUR / 2);
+    for id in &ids {
+        assert_eq!(cluster.at(DEVICE).entries_for(id), ENDED);
+        assert_eq!(cluster.at(DEVICE).roll_call(id).command.state, CommandState::Cancelled);
+        assert!(cluster.at("ic").roll_call(id).pending.is_empty());
+    }
+    cluster.run_for(HOUR);
+    cluster.names().iter().for_each(|node| assert_eq!(cluster.at(node).counter("held_commands"), 0, "{node}"));
+}
+
+#[test]
+fn an_order_stays_for_a_radio_that_got_it_from_a_team_that_was_cut_off_since() {
+    let mut cluster = Cluster::ready("1x2x1x2", 3);
+    cluster.kill(MATE);
+    cluster.run_for(HOUR / 6);
+    let ids = deliver(&mut cluster, "ic", [evacuation(MATE), evacuation(DEVICE)]);
+    cluster.cut(STRIKE);
+    cluster.start(MATE, StartDisk::Kept);
+    cluster.expect_delivery(MATE, &ids[0]);
+    cancel_all(&mut cluster, "ic", &ids[..1]);
+    cluster.run_for(2 * HOUR);
+    assert_eq!(cluster.at("ic").roll_call(&ids[0]).pending, [MATE]);
+}
+
+#[test]
+fn no_order_stays_for_a_radio_that_has_been_off_since_before_it() {
+    let mut cluster = Cluster::ready("1x1x1x2", 4);
+    cluster.kill(MATE);
+    cluster.run_for(HOUR / 6);
+    let ids = deliver(&mut cluster, "ic", [evacuation("ic")]);
+    cancel_all(&mut cluster, "ic", &ids);
+    cluster.run_for(2 * HOUR);
+    assert!(is_gone(&mut cluster, "ic", &ids[0]));
+}
+
+#[test]
+fn a_lost_radio_keeps_few_orders_in_memory_and_gets_every_cancellation_if_it_returns() {
+    for notices in [64, 640] {
+        let mut cluster = Cluster::ready("1x1x1x1", 5);
+        let mut ids = deliver(&mut cluster, "ic", [evacuation("ic")]);
+        for _ in 0..notices / 64 {
+            ids.extend(deliver(&mut cluster, "ic", (0..64).map(|_| notice("ic"))));
+        }
+        let ridge = cluster.cut(DEVICE);
+        cancel_all(&mut cluster, "ic", &ids);
+        cluster.run_for(2 * HOUR);
+        assert_eq!(cluster.at(CREW).counter("held_commands"), 64);
+        assert_eq!(cluster.at("ic").roll_call(&ids[0]).pending, [DEVICE], "an evacuation goes last");
+
+        let before = cluster.at(DEVICE).inbox_after(None).next;
+        cluster.mend(ridge);
+        cluster.run_for(60 * SECOND);
+        let entries = cluster.at(DEVICE).inbox_after(Some(before)).entries;
+        assert!(entries.iter().all(|entry| entry.entry_type == EntryType::Cancelled));
+        assert_eq!(entries.len(), ids.len());
+    }
+}
