@@ -1,0 +1,1 @@
+//! A disk is refused under a catalogue that would drop or relabel its values.

@@ -1,0 +1,1 @@
+//! What a node shows while its disk has only its reserve, or has stalled.
