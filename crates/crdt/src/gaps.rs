@@ -12,7 +12,7 @@ use crate::{IdSet, Join, StreamId};
 
 /// The most gaps kept apart for one stream. More are joined, which leaves them true but less telling.
 const GAPS_MAX: usize = 6;
-/// The most runs of targets that a gap keeps.
+/// Past this many runs of targets, a kept gap is exact only around the targets that matter here.
 const TARGET_RUNS_MAX: usize = 128;
 /// Each run of numbers but the last ends at a command that the node holds, so only a liar's gap comes near this.
 const NUMBER_RUNS_MAX: usize = 1 << 16;
@@ -20,8 +20,6 @@ const NUMBER_RUNS_MAX: usize = 1 << 16;
 const SENT_RUNS_MAX: usize = 1_024;
 /// Up to this many runs of targets are sent as they are.
 const EXACT_RUNS_MAX: usize = 6;
-/// Far more than the streams that command one node within hours.
-const STREAMS_MAX: usize = 256;
 
 /// Each of these numbers of a stream has ended, or is a command to one of these targets.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -63,14 +61,15 @@ impl Gap {
         self.targets.join(&filling);
     }
 
+    /// Only numbers can be left out. Any target that was filled in might be the one that the gap is meant for.
     fn bound(&mut self, runs_max: usize) {
-        self.targets.fill_gaps_beyond(TARGET_RUNS_MAX);
         let excess = self.numbers.runs().nth(runs_max);
         excess.into_iter().for_each(|run| self.numbers.remove_run(run.start..u32::MAX));
     }
 }
 
-/// They are kept in memory alone, as a neighbour can always tell them again.
+/// They are kept in memory alone, as a neighbour can always tell them again. A command needs those of all earlier streams
+/// at once, so none is dropped to make room for another.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Gaps(BTreeMap<StreamId, Vec<Gap>>);
 
@@ -78,9 +77,6 @@ impl Gaps {
     /// Returns whether it is news. `concerns` are the targets that matter here now.
     pub fn add(&mut self, stream: StreamId, mut gap: Gap, concerns: &IdSet) -> bool {
         gap.bound(NUMBER_RUNS_MAX);
-        if self.0.len() == STREAMS_MAX && !self.0.contains_key(&stream) {
-            self.0.pop_first();
-        }
         let gaps = self.0.entry(stream).or_default();
         let as_telling = gaps.iter().filter(|known| known.targets.minus(&gap.targets).is_empty());
         if gap.numbers.minus(&IdSet::union(as_telling.map(|known| &known.numbers))).is_empty() {
@@ -114,7 +110,7 @@ impl Gaps {
         all
     }
 
-    pub fn streams(&self) -> impl Iterator<Item = StreamId> + '_ {
+    pub fn streams(&self) -> impl ExactSizeIterator<Item = StreamId> + '_ {
         self.0.keys().copied()
     }
 

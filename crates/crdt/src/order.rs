@@ -11,7 +11,7 @@ use echelon_incident::NodeId;
 pub use issuing::Issuing;
 use serde::Serialize;
 
-use crate::{CommandId, CommandLog, Entry, IdSet, Join, SECOND, StreamId, Time};
+use crate::{CommandId, CommandLog, Entry, IdSet, Incarnation, Join, SECOND, StreamId, Time};
 
 /// Ages are measured on other nodes' clocks, which may run slow by one part in this many.
 const DRIFT: Time = 1_000;
@@ -69,8 +69,12 @@ fn follows(log: &CommandLog, stream: StreamId) -> &[CommandId] {
     log.get(&stream.command(1)).map_or(&[], |first| &first.header.after)
 }
 
-/// The commands that an issuer knew of as it issued one: the last number of each stream.
-struct Past(BTreeMap<StreamId, u32>);
+/// The commands that an issuer knew of as it issued one.
+struct Past {
+    /// The last number of each stream.
+    lasts: BTreeMap<StreamId, u32>,
+    starts: BTreeSet<Incarnation>,
+}
 
 impl Past {
     fn of(log: &CommandLog, id: CommandId) -> Self {
@@ -83,7 +87,7 @@ impl Past {
                 *last = earlier.number.max(*last);
             }
         }
-        Self(lasts)
+        Self { starts: lasts.keys().map(|stream| stream.incarnation).collect(), lasts }
     }
 
     /// Whether `other` was issued before `id`, whose past this is. Starts don't overlap, so one that knew of another's
@@ -92,9 +96,28 @@ impl Past {
         if other.stream.incarnation == id.stream.incarnation {
             other < id
         } else {
-            self.0.keys().any(|stream| stream.incarnation == other.stream.incarnation)
+            self.starts.contains(&other.stream.incarnation)
         }
     }
+}
+
+/// Of one command from each of an issuer's streams, in the order of their ids, the first whose past shows none of the others.
+/// It takes one pass over the streams, as each names only earlier ones.
+fn first_of<'a>(log: &CommandLog, issuer: NodeId, due: &[(CommandId, &'a Entry)]) -> Option<(CommandId, &'a Entry)> {
+    let mut first_by_start = BTreeMap::new();
+    due.iter().for_each(|&(id, _)| _ = first_by_start.entry(id.stream.incarnation).or_insert(id));
+    let streams: Vec<StreamId> = stream_ends(log, issuer).map(|(id, _)| id.stream).collect();
+    let mut later = BTreeSet::new();
+    for &stream in streams.iter().rev() {
+        let is_due = |start| start != stream.incarnation && first_by_start.contains_key(&start);
+        if follows(log, stream).iter().any(|last| is_due(last.stream.incarnation) || later.contains(&last.stream)) {
+            later.insert(stream);
+        }
+    }
+    // Only an issuer that lost its disk has streams that name no order.
+    due.iter().copied().min_by_key(|&(id, entry)| {
+        (later.contains(&id.stream) || first_by_start[&id.stream.incarnation] < id, entry.issued.time())
+    })
 }
 
 impl CommandId {
@@ -151,21 +174,28 @@ impl Inbox {
             let is_over = entry.is_dead() || entry.expires_at().is_some_and(|at| at <= held.now);
             !is_over && !self.has(id) && (held.binds)(id, entry)
         };
-        let mut streams = BTreeSet::new();
+        let mut last_stream = None;
         let due = held.log.range(CommandId::all_of(issuer));
-        let due = due.filter(|&(&id, entry)| entry.body.is_some() && is_owed(id, entry) && streams.insert(id.stream));
-        let due: Vec<_> = due.map(|(&id, entry)| (id, entry, Past::of(held.log, id))).collect();
-        // Only an issuer that lost its disk has streams that name no order.
-        let first = due.iter().min_by_key(|(id, entry, past)| {
-            (due.iter().any(|&(other, ..)| past.shows(other, *id)), entry.issued.time())
+        let due = due.filter(|&(&id, entry)| {
+            let is_first = last_stream != Some(id.stream) && entry.body.is_some() && is_owed(id, entry);
+            last_stream = if is_first { Some(id.stream) } else { last_stream };
+            is_first
         });
-        let Some(&(id, entry, ref past)) = first else { return Next::Nothing };
+        let due: Vec<_> = due.map(|(&id, entry)| (id, entry)).collect();
+        let Some((id, entry)) = (!due.is_empty()).then(|| first_of(held.log, issuer, &due)).flatten() else {
+            return Next::Nothing;
+        };
+        let past = Past::of(held.log, id);
 
         let (mut awaited, mut passes_one) = (Numbers::new(), false);
-        for (&stream, &last) in &past.0 {
+        for (&stream, &last) in &past.lasts {
             let here = held.log.range(stream.command(0)..=stream.command(last));
             let here = here.filter(|&(&id, entry)| !is_owed(id, entry)).map(|(id, _)| id.number);
-            let missing = IdSet::from(1..last + 1).minus(&here.collect()).minus(&(held.needless)(stream));
+            let absent = IdSet::from(1..last + 1).minus(&here.collect());
+            if absent.is_empty() {
+                continue;
+            }
+            let missing = absent.minus(&(held.needless)(stream));
             let unless_in =
                 |all: &Numbers, numbers: &IdSet| all.get(&stream).map_or(numbers.clone(), |these| numbers.minus(these));
             let unlost = unless_in(&self.lost, &missing);
@@ -177,7 +207,7 @@ impl Inbox {
         if !awaited.is_empty() {
             return Next::Waits(awaited);
         }
-        Next::Enters(id, self.doubt(held, id, entry, past).or(passes_one.then_some(Doubt::OrderUnknown)))
+        Next::Enters(id, self.doubt(held, id, entry, &past).or(passes_one.then_some(Doubt::OrderUnknown)))
     }
 
     fn doubt(&self, held: &Holdings, id: CommandId, entry: &Entry, past: &Past) -> Option<Doubt> {

@@ -112,6 +112,29 @@ fn gaps_with_too_many_targets_to_keep_exactly_still_leave_out_the_device() {
 }
 
 #[test]
+fn a_gap_names_none_of_a_side_s_devices_however_they_are_scattered_among_its_targets() {
+    for count in [129, 1_290, 12_900] {
+        let concerns: IdSet = (0..count).map(|place| 2 * place).collect();
+        let stream: Vec<u32> = (0..count).map(|place| 2 * place + 1).collect();
+        let (mut whole, mut singly) = (Gaps::default(), Gaps::default());
+        whole.add(STREAM, all_for_others(&stream, &concerns).shortened(|| concerns.clone()), &concerns);
+        for number in 0..count.min(1_290) {
+            singly.add(STREAM, gap_of(&stream, [number].into_iter()), &concerns);
+        }
+        assert_eq!(whole.apart_from(STREAM, &concerns).numbers, IdSet::from(0..count));
+        assert_eq!(singly.apart_from(STREAM, &concerns).numbers, IdSet::from(0..count.min(1_290)));
+    }
+}
+
+#[test]
+fn the_gaps_of_any_number_of_streams_are_known_at_once() {
+    let (mut gaps, concerns) = (Gaps::default(), IdSet::of(7));
+    let streams = || (1..=2_570).map(|epoch| StreamId { epoch, ..STREAM });
+    streams().for_each(|stream| _ = gaps.add(stream, Gap::of(2, NodeId(8)), &concerns));
+    assert!(streams().all(|stream| gaps.apart_from(stream, &concerns).numbers == IdSet::of(2)));
+}
+
+#[test]
 fn a_gap_too_long_to_send_whole_gets_through_in_turns() {
     let (concerns, others) = (IdSet::of(7), IdSet::of(8));
     let all: IdSet = (1..3_000).map(|number| 2 * number).collect();

@@ -31,10 +31,14 @@ counters! {
     frames_sent,
     frames_lost,
     items_malformed,
+    /// Not sent, as no neighbour would take an item of that length.
+    items_too_long,
     /// The sender may not speak for that device or unit.
     items_unauthorised,
     signatures_refused,
     resync_rounds,
+    /// Times that a comparison's questions were asked again, for want of an answer.
+    resync_stalls,
     /// Records sent because a comparison of digests found them missing.
     resync_records,
     events_saved,

@@ -129,7 +129,7 @@ impl<'a> Composer<'a> {
             let queued = outbox.queued(class).next();
             Some((class, queued.or_else(|| outbox.next_waiting(class))?))
         });
-        _ = orders.into_iter().chain(urgent).all(|(class, key)| self.add_key(class, key));
+        self.add_until_cut(orders.into_iter().chain(urgent));
     }
 
     /// For a lossy link: the keys that are due first. An evacuation takes its issuer's earlier commands with it.
@@ -283,6 +283,10 @@ impl<'a> Composer<'a> {
     /// Fills a frame of the size for orders, and returns the last key that it took.
     fn add_in_order(&mut self, keys: impl IntoIterator<Item = (Class, Key)>) -> Option<(Class, Key)> {
         self.capacity = capacity_within(&self.records, ORDERS_FRAME_BYTES);
+        self.add_until_cut(keys)
+    }
+
+    fn add_until_cut(&mut self, keys: impl IntoIterator<Item = (Class, Key)>) -> Option<(Class, Key)> {
         let (messages, mut last) = (self.exchange.outbox.message_count(), None);
         for (class, key) in keys {
             // Once a long record has been cut, its pieces go before another is.
@@ -407,7 +411,14 @@ impl<'a> Composer<'a> {
         }
         // Pieces are cut for the smallest frame, so that any frame can take one.
         let smallest = capacity_within(&self.records, FRAME_BYTES);
-        let has_room = class <= Class::Maydays || self.exchange.outbox.message_count() < MESSAGES_MAX;
+        let outbox = &self.exchange.outbox;
+        // Orders and maydays wait for no pieces but those of their own class.
+        let ahead = if class <= Class::Maydays {
+            outbox.queued(class).take_while(|key| matches!(key, Key::Message(_))).count()
+        } else {
+            outbox.message_count()
+        };
+        let has_room = ahead < MESSAGES_MAX;
         if bytes.len() <= self.capacity.max(smallest) || !self.payload.is_empty() || !has_room {
             return Placed::NoRoom;
         }

@@ -162,6 +162,7 @@ impl Framing<'_> {
             Carries::Records(lead) => composer.fill(lead, turn.repeats_criticals, turn.is_lossy),
         }
         let (payload, ask, token) = composer.finish(turn.is_bulk);
+        self.counters.items_too_long += u64::from(exchange.outbox.take_too_long());
         if payload.is_empty() && !turn.goes_empty {
             // What was due turned out to be no longer worth sending.
             return Some(now + MILLISECOND);

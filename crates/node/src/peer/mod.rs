@@ -11,7 +11,7 @@ mod pieces;
 pub use key::{Class, Key, Part};
 pub use outbox::Outbox;
 pub use pieces::Pieces;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use echelon_crdt::{CommandId, EventId, IdSet, Incarnation, MILLISECOND, SECOND, Time};
 use echelon_incident::NodeId;
@@ -82,6 +82,8 @@ pub struct Exchange {
     pub messages_seen: IdSet,
     /// On a spare link, when to stop sending the commands that were offered to it.
     pub spare_until: Option<Time>,
+    /// The commands that were queued only because the peer stands by for their targets, each with until when.
+    pub standby_copies: VecDeque<(Time, CommandId, Part)>,
     /// When each unit's summary was last queued, and a hash of its totals then.
     pub summaries_sent: BTreeMap<NodeId, (Time, u64)>,
     pub scheduler: Scheduler,

@@ -8,7 +8,7 @@ use echelon_incident::NodeId;
 
 use super::backlog::Backlog;
 use super::{Class, Key, Part};
-use crate::wire::{Age, Message};
+use crate::wire::{Age, Item, Message};
 
 /// The first and the latest frame to carry a key's present value.
 type Carried = Option<(u64, u64)>;
@@ -37,6 +37,8 @@ pub struct Outbox {
     /// With when each was queued.
     messages: BTreeMap<u32, (Message, Time)>,
     next_serial: u32,
+    /// How many items were too long to send, since that was last asked.
+    too_long: u32,
 }
 
 /// An emptied map keeps up to a kilobyte, on each of a crew's fifty links.
@@ -154,6 +156,10 @@ impl Outbox {
     /// Whether any have yet to become keys.
     pub fn owes_criticals(&self, class: Class) -> bool {
         self.backlogs.contains_key(&class)
+    }
+
+    pub fn is_queued(&self, class: Class, key: Key) -> bool {
+        self.keys.contains_key(&(class, key))
     }
 
     pub fn has_any(&self, class: Class, that: impl Fn(Key) -> bool) -> bool {
@@ -373,10 +379,15 @@ impl Outbox {
         Some(message)
     }
 
-    /// Queues an item that is too long for a frame. An event stays owed until all its pieces have crossed.
+    /// Queues an item that is too long for a frame. An event stays owed until all its pieces have crossed. An item that the
+    /// peer would refuse for its length is only counted.
     pub fn post_in_pieces(&mut self, now: Time, class: Class, key: Option<Key>, item: &[u8], piece_bytes: usize) {
         let piece_bytes = item.len().div_ceil(item.len().div_ceil(piece_bytes));
-        let count = u8::try_from(item.len().div_ceil(piece_bytes)).expect("no item takes 255 frames");
+        let count = u8::try_from(item.len().div_ceil(piece_bytes)).ok();
+        let Some(count) = count.filter(|_| item.len() <= Item::BYTES_MAX) else {
+            self.too_long += 1;
+            return;
+        };
         let serials = self.next_serial..self.next_serial + u32::from(count);
         self.cut.extend(key.filter(|key| key.event().is_some()).map(|key| (class, key, serials)));
         for (index, bytes) in (0..count).zip(item.chunks(piece_bytes)) {
@@ -392,6 +403,14 @@ impl Outbox {
 
     pub fn message_count(&self) -> usize {
         self.messages.len()
+    }
+
+    pub fn count_messages(&self, that: impl Fn(&Message) -> bool) -> usize {
+        self.messages.values().filter(|(message, _)| that(message)).count()
+    }
+
+    pub fn take_too_long(&mut self) -> u32 {
+        std::mem::take(&mut self.too_long)
     }
 
     /// Those of events don't count, as a flood of them must hold up nothing else.

@@ -27,6 +27,9 @@ use echelon_incident::Topology;
 /// How long a node waits for a neighbour that it has not heard, before it counts it as out of reach, and for a child
 /// that it hears to attach, before it takes it to be on a detour.
 const GRACE: Time = 15 * SECOND;
+/// How long a unit keeps the commands that it has from those below, while it waits for the rest from above. Its way up may be
+/// busy with others' commands, or keep restarting. This leaves half of an order's deadline.
+const ORDERS_HELD_FOR: Time = 30 * SECOND;
 /// Progress is reviewed every second, so a longer gap means that the node itself was not running.
 const PAUSE_MIN: Time = 3 * SECOND;
 
@@ -152,6 +155,8 @@ impl Recovering<'_> {
         // Orders for those below wait on this, so an outage does not put it off.
         if now - self.started_at > GRACE && !has_upstream {
             self.set_readiness(Readiness { informed: [true; 2] });
+        } else if now - self.started_at > ORDERS_HELD_FOR {
+            self.set_readiness(Readiness { informed: [true, self.progress.readiness.can_answer(Section::Roster)] });
         }
         let is_top = self.incident.tree.is_command(self.me) || (waited && !has_upstream && !self.route.wants_detour());
         let is_helped = is_level || self.peers.values().any(|peer| peer.is_alive && peer.has_given_all());

@@ -1,9 +1,9 @@
 //! A command goes only to those that it may bind. All others under its issuer get a gap in its place, and the gaps that
 //! wait on a link join into one. So no count of commands for others delays an order there.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use echelon_crdt::{CommandId, Gap, Join, StreamId};
+use echelon_crdt::{CommandId, Gap, IdSet, Join, SECOND, StreamId, Time};
 use echelon_incident::NodeId;
 
 use super::Replicating;
@@ -14,9 +14,18 @@ use crate::peer::{Class, Key, Part, Source};
 use crate::replica::{Interest, Replica};
 use crate::wire::Item;
 
-/// What each `Key::Gap` of one link stands for.
+/// A gap may come before the header that names its stream. So many of those are kept, besides one for each command.
+const UNNAMED_STREAMS_MAX: usize = 256;
+/// Longer than a side takes to ask again.
+const TOLD_KEPT_FOR: Time = 10 * SECOND;
+
 #[derive(Default)]
-pub struct GapsOwed(BTreeMap<StreamId, Gap>);
+pub struct GapsOwed {
+    /// What each `Key::Gap` of one link stands for.
+    owed: BTreeMap<StreamId, Gap>,
+    /// The numbers for which the peer's questions have been answered with a gap once and twice, and when it last asked.
+    told: BTreeMap<StreamId, ([IdSet; 2], Time)>,
+}
 
 impl Exchange {
     /// A gap whose targets concern the peer's side is of no use there, and would spoil all that it was joined with. So it
@@ -26,19 +35,35 @@ impl Exchange {
         if gap.numbers.is_empty() || !gap.is_apart_from(&concerns) {
             return false;
         }
-        self.gaps.0.retain(|&stream, owed| self.outbox.is_pending(Key::Gap(stream)) && owed.is_apart_from(&concerns));
-        if self.gaps.0.entry(stream).or_default().join(gap) {
+        let owed = self.gaps.owed.entry(stream).or_default();
+        if !self.outbox.is_pending(Key::Gap(stream)) || !owed.is_apart_from(&concerns) {
+            *owed = Gap::default();
+        }
+        if owed.join(gap) {
             // An acknowledgment of what it was before must not settle it.
             self.outbox.forget(Key::Gap(stream));
         }
-        if !self.outbox.has_any(class, |key| key == Key::Gap(stream)) {
+        if !self.outbox.is_queued(class, Key::Gap(stream)) {
             self.outbox.mark(class, Key::Gap(stream));
         }
         true
     }
 
+    /// For numbers that the peer asks for, and that a gap covers. Returns those for which it has had two gaps already, and
+    /// so can't use one.
+    pub(super) fn note_asked_past_gap(&mut self, now: Time, stream: StreamId, numbers: &IdSet) -> IdSet {
+        let ([once, twice], asked_at) = self.gaps.told.entry(stream).or_default();
+        *asked_at = now;
+        let in_vain = numbers.intersection(twice);
+        if !self.outbox.is_pending(Key::Gap(stream)) {
+            twice.join(&numbers.intersection(once));
+            once.join(numbers);
+        }
+        in_vain
+    }
+
     pub fn gap_item(&self, replica: &Replica, stream: StreamId) -> Option<Item> {
-        Some(Item::Gap { stream, gap: self.gaps.0.get(&stream)?.shortened(|| self.interest.concerns(replica)) })
+        Some(Item::Gap { stream, gap: self.gaps.owed.get(&stream)?.shortened(|| self.interest.concerns(replica)) })
     }
 }
 
@@ -71,6 +96,20 @@ impl Replicating<'_> {
         if self.replica.gaps.add(stream, gap.clone(), &concerns) {
             self.changes.push_back(Change::Gap);
             self.spread_gap(stream, &gap, Some(from), |_, _| true);
+        }
+        let log = self.replica.commands();
+        if self.replica.gaps.streams().len() > log.len() + UNNAMED_STREAMS_MAX {
+            let named = log.iter().flat_map(|(id, entry)| entry.header.after.iter().chain([id]));
+            let named: BTreeSet<StreamId> = named.map(|id| id.stream).collect();
+            self.replica.gaps.retain(|stream| named.contains(&stream));
+        }
+    }
+
+    /// At every tick.
+    pub(super) fn forget_told_gaps(&mut self) {
+        for Exchange { gaps, outbox, .. } in self.peers.exchanges_mut() {
+            gaps.owed.retain(|&stream, _| outbox.is_pending(Key::Gap(stream)));
+            gaps.told.retain(|_, &mut (_, asked_at)| self.now - asked_at < TOLD_KEPT_FOR);
         }
     }
 

@@ -8,11 +8,10 @@ use echelon_incident::NodeId;
 
 use super::Replicating;
 use super::Replicator;
-use super::probe::ANSWERS_MAX;
 use super::shared::signed_part;
 use crate::change::Change;
 use crate::peer::{Class, Key, Part, Peer};
-use crate::wire::{Message, Section};
+use crate::wire::{Item, Message, Section};
 
 /// Most commands that come out of order are a lost frame's, which is sent again sooner than this.
 const ASK_AFTER: Time = SECOND;
@@ -24,8 +23,12 @@ const STRANDED_AFTER: Time = ASK_PERIOD - SECOND;
 const HOPEFUL_FOR: Time = 20 * SECOND;
 /// The first runs are asked for first.
 const RUNS_MAX: usize = 32;
-/// More streams than any honest side waits for at once.
+/// The most streams that are asked about at once. Each that is answered makes room for another.
 const STREAMS_MAX: usize = 64;
+/// The most commands that one question gets in place of a gap. They take a link less time than it takes to ask again.
+const IN_PLACE_OF_GAP_MAX: usize = 16;
+/// The most questions and answers that wait on a link. The rest come with the next question.
+const QUEUED_MAX: usize = 4 * STREAMS_MAX;
 
 #[derive(Default)]
 pub struct Missing {
@@ -71,6 +74,7 @@ impl Missing {
 impl Replicating<'_> {
     /// At every tick.
     pub(crate) fn ask_for_awaited(&mut self) {
+        self.forget_told_gaps();
         if self.state.missing.ask_at.is_some_and(|at| at <= self.now) {
             self.state.missing.ask_at = Some(self.now + ASK_PERIOD);
             self.state.missing.awaited.clone().iter().for_each(|(&stream, numbers)| self.fetch(stream, numbers, None));
@@ -92,7 +96,10 @@ impl Replicating<'_> {
             let mut gap = exchange.interest.gap_in(replica, stream);
             gap.numbers.remove_run(0..lacked.iter().next().unwrap_or(u32::MAX));
             if gap.numbers.meets(&lacked) {
+                let covered = lacked.intersection(&gap.numbers).runs().take(RUNS_MAX).collect();
+                let in_vain = exchange.note_asked_past_gap(self.now, stream, &covered);
                 lacked = lacked.minus(&gap.numbers);
+                lacked.join(&in_vain.iter().take(IN_PLACE_OF_GAP_MAX).collect());
                 exchange.owe_gap(replica, Class::Orders, stream, &gap);
             }
         }
@@ -150,7 +157,9 @@ impl Replicating<'_> {
 
     fn may_find_a_way(&self, issuer: NodeId) -> bool {
         let is_starting = !self.progress.readiness.can_answer(Section::Orders);
-        is_starting || self.route.wants_detour() || (issuer == self.me && !self.progress.gathered)
+        let may_regain_own =
+            !self.progress.gathered || (!self.progress.ready && self.peers.live_upstreams().next().is_some());
+        is_starting || self.route.wants_detour() || (issuer == self.me && may_regain_own)
     }
 
     pub(crate) fn receive_out_of_reach(&mut self, stream: StreamId, numbers: &IdSet, is_lost: bool) {
@@ -161,14 +170,17 @@ impl Replicating<'_> {
         let has_asked = |id: &NodeId| self.peers[id].exchange.as_ref().is_some_and(|with| with.asked_until > now);
         let way = self.way_to(stream.issuer);
         for id in self.peers.keys().copied().filter(|&id| Some(id) != way).filter(has_asked).collect::<Vec<_>>() {
-            self.post_on_missing(id, Message::OutOfReach(stream, numbers.clone(), is_lost));
+            self.post_on_missing(
+                id,
+                Message::OutOfReach(stream, numbers.runs().take(Item::RUNS_MAX).collect(), is_lost),
+            );
         }
     }
 
     fn post_on_missing(&mut self, id: NodeId, message: Message) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         peer.wake();
-        if let Some(exchange) = peer.exchange.as_mut().filter(|to| to.outbox.message_count() < ANSWERS_MAX) {
+        if let Some(exchange) = peer.exchange.as_mut().filter(|to| to.outbox.message_count() < QUEUED_MAX) {
             exchange.outbox.post(self.now, Class::Roster, message);
         }
     }

@@ -3,20 +3,22 @@
 //! The lower node sends digests of ranges of the shared records, and splits those that differ. Every step is a
 //! short message that stands alone, so five seconds of contact makes five seconds of progress.
 
+mod stall;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use echelon_crdt::{SECOND, StreamId, Time};
 use echelon_incident::NodeId;
 use rand::Rng;
+use stall::Stall;
 
 use super::Replicating;
 use super::probe::{ANSWERS_MAX, Probe, probes_max, within};
 use super::repair::MANY_STARTS;
 use super::shared::{Record, shared};
 use crate::change::Change;
-use crate::peer::Peer;
-use crate::peer::{Class, Key, Part};
+use crate::peer::{Class, Exchange, Key, Part, Peer};
 use crate::wire::{Message, Section, Verdict};
 
 const PERIOD: Range<Time> = 40 * SECOND..50 * SECOND;
@@ -90,6 +92,7 @@ pub struct Resync {
     pub is_current: bool,
     /// Whether it has grown since this round began to compare them.
     is_wider: bool,
+    pub stall: Stall,
 
     // On the upper node.
     /// A leaf's verdict waits until the records that it calls for are delivered, and so vouches for them.
@@ -153,6 +156,7 @@ impl Replicating<'_> {
     pub fn drive_answers(&mut self, id: NodeId) {
         self.announce_arrival(id);
         self.queue_owed_starts(id);
+        self.withdraw_standby_copies(id);
         let Some(peer) = self.peers.get_mut(&id) else { return };
 
         let Some(exchange) = &mut peer.exchange else { return };
@@ -171,8 +175,28 @@ impl Replicating<'_> {
         }
     }
 
+    /// Whatever has become of a question or its answer, the comparison goes on.
+    fn ask_again_if_stalled(&mut self, id: NodeId) {
+        let Some(Peer { is_alive, exchange: Some(exchange), .. }) = self.peers.get_mut(&id) else { return };
+        let Exchange { resync: Resync { round, stall, .. }, outbox, .. } = &mut **exchange;
+        let is_open = |round: &Round| !round.asked.is_empty() || !round.undated.is_empty();
+        let is_question = |message: &Message| matches!(message, Message::Probe { .. } | Message::AskStock(..));
+        let is_waiting = *is_alive && round.as_ref().is_some_and(is_open) && outbox.count_messages(is_question) == 0;
+        if !stall.review(self.now, is_waiting) {
+            return;
+        }
+        self.counters.resync_stalls += 1;
+        let Some(round) = round else { return };
+        for probe in std::mem::take(&mut round.asked).into_values() {
+            let Range { start, end } = probe.span();
+            round.unasked.insert((probe.section, start, end, probe.leaf || probe.ranges().nth(1).is_some()));
+        }
+        round.undated.iter().for_each(|&stream| outbox.mark(Class::Roster, Key::Dates(stream, true)));
+    }
+
     /// Takes a comparison with a live upstream as far as it can go for now.
     pub fn drive_round(&mut self, id: NodeId) {
+        self.ask_again_if_stalled(id);
         let reaches_ic = self.is_device && self.all_upstreams_reach_ic();
         let Some(Peer { is_upstream: true, is_alive: true, exchange: Some(exchange), .. }) = self.peers.get_mut(&id)
         else {
@@ -277,7 +301,11 @@ impl Replicating<'_> {
         let Some(exchange) = self.peers.exchange_mut(id) else { return };
         let is_first = !exchange.resync.is_level;
         let Some(round) = &mut exchange.resync.round else { return };
-        let Some(probe) = round.asked.remove(&verdict.probe).filter(|_| verdict.differs != 0) else { return };
+        let Some(probe) = round.asked.remove(&verdict.probe) else { return };
+        exchange.resync.stall.end();
+        if verdict.differs == 0 {
+            return;
+        }
         let is_early = round.is_early;
         let records = shared(self.replica, &self.route.interest, probe.section, probe.span());
         let (mut lacked, mut disowned) = (Vec::new(), Vec::new());
@@ -334,7 +362,8 @@ impl Replicating<'_> {
 
     pub(crate) fn receive_probe(&mut self, id: NodeId, serial: u32, probe: &Probe) {
         let Some(exchange) = self.peers.exchange_mut(id) else { return };
-        if exchange.resync.verdicts.len() + exchange.outbox.message_count() > ANSWERS_MAX {
+        let queued = exchange.outbox.count_messages(|message| matches!(message, Message::Verdict(_)));
+        if exchange.resync.verdicts.len() + queued > ANSWERS_MAX {
             self.counters.items_unauthorised += 1;
             return;
         }

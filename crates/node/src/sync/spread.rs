@@ -6,7 +6,7 @@ use echelon_incident::{NodeId, Tier, Topology};
 use super::Replicating;
 use crate::peer::Exchange;
 use crate::peer::Source;
-use crate::peer::{Class, Outbox, Part};
+use crate::peer::{Class, Key, Outbox, Part};
 use crate::replica::{Interest, Replica};
 
 /// How long a command is worth sending over spare links as well. That rides out a fade or a dead relay.
@@ -125,10 +125,31 @@ impl Replicating<'_> {
             if way == Way::Spare {
                 exchange.spare_until = Some(now + FRESH_FOR);
             }
+            if way == Way::Down && !wanted() {
+                exchange.standby_copies.push_back((now + FRESH_FOR, id, part));
+            }
             let class = if way == Way::Up { class_up } else { Class::Orders };
             exchange.queue_command_in(class, id, part);
             true
         });
+    }
+
+    /// A copy that has not crossed while it was fresh is of no more use, and would hold up that side's own orders.
+    pub(super) fn withdraw_standby_copies(&mut self, peer: NodeId) {
+        let Some(exchange) = self.peers.exchange_mut(peer).filter(|to| !to.standby_copies.is_empty()) else { return };
+        while let Some(&(_, id, part)) = exchange.standby_copies.front().filter(|&&(until, ..)| until <= self.now) {
+            exchange.standby_copies.pop_front();
+            let entry = self.replica.commands().get(&id);
+            let needed = entry.and_then(|entry| exchange.interest.fullest_part(self.replica, id, entry));
+            if needed != Some(part) && exchange.outbox.is_queued(Class::Orders, Key::Command(id, part)) {
+                exchange.outbox.forget(Key::Command(id, part));
+                // It may have taken the place of a part that the side does need.
+                needed.into_iter().for_each(|needed| exchange.queue_command(false, id, needed));
+            }
+        }
+        if exchange.standby_copies.is_empty() {
+            exchange.standby_copies.shrink_to_fit();
+        }
     }
 
     pub(super) fn spread_receipts(&mut self, id: CommandId, rung: u8, devices: &IdSet, source: Source) {
