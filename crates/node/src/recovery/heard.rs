@@ -55,17 +55,18 @@ impl Heard {
     }
 
     /// The relays out of reach whose children have all been heard by other ways.
-    fn bypassed(&self, replica: &Replica, detoured: &IdSet) -> IdSet {
+    fn bypassed(&self, replica: &Replica, detoured: &IdSet, is_ready: bool) -> IdSet {
         let (tree, own) = (replica.tree(), replica.unit_of(self.me));
-
         let is_bypassed = |&unit: &NodeId| {
             let children = match tree.is_crew(unit) {
-                true if detoured.is_empty() => return false,
+                true if detoured.is_empty() && !is_ready && unit != own => return false,
                 true => replica.members(unit),
                 false => tree.child_set(unit),
             };
             let is_passed = !tree.contains(unit, own) || tree.lineage(unit).any(|above| self.has(above));
-            is_passed && !children.is_empty() && children.minus(&self.nodes).minus(detoured).is_empty()
+            is_passed
+                && (!children.is_empty() || (is_ready && self.is_surely_empty(replica, unit)))
+                && children.minus(&self.nodes).minus(detoured).is_empty()
         };
         let silent = self.lacking(replica).minus(replica.reach());
         silent
@@ -75,6 +76,17 @@ impl Heard {
             .filter(is_bypassed)
             .map(|unit| unit.0)
             .collect()
+    }
+
+    /// For a crew that has no one by our roster. That may be from before a return, unless it agrees with the strike team's,
+    /// or all who began there are answering from elsewhere.
+    fn is_surely_empty(&self, replica: &Replica, crew: NodeId) -> bool {
+        let tree = replica.tree();
+        let witness = tree.lineage(crew).skip(1).find(|&above| above != self.me);
+        let is_team_or_ours = |&above: &NodeId| above == tree.team_of(crew) || self.me == tree.team_of(crew);
+        let leavers = tree.listed_in(crew).minus(replica.amendments.retired());
+        witness.filter(is_team_or_ours).is_some_and(|above| self.has(above))
+            || leavers.iter().all(|device| replica.is_present(NodeId(device)))
     }
 
     /// This node's devices whose crews have been heard.
@@ -102,7 +114,7 @@ impl Recovering<'_> {
         }
         if !self.progress.heard.lacking(self.replica).is_empty() {
             let devices = self.proved_in_touch().intersection(&self.incident.tree.devices());
-            self.hear_of(&self.progress.heard.bypassed(self.replica, &devices));
+            self.hear_of(&self.progress.heard.bypassed(self.replica, &devices, self.progress.ready));
         }
     }
 }

@@ -1,9 +1,15 @@
 //! What the nodes on the lower side of a link need. Both ends work it out alike, so they can compare digests of it.
 
+use std::collections::BTreeMap;
+
 use echelon_crdt::{CommandId, Entry, IdSet, Join, Receipts};
 use echelon_incident::{NodeId, Tier, Topology};
 
 use super::Replica;
+
+/// The devices that are served through a side that their crew is not on, by crew. One that has never left its strike team
+/// needs nothing that a crew there lacks, but for its own crew's summary, so only that crew is named.
+pub type Guests = BTreeMap<NodeId, IdSet>;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Interest {
@@ -13,8 +19,7 @@ pub struct Interest {
     device: Option<NodeId>,
     /// The devices whose events and receipts belong on that side.
     members: IdSet,
-    /// Devices of other strike teams that are served through that side, each with its crew.
-    guests: Vec<(NodeId, NodeId)>,
+    guests: Guests,
 }
 
 impl Interest {
@@ -50,13 +55,27 @@ impl Interest {
         &self.members
     }
 
-    pub fn guests(&self) -> &[(NodeId, NodeId)] {
+    pub fn guests(&self) -> &Guests {
         &self.guests
     }
 
-    /// Returns whether they differ.
-    pub fn set_guests(&mut self, guests: Vec<(NodeId, NodeId)>) -> bool {
-        std::mem::replace(&mut self.guests, guests) != self.guests
+    pub fn set_guests(&mut self, guests: Guests) {
+        self.guests = guests;
+    }
+
+    /// Whether the device is a member or a guest.
+    pub fn serves(&self, device: NodeId) -> bool {
+        self.served().any(|devices| devices.contains(device.0))
+    }
+
+    /// The members, and the guests from each crew.
+    pub fn served(&self) -> impl Iterator<Item = &IdSet> {
+        [&self.members].into_iter().chain(self.guests.values())
+    }
+
+    /// The tops and the guests' crews. That side needs whatever is above these, and the rest of their strike teams.
+    fn places(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.tops.iter().chain(self.guests.keys()).copied()
     }
 
     pub fn is_device(&self) -> bool {
@@ -78,7 +97,7 @@ impl Interest {
 
     /// Whether any node in `unit`, or an ancestor of it, is there.
     pub fn touches(&self, tree: &Topology, unit: NodeId) -> bool {
-        self.tops.iter().any(|&top| tree.contains(unit, top)) || self.has_over(tree, unit)
+        self.places().any(|place| tree.contains(unit, place)) || self.has_over(tree, unit)
     }
 
     /// A roster is held throughout its division.
@@ -98,28 +117,27 @@ impl Interest {
 
     /// All the units that it `holds_commands_of`.
     pub fn issuers(&self, tree: &Topology) -> IdSet {
-        let in_teams = self.tops.iter().map(|&top| tree.units_in(tree.team_of(top)));
+        let in_teams = self.places().map(|place| tree.units_in(tree.team_of(place)));
         IdSet::union(in_teams.chain([self.issuers_above(tree)]))
     }
 
     /// The units that command someone on that side, from outside it or from its top.
     pub fn issuers_above(&self, tree: &Topology) -> IdSet {
-        let lowest = self.tops.iter().copied().chain(self.guests.iter().map(|&(_, crew)| crew));
-        lowest.flat_map(|unit| tree.lineage(unit)).map(|unit| unit.0).collect()
+        self.places().flat_map(|unit| tree.lineage(unit)).map(|unit| unit.0).collect()
     }
 
     /// Whether the issuer commands anyone on that side.
     pub fn is_under(&self, tree: &Topology, issuer: NodeId) -> bool {
-        self.touches(tree, issuer) || self.guests.iter().any(|&(_, crew)| tree.contains(issuer, crew))
+        self.touches(tree, issuer)
     }
 
     /// The targets of the commands that can bind a device on that side. A crew may serve any device of its strike team.
     pub fn concerns(&self, replica: &Replica) -> IdSet {
         let tree = replica.tree();
-        let guests = self.guests.iter().map(|&(device, _)| device);
-        let mut devices = IdSet::union([&self.members, &guests.chain(self.device).map(|device| device.0).collect()]);
+        let mut devices = IdSet::union(self.served());
+        self.device.into_iter().for_each(|device| _ = devices.insert(device.0));
         if !self.is_device() {
-            let teams = self.tops.iter().filter(|&&top| tree.is_crew(top)).map(|&crew| tree.team_of(crew));
+            let teams = self.places().filter(|&place| tree.is_crew(place)).map(|crew| tree.team_of(crew));
             teams.for_each(|team| _ = devices.join(&replica.placed_in(team)));
         }
         let units = if self.is_device() { self.issuers_above(tree) } else { self.issuers(tree) };
@@ -128,7 +146,12 @@ impl Interest {
 
     pub fn wants_body(&self, replica: &Replica, id: CommandId, entry: &Entry) -> bool {
         let tree = replica.tree();
-        let is_for_guest = |&(device, crew): &(NodeId, NodeId)| replica.binds_in(id, entry, device, crew);
+        // A guest's card may have yet to come.
+        let is_for_guest = |(&crew, devices): (&NodeId, &IdSet)| {
+            let target = IdSet::of(replica.amendments.current_radio(entry.header.target).0);
+            let named = IdSet::union([target, replica.movers_of(entry)]).intersection(devices);
+            named.iter().any(|device| replica.binds_in(id, entry, NodeId(device), crew))
+        };
         let is_for_mover = || {
             replica
                 .movers_of(entry)
@@ -144,17 +167,25 @@ impl Interest {
             }
     }
 
-    /// A stream's first header names the streams before it, so all under the issuer need it.
+    /// A stream's first header names the streams before it, so all under the issuer need it. An expiry follows a
+    /// device as a cancellation does, since one that has been off can't tell the time.
     pub fn wants_header(&self, replica: &Replica, id: CommandId, entry: &Entry) -> bool {
         let tree = replica.tree();
         (id.number == 1 && self.is_under(tree, id.issuer()))
             || self.has_over(tree, id.issuer())
             || self.wants_body(replica, id, entry)
+            || (entry.expired && self.has_target_of(replica, id))
+    }
+
+    /// Whether a device that it serves has been the command's target.
+    pub fn has_target_of(&self, replica: &Replica, id: CommandId) -> bool {
+        let Some(all) = replica.receipts.get(&id) else { return false };
+        all.concerns(&self.members) || self.guests.values().any(|guests| all.concerns(guests))
     }
 
     /// A cancellation goes where the command does, and after any device that has been its target.
     pub fn wants_cancel(&self, replica: &Replica, id: CommandId, entry: &Entry) -> bool {
-        self.wants_body(replica, id, entry) || replica.receipts.get(&id).is_some_and(|all| all.concerns(&self.members))
+        self.wants_body(replica, id, entry) || self.has_target_of(replica, id)
     }
 
     /// Those at or above a command's issuer, or a unit that it is for, have its whole roll call.
@@ -177,7 +208,7 @@ impl Interest {
         if self.holds_roll_call(replica, id) {
             return devices.clone();
         }
-        let here = devices.intersection(&self.members);
+        let here = IdSet::union(self.served().map(|served| devices.intersection(served)));
         match replica.commands().get(&id).filter(|_| rung == Receipts::LISTED) {
             Some(entry) => here.iter().filter(|&device| !replica.binds(id, entry, NodeId(device))).collect(),
             None => here,
@@ -186,6 +217,8 @@ impl Interest {
 
     /// The units above that side, whose summaries it shows.
     pub fn units_above<'a>(&'a self, tree: &'a Topology) -> impl Iterator<Item = NodeId> + 'a {
-        self.tops.iter().flat_map(|&top| tree.lineage(top).skip(usize::from(!self.is_device())))
+        let above_tops = self.tops.iter().flat_map(|&top| tree.lineage(top).skip(usize::from(!self.is_device())));
+        let above_guests = self.guests.keys().flat_map(|&crew| tree.lineage(crew));
+        above_tops.chain(above_guests.filter(|&unit| !self.has_over(tree, unit)))
     }
 }

@@ -248,7 +248,7 @@ impl Replica {
 impl Interest {
     /// A device's maydays are held above it, and throughout its strike team.
     pub fn wants_maydays_of(&self, replica: &Replica, device: NodeId) -> bool {
-        self.members().contains(device.0) || self.holds_commands_of(replica.tree(), replica.crew_of(device))
+        self.serves(device) || self.holds_commands_of(replica.tree(), replica.crew_of(device))
     }
 }
 

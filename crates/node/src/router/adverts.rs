@@ -54,7 +54,17 @@ impl Routing<'_> {
                 readiness: if is_attached { readiness } else { Readiness::default() },
                 reach: self.replica.reach().intersection(&view),
                 word: if is_device { word.of_device() } else { word },
-                guests: if peer.is_upstream { self.route.interest.guests().to_vec() } else { Vec::new() },
+                guests: if peer.is_upstream {
+                    self.route
+                        .interest
+                        .guests()
+                        .iter()
+                        .flat_map(|(&c, d)| d.iter().map(move |d| (NodeId(d), c)))
+                        .take(256)
+                        .collect()
+                } else {
+                    Vec::new()
+                },
             };
             if advert != exchange.ours.1 {
                 exchange.ours = (exchange.ours.0 + 1, advert);
@@ -90,7 +100,13 @@ impl Routing<'_> {
                 if !was_attached || tops != exchange.interest.tops() {
                     exchange.interest = Interest::of_units(self.replica, tops);
                 }
-                exchange.interest.set_guests(advert.guests.clone());
+                exchange.interest.set_guests(advert.guests.iter().fold(
+                    super::route::Guests::new(),
+                    |mut g, &(d, c)| {
+                        g.entry(c).or_default().insert(d.0);
+                        g
+                    },
+                ));
             }
         }
         if was_attached && !is_attached && !is_upstream {

@@ -21,6 +21,8 @@ const BECKONS_MAX: usize = 8;
 pub struct Hosts {
     /// Those that it dials. None is of its own team.
     pub(super) dialled: BTreeSet<NodeId>,
+    /// The one that served it before its last move. Were all to take the first that answers, a team would crowd one crew.
+    pub(super) familiar: Option<NodeId>,
     /// The latest last.
     beckons: VecDeque<NodeId>,
     /// When it last heard a crew of its own team, or else joined that team.
@@ -45,6 +47,8 @@ impl Routing<'_> {
         let heard = self.peers.iter().filter(|(_, peer)| peer.is_alive).map(|(&crew, _)| crew);
         let known = heard.chain([from]).flat_map(|crew| self.crews_beside(crew));
         let hosts: BTreeSet<NodeId> = known.filter(|&crew| self.is_strange(crew)).collect();
+        self.route.hosts.familiar =
+            self.peers.live_upstreams().map(|(crew, _)| crew).find(|&crew| self.is_strange(crew));
         if self.is_strange(from) {
             self.route.hosts.at_home_at = self.now;
             let left = self.crews_beside(from);

@@ -12,6 +12,7 @@ use crate::change::Change;
 use crate::peer::Outbox;
 use crate::peer::{Peer, WATCHED_FOR};
 use crate::replica::Interest;
+pub(super) type Guests = std::collections::BTreeMap<NodeId, IdSet>;
 use crate::wire::Advert;
 use echelon_incident::Precedence;
 
@@ -63,6 +64,7 @@ struct Offer {
     is_strange: bool,
     is_detour: bool,
     is_change: bool,
+    is_unfamiliar: bool,
     hops: usize,
     via: NodeId,
 }
@@ -121,6 +123,7 @@ impl Routing<'_> {
             is_strange: self.is_strange(id),
             is_detour: Some(id) != parent,
             is_change: !peer.is_upstream,
+            is_unfamiliar: self.route.hosts.familiar != Some(id),
             hops: path.len(),
             via: id,
         };
@@ -186,17 +189,40 @@ impl Routing<'_> {
         upstreams
     }
 
-    /// The devices that send up through our side although their crew's commands would not come here.
-    fn guests(&self) -> Vec<(NodeId, NodeId)> {
-        let attached = self.peers.iter().filter(|(_, peer)| peer.is_alive && peer.is_attached());
-        let adverts = attached.filter_map(|(&id, peer)| Some((id, peer.advert()?)));
-        let all = adverts.flat_map(|(id, advert)| {
-            let device = advert.crew.filter(|_| self.incident.tree.is_device(id)).map(|crew| (id, crew));
-            device.into_iter().chain(advert.guests.iter().copied())
-        });
-        all.filter(|&(_, crew)| !self.route.interest.holds_commands_of(&self.incident.tree, crew))
-            .take(Advert::GUESTS_MAX)
-            .collect()
+    /// The devices that send up through our side although their crews are not on it.
+    fn guests(&self) -> Guests {
+        let (tree, side) = (&self.incident.tree, &self.route.interest);
+        let mut guests = Guests::new();
+        for (&id, peer) in self.peers.iter().filter(|(_, peer)| peer.is_alive && peer.is_attached()) {
+            let Some(advert) = peer.advert() else { continue };
+            if let Some(crew) = advert.crew.filter(|_| tree.is_device(id)) {
+                let is_at_home = tree.team_of(crew) == tree.team_of(self.me)
+                    && self.replica.card(id).crew.version == 0
+                    && !self.replica.amendments.enrolled().contains(id.0);
+                guests.entry(crew).or_default().join(&(!is_at_home).then_some(id.0).into_iter().collect());
+            }
+            peer.exchange
+                .iter()
+                .flat_map(|with| with.interest.guests())
+                .for_each(|(&crew, devices)| _ = guests.entry(crew).or_default().join(devices));
+        }
+        guests.retain(|&crew, _| !side.has_over(tree, crew));
+        guests
+    }
+
+    /// Their commands and maydays come by a comparison, and until it has ended we vouch for none of those.
+    fn review_guests(&mut self) {
+        let (guests, side) = (self.guests(), &mut self.route.interest);
+        let has_grown = guests.keys().any(|&crew| !side.holds_commands_of(&self.incident.tree, crew));
+        let has_newcomers = guests.values().flat_map(IdSet::iter).any(|device| !side.serves(NodeId(device)));
+        side.set_guests(guests);
+        for exchange in self.peers.exchanges_mut() {
+            if has_grown {
+                exchange.resync.widen();
+            } else if has_newcomers {
+                exchange.resync.again();
+            }
+        }
     }
 
     /// Works out which units are below, and which are in reach.
@@ -227,10 +253,8 @@ impl Routing<'_> {
                 }
             }
         }
-        let guests = self.guests();
-        if self.route.interest.set_guests(guests) {
-            self.peers.exchanges_mut().for_each(|exchange| exchange.resync.again());
-        }
+        self.review_guests();
+        let tree = &self.incident.tree;
         self.route.below = below;
         let carries_others = |id: NodeId, peer: &Peer| {
             tree.is_unit(id)

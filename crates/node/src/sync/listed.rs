@@ -109,7 +109,7 @@ impl Replicating<'_> {
         let placed = if self.progress.heard.has(self.replica.crew_of(device)) { one.clone() } else { IdSet::default() };
         self.own_commands(|entry| !entry.expired).into_iter().for_each(|id| self.list_among(id, &placed));
         self.each_onward(None, |replica, _, way, exchange| {
-            let is_there = way == Way::Down && exchange.interest.members().contains(device.0);
+            let is_there = way == Way::Down && exchange.interest.serves(device);
             let listed = replica.receipts.iter().filter(|(_, all)| is_there && all.has(Receipts::LISTED, device));
             for (&id, _) in listed {
                 if replica.commands().get(&id).is_some_and(|entry| !replica.binds(id, entry, device)) {

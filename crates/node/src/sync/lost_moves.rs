@@ -48,11 +48,9 @@ impl Replicating<'_> {
         let now = self.now;
         self.each_onward(source, |replica, peer, way, exchange| {
             let side = &exchange.interest;
-            let has_caller =
-                || side.wants_maydays_of(replica, device) || side.guests().iter().any(|&(guest, _)| guest == device);
             let leads_there = match way {
                 Way::Up => true,
-                Way::Down => peer == device || (!side.is_device() && has_caller()),
+                Way::Down => peer == device || (!side.is_device() && side.wants_maydays_of(replica, device)),
                 Way::Spare => false,
             };
             let goes = leads_there && exchange.outbox.message_count() < MESSAGES_MAX;

@@ -104,7 +104,7 @@ impl Replicating<'_> {
         self.each_onward(None, |replica, _, way, exchange| {
             let Some(entry) = replica.commands().get(&id) else { return false };
             let interest = &exchange.interest;
-            let is_there = interest.members().contains(device.0)
+            let is_there = interest.serves(device)
                 || (replica.amendments.current_radio(entry.header.target) == device
                     && interest.touches(replica.tree(), replica.tree().team_of(replica.crew_of(device))));
             // Units hold the commands to the units around them, whoever is in those.
@@ -190,8 +190,22 @@ impl Replicating<'_> {
             // Nodes that know when it was issued all expire it together. The others must be told.
             if self.replica.commands()[&id].issued.known().is_none() && !self.is_device {
                 self.spread_command(id, Part::Header, None);
+            } else {
+                self.send_expiry_after_leavers(id);
             }
         }
+    }
+
+    /// No comparison brings a side the age of a command that it holds only because a target has come there.
+    fn send_expiry_after_leavers(&mut self, id: CommandId) {
+        self.each_onward(None, |replica, _, way, exchange| {
+            let (side, entry) = (&exchange.interest, &replica.commands()[&id]);
+            let goes = way == Way::Down && side.has_target_of(replica, id) && !side.wants_body(replica, id, entry);
+            if goes {
+                exchange.queue_command_in(Class::Roster, id, Part::Header);
+            }
+            goes
+        });
     }
 
     pub(crate) fn merge_receipts(&mut self, id: CommandId, rung: u8, devices: &IdSet, source: Source) {

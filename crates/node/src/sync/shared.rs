@@ -122,8 +122,8 @@ impl Listing<'_> {
         for (&id, receipts) in replica.receipts.range(ids) {
             if near.contains(id.issuer().0) {
                 self.receipts(id, receipts);
-            } else if receipts.rungs().any(|(_, devices)| devices.meets(interest.members())) {
-                // A device has come from there, and the command's cancellation must follow it.
+            } else if receipts.rungs().any(|(_, devices)| interest.served().any(|served| devices.meets(served))) {
+                // A device has come from there, and the command's cancellation or expiry must follow it.
                 self.receipts(id, receipts);
                 replica.commands().get(&id).into_iter().for_each(|entry| self.command(id, entry));
             }

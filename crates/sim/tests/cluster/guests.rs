@@ -1,7 +1,9 @@
 //! A radio that has been given a crew that it can't hear, or that goes round its own, is owed all that a member is.
 
+use crate::maydays::{clear, list};
 use crate::support::*;
-use echelon_api::{MaydaysQuery, NewEvent, Reply, Request};
+use echelon_api::{CommandsQuery, EntryType, NewCommand, NewEvent, Reply, Request};
+use echelon_scenario::CutDirection;
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
 const OTHER_TEAM: &str = "d1-s2-c1";
@@ -13,8 +15,7 @@ fn call_mayday(cluster: &mut Cluster, device: &str, text: &str) -> String {
 }
 
 fn maydays_on(cluster: &mut Cluster, node: &str) -> Vec<String> {
-    let Ok(Reply::Maydays(list)) = cluster.call(node, Request::Maydays(MaydaysQuery::default())) else { panic!() };
-    list.maydays.into_iter().map(|mayday| mayday.text).collect()
+    list(cluster, node).maydays.into_iter().map(|mayday| mayday.text).collect()
 }
 
 /// It stays where it stands.
@@ -91,4 +92,80 @@ fn no_false_beckon_shuts_out_the_true_one() {
     }
     call_mayday(&mut cluster, DEVICE, "trapped");
     cluster.expect("the mayday", |cluster| maydays_on(cluster, "ic") == ["trapped"]);
+}
+
+fn expect_cancellation(cluster: &mut Cluster, issuer: &str, id: &str) {
+    cluster.call(issuer, cancel(id)).unwrap();
+    cluster.expect("the cancellation", |cluster| cluster.at(DEVICE).entries_for(id).contains(&EntryType::Cancelled));
+    cluster.expect("its confirmation", |cluster| cluster.at(issuer).roll_call(id).pending.is_empty());
+}
+
+fn join(cluster: &mut Cluster, crew: &str) {
+    cluster.at(DEVICE).call(place(crew)).unwrap();
+    cluster.walk(DEVICE, crew);
+    cluster.run_for(30 * SECOND);
+}
+
+#[test]
+fn a_cancellation_follows_a_guest() {
+    for (seed, host) in (1..).zip([CREW, OTHER_TEAM, OTHER_DIVISION]) {
+        let mut cluster = Cluster::ready("2x3x1x1", seed);
+        let order = cluster.at(STRIKE).evacuate(DEVICE);
+        cluster.expect_delivery(DEVICE, &order);
+        join(&mut cluster, host);
+        reassign(&mut cluster, "d1-s3-c1");
+        cluster.run_for(30 * SECOND);
+        expect_cancellation(&mut cluster, STRIKE, &order);
+    }
+}
+
+#[test]
+fn a_cancellation_follows_a_mover_on_a_detour() {
+    let mut cluster = Cluster::ready("1x2x2x1", 7);
+    let order = cluster.at(STRIKE).evacuate(STRIKE);
+    cluster.expect_delivery(DEVICE, &order);
+    join(&mut cluster, OTHER_TEAM);
+    cluster.cut_uplink(DEVICE, CutDirection::Both);
+    cluster.run_for(30 * SECOND);
+    expect_cancellation(&mut cluster, STRIKE, &order);
+}
+
+#[test]
+fn a_guest_lists_its_teams_maydays_and_orders_and_hears_of_its_own_clearing() {
+    for (seed, crew) in (1..).zip([OTHER_TEAM, OTHER_DIVISION]) {
+        let mut cluster = Cluster::ready("2x2x1x1", seed);
+        let mate = format!("{crew}-u1");
+        call_mayday(&mut cluster, &mate, "earlier");
+        let own = call_mayday(&mut cluster, DEVICE, "own");
+        reassign(&mut cluster, crew);
+        cluster.run_for(30 * SECOND);
+        clear(&mut cluster, "ic", &own);
+        call_mayday(&mut cluster, &mate, "later");
+        cluster.expect("the list", |cluster| maydays_on(cluster, DEVICE) == ["later", "earlier"]);
+        let order = cluster.at(crew).evacuate(&mate);
+        cluster.expect("the mate's order", |cluster| {
+            let query = CommandsQuery { unit: Some(crew.to_owned()), ..CommandsQuery::default() };
+            let Ok(Reply::Commands(list)) = cluster.call(DEVICE, Request::Commands(query)) else { panic!() };
+            list.commands.iter().any(|command| command.id == order)
+        });
+    }
+}
+
+#[test]
+fn an_expiry_follows_a_mover_that_was_off() {
+    for (seed, off_for) in (1..).zip([10 * SECOND, 4 * MINUTE]) {
+        let mut cluster = Cluster::ready("2x1x1x1", seed);
+        let order = cluster.at(STRIKE).issue(NewCommand { expires_s: Some(240), ..evacuation(STRIKE) });
+        let expires_at = cluster.now() + 4 * MINUTE;
+        cluster.expect_delivery(DEVICE, &order);
+        join(&mut cluster, OTHER_DIVISION);
+        cluster.kill(DEVICE);
+        cluster.run_for(2 * MINUTE + off_for);
+        cluster.start(DEVICE, StartDisk::Kept);
+        cluster.run_for(expires_at.saturating_sub(cluster.now()));
+        cluster.expect("the expiry", |cluster| {
+            let reply = cluster.call(DEVICE, Request::Tallies(CommandsQuery::default()));
+            matches!(reply, Ok(Reply::Tallies(list)) if list.tallies.is_empty())
+        });
+    }
 }
