@@ -67,6 +67,11 @@ pub struct Span {
 }
 
 impl Span {
+    /// For two sets of bounds on one thing.
+    pub fn within(self, other: Self) -> Self {
+        Self { earliest: self.earliest.max(other.earliest), latest: self.latest.min(other.latest) }
+    }
+
     fn is_after(self, other: Self) -> bool {
         self.earliest > Some(other.latest)
     }

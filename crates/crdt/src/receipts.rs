@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::{IdSet, Join};
 
 /// Each set is a rung. Rung 0 is "applied". Above it is a ladder of answers, whose odd rungs are "accepted" and even
-/// ones "unable". A device's highest counts, so a person can change their mind. Two more rungs follow the ladder.
+/// ones "unable". A device's highest counts, so a person can change their mind. Three more rungs follow the ladder.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "Vec<IdSet>", into = "Vec<IdSet>")]
 pub struct Receipts(Vec<(u8, IdSet)>);
@@ -36,7 +36,9 @@ impl Receipts {
     pub const LISTED: u8 = 32;
     /// Those who have saved the command's cancellation.
     pub const ENDED: u8 = 33;
-    pub const RUNGS: u8 = 34;
+    /// Those who have found a reassignment to be earlier than what decided their crew, though its version is not lower.
+    pub const OVERRULED: u8 = 34;
+    pub const RUNGS: u8 = 35;
 
     pub fn rung(&self, rung: u8) -> Option<&IdSet> {
         self.rungs().find_map(|(other, devices)| (other == rung).then_some(devices))

@@ -18,14 +18,25 @@ pub struct Newcomer {
     pub capabilities: Amounts,
     /// Every earlier radio of that name, so that this record alone shuts them all out.
     pub replaces: Vec<NodeId>,
-    /// For each of those, how often it and the ones after it have changed crew.
+    /// For each of those, the version up to which its reassignments are over.
     pub moves: Vec<u32>,
+}
+
+/// What `ic` knew of the contest for a call sign's crew, so that a new radio does not reopen it. Moves go by their marks.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Heritage {
+    /// The move that put the call sign in the new radio's crew, which may be this enrolment.
+    pub decided_by: Option<[u8; 4]>,
+    /// Standing reassignments that came before that move.
+    pub overruled: Vec<[u8; 4]>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
     Enrol(Box<Newcomer>),
     Revoke(NodeId),
+    /// An enrolment for a call sign that has been moved or reassigned.
+    Replace(Box<Newcomer>, Box<Heritage>),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,7 +59,10 @@ layouts! { Signed:
     struct Newcomer {
         device: NodeId, name: String, kind: String, capabilities: Amounts, replaces: Vec<NodeId>, moves: Vec<u32>,
     }
-    enum Change { 0 = Enrol { 0: Box<Newcomer> }, 1 = Revoke { 0: NodeId } }
+    struct Heritage { decided_by: Option<[u8; 4]>, overruled: Vec<[u8; 4]> }
+    enum Change {
+        0 = Enrol { 0: Box<Newcomer> }, 1 = Revoke { 0: NodeId }, 2 = Replace { 0: Box<Newcomer>, 1: Box<Heritage> },
+    }
 }
 
 impl Newcomer {
@@ -70,7 +84,7 @@ impl Amendment {
 
     pub fn id(&self) -> AmendmentId {
         let device = match &self.change {
-            Change::Enrol(newcomer) => newcomer.device,
+            Change::Enrol(newcomer) | Change::Replace(newcomer, _) => newcomer.device,
             Change::Revoke(device) => *device,
         };
         let [a, b, c, d, ..] = *self.signature.r_bytes();
@@ -78,13 +92,17 @@ impl Amendment {
     }
 
     pub fn newcomer(&self) -> Option<&Newcomer> {
-        if let Change::Enrol(newcomer) = &self.change { Some(newcomer) } else { None }
+        if let Change::Enrol(newcomer) | Change::Replace(newcomer, _) = &self.change { Some(newcomer) } else { None }
+    }
+
+    pub fn heritage(&self) -> Option<&Heritage> {
+        if let Change::Replace(_, heritage) = &self.change { Some(heritage) } else { None }
     }
 
     /// The devices whose keys it kills.
     pub fn retires(&self) -> &[NodeId] {
         match &self.change {
-            Change::Enrol(newcomer) => &newcomer.replaces,
+            Change::Enrol(newcomer) | Change::Replace(newcomer, _) => &newcomer.replaces,
             Change::Revoke(device) => std::slice::from_ref(device),
         }
     }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Topology;
 use crate::layout::{self, layouts};
-use crate::{Amendment, Amounts, Change, Newcomer, NodeId, Tree};
+use crate::{Amendment, Amounts, Change, Heritage, Newcomer, NodeId, Tree};
 
 /// The incident's root secret. The key of every node of the tree derives from it; no node holds it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -69,7 +69,10 @@ layouts! { EnrolledKey:
     struct Newcomer {
         device: NodeId, name: String, kind: String, capabilities: Amounts, replaces: Vec<NodeId>, moves: Vec<u32>,
     }
-    enum Change { 0 = Enrol { 0: Box<Newcomer> }, 1 = Revoke { 0: NodeId } }
+    struct Heritage { decided_by: Option<[u8; 4]>, overruled: Vec<[u8; 4]> }
+    enum Change {
+        0 = Enrol { 0: Box<Newcomer> }, 1 = Revoke { 0: NodeId }, 2 = Replace { 0: Box<Newcomer>, 1: Box<Heritage> },
+    }
 }
 
 impl Credentials {

@@ -16,7 +16,7 @@ mod tree;
 
 use std::sync::{Arc, OnceLock};
 
-pub use amendment::{Amendment, AmendmentId, Change, Newcomer};
+pub use amendment::{Amendment, AmendmentId, Change, Heritage, Newcomer};
 pub use catalogue::{Catalogue, ReadingKind, Worst};
 pub use id_set::IdSet;
 pub use keys::{Authority, Credentials, PublicKeys};

@@ -9,7 +9,7 @@ use echelon_crdt::{
     TrackId, Values, Visit, Visits, Witness,
 };
 use echelon_incident::layout::{Decode, Encode, Result, layouts};
-use echelon_incident::{Amendment, Amounts, Change, Newcomer, NodeId};
+use echelon_incident::{Amendment, Amounts, Change, Heritage, Newcomer, NodeId};
 use ed25519_dalek::Signature;
 
 use super::schema::{CardParts, Counts, InboxLine, Ledger, LineKind, Logged, Meta};
@@ -30,7 +30,10 @@ layouts! { Stored:
     struct Newcomer {
         device: NodeId, name: String, kind: String, capabilities: Amounts, replaces: Vec<NodeId>, moves: Vec<u32>,
     }
-    enum Change { 0 = Enrol { 0: Box<Newcomer> }, 1 = Revoke { 0: NodeId } }
+    struct Heritage { decided_by: Option<[u8; 4]>, overruled: Vec<[u8; 4]> }
+    enum Change {
+        0 = Enrol { 0: Box<Newcomer> }, 1 = Revoke { 0: NodeId }, 2 = Replace { 0: Box<Newcomer>, 1: Box<Heritage> },
+    }
 
     struct Register<NodeId> { version: u32, value: NodeId }
     struct Register<Values> { version: u32, value: Values }

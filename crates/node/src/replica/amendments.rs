@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use echelon_crdt::{IdSet, Time};
-use echelon_incident::{Amendment, AmendmentId, Listing, Newcomer, NodeId, name};
+use echelon_incident::{Amendment, AmendmentId, Heritage, Listing, Newcomer, NodeId, name};
 
 use super::Replica;
 use echelon_crdt::SECOND;
@@ -51,8 +51,12 @@ impl Amendments {
         self.records.range(ids).map(|(_, amendment)| amendment)
     }
 
-    fn newcomer(&self, device: NodeId) -> Option<&Newcomer> {
+    pub(super) fn newcomer(&self, device: NodeId) -> Option<&Newcomer> {
         self.of(device).find_map(|amendment| amendment.newcomer())
+    }
+
+    pub(super) fn heritage(&self, device: NodeId) -> Option<&Heritage> {
+        self.of(device).find(|amendment| amendment.newcomer().is_some())?.heritage()
     }
 
     /// The node itself, unless it is a radio that has been replaced.
@@ -73,14 +77,6 @@ impl Amendments {
             .filter(|(_, successor)| devices.contains(successor.0))
             .map(|(radio, _)| radio.0)
             .collect()
-    }
-
-    /// Whether a radio's crew had reached this version by the time that it was replaced.
-    pub fn has_moved_on(&self, radio: NodeId, version: u32) -> bool {
-        let successor = self.newcomer(self.current_radio(radio));
-        successor.is_some_and(|successor| {
-            successor.replaces.iter().zip(&successor.moves).any(|(&id, &since)| id == radio && since >= version)
-        })
     }
 
     /// Each replacement lists all before it, so the longest list is the latest in whatever order they come.

@@ -4,8 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use echelon_crdt::{
-    CommandId, CommandLog, Entry, Header, IdSet, IssuedAt, Join, OWN_MOVE, Receipts, Register, StreamId, Sweep, Sweeps,
-    Time, fingerprint,
+    CommandId, CommandLog, Entry, Header, IdSet, IssuedAt, Join, Receipts, StreamId, Sweep, Sweeps, Time, fingerprint,
 };
 use echelon_incident::NodeId;
 
@@ -42,7 +41,7 @@ impl Replica {
         if !entry.is_reassignment() {
             return is_within;
         }
-        let follows = || self.move_for(entry, device).is_some_and(|order| self.card(device).crew.awaits(&order));
+        let follows = || self.move_for(id, entry, device).is_some_and(|order| self.card(device).crew.awaits(&order));
         self.listing_in(entry, device).is_some() && (is_within || (tree.contains(id.issuer(), crew) && follows()))
     }
 
@@ -66,20 +65,10 @@ impl Replica {
     }
 
     /// The radio that a reassignment lists, which is this device or one that it replaces, and the version that it gives.
-    fn listing_in(&self, entry: &Entry, device: NodeId) -> Option<(NodeId, u32)> {
+    pub(super) fn listing_in(&self, entry: &Entry, device: NodeId) -> Option<(NodeId, u32)> {
         let action = &entry.body.as_ref()?.action;
         let mut radios = self.amendments.with_predecessors(device);
         radios.find_map(|radio| Some((radio, action.version_for(self.tree(), entry.header.target, radio)?)))
-    }
-
-    /// Where a reassignment puts a device. A new radio starts its versions afresh, and does only what the last left undone.
-    pub fn move_for(&self, entry: &Entry, device: NodeId) -> Option<Register<NodeId>> {
-        let value = entry.body.as_ref()?.action.destination()?;
-        match self.listing_in(entry, device)? {
-            (radio, version) if radio == device => Some(Register { version, value }),
-            (radio, version) if self.amendments.has_moved_on(radio, version) => None,
-            (_, version) => Some(Register { version: version % OWN_MOVE, value }),
-        }
     }
 
     pub fn has_receipt(&self, id: CommandId, rung: u8, device: NodeId) -> bool {

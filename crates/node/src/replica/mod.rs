@@ -3,10 +3,12 @@
 mod amendments;
 mod borders;
 mod commands;
+mod contest;
 mod interest;
 mod mayday_text;
 mod maydays;
 mod past;
+mod start_order;
 mod summary;
 mod watermarks;
 
@@ -26,6 +28,7 @@ pub use mayday_text::{cleared_by, clearing_in, clearing_text, is_mayday, parse_c
 pub use maydays::{Call, Maydays, is_sound_clearing};
 use past::Past;
 pub use past::{FEW_STARTS, Unfolding};
+use start_order::StartsHeard;
 use std::cell::RefCell;
 pub use summary::Published;
 pub use watermarks::Watermark;
@@ -65,6 +68,7 @@ pub struct Replica {
     present: IdSet,
     tracks: BTreeMap<TrackId, Track>,
     pasts: BTreeMap<NodeId, Past>,
+    pub starts_heard: StartsHeard,
     /// The devices whose tracks are all on disk alone.
     dropped: IdSet,
     pub maydays: Maydays,
@@ -108,6 +112,7 @@ impl Replica {
             tracks: BTreeMap::new(),
             summaries: BTreeMap::new(),
             pasts: BTreeMap::new(),
+            starts_heard: StartsHeard::new(now),
             dropped: IdSet::default(),
             sweeps: Sweeps::new(),
             commands: CommandLog::new(),

@@ -154,6 +154,7 @@ impl Replica {
     /// For a device that is no longer below this node. The tracks must have been saved.
     pub fn drop_tracks(&mut self, device: NodeId) {
         self.pasts.remove(&device);
+        self.starts_heard.forget(device);
         self.dropped.insert(device.0);
         self.tracks.extract_if(TrackId::all_of(device), |_, _| true).for_each(drop);
     }

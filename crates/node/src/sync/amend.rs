@@ -51,6 +51,7 @@ impl Replicating<'_> {
         if !self.replica.join_amendment(amendment) {
             return;
         }
+        self.replica.date_heritage(id.device, self.now);
         self.saver.mark(self.now, Row::Amendment(id));
         if !amendment.retires().is_empty() {
             self.saver.save_soon(self.now);

@@ -1,9 +1,12 @@
 //! What only a device itself may put right after a lost disk: the order of its starts, and their tallies.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use echelon_crdt::{Track, TrackId};
 
 use super::Replicating;
 
+use crate::DiskError;
 use crate::replica::FEW_STARTS;
 use crate::telemetry::Update;
 
@@ -22,11 +25,9 @@ impl Replicating<'_> {
         uncounted.into_iter().for_each(|id| _ = self.admit_start(id));
     }
 
-    /// Takes out of `spare` the tracks that may yet be mended: the uncounted, and the last that ran on this disk.
+    /// Takes out of `spare` the tracks that may yet be mended.
     pub(super) fn keep_tracks_to_mend(&self, spare: &mut Vec<TrackId>) {
-        let kept: Vec<TrackId> =
-            spare.iter().rev().copied().filter(|&id| self.saver.has_run(id.incarnation)).take(FEW_STARTS).collect();
-        spare.retain(|id| !kept.contains(id) && self.replica.tracks()[id].uncounted_critical().is_none());
+        spare.retain(|id| self.replica.tracks()[id].uncounted_critical().is_none());
     }
 
     /// A critical event travels ahead of its track, so a lost disk can leave it uncounted.
@@ -44,21 +45,52 @@ impl Replicating<'_> {
     }
 
     /// Two starts share a rank if the device lost its disk between them, and stopped again before a neighbour had told it
-    /// so. The one on the present disk is the later, so it and those after it are raised above all that were lost.
+    /// so. The one on the present disk is the later, so it and those after it are raised above all that were lost. Most
+    /// starts are on disk alone, and any of them may be the one that shows it.
     fn outrank_lost_starts(&mut self) {
-        let starts: Vec<(TrackId, u32)> =
-            self.replica.tracks_in_order(self.me).into_iter().map(|(id, track)| (id, track.rank)).collect();
-        if starts.is_sorted_by(|earlier, later| earlier.1 < later.1) {
+        if !std::mem::take(&mut self.replica.starts_heard.are_own_in_doubt) {
             return;
         }
-        let (mut kept, lost): (Vec<_>, Vec<_>) =
-            starts.into_iter().partition(|&(id, _)| id == self.own_track || self.saver.has_run(id.incarnation));
-        let Some(fork) = kept.iter().position(|kept| lost.iter().any(|lost| lost.1 == kept.1)) else { return };
-        let above = self.replica.rank_after_others(self.own_track);
-        for (step, (id, _)) in (0..).zip(kept.drain(fork..)) {
-            self.raise_rank(id, above.saturating_add(step));
-        }
+        let Ok(raised) = self.starts_to_raise() else {
+            self.replica.starts_heard.are_own_in_doubt = true;
+            return self.counters.disk_errors += 1;
+        };
+        // Memory takes only so many at once, so it looks again.
+        self.replica.starts_heard.are_own_in_doubt = !raised.is_empty();
+        raised.into_iter().take(FEW_STARTS).for_each(|(id, rank)| self.raise_rank(id, rank));
         self.outrank_earlier_starts();
+    }
+
+    /// Those of this disk's earlier starts that rank too low, the earliest first, each with the rank that it needs.
+    fn starts_to_raise(&self) -> Result<Vec<(TrackId, u32)>, DiskError> {
+        let mut ranks = BTreeMap::new();
+        self.saver.each_track(self.me, |id, track| _ = ranks.insert(id, track.rank))?;
+        ranks.extend(self.replica.tracks().range(TrackId::all_of(self.me)).map(|(&id, track)| (id, track.rank)));
+        let (mut kept, mut lost) = (Vec::new(), BTreeSet::new());
+        for (id, rank) in ranks.into_iter().filter(|&(id, _)| id != self.own_track) {
+            if self.saver.has_run(id.incarnation) {
+                // What each start left on the disk gives their order, which a relay that raised one of them did not know.
+                let left = self.saver.shared_with(id.incarnation)?;
+                kept.push((left.chunks + left.criticals, rank, id));
+            } else {
+                lost.insert(rank);
+            }
+        }
+        kept.sort_unstable();
+        let (mut raised, mut floor, mut saved) = (Vec::new(), 0, 0);
+        for (left, rank, id) in kept {
+            // A start that saved no event has no values to put in order.
+            let has_events = std::mem::replace(&mut saved, left) < left;
+            if lost.contains(&rank) {
+                floor = floor.max(lost.last().copied().unwrap_or(0));
+            }
+            if rank <= floor && (has_events || lost.contains(&rank)) {
+                raised.push((id, floor.saturating_add(1)));
+                floor = floor.saturating_add(1);
+            }
+            floor = floor.max(rank);
+        }
+        Ok(raised)
     }
 
     fn raise_rank(&mut self, id: TrackId, rank: u32) {

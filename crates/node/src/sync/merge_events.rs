@@ -39,7 +39,10 @@ impl Replicating<'_> {
         }
     }
 
-    fn join_update(&mut self, Update { id, track, samples }: Update, source: Source) {
+    fn join_update(&mut self, Update { id, mut track, samples }: Update, source: Source) {
+        if source.is_some() && !self.is_device {
+            track.rank = self.replica.rank_by_age(id, &track, self.now);
+        }
         let before = self.replica.tracks().get(&id).map(|known| known.snapshot.clone());
         let logged = before.as_ref().map_or(0, |before| before.telemetry);
         let folded = track.snapshot.telemetry - samples.len() as u32;
@@ -79,6 +82,7 @@ impl Replicating<'_> {
                 if track.snapshot.at > Some(self.started_at) {
                     self.raise_clash(self.me);
                 }
+                self.replica.starts_heard.are_own_in_doubt = true;
                 self.outrank_earlier_starts();
             }
         }

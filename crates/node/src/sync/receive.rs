@@ -1,6 +1,8 @@
 //! Checks each item that a neighbour has sent, and merges or answers it.
 
-use echelon_crdt::{CommandId, Entry, Header, IssuedAt, SECOND, Time};
+mod move_ages;
+
+use echelon_crdt::{CommandId, Entry, Header, IssuedAt, Location, SECOND, Time};
 use echelon_incident::NodeId;
 
 use super::probe::Probe;
@@ -75,6 +77,7 @@ impl Replicating<'_> {
             Item::Mayday { id, sample, whereabouts, witness, wants_confirmation, .. } => {
                 let sample = Some(event(&sample)?).filter(is_mayday).ok_or(Malformed)?;
                 let location = whereabouts.and_then(|told| told.location(built_at, Some(&sample)));
+                let location = location.map(|location| self.located(id.device(), location));
                 self.receive_mayday(id, Call { event: sample, witness }, location, peer);
                 if wants_confirmation {
                     self.confirm_in_time(id, peer);
@@ -85,7 +88,8 @@ impl Replicating<'_> {
                 self.merge_update(Update { id, track: bare(track), samples: Vec::new() }, source);
             }
             Item::MaydayFix { device, whereabouts } => {
-                self.merge_location(device, whereabouts.location(built_at, None).ok_or(Malformed)?, source);
+                let location = whereabouts.location(built_at, None).ok_or(Malformed)?;
+                self.merge_location(device, self.located(device, location), source);
             }
             Item::Clearing { id, clearing } => self.receive_clearing(id, clearing, source),
             Item::MaydayAges { first, ages, is_question } => {
@@ -126,6 +130,11 @@ impl Replicating<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Only a unit hears enough of a device's tracks to tell that a position is newer than they are.
+    fn located(&self, device: NodeId, location: Location) -> Location {
+        if self.is_device { location } else { self.replica.location_by_age(device, location, self.now) }
     }
 
     fn is_sharp(&self, origin: Origin) -> bool {
@@ -210,6 +219,8 @@ impl Replicating<'_> {
             Message::Stock(stream, stock) => self.receive_stock(origin.peer, stream, &stock),
             Message::WhoIs(device) => self.tell_name(device, origin.peer),
             Message::LostMove(device, card) => self.receive_lost_move(device, *card, origin.peer),
+            Message::SinceWhen(device, version) => self.tell_since_when(device, version, origin.peer),
+            Message::Since(device, version, age) => self.receive_since(device, version, age, origin),
             Message::Verdict(verdict) => self.receive_verdict(origin.peer, verdict),
             Message::Piece { .. } => self.counters.items_malformed += 1,
         }

@@ -184,6 +184,10 @@ pub enum Message {
     Stock(StreamId, Stock),
     /// For a device with an open mayday: a card of its own that a team-mate has, and that team-mate's crew lacks.
     LostMove(NodeId, Box<Card>),
+    /// Asks each unit above a device since when it has been in its crew, which has this version.
+    SinceWhen(NodeId, u32),
+    /// For at least this long.
+    Since(NodeId, u32, Age),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

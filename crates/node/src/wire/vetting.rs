@@ -34,6 +34,9 @@ impl Item {
             Self::Message { message: Message::LostMove(device, card), .. } => {
                 Self::Card { device: *device, card: Card::clone(card), stay: None }.is_well_formed(incident)
             }
+            Self::Message { message: Message::SinceWhen(device, _) | Message::Since(device, ..), .. } => {
+                tree.is_device(*device)
+            }
             Self::Message { .. } | Self::Readings(_) => true,
             Self::Command { id, header, signed, .. } => {
                 let is_sound = |body: &Body| body.text.len() <= TEXT_BYTES_MAX && body.action.fits(tree);
@@ -103,7 +106,8 @@ impl Item {
                     && advert.guests.is_empty()
                     && advert.attachment.as_ref().is_none_or(|attachment| attachment.below.is_empty())
             }
-            Self::Message { message: Message::OutOfReach(..), .. } | Self::Gap { .. } => false,
+            Self::Message { message: Message::OutOfReach(..) | Message::Since(..), .. } | Self::Gap { .. } => false,
+            Self::Message { message: Message::SinceWhen(device, _), .. } => *device == sender,
             // The telemetry receiver checks each entry of the readings.
             Self::Message { .. } | Self::Readings(_) => true,
             Self::Receipts { devices, .. } => *devices == IdSet::of(sender.0),

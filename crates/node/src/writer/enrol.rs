@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use echelon_api::{ApiError, Enrolled, ErrorCode, NewDevice, Reply, Revocation};
 use echelon_crdt::fingerprint;
-use echelon_incident::{Amendment, AmendmentId, Change, Newcomer, NodeId, name};
+use echelon_incident::{Amendment, AmendmentId, Change, Heritage, Newcomer, NodeId, name};
 
 use super::Draft;
 use super::Drafting;
@@ -103,23 +103,22 @@ impl Drafting<'_> {
             Some(capabilities) => self.parse_capabilities(capabilities)?,
             None => last.map(|last| self.replica.capabilities(last)).unwrap_or_default(),
         };
-        // A crew that is named here is a later word than any reassignment of the earlier radios.
-        let overruled = if new.crew.is_some() { u32::MAX } else { 0 };
-        let moves_of = |radios: &[NodeId]| {
-            radios
-                .iter()
-                .fold(overruled, |moves: u32, &radio| moves.saturating_add(self.replica.card(radio).crew.version))
-        };
+        let radio = self.free_id(crew)?;
+        let (moves, heritage) = self.replica.bequeath(&replaces, radio, new.crew.is_some(), self.now);
         let newcomer = Newcomer {
-            device: self.free_id(crew)?,
+            device: radio,
             name: last.map_or(name, |last| self.name(last)),
             kind: tidy("kind", kind.unwrap_or_default())?,
             capabilities: capabilities.iter().collect(),
-            moves: (0..replaces.len()).map(|first| moves_of(&replaces[first..])).collect(),
+            moves,
             replaces,
         };
         let device = newcomer.name.clone();
-        let enrolment = self.draft_amendment(draft, Change::Enrol(Box::new(newcomer)));
+        let change = match heritage == Heritage::default() {
+            true => Change::Enrol(Box::new(newcomer)),
+            false => Change::Replace(Box::new(newcomer), Box::new(heritage)),
+        };
+        let enrolment = self.draft_amendment(draft, change);
         let key = self.credentials.for_newcomer(enrolment).to_text();
         Ok(Enrolled { device, crew: self.name(crew), replaced: last.is_some(), key })
     }

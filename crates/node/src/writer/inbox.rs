@@ -71,7 +71,9 @@ impl Drafting<'_> {
             && [self.incident.tree.command(), self.me].contains(&entry.header.target);
         let was_placed = self.own.card.decided().earliest.is_some();
         let surely_binds = (binds_anywhere || was_placed) && !entry.is_reassignment();
-        (self.progress.may_apply || surely_binds) && !self.own.unconfirmed.contains(&id)
+        // The last radio's card, which comes with the roster, may show a move that came after its reassignment.
+        let lacks_card = !self.progress.ready && self.replica.is_inherited(entry, self.me);
+        (self.progress.may_apply || surely_binds) && !lacks_card && !self.own.unconfirmed.contains(&id)
     }
 
     fn draft_delivery(&self, draft: &mut Draft, id: CommandId, doubt: Option<Doubt>) {

@@ -2,13 +2,18 @@
 
 use std::collections::BTreeSet;
 
-use echelon_crdt::{Card, CommandId, Incarnation, LOST_WRITES_MAX, Lineage, Register, Ruling, Span, Time, Values};
+use echelon_crdt::{
+    Card, CommandId, Incarnation, LOST_WRITES_MAX, Lineage, Register, Ruling, SECOND, Span, Time, Values, fingerprint,
+};
 use echelon_incident::NodeId;
 use ed25519_dalek::SigningKey;
 
 use super::Writing;
 use crate::disk::{CardParts, InboxLine, LineKind};
 use crate::replica::{LastMove, Replica};
+
+/// The first question may have gone up before every unit was in reach.
+const ASK_PERIOD: Time = 20 * SECOND;
 
 #[derive(Default)]
 pub struct OwnCard {
@@ -24,6 +29,10 @@ pub struct OwnCard {
     pub(super) undecided: BTreeSet<CommandId>,
     /// Where a reassignment leads that may be later than the present crew, or earlier.
     pub(super) rival: Option<NodeId>,
+    /// When it may next ask the units above it how old its last move is.
+    asks_at: Time,
+    /// A digest of what it has last seen of its call sign's earlier radios.
+    evidence: u64,
     /// What it has set aside, of two disks' writes that can't be put in order.
     other_crew: Option<NodeId>,
     other_capabilities: Option<Values>,
@@ -187,9 +196,24 @@ impl Writing<'_> {
         stands_by
     }
 
+    /// A reassignment may wait for the last radio's card, or for the age of this one's last move.
+    fn seek_proof(&mut self) {
+        let replica = &self.sync.replica;
+        let earlier = replica.amendments.with_predecessors(self.sync.me).filter(|&radio| radio != self.sync.me);
+        let evidence = earlier
+            .map(|radio| fingerprint(&(self.sync.progress.ready, replica.card(radio).crew)))
+            .fold(0, u64::wrapping_add);
+        self.own.inbox_may_grow |= std::mem::replace(&mut self.own.card.evidence, evidence) != evidence;
+        if self.own.card.rival.is_some() && self.sync.now >= self.own.card.asks_at {
+            self.own.card.asks_at = self.sync.now + ASK_PERIOD;
+            self.sync.ask_since_when();
+        }
+    }
+
     /// At every tick. A lost disk's last writes may be held up somewhere, with reassignments that follow them. What a person
     /// has set since is given a version far above theirs.
     pub(super) fn outrun_lost_cards(&mut self) {
+        self.seek_proof();
         let own = &mut self.own.card;
         let leaps = CardParts {
             crew: own.written.crew && !own.has_leapt.crew,

@@ -1,6 +1,6 @@
 //! Whether a reassignment moves this device. It does only if it is proved to be later than whatever decided the crew.
 
-use echelon_crdt::{Card, CommandId, IssuedAt, OWN_MOVE, Precedence, Receipts, Register, Span};
+use echelon_crdt::{Card, CommandId, OWN_MOVE, Precedence, Receipts, Register};
 use echelon_incident::NodeId;
 
 use super::{Draft, Drafting};
@@ -9,8 +9,8 @@ use crate::disk::Effect;
 impl Drafting<'_> {
     /// As a command enters the inbox.
     pub(super) fn draft_move(&mut self, draft: &mut Draft, id: CommandId) {
-        let card = self.replica.card(self.me);
-        let Some(order) = self.replica.move_for(&self.replica.commands()[&id], self.me) else { return };
+        let card = self.replica.card_in_contest(self.me);
+        let Some(order) = self.replica.move_for(id, &self.replica.commands()[&id], self.me) else { return };
         if !self.replica.has_receipt(id, Receipts::APPLIED, self.me) {
             self.own.card.undecided.insert(id);
         }
@@ -21,31 +21,41 @@ impl Drafting<'_> {
 
     /// An age or a lost card may have come since a reassignment entered the inbox.
     pub(super) fn draft_late_move(&mut self, draft: &mut Draft) {
-        let (replica, card) = (self.lookup.replica, self.replica.card(self.me));
+        let (replica, card) = (self.lookup.replica, self.replica.card_in_contest(self.me));
         let shown = replica.standing().filter(|&id| self.own.inbox.has(id) && self.may_show(id));
-        let orders = shown.filter_map(|id| Some((id, replica.move_for(&replica.commands()[&id], self.me)?)));
+        let orders = shown.filter_map(|id| Some((id, replica.move_for(id, &replica.commands()[&id], self.me)?)));
         let mut open: Vec<_> = orders.filter(|(id, order)| self.is_open(*id, &card, order)).collect();
-        open.sort_by_key(|(id, order)| (self.span_of(*id).earliest, order.version));
+        open.sort_by_key(|(id, order)| (replica.span_of(*id, self.now).earliest, order.version));
         self.own.card.undecided.retain(|id| replica.commands().get(id).is_some_and(|entry| !entry.is_dead()));
         self.own.card.rival = None;
         while let Some((id, order)) = open.pop().filter(|_| draft.card.is_none()) {
             self.decide(draft, id, card.clone(), &order);
         }
+        self.own.card.rival = self.own.card.rival.or(replica.unheard_crew_of_predecessor(self.me));
     }
 
     /// Obeying one takes the card to its version or past it. So one that is below that is done with, unless it is undecided.
     fn is_open(&self, id: CommandId, card: &Card, order: &Register<NodeId>) -> bool {
-        !card.is_decided_by(id, order) && (order.version >= card.crew.version || self.own.card.undecided.contains(&id))
+        !card.is_decided_by(id, order)
+            && !self.replica.has_receipt(id, Receipts::OVERRULED, self.me)
+            && (order.version >= card.crew.version || self.own.card.undecided.contains(&id))
     }
 
     fn decide(&mut self, draft: &mut Draft, id: CommandId, mut card: Card, order: &Register<NodeId>) {
         match self.precedence(id, &card, order) {
             Precedence::Later => {
                 card.obey(id, order);
-                draft.own.effects.push(Effect::Reassigned(id, self.span_of(id)));
+                draft.own.effects.push(Effect::Reassigned(id, self.replica.span_of(id, self.now)));
                 (draft.card, draft.own.needs_meta) = (Some(card), true);
             }
-            Precedence::Earlier => _ = self.own.card.undecided.remove(&id),
+            Precedence::Earlier => {
+                self.own.card.undecided.remove(&id);
+                // The ages that proved it are in memory alone, so the verdict is replicated.
+                if order.version >= card.crew.version {
+                    draft.own.effects.push(Effect::Receipt(id, Receipts::OVERRULED));
+                    draft.own.needs_meta = true;
+                }
+            }
             Precedence::Unknown if order.value != card.crew.value => _ = self.own.card.rival.get_or_insert(order.value),
             Precedence::Unknown => {}
         }
@@ -60,25 +70,10 @@ impl Drafting<'_> {
             _ => card.precedence(
                 order,
                 card.named(id, order, self.replica.commands()),
-                self.span_of(id),
-                self.decided(card),
+                self.replica.span_of(id, self.now),
+                self.replica.decided(self.me, card, self.now).within(self.own.card.decided()),
             ),
         }
-    }
-
-    fn span_of(&self, id: CommandId) -> Span {
-        let log = self.replica.commands();
-        let by_its_age = log[&id].issued.known().map_or(self.now, |at| at + IssuedAt::ERROR_MAX);
-        Span { earliest: id.earliest(log, self.now), latest: self.replica.issued_by(id, self.now).min(by_its_age) }
-    }
-
-    /// When the crew was decided. If that was by a reassignment, the neighbours may since have said when it was issued.
-    fn decided(&self, card: &Card) -> Span {
-        let decided = self.own.card.decided();
-        card.cause_in(self.replica.commands()).map(|id| self.span_of(id)).map_or(decided, |issued| Span {
-            earliest: issued.earliest.max(decided.earliest),
-            latest: issued.latest.min(decided.latest),
-        })
     }
 
     /// A card that changes the crew also says which it has left, and how long after the move before.

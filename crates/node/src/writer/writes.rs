@@ -190,13 +190,13 @@ impl Drafting<'_> {
             self.replica.commands().iter().chain(drafted).filter(|(_, entry)| entry.is_reassignment()).collect();
         let mut after = BTreeSet::new();
         let next_version = |device| {
-            let card = self.replica.card(device);
+            let card = self.replica.card_in_contest(device);
             after.extend(card.last_move());
             let mut highest = card.crew.version;
             for (id, entry) in &earlier {
                 // The device may have obeyed this one since it wrote that card.
                 if let Some(order) =
-                    self.replica.move_for(entry, device).filter(|order| order.version >= card.crew.version)
+                    self.replica.move_for(**id, entry, device).filter(|order| order.version >= card.crew.version)
                 {
                     after.insert(id.mark());
                     highest = highest.max(order.version);

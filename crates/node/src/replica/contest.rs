@@ -1,0 +1,128 @@
+//! The contest for a call sign's crew. It outlives a radio: a replacement takes it up where the last one left it.
+
+use echelon_crdt::{
+    Card, CommandId, Entry, IssuedAt, Mark, OWN_MOVE, Precedence, Receipts, Register, Span, Time, fingerprint,
+};
+use echelon_incident::{Heritage, NodeId};
+
+use super::{LastMove, Replica};
+
+/// An enrolment names the latest of them. For any others the new radio needs proof, and stays where it is without.
+const OVERRULED_MAX: usize = 32;
+
+impl Replica {
+    /// Where a reassignment puts a device, unless that was over before this radio had the call sign. A new radio starts its
+    /// versions afresh.
+    pub fn move_for(&self, id: CommandId, entry: &Entry, device: NodeId) -> Option<Register<NodeId>> {
+        let value = entry.body.as_ref()?.action.destination()?;
+        let (radio, version) = self.listing_in(entry, device)?;
+        if radio == device {
+            return Some(Register { version, value });
+        }
+        let is_named = |heritage: &Heritage| heritage.overruled.contains(&id.mark());
+        let is_over =
+            self.amendments.heritage(device).is_some_and(is_named) || version <= self.over_up_to(radio, device);
+        (!is_over).then_some(Register { version: version % OWN_MOVE, value })
+    }
+
+    /// Whether a reassignment lists an earlier radio of this device's call sign.
+    pub fn is_inherited(&self, entry: &Entry, device: NodeId) -> bool {
+        self.listing_in(entry, device).is_some_and(|(radio, _)| radio != device)
+    }
+
+    /// The version up to which the reassignments of an earlier radio have lost to a move of its own, or of a radio after it.
+    /// News of such a move may come after the enrolment.
+    fn over_up_to(&self, radio: NodeId, heir: NodeId) -> u32 {
+        let Some(newcomer) = self.amendments.newcomer(heir) else { return 0 };
+        let Some(place) = newcomer.replaces.iter().position(|&other| other == radio) else { return 0 };
+        let signed = newcomer.moves.get(place).copied().unwrap_or(0);
+        signed.max(self.beaten_by_own_moves(&newcomer.replaces[place..]))
+    }
+
+    /// The same from the cards alone, for the first of these radios.
+    fn beaten_by_own_moves(&self, radios: &[NodeId]) -> u32 {
+        let last_own_move = |&radio: &NodeId| self.card(radio).crew.version / OWN_MOVE * OWN_MOVE;
+        let [first, later @ ..] = radios else { return 0 };
+        if later.iter().any(|radio| last_own_move(radio) > 0) { u32::MAX } else { last_own_move(first) }
+    }
+
+    /// A device's card. That of a radio that has yet to move names the move that its enrolment does.
+    pub fn card_in_contest(&self, device: NodeId) -> Card {
+        let mut card = self.card(device);
+        if card.crew.version == 0 {
+            card.past.order = self.amendments.heritage(device).and_then(|heritage| heritage.decided_by);
+        }
+        card
+    }
+
+    /// Where the last radio's holder had taken it, if `ic` had not heard of that when it enrolled this one.
+    pub fn unheard_crew_of_predecessor(&self, device: NodeId) -> Option<NodeId> {
+        let (newcomer, card) = (self.amendments.newcomer(device)?, self.card_in_contest(device));
+        let last = self.card(*newcomer.replaces.last()?).crew;
+        let is_unheard = last.version / OWN_MOVE > newcomer.moves.last()? / OWN_MOVE;
+        let is_open = card.crew.version == 0 && card.past.order != Some(enrolment_mark(device));
+        (is_unheard && is_open && last.value != card.crew.value).then_some(last.value)
+    }
+
+    pub fn span_of(&self, id: CommandId, now: Time) -> Span {
+        let by_its_age = self.commands[&id].issued.known().map_or(now, |at| at + IssuedAt::ERROR_MAX);
+        Span { earliest: id.earliest(&self.commands, now), latest: self.issued_by(id, now).min(by_its_age) }
+    }
+
+    /// When a device's crew was decided. `card` is the one in the contest.
+    pub fn decided(&self, device: NodeId, card: &Card, now: Time) -> Span {
+        let moved = Span { earliest: None, latest: self.last_move(device).by };
+        card.cause_in(&self.commands).map_or(moved, |id| moved.within(self.span_of(id, now)))
+    }
+
+    /// An enrolment is new here. The move that it names is no younger than it is.
+    pub fn date_heritage(&mut self, device: NodeId, now: Time) {
+        let Some(mark) = self.amendments.heritage(device).and_then(|heritage| heritage.decided_by) else { return };
+        let last = self.amendments.newcomer(device).and_then(|newcomer| newcomer.replaces.last().copied());
+        // The mark of a radio's own move is that of its start, which may have made a later one.
+        let is_same = |&last: &NodeId| self.card_in_contest(last).past.order == Some(mark);
+        let by = last.filter(is_same).map_or(now, |last| self.last_move(last).by);
+        if self.card(device).crew.version == 0 {
+            self.note_move(device, LastMove { by, is_exact: false });
+        }
+    }
+
+    /// What `heir` takes over from these radios, with its `moves`. If its crew is named, that is a later word than all that
+    /// this node holds.
+    pub fn bequeath(&self, radios: &[NodeId], heir: NodeId, is_crew_named: bool, now: Time) -> (Vec<u32>, Heritage) {
+        let Some(&last) = radios.last() else { return Default::default() };
+        let card = self.card_in_contest(last);
+        let mut moves: Vec<u32> = (0..radios.len())
+            .map(|place| self.beaten_by_own_moves(&radios[place..]).max(self.over_up_to(radios[place], last)))
+            .collect();
+        // A card from before moves had marks has only its version to go by.
+        if card.last_move().is_none() && card.crew.version > 0 {
+            moves[radios.len() - 1] = card.crew.version;
+        }
+        let decided = self.decided(last, &card, now);
+        let is_overruled = |id: CommandId, order: Register<NodeId>| {
+            let was_passed = order.version < card.crew.version && self.has_receipt(id, Receipts::APPLIED, last);
+            match card.precedence(&order, card.named(id, &order, &self.commands), self.span_of(id, now), decided) {
+                _ if is_crew_named || card.is_decided_by(id, &order) => true,
+                _ if self.has_receipt(id, Receipts::OVERRULED, last) => true,
+                Precedence::Unknown => was_passed,
+                proved => proved == Precedence::Earlier,
+            }
+        };
+        let is_over = |&id: &CommandId| {
+            let entry = &self.commands[&id];
+            self.listing_in(entry, last).is_some()
+                && self.move_for(id, entry, last).is_none_or(|order| is_overruled(id, order))
+        };
+        let mut overruled: Vec<CommandId> = self.standing().filter(is_over).collect();
+        overruled.sort_by_key(|id| std::cmp::Reverse((self.commands[id].issued.time(), *id)));
+        let overruled = overruled.into_iter().take(OVERRULED_MAX).map(CommandId::mark).collect();
+        let decided_by = if is_crew_named { Some(enrolment_mark(heir)) } else { card.last_move() };
+        (moves, Heritage { decided_by, overruled })
+    }
+}
+
+/// That of an enrolment that names a crew.
+fn enrolment_mark(device: NodeId) -> Mark {
+    (fingerprint(&("enrolled", device)) as u32).to_le_bytes()
+}

@@ -1,0 +1,76 @@
+//! A start's rank comes from its disk, which may be old or empty. One start ends before the next begins, so a start that
+//! reports after another has been heard of is the later, whatever their ranks. Any ancestor can tell that without the device.
+
+use std::collections::BTreeMap;
+
+use echelon_crdt::{Incarnation, Location, Time, Track, TrackId};
+use echelon_incident::NodeId;
+
+use super::Replica;
+
+/// An old age may be short by this part of itself, as clocks run at different rates.
+const DRIFT: Time = 1_000;
+
+/// When this node heard of one device's starts.
+#[derive(Clone, Copy)]
+struct Heard {
+    /// The last that was new here, and when that was.
+    newest: Incarnation,
+    newest_at: Time,
+    /// All the others had begun by then. `None` once the newest has been put after them.
+    others_by: Option<Time>,
+    /// When any of them last brought news.
+    news_at: Time,
+}
+
+pub struct StartsHeard {
+    devices: BTreeMap<NodeId, Heard>,
+    /// Of any other device, nothing has come since.
+    rest_by: Time,
+    /// Whether this device's own starts may be out of order.
+    pub(crate) are_own_in_doubt: bool,
+}
+
+impl StartsHeard {
+    pub fn new(started_at: Time) -> Self {
+        Self { devices: BTreeMap::new(), rest_by: started_at, are_own_in_doubt: true }
+    }
+
+    pub fn forget(&mut self, device: NodeId) {
+        self.rest_by = self.devices.remove(&device).map_or(self.rest_by, |heard| heard.news_at.max(self.rest_by));
+    }
+}
+
+fn is_after(at: Option<Time>, bound: Time, now: Time) -> bool {
+    at.is_some_and(|at| at - (now - at).max(0) / DRIFT > bound)
+}
+
+impl Replica {
+    /// For news of a track that is about to be joined. Gives the rank that it is to have.
+    pub fn rank_by_age(&mut self, id: TrackId, track: &Track, now: Time) -> u32 {
+        let is_new = self.tracks.get(&id).is_none_or(|held| held.rank == 0);
+        let StartsHeard { devices, rest_by, .. } = &mut self.starts_heard;
+        let blank = Heard { newest: id.incarnation, newest_at: *rest_by, others_by: None, news_at: now };
+        let heard = devices.entry(id.device).or_insert(blank);
+        if is_new {
+            (heard.newest, heard.others_by, heard.newest_at) = (id.incarnation, Some(heard.newest_at), now);
+        }
+        heard.news_at = now;
+        let is_newest = heard.newest == id.incarnation;
+        match heard.others_by.take_if(|by| is_newest && is_after(track.snapshot.at, *by, now)) {
+            Some(_) => track.rank.max(self.rank_after_others(id)),
+            None => track.rank,
+        }
+    }
+
+    /// A caller's position comes ahead of its track. If it was taken after all that the tracks have brought, it outranks them.
+    pub fn location_by_age(&self, device: NodeId, location: Location, now: Time) -> Location {
+        let StartsHeard { devices, rest_by, .. } = &self.starts_heard;
+        let news_at = devices.get(&device).map_or(*rest_by, |heard| heard.news_at);
+        let (located, (_, events)) = (self.all_starts(device).located, location.version);
+        match location.version <= located && is_after(location.fix.at, news_at, now) {
+            true => Location { version: (located.0.saturating_add(1), events), ..location },
+            false => location,
+        }
+    }
+}

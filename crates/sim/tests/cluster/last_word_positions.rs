@@ -1,0 +1,80 @@
+//! A device's newest position is the one that is shown, whichever disk its start had.
+
+use crate::support::*;
+use echelon_api::{EventClass, NewEvent, Reply, Request};
+use echelon_sim::{Cluster, MILLISECOND, SECOND, StartDisk};
+
+const OLD: f64 = 39.0;
+const NEW: f64 = 40.0;
+
+/// The device has reported the old position in each of these starts, and is out of reach.
+fn after_starts(starts: u64) -> Cluster {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    for _ in 0..starts {
+        cluster.restart(DEVICE, StartDisk::Kept);
+        cluster.at(DEVICE).emit(fix(OLD));
+    }
+    assert!(cluster.run_until(5 * MINUTE, |cluster| cluster.at("ic").summary("ic").events == starts));
+    cluster.cut(DEVICE);
+    cluster
+}
+
+fn call_mayday(cluster: &mut Cluster) {
+    cluster.at(DEVICE).emit(NewEvent { class: EventClass::Critical, kind: Some("mayday".to_owned()), ..fix(NEW) });
+}
+
+fn callers_latitude(cluster: &mut Cluster, node: &str) -> Option<f64> {
+    let Ok(Reply::Maydays(list)) = cluster.call(node, Request::Maydays(Default::default())) else { panic!() };
+    Some(list.maydays.first()?.last_position?.lat)
+}
+
+#[test]
+fn the_units_put_a_start_on_an_empty_disk_last_though_the_device_is_lost_at_once() {
+    let mut cluster = after_starts(3);
+    cluster.restart(DEVICE, StartDisk::Empty);
+    cluster.run_for(SECOND);
+    cluster.at(DEVICE).emit(fix(NEW));
+    call_mayday(&mut cluster);
+    cluster.heal();
+    while cluster.at(CREW).summary(CREW).events < 5 || callers_latitude(&mut cluster, CREW).is_none() {
+        cluster.run_for(MILLISECOND);
+    }
+    cluster.kill(DEVICE);
+    cluster.run_for(MINUTE);
+    for node in [CREW, STRIKE, "ic"] {
+        assert_eq!((cluster.at(node).latitude(DEVICE), callers_latitude(&mut cluster, node)), (Some(NEW), Some(NEW)));
+    }
+}
+
+#[test]
+fn a_mayday_from_an_empty_disk_is_never_shown_at_the_old_place() {
+    let mut cluster = after_starts(3);
+    cluster.restart(DEVICE, StartDisk::Empty);
+    cluster.run_for(SECOND);
+    call_mayday(&mut cluster);
+    cluster.heal();
+    for _ in 0..3_000 {
+        cluster.run_for(10 * MILLISECOND);
+        assert_ne!(callers_latitude(&mut cluster, "ic"), Some(OLD));
+    }
+    assert_eq!(callers_latitude(&mut cluster, "ic"), Some(NEW));
+}
+
+#[test]
+fn a_start_that_has_ended_unheard_is_put_after_any_number_of_lost_ones() {
+    for (lost, later) in [(3, 1), (100, 1), (40, 30)] {
+        let mut cluster = after_starts(lost);
+        cluster.restart(DEVICE, StartDisk::Empty);
+        call_mayday(&mut cluster);
+        for _ in 0..later {
+            cluster.restart(DEVICE, StartDisk::Kept);
+            cluster.run_for(SECOND);
+        }
+        cluster.heal();
+        cluster.run_for(90 * SECOND);
+        for node in [DEVICE, CREW, "ic"] {
+            let shown = (cluster.at(node).latitude(DEVICE), callers_latitude(&mut cluster, node));
+            assert_eq!(shown, (Some(NEW), Some(NEW)), "on {node}, after {lost} starts");
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! A new radio takes up the contest for its call sign's crew where the last one left it.
+
+use crate::support::*;
+use echelon_api::NewDevice;
+use echelon_incident::Credentials;
+use echelon_sim::{Cluster, SECOND, StartDisk};
+
+const SECOND_CREW: &str = "d1-s1-c2";
+const THIRD_CREW: &str = "d1-s1-c3";
+
+fn replace(cluster: &mut Cluster, crew: Option<&str>) -> Credentials {
+    enrol(cluster, NewDevice { crew: crew.map(str::to_owned), ..replacement(DEVICE) })
+}
+
+fn reassign(cluster: &mut Cluster, issuer: &str, to: &str) -> String {
+    let id = cluster.at(issuer).issue(reassignment(DEVICE, to));
+    cluster.run_for(20 * SECOND);
+    id
+}
+
+#[track_caller]
+fn assert_ends_in(cluster: &mut Cluster, credentials: Credentials, crew: &str, asks_of: Option<&str>) {
+    let mut radio = switch_on(cluster, credentials);
+    radio.run_for(cluster, MINUTE);
+    let status = radio.status();
+    assert_eq!((status.parent.as_deref(), status.maybe_crew.as_deref()), (Some(crew), asks_of));
+    assert_eq!(cluster.at("ic").member(DEVICE).crew, crew);
+}
+
+#[test]
+fn it_obeys_a_later_order_with_the_version_of_the_one_that_the_last_radio_obeyed() {
+    for first in [SECOND_CREW, "d1-s2-c1"] {
+        let mut cluster = Cluster::ready("1x2x3x1", 1);
+        cluster.cut("d1");
+        reassign(&mut cluster, "d1", first);
+        cluster.kill(DEVICE);
+        reassign(&mut cluster, "ic", THIRD_CREW);
+        cluster.heal();
+        cluster.expect("ic has heard of the move", |cluster| cluster.at("ic").member(DEVICE).crew == first);
+        let credentials = replace(&mut cluster, None);
+        assert_ends_in(&mut cluster, credentials, THIRD_CREW, None);
+    }
+}
+
+#[test]
+fn a_radio_that_was_never_switched_on_loses_no_order() {
+    let mut cluster = Cluster::ready("1x1x2x1", 2);
+    cluster.cut(STRIKE);
+    reassign(&mut cluster, STRIKE, SECOND_CREW);
+    cluster.kill(DEVICE);
+    replace(&mut cluster, None);
+    cluster.heal();
+    cluster.run_for(MINUTE);
+    let credentials = replace(&mut cluster, None);
+    assert_ends_in(&mut cluster, credentials, SECOND_CREW, None);
+}
+
+#[test]
+fn a_named_crew_loses_to_a_later_order_of_a_team_that_had_not_heard_of_it() {
+    for radios in 1..=2 {
+        let mut cluster = Cluster::ready("1x1x2x1", 3);
+        cluster.kill(DEVICE);
+        cluster.cut(STRIKE);
+        let mut credentials = replace(&mut cluster, Some(CREW));
+        cluster.run_for(15 * SECOND);
+        reassign(&mut cluster, STRIKE, SECOND_CREW);
+        if radios == 2 {
+            credentials = replace(&mut cluster, None);
+        }
+        cluster.heal();
+        assert_ends_in(&mut cluster, credentials, SECOND_CREW, None);
+    }
+}
+
+#[test]
+fn a_named_crew_holds_against_an_earlier_order_that_ic_had_not_heard_of() {
+    let mut cluster = Cluster::ready("1x1x3x1", 4);
+    cluster.kill(DEVICE);
+    cluster.cut(STRIKE);
+    reassign(&mut cluster, STRIKE, SECOND_CREW);
+    let credentials = replace(&mut cluster, Some(THIRD_CREW));
+    cluster.heal();
+    assert_ends_in(&mut cluster, credentials, THIRD_CREW, Some(SECOND_CREW));
+}
+
+#[test]
+fn an_order_that_a_named_crew_overruled_stays_so_for_every_later_radio() {
+    let mut cluster = Cluster::ready("1x1x3x1", 5);
+    cluster.kill(DEVICE);
+    reassign(&mut cluster, "ic", SECOND_CREW);
+    for crew in [Some(THIRD_CREW), None, None] {
+        let credentials = replace(&mut cluster, crew);
+        assert_ends_in(&mut cluster, credentials, THIRD_CREW, None);
+    }
+}
+
+/// `ic`'s two orders have higher versions than the team's later one.
+fn settled_against_higher_versions() -> Cluster {
+    let mut cluster = Cluster::ready("1x1x3x1", 6);
+    cluster.cut(STRIKE);
+    for (issuer, to) in [("ic", CREW), ("ic", SECOND_CREW), (STRIKE, THIRD_CREW)] {
+        reassign(&mut cluster, issuer, to);
+    }
+    cluster.heal();
+    cluster.run_for(MINUTE);
+    assert_eq!((cluster.at(DEVICE).inbox().len(), cluster.at("ic").member(DEVICE).crew), (3, THIRD_CREW.to_owned()));
+    cluster
+}
+
+#[test]
+fn an_order_that_has_lost_moves_no_new_radio() {
+    let mut cluster = settled_against_higher_versions();
+    cluster.kill(DEVICE);
+    let credentials = replace(&mut cluster, None);
+    assert_ends_in(&mut cluster, credentials, THIRD_CREW, None);
+}
+
+#[test]
+fn an_order_that_has_lost_moves_no_empty_disk_though_no_node_knows_an_age() {
+    let mut cluster = settled_against_higher_versions();
+    let nodes = cluster.names();
+    nodes.iter().for_each(|node| cluster.kill(node));
+    nodes.iter().for_each(|node| cluster.start(node, if node == DEVICE { StartDisk::Empty } else { StartDisk::Kept }));
+    cluster.run_for(2 * MINUTE);
+    let status = cluster.at(DEVICE).status();
+    assert_eq!((status.parent.as_deref(), status.maybe_crew), (Some(THIRD_CREW), None));
+}
+
+#[test]
+fn a_move_of_the_last_radio_that_ic_had_not_heard_of_ends_an_order() {
+    for (last, asks_of) in [(CREW, None), (THIRD_CREW, Some(THIRD_CREW))] {
+        let mut cluster = Cluster::ready("1x1x3x1", 7);
+        cluster.cut("d1");
+        reassign(&mut cluster, STRIKE, SECOND_CREW);
+        cluster.at(DEVICE).call(place(last)).unwrap();
+        cluster.run_for(20 * SECOND);
+        cluster.kill(DEVICE);
+        let credentials = replace(&mut cluster, None);
+        cluster.heal();
+        assert_ends_in(&mut cluster, credentials, CREW, asks_of);
+    }
+}
+
+#[test]
+fn a_restarted_radio_learns_from_above_that_an_order_is_later_than_its_last_move() {
+    let mut cluster = Cluster::ready("1x2x3x1", 8);
+    cluster.cut("d1");
+    let first = reassign(&mut cluster, STRIKE, "d1-s2-c1");
+    cluster.at(STRIKE).call(cancel(&first)).unwrap();
+    cluster.run_for(10 * SECOND);
+    reassign(&mut cluster, "ic", THIRD_CREW);
+    cluster.restart(DEVICE, StartDisk::Kept);
+    cluster.heal();
+    cluster.expect("the move", |cluster| cluster.at("ic").member(DEVICE).crew == THIRD_CREW);
+}
