@@ -2,17 +2,32 @@
 
 use std::sync::Arc;
 
-use echelon_crdt::{CommandId, Entry, IdSet, Join, SECOND, StreamId, Sweep, Time};
+use echelon_crdt::{CommandId, Entry, IdSet, SECOND, StreamId, Sweep, Time};
 
 use super::Replicating;
 use crate::change::Change;
 use crate::disk::Row;
 use crate::peer::{Class, Key, Source};
 use crate::signing::Statement;
+use crate::wire::Item;
 
 /// How long an ended command and its roll call can still be read. For a cancellation it counts from the last confirmation
 /// that was awaited.
 const KEPT_FOR: Time = 3_600 * SECOND;
+/// The room for a sweep's numbers in its item.
+const NUMBERS_BYTES_MAX: usize = Item::BYTES_MAX - 128;
+
+/// The last sweep's numbers, with as many more as fit one item. Only a stream of an earlier release can be too long for all.
+fn widened(last: &IdSet, over: &IdSet) -> Option<IdSet> {
+    let all = IdSet::union([last, over]);
+    if all.fitting(&mut { NUMBERS_BYTES_MAX }) == all {
+        return Some(all);
+    }
+    let mut room = NUMBERS_BYTES_MAX;
+    let fits = last.fitting(&mut room) == *last;
+    let more = over.fitting(&mut room);
+    (fits && !more.is_empty()).then(|| IdSet::union([last, &more]))
+}
 
 impl Replicating<'_> {
     pub(super) fn sweep_own_commands(&mut self) {
@@ -23,10 +38,10 @@ impl Replicating<'_> {
             entry.expires_at().or(self.replica.cancelled_at(id)).max(self.state.outstanding.last_at(id))
         };
         let is_long_over = |id, entry: &Entry| ended_at(id, entry).is_some_and(|at| self.now - at > KEPT_FOR);
-        for (stream, mut numbers) in self.state.issuing(self.replica, self.me, self.incarnation).sweepable(is_long_over)
-        {
+        for (stream, over) in self.state.issuing(self.replica, self.me, self.incarnation).sweepable(is_long_over) {
             self.recall_sweep(stream);
-            self.replica.sweeps().get(&stream).into_iter().for_each(|last| _ = numbers.join(&last.numbers));
+            let last = self.replica.sweeps().get(&stream).map(|last| last.numbers.clone()).unwrap_or_default();
+            let Some(numbers) = widened(&last, &over) else { continue };
             let signature = Statement::Sweep(stream, &numbers).sign(self.signing_key);
             self.merge_sweep(stream, Arc::new(Sweep { numbers, signature }), None);
         }
@@ -83,5 +98,28 @@ impl Replicating<'_> {
             },
             |outbox| outbox.mark(Class::Roster, Key::Sweep(stream)),
         );
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use echelon_incident::NodeId;
+    use ed25519_dalek::Signature;
+
+    use super::*;
+
+    #[test]
+    fn a_sweep_of_any_stream_keeps_all_of_the_last_and_fits_one_item() {
+        let stream = StreamId { issuer: NodeId(u32::MAX), epoch: u32::MAX, incarnation: [1; 4] };
+        for runs in [17_000, 170_000] {
+            let last: IdSet = (1..1_000).map(|run| 4 * run).collect();
+            let over: IdSet = (1..runs).map(|run| 4 * run + 2).collect();
+            let numbers = widened(&last, &over).unwrap();
+            assert!(last.minus(&numbers).is_empty() && numbers.len() > 16_000);
+            assert!(numbers.minus(&last).minus(&over).is_empty());
+            assert_eq!(widened(&numbers, &over.minus(&numbers)), None);
+            let sweep = Arc::new(Sweep { numbers, signature: Signature::from_bytes(&[0; 64]) });
+            assert!(postcard::to_stdvec(&Item::Sweep { stream, sweep }).unwrap().len() <= Item::BYTES_MAX);
+        }
     }
 }
