@@ -418,7 +418,8 @@ impl<'a> Composer<'a> {
         } else {
             outbox.message_count()
         };
-        let has_room = ahead < MESSAGES_MAX;
+        // An advert goes ahead of all pieces, so they could never make room for it.
+        let has_room = ahead < MESSAGES_MAX || (key == Some(Key::Advert) && !outbox.is_in_pieces(Key::Advert));
         if bytes.len() <= self.capacity.max(smallest) || !self.payload.is_empty() || !has_room {
             return Placed::NoRoom;
         }

@@ -14,19 +14,21 @@ const MESSAGE_RUNS_MAX: usize = 256;
 /// What is left of a frame, or of an item that came in pieces.
 pub struct Items<'a> {
     pub origin: Origin,
+    /// The frame that brought them, or the last of their pieces.
+    pub frame: u64,
     bytes: &'a [u8],
     last_item: Option<LastItem>,
 }
 
 impl<'a> Items<'a> {
-    pub fn new(origin: Origin, bytes: &'a [u8]) -> Self {
-        Self { origin, bytes, last_item: None }
+    pub fn new(origin: Origin, frame: u64, bytes: &'a [u8]) -> Self {
+        Self { origin, frame, bytes, last_item: None }
     }
 }
 
 impl Framing<'_> {
     pub fn next_item(&mut self, items: &mut Items) -> Option<Item> {
-        let Items { origin, bytes, last_item } = items;
+        let Items { origin, bytes, last_item, .. } = items;
         while !bytes.is_empty() {
             let taken = postcard::take_from_bytes::<Item>(bytes).ok();
             let Some((item, rest)) = taken.filter(|(_, rest)| bytes.len() - rest.len() <= Item::BYTES_MAX) else {
@@ -80,10 +82,10 @@ impl Framing<'_> {
     }
 
     /// `None` if the session has gone.
-    pub fn decode_readings(&mut self, origin: Origin, bytes: &[u8]) -> Result<Option<Received>, Malformed> {
+    pub fn decode_readings(&mut self, origin: Origin, frame: u64, bytes: &[u8]) -> Result<Option<Received>, Malformed> {
         let Some(exchange) = self.peers.exchange_mut(origin.peer) else { return Ok(None) };
         let only = Some(origin.peer).filter(|&peer| self.incident.tree.is_device(peer));
-        let received = exchange.readings.decode(self.incident, origin.built_at, origin.frame, bytes, only)?;
+        let received = exchange.readings.decode(self.incident, origin.built_at, frame, bytes, only)?;
         if received.is_overtaken {
             self.disown(origin);
         }

@@ -108,7 +108,7 @@ impl Framing<'_> {
                 }
             }
         }
-        if !exchange.readings_in_pieces.is_empty() && !exchange.outbox.has_pieces() {
+        if !exchange.readings_in_pieces.is_empty() && exchange.outbox.queued(Class::Readings).next().is_none() {
             exchange.readings_in_pieces.drain(..).for_each(|device| exchange.telemetry.settle(self.now, device, true));
         }
     }

@@ -61,6 +61,7 @@ impl Node {
         self.router().review_liveness(id);
         self.receive_items(Items::new(
             Origin { peer: id, built_at, built_by: self.now, sharp, frame: Some(number) },
+            number,
             &payload,
         ));
     }
@@ -68,25 +69,25 @@ impl Node {
     fn receive_items(&mut self, mut items: Items) {
         while let Some(item) = self.framer().next_item(&mut items) {
             for item in item.card_within(&self.incident, items.origin.peer).into_iter().chain([item]) {
-                let is_malformed = self.receive_item(items.origin, item).is_err();
+                let is_malformed = self.receive_item(items.origin, items.frame, item).is_err();
                 self.counters.items_malformed += u64::from(is_malformed);
                 self.pass_on_changes();
             }
         }
     }
 
-    fn receive_item(&mut self, origin: Origin, item: Item) -> Result<(), Malformed> {
+    fn receive_item(&mut self, origin: Origin, frame: u64, item: Item) -> Result<(), Malformed> {
         match item {
             Item::Advert { version, advert } => self.router().receive_advert(origin.peer, version, advert),
             Item::Presence(report) => self.presence().receive_presence(origin.peer, origin.built_at, report),
             Item::Readings(bytes) => {
-                if let Some(readings) = self.framer().decode_readings(origin, &bytes)? {
+                if let Some(readings) = self.framer().decode_readings(origin, frame, &bytes)? {
                     self.replicator().merge_readings(readings, origin.peer);
                 }
             }
             Item::Message { serial, message: piece @ Message::Piece { .. } } if origin.frame.is_some() => {
                 if let Some((origin, bytes)) = self.framer().add_piece(origin, serial, piece) {
-                    self.receive_items(Items::new(origin, &bytes));
+                    self.receive_items(Items::new(origin, frame, &bytes));
                 }
             }
             Item::Card { device, ref card, .. } => {

@@ -30,7 +30,7 @@ pub struct Outbox {
     backlogs: BTreeMap<Class, Backlog>,
     /// The devices that had many maydays open when their last went.
     many_maydays: IdSet,
-    /// The events that are on their way in pieces, each with the serials of those.
+    /// The records that are on their way in pieces, each with the serials of those.
     cut: Vec<(Class, Key, Range<u32>)>,
     /// What the disk failed to give, until the next tick.
     unread: Vec<(Class, Key)>,
@@ -86,12 +86,22 @@ impl Outbox {
 
     pub fn is_pending(&self, key: Key) -> bool {
         if let Key::Receipts(id, rung) = key {
-            return self.receipts.contains_key(&(id, rung)) || self.gathered.contains_key(&id);
+            return self.receipts.contains_key(&(id, rung))
+                || self.gathered.contains_key(&id)
+                || self.is_in_pieces(key);
         }
         let is_in_backlog =
             |class| key.event().zip(self.backlogs.get(&class)).is_some_and(|(id, all)| all.contains(id));
         key.classes().iter().any(|&class| self.keys.contains_key(&(class, key)) || is_in_backlog(class))
             || self.set_apart().any(|(_, other)| other == key)
+    }
+
+    pub fn in_pieces(&self) -> impl Iterator<Item = Key> + '_ {
+        self.cut.iter().map(|&(_, key, _)| key)
+    }
+
+    pub fn is_in_pieces(&self, key: Key) -> bool {
+        self.in_pieces().any(|other| other == key)
     }
 
     /// What is owed, and is neither a key nor in a backlog.
@@ -134,8 +144,9 @@ impl Outbox {
         self.queued(class).filter(|key| !matches!(key, Key::Message(_))).chain(set_apart).chain(events)
     }
 
+    /// A long record that keeps changing is cut again only once its last pieces have crossed, or it would fill the link.
     pub fn waiting(&self, class: Class) -> impl Iterator<Item = Key> + '_ {
-        self.of_class(class).filter_map(|(key, carried)| carried.is_none().then_some(key))
+        self.of_class(class).filter_map(|(key, carried)| (carried.is_none() && !self.is_in_pieces(key)).then_some(key))
     }
 
     /// The keys that are on their way, the longest gone first.
@@ -212,7 +223,7 @@ impl Outbox {
         }
     }
 
-    /// For a message, the event that it is a piece of.
+    /// For a message, the record that it is a piece of.
     fn whole(&self, key: Key) -> Option<Key> {
         let Key::Message(serial) = key else { return Some(key) };
         self.cut.iter().find(|(.., serials)| serials.contains(&serial)).map(|&(_, key, _)| key)
@@ -379,7 +390,7 @@ impl Outbox {
         Some(message)
     }
 
-    /// Queues an item that is too long for a frame. An event stays owed until all its pieces have crossed. An item that the
+    /// Queues an item that is too long for a frame. Its record stays owed until all its pieces have crossed. An item that the
     /// peer would refuse for its length is only counted.
     pub fn post_in_pieces(&mut self, now: Time, class: Class, key: Option<Key>, item: &[u8], piece_bytes: usize) {
         let piece_bytes = item.len().div_ceil(item.len().div_ceil(piece_bytes));
@@ -389,7 +400,7 @@ impl Outbox {
             return;
         };
         let serials = self.next_serial..self.next_serial + u32::from(count);
-        self.cut.extend(key.filter(|key| key.event().is_some()).map(|key| (class, key, serials)));
+        self.cut.extend(key.map(|key| (class, key, serials)));
         for (index, bytes) in (0..count).zip(item.chunks(piece_bytes)) {
             self.post(now, class, Message::Piece { index, count, held: Age::at_most(0), bytes: bytes.to_vec() });
         }
@@ -411,14 +422,6 @@ impl Outbox {
 
     pub fn take_too_long(&mut self) -> u32 {
         std::mem::take(&mut self.too_long)
-    }
-
-    /// Those of events don't count, as a flood of them must hold up nothing else.
-    pub fn has_pieces(&self) -> bool {
-        let is_event = |key| self.keys.contains_key(&(Class::Backfill, key)) || self.whole(key).is_some();
-        self.messages
-            .iter()
-            .any(|(&serial, (message, _))| matches!(message, Message::Piece { .. }) && !is_event(Key::Message(serial)))
     }
 
     /// Long events are cut into pieces a few at a time, and none before its turn.

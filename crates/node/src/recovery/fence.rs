@@ -38,7 +38,7 @@ impl Exchange {
         if fence.next.is_none() && fence.said != word && self.strays.are_offered(self.resync.is_level) {
             let classes = Class::ALL.into_iter().filter(|&class| ![Class::Maydays, Class::Backfill].contains(&class));
             let owed = classes.flat_map(|class| self.outbox.queued(class)).chain(self.outbox.owed(Class::Maydays));
-            fence.next = Some((word, owed.filter(is_of_picture).collect()));
+            fence.next = Some((word, owed.chain(self.outbox.in_pieces()).filter(is_of_picture).collect()));
             self.advance_fence();
         }
         Word { challenge, ..self.fence.said.clone() }
@@ -48,7 +48,7 @@ impl Exchange {
     pub fn advance_fence(&mut self) -> bool {
         let Some((word, mut owed)) = self.fence.next.take() else { return false };
         self.drop_delivered(&mut owed);
-        let has_crossed = owed.is_empty() && !self.outbox.has_pieces();
+        let has_crossed = owed.is_empty();
         if has_crossed {
             self.fence.said = word
         } else {

@@ -30,6 +30,8 @@ const GRACE: Time = 15 * SECOND;
 /// How long a unit keeps the commands that it has from those below, while it waits for the rest from above. Its way up may be
 /// busy with others' commands, or keep restarting. This leaves half of an order's deadline.
 const ORDERS_HELD_FOR: Time = 30 * SECOND;
+/// A node on an empty disk has nothing to show until someone helps it, so it waits longer.
+const EMPTY_GRACE: Time = 45 * SECOND;
 /// Progress is reviewed every second, so a longer gap means that the node itself was not running.
 const PAUSE_MIN: Time = 3 * SECOND;
 
@@ -132,7 +134,7 @@ impl Recovering<'_> {
 
     pub fn review_progress(&mut self) {
         if self.progress.ready {
-            return;
+            return self.mark_if_filled();
         }
         let (now, children) = (self.now, self.replica.children());
         let live = || self.peers.iter().filter(|(_, peer)| peer.is_alive);
@@ -159,17 +161,27 @@ impl Recovering<'_> {
             self.set_readiness(Readiness { informed: [true, self.progress.readiness.can_answer(Section::Roster)] });
         }
         let is_top = self.incident.tree.is_command(self.me) || (waited && !has_upstream && !self.route.wants_detour());
-        let is_helped = is_level || self.peers.values().any(|peer| peer.is_alive && peer.has_given_all());
+        let may_show = self.saver.meta.filled || self.is_helped() || now - self.progress.watch.since > EMPTY_GRACE;
         let has_summaries = self
             .replica
             .units_above()
             .all(|unit| self.replica.summaries.contains_key(&unit) || !self.replica.reach().contains(unit.0));
-        if (is_level || is_top) && gathered && (has_summaries || waited) && (is_helped || self.saver.meta.filled) {
+        if (is_level || is_top) && gathered && (has_summaries || waited) && may_show {
             self.progress.ready = true;
             self.changes.push_back(Change::Ready);
-            if !std::mem::replace(&mut self.saver.meta.filled, true) {
-                self.saver.save_soon(self.now);
-            }
+            self.mark_if_filled();
+        }
+    }
+
+    fn is_helped(&self) -> bool {
+        self.peers.is_level_with_upstream() || self.peers.values().any(|peer| peer.is_alive && peer.has_given_all())
+    }
+
+    /// A disk has caught up only once a neighbour has given it what it had.
+    fn mark_if_filled(&mut self) {
+        if !self.saver.meta.filled && self.is_helped() {
+            self.saver.meta.filled = true;
+            self.saver.save_soon(self.now);
         }
     }
 }

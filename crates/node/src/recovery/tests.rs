@@ -95,9 +95,10 @@ fn an_attached_child_is_awaited_until_it_has_given_all() {
 }
 
 #[test]
-fn an_empty_disk_is_ready_only_with_help_and_then_records_that() {
+fn an_empty_disk_waits_longer_and_counts_as_filled_only_with_help() {
     let mut command = Command::start(false);
-    assert_eq!(command.ready_at(0..100), None);
+    assert_eq!(command.ready_at(0..100), Some(46));
+    assert!(!command.saver.meta.filled);
     command.division_attaches(true);
     assert_eq!(command.ready_at(100..200), Some(100));
     assert!(command.saver.meta.filled);

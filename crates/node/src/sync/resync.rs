@@ -162,11 +162,8 @@ impl Replicating<'_> {
         let Some(exchange) = &mut peer.exchange else { return };
         let mut verdicts = std::mem::take(&mut exchange.resync.verdicts);
         verdicts.iter_mut().for_each(|(.., owed)| exchange.drop_delivered(owed));
-        let has_pieces = exchange.outbox.has_pieces();
         let is_listed = |section| section != Section::Roster || exchange.resync.unlisted.is_empty();
-        for (_, verdict, _) in
-            verdicts.extract_if(.., |(section, _, owed)| owed.is_empty() && !has_pieces && is_listed(*section))
-        {
+        for (_, verdict, _) in verdicts.extract_if(.., |(section, _, owed)| owed.is_empty() && is_listed(*section)) {
             exchange.outbox.post(self.now, Class::Roster, verdict);
         }
         exchange.resync.verdicts = verdicts;
@@ -268,8 +265,7 @@ impl Replicating<'_> {
         let ended: Vec<Section> =
             Section::ALL.into_iter().filter(|section| !is_open(section) && !round.finished.contains(section)).collect();
         round.finished.extend(&ended);
-        // A long command leaves the queue as soon as it is cut up.
-        let is_level = round.is_level() && !exchange.outbox.has_pieces() && exchange.resync.unlisted.is_empty();
+        let is_level = round.is_level() && exchange.resync.unlisted.is_empty();
         if is_level && !std::mem::replace(&mut exchange.resync.is_level, true) {
             self.changes.push_back(Change::Level);
         }
@@ -373,7 +369,7 @@ impl Replicating<'_> {
         owed.retain(|record| !(is_early && may_be_cancelled(record.key)));
         let mut awaited = Vec::new();
         if probe.span().is_empty() {
-            awaited.extend(exchange.outbox.queued(Class::Roster).filter(|key| matches!(key, Key::Card(_))));
+            awaited.extend(exchange.outbox.owed(Class::Roster).filter(|key| matches!(key, Key::Card(_))));
         }
         for record in owed {
             let keys = self.spell_out(id, record.key);

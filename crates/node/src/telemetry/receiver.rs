@@ -43,8 +43,8 @@ impl<T> Default for Known<T> {
 
 impl<T> Known<T> {
     /// Settles which base an entry is coded against. `None` if its frame has been overtaken.
-    fn admit(&mut self, frame: Option<u64>, parity: bool) -> Option<&mut Self> {
-        self.frame = Some(frame.unwrap_or(self.frame)).filter(|&frame| frame >= self.frame)?;
+    fn admit(&mut self, frame: u64, parity: bool) -> Option<&mut Self> {
+        self.frame = Some(frame).filter(|&frame| frame >= self.frame)?;
         if parity != self.parity {
             (self.parity, self.base) = (parity, self.latest.take());
         }
@@ -59,12 +59,13 @@ pub struct Receiver {
 }
 
 impl Receiver {
-    /// `only` is the sender, if it is a device.
+    /// `only` is the sender, if it is a device. For an item in pieces, `frame` is any that carried one: the sender had given
+    /// up on each earlier entry before it cut them, and sends no later one until all have crossed.
     pub fn decode(
         &mut self,
         incident: &Incident,
         built_at: Time,
-        frame: Option<u64>,
+        frame: u64,
         bytes: &[u8],
         only: Option<NodeId>,
     ) -> Result<Received, Malformed> {

@@ -49,12 +49,12 @@ fn a_unit_outside_a_nodes_view_is_refused_rather_than_shown_empty() {
 }
 
 #[test]
-fn an_empty_node_with_no_one_in_reach_stays_catching_up_but_takes_writes() {
+fn an_empty_node_with_no_one_in_reach_takes_writes_and_is_never_current() {
     let mut cluster = Cluster::ready("1x1x1x1", 1);
     cluster.cut(STRIKE);
     cluster.cut(CREW);
     cluster.restart(STRIKE, StartDisk::Empty);
-    cluster.run_for(10 * MINUTE);
+    cluster.run_for(40 * SECOND);
     let mut strike = cluster.at(STRIKE);
     assert!(!strike.is_ready());
     for (plain, lenient) in picture_reads(None, None).into_iter().zip(picture_reads(None, Some(Stale::Ok))) {
@@ -62,10 +62,17 @@ fn an_empty_node_with_no_one_in_reach_stays_catching_up_but_takes_writes() {
         assert!(is_marked_stale(strike.call(lenient).unwrap()));
     }
     let order = strike.evacuate(STRIKE);
+    for wait in [20 * SECOND, 10 * MINUTE] {
+        cluster.run_for(wait);
+        assert!(cluster.at(STRIKE).is_ready());
+        for request in picture_reads(None, None) {
+            assert!(is_marked_stale(cluster.call(STRIKE, request).unwrap()));
+        }
+    }
 
     cluster.heal();
     cluster.expect_delivery(DEVICE, &order);
-    cluster.run_until_ready();
+    cluster.expect("it has heard everyone", |cluster| cluster.at(STRIKE).status().unheard.is_empty());
     for request in picture_reads(None, Some(Stale::Ok)) {
         assert!(!is_marked_stale(cluster.call(STRIKE, request).unwrap()));
     }

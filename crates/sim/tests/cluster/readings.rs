@@ -1,5 +1,7 @@
 //! Readings and summaries, as they reach the nodes above.
 
+mod long_items;
+
 use std::collections::BTreeSet;
 
 use crate::support::*;
