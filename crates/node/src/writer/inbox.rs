@@ -8,6 +8,9 @@ use super::Drafting;
 use super::draft::BATCH_WRITES_MAX;
 use crate::disk::{Effect, InboxLine, LineKind, Table, put};
 
+/// Choosing an entry may look at every command. A batch looks at about so many, as a mayday may be waiting to be saved.
+const LOOKED_AT_MAX: usize = 500_000;
+
 impl Drafting<'_> {
     pub(super) fn draft_inbox(&mut self, draft: &mut Draft) {
         self.draft_cancellations(draft);
@@ -17,11 +20,12 @@ impl Drafting<'_> {
             return;
         }
         let (mut drafted, mut awaited) = (Vec::new(), Numbers::new());
+        let entries_max = (LOOKED_AT_MAX / (self.replica.commands().len() + 1)).clamp(1, BATCH_WRITES_MAX);
         let issuers: Vec<NodeId> = self.replica.units_above().collect();
         'issuers: for &issuer in issuers.iter().rev() {
             loop {
-                match self.next_of(issuer) {
-                    Next::Enters(id, doubt) if self.may_show(id) && !self.waits_for_age(id, doubt) => {
+                match self.next_to_show(issuer) {
+                    Next::Enters(id, doubt) => {
                         self.draft_delivery(draft, id, doubt);
                         self.draft_move(draft, id);
                         self.own.inbox.enter(id, self.lookup.replica.issued_by(id, self.lookup.now));
@@ -29,10 +33,10 @@ impl Drafting<'_> {
                     }
                     Next::Waits(numbers) => break awaited.extend(numbers),
                     // What was out of reach for these commands may be in reach for the next.
-                    Next::Enters(..) | Next::Nothing => break self.own.inbox.regain(issuer),
+                    Next::Nothing => break self.own.inbox.regain(issuer),
                 }
                 // After a move, other commands bind it.
-                if draft.card.is_some() || drafted.len() == BATCH_WRITES_MAX {
+                if draft.card.is_some() || drafted.len() == entries_max {
                     self.own.inbox_may_grow = true;
                     break 'issuers;
                 }
@@ -43,7 +47,8 @@ impl Drafting<'_> {
         self.replicator.set_awaited(self.lookup.now, awaited);
     }
 
-    fn next_of(&self, issuer: NodeId) -> Next {
+    /// Of the commands that `count`.
+    pub(super) fn next_of(&self, issuer: NodeId, counts: impl Fn(CommandId) -> bool) -> Next {
         let replica = &self.replica;
         let needless = |stream: StreamId| {
             let mut concerns: IdSet = replica.units_above().map(|unit| unit.0).collect();
@@ -51,13 +56,13 @@ impl Drafting<'_> {
             let swept = replica.sweeps().get(&stream).map(|sweep| &sweep.numbers);
             IdSet::union(swept.into_iter().chain([&replica.gaps.apart_from(stream, &concerns).numbers]))
         };
-        let binds = |id, entry: &Entry| replica.binds(id, entry, self.me);
+        let binds = |id, entry: &Entry| replica.binds(id, entry, self.me) && counts(id);
         let held = Holdings { log: replica.commands(), now: self.now, binds: &binds, needless: &needless };
         self.own.inbox.next(&held, issuer)
     }
 
     /// A closer date may end a doubt. It also decides between rival reassignments, and can't be had once one has moved the device.
-    fn waits_for_age(&self, id: CommandId, doubt: Option<Doubt>) -> bool {
+    pub(super) fn waits_for_age(&self, id: CommandId, doubt: Option<Doubt>) -> bool {
         let entry = &self.replica.commands()[&id];
         (doubt.is_some() || entry.is_reassignment())
             && self.replicator.awaits_closer_date(id, entry, self.started_at, self.now)

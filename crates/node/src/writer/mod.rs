@@ -9,6 +9,7 @@ mod enrol;
 mod inbox;
 mod own;
 mod own_card;
+mod patience;
 mod reassigned;
 mod writes;
 
@@ -78,6 +79,7 @@ impl Writing<'_> {
     }
 
     pub fn tick(&mut self) {
+        self.lose_patience();
         self.outrun_lost_cards();
     }
 

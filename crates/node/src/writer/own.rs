@@ -9,6 +9,7 @@ use echelon_crdt::{Body, CommandId, Entry, IdSet, Inbox, Time};
 use crate::client::Outcome;
 
 use super::own_card::OwnCard;
+use super::patience::Patience;
 use crate::client::{answer_of, rung_for};
 use crate::disk::{InboxLine, LineKind};
 
@@ -24,6 +25,7 @@ pub struct Own {
     pub(super) requests: VecDeque<(RequestId, Request)>,
 
     pub inbox: Inbox,
+    pub(super) patience: Patience,
     /// The commands that the last batch was to put in the inbox.
     pub(super) entering: Vec<CommandId>,
     /// The commands whose cancellation is in the inbox.
