@@ -182,7 +182,9 @@ fn judge_current(truth: &Truth, list: &List, listed: &HashSet<Id>, findings: &mu
         let windows = path.and(&Spans::of(order.done, sent));
         if stayed
             && refilled
-            && at < order.stands_until().min(order.lost)
+            && at < order.cancel_sent.min(order.lost)
+            // A node counts from the greatest age that a command can have, and so may expire it a little early.
+            && at + GRACE < order.expiry.0
             && let Some(due) = truth.deadline(&windows, node, order.issuer, Direction::Down)
         {
             let is_false = started.is_some_and(|start| due <= start) && !truth.degraded.touches(order.sent, due);

@@ -82,6 +82,20 @@ fn a_current_list_has_the_commands_that_the_parent_held_at_the_start() {
 }
 
 #[test]
+fn a_current_list_may_lack_a_command_only_near_its_expiry() {
+    let expiring_in = |seconds| {
+        let mut history = History::new();
+        let Request::Issue { command, .. } = history.write_at(s(150)).0 else { unreachable!() };
+        command.expires_s = Some(seconds);
+        history.read_again("d1", s(220), |reply| matches!(reply, Reply::Commands(_)));
+        alter!(history, "d1", s(220)..s(221), Commands(list) => list.commands.pop());
+        history
+    };
+    expiring_in(125).passes();
+    expiring_in(135).is_late(Delivered, "as current without command o4");
+}
+
+#[test]
 fn a_current_roster_has_the_moves_that_a_child_held_at_the_start() {
     let mut history = History::new();
     history.restart("ic", s(91), s(92), Disk::Empty);
