@@ -7,6 +7,9 @@ use echelon_incident::NodeId;
 use super::{follows, stream_ends};
 use crate::{CommandId, CommandLog, Entry, IdSet, Incarnation, StreamId};
 
+/// So that any set of a stream's numbers, such as its sweep, fits one item. The last batch may add a few hundred.
+const STREAM_COMMANDS_MAX: u32 = 4_096;
+
 /// One start of an issuer, as its log shows it.
 #[derive(Clone, Copy)]
 pub struct Issuing<'a> {
@@ -37,7 +40,7 @@ impl Issuing<'_> {
     /// The next id, and what its header must name. A stream goes on while it follows every known command.
     pub fn next(self) -> (CommandId, Box<[CommandId]>) {
         let heads = self.heads();
-        if let Some(last) = self.last.filter(|&last| heads == [last]) {
+        if let Some(last) = self.last.filter(|&last| heads == [last] && last.number < STREAM_COMMANDS_MAX) {
             return (last.stream.command(last.number + 1), Box::default());
         }
         let known = stream_ends(self.log, self.issuer).next().map(|(end, _)| end);
@@ -55,9 +58,9 @@ impl Issuing<'_> {
                 kept.insert(id.stream);
             }
         }
-        // A stream's first command names what comes before it, so it stays while any of that may.
+        // A stream's first command names what comes before it, so it stays while that lies between two commands that may.
         over.retain(|&stream, numbers| {
-            if kept.first().is_some_and(|&first| first < stream) {
+            if kept.first().is_some_and(|&first| first < stream) && kept.last().is_some_and(|&last| last >= stream) {
                 numbers.remove(1);
             }
             !numbers.is_empty()

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use echelon_crdt::{SECOND, Snapshot, Time, Track, TrackId, fingerprint};
+use echelon_crdt::{IdSet, SECOND, Snapshot, Time, Track, TrackId, fingerprint};
 use echelon_incident::NodeId;
 use smallvec::SmallVec;
 
@@ -157,6 +157,11 @@ impl Replica {
         self.starts_heard.forget(device);
         self.dropped.insert(device.0);
         self.tracks.extract_if(TrackId::all_of(device), |_, _| true).for_each(drop);
+    }
+
+    /// The devices whose tracks are all on disk alone.
+    pub fn dropped_devices(&self) -> &IdSet {
+        &self.dropped
     }
 
     /// Whether any of the device's newest values may be in a track that is on disk alone.

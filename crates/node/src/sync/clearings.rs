@@ -12,11 +12,20 @@ use crate::DiskError;
 use crate::change::Change;
 use crate::disk::Row;
 use crate::peer::{Class, Key, Peer, Source};
-use crate::replica::{clearing_in, parse_clearing};
+use crate::replica::{Interest, Replica, clearing_in, parse_clearing};
 use crate::signing::Statement;
 
 /// A bound on the clearings that wait for a disk that fails to write, and on those that wait for one that fails to read.
 const WAITING_MAX: usize = 1_024;
+
+/// Whether that side may have kept a mayday from a stay of its caller's, and so would list it again if the caller returned.
+/// A node that has let the caller's card go can't tell where it stayed.
+fn may_hold_stray(replica: &Replica, side: &Interest, caller: NodeId) -> bool {
+    replica.cards().get(&caller).map_or_else(
+        || !replica.own_interest().wants_maydays_of(replica, caller),
+        |card| card.past.visits.0.iter().any(|visit| side.holds_commands_of(replica.tree(), visit.crew)),
+    )
+}
 
 impl Replicating<'_> {
     pub(crate) fn is_cleared(&mut self, id: EventId) -> Result<bool, DiskError> {
@@ -106,12 +115,14 @@ impl Replicating<'_> {
         if let Clearing::Own(witness) = &mut clearing {
             *witness = self.witness(&Statement::ClearedOwn(id)).or(witness.take());
         }
+        let was_open = self.replica.maydays.open().contains_key(&id);
         self.close_mayday(id, &clearing);
         self.replica.maydays.add_clearing(id, clearing);
         self.guard(Key::Clearing(id), source);
         self.each_onward(source, |replica, _, way, exchange| {
             let class = match way {
                 Way::Up => Class::Urgent,
+                Way::Down if was_open && may_hold_stray(replica, &exchange.interest, id.device()) => Class::Roster,
                 Way::Down if exchange.interest.wants_maydays_of(replica, id.device()) => Class::Roster,
                 _ => return false,
             };

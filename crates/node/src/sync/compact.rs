@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use echelon_crdt::{CommandId, Gap, SECOND, Time, TrackId};
+use echelon_crdt::{CommandId, Entry, Gap, IdSet, Receipts, SECOND, Time, TrackId};
 use echelon_incident::NodeId;
 
 use super::Replicating;
@@ -72,8 +72,16 @@ impl Replicating<'_> {
             let mut rungs = replica.receipts.get(&id).into_iter().flat_map(|receipts| receipts.rungs());
             rungs.any(|(rung, devices)| !interest.share_of_receipts(replica, id, rung, devices).is_empty())
         };
+        // The units of a device's home keep what a higher one has ordered it, as all other copies may be lost. That issuer's
+        // sweep still comes here.
+        let is_for_absentee = |id: CommandId, entry: &Entry| {
+            let (tree, target) = (replica.tree(), entry.header.target);
+            let is_from_here = tree.is_device(target) && interest.has_over(tree, target);
+            is_from_here && entry.standing().is_some() && interest.is_under(tree, id.issuer())
+        };
         let is_foreign = |&id: &CommandId| {
-            !replica.commands().get(&id).is_some_and(|entry| interest.wants_header(replica, id, entry))
+            let is_kept = |entry| interest.wants_header(replica, id, entry) || is_for_absentee(id, entry);
+            !replica.commands().get(&id).is_some_and(is_kept)
                 && !has_share(id)
                 && !self.peers.values().flat_map(|peer| &peer.exchange).any(|link| link.strays.awaits(id.stream))
                 && [Part::Body, Part::Cancel]
@@ -85,6 +93,11 @@ impl Replicating<'_> {
             replica.commands().keys().chain(replica.receipts.keys()).copied().filter(is_foreign).collect();
         let concerns = interest.concerns(replica);
         for id in foreign {
+            // A device must never apply what it has seen cancelled. Its receipt keeps the cancellation, and draws the sweep to it.
+            if self.is_device && self.replica.cancelled_at(id).is_some() {
+                self.merge_receipts(id, Receipts::ENDED, &IdSet::of(self.me.0), None);
+                continue;
+            }
             if let Some(entry) = self.replica.remove_command(id) {
                 self.replica.gaps.add(id.stream, Gap::of(id.number, entry.header.target), &concerns);
             }

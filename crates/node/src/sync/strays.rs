@@ -12,8 +12,7 @@ use super::shared::signed_part;
 use crate::change::Change;
 use crate::peer::{Class, Key, Part, Peer};
 use crate::replica::{Interest, Replica};
-use crate::wire::Message;
-use crate::wire::Stock;
+use crate::wire::{Item, Message, Stock};
 
 /// With more streams than this, asking about them before the link is level would hold up the comparison.
 const EARLY_STREAMS_MAX: usize = 32;
@@ -61,6 +60,9 @@ impl Replicating<'_> {
         let Some(exchange) = self.peers.exchange_mut(id) else { return };
         if std::mem::replace(&mut exchange.strays.has_offered_criticals, true) {
             return;
+        }
+        for device in self.replica.dropped_devices().minus(self.route.interest.members()).iter() {
+            exchange.starts.owe_all(NodeId(device), true);
         }
         let heard: IdSet = self.replica.tracks().keys().map(|track| track.device.0).collect();
         for device in heard.minus(self.route.interest.members()).iter().map(NodeId) {
@@ -120,12 +122,14 @@ impl Replicating<'_> {
             self.replica.sweeps().get(&stream).into_iter().for_each(|sweep| _ = numbers.join(&sweep.numbers));
             numbers
         };
+        // Whatever is left out, the peer sends.
+        let mut room = Item::BYTES_MAX - 128;
         let stock = Stock {
-            bodies: numbers(|entry| entry.body.is_some() || entry.is_dead()),
-            cancels: numbers(|entry| entry.cancel.is_some()),
+            bodies: numbers(|entry| entry.body.is_some() || entry.is_dead()).fitting(&mut room),
+            cancels: numbers(|entry| entry.cancel.is_some()).fitting(&mut room),
         };
         let Some(exchange) = self.peers.exchange_mut(id) else { return };
-        if exchange.outbox.message_count() > ANSWERS_MAX {
+        if exchange.outbox.count_messages(|message| matches!(message, Message::Stock(..))) > ANSWERS_MAX {
             self.counters.items_unauthorised += 1;
             return;
         }

@@ -1,0 +1,159 @@
+//! What a node no longer needs may be the last copy, or all that keeps an ended order or mayday from coming back.
+
+use echelon_api::{EntryType, NewCommand};
+use echelon_incident::Settings;
+use echelon_sim::{Cluster, SECOND, StartDisk};
+
+use crate::maydays::{clear, critical, expect_open, list};
+use crate::support::*;
+
+const NEXT_CREW: &str = "d1-s1-c2";
+const ELSEWHERE: &str = "d1-s2-c1";
+/// Every node has compacted at least once.
+const COMPACTION: u64 = 21 * MINUTE;
+
+fn move_to(cluster: &mut Cluster, crew: &str) {
+    cluster.walk(DEVICE, crew);
+    cluster.at(DEVICE).call(place(crew)).unwrap();
+}
+
+#[test]
+fn a_radio_keeps_a_cancellation_of_its_old_team_until_the_sweep() {
+    let mut cluster = ready_with("1x2x2x1", Settings { neighbours: false, ..Settings::default() });
+    let id = cluster.at(STRIKE).evacuate(NEXT_CREW);
+    cluster.run_for(10 * SECOND);
+    [NEXT_CREW, "d1-s1-c2-u1"].into_iter().for_each(|node| cluster.kill(node));
+    cluster.at(STRIKE).call(cancel(&id)).unwrap();
+    cluster.run_for(10 * SECOND);
+    move_to(&mut cluster, ELSEWHERE);
+    cluster.run_for(COMPACTION);
+    cluster.restart(DEVICE, StartDisk::Kept);
+
+    let others = [STRIKE, CREW];
+    others.into_iter().for_each(|node| cluster.kill(node));
+    cluster.start(NEXT_CREW, StartDisk::Kept);
+    move_to(&mut cluster, NEXT_CREW);
+    cluster.run_for(MINUTE);
+    assert_eq!(cluster.at(DEVICE).entries_for(&id), []);
+
+    others.into_iter().for_each(|node| cluster.start(node, StartDisk::Kept));
+    cluster.start("d1-s1-c2-u1", StartDisk::Kept);
+    move_to(&mut cluster, ELSEWHERE);
+    cluster.run_for(3 * HOUR);
+    for node in cluster.names() {
+        assert_eq!(cluster.at(&node).counter("held_commands"), 0, "{node}");
+    }
+}
+
+/// The radio has an order, and has long left the division that `ic` sent it through, when all others lose their disks.
+fn outlives_all_but_the_old_division(stays: &[&str]) -> bool {
+    let mut cluster = Cluster::ready("5x1x1x1", 2);
+    cluster.at("ic").issue(notice("ic"));
+    let (last, earlier) = stays.split_last().unwrap();
+    for crew in earlier {
+        move_to(&mut cluster, crew);
+        cluster.run_for(MINUTE);
+    }
+    let id = cluster.at("ic").evacuate(DEVICE);
+    cluster.expect_delivery(DEVICE, &id);
+    cluster.run_for(MINUTE);
+    move_to(&mut cluster, last);
+    cluster.run_for(COMPACTION);
+    let mut lost = cluster.names();
+    lost.retain(|node| node == "ic" || node == DEVICE || node.starts_with(&last[..2]));
+    lost.iter().for_each(|node| cluster.kill(node));
+    lost.iter().for_each(|node| cluster.start(node, StartDisk::Empty));
+    cluster.run_for(2 * MINUTE);
+    cluster.at("ic").standing().contains(&id)
+}
+
+#[test]
+fn a_radio_s_home_keeps_an_order_to_it_after_it_has_left() {
+    assert!(outlives_all_but_the_old_division(&["d2-s1-c1"]));
+}
+
+#[test]
+#[should_panic(expected = "bug 114")]
+fn open_a_division_keeps_an_order_to_a_visitor_after_it_has_left() {
+    assert!(outlives_all_but_the_old_division(&["d3-s1-c1", "d4-s1-c1"]), "bug 114");
+}
+
+#[test]
+fn a_stranger_s_critical_event_is_offered_again_after_a_compaction() {
+    let mut cluster = Cluster::ready("1x1x3x1", 3);
+    let down = [STRIKE, CREW];
+    down.into_iter().for_each(|node| cluster.kill(node));
+    cluster.kill(NEXT_CREW);
+    let id = cluster.at(DEVICE).emit_critical("help");
+    cluster.expect("the third crew has it", |cluster| cluster.at("d1-s1-c3").has_critical(&id));
+    cluster.kill(DEVICE);
+    cluster.start(NEXT_CREW, StartDisk::Kept);
+    cluster.run_for(COMPACTION);
+    cluster.restart(NEXT_CREW, StartDisk::Empty);
+    down.into_iter().for_each(|node| cluster.start(node, StartDisk::Kept));
+    cluster.expect("ic has it", |cluster| cluster.at("ic").has_critical(&id));
+}
+
+/// The caller leaves `first`, its mayday is cleared, and it returns.
+fn is_listed_again(first: &str, seed: u64, is_cut_off: bool) -> bool {
+    let mut cluster = Cluster::ready("2x2x1x2", seed);
+    let (team, mate) = (&first[..5], &format!("{first}-u2"));
+    move_to(&mut cluster, first);
+    let id = cluster.at(DEVICE).emit(critical("mayday", "burned hand"));
+    expect_open(&mut cluster, &[team, mate, "ic"], &[&id]);
+    move_to(&mut cluster, ELSEWHERE);
+    expect_open(&mut cluster, &[team, mate], &[]);
+    is_cut_off.then(|| cluster.cut(team));
+    clear(&mut cluster, "ic", &id);
+    cluster.run_for(MINUTE);
+    move_to(&mut cluster, first);
+    let is_listed = (0..400).any(|_| {
+        cluster.run_for(SECOND / 20);
+        [team, first, mate].into_iter().any(|node| list(&mut cluster, node).total > 0)
+    });
+    assert!(is_listed || cluster.at(team).roster(team).members.iter().any(|member| member.device == DEVICE));
+    is_listed
+}
+
+#[test]
+fn a_team_does_not_list_a_mayday_that_was_cleared_while_its_caller_was_away() {
+    for seed in 0..5 {
+        for first in [CREW, "d2-s1-c1"] {
+            assert!(!is_listed_again(first, seed, false), "{first}, seed {seed}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 115")]
+fn open_nor_does_a_team_that_has_been_cut_off_since() {
+    assert!(!is_listed_again(CREW, 0, true), "bug 115");
+}
+
+/// A notice stands for good, `ic` restarts, and the first order of its new stream expires.
+fn held_after_a_first_order_expires(is_followed: bool) -> (Cluster, u64) {
+    let mut cluster = Cluster::ready("1x1x1x1", 4);
+    cluster.at("ic").issue(notice("ic"));
+    cluster.restart("ic", StartDisk::Kept);
+    cluster.run_for(MINUTE);
+    cluster.at("ic").issue(NewCommand { expires_s: Some(5), ..evacuation("ic") });
+    is_followed.then(|| cluster.at("ic").evacuate("ic"));
+    cluster.run_for(2 * HOUR);
+    let held = cluster.at(DEVICE).counter("held_commands");
+    (cluster, held)
+}
+
+#[test]
+fn a_stream_s_first_order_is_swept_with_its_last() {
+    let (mut cluster, held) = held_after_a_first_order_expires(false);
+    assert_eq!(held, 1);
+    let next = cluster.at("ic").evacuate("ic");
+    cluster.expect_delivery(DEVICE, &next);
+    assert_eq!(cluster.at(DEVICE).entries_for(&next), [EntryType::Applied]);
+}
+
+#[test]
+#[should_panic(expected = "bug 121")]
+fn open_a_stream_s_first_order_is_swept_from_between_two_that_stand() {
+    assert_eq!(held_after_a_first_order_expires(true).1, 2, "bug 121");
+}
