@@ -1,5 +1,8 @@
 //! Starts a node on its store, and salvages the store if it is damaged.
 
+#[cfg(test)]
+mod tests;
+
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -11,7 +14,7 @@ use tracing::warn;
 
 use crate::clock;
 use crate::folder::{At, FolderError, random_bytes};
-use crate::writer::Writer;
+use crate::writer::{Losses, Writer};
 
 /// A read that fails looks like damage, so a start is tried this often.
 const TRIES: u32 = 3;
@@ -35,12 +38,25 @@ fn start_error(error: StoreError) -> StartError {
 
 impl Boot {
     pub fn start(&self) -> Result<(Node, Writer), FolderError> {
-        let (node, store) = match self.open_patiently() {
-            Err(StartError::Damaged(damage)) => self.salvage(&damage).and_then(|()| self.open()),
-            opened => opened,
+        let (node, store, losses) = self.recover(self.open_patiently()).at(&self.data)?;
+        let writer = Writer::start(store, losses).map_err(|error| format!("can't start a thread: {error}"));
+        Ok((node, writer.at(&self.data)?))
+    }
+
+    /// Salvages the store if it was found damaged, and tells of whatever it has lost.
+    fn recover(&self, opened: Result<(Node, Store), StartError>) -> Result<(Node, Store, Losses), StartError> {
+        let ((node, store), salvages) = match opened {
+            Err(StartError::Damaged(damage)) => (self.salvage(&damage).and_then(|()| self.open())?, 1),
+            opened => (opened?, 0),
+        };
+        let commits = store.commits_lost();
+        if commits > 0 {
+            warn!(
+                commits,
+                "the store lacks its last commits, after damage or a restore; neighbours will refill what they have"
+            );
         }
-        .at(&self.data)?;
-        Ok((node, Writer::start(store).map_err(|error| format!("can't start a thread: {error}")).at(&self.data)?))
+        Ok((node, store, Losses { salvages, commits }))
     }
 
     /// For a store that failed its checks while the node ran.
@@ -78,25 +94,50 @@ impl Boot {
         Node::new(self.incident.clone(), self.credentials.clone(), Box::new(reader), random_bytes(), clock::now())
     }
 
-    /// The critical events alone are kept if there is no room for the rest, or the node can't start on it.
+    /// Rows are left out only if there is no room for them, or the node can't start on them. Any other failure leaves
+    /// the store as it is, for a later start.
     fn salvage(&self, damage: &str) -> Result<(), StartError> {
-        let (salvage, kept) = match self.copy(Keep::Everything) {
-            Ok(salvage) => (salvage, "all that could be read"),
-            Err(error) => {
+        let mut copied = self.copy(Keep::Everything).map(|salvage| {
+            let lost = if salvage.is_whole() { "nothing" } else { "any row that the damage has touched" };
+            (salvage, lost)
+        });
+        let lesser = [(Keep::Vital, "telemetry"), (Keep::LastResort, "all but critical events and clearings")];
+        for (keep, lost) in lesser {
+            if let Err(error @ (CopyError::Store(StoreError::Full) | CopyError::Node(StartError::Damaged(_)))) = &copied
+            {
                 warn!(%error, "not all of the damaged store can be salvaged");
-                (self.copy(Keep::LastResort)?, "the critical events that could be read")
+                copied = self.copy(keep).map(|salvage| (salvage, lost));
             }
-        };
+        }
+        let (salvage, lost) = copied?;
+        warn!(damage, lost, "the store was damaged; neighbours will refill what they have");
         let aside = salvage.adopt().map_err(start_error)?;
-        warn!(damage, kept, moved_to = %aside.display(), "the store was damaged; neighbours will refill what it lost");
+        warn!(moved_to = %aside.display(), "the damaged store has been set aside");
         Ok(())
     }
 
     /// Gives only a copy that the node has been seen to start on.
-    fn copy(&self, keep: Keep) -> Result<Salvage, StartError> {
-        let (mut salvage, reader) = Salvage::copy(&self.data, self.load(), keep).map_err(start_error)?;
-        let mending = echelon_node::mend_salvaged(&self.incident, &self.credentials, &reader)?;
-        salvage.commit(&mending).map_err(start_error)?;
-        self.node_on(reader).map(|_| salvage)
+    fn copy(&self, keep: Keep) -> Result<Salvage, CopyError> {
+        let (mut salvage, reader) = Salvage::copy(&self.data, self.load(), keep)?;
+        salvage.commit(&echelon_node::mend_salvaged(&self.incident, &self.credentials, &reader)?)?;
+        self.node_on(reader)?;
+        Ok(salvage)
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+enum CopyError {
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Node(#[from] StartError),
+}
+
+impl From<CopyError> for StartError {
+    fn from(error: CopyError) -> Self {
+        match error {
+            CopyError::Store(error) => start_error(error),
+            CopyError::Node(error) => error,
+        }
     }
 }

@@ -21,7 +21,7 @@ use crate::folder::AddressBook;
 use crate::handle::{Message, Responder};
 use crate::monitor::{self, MismatchLog, Monitor};
 
-use crate::writer::Writer;
+use crate::writer::{Losses, Writer};
 
 /// Clients' requests are numbered from zero.
 const MONITORS_REQUEST: RequestId = RequestId::MAX;
@@ -41,6 +41,7 @@ pub struct Driver {
     commits: u64,
     commits_failed: u64,
     disk_failing: bool,
+    losses: Losses,
 }
 
 impl Driver {
@@ -65,11 +66,14 @@ impl Driver {
             commits: 0,
             commits_failed: 0,
             disk_failing: false,
+            losses: Losses::default(),
         })
     }
 
     /// Runs until the store proves damaged, and returns what is wrong with it. The store is closed by then.
     pub async fn drive(&mut self, mut node: Node, mut writer: Writer) -> io::Result<String> {
+        self.losses.salvages += writer.losses.salvages;
+        self.losses.commits += writer.losses.commits;
         let mut buffer = vec![0; usize::from(u16::MAX)];
         loop {
             if self.monitor.wants_status(now()) {
@@ -161,7 +165,13 @@ impl Driver {
         }
     }
 
-    fn counters(&self) -> [(&'static str, u64); 3] {
-        [("udp_unsent", self.unsent), ("store_commits", self.commits), ("store_commits_failed", self.commits_failed)]
+    fn counters(&self) -> [(&'static str, u64); 5] {
+        [
+            ("udp_unsent", self.unsent),
+            ("store_commits", self.commits),
+            ("store_commits_failed", self.commits_failed),
+            ("store_commits_lost", self.losses.commits),
+            ("store_salvages", self.losses.salvages),
+        ]
     }
 }

@@ -10,17 +10,25 @@ use tokio::sync::mpsc;
 /// Long enough for the writes that one order causes to be over, and shorter than the gap between a device's events.
 const LULL: Duration = Duration::from_millis(400);
 
+/// What was found wrong with the store when it was opened.
+#[derive(Clone, Copy, Default)]
+pub struct Losses {
+    pub salvages: u64,
+    pub commits: u64,
+}
+
 /// Dropping it finishes the batch that is out and closes the store.
 pub struct Writer {
     // The order matters: the thread ends once this sender is gone.
     batches: std::sync::mpsc::Sender<Vec<Write>>,
     results: mpsc::UnboundedReceiver<Result<(), StoreError>>,
     _thread: JoinOnDrop,
+    pub losses: Losses,
 }
 
 impl Writer {
     /// Neither channel holds more than one item, as the node has one batch out at a time.
-    pub fn start(mut store: Store) -> io::Result<Self> {
+    pub fn start(mut store: Store, losses: Losses) -> io::Result<Self> {
         let (batches, incoming) = std::sync::mpsc::channel::<Vec<Write>>();
         let (outgoing, results) = mpsc::unbounded_channel();
         let thread = thread::Builder::new().name("store".into()).spawn(move || {
@@ -35,7 +43,7 @@ impl Writer {
                 next = next.or_else(|| incoming.recv().ok());
             }
         })?;
-        Ok(Self { batches, results, _thread: JoinOnDrop(Some(thread)) })
+        Ok(Self { batches, results, _thread: JoinOnDrop(Some(thread)), losses })
     }
 
     pub fn submit(&self, batch: Vec<Write>) {

@@ -208,6 +208,16 @@ impl Cluster {
         self.apply(Action::DiskFull { node: self.id(node), full });
     }
 
+    /// The disk refuses every batch but those that a store would spend its reserve on.
+    pub fn set_disk_only_reserve(&mut self, node: &str, only: bool) {
+        self.world.schedule(self.now(), self.id(node), Event::DiskOnlyReserve(only));
+    }
+
+    /// The disk neither saves a batch nor refuses it.
+    pub fn set_disk_stalled(&mut self, node: &str, stalled: bool) {
+        self.world.schedule(self.now(), self.id(node), Event::DiskStalled(stalled));
+    }
+
     /// This share of the node's reads fail from now on.
     pub fn set_disk_unreadable(&mut self, node: &str, share: f64) {
         self.apply(Action::DiskUnreadable { node: self.id(node), share });

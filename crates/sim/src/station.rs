@@ -53,6 +53,8 @@ pub(crate) enum Event {
     Snapshot(SnapshotId),
     DiskFull(bool),
     DiskUnreadable(f64),
+    DiskOnlyReserve(bool),
+    DiskStalled(bool),
     NewKey(String),
 }
 
@@ -95,6 +97,8 @@ pub(crate) struct Station {
     process: Option<Process>,
     pub(crate) disk: SharedDisk,
     disk_full: bool,
+    has_only_reserve: bool,
+    disk_stalled: bool,
     read_errors: ReadErrors,
     /// Those of a radio that has replaced the one that the incident began with.
     credentials: Option<Box<Credentials>>,
@@ -119,6 +123,8 @@ impl Station {
             process: None,
             disk: SharedDisk::default(),
             disk_full: false,
+            has_only_reserve: false,
+            disk_stalled: false,
             read_errors: ReadErrors::new(generator(seed, "read errors", id.0.into())),
             credentials: None,
             snapshots: BTreeMap::new(),
@@ -134,6 +140,11 @@ impl Station {
             (Event::Kill, _) => self.kill(now, effects),
             (Event::Snapshot(id), _) => drop(self.snapshots.insert(id, self.disk.copy())),
             (Event::DiskFull(full), _) => self.disk_full = full,
+            (Event::DiskOnlyReserve(only), _) => self.has_only_reserve = only,
+            (Event::DiskStalled(stalled), _) => {
+                self.disk_stalled = stalled;
+                self.handle(now, Event::Synced(self.batches), provision, effects);
+            }
             (Event::DiskUnreadable(share), _) => self.read_errors.set_share(share),
             (Event::NewKey(key), _) => {
                 self.credentials = Some(Box::new(Credentials::from_text(&key).expect("ic gave out a damaged key")));
@@ -165,8 +176,10 @@ impl Station {
                 self.drain(now, effects);
             }
             (Event::Synced(number), Some(process)) => {
-                let Some(batch) = process.batch.take_if(|_| number == self.batches) else { return };
-                let result = if self.disk_full {
+                let Some(batch) = process.batch.take_if(|_| number == self.batches && !self.disk_stalled) else {
+                    return;
+                };
+                let result = if self.disk_full || (self.has_only_reserve && !batch.iter().any(Write::is_vital)) {
                     Err(DiskError("no space left on the disk".to_owned()))
                 } else {
                     self.disk.apply(&batch, &mut effects.twins);
@@ -224,7 +237,7 @@ impl Station {
 
     fn kill(&mut self, now: Micros, effects: &mut Effects) {
         let Some(process) = self.process.take() else { return };
-        if let Some(batch) = process.batch.filter(|_| !self.disk_full && self.rng.random()) {
+        if let Some(batch) = process.batch.filter(|_| !self.disk_full && !self.disk_stalled && self.rng.random()) {
             self.disk.apply(&batch, &mut effects.twins);
         }
         effects.outcomes.extend(process.calls.into_iter().map(|id| (now, id, Outcome::Unknown)));

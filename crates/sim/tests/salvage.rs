@@ -26,6 +26,10 @@ fn salvaged(cluster: &mut Cluster, name: &str, seed: u64) -> Image {
     cluster.kill(name);
     let (mut image, mut random) = (cluster.disk(name), ChaCha8Rng::seed_from_u64(seed));
     image.retain(|_, _| random.random_ratio(2, 3));
+    mended(cluster, name, image)
+}
+
+fn mended(cluster: &Cluster, name: &str, mut image: Image) -> Image {
     let credentials = cluster.authority().credentials(cluster.id(name));
     for write in echelon_node::mend_salvaged(cluster.incident(), &credentials, &Rows(&image)).unwrap() {
         match write {
@@ -68,6 +72,40 @@ fn a_unit_gets_back_every_critical_event_once_and_covers_all_telemetry() {
         assert_eq!(numbers.collect::<BTreeSet<_>>().len(), 8, "{name}, seed {seed}");
         assert_eq!(node.standing(), orders, "{name}, seed {seed}");
     }
+}
+
+#[test]
+fn telemetry_whose_track_is_lost_still_leaves_the_device() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    cluster.restart(DEVICE, StartDisk::Kept);
+    cluster.at(DEVICE).emit(fix(30.0));
+    cluster.run_for(MINUTE);
+    cluster.cut(DEVICE);
+    cluster.restart(DEVICE, StartDisk::Kept);
+    for latitude in [31.0, 32.0, 33.0] {
+        cluster.at(DEVICE).emit(fix(latitude));
+    }
+    cluster.kill(DEVICE);
+    cluster.heal();
+    let mut image = cluster.disk(DEVICE);
+    let newest = image.iter().rfind(|(key, _)| key[0] == b'h').unwrap().1[..4].to_vec();
+    image.retain(|key, _| key[0] != b'T' || !key.ends_with(&newest));
+    let mut device = Guest::start(&cluster, DEVICE, cluster.id(DEVICE), mended(&cluster, DEVICE, image), 0).unwrap();
+    device.expect(&mut cluster, "ic has them all", |_, cluster| {
+        cluster.at("ic").summary("ic").events == 4 && cluster.at("ic").latitude(DEVICE) == Some(33.0)
+    });
+}
+
+#[test]
+fn a_record_that_the_node_cannot_read_costs_no_other() {
+    let (mut cluster, _, orders) = lived_in(1);
+    cluster.kill("ic");
+    let mut image = cluster.disk("ic");
+    image.extend(b"ACLRSTW".map(|table| (vec![table], vec![0xff])));
+    let mut node = Guest::start(&cluster, "ic", cluster.id("ic"), mended(&cluster, "ic", image), 0).unwrap();
+    let query = echelon_api::CommandsQuery { stale: Some(echelon_api::Stale::Ok), ..Default::default() };
+    let Ok(echelon_api::Reply::Commands(list)) = node.call(echelon_api::Request::Commands(query)) else { panic!() };
+    assert_eq!(list.commands.len(), orders.len());
 }
 
 #[test]

@@ -1,11 +1,21 @@
 //! Reads of a file on a disk that may be failing.
 
 use std::fs::File;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 
 const BLOCK_BYTES: u64 = 4096;
 /// A marginal sector often reads at a later try.
 const READ_TRIES: usize = 8;
+
+/// `None` if there is no such file.
+pub fn open(path: &Path) -> io::Result<Option<File>> {
+    match File::open(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        file => file.map(Some),
+    }
+}
 
 pub fn read_at(file: &File, offset: u64, length: usize) -> Option<Vec<u8>> {
     let mut bytes = vec![0; length];

@@ -1,6 +1,6 @@
 //! Tells data that can't be trusted from a disk that can't be used just now.
 
-use rusqlite::ErrorCode;
+use rusqlite::{ErrorCode, ffi};
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum StoreError {
@@ -30,6 +30,11 @@ impl From<std::io::Error> for StoreError {
 impl From<rusqlite::Error> for StoreError {
     fn from(error: rusqlite::Error) -> Self {
         use ErrorCode::*;
+        // Most reads that fail or come up short are reported as spoilt pages. Those of a long row's last part are not.
+        let failed_reads = [ffi::SQLITE_IOERR_SHORT_READ, ffi::SQLITE_IOERR_READ, ffi::SQLITE_IOERR_CORRUPTFS];
+        if error.sqlite_error().is_some_and(|error| failed_reads.contains(&error.extended_code.get())) {
+            return Self::Damaged(format!("a page is missing or can't be read ({error})"));
+        }
         match error.sqlite_error_code() {
             // The statements are fixed, so an unknown table or a value of the wrong type is damage too. `connect` has
             // made sure that the file can be written, which leaves a spoilt header as the cause of `ReadOnly`.

@@ -50,7 +50,7 @@ impl Load {
 }
 
 /// The log is folded into the main file at the first lull after this many pages.
-const CHECKPOINT_PAGES: u32 = 256;
+pub const CHECKPOINT_PAGES: u32 = 256;
 /// If no lull comes, a commit does it, and takes three more syncs.
 const LOG_PAGES_MAX: u32 = 4 * CHECKPOINT_PAGES;
 
@@ -119,9 +119,8 @@ fn create(db: &mut Connection, load: Load) -> Result<(), StoreError> {
     Ok(transaction.commit()?)
 }
 
-pub fn log_is_long(db: &Connection) -> rusqlite::Result<bool> {
-    let pages: u32 = db.prepare_cached("PRAGMA wal_checkpoint(NOOP)")?.query_row([], |row| row.get(1))?;
-    Ok(pages >= CHECKPOINT_PAGES)
+pub fn log_frames(db: &Connection) -> rusqlite::Result<u32> {
+    db.prepare_cached("PRAGMA wal_checkpoint(NOOP)")?.query_row([], |row| row.get(1))
 }
 
 pub fn fold_log(db: &Connection) -> rusqlite::Result<()> {

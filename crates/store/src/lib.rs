@@ -2,7 +2,8 @@
 //!
 //! SQLite checks the structure of its pages but not their contents. So each row carries a hash, which every read
 //! checks, and each commit updates the *seal*: the sum of all rows' hashes. Opening a store adds the rows up again,
-//! which also finds a row that is missing or has come back.
+//! which also finds a row that is missing or has come back. Whole commits that are missing are found by a witness
+//! outside SQLite's files.
 //!
 //! SQLite reports a read that fails as it does a spoilt page. So one failure only makes a store *suspect*. It counts as
 //! damaged once a check of all of it has failed too, and even then [`Salvage`] saves every row that can be read.
@@ -14,6 +15,7 @@ mod log;
 mod reserve;
 mod rows;
 mod salvage;
+mod witness;
 
 use std::fs::{self, File};
 use std::io;
@@ -24,16 +26,16 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use echelon_node::{Disk, DiskError, Visit, Write};
 pub use error::StoreError;
 pub use format::Load;
-use log::Log;
-use reserve::{Reserve, lacks_room};
+use log::{End, Log};
+use reserve::{BLOCK_BYTES, Reserve, lacks_room};
+use rows::Seal;
 use rusqlite::{Connection, ErrorCode, ffi};
 pub use salvage::{Keep, Salvage};
+use witness::{LastCommit, Witness};
 
 /// The folder inside a node's `data/`, and the file in it.
 const FOLDER: &str = "store";
 const FILE: &str = "node.sqlite";
-/// Asking for the log's length costs a quarter of a small commit, so it waits until this many rows have been written.
-const ROWS_BETWEEN_LOOKS: usize = 16;
 /// How often a read is tried before it fails.
 const READ_TRIES: usize = 3;
 
@@ -41,9 +43,12 @@ const READ_TRIES: usize = 3;
 pub struct Store {
     db: Connection,
     path: PathBuf,
-    seal: i64,
-    /// Since the log was last found short.
-    rows_written: usize,
+    seal: Seal,
+    commits_lost: u64,
+    /// Both are opened at the first commit that can.
+    log: Option<File>,
+    witness: Option<Witness>,
+    is_untidy: bool,
     reserve: Option<Reserve>,
     is_suspect: Arc<AtomicBool>,
 }
@@ -62,6 +67,7 @@ impl Store {
         // A node must start on a disk too full for one more file.
         store.reserve = Reserve::open(data, load).ok();
         store.refill_reserve();
+        store.open_witness();
         // Only speed is at stake.
         let _ = format::lay_out_log(&store.path, load);
         Ok((store, reader))
@@ -77,19 +83,34 @@ impl Store {
         fs::create_dir_all(folder)?;
         File::open(folder.join(".."))?.sync_all()?;
         let path = folder.join(FILE);
-        if let Some(log) = log::open(&path)? {
+        let last = LastCommit::read(folder);
+        if let Some(file) = log::open(&path)? {
             // A process that was killed may have written a commit and not synced it. SQLite would read that as saved, and
             // a power cut could still take it back.
-            log.sync_all()?;
-            if Log::read(&log, load)?.is_broken {
-                return Err(StoreError::Damaged("its log is spoilt before its last commits".into()));
+            file.sync_all()?;
+            let log = Log::read(&file, load, last.map(|last| last.end))?;
+            if log.is_broken {
+                return Err(StoreError::Damaged("its log is spoilt, and has saved commits beyond that".into()));
+            }
+            // SQLite would take it for a new store, and delete the log.
+            if !log.frames.is_empty() && (!path.try_exists()? || path.metadata()?.len() < load.page_bytes().into()) {
+                return Err(StoreError::Damaged("its main file is empty or gone, and its log is not".into()));
             }
         }
         let mut db = format::connect(&path, load)?;
         format::create_or_check(&mut db, load)?;
         let seal = rows::verify(&db)?;
+        let is_behind = |last: &LastCommit| last.seal.commits > seal.commits && last.seal.total != seal.total;
+        let commits_lost = last.filter(is_behind).map_or(0, |last| last.seal.commits.abs_diff(seal.commits));
         let reader = Reader { db: format::connect(&path, load)?, is_suspect: Arc::default() };
-        Ok((Self { db, path, seal, rows_written: 0, reserve: None, is_suspect: reader.is_suspect.clone() }, reader))
+        let (log, witness, reserve, is_suspect) = (None, None, None, reader.is_suspect.clone());
+        Ok((Self { db, path, seal, commits_lost, log, witness, is_untidy: false, reserve, is_suspect }, reader))
+    }
+
+    /// How many of its last commits the store was found to lack, with nothing of them left to salvage. What it has is
+    /// sound, as an older copy would be. The next commit ends the record of that.
+    pub fn commits_lost(&self) -> u64 {
+        self.commits_lost
     }
 
     /// Writes the batch whole and syncs it, or writes none of it. After any error but `Damaged`, a later commit may
@@ -102,7 +123,7 @@ impl Store {
         if !is_vital && !self.refill_reserve() {
             return Err(StoreError::Full);
         }
-        let mut checks = 0;
+        let (mut checks, mut room_wanted) = (0, 0);
         loop {
             if self.is_suspect.swap(false, Ordering::Relaxed) {
                 checks += 1;
@@ -113,14 +134,43 @@ impl Store {
                 // The store passes its checks, so the disk's reads come and go.
                 Err(StoreError::Damaged(_)) => return Err(StoreError::Unreadable),
                 // A log that has been folded is written over from its start, and needs no more room.
-                Err(StoreError::Full) if is_vital && self.reserve.as_mut().is_some_and(Reserve::give_piece) => {
-                    self.tidy()
+                Err(StoreError::Full) if is_vital && (room_wanted == 0 || self.give_room(room_wanted)) => {
+                    room_wanted = (2 * room_wanted).max(BLOCK_BYTES);
+                    self.tidy();
                 }
                 result => {
+                    if result.is_ok() {
+                        self.witness_commit(is_vital);
+                    }
                     self.refill_reserve();
                     return result;
                 }
             }
+        }
+    }
+
+    fn give_room(&mut self, bytes: u64) -> bool {
+        self.reserve.as_mut().is_some_and(|reserve| reserve.give(bytes))
+    }
+
+    fn open_witness(&mut self) {
+        let open = || Witness::open(self.path.parent()?).ok();
+        self.witness = self.witness.take().or_else(open);
+    }
+
+    /// The commit stands even if this fails. Telemetry is not worth a second sync's wear, so for that the witness
+    /// outlives a crash at once, and a power cut once the kernel has written it back.
+    fn witness_commit(&mut self, is_vital: bool) {
+        self.open_witness();
+        if self.witness.is_none() && is_vital && self.give_room(BLOCK_BYTES) {
+            self.open_witness();
+        }
+        self.log = self.log.take().or_else(|| log::open(&self.path).ok().flatten());
+        let frames = format::log_frames(&self.db).unwrap_or(0);
+        self.is_untidy = frames >= format::CHECKPOINT_PAGES;
+        let end = self.log.as_ref().and_then(|log| End::of(log, frames)).unwrap_or_default();
+        if let Some(witness) = &self.witness {
+            let _ = witness.note(LastCommit { seal: self.seal, end }, is_vital);
         }
     }
 
@@ -135,7 +185,6 @@ impl Store {
             }
             if is_full { StoreError::Full } else { error.into() }
         })?;
-        self.rows_written += batch.len();
         Ok(())
     }
 
@@ -159,17 +208,14 @@ impl Store {
     }
 
     /// Whether [`Self::tidy`] has work to do.
-    pub fn is_untidy(&mut self) -> bool {
-        if self.rows_written >= ROWS_BETWEEN_LOOKS && !format::log_is_long(&self.db).unwrap_or(false) {
-            self.rows_written = 0;
-        }
-        self.rows_written >= ROWS_BETWEEN_LOOKS
+    pub fn is_untidy(&self) -> bool {
+        self.is_untidy
     }
 
     /// Does now, while no one waits, the syncs that would otherwise fall to some later commit. It changes no row.
     pub fn tidy(&mut self) {
         // The log keeps everything, and the next commit reports a disk that is failing.
-        let _ = format::fold_log(&self.db);
+        self.is_untidy &= format::fold_log(&self.db).is_err();
     }
 }
 

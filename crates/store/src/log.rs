@@ -4,10 +4,10 @@
 //! before it, and its salt tells it from the frames that were there before the log last started again.
 
 use std::fs::File;
-use std::io::{self, ErrorKind};
+use std::io;
 use std::path::Path;
 
-use crate::blocks::{number_at, read_at};
+use crate::blocks::{self, number_at, read_at};
 use crate::format::{Load, log_of};
 
 const HEADER_BYTES: usize = 32;
@@ -26,12 +26,28 @@ fn checksum(from: Pair, bytes: &[u8]) -> Pair {
     })
 }
 
+/// Where a commit ends.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct End {
+    pub salt: Pair,
+    pub frames: u64,
+}
+
+impl End {
+    /// Of a log that has this many frames now.
+    pub fn of(log: &File, frames: u32) -> Option<Self> {
+        Some(Self { salt: pair_at(&read_at(log, 0, HEADER_BYTES)?, 16), frames: frames.into() })
+    }
+}
+
 pub struct Frame {
     pub page: u32,
     /// Where the page's bytes are in the log.
     pub offset: u64,
     /// Whether its checksum follows from the frame before it.
     pub is_sound: bool,
+    /// Whether every frame of its commit is there, and is sound.
+    pub is_of_whole_commit: bool,
 }
 
 #[derive(Default)]
@@ -44,47 +60,64 @@ pub struct Log {
 
 impl Log {
     /// A bad frame is usually the end, where a power cut tore a commit or a refused one was written over. But a commit is
-    /// only ever continued once it has been synced, so one that is continued beyond a bad frame proves damage.
-    pub fn read(file: &File, load: Load) -> io::Result<Self> {
+    /// only ever continued once it has been synced, so one that is continued beyond a bad frame proves damage. So does a
+    /// bad frame before `witnessed`, the end of a commit that is known to have succeeded.
+    pub fn read(file: &File, load: Load, witnessed: Option<End>) -> io::Result<Self> {
         let header = read_at(file, 0, HEADER_BYTES);
         let sound_header = header.as_ref().filter(|header| checksum([0; 2], &header[..24]) == pair_at(header, 24));
         let mut salt = sound_header.map(|header| pair_at(header, 16)).filter(|&salt| salt != [0; 2]);
         let mut last_checksum = header.as_ref().map(|header| pair_at(header, 24));
-        let (mut log, mut committed) = (Self::default(), 0);
+        let witnessed = witnessed.filter(|end| end.frames > 0).unwrap_or_default();
+        // Counts of frames: up to the last that succeeded, up to where SQLite stops, and up to the present commit.
+        let (mut log, mut committed, mut reachable, mut ended) = (Self::default(), 0, 0, 0);
         let (mut is_past_bad, mut is_proved, mut follows_commit) = (salt.is_none(), false, false);
+        let (mut follows_ours, mut is_commit_whole) = (salt.is_some(), true);
 
         let frame_bytes = FRAME_HEADER_BYTES + load.page_bytes() as usize;
-        let count = file.metadata()?.len().saturating_sub(HEADER_BYTES as u64) / frame_bytes as u64;
-        for start in (0..count).map(|index| HEADER_BYTES as u64 + index * frame_bytes as u64) {
+        for index in 0..file.metadata()?.len().saturating_sub(HEADER_BYTES as u64) / frame_bytes as u64 {
+            let start = HEADER_BYTES as u64 + index * frame_bytes as u64;
             let Some(bytes) = read_at(file, start, frame_bytes) else {
                 (last_checksum, is_past_bad, is_proved, follows_commit) = (None, true, false, false);
+                is_commit_whole = false;
                 continue;
             };
             let ([page, pages_if_commit], own_salt, own_checksum) =
                 (pair_at(&bytes, 0), pair_at(&bytes, 8), pair_at(&bytes, 16));
             let expected =
                 last_checksum.map(|last| checksum(checksum(last, &bytes[..8]), &bytes[FRAME_HEADER_BYTES..]));
-            let is_sound = page != 0 && expected == Some(own_checksum) && own_salt == *salt.get_or_insert(own_salt);
-            if is_sound || salt == Some(own_salt) {
-                log.frames.push(Frame { page, offset: start + FRAME_HEADER_BYTES as u64, is_sound });
+            let is_chained = page != 0 && expected == Some(own_checksum);
+            let is_witnessed = |salt| salt == witnessed.salt && index < witnessed.frames;
+            if is_chained || is_witnessed(own_salt) {
+                salt.get_or_insert(own_salt);
+            }
+            let has_salt = salt == Some(own_salt);
+            // The checksum does not cover the salt, so it vouches for a frame in which only that is spoilt.
+            let (is_sound, is_ours) = (is_chained && has_salt, has_salt || (is_chained && follows_ours));
+            if is_ours {
+                let offset = start + FRAME_HEADER_BYTES as u64;
+                log.frames.push(Frame { page, offset, is_sound: is_chained, is_of_whole_commit: false });
             }
             is_past_bad |= !is_sound;
+            is_commit_whole &= is_ours && is_chained;
             is_proved = is_sound && (is_proved || follows_commit);
-            follows_commit = pages_if_commit != 0 && salt == Some(own_salt);
-            if follows_commit && (is_proved || !is_past_bad) {
-                (committed, log.is_broken) = (log.frames.len(), is_past_bad);
+            (follows_ours, follows_commit) = (is_ours, is_ours && pages_if_commit != 0);
+            if follows_commit {
+                log.frames[ended..].iter_mut().for_each(|frame| frame.is_of_whole_commit = is_commit_whole);
+                (ended, is_commit_whole) = (log.frames.len(), true);
+                reachable = if is_past_bad { reachable } else { ended };
+            }
+            if (follows_commit && (is_proved || !is_past_bad)) || salt.is_some_and(is_witnessed) {
+                committed = log.frames.len();
             }
             last_checksum = Some(own_checksum);
         }
         log.frames.truncate(committed);
+        log.is_broken = committed > reachable;
         Ok(log)
     }
 }
 
 /// The log of the store at `path`, if it has one.
 pub fn open(path: &Path) -> io::Result<Option<File>> {
-    match File::open(log_of(path)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        log => log.map(Some),
-    }
+    blocks::open(&log_of(path))
 }

@@ -12,8 +12,8 @@ use crate::Load;
 
 /// The file inside a node's `data/`.
 const FILE: &str = "reserve";
-/// It is given up in this many pieces, so that whatever filled the disk can't take the rest.
-const PIECES: u64 = 16;
+/// It is given up and taken back by the block, so that whatever filled the disk finds next to nothing to take.
+pub const BLOCK_BYTES: u64 = 4096;
 /// It takes no more than one part in this many of a small disk.
 const DISK_SHARE: u64 = 8;
 
@@ -23,8 +23,8 @@ pub fn lacks_room(error: &io::Error) -> bool {
 
 pub struct Reserve {
     file: File,
-    piece_bytes: u64,
-    pieces: u64,
+    whole_bytes: u64,
+    held_bytes: u64,
 }
 
 impl Reserve {
@@ -32,11 +32,11 @@ impl Reserve {
         let file = File::options().write(true).create(true).truncate(false).open(data.join(FILE))?;
         let disk = fstatvfs(&file)?;
         let most = if disk.f_blocks == 0 { u64::MAX } else { disk.f_blocks * disk.f_frsize / DISK_SHARE };
-        let piece_bytes = (load.reserve_bytes().min(most) / PIECES).max(1);
+        let whole_bytes = load.reserve_bytes().min(most);
         let held = file.metadata()?;
         // A copy of the file may be sparse.
-        let held_bytes = held.len().min(held.blocks() * 512);
-        Ok(Self { file, piece_bytes, pieces: (held_bytes / piece_bytes).min(PIECES) })
+        let held_bytes = held.len().min(held.blocks() * 512).min(whole_bytes);
+        Ok(Self { file, whole_bytes, held_bytes })
     }
 
     pub fn remove(data: &Path) {
@@ -46,27 +46,36 @@ impl Reserve {
 
     /// Takes back as much as it can. Returns false if the disk has no room for all of it.
     pub fn refill(&mut self) -> bool {
-        while self.pieces < PIECES {
-            let offset = self.pieces * self.piece_bytes;
-            let taken = match fallocate(&self.file, FallocateFlags::empty(), offset, self.piece_bytes) {
-                Err(Errno::OPNOTSUPP) => self.file.write_all_at(&vec![0; self.piece_bytes as usize], offset),
-                taken => taken.map_err(io::Error::from),
-            };
-            if let Err(error) = taken {
-                // Part of the piece may have been taken.
-                let _ = self.file.set_len(offset);
+        let mut step = self.whole_bytes;
+        while self.held_bytes < self.whole_bytes {
+            step = step.min(self.whole_bytes - self.held_bytes);
+            let Err(error) = self.take(step) else { continue };
+            // Part of it may have been taken.
+            let _ = self.file.set_len(self.held_bytes);
+            if step <= BLOCK_BYTES || !lacks_room(&error) {
                 return !lacks_room(&error);
             }
-            self.pieces += 1;
+            step = (step / 2).next_multiple_of(BLOCK_BYTES);
         }
         true
     }
 
-    /// Returns false if it had nothing to give.
-    pub fn give_piece(&mut self) -> bool {
-        let Some(left) = self.pieces.checked_sub(1) else { return false };
-        self.pieces = left;
+    fn take(&mut self, bytes: u64) -> io::Result<()> {
+        match fallocate(&self.file, FallocateFlags::empty(), self.held_bytes, bytes) {
+            Err(Errno::OPNOTSUPP) => self.file.write_all_at(&vec![0; bytes as usize], self.held_bytes)?,
+            taken => taken?,
+        }
+        self.held_bytes += bytes;
+        Ok(())
+    }
+
+    /// Gives up to this many bytes. Returns false if it had nothing to give.
+    pub fn give(&mut self, bytes: u64) -> bool {
+        if self.held_bytes == 0 {
+            return false;
+        }
+        self.held_bytes = self.held_bytes.saturating_sub(bytes);
         // Some file systems reuse the blocks only once their release is on record.
-        self.file.set_len(left * self.piece_bytes).inspect(|()| _ = self.file.sync_all()).is_ok()
+        self.file.set_len(self.held_bytes).inspect(|()| _ = self.file.sync_all()).is_ok()
     }
 }

@@ -10,8 +10,18 @@ pub fn hash(key: &[u8], value: &[u8]) -> i64 {
     xxh3_64_with_seed(value, xxh3_64(key)).cast_signed()
 }
 
+/// The two rows of the table `seal`.
+#[derive(Debug, Clone, Copy)]
+pub struct Seal {
+    /// The sum of all rows' hashes.
+    pub total: i64,
+    /// A store that an older release wrote lacks this row, and counts from now on.
+    pub commits: i64,
+}
+
 /// Returns the new seal.
-pub fn commit(db: &mut Connection, mut seal: i64, batch: &[Write]) -> rusqlite::Result<i64> {
+pub fn commit(db: &mut Connection, before: Seal, batch: &[Write]) -> rusqlite::Result<Seal> {
+    let (mut seal, commits) = (before.total, before.commits.wrapping_add(1));
     let transaction = db.transaction()?;
     {
         let mut find = transaction.prepare_cached("SELECT hash FROM rows WHERE key = ?")?;
@@ -29,10 +39,12 @@ pub fn commit(db: &mut Connection, mut seal: i64, batch: &[Write]) -> rusqlite::
                 Write::Delete { .. } => delete.execute([key])?,
             };
         }
-        transaction.prepare_cached("UPDATE seal SET total = ?")?.execute([seal])?;
+        transaction
+            .prepare_cached("REPLACE INTO seal (rowid, total) VALUES (1, ?), (2, ?)")?
+            .execute([seal, commits])?;
     }
     transaction.commit()?;
-    Ok(seal)
+    Ok(Seal { total: seal, commits })
 }
 
 /// Moves `from` past each row that it visits, so that a scan that fails can be taken up again.
@@ -50,7 +62,7 @@ fn step_past(next: &mut Vec<u8>, key: &[u8]) {
 }
 
 /// Checks the whole store, and returns its seal.
-pub fn verify(db: &Connection) -> Result<i64, StoreError> {
+pub fn verify(db: &Connection) -> Result<Seal, StoreError> {
     let verdict: String = db.query_row("PRAGMA quick_check(1)", [], |row| row.get(0))?;
     if verdict != "ok" {
         return Err(StoreError::Damaged(verdict));
@@ -66,10 +78,11 @@ pub fn verify(db: &Connection) -> Result<i64, StoreError> {
         step_past(&mut least_next, key);
         true
     })?;
-    if db.query_row("SELECT total FROM seal", [], |row| row.get::<_, i64>(0))? != total {
+    if db.query_row("SELECT total FROM seal WHERE rowid = 1", [], |row| row.get::<_, i64>(0))? != total {
         return Err(StoreError::Damaged("its rows are not those of its last commit".into()));
     }
-    Ok(total)
+    let commits = db.query_row("SELECT total FROM seal WHERE rowid = 2", [], |row| row.get(0)).optional()?;
+    Ok(Seal { total, commits: commits.unwrap_or(0) })
 }
 
 fn visit_checked(mut rows: Rows<'_>, visit: Visit<'_>) -> Result<(), StoreError> {

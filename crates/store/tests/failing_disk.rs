@@ -7,6 +7,7 @@ use std::os::fd::BorrowedFd;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst};
 
 use common::*;
+use echelon_node::Write;
 use echelon_store::{Load, Store, StoreError};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tempfile::TempDir;
@@ -35,6 +36,10 @@ fn fail_writes(fail: bool) {
     setrlimit(Resource::Fsize, Rlimit { current: if fail { Some(0) } else { maximum }, maximum }).unwrap();
 }
 
+fn telemetry(number: u16) -> Write {
+    Write::Put { key: [&b"h"[..], &number.to_be_bytes()].concat(), value: vec![1; 60] }
+}
+
 #[test]
 fn a_failed_write_or_sync_leaves_nothing_and_later_commits_work() {
     signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Default::default()).unwrap();
@@ -45,7 +50,7 @@ fn a_failed_write_or_sync_leaves_nothing_and_later_commits_work() {
         for row in 0..2 {
             let before = SYNCS.load(SeqCst);
             store.commit(&[put(row)]).unwrap();
-            assert_eq!(SYNCS.load(SeqCst), before + 1);
+            assert_eq!(SYNCS.load(SeqCst), before + 2, "one for the log, and one for the witness");
         }
         let saved = all(&reader);
 
@@ -70,11 +75,11 @@ fn a_failed_write_or_sync_leaves_nothing_and_later_commits_work() {
         store.commit(&[put(4)]).unwrap();
         assert_eq!(all(&open(snapshot(data.path()).path()).1).len(), 3);
 
-        // With lulls to tidy in, no commit takes more than its one sync, and a failure to tidy loses nothing.
+        // With lulls to tidy in, no commit of telemetry takes more than its one sync, and a failure to tidy loses nothing.
         let mut tidied = 0;
         for row in 5..1000 {
             let before = SYNCS.load(SeqCst);
-            store.commit(&[put(row)]).unwrap();
+            store.commit(&[telemetry(row)]).unwrap();
             assert_eq!(SYNCS.load(SeqCst), before + 1);
             if store.is_untidy() {
                 fault(true);

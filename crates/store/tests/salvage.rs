@@ -77,8 +77,7 @@ fn a_spoilt_log_is_noticed_and_its_later_commits_are_kept() {
     (0..30).for_each(|number| store.commit(&[put(number)]).unwrap());
     let length = fs::read(data.path().join("store/node.sqlite-wal")).unwrap().iter().rposition(|&byte| byte != 0);
     let frames = (length.unwrap() - 32).div_ceil(FRAME);
-    // Damage to the last commit, or to the end of the one before it, can't be told from a power cut.
-    let in_frames = (0..frames - 3).flat_map(|frame| [3, 9, 20].map(|at| 32 + frame * FRAME + at));
+    let in_frames = (0..frames).flat_map(|frame| [3, 9, 20].map(|at| 32 + frame * FRAME + at));
     for at in (0..32).chain(in_frames) {
         let copy = snapshot(data.path());
         spoil(copy.path(), "node.sqlite-wal", |bytes| bytes[at] ^= 0x10);

@@ -131,6 +131,8 @@ fn a_torn_log_reads_as_an_earlier_commit() {
     let length = fs::read(log(data.path())).unwrap().iter().rposition(|&byte| byte != 0).unwrap() as u64;
     for kept in (0..length).step_by(1500) {
         let copy = snapshot(data.path());
+        // A commit that is torn has not been witnessed.
+        fs::remove_file(copy.path().join("store/last-commit")).unwrap();
         fs::OpenOptions::new().write(true).open(log(copy.path())).unwrap().set_len(kept).unwrap();
         let rows = all(&open(copy.path()).1);
         assert!(rows.len().is_multiple_of(2) && rows.len() < 40 && all(&reader).starts_with(&rows));

@@ -8,6 +8,7 @@ use echelon_crdt::{Card, Clearing, CommandId, Entry, EventId, IdSet, Sample, Spa
 use echelon_incident::Amendment;
 
 use super::schema::{CardParts, InboxLine, Ledger, Logged, Row};
+use super::shown::HeldReply;
 use crate::telemetry::Update;
 use crate::{RequestId, Write};
 
@@ -53,5 +54,8 @@ pub struct Batch {
     /// Taken from the saver, and given back if the batch fails.
     pub rows: BTreeSet<Row>,
     pub history: Vec<Logged>,
-    pub replies: Vec<(RequestId, Reply)>,
+    pub replies: Vec<HeldReply>,
+    /// Whether a store would spend its reserve on it.
+    pub is_vital: bool,
+    pub ticks_out: u32,
 }

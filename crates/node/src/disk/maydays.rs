@@ -9,7 +9,7 @@ use crate::replica::{Call, Maydays, Replica};
 use crate::{Disk, DiskError, Write};
 
 /// With its order of arrival, and where its device was when the row was written.
-type OpenRow = (EventId, u64, Call, Option<Location>);
+pub(super) type OpenRow = (EventId, u64, Call, Option<Location>);
 
 pub fn put_mayday(id: EventId, order: u64, call: &Call, location: Option<Location>) -> Write {
     put(Row::Mayday(id).key(), &(id, order, call, location))

@@ -1,6 +1,7 @@
 //! What is saved, and where.
 
 mod batch;
+mod catalogue;
 mod layouts;
 mod maydays;
 mod priority;
@@ -8,6 +9,7 @@ mod salvage;
 mod saver;
 mod saving;
 mod schema;
+mod shown;
 pub mod sound;
 #[cfg(test)]
 mod tests;
@@ -15,12 +17,14 @@ mod unsaved;
 
 use batch::Batch;
 pub use batch::{Effect, OwnWrites};
+pub use catalogue::check_catalogue;
 use maydays::write_mayday;
 pub use maydays::{put_clearing, put_mayday, read_maydays};
-pub use saver::{Saver, Shown};
+pub use saver::Saver;
 pub use saving::Saving;
 pub use schema::{
     CardParts, Counts, FORMAT_VERSION, InboxLine, Ledger, LineKind, Logged, Meta, Row, Table, get, put, put_receipts,
 };
+pub use shown::Shown;
 
 pub use salvage::mend_salvaged;

@@ -13,13 +13,13 @@ impl Write {
     /// any batch.
     pub fn is_vital(&self) -> bool {
         use Table::*;
-        self.puts_in([History, Tracks, Summaries, Format, Meta, Starts, Replies, ReplyOrder]) == Some(false)
+        self.puts_in([History, Tracks, Summaries, Format, Meta, Catalogue, Starts, Replies, ReplyOrder]) == Some(false)
     }
 
-    /// Whether it is a critical event or a clearing, or says whose disk this is. Such a row is never deleted and any copy
+    /// Whether it is a critical event or a clearing, or says whose disk this is and what its values mean. Such a row is never deleted and any copy
     /// of it will do, and a node can start on these alone once they are [mended](crate::mend_salvaged).
     pub fn is_last_resort(&self) -> bool {
-        self.puts_in([Table::Criticals, Table::Clearings, Table::Format, Table::Meta]) == Some(true)
+        self.puts_in([Table::Criticals, Table::Clearings, Table::Format, Table::Meta, Table::Catalogue]) == Some(true)
     }
 
     /// `None` for a deletion.

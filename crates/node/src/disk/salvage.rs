@@ -4,26 +4,38 @@
 //! critical events that it holds. All else that is missing comes back from its neighbours, as after any start.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use echelon_crdt::{CommandId, Entry, IdSet, Incarnation, Sample, Time, Track, TrackId};
+use echelon_crdt::{CommandId, Entry, IdSet, Incarnation, Join, Sample, StreamId, Sweep, Time, Totals, Track, TrackId};
 use echelon_incident::layout::{self, Decode};
-use echelon_incident::{Credentials, Incident, NodeId, Topology};
+use echelon_incident::{Amendment, Credentials, Incident, NodeId, Topology};
 
+use super::catalogue::{Entries, check_catalogue};
 use super::layouts::Stored;
-use super::maydays::is_sound_mayday;
-use super::schema::{CardParts, FORMAT_VERSION, InboxLine, Ledger, Logged, Meta, Row, Table, decode, get, put};
+use super::maydays::{OpenRow, is_sound_mayday};
+use super::schema::{
+    CardParts, FORMAT_VERSION, InboxLine, Ledger, Logged, Meta, Row, Table, critical_key, decode, get, put,
+};
 use super::sound;
 use crate::replica::is_sound_clearing;
-use crate::{Disk, DiskError, Write};
+use crate::telemetry::badness;
+use crate::{Disk, DiskError, StartError, Write};
 
 const CHUNK_ENTRIES: usize = 256;
 
 /// The batch to write to a salvaged disk before a node starts on it. A disk that is another node's, or of a newer
-/// format, stays so.
-pub fn mend_salvaged(incident: &Incident, credentials: &Credentials, disk: &dyn Disk) -> Result<Vec<Write>, DiskError> {
-    let mut mending = Mending { disk, tree: &incident.tree, writes: Vec::new(), ledger: Ledger::default() };
+/// format, stays so, and one that doesn't fit the catalogue is refused.
+pub fn mend_salvaged(
+    incident: &Incident,
+    credentials: &Credentials,
+    disk: &dyn Disk,
+) -> Result<Vec<Write>, StartError> {
+    let mut mending = Mending { disk, incident, tree: &incident.tree, writes: Vec::new(), ledger: Ledger::default() };
     if get::<u32>(disk, &Table::Format.key(&[])).is_ok_and(|found| found.is_some_and(|found| found > FORMAT_VERSION)) {
         return Ok(Vec::new());
+    }
+    if let Err(refusal @ StartError::Refused(_)) = check_catalogue(disk, incident) {
+        return Err(refusal);
     }
     let mut meta = Meta {
         certificate: credentials.certificate,
@@ -39,10 +51,17 @@ pub fn mend_salvaged(incident: &Incident, credentials: &Credentials, disk: &dyn 
         true
     })?;
     let held = mending.number_criticals()?;
-    let tracks = mending.list_in_tracks(held)?;
+    let tracks = mending.list_in_tracks(held, credentials.node)?;
     mending.bridge_history(&tracks)?;
     meta.clock = meta.clock.max(mending.number_inbox()?).max(mending.last_issue()?);
     mending.count_replies()?;
+    let tree = &incident.tree;
+    mending.keep(Table::Catalogue, |_, _: Entries| true)?;
+    mending.keep(Table::Amendments, |_, amendment: Arc<Amendment>| amendment.is_well_formed(incident))?;
+    mending.keep(Table::Cards, |_, row| sound::card(incident, &row))?;
+    mending.keep(Table::Receipts, |_, row| sound::receipts(tree, &row))?;
+    mending.keep(Table::Sweeps, |_, (stream, _): (StreamId, Arc<Sweep>)| tree.is_unit(stream.issuer))?;
+    mending.keep(Table::Summaries, |_, (unit, _): (NodeId, Totals)| tree.is_unit(unit))?;
     mending.keep(Table::Maydays, |_, row| is_sound_mayday(incident, &row))?;
     mending.keep(Table::Clearings, |_, (id, clearing)| is_sound_clearing(incident, id, &clearing))?;
     // A mayday whose own row is lost is found again among the critical events.
@@ -57,6 +76,7 @@ pub fn mend_salvaged(incident: &Incident, credentials: &Credentials, disk: &dyn 
 
 struct Mending<'a> {
     disk: &'a dyn Disk,
+    incident: &'a Incident,
     tree: &'a Topology,
     writes: Vec<Write>,
     ledger: Ledger,
@@ -92,6 +112,16 @@ impl Mending<'_> {
         self.keep(Table::Criticals, |key, _: (Incarnation, Sample)| {
             parse_critical_key(key).is_some_and(|id| tree.is_device(id.0.device) && unplaced.insert(id))
         })?;
+        // An open mayday's row has its event too.
+        let (incident, mut restored) = (self.incident, Vec::new());
+        self.keep(Table::Maydays, |_, row: OpenRow| {
+            let (id, _, call, _) = &row;
+            if is_sound_mayday(incident, &row) && unplaced.insert((id.track, id.number)) {
+                restored.push(put(critical_key(*id), &(Incarnation::default(), &call.event)));
+            }
+            true
+        })?;
+        self.writes.append(&mut restored);
         self.keep(Table::CriticalOrder, |_, id: (TrackId, u32)| {
             order.extend(unplaced.take(&id));
             false
@@ -105,16 +135,52 @@ impl Mending<'_> {
         Ok(held)
     }
 
-    fn list_in_tracks(&mut self, mut held: BTreeMap<TrackId, IdSet>) -> Result<BTreeMap<TrackId, Track>, DiskError> {
-        let mut tracks: BTreeMap<_, _> = held.keys().map(|&id| (id, Track::default())).collect();
-        self.keep(Table::Tracks, |_, (id, track): (TrackId, Track)| {
-            tracks.insert(id, track);
+    /// A track that is lost, or is older than its events, is made again from them.
+    fn list_in_tracks(
+        &mut self,
+        mut held: BTreeMap<TrackId, IdSet>,
+        me: NodeId,
+    ) -> Result<BTreeMap<TrackId, Track>, DiskError> {
+        let (incident, mut saved) = (self.incident, BTreeMap::new());
+        self.keep(Table::Tracks, |_, row: (TrackId, Track)| {
+            let is_sound = sound::track(incident, &row);
+            saved.extend(is_sound.then_some(row));
+            is_sound
+        })?;
+        let mut tracks = saved.clone();
+        let (catalogue, mut own_rank) = (&incident.settings.catalogue, 0);
+        self.keep(Table::History, |_, (_, chunk): (Incarnation, Vec<Logged>)| {
+            let fits = |entry: &Logged| entry.sample.readings.fits(catalogue.readings.len());
+            for entry in chunk.into_iter().filter(|entry| sound::logged(&incident.tree, entry) && fits(entry)) {
+                // A device's own history has its starts in order.
+                let is_own = entry.track.device == me;
+                let rank = if is_own { u32::saturating_add(own_rank, 1) } else { 0 };
+                let track = tracks.entry(entry.track).or_insert_with(|| Track { rank, ..Track::default() });
+                own_rank = if is_own { own_rank.max(track.rank) } else { own_rank };
+                if entry.last > track.snapshot.telemetry {
+                    track.snapshot.telemetry = entry.last;
+                    track.snapshot.observe(&entry.sample);
+                }
+                if let Some((_, worst)) = &entry.folded {
+                    track.worst.join(worst);
+                } else if track.whole.insert(entry.last) {
+                    track.worst.join(&badness(catalogue, &entry.sample.readings));
+                }
+            }
             true
         })?;
+        held.keys().for_each(|&id| _ = tracks.entry(id).or_default());
         for (id, track) in &mut tracks {
-            let criticals = held.remove(id).unwrap_or_default();
-            if track.criticals != criticals {
-                track.criticals = criticals;
+            track.criticals = held.remove(id).unwrap_or_default();
+            let counted = saved.get(id).map_or(0, |saved| saved.snapshot.telemetry);
+            if let Some(last) = track.uncounted_critical().filter(|_| track.snapshot.telemetry > counted) {
+                track.snapshot.criticals = last;
+                let event = get::<(Incarnation, Sample)>(self.disk, &critical_key(id.event(last))).ok().flatten();
+                if let Some((_, event)) = event.filter(|(_, event)| event.at > track.snapshot.at) {
+                    track.snapshot.observe(&event);
+                }
+            }
+            if saved.get(id) != Some(track) {
                 self.writes.push(put(Row::Track(*id).key(), &(id, &*track)));
             }
         }

@@ -2,30 +2,22 @@
 
 use std::collections::BTreeSet;
 
-use echelon_api::Reply;
-use echelon_crdt::{CommandId, EventId, Incarnation, SECOND, Sample, Time, Track, TrackId};
+use echelon_crdt::{EventId, Incarnation, SECOND, Sample, Time, Track, TrackId};
 use echelon_incident::layout::Decode;
 use echelon_incident::{NodeId, Tier};
 
 use super::batch::Batch;
 use super::layouts::Stored;
 use super::schema::{Counts, Logged, Meta, Row, Table, critical_key, get};
+use super::shown::HeldReply;
 use super::unsaved::UnsavedCriticals;
 use crate::replica::Replica;
-use crate::{Disk, DiskError, RequestId};
+use crate::{Disk, DiskError};
 
 /// With more rows than this to save, as when its roster first comes, a device waits no longer than a unit.
 const LAZY_ROWS_MAX: usize = 256;
 /// A bound on what waits for a failing disk.
 const HISTORY_MAX: usize = 32_768;
-
-/// The records that a reply shows, and so waits to have saved.
-#[derive(Clone, Copy)]
-pub enum Shown {
-    /// One, or any.
-    Commands(Option<CommandId>),
-    Maydays,
-}
 
 pub struct Saver {
     pub(super) disk: Box<dyn Disk>,
@@ -40,13 +32,17 @@ pub struct Saver {
     pub(super) history: Vec<Logged>,
     /// Whether history was dropped unsaved.
     pub(super) has_hole: bool,
-    /// Whether the last batch was refused.
+    /// Whether the last batch was refused, or the one that is out has stalled.
     pub is_failing: bool,
+    /// Whether the last batch was refused though it was vital.
+    pub(super) has_refused_vital: bool,
+    /// The rows of orders and maydays that the disk has refused as they now are, and that are shown all the same.
+    pub(super) refused: BTreeSet<Row>,
     /// Whether the last batch of the replica left telemetry out.
     pub(super) has_held_back: bool,
     pub(super) criticals: UnsavedCriticals,
     /// Replies that show rows in `dirty`.
-    pub(super) replies: Vec<(RequestId, Reply)>,
+    pub(super) replies: Vec<HeldReply>,
     pub(super) out: Option<Batch>,
 }
 
@@ -63,6 +59,8 @@ impl Saver {
             history: Vec::new(),
             has_hole: false,
             is_failing: false,
+            has_refused_vital: false,
+            refused: BTreeSet::new(),
             has_held_back: false,
             criticals: UnsavedCriticals::default(),
             replies: Vec::new(),
@@ -71,7 +69,7 @@ impl Saver {
     }
 
     pub fn due(&self) -> Option<Time> {
-        self.out.is_none().then(|| self.due.max(self.retry_at))
+        self.out.is_none().then(|| if self.may_use_reserve() { self.due } else { self.due.max(self.retry_at) })
     }
 
     pub fn save_soon(&mut self, now: Time) {
@@ -80,6 +78,7 @@ impl Saver {
 
     pub fn mark(&mut self, now: Time, row: Row) {
         self.dirty.insert(row);
+        self.refused.remove(&row);
         let wait = if self.dirty.len() > LAZY_ROWS_MAX { SECOND } else { self.lazy_for };
         self.due = self.due.min(now + wait);
     }
@@ -131,6 +130,7 @@ impl Saver {
 
     pub fn unmark(&mut self, row: Row) {
         self.dirty.remove(&row);
+        self.refused.remove(&row);
     }
 
     pub fn log(&mut self, now: Time, entry: Logged) {
@@ -153,29 +153,6 @@ impl Saver {
             self.save_soon(now);
         }
         has_room
-    }
-
-    /// What a client has been shown must survive any other node's loss of its disk, so the reply waits until that is
-    /// saved here. Gives the reply back if it need not wait.
-    pub fn hold_until_saved(&mut self, now: Time, id: RequestId, reply: Reply, shown: Shown) -> Option<Reply> {
-        let is_shown = |row| match (shown, row) {
-            (Shown::Commands(only), Row::Command(command)) => only.is_none_or(|only| only == command),
-            // Without its caller's enrolment, the next start would hold a mayday back.
-            (Shown::Maydays, Row::Mayday(_) | Row::Amendment(_)) => true,
-            _ => false,
-        };
-        let shows = |rows: &BTreeSet<Row>| rows.iter().copied().any(&is_shown);
-        match &mut self.out {
-            // Refusing to show orders and maydays would be worse than showing them from memory.
-            _ if self.retry_at > now => return Some(reply),
-            _ if shows(&self.dirty) => {
-                self.replies.push((id, reply));
-                self.save_soon(now);
-            }
-            Some(batch) if shows(&batch.rows) => batch.replies.push((id, reply)),
-            _ => return Some(reply),
-        }
-        None
     }
 
     pub fn get<T: Decode<Stored>>(&self, key: &[u8]) -> Result<Option<T>, DiskError> {
@@ -221,7 +198,7 @@ impl Saver {
 
     /// How long the log of critical events is for clients. If they can't be saved, it is better to show them unsaved.
     pub fn criticals_shown(&self) -> u64 {
-        self.meta.ledger.counts.criticals + if self.is_failing { self.criticals.len() as u64 } else { 0 }
+        self.meta.ledger.counts.criticals + self.criticals.shown() as u64
     }
 
     /// Visits that log from `first` on, until `visit` returns false. Returns where it stopped.

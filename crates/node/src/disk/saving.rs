@@ -6,7 +6,8 @@
 use echelon_api::{ApiError, ErrorCode};
 use echelon_crdt::{SECOND, Time};
 
-use super::Saver;
+use super::catalogue::put_catalogue;
+use super::{Saver, Shown};
 use crate::change::Change;
 use crate::change::Changes;
 use crate::counters::Counters;
@@ -89,6 +90,7 @@ impl Saving<'_> {
         if is_first {
             let Ledger { incarnation, counts, .. } = self.saver.meta.ledger;
             writes.push(put(Table::Format.key(&[]), &FORMAT_VERSION));
+            writes.push(put_catalogue(&self.incident.settings.catalogue));
             writes.push(put(Table::Starts.key(&incarnation), &counts));
             ledger.incarnation = self.incarnation;
         }
@@ -102,6 +104,7 @@ impl Saving<'_> {
             (*ledger, std::mem::take(effects), std::mem::take(acknowledgments));
         // The draft's rows are newer than the replica's, so they go last.
         writes.append(&mut draft.writes);
+        batch.is_vital = writes.iter().any(Write::is_vital);
         self.saver.out = Some(batch);
         self.outputs.push_back(Output::Persist(writes));
     }
@@ -169,10 +172,12 @@ impl Saving<'_> {
     /// Returns what the writes that are now saved are to do.
     pub fn finish_batch(&mut self, result: Result<(), DiskError>) -> Vec<Effect> {
         let batch = self.saver.out.take().expect("a batch is out");
-        self.outputs.extend(batch.replies.into_iter().map(|(id, reply)| Output::Reply(id, Ok(reply))));
+        self.outputs.extend(batch.replies.into_iter().map(|held| held.release(self.now)));
         self.saver.is_failing = result.is_err();
+        self.saver.has_refused_vital = result.is_err() && batch.is_vital;
         if let Err(error) = result {
-            self.changes.push_back(Change::DiskRefused { has_criticals: self.saver.criticals.len() > 0 });
+            let has_criticals = self.saver.criticals.show_first(batch.criticals);
+            self.changes.push_back(Change::DiskRefused { has_criticals });
             self.counters.disk_errors += 1;
             let message =
                 format!("this node's disk refused the write ({error}); nothing was saved. Make room and try again");
@@ -180,6 +185,8 @@ impl Saving<'_> {
             self.outputs
                 .extend(batch.acknowledgments.into_iter().map(|(id, _)| Output::Reply(id, Err(refusal.clone()))));
             let saver = &mut self.saver;
+            // A row that has changed since is yet to be tried.
+            saver.refused.extend(batch.rows.difference(&saver.dirty).filter(|&&row| Shown::any_has(row)));
             saver.dirty.extend(batch.rows);
             saver.history.splice(..0, batch.history);
             saver.bound_history();
@@ -191,6 +198,7 @@ impl Saving<'_> {
         let events = (after.criticals - before.criticals) + (after.chunks - before.chunks);
         self.changes.push_back(Change::Saved { inbox: after.inbox - before.inbox, events });
         (self.saver.meta.ledger, self.saver.retry_at) = (batch.ledger, self.now);
+        self.saver.refused.retain(|row| !batch.rows.contains(row));
         self.saver.criticals.drop_first(batch.criticals);
         self.outputs.extend(batch.acknowledgments.into_iter().map(|(id, reply)| Output::Reply(id, Ok(reply))));
         batch.effects

@@ -21,6 +21,8 @@ pub enum Table {
     /// The format's version, under this letter alone in every format.
     Format = b'!',
     Meta = b'M',
+    /// One row: the catalogue that the values were saved under.
+    Catalogue = b'L',
     /// For each earlier start, the [`Counts`] that it left.
     Starts = b'B',
     Amendments = b'A',

@@ -1,7 +1,7 @@
 //! Whether a record that could be decoded is one that this node could have written.
 
-use echelon_crdt::{CommandId, Entry, Time};
-use echelon_incident::Topology;
+use echelon_crdt::{Card, CommandId, Entry, IdSet, Receipts, Time, Track, TrackId};
+use echelon_incident::{Incident, NodeId, Topology};
 
 use super::schema::{Counts, InboxLine, Logged, Meta};
 
@@ -23,6 +23,19 @@ pub fn command(tree: &Topology, id: CommandId, entry: &Entry) -> bool {
     entry.header.fits(tree, id)
         && time(entry.issued.time())
         && entry.body.as_ref().is_none_or(|body| body.action.fits(tree))
+}
+
+pub fn card(Incident { tree, settings, .. }: &Incident, (device, card): &(NodeId, Card)) -> bool {
+    tree.is_device(*device) && card.fits(tree) && card.capabilities.value.fits(settings.catalogue.capabilities.len())
+}
+
+pub fn track(Incident { tree, settings, .. }: &Incident, (id, track): &(TrackId, Track)) -> bool {
+    tree.is_device(id.device) && track.snapshot.readings.fits(settings.catalogue.readings.len())
+}
+
+pub fn receipts(tree: &Topology, (id, receipts, leavers): &(CommandId, Option<Receipts>, Option<IdSet>)) -> bool {
+    let rungs = receipts.iter().flat_map(Receipts::rungs).map(|(_, devices)| devices);
+    tree.is_unit(id.issuer()) && rungs.chain(leavers).all(|devices| tree.are_devices(devices))
 }
 
 pub fn inbox_line(tree: &Topology, line: &InboxLine) -> bool {

@@ -1,7 +1,7 @@
 //! Others' critical events, from when they arrive until they can be read from the disk.
 //!
-//! They are saved in order of arrival, so each one's place in the log is known before it is written. While the disk
-//! refuses every write, clients read them from here.
+//! They are saved in order of arrival, so each one's place in the log is known before it is written. Once the disk
+//! has refused one, or has stalled, clients read it from here.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -16,11 +16,24 @@ const HELD_MAX: usize = 2 * CROWDED;
 pub struct UnsavedCriticals {
     events: BTreeMap<EventId, Sample>,
     order: VecDeque<EventId>,
+    /// How many of the first are shown unsaved.
+    shown: usize,
 }
 
 impl UnsavedCriticals {
     pub fn len(&self) -> usize {
         self.order.len()
+    }
+
+    pub fn shown(&self) -> usize {
+        self.shown
+    }
+
+    /// Returns whether that is more than before.
+    pub fn show_first(&mut self, count: usize) -> bool {
+        let is_more = count > self.shown;
+        self.shown = self.shown.max(count);
+        is_more
     }
 
     pub fn get(&self, id: EventId) -> Option<&Sample> {
@@ -45,6 +58,7 @@ impl UnsavedCriticals {
     /// The first `count` have been saved.
     pub fn drop_first(&mut self, count: usize) {
         self.order.drain(..count).for_each(|id| _ = self.events.remove(&id));
+        self.shown = self.shown.saturating_sub(count);
         self.order.shrink_to_fit();
     }
 }

@@ -134,6 +134,7 @@ impl Node {
     /// Drops a held read whose client has gone.
     pub fn forget_request(&mut self, id: RequestId) {
         self.views.forget(id);
+        self.saver.forget(id);
     }
 
     /// An error means that nothing of the batch was written.
@@ -190,6 +191,7 @@ impl Node {
         self.router().tick();
         self.replicator().review_upstreams();
         self.reroute();
+        self.saver().tick();
         self.writer().tick();
         self.presence().tick();
         self.recovery().tick();

@@ -9,7 +9,8 @@ use echelon_crdt::{
 use echelon_incident::{Amendment, Credentials, Incident, NodeId};
 
 use crate::disk::{
-    FORMAT_VERSION, InboxLine, Ledger, LineKind, Logged, Meta, Row, Saver, Table, get, read_maydays, sound,
+    FORMAT_VERSION, InboxLine, Ledger, LineKind, Logged, Meta, Row, Saver, Table, check_catalogue, get, read_maydays,
+    sound,
 };
 use crate::replica::{Published, Replica};
 use crate::writer::Own;
@@ -42,6 +43,7 @@ pub fn read_back(
 ) -> Result<Found, StartError> {
     let (me, tier) = (credentials.node, incident.tree.tier(credentials.node));
     let mut meta = read_meta(&*disk, credentials)?;
+    check_catalogue(&*disk, incident)?;
     let mut replica = read_replica(&*disk, incident, me, meta.clock)?;
     credentials.enrolment.iter().for_each(|enrolment| _ = replica.join_amendment(enrolment));
 
@@ -117,7 +119,7 @@ fn read_replica(disk: &dyn Disk, incident: &Arc<Incident>, me: NodeId, clock: Ti
     let (tree, catalogue) = (&incident.tree, &incident.settings.catalogue);
     let mut replica = Replica::new(incident.clone(), me, clock);
     replica.maydays = read_maydays(disk, incident, clock)?;
-    let (mut fits, mut last_device) = (true, None);
+    let mut last_device = None;
     Table::Amendments.each(
         disk,
         |amendment: &Arc<Amendment>| amendment.is_well_formed(incident),
@@ -125,36 +127,21 @@ fn read_replica(disk: &dyn Disk, incident: &Arc<Incident>, me: NodeId, clock: Ti
     )?;
     Table::Cards.each(
         disk,
-        |(device, card): &(NodeId, Card)| tree.is_device(*device) && card.fits(tree),
-        |(device, card): (NodeId, Card)| {
-            fits &= card.capabilities.value.fits(catalogue.capabilities.len());
-            if fits {
-                replica.join_card(device, &card);
-            }
-        },
+        |row| sound::card(incident, row),
+        |(device, card): (NodeId, Card)| _ = replica.join_card(device, &card),
     )?;
     Table::Tracks.each(
         disk,
-        |(id, _): &(TrackId, Track)| tree.is_device(id.device),
+        |row| sound::track(incident, row),
         |(id, mut track): (TrackId, Track)| {
-            fits &= track.snapshot.readings.fits(catalogue.readings.len());
             track.snapshot.forget_times();
-            if fits {
-                last_device
-                    .replace(id.device)
-                    .filter(|&last| last != id.device)
-                    .into_iter()
-                    .for_each(|last| replica.fold_past(last));
-                replica.load_track(id, track);
+            if let Some(last) = last_device.replace(id.device).filter(|&last| last != id.device) {
+                replica.fold_past(last);
             }
+            replica.load_track(id, track);
         },
     )?;
     last_device.into_iter().for_each(|last| replica.fold_past(last));
-    if !fits {
-        let message =
-            "this data has readings or capabilities that the catalogue lacks; add to a catalogue only at its end";
-        return Err(StartError::Refused(message.to_owned()));
-    }
     Table::Commands.each(
         disk,
         |(id, entry)| sound::command(tree, *id, entry),
@@ -169,10 +156,7 @@ fn read_replica(disk: &dyn Disk, incident: &Arc<Incident>, me: NodeId, clock: Ti
     replica.note_unnamed_on_disk();
     Table::Receipts.each(
         disk,
-        |(id, receipts, leavers): &(CommandId, Option<Receipts>, Option<IdSet>)| {
-            let rungs = receipts.iter().flat_map(Receipts::rungs).map(|(_, devices)| devices);
-            tree.is_unit(id.issuer()) && rungs.chain(leavers).all(|devices| tree.are_devices(devices))
-        },
+        |row| sound::receipts(tree, row),
         |(id, receipts, leavers): (CommandId, Option<Receipts>, Option<IdSet>)| {
             let mut receipts = receipts.unwrap_or_default();
             receipts.add(Receipts::LISTED, &leavers.unwrap_or_default());

@@ -1,1 +1,104 @@
 //! What a node shows while its disk has only its reserve, or has stalled.
+
+use echelon_api::*;
+use echelon_scenario::Outcome;
+use echelon_sim::{Cluster, MILLISECOND, SECOND, StartDisk};
+
+use crate::maydays::list;
+use crate::support::*;
+
+fn raise(cluster: &mut Cluster) -> String {
+    cluster.at(DEVICE).emit(NewEvent::mayday("trapped".to_owned(), Some(Position { lat: 39.1, lon: -120.9 })))
+}
+
+/// The crew is killed as soon as it shows something, and restarts alone.
+fn assert_keeps_what_it_shows(cause: impl Fn(&mut Cluster), shows: impl Fn(&mut Cluster) -> bool) {
+    for seed in 1..=4 {
+        let mut cluster = Cluster::ready("1x1x1x1", seed);
+        cluster.set_disk_only_reserve(CREW, true);
+        cluster.at(DEVICE).emit(fix(34.0));
+        cluster.expect("telemetry is refused", |cluster| cluster.at(CREW).counter("disk_errors") > 0);
+        cause(&mut cluster);
+        let end = cluster.now() + MINUTE;
+        while !shows(&mut cluster) {
+            assert!(cluster.now() < end, "it is never shown");
+            cluster.run_for(MILLISECOND);
+        }
+        cluster.set_disk_full(CREW, true);
+        cluster.cut(CREW);
+        cluster.kill(DEVICE);
+        cluster.restart(CREW, StartDisk::Kept);
+        cluster.set_disk_full(CREW, false);
+        cluster.run_for(MINUTE);
+        assert!(shows(&mut cluster), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_full_disk_saves_a_mayday_in_its_reserve_before_it_is_listed() {
+    assert_keeps_what_it_shows(|cluster| _ = raise(cluster), |cluster| list(cluster, CREW).total == 1);
+}
+
+#[test]
+fn a_full_disk_saves_a_critical_event_in_its_reserve_before_it_is_fed() {
+    assert_keeps_what_it_shows(|cluster| _ = raise(cluster), |cluster| cluster.at(CREW).criticals().len() == 1);
+}
+
+#[test]
+fn a_full_disk_saves_an_order_in_its_reserve_before_it_is_listed() {
+    let shows = |cluster: &mut Cluster| cluster.at(CREW).standing().len() == 1;
+    assert_keeps_what_it_shows(|cluster| _ = cluster.at("ic").evacuate("ic"), shows);
+}
+
+#[test]
+fn a_stalled_disk_hides_no_mayday_or_order_and_makes_none_look_fresh() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    cluster.run_for(10 * SECOND);
+    let after = Some(list(&mut cluster, STRIKE).next);
+    let poll = cluster.begin_call(STRIKE, Request::Maydays(MaydaysQuery { after, wait: Some(300.0), unit: None }));
+    cluster.set_disk_stalled(STRIKE, true);
+    let (mayday, raised) = (raise(&mut cluster), cluster.now());
+    cluster.run_for(20 * SECOND);
+    let Some((came, Outcome::Reply(Reply::Maydays(reply)))) = cluster.take_outcome(poll) else {
+        panic!("the mayday is still hidden")
+    };
+    let (listed, true_ms) = (&reply.maydays[0], (came - raised) / MILLISECOND);
+    assert!(true_ms > 3_000, "the disk was not waited for");
+    assert!(listed.age_ms >= Some(true_ms) && listed.last_position_age_ms >= Some(true_ms), "{true_ms}: {listed:?}");
+
+    let (order, later) = (cluster.at("ic").evacuate("ic"), cluster.at(DEVICE).emit_critical("later"));
+    cluster.expect("it shows all", |cluster| {
+        cluster.at(STRIKE).has_critical(&later) && cluster.at(STRIKE).standing() == [order.clone()]
+    });
+    let page = cluster.at(STRIKE).page(EventClass::Critical, None);
+    assert_eq!(page.events.iter().map(|event| &event.id).collect::<Vec<_>>(), [&mayday, &later]);
+
+    cluster.set_disk_stalled(STRIKE, false);
+    cluster.run_for(2 * SECOND);
+    cluster.restart(STRIKE, StartDisk::Kept);
+    assert_eq!(cluster.at(STRIKE).criticals().len(), 2);
+    assert_eq!(cluster.at(STRIKE).page(EventClass::Critical, Some(page.next)).events, []);
+}
+
+#[test]
+fn a_reply_that_waits_for_the_disk_is_dropped_when_its_client_goes() {
+    let cluster = Cluster::ready("1x1x1x1", 1);
+    let credentials = cluster.authority().credentials(cluster.id(DEVICE));
+    let start = |image| echelon_sim::Solo::start(cluster.incident().clone(), credentials.clone(), image, [1; 32], 0);
+    let mut solo = start(Image::new()).unwrap();
+    solo.node.handle_request(0, 0, emit(NewEvent::mayday("trapped".to_owned(), None)));
+    solo.drain();
+    // A start that finds a mayday only among the events has that mayday's row to save.
+    let mut image = solo.image();
+    image.retain(|key, _| !matches!(key[0], b'Y' | b'Z'));
+    let mut solo = start(image).unwrap();
+    for id in [1, 2] {
+        solo.node.handle_request(0, id, Request::Maydays(MaydaysQuery::default()));
+    }
+    solo.node.forget_request(1);
+    let replies = solo.drain().into_iter().filter_map(|output| match output {
+        echelon_node::Output::Reply(id, _) => Some(id),
+        _ => None,
+    });
+    assert_eq!(replies.collect::<Vec<_>>(), [2]);
+}

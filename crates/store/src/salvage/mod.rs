@@ -9,6 +9,7 @@ use echelon_node::Write;
 use pages::Pages;
 
 use crate::reserve::Reserve;
+use crate::witness::LastCommit;
 use crate::{FILE, FOLDER, Load, Reader, Store, StoreError};
 
 /// The new store's folder inside `data/`, until it takes the old one's place.
@@ -18,6 +19,8 @@ const BATCH_ROWS: usize = 1_024;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Keep {
     Everything,
+    /// All but telemetry, and the other rows that are not [`Write::is_vital`].
+    Vital,
     /// Only the rows that are [`Write::is_last_resort`].
     LastResort,
 }
@@ -26,12 +29,14 @@ pub enum Keep {
 pub struct Salvage {
     data: PathBuf,
     store: Store,
+    is_whole: bool,
 }
 
 impl Salvage {
     /// Copies the rows of the closed store in `data`. Each is one that was saved, but any may be missing.
     pub fn copy(data: &Path, load: Load, keep: Keep) -> Result<(Self, Reader), StoreError> {
-        let pages = Pages::open(&data.join(FOLDER).join(FILE), load)?;
+        let last = LastCommit::read(&data.join(FOLDER));
+        let pages = Pages::open(&data.join(FOLDER).join(FILE), load, last.map(|last| last.end))?;
         Reserve::remove(data);
         let folder = data.join(SALVAGE_FOLDER);
         if folder.exists() {
@@ -40,13 +45,20 @@ impl Salvage {
         let (mut store, reader) = Store::open_folder(&folder, load)?;
         let mut batch = Vec::new();
         pages.each_row(|row, is_current| {
-            if row.is_last_resort() || (is_current && keep == Keep::Everything) {
+            let is_wanted = keep == Keep::Everything || (keep == Keep::Vital && row.is_vital());
+            if row.is_last_resort() || (is_current && is_wanted) {
                 batch.push(row);
             }
             if batch.len() == BATCH_ROWS { store.commit(&std::mem::take(&mut batch)) } else { Ok(()) }
         })?;
         store.commit(&batch)?;
-        Ok((Self { data: data.to_owned(), store }, reader))
+        let is_whole = last.is_some_and(|last| last.seal.total == store.seal.total);
+        Ok((Self { data: data.to_owned(), store, is_whole }, reader))
+    }
+
+    /// Whether the copy is proved to have just the rows of the last commit.
+    pub fn is_whole(&self) -> bool {
+        self.is_whole
     }
 
     pub fn commit(&mut self, batch: &[Write]) -> Result<(), StoreError> {
@@ -55,7 +67,7 @@ impl Salvage {
 
     /// Puts the new store in the place of the damaged one, and says where that went. Drop the reader first.
     pub fn adopt(self) -> Result<PathBuf, StoreError> {
-        let Self { data, store } = self;
+        let Self { data, store, .. } = self;
         drop(store);
         let free = (1..).map(|number| data.join(format!("damaged-{number}"))).find(|path| !path.exists());
         let aside = free.expect("the numbers don't run out");

@@ -8,7 +8,7 @@ use std::path::Path;
 use echelon_node::Write;
 
 use crate::blocks::{self, number_at, read_at};
-use crate::log::{self, Log};
+use crate::log::{self, End, Log};
 use crate::{Load, StoreError, rows};
 
 /// The first byte of the two kinds of page that hold rows.
@@ -19,40 +19,57 @@ const FREE_LIST_AT: usize = 32;
 
 pub struct Pages {
     page_bytes: usize,
-    main: File,
+    main: Option<File>,
     log_file: Option<File>,
     log: Log,
     /// For each page with a sound frame in the log, the offset of the last.
     newest: BTreeMap<u32, u64>,
+    /// The versions of pages that a damaged commit replaced. It may have moved their rows to a page that is lost.
+    before_damage: BTreeSet<(u32, Option<u64>)>,
 }
 
 impl Pages {
-    pub fn open(path: &Path, load: Load) -> Result<Self, StoreError> {
-        let (main, log_file) = (File::open(path)?, log::open(path)?);
-        if blocks::all_fail(&main) && log_file.as_ref().is_none_or(|log| read_at(log, 0, 1).is_none()) {
+    pub fn open(path: &Path, load: Load, witnessed: Option<End>) -> Result<Self, StoreError> {
+        let (main, log_file) = (blocks::open(path)?, log::open(path)?);
+        if main.as_ref().is_some_and(blocks::all_fail)
+            && log_file.as_ref().is_none_or(|log| read_at(log, 0, 1).is_none())
+        {
             return Err(StoreError::Unreadable);
         }
-        let log = log_file.as_ref().map(|file| Log::read(file, load)).transpose()?.unwrap_or_default();
-        let newest = log.frames.iter().filter(|frame| frame.is_sound).map(|frame| (frame.page, frame.offset)).collect();
-        Ok(Self { page_bytes: load.page_bytes() as usize, main, log_file, log, newest })
+        let log = log_file.as_ref().map(|file| Log::read(file, load, witnessed)).transpose()?.unwrap_or_default();
+        let (mut newest, mut before_damage) = (BTreeMap::new(), BTreeSet::new());
+        for frame in log.frames.iter().filter(|frame| frame.is_sound) {
+            let replaced = newest.insert(frame.page, frame.offset);
+            before_damage.extend((!frame.is_of_whole_commit).then_some((frame.page, replaced)));
+        }
+        Ok(Self { page_bytes: load.page_bytes() as usize, main, log_file, log, newest, before_damage })
     }
 
     /// Visits the rows of every version of every page, older versions first. A row that is not *current* is from a page
     /// that has since been rewritten or freed, so it may have been changed or deleted.
     pub fn each_row(&self, mut visit: impl FnMut(Write, bool) -> Result<(), StoreError>) -> Result<(), StoreError> {
         let free = self.free_pages();
-        let count = u32::try_from(self.main.metadata()?.len() / self.page_bytes as u64).unwrap_or(u32::MAX);
+        let main_bytes = self.main.as_ref().map(File::metadata).transpose()?.map_or(0, |about| about.len());
+        let count = u32::try_from(main_bytes.div_ceil(self.page_bytes as u64)).unwrap_or(u32::MAX);
         let in_main = (1..=count).map(|number| (number, None, self.read_main(number)));
         let in_log = self.log.frames.iter().map(|frame| (frame.page, Some(frame.offset), self.read_log(frame.offset)));
         for (number, offset, page) in in_main.chain(in_log) {
-            let is_current = offset >= self.newest.get(&number).copied() && !free.contains(&number);
+            let is_newest = offset >= self.newest.get(&number).copied() && !free.contains(&number);
+            let is_current = is_newest || self.before_damage.contains(&(number, offset));
             self.rows_of(&page.unwrap_or_default()).try_for_each(|row| visit(row, is_current))?;
         }
         Ok(())
     }
 
     fn read_main(&self, number: u32) -> Option<Vec<u8>> {
-        read_at(&self.main, u64::from(number.checked_sub(1)?) * self.page_bytes as u64, self.page_bytes)
+        let (main, offset) = (self.main.as_ref()?, u64::from(number.checked_sub(1)?) * self.page_bytes as u64);
+        read_at(main, offset, self.page_bytes).or_else(|| {
+            // The file may have been cut off inside this page.
+            let left = main.metadata().ok()?.len().checked_sub(offset).filter(|&left| left < self.page_bytes as u64)?;
+            let mut page = read_at(main, offset, left as usize)?;
+            page.resize(self.page_bytes, 0);
+            Some(page)
+        })
     }
 
     fn read_log(&self, offset: u64) -> Option<Vec<u8>> {
