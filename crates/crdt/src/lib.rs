@@ -3,6 +3,7 @@
 //! Each is a join-semilattice whose small values are its own deltas. Nearly every record has one writer, so its
 //! causal metadata is one version, whatever the number of devices.
 
+mod answer;
 mod command;
 mod gaps;
 mod layout;
@@ -18,6 +19,7 @@ mod track;
 mod values;
 mod visits;
 
+pub use answer::Said;
 pub use command::{Action, Body, Cancel, CommandId, CommandLog, Entry, Header, IssuedAt, StreamId, Sweep, Sweeps};
 pub use echelon_incident::IdSet;
 pub use gaps::{Gap, Gaps};

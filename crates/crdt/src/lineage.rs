@@ -24,6 +24,11 @@ pub struct Ruling {
 impl Lineage {
     pub const STARTS_MAX: usize = 4;
 
+    /// Of a write that did not name its start, which is probably among the last of these.
+    pub fn unnamed(starts: &[Incarnation]) -> Self {
+        Self { forgotten: 1, starts: starts[starts.len().saturating_sub(Self::STARTS_MAX - 1)..].to_vec() }
+    }
+
     pub fn last(&self) -> Option<Incarnation> {
         self.starts.last().copied()
     }

@@ -3,17 +3,16 @@
 use echelon_incident::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::{IdSet, Join};
+use crate::{IdSet, Join, Said};
 
-/// Each set is a rung. Rung 0 is "applied". Above it is a ladder of answers, whose odd rungs are "accepted" and even
-/// ones "unable". A device's highest counts, so a person can change their mind. Three more rungs follow the ladder.
+/// Each set is a rung. Rung 0 is "applied", and the next two are first answers. Earlier releases went on up a ladder, whose odd
+/// rungs are "accepted" and even ones "unable". A device's highest counts, unless it has [`Said`] more. Three rungs follow the ladder.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "Vec<IdSet>", into = "Vec<IdSet>")]
-pub struct Receipts(Vec<(u8, IdSet)>);
+pub struct Receipts(Vec<(u8, IdSet)>, Vec<(NodeId, Said)>);
 
 impl From<Vec<IdSet>> for Receipts {
     fn from(all: Vec<IdSet>) -> Self {
-        Self((0..Self::RUNGS).zip(all).filter(|(_, devices)| !devices.is_empty()).collect())
+        Self((0..Self::RUNGS).zip(all).filter(|(_, devices)| !devices.is_empty()).collect(), Vec::new())
     }
 }
 
@@ -30,6 +29,7 @@ impl From<Receipts> for Vec<IdSet> {
 
 impl Receipts {
     pub const APPLIED: u8 = 0;
+    pub const ACCEPTED: u8 = 1;
     /// One past the last answer.
     pub const LADDER: u8 = 32;
     /// Those whom the issuer has listed as targets. It alone adds to this, so nodes agree on who has left.
@@ -62,6 +62,40 @@ impl Receipts {
         self.ladder().rev().find_map(|(rung, devices)| devices.contains(device.0).then_some(rung))
     }
 
+    pub fn said(&self, device: NodeId) -> Option<&Said> {
+        self.1.binary_search_by_key(&device, |&(other, _)| other).ok().map(|place| &self.1[place].1)
+    }
+
+    /// On a device, this has its own first answer too.
+    pub fn all_said(&self) -> &[(NodeId, Said)] {
+        &self.1
+    }
+
+    /// The answers that are replicated apart from the rungs.
+    pub fn later_answers(&self) -> impl Iterator<Item = (NodeId, &Said)> {
+        self.1.iter().filter(|(_, said)| !said.is_first()).map(|(device, said)| (*device, said))
+    }
+
+    /// Takes the place of whatever the device had said.
+    pub fn record(&mut self, device: NodeId, said: Said) {
+        match self.1.binary_search_by_key(&device, |&(other, _)| other) {
+            Ok(place) => self.1[place].1 = said,
+            Err(place) => {
+                self.1.reserve_exact(1);
+                self.1.insert(place, (device, said));
+            }
+        }
+    }
+
+    /// Returns whether it is news.
+    pub fn hear(&mut self, device: NodeId, said: &Said) -> bool {
+        let is_higher = Some(said) > self.said(device);
+        if is_higher {
+            self.record(device, said.clone());
+        }
+        is_higher
+    }
+
     /// Whether any of these devices may have the command, and so must hear of its cancellation.
     pub fn concerns(&self, devices: &IdSet) -> bool {
         [Self::APPLIED, Self::LISTED].iter().filter_map(|&rung| self.rung(rung)).any(|all| all.meets(devices))
@@ -87,6 +121,7 @@ impl Receipts {
 
 impl Join for Receipts {
     fn join(&mut self, other: &Self) -> bool {
-        other.rungs().fold(false, |grew, (rung, devices)| !self.add(rung, devices).is_empty() | grew)
+        let has_heard = other.later_answers().fold(false, |grew, (device, said)| self.hear(device, said) | grew);
+        other.rungs().fold(has_heard, |grew, (rung, devices)| !self.add(rung, devices).is_empty() | grew)
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use echelon_crdt::{
     Action, Body, Cancel, Card, Entry, Fix, Gap, Header, IdSet, IssuedAt, Join, Lineage, Point, Provenance, Receipts,
-    Register, Snapshot, StreamId, Sweep, Time, Track, Values, Visit, Visits,
+    Register, Said, Snapshot, StreamId, Sweep, Time, Track, Values, Visit, Visits,
 };
 use echelon_incident::NodeId;
 use ed25519_dalek::Signature;
@@ -211,8 +211,12 @@ fn gap() -> impl Strategy<Value = Gap> {
 }
 
 fn receipts() -> impl Strategy<Value = Receipts> {
-    vec((prop_oneof![0..3u8, Receipts::LADDER - 1..Receipts::RUNGS], id_set()), 0..4).prop_map(|rungs| {
+    let rungs = vec((prop_oneof![0..3u8, Receipts::LADDER - 1..Receipts::RUNGS], id_set()), 0..4);
+    (rungs, vec((0..3u32, 1..3u32, any::<bool>(), 0..2u8), 0..3)).prop_map(|(rungs, answers)| {
         let mut receipts = Receipts::default();
+        for (device, version, is_unable, start) in answers {
+            receipts.hear(NodeId(device), &Said { version, is_unable, by: Lineage::unnamed(&[[start; 4]]) });
+        }
         rungs.iter().for_each(|(rung, devices)| _ = receipts.add(*rung, devices));
         receipts
     })
@@ -294,11 +298,10 @@ proptest! {
         last in 0..24u32,
     ) {
         let released = [lower, vec![IdSet::of(last)]].concat();
-        let bytes = postcard::to_stdvec(&released).unwrap();
-        let read: Receipts = postcard::from_bytes(&bytes).unwrap();
+        let read = Receipts::from(released.clone());
         let expected = (0..).zip(&released).filter(|(_, devices)| !devices.is_empty());
         prop_assert!(read.ladder().eq(expected));
-        prop_assert_eq!(postcard::to_stdvec(&read).unwrap(), bytes);
+        prop_assert_eq!(Vec::<IdSet>::from(read), released);
     }
 
     #[test]

@@ -19,6 +19,8 @@ pub enum Bug {
     ConfirmsOnArrival,
     ConfirmsAnEndUnseen,
     ForgetsItsAnswer,
+    KeepsItsAnswerInMemory,
+    StandsByAnyAnswer,
     ReassignmentsAlwaysMove,
     RepeatsNeverMove,
     ListsEveryone,

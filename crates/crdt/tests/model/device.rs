@@ -1,10 +1,10 @@
 //! The device, which uses the real types as `echelon-node` does.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use echelon_crdt::{
     CommandId, Doubt, Entry, Gaps, Holdings, IdSet, Inbox, Incarnation, IssuedAt, Next, OWN_MOVE, Precedence, Receipts,
-    Register, SECOND, Span, StreamId, Time,
+    Register, SECOND, Said, Span, StreamId, Time,
 };
 use echelon_incident::NodeId;
 use serde::Serialize;
@@ -20,7 +20,7 @@ pub struct Device {
     pub lines: BTreeSet<CommandId>,
     /// It moved before it had caught up.
     is_unsettled: bool,
-    /// The starts that have moved it on this disk.
+    /// The starts that have moved it or answered on this disk.
     movers: BTreeSet<Incarnation>,
     /// The reassignments that have entered the inbox since the one that decided its crew.
     since_cause: BTreeSet<CommandId>,
@@ -35,7 +35,6 @@ pub struct Device {
     /// It has compared with a crew since its start and its last move.
     pub is_caught_up: bool,
     unconfirmed: BTreeSet<CommandId>,
-    answers: BTreeMap<CommandId, bool>,
     start: Incarnation,
     /// Whether this start has written its crew.
     has_moved: bool,
@@ -43,11 +42,6 @@ pub struct Device {
     decided: Span,
     was_old: bool,
     has_leapt: bool,
-}
-
-/// Whether a rung means "accepted" or "unable", if either.
-pub fn answer_of(rung: u8) -> Option<bool> {
-    (rung != Receipts::APPLIED).then_some(rung % 2 == 1)
 }
 
 impl Device {
@@ -99,6 +93,9 @@ impl Device {
         if let Delta::Place(theirs) = delta {
             self.weigh(theirs, bug);
         }
+        if let Delta::Receipts(id, theirs) = delta {
+            self.weigh_answer(*id, theirs, bug);
+        }
         self.store.merge(delta, now);
         match *delta {
             Delta::Command { id, part: Part::Body, .. } => {
@@ -121,9 +118,7 @@ impl Device {
             }
             Delta::Receipts(id, _) => {
                 self.was_old |= self.store.rung(id) > had.get(&id).and_then(|had| had.highest(DEVICE));
-                if let Some(&accepts) = self.answers.get(&id).filter(|_| bug != Some(Bug::ForgetsItsAnswer)) {
-                    self.answer(id, accepts);
-                }
+                self.stand_by_first_answer(id, false, bug);
             }
             Delta::Place(_) => self.was_old = true,
         }
@@ -139,6 +134,7 @@ impl Device {
         }
         (self.may_apply, self.is_caught_up, self.is_unsettled) = (true, true, false);
         self.unconfirmed.clear();
+        self.lines.clone().into_iter().for_each(|id| self.stand_by_first_answer(id, true, bug));
     }
 
     /// `is_top` says that the issuer is `ic`, whose orders to all bind a device wherever it is.
@@ -328,8 +324,42 @@ impl Device {
     }
 
     pub fn answer(&mut self, id: CommandId, accepts: bool) {
-        let highest = self.store.rung(id).unwrap().max(1);
-        self.store.confirm(id, highest + u8::from(answer_of(highest) != Some(accepts)));
-        self.answers.insert(id, accepts);
+        self.put_answer(id, self.store.receipts[&id].say(DEVICE, !accepts, self.start, &[]));
+    }
+
+    /// Before a neighbour's receipts are merged.
+    fn weigh_answer(&mut self, id: CommandId, theirs: &Receipts, bug: Option<Bug>) {
+        let ours = self.store.receipts.get(&id).and_then(|ours| ours.said(DEVICE));
+        let Some((ours, (_, theirs))) = ours.zip(theirs.later_answers().next()) else { return };
+        let stands = match bug {
+            Some(Bug::ForgetsItsAnswer) => false,
+            Some(Bug::StandsByAnyAnswer) => ours.by.last().is_some_and(|start| self.movers.contains(&start)),
+            _ => ours.stands_against(theirs, self.start, |start| self.movers.contains(&start)),
+        };
+        if theirs > ours && stands {
+            self.put_answer(id, ours.above(theirs, self.start));
+        }
+    }
+
+    fn stand_by_first_answer(&mut self, id: CommandId, has_compared: bool, bug: Option<Bug>) {
+        let Some(receipts) = self.store.receipts.get(&id) else { return };
+        let is_of_this_start = receipts.said(DEVICE).is_some_and(|said| said.by.last() == Some(self.start));
+        let is_due = is_of_this_start || (has_compared && bug != Some(Bug::KeepsItsAnswerInMemory));
+        if let Some(again) = receipts.say_again(DEVICE, self.start, &[]).filter(|_| is_due) {
+            self.put_answer(id, again);
+        }
+    }
+
+    fn put_answer(&mut self, id: CommandId, said: Said) {
+        if said.is_first() {
+            self.store.confirm(id, said.rung());
+        }
+        self.store.receipts.entry(id).or_default().record(DEVICE, said);
+        self.movers.insert(self.start);
+    }
+
+    /// Whether it has yet to answer a lost disk's first answer.
+    pub fn owes_an_answer(&self) -> bool {
+        self.store.receipts.values().any(|receipts| receipts.say_again(DEVICE, self.start, &[]).is_some())
     }
 }

@@ -1,11 +1,11 @@
 //! The promises, checked against a history that no lost disk can touch.
 
-use echelon_crdt::{CommandId, Doubt, Receipts, SECOND, Time};
+use echelon_crdt::{CommandId, Doubt, Join, Receipts, SECOND, Said, Time};
 use echelon_incident::NodeId;
 use serde::Serialize;
 
-use crate::device::{Device, answer_of};
-use crate::places::{Cause, OUTSIDE, Order, Place, covers};
+use crate::device::Device;
+use crate::places::{Cause, DEVICE, OUTSIDE, Order, Place, covers};
 use crate::rules::Role;
 use crate::store::{Delta, Store};
 use crate::world::World;
@@ -65,7 +65,7 @@ struct Command {
     /// Whether a person has ever said "unable", and "accepted".
     said: [bool; 2],
     /// The answer that the roll call must end on.
-    last_word: Option<bool>,
+    last_word: Option<Said>,
 }
 
 impl Command {
@@ -289,9 +289,9 @@ impl History {
         }
     }
 
-    pub fn answered(&mut self, id: CommandId, accepts: bool) {
+    pub fn answered(&mut self, id: CommandId, accepts: bool, receipts: &Receipts) {
         self.command(id).said[usize::from(accepts)] = true;
-        self.command(id).last_word = Some(accepts);
+        self.command(id).last_word = receipts.said(DEVICE).cloned();
     }
 
     pub fn started(&mut self, role: Role, lost_its_disk: bool, before: &World, after: &World) {
@@ -310,11 +310,24 @@ impl History {
             command.is_barred = is_over && (command.is_barred || role == Role::Device);
             if role == Role::Device {
                 (command.is_lost, command.was_out_of_reach) = (false, false);
-                // Until it has caught up, the device can't know how high on the ladder a lost disk had climbed.
-                command.last_word.take_if(|_| lost_its_disk || !before.device.is_caught_up);
+                command.last_word.take_if(|last| lost_its_disk && !outlives_its_disk(command.id, last, before, after));
             }
         }
     }
+}
+
+/// Whether the relay has it and nothing that its disk had not heard of, and the next disk has no answer that it did not follow.
+fn outlives_its_disk(id: CommandId, last: &Said, before: &World, after: &World) -> bool {
+    let (Some(relayed), Some(mut held)) =
+        (before.relay.receipts.get(&id), before.device.store.receipts.get(&id).cloned())
+    else {
+        return false;
+    };
+    let is_level = !relayed.clone().join(&held) && !held.join(relayed) && !before.device.owes_an_answer();
+    let next = after.device.store.receipts.get(&id).and_then(|next| next.said(DEVICE));
+    let is_followed =
+        |next: &Said| next.version < last.version && next.by.starts.iter().all(|start| last.by.starts.contains(start));
+    is_level && next.is_none_or(is_followed)
 }
 
 impl World {
@@ -327,7 +340,7 @@ impl World {
             let rung = self.relay.rung(id);
             require(rung.is_none() || ever_entered, Broken::FalseReceipt)?;
             require(!self.relay.has_receipt(id, Receipts::ENDED) || seen_cancelled, Broken::FalseReceipt)?;
-            require(rung.and_then(answer_of).is_none_or(|accepts| said[usize::from(accepts)]), Broken::FalseAnswer)?;
+            require(self.relay.answer(id).is_none_or(|accepts| said[usize::from(accepts)]), Broken::FalseAnswer)?;
         }
         Ok(())
     }
@@ -337,7 +350,7 @@ impl World {
         let (stores @ [issuer, relay, held], device) = (self.stores(), &self.device);
         require(relay.place.card.crew == held.place.card.crew, Broken::NotRecovered)?;
         require(self.history.last_crew.is_none_or(|crew| crew == device.crew()), Broken::EndedInTheWrongCrew)?;
-        for command @ &Command { id, last_word, .. } in &self.history.commands {
+        for command @ &Command { id, ref last_word, .. } in &self.history.commands {
             let stands_in = |store: &Store| store.log.get(&id).is_some_and(|entry| entry.standing().is_some());
             if stores.iter().any(|store| store.is_swept(id)) {
                 require(stores.iter().all(|store| !store.log.contains_key(&id)), Broken::StandsAfterItsEnd)?;
@@ -356,7 +369,14 @@ impl World {
             require(!(has_ended && is_bound && stands_in(held)), Broken::StandsAfterItsEnd)?;
             require(!is_in_inbox || relay.rung(id).is_some(), Broken::RollCallIsBehind)?;
             require(!(is_cancelled && is_listed) || relay.has_receipt(id, Receipts::ENDED), Broken::RollCallIsBehind)?;
-            require(last_word.is_none() || last_word == relay.rung(id).and_then(answer_of), Broken::RollCallIsBehind)?;
+            require(relay.answer(id) == held.answer(id), Broken::NotRecovered)?;
+            // An answer that follows one whose start is unknown may have followed this one too. Then "unable" stands.
+            let is_unordered = |last: &Said| {
+                let won = relay.receipts.get(&id).and_then(|receipts| receipts.said(DEVICE));
+                won.is_some_and(|won| won.is_unable && won.by.forgotten > 0 && won.by.last() != last.by.last())
+            };
+            let stands = |last: &Said| relay.answer(id) == Some(!last.is_unable) || is_unordered(last);
+            require(last_word.as_ref().is_none_or(stands), Broken::RollCallIsBehind)?;
         }
         Ok(())
     }

@@ -74,6 +74,11 @@ impl Store {
         self.receipts.get(&id)?.highest(DEVICE)
     }
 
+    /// `Some(true)` for "accepted".
+    pub fn answer(&self, id: CommandId) -> Option<bool> {
+        self.receipts.get(&id)?.answer(DEVICE).map(|is_unable| !is_unable)
+    }
+
     pub fn confirm(&mut self, id: CommandId, rung: u8) {
         self.receipts.entry(id).or_default().add(rung, &IdSet::of(DEVICE.0));
     }

@@ -126,7 +126,8 @@ impl World {
                 work.push(Step::Send(link, delta));
             }
         }
-        work.extend((!self.device.is_caught_up).then_some(Step::CatchUp));
+        let compares_again = rules.bug != Some(Bug::KeepsItsAnswerInMemory) && self.device.owes_an_answer();
+        work.extend((!self.device.is_caught_up || compares_again).then_some(Step::CatchUp));
         match self.device.next(self.now, rules.issuer_is_top(), rules.bug) {
             Next::Enters(id, doubt) => work.push(Step::Enter(id, doubt)),
             Next::Waits(numbers) => {
@@ -254,7 +255,7 @@ impl World {
             Step::Answer(id, accepts) => {
                 self.left.answers -= 1;
                 self.device.edit(|device| device.answer(id, accepts));
-                self.history.edit(|history| history.answered(id, accepts));
+                self.history.edit(|history| history.answered(id, accepts, &self.device.store.receipts[&id]));
             }
             Step::CopyDisk(role) => self.restart(rules, role, None, true),
             Step::Start { role, disk, sorts_last } => {

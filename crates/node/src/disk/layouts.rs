@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use echelon_crdt::{
     Action, Body, Cancel, Card, Clearing, CommandId, Entry, EventId, Fix, Header, IdSet, IssuedAt, Lineage, Location,
-    Movers, Note, Point, Provenance, Receipts, Register, Sample, Snapshot, Stat, StreamId, Sweep, Totals, Track,
+    Movers, Note, Point, Provenance, Receipts, Register, Said, Sample, Snapshot, Stat, StreamId, Sweep, Totals, Track,
     TrackId, Values, Visit, Visits, Witness,
 };
 use echelon_incident::layout::{Decode, Encode, Result, layouts};
@@ -60,6 +60,7 @@ layouts! { Stored:
         4 = Clear { 0: Box<Signature> },
     }
     struct Cancel { by: NodeId, signature: Signature }
+    struct Said { version: u32, is_unable: bool, by: Lineage }
     struct Sweep { numbers: IdSet, signature: Signature }
     struct InboxLine { kind: LineKind, id: CommandId, at: i64, action: Action, text: String }
     enum LineKind { 0 = Applied, 1 = Repeat, 2 = Cancelled, 3 = BeforeStart, 4 = OrderUnknown, 5 = AgeUnknown }
@@ -80,16 +81,33 @@ layouts! { Stored:
     enum Clearing { 0 = Own { 0: Option<Witness> }, 1 = ByUnit { unit: NodeId, text: String, signature: Signature } }
 }
 
-/// The set of each rung, up to the highest that has anyone.
+/// More sets than there are rungs.
+const SETS_BEFORE_ANSWERS: usize = 40;
+
+/// The set of each rung, up to the highest that has anyone. If those are padded, a list of answers follows.
 impl Encode<Stored> for Receipts {
     fn encode(&self, out: &mut Vec<u8>) {
-        Encode::<Stored>::encode(&Vec::<IdSet>::from(self.clone()), out);
+        let mut sets = Vec::<IdSet>::from(self.clone());
+        if self.all_said().is_empty() {
+            return Encode::<Stored>::encode(&sets, out);
+        }
+        sets.resize(SETS_BEFORE_ANSWERS, IdSet::default());
+        Encode::<Stored>::encode(&(sets, self.all_said()), out);
     }
 }
 
 impl Decode<Stored> for Receipts {
     fn decode(bytes: &mut &[u8]) -> Result<Self> {
-        <Vec<IdSet> as Decode<Stored>>::decode(bytes).map(Self::from)
+        let sets: Vec<IdSet> = Decode::<Stored>::decode(bytes)?;
+        let answers: Vec<(NodeId, Said)> =
+            if sets.len() == SETS_BEFORE_ANSWERS { Decode::<Stored>::decode(bytes)? } else { Vec::new() };
+        let mut receipts = Self::from(sets);
+        for (device, said) in answers {
+            if receipts.has(Self::APPLIED, device) && said.by.starts.len() <= Lineage::STARTS_MAX {
+                receipts.record(device, said);
+            }
+        }
+        Ok(receipts)
     }
 }
 
