@@ -1,6 +1,7 @@
 //! One link's part in presence, and when it reports.
 
 use echelon_crdt::{MILLISECOND, SECOND, Time};
+use echelon_incident::NodeId;
 
 use super::report::{Listener, Teller};
 use crate::wire::Report;
@@ -27,6 +28,11 @@ pub struct PresenceOnLink {
 }
 
 impl PresenceOnLink {
+    /// Whether the peer says that the device answers on its side.
+    pub fn lists(&self, device: NodeId) -> bool {
+        self.listener.list().contains(device.0)
+    }
+
     pub fn settle(&mut self, now: Time, sent_at: Time, report: &Report, delivered: bool) {
         if delivered {
             self.teller.delivered(sent_at, report);

@@ -23,7 +23,7 @@ use echelon_crdt::{
     Time, Track, TrackId, Values,
 };
 use echelon_incident::{Incident, NodeId, Tier, Topology};
-pub use interest::Interest;
+pub use interest::{Guests, Interest};
 pub use mayday_text::{cleared_by, clearing_in, clearing_text, is_mayday, parse_clearing};
 pub use maydays::{Call, Maydays, is_sound_clearing};
 use past::Past;

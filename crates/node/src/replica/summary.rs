@@ -1,7 +1,7 @@
 //! A unit's summary with its ages: folded here for this node's own units, and as published for the others.
 
 use echelon_crdt::{SECOND, Time, Totals};
-use echelon_incident::NodeId;
+use echelon_incident::{NodeId, Tier};
 use serde::{Deserialize, Serialize};
 
 use super::{PRESENCE_LAG, Replica};
@@ -77,7 +77,8 @@ impl Replica {
     }
 
     fn stand_in(&self, division: NodeId, now: Time) -> Option<StandIn> {
-        let is_usable = |own: &&Published| division != self.me && own.at > Some(now - STANDS_IN_FOR);
+        let is_division = self.tree().tier(division) == Tier::Division;
+        let is_usable = |own: &&Published| is_division && division != self.me && own.at > Some(now - STANDS_IN_FOR);
         let mut own = self.summaries.get(&division).filter(is_usable)?.clone();
         let (rollup, mut had_leavers) = (self.rollup.borrow(), false);
         for device in self.borders.disputed(division, own.members)? {

@@ -6,7 +6,7 @@ use echelon_incident::NodeId;
 use super::Routing;
 use crate::change::Change;
 use crate::peer::{Class, Key};
-use crate::replica::Interest;
+use crate::replica::{Guests, Interest};
 use crate::wire::Readiness;
 use crate::wire::Word;
 use crate::wire::{Advert, Attachment};
@@ -54,17 +54,7 @@ impl Routing<'_> {
                 readiness: if is_attached { readiness } else { Readiness::default() },
                 reach: self.replica.reach().intersection(&view),
                 word: if is_device { word.of_device() } else { word },
-                guests: if peer.is_upstream {
-                    self.route
-                        .interest
-                        .guests()
-                        .iter()
-                        .flat_map(|(&c, d)| d.iter().map(move |d| (NodeId(d), c)))
-                        .take(256)
-                        .collect()
-                } else {
-                    Vec::new()
-                },
+                guests: if peer.is_upstream { self.route.interest.guests().clone() } else { Guests::new() },
             };
             if advert != exchange.ours.1 {
                 exchange.ours = (exchange.ours.0 + 1, advert);
@@ -100,13 +90,7 @@ impl Routing<'_> {
                 if !was_attached || tops != exchange.interest.tops() {
                     exchange.interest = Interest::of_units(self.replica, tops);
                 }
-                exchange.interest.set_guests(advert.guests.iter().fold(
-                    super::route::Guests::new(),
-                    |mut g, &(d, c)| {
-                        g.entry(c).or_default().insert(d.0);
-                        g
-                    },
-                ));
+                exchange.interest.set_guests(advert.guests.clone());
             }
         }
         if was_attached && !is_attached && !is_upstream {

@@ -2,6 +2,7 @@
 
 mod adverts;
 mod hosts;
+mod islands;
 mod neighbours;
 mod route;
 #[cfg(test)]

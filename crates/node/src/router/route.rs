@@ -11,8 +11,7 @@ use super::hosts::Hosts;
 use crate::change::Change;
 use crate::peer::Outbox;
 use crate::peer::{Peer, WATCHED_FOR};
-use crate::replica::Interest;
-pub(super) type Guests = std::collections::BTreeMap<NodeId, IdSet>;
+use crate::replica::{Guests, Interest};
 use crate::wire::Advert;
 use echelon_incident::Precedence;
 
@@ -42,6 +41,8 @@ pub struct Route {
     pub carriers: Vec<NodeId>,
     pub hosts: Hosts,
     detour_wanted_since: Option<Time>,
+    /// Since when a device has heard a crew that leads to units above it which its upstreams don't reach.
+    pub(super) apart_since: Option<Time>,
 }
 
 impl Route {
@@ -186,6 +187,7 @@ impl Routing<'_> {
         if stays && !upstreams.contains(&parent) {
             upstreams.push(parent);
         }
+        upstreams.extend(self.crews_on_islands(&upstreams));
         upstreams
     }
 
@@ -201,10 +203,7 @@ impl Routing<'_> {
                     && !self.replica.amendments.enrolled().contains(id.0);
                 guests.entry(crew).or_default().join(&(!is_at_home).then_some(id.0).into_iter().collect());
             }
-            peer.exchange
-                .iter()
-                .flat_map(|with| with.interest.guests())
-                .for_each(|(&crew, devices)| _ = guests.entry(crew).or_default().join(devices));
+            advert.guests.iter().for_each(|(&crew, devices)| _ = guests.entry(crew).or_default().join(devices));
         }
         guests.retain(|&crew, _| !side.has_over(tree, crew));
         guests

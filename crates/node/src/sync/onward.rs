@@ -1,12 +1,16 @@
 //! The links that a device's telemetry takes. This runs for every event, so it doesn't look at every neighbour.
 
+use echelon_crdt::{SECOND, Time};
 use echelon_incident::{NodeId, Tier};
 use smallvec::SmallVec;
 
 use super::Replicating;
-use crate::peer::Peer;
 use crate::peer::Source;
+use crate::peer::{Exchange, Peer};
 use crate::telemetry::Sender;
+
+/// By then those who went round a unit because it was down have gone back to it, and bring it their own events.
+const RETURNED_WITHIN: Time = 20 * SECOND;
 
 pub type Links = SmallVec<[NodeId; 2]>;
 
@@ -43,6 +47,28 @@ impl Replicating<'_> {
     fn has_ancestor_beyond(&self, device: NodeId) -> bool {
         let mut above = self.incident.tree.lineage(self.replica.crew_of(device));
         above.any(|unit| unit != self.incident.tree.command() && !self.route.below.contains(unit.0))
+    }
+
+    /// A unit that has attached gets the recent events of those of its devices that still go round it.
+    pub(super) fn fill_in_bypassed_units(&mut self) {
+        let (replica, now) = (&self.replica, self.now);
+        for (_, peer) in self.peers.iter_mut().filter(|(id, peer)| replica.tree().is_unit(**id) && peer.is_attached()) {
+            let Some(Exchange { telemetry, interest, presence, .. }) = peer.exchange.as_deref_mut() else { continue };
+            if now < *telemetry.fill_in_at.get_or_insert(now + RETURNED_WITHIN) || !presence.has_reported {
+                continue;
+            }
+            telemetry.fill_in_at = Some(Time::MAX);
+            let goes_round = |device: NodeId| {
+                interest.members().contains(device.0) && replica.is_present(device) && !presence.lists(device)
+            };
+            for (id, number) in self.state.recent.all() {
+                if goes_round(id.device) && replica.tracks().contains_key(&id) {
+                    telemetry.mark(now, id);
+                    telemetry.owe_whole(id, number..number + 1);
+                }
+            }
+            peer.wake();
+        }
     }
 
     /// Without `ic`, the divisions' ways up all lead to the first of them, which has no use for the others' telemetry.

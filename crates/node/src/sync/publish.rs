@@ -1,7 +1,9 @@
 //! When summaries are sent.
 
+use std::collections::BTreeSet;
+
 use echelon_crdt::{SECOND, Time, fingerprint};
-use echelon_incident::NodeId;
+use echelon_incident::{NodeId, Tier};
 
 use super::Replicating;
 use super::spread::Way;
@@ -36,6 +38,25 @@ impl Replicating<'_> {
         });
     }
 
+    /// A node on a detour gets nothing from the units that it goes round. The unit where their ways meet has the same rows,
+    /// and gives it their summaries in their place.
+    fn summarise_bypassed_units(&mut self) {
+        let tree = &self.incident.tree;
+        let sides = self.peers.values().filter(|peer| peer.is_attached()).flat_map(|peer| &peer.exchange);
+        let is_bypassed = |&unit: &NodeId| {
+            unit != self.me
+                && tree.tier(unit) > Tier::Division
+                && self.progress.ready
+                && self.route.below.contains(unit.0)
+        };
+        for unit in sides.flat_map(|side| side.interest.units_above(tree)).filter(is_bypassed).collect::<BTreeSet<_>>()
+        {
+            if let Some(summary) = self.replica.summarise(unit, self.now) {
+                self.replica.summaries.insert(unit, summary);
+            }
+        }
+    }
+
     /// A division's summary goes up at every tick. The others' need not, as their ancestors hold the same rows.
     pub(crate) fn publish_summaries(&mut self) {
         let (me, now) = (self.me, self.now);
@@ -47,6 +68,8 @@ impl Replicating<'_> {
         }
         if !self.is_device {
             self.confine_telemetry();
+            self.fill_in_bypassed_units();
+            self.summarise_bypassed_units();
             self.publish_watermark();
         }
         let divisions = self.route.below.intersection(&self.incident.tree.child_set(self.incident.tree.command()));

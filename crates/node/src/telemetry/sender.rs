@@ -77,6 +77,8 @@ pub struct Sender {
     /// Whether it is given only the telemetry that a unit below `ic` needs.
     pub is_confined: bool,
     pub sent_at: Time,
+    /// On a link down, when to give the peer what it may have missed before it attached. `Time::MAX` once that is done.
+    pub fill_in_at: Option<Time>,
 }
 
 impl Sender {

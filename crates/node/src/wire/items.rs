@@ -11,6 +11,7 @@ use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
 
 use super::{Brief, NextCard, NextItem, Prelude, Report, Word};
+use crate::replica::Guests;
 
 /// A span of time in eighths of a second.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -65,8 +66,8 @@ pub struct Advert {
     /// To such a neighbour too.
     pub readiness: Readiness,
     pub word: Word,
-    /// To its upstream: the devices of other strike teams that are served through its side, each with its crew.
-    pub guests: Vec<(NodeId, NodeId)>,
+    /// To its upstream: the devices that are served through its side although their crews are not on it.
+    pub guests: Guests,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -353,8 +354,6 @@ mod packed_body {
 impl Advert {
     /// The longest chain of units: far round a ring, when every uplink on the way is dead.
     pub const PATH_MAX: usize = 128;
-    /// Past this, a guest gets only the commands that its host holds anyway, and those that it asks for.
-    pub const GUESTS_MAX: usize = 256;
 }
 
 impl Message {

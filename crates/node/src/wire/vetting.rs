@@ -22,8 +22,7 @@ impl Item {
                     && are_units(reach)
                     && are_units(&word.heard)
                     && word.nodes().all(|nodes| tree.are_nodes(nodes))
-                    && guests.len() <= Advert::GUESTS_MAX
-                    && guests.iter().all(|&(device, crew)| tree.is_device(device) && tree.is_crew(crew))
+                    && guests.iter().all(|(&crew, devices)| tree.is_crew(crew) && are_devices(devices))
             }
             Self::Message { message: Message::Probe { ranges, .. }, .. } => ranges.len() <= Message::RANGES_MAX,
             Self::Message { serial, message: Message::Piece { index, count, .. } } => {

@@ -169,3 +169,12 @@ fn an_expiry_follows_a_mover_that_was_off() {
         });
     }
 }
+
+#[test]
+fn hundreds_of_guests_of_one_team_all_get_their_new_teams_order() {
+    let mut cluster = Cluster::ready("1x2x6x50", 8);
+    cluster.at("ic").issue(reassignment(STRIKE, OTHER_TEAM));
+    cluster.expect("the moves", |cluster| cluster.at("ic").summary(STRIKE).devices == 0);
+    let order = cluster.at("d1-s2").evacuate("d1-s2");
+    cluster.expect("every name", |cluster| cluster.at("d1-s2").roll_call(&order).applied == 600);
+}

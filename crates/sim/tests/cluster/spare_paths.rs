@@ -1,5 +1,7 @@
 //! What is urgent does not wait for routes to be found again, and is kept short.
 
+mod detours;
+
 use crate::support::*;
 use echelon_api::{EntryType, NewCommand, NodeState};
 use echelon_sim::{Cluster, SECOND, StartDisk};

@@ -1,0 +1,57 @@
+//! A device relays for no one, so two parts of the incident that only it can hear stay apart. If the part that it does not
+//! send up through may hold a unit above it, it sends there too.
+
+use std::collections::BTreeMap;
+
+use echelon_crdt::{SECOND, Time};
+use echelon_incident::NodeId;
+
+use super::Routing;
+use crate::peer::{Peer, WATCHED_FOR};
+
+/// While units find their way round a fault, crews disagree for some seconds on what they reach.
+const APART_FOR: Time = 10 * SECOND;
+
+fn root(peer: &Peer) -> Option<NodeId> {
+    peer.exchange.as_ref()?.root()
+}
+
+impl Routing<'_> {
+    /// A crew in each such part, given the upstreams so far.
+    pub(super) fn crews_on_islands(&mut self, upstreams: &[NodeId]) -> Vec<NodeId> {
+        let (tree, now) = (&self.incident.tree, self.now);
+        let used = || upstreams.iter().map(|id| &self.peers[id]).filter(|peer| peer.is_alive);
+        let is_reached = |unit: NodeId| used().filter_map(Peer::advert).any(|advert| advert.reach.contains(unit.0));
+        // A root is the highest unit of its part.
+        let is_of_use = |top: NodeId| {
+            let mut missed = self.replica.units_above().filter(|&unit| !is_reached(unit));
+            used().all(|peer| root(peer) != Some(top))
+                && missed.any(|unit| tree.precedence(top) <= tree.precedence(unit))
+        };
+        let is_up = |id: NodeId, peer: &Peer| peer.is_up(now, self.endpoint.session(id).map(|it| it.confirmed_at()));
+        let others = self.peers.iter().filter(|&(id, peer)| {
+            self.is_device && used().next().is_some() && !upstreams.contains(id) && is_up(*id, peer)
+        });
+        let apart: Vec<(NodeId, NodeId)> =
+            others.filter_map(|(&id, peer)| Some((id, root(peer).filter(|&top| is_of_use(top))?))).collect();
+        if apart.is_empty() {
+            self.route.apart_since = None;
+            return Vec::new();
+        }
+        self.route.is_unsettled = true;
+        if now - *self.route.apart_since.get_or_insert(now) < APART_FOR {
+            return Vec::new();
+        }
+        let mut by_root = BTreeMap::new();
+        for (id, top) in apart {
+            let peer = self.peers.get_mut(&id).expect("it is a neighbour");
+            if peer.watched_until < now + WATCHED_FOR / 2 {
+                peer.watch(now);
+            }
+            if peer.is_alive && (peer.is_upstream || !by_root.contains_key(&top)) {
+                by_root.insert(top, id);
+            }
+        }
+        by_root.into_values().collect()
+    }
+}

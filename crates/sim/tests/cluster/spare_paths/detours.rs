@@ -1,0 +1,95 @@
+//! What goes round a relay, or has left it, is owed all that goes through it.
+
+use crate::support::*;
+use echelon_api::{EventClass, Reply, Request};
+use echelon_scenario::CutDirection;
+use echelon_sim::{Cluster, SECOND, StartDisk};
+
+const SECOND_CREW: &str = "d1-s1-c2";
+
+fn is_current(cluster: &mut Cluster, node: &str, of: &str) -> bool {
+    matches!(cluster.call(node, Request::Roster(unit(of))), Ok(Reply::Roster(roster)) if !roster.stale)
+}
+
+#[test]
+fn a_dead_crew_that_everyone_has_left_leaves_no_one_stale() {
+    for (seed, dead) in (1..).zip([&[CREW][..], &[CREW, STRIKE]]) {
+        let mut cluster = Cluster::ready("1x2x1x2", seed);
+        for device in [DEVICE, MATE] {
+            cluster.at(device).call(place("d1-s2-c1")).unwrap();
+            cluster.walk(device, "d1-s2-c1");
+        }
+        dead.iter().for_each(|relay| cluster.kill(relay));
+        cluster.run_for(MINUTE);
+        let live: Vec<String> = cluster.names().into_iter().filter(|name| !dead.contains(&name.as_str())).collect();
+        live.iter().for_each(|node| cluster.restart(node, StartDisk::Kept));
+        for node in &live {
+            cluster.expect(node, |cluster| is_current(cluster, node, "d1"));
+        }
+        enrol(&mut cluster, newcomer("drone", "d1-s2-c1"));
+    }
+}
+
+#[test]
+fn a_crew_that_only_an_old_disk_has_as_empty_stays_unheard() {
+    let mut cluster = Cluster::ready("1x1x2x1", 3);
+    cluster.at(DEVICE).call(place(SECOND_CREW)).unwrap();
+    cluster.run_for(MINUTE);
+    let old = cluster.snapshot(STRIKE);
+    cluster.at(DEVICE).call(place(CREW)).unwrap();
+    cluster.run_for(MINUTE);
+    cluster.cut(CREW);
+    cluster.restart(STRIKE, old);
+    assert!(!cluster.run_until(2 * MINUTE, |cluster| is_current(cluster, STRIKE, STRIKE)));
+}
+
+#[test]
+fn the_only_device_of_a_dead_crew_becomes_current() {
+    let mut cluster = Cluster::ready("1x1x2x1", 4);
+    cluster.kill(CREW);
+    cluster.restart(DEVICE, StartDisk::Kept);
+    cluster.expect("it is current", |cluster| is_current(cluster, DEVICE, CREW));
+}
+
+#[test]
+fn a_node_alone_on_an_empty_disk_is_ready_and_stale() {
+    let mut cluster = Cluster::ready("1x1x1x1", 5);
+    cluster.cut("d1");
+    cluster.restart("ic", StartDisk::Empty);
+    cluster.expect("it is ready", |cluster| cluster.at("ic").is_ready());
+    assert_eq!(cluster.at("ic").summary("ic").unheard, ["d1"]);
+}
+
+#[test]
+fn a_node_on_a_detour_gets_its_own_units_summary() {
+    for (seed, (node, parent, reporter)) in (1..).zip([(DEVICE, CREW, MATE), (CREW, STRIKE, "d1-s1-c2-u1")]) {
+        let mut cluster = Cluster::ready("1x2x2x2", seed);
+        cluster.cut_uplink(node, CutDirection::Both);
+        cluster.cut_uplink(SECOND_CREW, CutDirection::Both);
+        cluster.run_for(MINUTE);
+        [reporter, DEVICE].into_iter().for_each(|device| _ = cluster.at(device).emit(reading("wind_kph", 90.0)));
+        cluster.expect(node, |cluster| cluster.at(node).summary(parent).events == 2);
+    }
+}
+
+#[test]
+fn an_outage_is_filled_in_on_a_crew_that_a_detour_bypasses() {
+    let mut cluster = Cluster::ready("1x1x2x1", 6);
+    let report = |cluster: &mut Cluster, seconds| {
+        for _ in 0..seconds {
+            cluster.at(DEVICE).emit(fix(39.0));
+            cluster.run_for(SECOND);
+        }
+    };
+    cluster.cut_uplink(DEVICE, CutDirection::Both);
+    cluster.run_for(30 * SECOND);
+    report(&mut cluster, 10);
+    cluster.kill(CREW);
+    report(&mut cluster, 10);
+    cluster.start(CREW, StartDisk::Kept);
+    report(&mut cluster, 10);
+    cluster.expect("all thirty whole", |cluster| {
+        let events = cluster.at(CREW).page(EventClass::Telemetry, None).events;
+        events.iter().filter(|event| event.whole).count() == 30
+    });
+}
