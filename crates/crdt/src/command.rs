@@ -87,6 +87,8 @@ pub enum Action {
     },
     /// A notice whose text tells of a mayday's clearing. With the signature of that clearing, so that it carries it.
     Clear(Box<Signature>),
+    /// A notice whose text happens to read like the one with which release 0.2 cleared a mayday. It clears none.
+    LiteralNotice,
 }
 
 impl Action {
@@ -97,20 +99,16 @@ impl Action {
     /// The crew that a reassignment leads to.
     pub fn destination(&self) -> Option<NodeId> {
         match *self {
-            Self::Evacuate | Self::Notice | Self::Clear(_) => None,
+            Self::Evacuate | Self::Notice | Self::LiteralNotice | Self::Clear(_) => None,
             Self::ReassignUnlisted { to, .. } | Self::Reassign { to, .. } => Some(to),
         }
     }
 
-    /// If it reassigns this device, the version that the device's crew has after the move.
-    pub fn version_for(&self, tree: &Topology, target: NodeId, device: NodeId) -> Option<u32> {
+    /// If it names this device, the version that the device's crew has after the move.
+    pub fn version_for(&self, target: NodeId, device: NodeId) -> Option<u32> {
         match self {
-            Self::Evacuate | Self::Notice | Self::Clear(_) => None,
-            // Of a unit, only those at home there are known to have been meant.
-            Self::ReassignUnlisted { moves, .. } => {
-                let was_meant = device == target || (!tree.is_spare(device) && tree.contains(target, device));
-                was_meant.then_some(moves.saturating_add(1))
-            }
+            Self::Evacuate | Self::Notice | Self::LiteralNotice | Self::Clear(_) => None,
+            Self::ReassignUnlisted { moves, .. } => (device == target).then_some(moves.saturating_add(1)),
             Self::Reassign { movers, .. } => movers.version(device),
         }
     }

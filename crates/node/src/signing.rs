@@ -24,6 +24,7 @@ layouts! { Signed:
         2 = ReassignUnlisted { to: NodeId, moves: u32 },
         3 = Reassign { to: NodeId, movers: Arc<Movers> },
         4 = Clear { 0: Box<Signature> },
+        5 = LiteralNotice,
     }
     struct TrackId { device: NodeId, incarnation: [u8; 4] }
     struct EventId { track: TrackId, number: u32 }

@@ -58,6 +58,7 @@ layouts! { Stored:
         2 = ReassignUnlisted { to: NodeId, moves: u32 },
         3 = Reassign { to: NodeId, movers: Arc<Movers> },
         4 = Clear { 0: Box<Signature> },
+        5 = LiteralNotice,
     }
     struct Cancel { by: NodeId, signature: Signature }
     struct Said { version: u32, is_unable: bool, by: Lineage }

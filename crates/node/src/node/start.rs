@@ -94,7 +94,12 @@ pub fn read_back(
             true
         })?;
     }
-    Ok(Found { clock: meta.clock, replica, recent, own, saver: Saver::new(disk, incarnation, meta, tier) })
+    let (clock, is_of_release_0_2) = (meta.clock, get::<u32>(&*disk, &Table::Format.key(&[]))? == Some(1));
+    let mut saver = Saver::new(disk, incarnation, meta, tier);
+    if is_of_release_0_2 {
+        replica.list_old_reassignments().into_iter().for_each(|id| saver.mark(clock, Row::Receipts(id)));
+    }
+    Ok(Found { clock, replica, recent, own, saver })
 }
 
 fn read_meta(disk: &dyn Disk, credentials: &Credentials) -> Result<Meta, StartError> {

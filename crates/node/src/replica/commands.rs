@@ -1,5 +1,7 @@
 //! The replica's commands: whom each binds, when it expires, and its part in the digests.
 
+mod old_reassignments;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -42,7 +44,7 @@ impl Replica {
             return is_within;
         }
         let follows = || self.move_for(id, entry, device).is_some_and(|order| self.card(device).crew.awaits(&order));
-        self.listing_in(entry, device).is_some() && (is_within || (tree.contains(id.issuer(), crew) && follows()))
+        self.listing_in(id, entry, device).is_some() && (is_within || (tree.contains(id.issuer(), crew) && follows()))
     }
 
     /// All that it binds now.
@@ -65,10 +67,13 @@ impl Replica {
     }
 
     /// The radio that a reassignment lists, which is this device or one that it replaces, and the version that it gives.
-    pub(super) fn listing_in(&self, entry: &Entry, device: NodeId) -> Option<(NodeId, u32)> {
+    pub(super) fn listing_in(&self, id: CommandId, entry: &Entry, device: NodeId) -> Option<(NodeId, u32)> {
         let action = &entry.body.as_ref()?.action;
-        let mut radios = self.amendments.with_predecessors(device);
-        radios.find_map(|radio| Some((radio, action.version_for(self.tree(), entry.header.target, radio)?)))
+        let version = |radio| match self.names_no_one(entry) {
+            true => self.version_in_old_reassignment(id, entry.header.target, radio),
+            false => action.version_for(entry.header.target, radio),
+        };
+        self.amendments.with_predecessors(device).find_map(|radio| Some((radio, version(radio)?)))
     }
 
     pub fn has_receipt(&self, id: CommandId, rung: u8, device: NodeId) -> bool {

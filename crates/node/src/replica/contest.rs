@@ -15,7 +15,7 @@ impl Replica {
     /// versions afresh.
     pub fn move_for(&self, id: CommandId, entry: &Entry, device: NodeId) -> Option<Register<NodeId>> {
         let value = entry.body.as_ref()?.action.destination()?;
-        let (radio, version) = self.listing_in(entry, device)?;
+        let (radio, version) = self.listing_in(id, entry, device)?;
         if radio == device {
             return Some(Register { version, value });
         }
@@ -25,9 +25,12 @@ impl Replica {
         (!is_over).then_some(Register { version: version % OWN_MOVE, value })
     }
 
-    /// Whether a reassignment lists an earlier radio of this device's call sign.
+    /// Whether a reassignment may be for an earlier radio of this device's call sign.
     pub fn is_inherited(&self, entry: &Entry, device: NodeId) -> bool {
-        self.listing_in(entry, device).is_some_and(|(radio, _)| radio != device)
+        let names = |radio| entry.body.as_ref().and_then(|body| body.action.version_for(entry.header.target, radio));
+        let mut radios = self.amendments.with_predecessors(device);
+        names(device).is_none()
+            && radios.any(|radio| radio != device && (self.names_no_one(entry) || names(radio).is_some()))
     }
 
     /// The version up to which the reassignments of an earlier radio have lost to a move of its own, or of a radio after it.
@@ -111,7 +114,7 @@ impl Replica {
         };
         let is_over = |&id: &CommandId| {
             let entry = &self.commands[&id];
-            self.listing_in(entry, last).is_some()
+            self.listing_in(id, entry, last).is_some()
                 && self.move_for(id, entry, last).is_none_or(|order| is_overruled(id, order))
         };
         let mut overruled: Vec<CommandId> = self.standing().filter(is_over).collect();

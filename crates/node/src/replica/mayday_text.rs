@@ -20,7 +20,9 @@ pub fn parse_clearing(device: NodeId, text: &str) -> Option<(EventId, &str)> {
     let (name, reason) = text.strip_prefix("Mayday ")?.split_once(" is cleared.")?;
     let (incarnation, number) = name.split_once('.')?;
     let number = number.parse().ok().filter(|number| EventId::NUMBERS.contains(number))?;
-    Some((TrackId { device, incarnation: parse_hex(incarnation)? }.event(number), reason.trim_start()))
+    let id = TrackId { device, incarnation: parse_hex(incarnation)? }.event(number);
+    // No node has ever spelled it in another way, as a person does who writes "Mayday 14.30 is cleared".
+    text.starts_with(&clearing_text(id, "")).then_some((id, reason.trim_start()))
 }
 
 /// The mayday of whose clearing a notice tells, and the reason.

@@ -50,8 +50,11 @@ impl Replicating<'_> {
         Ok(())
     }
 
-    /// Once this node has caught up.
+    /// Once this node has caught up. Any unit above may have opened the mayday again, by cancelling the notice.
     pub(super) fn sign_old_clearings(&mut self) {
+        if !self.replica.units_above().all(|unit| self.progress.heard.has(unit)) {
+            return;
+        }
         let ours = old_clearings(self.replica).filter(|(notice, _)| notice.issuer() == self.me);
         let signed: Vec<_> = ours
             .map(|(_, (mayday, reason))| (mayday, sign_clearing(self.signing_key, self.me, mayday, reason)))
@@ -66,11 +69,13 @@ fn old_clearings(replica: &Replica) -> impl Iterator<Item = (CommandId, (EventId
     let view = replica.own_interest();
     replica.standing().filter_map(move |id| {
         let entry = replica.commands().get(&id).filter(|entry| entry.header.expires_s.is_none())?;
-        Some((id, cleared_by(entry)?)).filter(|_| view.wants_cancel(replica, id, entry))
+        let cleared = cleared_by(entry).filter(|(mayday, _)| mayday.fits(replica.tree()))?;
+        Some((id, cleared)).filter(|_| view.wants_cancel(replica, id, entry))
     })
 }
 
-/// These are not listed. Only the notice's issuer makes that final, as others may have missed its cancellation.
+/// These are not listed. The notice's issuer makes that final, as others may have missed its cancellation, and so does
+/// whoever cancels it now.
 pub fn cleared_by_old_notices(replica: &Replica) -> BTreeSet<EventId> {
     old_clearings(replica).map(|(_, (mayday, _))| mayday).collect()
 }

@@ -3,13 +3,13 @@
 use echelon_api::{
     ApiError, CLEAR_KIND, Cleared, CommandKind, ErrorCode, EventClass, NewCommand, NewEvent, TEXT_BYTES_MAX,
 };
-use echelon_crdt::{Clearing, EventId};
+use echelon_crdt::{Clearing, Entry, EventId};
 
 use super::{Draft, Drafting};
 use crate::client::{Outcome, check_length};
 use crate::disk::{Effect, put_clearing};
-use crate::replica::clearing_text;
-use crate::signing::Statement;
+use crate::replica::{cleared_by, clearing_text};
+use crate::signing::{Statement, sign_clearing};
 
 /// The notice that tells a device's holder of a clearing lasts a shift. The clearing itself is for good.
 const NOTICE_EXPIRES_S: u32 = 12 * 3_600;
@@ -28,6 +28,19 @@ impl Drafting<'_> {
             return Err(ApiError::new(ErrorCode::Forbidden, message));
         }
         Ok((id, known))
+    }
+
+    /// A notice is about to be cancelled. If it is release 0.2's only record of a clearing, the mayday must not open again.
+    pub(super) fn keep_old_clearing(&self, draft: &mut Draft, notice: &Entry) -> Outcome<()> {
+        let is_only_record = !notice.is_dead() && notice.header.expires_s.is_none();
+        if let Some((id, reason)) = cleared_by(notice).filter(|(id, _)| is_only_record && id.fits(&self.incident.tree))
+            && self.saver.clearing(&self.replica.maydays, id)?.is_none()
+        {
+            let clearing = sign_clearing(self.signing_key, self.me, id, reason);
+            draft.own.writes.push(put_clearing(id, &clearing));
+            draft.own.effects.push(Effect::Clearing(id, clearing));
+        }
+        Ok(())
     }
 
     pub(super) fn draft_clearing(&self, draft: &mut Draft, name: &str, reason: &str) -> Outcome<Cleared> {

@@ -19,7 +19,7 @@ use crate::client::{Measured, check_length};
 use crate::client::{Outcome, bad_request};
 use crate::disk::{Effect, Logged, Row, put, put_mayday, put_receipts};
 use crate::replica::Call;
-use crate::replica::is_mayday;
+use crate::replica::{is_mayday, parse_clearing};
 use crate::signing::Statement;
 use crate::sync::to_list;
 use crate::telemetry::{Update, badness};
@@ -152,7 +152,11 @@ impl Drafting<'_> {
         }
         let action = match (command.kind, &command.to) {
             (CommandKind::Evacuate, None) => Action::Evacuate,
-            (CommandKind::Notice, None) => clearing.map_or(Action::Notice, |(_, by)| Action::Clear(Box::new(by))),
+            (CommandKind::Notice, None) => match clearing {
+                Some((_, by)) => Action::Clear(Box::new(by)),
+                None if parse_clearing(target, &command.text).is_some() => Action::LiteralNotice,
+                None => Action::Notice,
+            },
             (CommandKind::Reassign, Some(to)) => {
                 Action::Reassign { to: self.find_crew(to)?, movers: Arc::new(self.movers(draft, target)?) }
             }
@@ -224,6 +228,7 @@ impl Drafting<'_> {
             let message = format!("only {}{above} can cancel this command", self.name(id.issuer()));
             return Err(ApiError::new(ErrorCode::Forbidden, message));
         }
+        self.keep_old_clearing(draft, entry)?;
         let mut cancelled = entry.clone();
         cancelled.cancel.get_or_insert_with(|| {
             Arc::new(Cancel { by: self.me, signature: Statement::Cancel(id, &entry.header).sign(self.signing_key) })

@@ -32,6 +32,7 @@ mod link_faults;
 mod lost_disks;
 mod maydays;
 mod movers;
+mod old_clearings;
 mod others_orders;
 mod planted;
 mod presence;

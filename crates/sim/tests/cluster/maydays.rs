@@ -50,7 +50,7 @@ fn event_id(cluster: &Cluster, name: &str) -> EventId {
     TrackId { device: cluster.id(device), incarnation }.event(number.parse().unwrap())
 }
 
-fn move_to(cluster: &mut Cluster, crew: &str) {
+pub fn move_to(cluster: &mut Cluster, crew: &str) {
     cluster.walk(DEVICE, crew);
     cluster.at(DEVICE).call(place(crew)).unwrap();
 }
@@ -680,27 +680,6 @@ fn one_device_s_many_long_maydays_fill_no_more_than_a_page_and_hide_no_other_s()
     assert!(serde_json::to_vec(&shown).unwrap().len() < 140_000);
     assert_eq!((shown.total, &shown.maydays.last().unwrap().id), (401, &first));
     assert!(shown.maydays.iter().all(|mayday| !mayday.text.is_empty()));
-}
-
-#[test]
-fn a_notice_of_an_older_release_clears_for_good_once_its_issuer_has_started() {
-    let mut cluster = Cluster::ready("2x1x1x1", 9);
-    // The crew stands for an older release, so its own first look for such notices must be over.
-    cluster.run_for(MINUTE);
-    let ids = ["cleared", "taken back"].map(|text| cluster.at(DEVICE).emit(critical("mayday", text)));
-    cluster.expect("ic has them", |cluster| list(cluster, "ic").total == 2);
-    let [_, taken_back] = ids.each_ref().map(|id| {
-        let [.., start, _, number] = id.split('.').collect::<Vec<_>>()[..] else { panic!("{id}") };
-        let text = format!("Mayday {start}.{number} is cleared. Found safe");
-        cluster.at(CREW).issue(NewCommand { kind: CommandKind::Notice, text, ..evacuation(DEVICE) })
-    });
-    cluster.at(CREW).call(cancel(&taken_back)).unwrap();
-    expect_open(&mut cluster, &[DEVICE, "ic"], &[&ids[1]]);
-    cluster.restart(CREW, StartDisk::Kept);
-    cluster.run_for(MINUTE);
-    move_to(&mut cluster, "d2-s1-c1");
-    cluster.run_for(MINUTE);
-    expect_open(&mut cluster, &[DEVICE, "d2-s1-c1", "d2", "ic"], &[&ids[1]]);
 }
 
 #[test]

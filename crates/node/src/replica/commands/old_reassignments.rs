@@ -1,0 +1,47 @@
+//! Release 0.2's reassignments of units. They name no devices, and were for whoever was in the unit.
+//!
+//! So one is for those whom that release left there, and who have yet to get it. Every later move leaves a mark on the
+//! card, which tells a device that has come since from one that was there.
+
+use echelon_crdt::{Action, CommandId, Entry, IdSet, Receipts};
+use echelon_incident::NodeId;
+
+use crate::replica::Replica;
+
+impl Replica {
+    pub(in crate::replica) fn names_no_one(&self, entry: &Entry) -> bool {
+        self.tree().is_unit(entry.header.target)
+            && entry.body.as_ref().is_some_and(|body| matches!(body.action, Action::ReassignUnlisted { .. }))
+    }
+
+    /// If it is for this radio, the version that the radio's crew has after the move.
+    pub(super) fn version_in_old_reassignment(&self, id: CommandId, unit: NodeId, radio: NodeId) -> Option<u32> {
+        let (tree, card) = (self.tree(), self.card(radio));
+        if card.past.order == Some(id.mark()) {
+            return Some(card.crew.version);
+        }
+        if self.has_receipt(id, Receipts::APPLIED, radio) {
+            // It can still move a device that has had it only if a lost disk has put that back at home.
+            return (!tree.is_spare(radio) && tree.contains(unit, radio)).then_some(1);
+        }
+        let is_earlier = |earlier: CommandId| {
+            let place = |id: CommandId| (id.stream.epoch, id.number);
+            earlier.issuer() == id.issuer() && place(earlier) < place(id) && self.names_no_one(&self.commands[&earlier])
+        };
+        let was_there = || match card.last_move() {
+            // A radio that has never moved may have been enrolled since.
+            None if tree.is_spare(radio) && card.crew.version == 0 => self.has_receipt(id, Receipts::LISTED, radio),
+            None => true,
+            Some(_) => card.cause_in(&self.commands).is_some_and(is_earlier),
+        };
+        (tree.contains(unit, card.crew.value) && was_there()).then(|| card.crew.version.saturating_add(1))
+    }
+
+    /// At the first start on a disk of that release, lists the targets of this node's own. Returns those commands.
+    pub fn list_old_reassignments(&mut self) -> Vec<CommandId> {
+        let own = self.own_commands().filter(|(_, entry)| self.names_no_one(entry) && !entry.is_dead());
+        let lists: Vec<(CommandId, IdSet)> = own.map(|(&id, entry)| (id, self.members(entry.header.target))).collect();
+        lists.iter().for_each(|(id, members)| _ = self.receipts.entry(*id).or_default().add(Receipts::LISTED, members));
+        lists.into_iter().map(|(id, _)| id).collect()
+    }
+}
