@@ -42,6 +42,8 @@ pub struct Change {
     pub is_revocation: bool,
     /// The new radio's, if the call or its reply says.
     pub crew: Option<NodeId>,
+    /// Whether the call says, which makes it a move.
+    pub names_crew: bool,
 }
 
 /// A write that has not returned, and its place in the list of its kind.
@@ -123,11 +125,21 @@ impl Facts {
             }),
             Request::Enrol { device, .. } => {
                 let crew = device.crew.as_ref().and_then(|name| tree.find(name)).filter(|&crew| tree.is_crew(crew));
-                let change = Change { device: self.setup.node(&device.device)?, is_revocation: false, crew };
+                let change = Change {
+                    device: self.setup.node(&device.device)?,
+                    is_revocation: false,
+                    crew,
+                    names_crew: crew.is_some(),
+                };
                 Some((Kind::Change, append(&mut self.changes, call, change)))
             }
             Request::Revoke { revocation, .. } => {
-                let change = Change { device: self.setup.node(&revocation.device)?, is_revocation: true, crew: None };
+                let change = Change {
+                    device: self.setup.node(&revocation.device)?,
+                    is_revocation: true,
+                    crew: None,
+                    names_crew: false,
+                };
                 Some((Kind::Change, append(&mut self.changes, call, change)))
             }
             _ => return Err(HistoryError(format!("call {id} is a read; record it as one when it is answered"))),

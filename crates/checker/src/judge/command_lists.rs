@@ -69,7 +69,7 @@ fn judge_origins(truth: &Truth, findings: &mut Findings) {
 fn may_have_code(truth: &Truth, node: NodeId, code: &str, at: Micros) -> bool {
     let (facts, home) = (truth.facts, truth.tree.find_code(code).and_then(|radio| truth.tree.parent(radio)));
     let enrols = |write: &Write<Change>| {
-        let Change { device, is_revocation, crew } = write.value;
+        let Change { device, is_revocation, crew, .. } = write.value;
         let may_be_saved = write.call.fate != Fate::Refused && write.call.sent <= at;
         device == node && !is_revocation && may_be_saved && (crew.is_none() || crew == home)
     };

@@ -1,5 +1,7 @@
 //! That only its holder or a reassignment moves a device, and that the right move wins.
 
+mod heirs;
+
 use echelon_incident::NodeId;
 
 use crate::findings::Findings;
@@ -23,7 +25,9 @@ pub fn judge(truth: &Truth, findings: &mut Findings) {
         if !read.is_final {
             findings.check(Promise::OnceInOrder, was_moved, || format!("{}, where nothing had put it", what()));
         } else if was_moved {
-            let winners = Contest::new(truth, device).winners();
+            // A new radio may lack the proof that its predecessor had, and then asks its holder.
+            let last_word = heirs::last_word(truth, device).filter(|_| status.maybe_crew.is_none());
+            let winners = last_word.map_or_else(|| Contest::new(truth, device).winners(), |crew| vec![crew]);
             findings.check(Promise::OnceInOrder, winners.is_empty() || winners.contains(&crew), || {
                 let names: Vec<_> = winners.iter().map(|&crew| truth.name(crew)).collect();
                 format!("{}, but the move that wins is to {}", what(), names.join(" or "))

@@ -153,6 +153,43 @@ fn a_new_radio_is_where_it_was_enrolled_and_takes_each_order_afresh() {
 }
 
 #[test]
+fn a_new_radio_ends_where_the_last_word_on_its_call_sign_leads() {
+    const HOME: &str = "d2-s1-c1";
+    const AWAY: &str = "d2-s1-c2";
+    // `WITNESS` is at home at the check, whatever its new radio was told.
+    let is_wrong = |orders: &[(u64, &str)], named: Option<&str>| {
+        let mut history = History::new();
+        let device =
+            NewDevice { device: WITNESS.into(), replace: true, crew: named.map(String::from), ..NewDevice::default() };
+        let enrolled =
+            Enrolled { device: WITNESS.into(), crew: named.unwrap_or(HOME).into(), replaced: true, key: String::new() };
+        history.add(write(
+            s(200),
+            "ic",
+            Request::Enrol { device, key: None },
+            Outcome::Reply(Reply::Enrolled(enrolled)),
+        ));
+        history.restart(WITNESS, s(150), s(253), Disk::NewRadio);
+        for &(issued, to) in orders {
+            let entry = reassign(Repeat, &format!("r{issued}"), to);
+            history.issue(s(issued), &entry, WITNESS, 1);
+            let (Request::Issue { command, .. }, _) = history.write_at(s(issued)) else { unreachable!() };
+            command.expires_s = None;
+            history.deliver(WITNESS, s(254), entry);
+        }
+        history.report().promises[&OnceInOrder]
+            .examples
+            .iter()
+            .any(|example| example.contains("the move that wins is to d2-s1-c2"))
+    };
+    assert!(is_wrong(&[(160, HOME), (180, AWAY)], None));
+    assert!(!is_wrong(&[(160, AWAY), (180, HOME)], None));
+    assert!(is_wrong(&[(220, AWAY)], Some(HOME)));
+    assert!(!is_wrong(&[(180, AWAY)], Some(HOME)));
+    assert!(is_wrong(&[(180, HOME)], Some(AWAY)));
+}
+
+#[test]
 fn a_reassignment_may_have_moved_a_device_whose_inbox_went_unread_with_its_disk() {
     let may_be_there = |failing| {
         let mut history = History::new();

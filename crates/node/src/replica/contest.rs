@@ -58,13 +58,21 @@ impl Replica {
         card
     }
 
-    /// Where the last radio's holder had taken it, if `ic` had not heard of that when it enrolled this one.
+    /// Where an earlier radio's holder had taken it, if `ic` had not heard of that when it enrolled the next, and nothing has moved
+    /// the call sign since.
     pub fn unheard_crew_of_predecessor(&self, device: NodeId) -> Option<NodeId> {
-        let (newcomer, card) = (self.amendments.newcomer(device)?, self.card_in_contest(device));
-        let last = self.card(*newcomer.replaces.last()?).crew;
-        let is_unheard = last.version / OWN_MOVE > newcomer.moves.last()? / OWN_MOVE;
-        let is_open = card.crew.version == 0 && card.past.order != Some(enrolment_mark(device));
-        (is_unheard && is_open && last.value != card.crew.value).then_some(last.value)
+        let mut heir = device;
+        for &last in self.amendments.newcomer(device)?.replaces.iter().rev() {
+            let (card, left) = (self.card_in_contest(heir), self.card(last).crew);
+            if card.crew.version > 0 || card.past.order == Some(enrolment_mark(heir)) {
+                return None;
+            }
+            if left.version / OWN_MOVE > self.amendments.newcomer(heir)?.moves.last()? / OWN_MOVE {
+                return Some(left.value).filter(|&crew| crew != self.crew_of(device));
+            }
+            heir = last;
+        }
+        None
     }
 
     pub fn span_of(&self, id: CommandId, now: Time) -> Span {
@@ -84,7 +92,7 @@ impl Replica {
         let last = self.amendments.newcomer(device).and_then(|newcomer| newcomer.replaces.last().copied());
         // The mark of a radio's own move is that of its start, which may have made a later one.
         let is_same = |&last: &NodeId| self.card_in_contest(last).past.order == Some(mark);
-        let by = last.filter(is_same).map_or(now, |last| self.last_move(last).by);
+        let by = last.filter(is_same).map_or(now, |last| self.decided(last, &self.card_in_contest(last), now).latest);
         if self.card(device).crew.version == 0 {
             self.note_move(device, LastMove { by, is_exact: false });
         }

@@ -79,7 +79,7 @@ impl Story {
             IcOrders | TeamOrders => {
                 let issuer = if step == IcOrders { "ic" } else { STRIKE };
                 self.cluster.at(issuer).issue(reassignment(DEVICE, &crew));
-                if step == TeamOrders || self.unheard_move.is_none() {
+                if step == TeamOrders || self.unheard_move.is_none() || self.unheard_by_enrolment {
                     self.crew = crew;
                 }
             }
@@ -88,7 +88,7 @@ impl Story {
                     self.start(self.radio.image());
                 }
                 self.radio.call(place(&crew)).unwrap();
-                self.unheard_move = self.has_ridge.then(|| crew.clone());
+                (self.unheard_move, self.unheard_by_enrolment) = (self.has_ridge.then(|| crew.clone()), false);
                 self.crew = crew;
             }
             Ridge if std::mem::replace(&mut self.has_ridge, true) => self.heal(),
