@@ -8,7 +8,7 @@ use crate::disk::Saver;
 use crate::peer::Exchange;
 use crate::peer::{Key, Part};
 use crate::replica::{Call, LastMove, Replica};
-use crate::sync::{Custody, Preludes, bare, dates_item, mayday_ages_item};
+use crate::sync::{Custody, Hearsay, Preludes, bare, dates_item, mayday_ages_item};
 use crate::telemetry::{Recent, encode_samples};
 use crate::wire::{Age, Dating, Item, Signed, Stay, Whereabouts};
 
@@ -22,6 +22,7 @@ pub struct Records<'a> {
     pub custody: &'a Custody,
     pub saver: &'a Saver,
     pub preludes: &'a Preludes,
+    pub hearsay: &'a Hearsay,
     pub now: Time,
     /// Whether that neighbour is our upstream.
     pub is_upstream: bool,
@@ -120,8 +121,16 @@ impl Records<'_> {
         let may_lead_to_issuer = self.is_upstream || exchange.interest.has_over(self.replica.tree(), id.issuer());
         let signed = match part {
             Part::Header => Signed::Nothing,
+            // A unit needs the body for the roll call, and a device's may be the last copy.
+            Part::Body | Part::Cancel
+                if let (Some(cancel), Some(body)) = (&entry.cancel, &entry.body)
+                    && (self.replica.is_of_device() || (part == Part::Body && !exchange.interest.is_device())) =>
+            {
+                Signed::Ended(cancel.clone(), body.clone())
+            }
             // In a dead command's place goes its header, so that later ones don't wait for it.
             Part::Body if entry.cancel.is_some() || (entry.expired && !may_lead_to_issuer) => Signed::Nothing,
+            Part::Body if self.hearsay.has(id) => Signed::Hearsay(entry.body.clone()?),
             Part::Body => Signed::Body(entry.body.clone()?),
             Part::Cancel => Signed::Cancel(entry.cancel.clone()?),
         };

@@ -149,6 +149,7 @@ impl Framing<'_> {
             custody: self.replicator.custody(),
             saver,
             preludes,
+            hearsay: self.replicator.hearsay(),
             now,
             is_upstream: role.is_upstream,
             room_bytes,

@@ -130,12 +130,17 @@ impl Exchange {
         if is_pending(part) || (part == Part::Header && (is_pending(Part::Body) || is_pending(Part::Cancel))) {
             return;
         }
+        // A unit still needs the body for the roll call, though no one waits for it now.
+        let is_body_owed = part == Part::Cancel && is_pending(Part::Body) && !self.interest.is_device();
         // Each of these makes those after it needless.
         let parts = [Part::Cancel, Part::Body, Part::Header];
         for needless in parts.into_iter().skip_while(|&other| other != part).skip(1) {
             self.outbox.forget(Key::Command(id, needless));
         }
         self.outbox.mark(class, Key::Command(id, part));
+        if is_body_owed {
+            self.outbox.mark(Class::Archive, Key::Command(id, Part::Body));
+        }
     }
 
     pub fn drop_records(&mut self) {

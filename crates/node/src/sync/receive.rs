@@ -7,7 +7,6 @@ use echelon_incident::NodeId;
 
 use super::probe::Probe;
 use super::{Replicating, bare};
-use crate::change::Change;
 use crate::coding::Malformed;
 use crate::peer::{Key, Peer};
 use crate::replica::{Call, LastMove, Published, Watermark, is_mayday};
@@ -36,10 +35,6 @@ impl Replicating<'_> {
             Item::Command { id, header, dated, age, slack, signed } => {
                 let issued_by = built_by - age.least(slack);
                 let issued = self.date_command(origin, dated, age, issued_by);
-                // A unit sends a body only if it knows of no cancellation.
-                if self.incident.tree.is_unit(peer) && matches!(signed, Signed::Body(_)) {
-                    self.changes.push_back(Change::Vouched(id));
-                }
                 self.receive_command(origin, id, header, issued, age, signed);
                 if self.incident.tree.is_unit(peer) {
                     self.replica.note_issued_by(id, issued_by);
@@ -174,15 +169,15 @@ impl Replicating<'_> {
         if !self.is_sharp(origin) && expires_from.is_some_and(|at| at < self.now) {
             return;
         }
-        let mut entry = Entry::new(header, issued);
-        match signed {
-            Signed::Nothing => {}
-            Signed::Body(body) => entry.body = Some(body),
-            Signed::Cancel(cancel) => entry.cancel = Some(cancel),
-        }
+        let entry =
+            Entry { body: signed.body().cloned(), cancel: signed.cancel().cloned(), ..Entry::new(header, issued) };
         if signing::is_genuine(self.incident, id, &entry, self.replica.commands().get(&id)) {
             let is_new = self.replica.commands().get(&id).is_none_or(|known| known.body.is_none());
+            self.weigh_copy(id, &signed, origin.peer);
             self.merge_entry(id, &entry, Some(origin.peer));
+            if is_new && entry.body.is_some() {
+                self.spread_ended(id, origin.peer);
+            }
             if is_new {
                 self.ask_for_closer_date(id, origin.peer);
             }
@@ -215,6 +210,7 @@ impl Replicating<'_> {
             }
             Message::OutOfReach(..) => {}
             Message::Arrival { from, lasts } => self.receive_arrival(origin.peer, from, &lasts),
+            Message::Doubted(stream, numbers) => self.receive_doubted(origin.peer, stream, &numbers),
             Message::AskStock(stream) => self.tell_stock(origin.peer, stream),
             Message::Stock(stream, stock) => self.receive_stock(origin.peer, stream, &stock),
             Message::WhoIs(device) => self.tell_name(device, origin.peer),

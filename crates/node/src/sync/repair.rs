@@ -75,6 +75,9 @@ impl Replicating<'_> {
         peer.wake();
         let Some(exchange) = &mut peer.exchange else { return };
         self.counters.resync_records += 1;
+        if let (true, Key::Command(id, Part::Body)) = (is_device, key) {
+            self.state.hearsay.add(id);
+        }
         match key {
             Key::Command(id, Part::Header)
                 if peer.is_upstream && !self.route.interest.has_over(self.replica.tree(), id.issuer()) =>
@@ -84,6 +87,9 @@ impl Replicating<'_> {
                 if entry.expired && part_for_issuer(entry, is_device) == Some(Part::Body) {
                     exchange.outbox.mark(Class::Backfill, Key::Command(id, Part::Body));
                 }
+            }
+            Key::Command(id, Part::Body) if self.replica.cancelled_at(id).is_some() => {
+                exchange.queue_command_in(Class::Roster, id, Part::Body);
             }
             Key::Command(id, part) => exchange.queue_command(peer.is_upstream, id, part),
             Key::Receipts(id, rung) => {

@@ -13,6 +13,7 @@ use super::arrival::Arrival;
 use super::clashes::Clashes;
 use super::custody::Custody;
 use super::floods::Floods;
+use super::hearsay::Hearsay;
 use super::maydays::MaydayWatch;
 use super::missing::Missing;
 use super::outstanding::Outstanding;
@@ -40,6 +41,7 @@ pub struct Replicator {
     pub(super) unfounded: UnfoundedReceipts,
     pub(super) missing: Missing,
     pub(super) arrival: Option<Arrival>,
+    pub(super) hearsay: Hearsay,
     pub(super) outstanding: Outstanding,
     /// When each loosely dated command stops waiting for a closer date.
     pub(super) dates_due_at: BTreeMap<CommandId, Time>,
@@ -71,6 +73,7 @@ impl Replicator {
             unfounded: UnfoundedReceipts::recount(replica),
             missing: Missing::default(),
             arrival: None,
+            hearsay: Hearsay::default(),
             outstanding: Outstanding::default(),
             dates_due_at: BTreeMap::new(),
             possible_targets: BTreeMap::new(),
@@ -155,6 +158,7 @@ impl Replicating<'_> {
         self.state.recent_commands.drop_old(self.now);
         self.expire_commands();
         self.ask_for_awaited();
+        self.ask_about_hearsay();
         self.review_dates();
         if self.progress.ready {
             self.mend_own_tracks();

@@ -28,8 +28,8 @@ const SETTLING: Time = 5 * SECOND;
 const EVERYTHING: Range<u64> = 0..u64::MAX;
 
 /// An early comparison holds these back, as the upper node may be about to learn of their cancellation.
-fn may_be_cancelled(key: Key) -> bool {
-    matches!(key, Key::Command(_, Part::Body))
+fn may_be_cancelled(section: Section, key: Key) -> bool {
+    section == Section::Orders && matches!(key, Key::Command(_, Part::Body))
 }
 
 #[derive(Default)]
@@ -48,6 +48,8 @@ struct Round {
     is_early: bool,
     /// The streams whose ages it has asked for.
     undated: BTreeSet<StreamId>,
+    /// On a unit that has just started, the streams of standing commands that the upstream lacked, and so may have swept.
+    unvouched: BTreeSet<StreamId>,
 }
 
 impl Round {
@@ -144,6 +146,15 @@ impl Resync {
         let verdicts = self.verdicts.iter_mut().filter(|(section, ..)| *section == Section::Roster);
         let pushed = self.round.iter_mut().map(|round| &mut round.pushed);
         verdicts.map(|(.., owed)| owed).chain(pushed).for_each(|awaited| awaited.extend(keys));
+    }
+
+    /// Sends an answer once that record has crossed.
+    pub(super) fn answer_after(&mut self, key: Key, answer: Message) {
+        self.verdicts.push((Section::Orders, answer, vec![key]));
+    }
+
+    pub(super) fn answers_waiting(&self) -> usize {
+        self.verdicts.len()
     }
 
     pub fn is_answering(&self) -> bool {
@@ -245,6 +256,7 @@ impl Replicating<'_> {
         let trip = self.endpoint.session(id).and_then(|session| session.estimate().round_trip()).unwrap_or(0);
         exchange.drop_delivered(&mut round.pushed);
         round.ask_for_later_cards();
+        round.unvouched.retain(|&stream| exchange.strays.awaits(stream));
         while round.asked.len() < probes_max(trip)
             && let Some((section, start, end, split)) = round.unasked.extract_if(.., |range| may_ask(range.0)).next()
         {
@@ -261,6 +273,7 @@ impl Replicating<'_> {
             round.asked.values().any(|probe| probe.section == *section)
                 || round.unasked.iter().any(|range| range.0 == *section)
                 || (*section == Section::Orders && (round.is_early || !round.undated.is_empty()))
+                || (*section == Section::Orders && !round.unvouched.is_empty())
         };
         let ended: Vec<Section> =
             Section::ALL.into_iter().filter(|section| !is_open(section) && !round.finished.contains(section)).collect();
@@ -340,9 +353,10 @@ impl Replicating<'_> {
             }
         }
         let mut lacked: Vec<Key> = lacked.into_iter().flat_map(|key| self.spell_out(id, key)).collect();
-        lacked.retain(|&key| !(is_early && may_be_cancelled(key)));
+        lacked.retain(|&key| !(is_early && may_be_cancelled(probe.section, key)));
         lacked.iter().for_each(|&key| self.repair(id, key));
         lacked.retain(|_| Section::PICTURE.contains(&probe.section));
+        self.ask_after_sweeps(id, &lacked);
         if let Some(round) = self.peers.exchange_mut(id).and_then(|exchange| exchange.resync.round.as_mut()) {
             round.undated.extend(
                 lacked.iter().filter_map(|key| if let Key::Dates(stream, _) = key { Some(stream) } else { None }),
@@ -356,6 +370,20 @@ impl Replicating<'_> {
         disowned.into_iter().for_each(|device| self.disown(device));
     }
 
+    /// A finished stream's sweep is not compared, so the first comparison of a unit's start asks for those that it may need.
+    fn ask_after_sweeps(&mut self, upstream: NodeId, lacked: &[Key]) {
+        let is_first = !self.is_device && !self.progress.readiness.can_answer(Section::Orders);
+        let Some(exchange) = self.peers.exchange_mut(upstream).filter(|_| is_first) else { return };
+        let Some(round) = &mut exchange.resync.round else { return };
+        for key in lacked {
+            if let Key::Command(id, Part::Body) = key
+                && round.unvouched.insert(id.stream)
+            {
+                exchange.strays.add(id.stream);
+            }
+        }
+    }
+
     pub(crate) fn receive_probe(&mut self, id: NodeId, serial: u32, probe: &Probe) {
         let Some(exchange) = self.peers.exchange_mut(id) else { return };
         let queued = exchange.outbox.count_messages(|message| matches!(message, Message::Verdict(_)));
@@ -366,7 +394,7 @@ impl Replicating<'_> {
         let records = shared(self.replica, &exchange.interest, probe.section, probe.span());
         let (verdict, mut owed) = probe.answer(serial, &records);
         let is_early = !exchange.ours.1.readiness.can_answer(Section::Orders);
-        owed.retain(|record| !(is_early && may_be_cancelled(record.key)));
+        owed.retain(|record| !(is_early && may_be_cancelled(probe.section, record.key)));
         let mut awaited = Vec::new();
         if probe.span().is_empty() {
             awaited.extend(exchange.outbox.owed(Class::Roster).filter(|key| matches!(key, Key::Card(_))));

@@ -28,6 +28,8 @@ const AMENDMENTS: u64 = 1 << 32;
 const MAYDAYS: u64 = 1 << 62;
 /// From a mayday's place to that of its age. The ages lie together, as a restart changes them all.
 const UNDATED_MAYDAYS: u64 = 1 << 62;
+/// Past every amendment.
+const CANCELLED_BODIES: u64 = 1 << 61;
 /// Past every command.
 const UNDATED: u64 = 1 << 62;
 const OWN_RECORDS: u64 = 1 << 63;
@@ -59,6 +61,12 @@ impl Interest {
         }
     }
 
+    /// Whether it is cancelled, we hold its body, and a unit on that side needs that to list it and give its roll call.
+    pub fn wants_cancelled_body(&self, replica: &Replica, id: CommandId) -> bool {
+        let entry = replica.commands().get(&id).filter(|entry| entry.cancel.is_some() && entry.body.is_some());
+        !self.is_device() && entry.is_some_and(|entry| self.wants_body(replica, id, entry))
+    }
+
     /// The fullest form of the command that it needs.
     pub fn fullest_part(&self, replica: &Replica, id: CommandId, entry: &Entry) -> Option<Part> {
         let mut parts = [Part::Cancel, Part::Body, Part::Header].into_iter();
@@ -86,7 +94,10 @@ pub fn shared(replica: &Replica, interest: &Interest, section: Section, places: 
             listing.roster();
             listing.maydays();
         }
-        Section::History => listing.tracks(true),
+        Section::History => {
+            listing.cancelled_bodies();
+            listing.tracks(true);
+        }
         Section::Tracks => listing.tracks(false),
     }
     listing.amendments(section);
@@ -127,6 +138,16 @@ impl Listing<'_> {
                 self.receipts(id, receipts);
                 replica.commands().get(&id).into_iter().for_each(|entry| self.command(id, entry));
             }
+        }
+    }
+
+    /// They come last, as no order waits for them.
+    fn cancelled_bodies(&mut self) {
+        let Self { replica, interest, .. } = *self;
+        for id in replica.cancelled() {
+            self.add(CANCELLED_BODIES + command_place(id, 0), Key::Command(id, Part::Body), || {
+                interest.wants_cancelled_body(replica, id).then(|| fingerprint(&id))
+            });
         }
     }
 

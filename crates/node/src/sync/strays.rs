@@ -129,11 +129,20 @@ impl Replicating<'_> {
             cancels: numbers(|entry| entry.cancel.is_some()).fitting(&mut room),
         };
         let Some(exchange) = self.peers.exchange_mut(id) else { return };
-        if exchange.outbox.count_messages(|message| matches!(message, Message::Stock(..))) > ANSWERS_MAX {
+        if exchange.outbox.count_messages(|message| matches!(message, Message::Stock(..)))
+            + exchange.resync.answers_waiting()
+            > ANSWERS_MAX
+        {
             self.counters.items_unauthorised += 1;
             return;
         }
-        exchange.outbox.post(self.now, Class::Roster, Message::Stock(stream, stock));
+        // The asker may hold commands that were swept while it was off, and must drop them before it vouches for them.
+        if self.replica.sweeps().contains_key(&stream) {
+            exchange.outbox.mark(Class::Roster, Key::Sweep(stream));
+            exchange.resync.answer_after(Key::Sweep(stream), Message::Stock(stream, stock));
+        } else {
+            exchange.outbox.post(self.now, Class::Roster, Message::Stock(stream, stock));
+        }
     }
 
     pub(super) fn receive_stock(&mut self, from: NodeId, stream: StreamId, stock: &Stock) {
@@ -151,6 +160,11 @@ impl Replicating<'_> {
             let stray = self.route.interest.stray_part(self.replica, id, entry);
             if let Some(part) = stray.filter(|&part| !held(part).contains(id.number)) {
                 exchange.queue_command(true, id, part);
+                if part == Part::Body && self.is_device {
+                    self.state.hearsay.add(id);
+                } else if part == Part::Cancel && entry.body.is_some() && !self.is_device {
+                    exchange.queue_command_in(Class::Archive, id, Part::Body);
+                }
             }
         }
     }

@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use echelon_crdt::{CommandId, Entry, IdSet, SECOND, StreamId, Sweep, Time};
+use echelon_incident::NodeId;
 
 use super::Replicating;
+use super::spread::Way;
 use crate::change::Change;
 use crate::disk::Row;
-use crate::peer::{Class, Key, Source};
+use crate::peer::{Class, Key, Part, Source};
 use crate::signing::Statement;
 use crate::wire::Item;
 
@@ -45,6 +47,17 @@ impl Replicating<'_> {
             let signature = Statement::Sweep(stream, &numbers).sign(self.signing_key);
             self.merge_sweep(stream, Arc::new(Sweep { numbers, signature }), None);
         }
+    }
+
+    /// A body has come that is new here. If its command is cancelled, the units below need it only for the roll call.
+    pub(super) fn spread_ended(&mut self, id: CommandId, from: NodeId) {
+        self.each_onward(Some(from), |replica, _, way, exchange| {
+            let goes = way == Way::Down && exchange.interest.wants_cancelled_body(replica, id);
+            if goes {
+                exchange.queue_command_in(Class::Archive, id, Part::Body);
+            }
+            goes
+        });
     }
 
     /// The sweep of a stream that has nothing left is kept on disk alone.

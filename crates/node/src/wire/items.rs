@@ -185,6 +185,8 @@ pub enum Message {
     Stock(StreamId, Stock),
     /// For a device with an open mayday: a card of its own that a team-mate has, and that team-mate's crew lacks.
     LostMove(NodeId, Box<Card>),
+    /// Asks for copies of these numbers of a stream that are not hearsay, or for word of their end.
+    Doubted(StreamId, IdSet),
     /// Asks each unit above a device since when it has been in its crew, which has this version.
     SinceWhen(NodeId, u32),
     /// For at least this long.
@@ -196,6 +198,20 @@ pub enum Signed {
     Nothing,
     Body(#[serde(with = "packed_body")] Arc<Body>),
     Cancel(Arc<Cancel>),
+    /// A body of which the sender has had only a device's copy.
+    Hearsay(#[serde(with = "packed_body")] Arc<Body>),
+    /// A cancelled command's body, for its roll call. It never goes alone, as it would stand.
+    Ended(Arc<Cancel>, #[serde(with = "packed_body")] Arc<Body>),
+}
+
+impl Signed {
+    pub fn body(&self) -> Option<&Arc<Body>> {
+        if let Self::Body(body) | Self::Hearsay(body) | Self::Ended(_, body) = self { Some(body) } else { None }
+    }
+
+    pub fn cancel(&self) -> Option<&Arc<Cancel>> {
+        if let Self::Cancel(cancel) | Self::Ended(cancel, _) = self { Some(cancel) } else { None }
+    }
 }
 
 /// How far a command's age can be taken.

@@ -30,6 +30,7 @@ impl Item {
             }
             Self::Message { message: Message::Missing(stream, _) | Message::OutOfReach(stream, ..), .. }
             | Self::Gap { stream, .. } => tree.is_unit(stream.issuer),
+            Self::Message { message: Message::Doubted(stream, _), .. } => tree.is_unit(stream.issuer),
             Self::Message { message: Message::LostMove(device, card), .. } => {
                 Self::Card { device: *device, card: Card::clone(card), stay: None }.is_well_formed(incident)
             }
@@ -39,7 +40,7 @@ impl Item {
             Self::Message { .. } | Self::Readings(_) => true,
             Self::Command { id, header, signed, .. } => {
                 let is_sound = |body: &Body| body.text.len() <= TEXT_BYTES_MAX && body.action.fits(tree);
-                header.fits(tree, *id) && !matches!(signed, Signed::Body(body) if !is_sound(body))
+                header.fits(tree, *id) && signed.body().is_none_or(|body| is_sound(body))
             }
             Self::Receipts { id, rung, devices } => {
                 tree.is_unit(id.issuer()) && *rung < Receipts::RUNGS && are_devices(devices)
@@ -91,7 +92,7 @@ impl Item {
         match self {
             Self::Command { id, header, signed, .. } => {
                 (tree.is_device(header.target) || tree.contains(id.issuer(), header.target))
-                    && (from_unit || matches!(signed, Signed::Body(_) | Signed::Cancel(_)))
+                    && (from_unit || *signed != Signed::Nothing)
             }
             _ if from_unit => true,
             Self::Sweep { .. } | Self::Amendment(_) => true,

@@ -21,6 +21,7 @@ impl Drafting<'_> {
         }
         let (mut drafted, mut awaited) = (Vec::new(), Numbers::new());
         let entries_max = (LOOKED_AT_MAX / (self.replica.commands().len() + 1)).clamp(1, BATCH_WRITES_MAX);
+        self.await_hearsay();
         let issuers: Vec<NodeId> = self.replica.units_above().collect();
         'issuers: for &issuer in issuers.iter().rev() {
             loop {
@@ -45,6 +46,17 @@ impl Drafting<'_> {
         drafted.iter().for_each(|&id| self.own.inbox.take_back(id));
         self.own.entering = drafted;
         self.replicator.set_awaited(self.lookup.now, awaited);
+    }
+
+    /// Has the replicator ask about the commands that are due, but that only this device's own copy speaks for.
+    fn await_hearsay(&mut self) {
+        let is_due = |&id: &CommandId| {
+            let entry = self.replica.commands().get(&id).filter(|entry| entry.standing().is_some());
+            !self.own.inbox.has(id) && entry.is_some_and(|entry| self.replica.binds(id, entry, self.me))
+        };
+        let hearsay = self.own.unconfirmed.iter().copied().filter(|&id| self.replicator.hearsay().has(id));
+        let doubted = hearsay.filter(is_due).collect();
+        self.replicator.set_doubted(doubted);
     }
 
     /// Of the commands that `count`.

@@ -102,7 +102,7 @@ impl Writing<'_> {
                 self.own.unconfirmed.extend(standing.filter(|id| !bound_before.contains(id)));
             }
             Change::Compared(Section::Orders, _) if self.sync.is_device => {
-                self.own.unconfirmed.clear();
+                self.own.unconfirmed.retain(|&id| self.sync.state.hearsay().has(id));
                 self.settle_own_card();
             }
             Change::DiskWasOld(ref forgotten) => return self.stand_by(forgotten),

@@ -35,7 +35,7 @@ pub struct Own {
     /// Whether anything has changed that could let another command in.
     pub(super) inbox_may_grow: bool,
     /// The commands that a device held before its start or its last move. None is shown until a neighbour has said that it
-    /// stands, by sending it or in a comparison.
+    /// stands, by sending it or in a comparison. One that the neighbour has only from this device stays here.
     pub(super) unconfirmed: BTreeSet<CommandId>,
 
     answers: BTreeMap<CommandId, Answer>,
