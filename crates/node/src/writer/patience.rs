@@ -9,25 +9,36 @@ use echelon_incident::NodeId;
 use super::{Drafting, Writing};
 
 /// This leaves a third of the deadline for the order's own way. Counting ticks leaves out any pause.
-const WAIT_TICKS: u8 = 40;
+const WAIT_TICKS: usize = 40;
 /// After an entry, at least so many are left. While a device's own backlog is crossing, the deadline grows with it.
-const TICKS_AFTER_ENTRY: u8 = 15;
+const TICKS_AFTER_ENTRY: usize = 15;
+/// Each further command that comes for the device adds so many. On a slow link, the one that was lost may be among the last.
+const TICKS_FOR_ARRIVAL: usize = 2;
 
-/// For each issuer of which a command is waiting, the ticks that are left.
+#[derive(Clone, Copy)]
+struct Wait {
+    ticks_left: usize,
+    /// How many of the issuer's commands stood for the device at the last tick.
+    held: Option<usize>,
+}
+
+/// For each issuer of which a command is waiting.
 #[derive(Default)]
-pub struct Patience(BTreeMap<NodeId, u8>);
+pub struct Patience(BTreeMap<NodeId, Wait>);
 
 impl Writing<'_> {
     /// At every tick. With no one in reach, nothing is owed in time.
     pub(super) fn lose_patience(&mut self) {
-        let waits = &mut self.own.patience.0;
-        waits.retain(|&issuer, _| self.sync.replica.units_above().any(|unit| unit == issuer));
+        let (waits, replica) = (&mut self.own.patience.0, &self.sync.replica);
+        waits.retain(|&issuer, _| replica.units_above().any(|unit| unit == issuer));
         if self.sync.peers.live_upstreams().next().is_none() {
             return;
         }
-        for left in waits.values_mut().filter(|left| **left > 0) {
-            *left -= 1;
-            self.own.inbox_may_grow |= *left == 0;
+        for (&issuer, wait) in waits.iter_mut().filter(|(_, wait)| wait.ticks_left > 0) {
+            let held = replica.standing_over(self.sync.me).filter(|id| id.issuer() == issuer).count();
+            let arrivals = wait.held.replace(held).map_or(0, |before| held.saturating_sub(before));
+            wait.ticks_left = (wait.ticks_left - 1 + arrivals * TICKS_FOR_ARRIVAL).min(WAIT_TICKS);
+            self.own.inbox_may_grow |= wait.ticks_left == 0;
         }
     }
 }
@@ -35,7 +46,8 @@ impl Writing<'_> {
 impl Drafting<'_> {
     /// A command that may not be shown yet is `Nothing`.
     pub(super) fn next_to_show(&mut self, issuer: NodeId) -> Next {
-        let left = self.own.patience.0.remove(&issuer).unwrap_or(WAIT_TICKS);
+        let wait = self.own.patience.0.remove(&issuer).unwrap_or(Wait { ticks_left: WAIT_TICKS, held: None });
+        let left = wait.ticks_left;
         let (next, left) = match self.next_of(issuer, |_| true) {
             Next::Nothing => return Next::Nothing,
             Next::Enters(id, doubt) if self.waits_for_age(id, doubt) => (Next::Nothing, left),
@@ -46,7 +58,7 @@ impl Drafting<'_> {
             Next::Enters(..) => (Next::Nothing, left),
             next @ Next::Waits(_) => (next, left),
         };
-        self.own.patience.0.insert(issuer, left);
+        self.own.patience.0.insert(issuer, Wait { ticks_left: left, ..wait });
         next
     }
 
