@@ -10,6 +10,7 @@ use crate::channel::Channel;
 use crate::dismissal::{Piece, Pieces};
 use crate::handshake::Identity;
 use crate::link::{Dialling, Link};
+use crate::marks::{Mark, Marks, mark_of};
 use crate::offers::Offer;
 use crate::packet::{Digest, Packet, ShortNumber, digest, header_bytes};
 use crate::retry::HandshakeRetries;
@@ -165,10 +166,7 @@ impl<T> Endpoint<T> {
             Packet::Sealed(number, sealed) => self.receive_sealed(now, from, number, sealed),
             Packet::Hello(copies, hello) => self.receive_hello(now, from, copies, hello),
             Packet::Welcome(welcome) => self.receive_welcome(now, from, welcome),
-            Packet::Reset(peer, welcome) => {
-                let link = self.links.get_mut(&peer).filter(|link| link.welcome != Some(welcome));
-                if link.is_some_and(|link| link.doubt(now)) { Incoming::Reset(peer) } else { Incoming::Ignored }
-            }
+            Packet::Reset(mark, welcome) => self.receive_reset(now, from, mark, welcome),
             Packet::OldReset(peer) => {
                 self.mismatch = Some(Mismatch { peer, from, cause: Cause::Wire(None) });
                 Incoming::Refused(Refusal::Stranger, None)
@@ -222,12 +220,35 @@ impl<T> Endpoint<T> {
     fn reset(&mut self, now: Time, from: SocketAddr, number: ShortNumber, sealed: &[u8]) -> Option<Transmit> {
         let offer = self.links.values().flat_map(|link| link.offers.iter()).find(|offer| offer.from == from);
         let welcome = offer.map_or(Digest::default(), |offer| digest(&offer.welcome));
-        let reset = self.hint(from, Packet::Reset(self.identity.node, welcome), sealed)?;
+        let reset = self.hint(from, Packet::Reset(mark_of(sealed), welcome), sealed)?;
         // A welcome that is being repeated must go on.
         if !offer.is_some_and(|offer| offer.session.is_opening(now)) {
             self.retries.begin(now, from, (number.expand(0) as u8, 0), &reset);
         }
         Some(reset)
+    }
+
+    fn receive_reset(&mut self, now: Time, from: SocketAddr, mark: Mark, welcome: Digest) -> Incoming {
+        if self.links.values().any(|link| link.welcome == Some(welcome)) {
+            return Incoming::Ignored;
+        }
+        let is_meant = |link: &Link<T>| {
+            let may_quote = |marks: &Marks| marks.has(mark) || (marks.have_overflowed() && link.address == Some(from));
+            link.session.as_ref().is_some_and(|session| may_quote(&session.marks))
+        };
+        let is_from_peer = self.links.values().any(|link| link.address == Some(from));
+        match self.links.iter_mut().find(|(_, link)| is_meant(link)) {
+            Some((&peer, link)) => {
+                if link.doubt(now) {
+                    Incoming::Reset(peer)
+                } else {
+                    Incoming::Ignored
+                }
+            }
+            // We may have forgotten that peer since it was sent.
+            None if !is_from_peer => Incoming::Ignored,
+            None => Incoming::Refused(Refusal::Replayed, None),
+        }
     }
 
     fn receive_hello(&mut self, now: Time, from: SocketAddr, copies: u8, hello: &[u8]) -> Incoming {

@@ -10,6 +10,7 @@ mod endpoint;
 mod estimate;
 mod handshake;
 mod link;
+mod marks;
 mod offers;
 mod outgoing;
 mod packet;

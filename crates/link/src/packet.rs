@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 
 use echelon_incident::NodeId;
 
+use crate::marks::Mark;
 use crate::{MILLISECOND, Time};
 
 /// Goes into every handshake, so that nodes of different wire formats can't misread each other.
@@ -60,9 +61,9 @@ pub enum Packet<'a> {
     /// The two messages of a handshake. A hello says how many copies went before it, in seven bits and their parity.
     Hello(u8, &'a [u8]),
     Welcome(&'a [u8]),
-    /// "I am this node, and I can't read you." Only a hint: it is not authenticated.
+    /// "I can't read this frame of yours." Only a hint: it is not authenticated.
     /// It has the digest of the welcome that the node is waiting to have taken up from there, or else zeros.
-    Reset(NodeId, Digest),
+    Reset(Mark, Digest),
     /// As wires 1 and 2 send it.
     OldReset(NodeId),
     /// "I am this crew; dial me." For a device that has lost the disk that said where it was. Also only a hint.
@@ -88,13 +89,21 @@ impl<'a> Packet<'a> {
             WELCOME => Self::Welcome(rest),
             RESET => match rest.split_first_chunk()? {
                 (_, []) => Self::OldReset(node()?),
-                (node, welcome) => Self::Reset(NodeId(u32::from_be_bytes(*node)), welcome.try_into().ok()?),
+                (&mark, welcome) => Self::Reset(mark, welcome.try_into().ok()?),
             },
             BECKON => Self::Beckon(node()?),
             TERMS => Self::Terms(rest),
             DISMISSAL => Self::Dismissal(rest),
             _ => return None,
         })
+    }
+
+    /// Whether two answers say the same, whichever frames they quote.
+    pub fn are_alike(one: &[u8], other: &[u8]) -> bool {
+        match (Packet::parse(one), Packet::parse(other)) {
+            (Some(Packet::Reset(_, one)), Some(Packet::Reset(_, other))) => one == other,
+            _ => one == other,
+        }
     }
 
     pub fn to_bytes(&self) -> Vec<u8> {
@@ -106,7 +115,7 @@ impl<'a> Packet<'a> {
             }
             Self::Hello(count, message) => join(&[HELLO, count << 1 | ((count << 1).count_ones() % 2) as u8], message),
             Self::Welcome(message) => join(&[WELCOME], message),
-            Self::Reset(node, welcome) => join(&[RESET], &join(&node.0.to_be_bytes(), &welcome)),
+            Self::Reset(mark, welcome) => join(&[RESET], &join(&mark, &welcome)),
             Self::OldReset(node) => join(&[RESET], &node.0.to_be_bytes()),
             Self::Terms(terms) => join(&[TERMS], terms),
             Self::Dismissal(sealed) => join(&[DISMISSAL], sealed),

@@ -7,6 +7,7 @@ use std::net::SocketAddr;
 
 use echelon_incident::NodeId;
 
+use crate::packet::Packet;
 use crate::{MILLISECOND, SECOND, Time, Transmit, header_bytes};
 
 /// Anyone can draw an answer, so few addresses get more than one.
@@ -48,7 +49,7 @@ impl HandshakeRetries {
     /// taken to have been lost.
     pub fn begin(&mut self, now: Time, to: SocketAddr, (number, first_gap): (u8, u8), answer: &Transmit) {
         let gentle = gentle_period(air_bytes(answer, to));
-        let running = self.0.get(&to).filter(|retry| retry.answer.bytes == answer.bytes);
+        let running = self.0.get(&to).filter(|retry| Packet::are_alike(&retry.answer.bytes, &answer.bytes));
         let gap = running.map_or(first_gap, |retry| number.wrapping_sub(retry.asked.1) & 0x7f);
         let period = match gap {
             ..=CLEAR_GAP if running.is_some() => 5 * gentle,

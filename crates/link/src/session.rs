@@ -8,6 +8,7 @@ use echelon_incident::Radio;
 use crate::channel::Channel;
 use crate::cipher::{Keys, TAG_BYTES};
 use crate::estimate::Estimate;
+use crate::marks::Marks;
 use crate::outgoing::{Fate, Outgoing, TIMED_FOR, patience};
 use crate::packet::{Ack, Ask, Packet, ShortNumber, header_bytes};
 use crate::received::Received;
@@ -45,6 +46,7 @@ pub struct Session<T> {
     heard_at: Time,
     /// The peer seems to have restarted, and can read none of our frames. Until one comes from it, few go.
     is_reset: bool,
+    pub(crate) marks: Marks,
     sent_bytes: u64,
     received_bytes: u64,
 }
@@ -60,6 +62,7 @@ impl<T> Session<T> {
             channel: Channel::new(radio, header_bytes(peer_at)),
             heard_at: now,
             is_reset: false,
+            marks: Marks::default(),
             sent_bytes: 0,
             received_bytes: 0,
         }
@@ -104,6 +107,7 @@ impl<T> Session<T> {
         let mut plain = self.received.acknowledge(now, number, ask).to_bytes();
         plain.extend_from_slice(payload);
         let sealed = self.keys.seal(number, &plain);
+        self.marks.sent(&sealed);
         let bytes = Packet::Sealed(ShortNumber::new(number, number - self.outgoing.confirmed), &sealed).to_bytes();
         let is_bare_ack = ask == Ask::Never && now < self.free_at();
         let departure = self.channel.sent(now, &self.estimate, bytes.len(), is_bare_ack);
@@ -121,6 +125,7 @@ impl<T> Session<T> {
             return Err(Unreadable::Replayed);
         }
         (self.heard_at, self.is_reset) = (now, false);
+        self.marks.heard();
         self.received_bytes += (sealed.len() + 1 + self.header_bytes()) as u64;
         self.channel.heard(now, &self.estimate, sealed.len() + 1, skipped.unwrap_or(0));
         match skipped {

@@ -23,6 +23,8 @@ pub struct LinkGraph {
     planned: Option<Whereabouts>,
     /// The hosts that can't be reached.
     silent: BTreeSet<HostId>,
+    /// Single links that are cut, each by its lower end and its upper.
+    severed: BTreeSet<(NodeId, NodeId)>,
     neighbours: bool,
     conditions: LinkConditions,
     /// For each node, in the order in which they began.
@@ -42,7 +44,8 @@ impl LinkGraph {
         let (faults, given) = (vec![Vec::new(); nodes], vec![Vec::new(); nodes]);
         let whereabouts = Whereabouts::new(tree);
         let planned = (!share.is_whole()).then(|| whereabouts.clone());
-        Self { share, whereabouts, planned, silent: BTreeSet::new(), neighbours, conditions, faults, given }
+        let (silent, severed) = Default::default();
+        Self { share, whereabouts, planned, silent, severed, neighbours, conditions, faults, given }
     }
 
     pub(crate) fn share(&self) -> &Share {
@@ -71,6 +74,14 @@ impl LinkGraph {
 
     pub(crate) fn end_silences(&mut self) {
         self.silent.clear();
+    }
+
+    /// Cuts for good each present link that `is_cut`, given its lower end and its upper.
+    pub fn sever(&mut self, is_cut: impl Fn(NodeId, NodeId) -> bool) {
+        let links =
+            self.share.nodes().flat_map(|lower| self.uppers(lower).into_iter().map(move |upper| (lower, upper)));
+        let cut: Vec<_> = links.filter(|&(lower, upper)| is_cut(lower, upper)).collect();
+        self.severed.extend(cut);
     }
 
     pub fn whereabouts(&self) -> &Whereabouts {
@@ -131,8 +142,9 @@ impl LinkGraph {
     }
 
     fn state(&self, lower: NodeId, upper: NodeId) -> LinkState {
-        let cut =
-            self.is_ridge_between(&self.whereabouts, lower, upper) || self.silent.contains(&self.share.owner(upper));
+        let cut = self.is_ridge_between(&self.whereabouts, lower, upper)
+            || self.silent.contains(&self.share.owner(upper))
+            || self.severed.contains(&(lower, upper));
         let mut state = LinkState { conditions: self.conditions, cut_up: cut, cut_down: cut };
         for fault in self.faults(lower).filter(|_| self.whereabouts.parent(lower) == Some(upper)) {
             match fault {

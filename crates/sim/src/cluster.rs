@@ -155,6 +155,13 @@ impl Cluster {
         self.begin_fault(node, Fault::Link(changes))
     }
 
+    /// Cuts for good each link that `is_cut`, given the names of the end that dials and of the other.
+    pub fn sever(&mut self, is_cut: impl Fn(&str, &str) -> bool) {
+        let tree = &self.world.incident().founding;
+        self.graph.sever(|lower, upper| is_cut(&tree.name(lower), &tree.name(upper)));
+        self.refresh_links();
+    }
+
     /// Ends one cut or change.
     pub fn mend(&mut self, fault: FaultId) {
         let node = self.faults.remove(&fault).expect("the fault has ended already");

@@ -1,7 +1,7 @@
 //! Recorded handshakes, played back at the worst moments.
 
 use echelon_incident::NodeId;
-use echelon_link::{Ask, Incoming};
+use echelon_link::{Ask, Incoming, Refusal};
 use echelon_radio::LinkConditions;
 
 use crate::pair::*;
@@ -110,4 +110,17 @@ fn a_crew_mates_hello_replayed_from_the_devices_address_does_not_hide_a_units_re
 
     crew.receive(0, address(DEVICE), &recorded);
     assert!(matches!(crew.receive(0, address(DEVICE), &lost_frame), Incoming::Refused(_, Some(_))));
+}
+
+#[test]
+fn a_recorded_reset_is_counted_and_ends_no_idle_session() {
+    let old_frame = Pair::connected(1, clear()).sides[DEVICE].sent[0].packet.clone();
+    let Incoming::Refused(_, Some(reset)) = endpoint(NODES[CREW], 9).receive(0, address(DEVICE), &old_frame) else {
+        panic!("a unit with no session gave no hint")
+    };
+    let mut pair = Pair::connected(0, clear());
+    pair.now += 3 * SECOND;
+    assert!(matches!(pair.hand(DEVICE, &reset.bytes), Incoming::Refused(Refusal::Replayed, None)));
+    assert!(pair.is_working());
+    assert_eq!(pair.sessions_opened(), [1, 1]);
 }

@@ -137,7 +137,7 @@ fn a_restart_of_either_side_leads_to_a_new_session() {
 #[test]
 fn a_forged_reset_is_ignored_while_the_peer_is_heard() {
     let mut pair = Pair::connected(0, clear());
-    let frame = pair.sides[DEVICE].sent[0].packet.clone();
+    let frame = pair.sides[DEVICE].sent.last().unwrap().packet.clone();
     let Incoming::Refused(_, Some(reset)) = endpoint(NODES[CREW], 9).receive(0, address(DEVICE), &frame) else {
         panic!("a unit with no session gave no hint")
     };

@@ -1,7 +1,8 @@
 //! What goes round a relay, or has left it, is owed all that goes through it.
 
+use crate::maydays::list;
 use crate::support::*;
-use echelon_api::{EventClass, Reply, Request};
+use echelon_api::{EventClass, NewEvent, Reply, Request};
 use echelon_scenario::CutDirection;
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
@@ -92,4 +93,21 @@ fn an_outage_is_filled_in_on_a_crew_that_a_detour_bypasses() {
         let events = cluster.at(CREW).page(EventClass::Telemetry, None).events;
         events.iter().filter(|event| event.whole).count() == 30
     });
+}
+
+fn mayday() -> NewEvent {
+    NewEvent { kind: Some("mayday".to_owned()), ..event(EventClass::Critical, Some("trapped")) }
+}
+
+#[test]
+fn an_ancestor_that_only_a_third_crew_reaches_gets_a_mayday() {
+    let mut cluster = Cluster::ready("1x2x3x1", 7);
+    let ridge = [STRIKE, "d1-s1-c3"];
+    cluster.sever(|one, other| ridge.contains(&one) != ridge.contains(&other) && !one.contains("-u"));
+    cluster.run_for(MINUTE);
+    cluster.at(DEVICE).emit(mayday());
+    let event = cluster.at(DEVICE).emit_critical("spot fire");
+    for node in ["ic", STRIKE] {
+        cluster.expect(node, |cluster| list(cluster, node).total == 1 && cluster.at(node).has_critical(&event));
+    }
 }
