@@ -45,6 +45,7 @@ test_releases!(
     v0_1_0: "releases/0.1.0.tar.gz",
     v0_2_0: "releases/0.2.0.tar.gz",
     ffcb3ca: "releases/ffcb3ca.tar.gz",
+    ffcb3ca_reassigned: "releases/ffcb3ca-reassigned.tar.gz",
     at_5f514d1: "releases/5f514d1.tar.gz"
 );
 
@@ -97,8 +98,14 @@ fn assert_answers_alone(archive: &[u8]) {
             incident.start(node);
             for (line, before) in reads.as_object().unwrap() {
                 let stale = if ["events", "inbox", "maydays"].contains(&line.as_str()) { "" } else { " --stale" };
-                let line = format!("{line}{stale} --node {node}");
-                assert_keeps(&incident.json(&line), before, &line);
+                let (line, mut before) = (format!("{line}{stale} --node {node}"), before.clone());
+                for mayday in before.get_mut("maydays").and_then(Value::as_array_mut).into_iter().flatten() {
+                    // A device follows a team-mate who has called in memory alone, and so did the release.
+                    if !UNITS.contains(&node.as_str()) && mayday["device"] != *node {
+                        mayday.as_object_mut().unwrap().remove("last_position");
+                    }
+                }
+                assert_keeps(&incident.json(&line), &before, &line);
             }
             incident.stop(node, Signal::TERM);
         }
