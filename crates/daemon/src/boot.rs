@@ -21,6 +21,8 @@ const TRIES: u32 = 3;
 const PAUSE: Duration = Duration::from_millis(200);
 /// A salvage loses what it can't read, so a disk that fails its reads gets this long to recover first.
 const DISK_PATIENCE: Duration = Duration::from_secs(20);
+/// The node starts after this long, even if the check of every row has yet to end.
+const CHECK_PATIENCE: Duration = Duration::from_secs(5);
 
 /// What it takes to start the node, which happens again if its store is found damaged.
 pub struct Boot {
@@ -38,7 +40,11 @@ fn start_error(error: StoreError) -> StartError {
 
 impl Boot {
     pub fn start(&self) -> Result<(Node, Writer), FolderError> {
-        let (node, store, losses) = self.recover(self.open_patiently()).at(&self.data)?;
+        self.start_within(Some(CHECK_PATIENCE))
+    }
+
+    fn start_within(&self, patience: Option<Duration>) -> Result<(Node, Writer), FolderError> {
+        let (node, store, losses) = self.recover(self.open_patiently(patience)).at(&self.data)?;
         let writer = Writer::start(store, losses).map_err(|error| format!("can't start a thread: {error}"));
         Ok((node, writer.at(&self.data)?))
     }
@@ -46,7 +52,9 @@ impl Boot {
     /// Salvages the store if it was found damaged, and tells of whatever it has lost.
     fn recover(&self, opened: Result<(Node, Store), StartError>) -> Result<(Node, Store, Losses), StartError> {
         let ((node, store), salvages) = match opened {
-            Err(StartError::Damaged(damage)) => (self.salvage(&damage).and_then(|()| self.open())?, 1),
+            Err(StartError::Damaged(damage)) => {
+                (self.salvage(&damage).and_then(|()| self.open(Some(CHECK_PATIENCE)))?, 1)
+            }
             opened => (opened?, 0),
         };
         let commits = store.commits_lost();
@@ -62,17 +70,17 @@ impl Boot {
     /// For a store that failed its checks while the node ran.
     pub fn start_again(&self, damage: &str) -> Result<(Node, Writer), FolderError> {
         warn!(damage, "the store seems damaged; starting again to check it");
-        self.start()
+        self.start_within(None)
     }
 
     fn load(&self) -> Load {
         if self.incident.founding.is_device(self.credentials.node) { Load::Device } else { Load::Unit }
     }
 
-    fn open_patiently(&self) -> Result<(Node, Store), StartError> {
+    fn open_patiently(&self, patience: Option<Duration>) -> Result<(Node, Store), StartError> {
         let (since, mut failures) = (Instant::now(), 0);
         loop {
-            let opened = self.open();
+            let opened = self.open(patience);
             if opened.is_ok() {
                 return opened;
             }
@@ -85,8 +93,8 @@ impl Boot {
         }
     }
 
-    fn open(&self) -> Result<(Node, Store), StartError> {
-        let (store, reader) = Store::open(&self.data, self.load()).map_err(start_error)?;
+    fn open(&self, patience: Option<Duration>) -> Result<(Node, Store), StartError> {
+        let (store, reader) = Store::open_within(&self.data, self.load(), patience).map_err(start_error)?;
         Ok((self.node_on(reader)?, store))
     }
 

@@ -1,5 +1,6 @@
 //! Commits batches on a thread of their own.
 
+use std::sync::mpsc::RecvTimeoutError;
 use std::time::Duration;
 use std::{io, thread};
 
@@ -9,6 +10,8 @@ use tokio::sync::mpsc;
 
 /// Long enough for the writes that one order causes to be over, and shorter than the gap between a device's events.
 const LULL: Duration = Duration::from_millis(400);
+/// How soon an idle store acts on damage that a read has met.
+const LOOK_PERIOD: Duration = Duration::from_secs(2);
 
 /// What was found wrong with the store when it was opened.
 #[derive(Clone, Copy, Default)]
@@ -32,15 +35,20 @@ impl Writer {
         let (batches, incoming) = std::sync::mpsc::channel::<Vec<Write>>();
         let (outgoing, results) = mpsc::unbounded_channel();
         let thread = thread::Builder::new().name("store".into()).spawn(move || {
-            let mut next = incoming.recv().ok();
-            while let Some(batch) = next.take() {
+            loop {
                 // No one listens once the node is stopping.
-                let _ = outgoing.send(store.commit(&batch));
-                drop(batch);
-                if store.is_untidy() {
-                    next = incoming.recv_timeout(LULL).inspect_err(|_| store.tidy()).ok();
+                match incoming.recv_timeout(if store.is_untidy() { LULL } else { LOOK_PERIOD }) {
+                    Ok(batch) => _ = outgoing.send(store.commit(&batch)),
+                    Err(RecvTimeoutError::Disconnected) => return,
+                    Err(RecvTimeoutError::Timeout) => match store.check_if_suspect() {
+                        Err(damage @ StoreError::Damaged(_)) => {
+                            let _ = outgoing.send(Err(damage));
+                            return incoming.iter().for_each(drop);
+                        }
+                        Ok(_) if store.is_untidy() => store.tidy(),
+                        _ => {}
+                    },
                 }
-                next = next.or_else(|| incoming.recv().ok());
             }
         })?;
         Ok(Self { batches, results, _thread: JoinOnDrop(Some(thread)), losses })
@@ -50,6 +58,7 @@ impl Writer {
         self.batches.send(batch).expect("the store's thread is running");
     }
 
+    /// Damage may also be reported while no batch is out.
     pub async fn committed(&mut self) -> Result<(), StoreError> {
         self.results.recv().await.expect("the store's thread is running")
     }

@@ -8,6 +8,7 @@
 //! SQLite reports a read that fails as it does a spoilt page. So one failure only makes a store *suspect*. It counts as
 //! damaged once a check of all of it has failed too, and even then [`Salvage`] saves every row that can be read.
 
+mod audit;
 mod blocks;
 mod error;
 mod format;
@@ -22,7 +23,9 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
+use audit::Audit;
 use echelon_node::{Disk, DiskError, Visit, Write};
 pub use error::StoreError;
 pub use format::Load;
@@ -50,6 +53,7 @@ pub struct Store {
     witness: Option<Witness>,
     is_untidy: bool,
     reserve: Option<Reserve>,
+    audit: Option<Audit>,
     is_suspect: Arc<AtomicBool>,
 }
 
@@ -62,8 +66,14 @@ pub struct Reader {
 impl Store {
     /// Opens the store in `data`, or makes an empty one. It reads and checks every row first.
     pub fn open(data: &Path, load: Load) -> Result<(Self, Reader), StoreError> {
+        Self::open_within(data, load, None)
+    }
+
+    /// With `patience`, the check of every row is waited for only so long. Damage that it finds later is reported like
+    /// any that the reader meets.
+    pub fn open_within(data: &Path, load: Load, patience: Option<Duration>) -> Result<(Self, Reader), StoreError> {
         salvage::finish_adoption(data)?;
-        let (mut store, reader) = Self::open_folder(&data.join(FOLDER), load)?;
+        let (mut store, reader) = Self::open_folder(&data.join(FOLDER), load, patience)?;
         // A node must start on a disk too full for one more file.
         store.reserve = Reserve::open(data, load).ok();
         store.refill_reserve();
@@ -79,7 +89,7 @@ impl Store {
         [format::log_of(&path), path].iter().any(|path| File::open(path).is_ok_and(|file| blocks::any_fails(&file)))
     }
 
-    fn open_folder(folder: &Path, load: Load) -> Result<(Self, Reader), StoreError> {
+    fn open_folder(folder: &Path, load: Load, patience: Option<Duration>) -> Result<(Self, Reader), StoreError> {
         fs::create_dir_all(folder)?;
         File::open(folder.join(".."))?.sync_all()?;
         let path = folder.join(FILE);
@@ -99,12 +109,19 @@ impl Store {
         }
         let mut db = format::connect(&path, load)?;
         format::create_or_check(&mut db, load)?;
-        let seal = rows::verify(&db)?;
+        let is_suspect = Arc::<AtomicBool>::default();
+        let audit = match patience {
+            Some(patience) if path.metadata()?.len() >= audit::STORE_BYTES_MIN => {
+                Some(Audit::begin(&path, load, patience, is_suspect.clone())?)
+            }
+            _ => rows::verify(&db).map(|()| None)?,
+        };
+        let seal = rows::read_seal(&db)?;
         let is_behind = |last: &LastCommit| last.seal.commits > seal.commits && last.seal.total != seal.total;
         let commits_lost = last.filter(is_behind).map_or(0, |last| last.seal.commits.abs_diff(seal.commits));
-        let reader = Reader { db: format::connect(&path, load)?, is_suspect: Arc::default() };
-        let (log, witness, reserve, is_suspect) = (None, None, None, reader.is_suspect.clone());
-        Ok((Self { db, path, seal, commits_lost, log, witness, is_untidy: false, reserve, is_suspect }, reader))
+        let reader = Reader { db: format::connect(&path, load)?, is_suspect: is_suspect.clone() };
+        let (log, witness, reserve) = (None, None, None);
+        Ok((Self { db, path, seal, commits_lost, log, witness, is_untidy: false, reserve, audit, is_suspect }, reader))
     }
 
     /// How many of its last commits the store was found to lack, with nothing of them left to salvage. What it has is
@@ -125,10 +142,7 @@ impl Store {
         }
         let (mut checks, mut room_wanted) = (0, 0);
         loop {
-            if self.is_suspect.swap(false, Ordering::Relaxed) {
-                checks += 1;
-                self.check().inspect_err(|_| self.is_suspect.store(true, Ordering::Relaxed))?;
-            }
+            checks += usize::from(self.check_if_suspect()?);
             match self.write(batch) {
                 Err(StoreError::Damaged(_)) if checks < READ_TRIES => self.is_suspect.store(true, Ordering::Relaxed),
                 // The store passes its checks, so the disk's reads come and go.
@@ -194,9 +208,18 @@ impl Store {
         io::Error::from_raw_os_error(unsafe { ffi::sqlite3_system_errno(self.db.handle()) })
     }
 
+    /// Checks the whole store if a read has failed, and returns whether it did.
+    pub fn check_if_suspect(&self) -> Result<bool, StoreError> {
+        let is_suspect = self.is_suspect.swap(false, Ordering::Relaxed);
+        if is_suspect {
+            self.check().inspect_err(|_| self.is_suspect.store(true, Ordering::Relaxed))?;
+        }
+        Ok(is_suspect)
+    }
+
     fn check(&self) -> Result<(), StoreError> {
         format::empty_cache(&self.db)?;
-        match read_again(&self.db, || rows::verify(&self.db)) {
+        match read_again(&self.db, || rows::verify(&self.db).and_then(|()| rows::read_seal(&self.db))) {
             // Only the log is tried, as closing the main file would give up SQLite's lock on it.
             Err(_) if log::open(&self.path)?.as_ref().is_some_and(blocks::all_fail) => Err(StoreError::Unreadable),
             result => result.map(drop),
@@ -215,13 +238,15 @@ impl Store {
     /// Does now, while no one waits, the syncs that would otherwise fall to some later commit. It changes no row.
     pub fn tidy(&mut self) {
         // The log keeps everything, and the next commit reports a disk that is failing.
-        self.is_untidy &= format::fold_log(&self.db).is_err();
+        let _ = format::fold_log(&self.db);
+        self.is_untidy = false;
     }
 }
 
 impl Drop for Store {
     /// Leaves a sound store as one file, and a suspect one as it was found.
     fn drop(&mut self) {
+        self.audit = None;
         if !self.is_suspect.load(Ordering::Relaxed) {
             let _ = format::empty_log(&self.db);
         }

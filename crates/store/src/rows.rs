@@ -61,14 +61,24 @@ fn step_past(next: &mut Vec<u8>, key: &[u8]) {
     next.splice(.., key.iter().copied().chain([0]));
 }
 
-/// Checks the whole store, and returns its seal.
-pub fn verify(db: &Connection) -> Result<Seal, StoreError> {
+/// Also checks that the store can be written, as a spoilt header can forbid writes and allow reads.
+pub fn read_seal(db: &Connection) -> Result<Seal, StoreError> {
+    db.execute_batch("DELETE FROM seal WHERE FALSE")?;
+    let commits = db.query_row("SELECT total FROM seal WHERE rowid = 2", [], |row| row.get(0)).optional()?;
+    Ok(Seal { total: sealed_total(db)?, commits: commits.unwrap_or(0) })
+}
+
+fn sealed_total(db: &Connection) -> rusqlite::Result<i64> {
+    db.query_row("SELECT total FROM seal WHERE rowid = 1", [], |row| row.get(0))
+}
+
+/// Checks every page and row, as they are at one commit.
+pub fn verify(db: &Connection) -> Result<(), StoreError> {
+    let db = &db.unchecked_transaction()?;
     let verdict: String = db.query_row("PRAGMA quick_check(1)", [], |row| row.get(0))?;
     if verdict != "ok" {
         return Err(StoreError::Damaged(verdict));
     }
-    // A spoilt header can forbid writes and allow reads.
-    db.execute_batch("DELETE FROM seal WHERE FALSE")?;
     let (mut total, mut least_next) = (0i64, Vec::new());
     visit_checked(db.prepare("SELECT key, hash, value FROM rows")?.query([])?, &mut |key, value| {
         // A row that is out of order can't be found by its key, so it counts as missing.
@@ -78,11 +88,10 @@ pub fn verify(db: &Connection) -> Result<Seal, StoreError> {
         step_past(&mut least_next, key);
         true
     })?;
-    if db.query_row("SELECT total FROM seal WHERE rowid = 1", [], |row| row.get::<_, i64>(0))? != total {
+    if sealed_total(db)? != total {
         return Err(StoreError::Damaged("its rows are not those of its last commit".into()));
     }
-    let commits = db.query_row("SELECT total FROM seal WHERE rowid = 2", [], |row| row.get(0)).optional()?;
-    Ok(Seal { total, commits: commits.unwrap_or(0) })
+    Ok(())
 }
 
 fn visit_checked(mut rows: Rows<'_>, visit: Visit<'_>) -> Result<(), StoreError> {

@@ -6,6 +6,7 @@ mod common;
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use common::*;
 use echelon_node::Write;
@@ -122,6 +123,29 @@ fn an_older_copy_of_the_two_files_opens_as_it_is_and_says_what_it_lacks() {
     assert_eq!((all(&reader).len(), store.commits_lost()), (1, 3));
     store.commit(&[put(9)]).unwrap();
     assert_eq!(open(snapshot(backup.path()).path()).0.commits_lost(), 0);
+}
+
+#[test]
+fn a_large_store_takes_commits_while_it_is_checked_and_its_damage_is_still_found() {
+    let data = TempDir::new().unwrap();
+    let long = |number: u16| Write::Put { key: number.to_be_bytes().into(), value: vec![7; 10_000] };
+    open(data.path()).0.commit(&(0..1_000).map(long).collect::<Vec<_>>()).unwrap();
+    let open_within = |seconds| Store::open_within(data.path(), Load::Device, Some(Duration::from_secs(seconds)));
+    let (mut store, reader) = open_within(0).unwrap();
+    (2_000..2_100).for_each(|number| store.commit(&[put(number)]).unwrap());
+    assert_eq!(store.check_if_suspect(), Ok(false));
+    drop((reader, store));
+
+    spoil(data.path(), MAIN, |bytes| {
+        let at = bytes.windows(100).rposition(|window| window == [7; 100]).unwrap();
+        bytes[at] = 8;
+    });
+    assert!(matches!(open_within(600), Err(StoreError::Damaged(_))));
+    let ((store, _reader), since) = (open_within(0).unwrap(), Instant::now());
+    while store.check_if_suspect().is_ok() {
+        assert!(since.elapsed() < Duration::from_secs(600), "the damage is never found");
+        std::thread::sleep(Duration::from_millis(10));
+    }
 }
 
 #[test]

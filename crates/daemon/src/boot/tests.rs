@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::os::unix::fs::FileExt;
 
 use echelon_api::{EventClass, EventsQuery, NewEvent, Reply, Request};
 use echelon_incident::Settings;
-use echelon_node::Output;
+use echelon_node::{Disk, Output};
 use tempfile::TempDir;
 
 use super::*;
@@ -62,6 +63,20 @@ fn texts(node: &mut Node, store: &mut Store) -> BTreeSet<String> {
     page.events.into_iter().filter_map(|event| event.text).collect()
 }
 
+#[tokio::test]
+async fn damage_that_a_read_meets_is_reported_with_no_write_to_find_it() {
+    let data = TempDir::new().unwrap();
+    let (mut store, reader) = Store::open(data.path(), Load::Device).unwrap();
+    store.commit(&[echelon_node::Write::Put { key: vec![1], value: b"sound".into() }]).unwrap();
+    let mut writer = Writer::start(store, Losses::default()).unwrap();
+    let log = data.path().join("store/node.sqlite-wal");
+    let at = fs::read(&log).unwrap().windows(5).position(|window| window == b"sound").unwrap();
+    fs::File::options().write(true).open(log).unwrap().write_all_at(b"w", at as u64).unwrap();
+    assert!(reader.scan(&[], &[2], &mut |_, _| true).is_err());
+    let verdict = tokio::time::timeout(Duration::from_secs(60), writer.committed()).await;
+    assert!(matches!(verdict, Ok(Err(StoreError::Damaged(_)))), "{verdict:?}");
+}
+
 #[test]
 fn after_any_damage_it_starts_and_has_each_confirmed_write_or_says_that_it_has_lost_some() {
     let home = TempDir::new().unwrap();
@@ -75,7 +90,7 @@ fn after_any_damage_it_starts_and_has_each_confirmed_write_or_says_that_it_has_l
     };
 
     let data = TempDir::new().unwrap();
-    let (mut node, mut store) = boot_in(&data).open().unwrap();
+    let (mut node, mut store) = boot_in(&data).open(None).unwrap();
     let mut confirmed: BTreeSet<_> = (0..12).map(|number| emit(&mut node, &mut store, number)).collect();
     store.tidy();
     confirmed.extend((12..18).map(|number| emit(&mut node, &mut store, number)));
@@ -102,7 +117,7 @@ fn after_any_damage_it_starts_and_has_each_confirmed_write_or_says_that_it_has_l
                 fs::write(folder.join(name), damaged).unwrap();
 
                 let (boot, case) = (boot_in(&copy), format!("{name} {damage:?} at {at}"));
-                let (mut node, mut store, losses) = boot.recover(boot.open()).expect(&case);
+                let (mut node, mut store, losses) = boot.recover(boot.open(None)).expect(&case);
                 let kept = texts(&mut node, &mut store);
                 assert!(kept.is_subset(&confirmed), "{case}");
                 assert!(kept == confirmed || losses.salvages + losses.commits > 0, "{case}: a silent loss");

@@ -42,7 +42,7 @@ impl Salvage {
         if folder.exists() {
             fs::remove_dir_all(&folder)?;
         }
-        let (mut store, reader) = Store::open_folder(&folder, load)?;
+        let (mut store, reader) = Store::open_folder(&folder, load, None)?;
         let mut batch = Vec::new();
         pages.each_row(|row, is_current| {
             let is_wanted = keep == Keep::Everything || (keep == Keep::Vital && row.is_vital());

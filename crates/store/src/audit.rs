@@ -1,0 +1,49 @@
+//! The check of every row at a start. On a season's store it takes minutes, so there it goes on behind a running node.
+
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, mpsc};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use rusqlite::InterruptHandle;
+
+use crate::{Load, StoreError, format, rows};
+
+/// A smaller store is checked sooner than a thread is worth.
+pub const STORE_BYTES_MIN: u64 = 8 << 20;
+
+/// Dropping it ends the check.
+pub struct Audit {
+    interrupt: InterruptHandle,
+    thread: JoinHandle<()>,
+}
+
+impl Audit {
+    /// Gives the verdict if it comes within `patience`. A later one that is bad makes the store suspect.
+    pub fn begin(path: &Path, load: Load, patience: Duration, is_suspect: Arc<AtomicBool>) -> Result<Self, StoreError> {
+        let db = format::connect(path, load)?;
+        let (interrupt, (sender, verdict)) = (db.get_interrupt_handle(), mpsc::channel());
+        let thread = thread::Builder::new().name("audit".into()).spawn(move || {
+            let result = rows::verify(&db);
+            is_suspect.fetch_or(matches!(result, Err(StoreError::Damaged(_))), Ordering::Relaxed);
+            // No one may be waiting any more.
+            let _ = sender.send(result);
+        })?;
+        let audit = Self { interrupt, thread };
+        if !patience.is_zero() {
+            verdict.recv_timeout(patience).unwrap_or(Ok(()))?;
+        }
+        Ok(audit)
+    }
+}
+
+impl Drop for Audit {
+    fn drop(&mut self) {
+        // An interruption between two statements is lost.
+        while !self.thread.is_finished() {
+            self.interrupt.interrupt();
+            thread::sleep(Duration::from_millis(1));
+        }
+    }
+}
