@@ -1,10 +1,8 @@
 //! What clients' reads and writes share: names and ids, errors, and whether this node may answer.
 
-mod answers;
 mod names;
 mod scope;
 
-pub use answers::{answer_of, rung_for};
 use echelon_api::{ApiError, ErrorCode, Reply};
 use echelon_crdt::Time;
 use echelon_incident::Incident;

@@ -80,6 +80,10 @@ impl Records<'_> {
             Key::Prelude(slot) => Item::Prelude(self.preludes.get(slot)?),
             Key::Command(id, part) => self.command(exchange, id, part)?,
             Key::Receipts(id, rung) => Item::Receipts { id, rung, devices: self.receipts(exchange, id, rung)? },
+            Key::Answer(id, device) => {
+                let said = replica.receipts.get(&id)?.said(device).filter(|said| !said.is_first())?;
+                Item::Answer { id, device, said: said.clone() }
+            }
             Key::Confirmation(id) => Item::Confirmation(id),
             Key::MaydayAges(first, is_question) => mayday_ages_item(replica, now, first, is_question)?,
             Key::MaydayFix(device) => {

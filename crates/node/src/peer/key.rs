@@ -36,6 +36,8 @@ pub enum Key {
     Command(CommandId, Part),
     /// One rung of a command's receipts.
     Receipts(CommandId, u8),
+    /// A device's last answer to a command, if that was not its first.
+    Answer(CommandId, NodeId),
     Critical(EventId),
     /// An open one, with its event.
     Mayday(EventId),
@@ -71,7 +73,7 @@ impl Key {
             Self::Command(..) => &[Class::Orders, Class::Roster, Class::Archive, Class::Backfill],
             Self::Gap(_) => &[Class::Orders, Class::Roster],
             Self::Receipts(..) => &[Class::Urgent, Class::Roster, Class::Archive],
-            Self::Amendment(_) | Self::Clearing(_) => &[Class::Urgent, Class::Roster],
+            Self::Amendment(_) | Self::Answer(..) | Self::Clearing(_) => &[Class::Urgent, Class::Roster],
             Self::Critical(..) => &[Class::Urgent, Class::Repair],
             Self::Mayday(_) => &[Class::Maydays],
             Self::Start(_) => &[Class::Archive],

@@ -63,6 +63,12 @@ impl Replica {
         }
     }
 
+    /// The other starts of a device that are in memory, in order.
+    pub fn earlier_starts(&self, own: TrackId) -> Vec<Incarnation> {
+        let starts = self.tracks_in_order(own.device).into_iter().filter(|&(id, _)| id != own);
+        starts.map(|(id, _)| id.incarnation).collect()
+    }
+
     /// A caller's position comes ahead of its track. If it was taken after all that the tracks have brought, it outranks them.
     pub fn location_by_age(&self, device: NodeId, location: Location, now: Time) -> Location {
         let StartsHeard { devices, rest_by, .. } = &self.starts_heard;

@@ -3,6 +3,7 @@
 
 mod allowance;
 mod amend;
+mod answers;
 mod arrival;
 mod clashes;
 mod clearings;
@@ -21,6 +22,7 @@ mod maydays;
 mod merge;
 mod merge_events;
 mod missing;
+mod move_ages;
 mod old_maydays;
 mod onward;
 mod outstanding;

@@ -1,7 +1,5 @@
 //! Checks each item that a neighbour has sent, and merges or answers it.
 
-mod move_ages;
-
 use echelon_crdt::{CommandId, Entry, Header, IssuedAt, Location, SECOND, Time};
 use echelon_incident::NodeId;
 
@@ -46,6 +44,7 @@ impl Replicating<'_> {
             }
             Item::Gap { .. } => self.counters.items_unauthorised += 1,
             Item::Receipts { id, rung, devices } => self.merge_receipts(id, rung, &devices, source),
+            Item::Answer { id, device, said } => self.receive_answer(id, device, &said, peer),
             // No version could correct this lie, so the device stays where it is, and gets that crew's orders.
             Item::Card { device, card, .. } if device == self.me && card.crew.version == u32::MAX => {}
             Item::Card { device, card, stay } => {

@@ -34,6 +34,9 @@ const CANCELLED_BODIES: u64 = 1 << 61;
 const UNDATED: u64 = 1 << 62;
 const OWN_RECORDS: u64 = 1 << 63;
 
+/// What is left of a command's places, past its rungs.
+const ANSWER_PARTS: Range<u8> = 4 + Receipts::RUNGS..64;
+
 fn command_place(id: CommandId, part: u8) -> u64 {
     let (epoch, number) = (u64::from(id.stream.epoch) & 0xfff, u64::from(id.number) & 0xff_ffff);
     u64::from(id.issuer().0) << ISSUER_SHIFT | epoch << 30 | number << 6 | u64::from(part)
@@ -164,6 +167,12 @@ impl Listing<'_> {
             self.add(command_place(id, 4 + rung), Key::Receipts(id, rung), || {
                 let share = interest.share_of_receipts(replica, id, rung, devices);
                 (!share.is_empty()).then(|| fingerprint(&(id, 4 + rung, share)))
+            });
+        }
+        for (device, said) in receipts.later_answers() {
+            let part = ANSWER_PARTS.start + (device.0 % ANSWER_PARTS.len() as u32) as u8;
+            self.add(command_place(id, part), Key::Answer(id, device), || {
+                interest.wants_answer(replica, id, device).then(|| fingerprint(&(id, device, said)))
             });
         }
     }

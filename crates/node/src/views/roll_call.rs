@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use echelon_api::{Answer, LastSeen, Reply, RollCall, RollCallQuery};
+use echelon_api::{LastSeen, Reply, RollCall, RollCallQuery};
 use echelon_crdt::{CommandId, Entry, IdSet, Join, Receipts, fingerprint};
 use echelon_incident::NodeId;
 use serde::Serialize;
@@ -10,7 +10,6 @@ use serde::Serialize;
 use super::View;
 use super::listing::{Lane, Read, Rows};
 use crate::client::Outcome;
-use crate::client::answer_of;
 use crate::client::digest;
 use crate::sync::{Leavers, Verdict};
 
@@ -98,10 +97,20 @@ impl View<'_> {
             // Either of two radios with one id could have given its receipt.
             let devices = &replica.on_roster(devices).minus(&replica.amendments.contested());
             roll.applied.join(devices);
-            match answer_of(rung) {
-                Some(Answer::Accepted) => (_, roll.unable) = (roll.accepted.join(devices), roll.unable.minus(devices)),
-                Some(Answer::Unable) => (_, roll.accepted) = (roll.unable.join(devices), roll.accepted.minus(devices)),
+            match Receipts::answer_on(rung) {
+                Some(false) => (_, roll.unable) = (roll.accepted.join(devices), roll.unable.minus(devices)),
+                Some(true) => (_, roll.accepted) = (roll.unable.join(devices), roll.accepted.minus(devices)),
                 None => {}
+            }
+        }
+        for (device, said) in receipts.into_iter().flat_map(Receipts::later_answers) {
+            let (now, before) = match said.is_unable {
+                true => (&mut roll.unable, &mut roll.accepted),
+                false => (&mut roll.accepted, &mut roll.unable),
+            };
+            if roll.applied.contains(device.0) {
+                now.insert(device.0);
+                before.remove(device.0);
             }
         }
         let rung = |rung| receipts.and_then(|all| all.rung(rung)).cloned().unwrap_or_default();
@@ -152,10 +161,18 @@ impl View<'_> {
     /// Changes whenever the roll call may have, and costs far less.
     pub(super) fn roll_call_trigger(&self, name: &str) -> u64 {
         let id = self.parse_command_id(name);
-        let receipts = id.and_then(|id| self.replica.receipts.get(&id)).into_iter().flat_map(Receipts::rungs);
+        let receipts = id.and_then(|id| self.replica.receipts.get(&id));
+        let answers = receipts.into_iter().flat_map(Receipts::later_answers);
+        // An answer can also lose to another of its own version.
+        let answers: u64 = answers.map(|(_, said)| 2 * u64::from(said.version) + u64::from(said.is_unable)).sum();
+        let receipts = receipts.into_iter().flat_map(Receipts::rungs);
         let entry = id.and_then(|id| self.replica.commands().get(&id));
         let state = entry.map_or(0, |entry| u64::from(entry.expired) + u64::from(entry.cancel.is_some()));
-        self.replica.moves + self.revisions.status + state + receipts.map(|(_, devices)| devices.len()).sum::<u64>()
+        self.replica.moves
+            + self.revisions.status
+            + state
+            + answers
+            + receipts.map(|(_, devices)| devices.len()).sum::<u64>()
     }
 
     /// With `may_wait`, gives `None` while it is the same as that of `query.after`, which it sets if there is none.

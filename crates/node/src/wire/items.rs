@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use echelon_crdt::{
     Body, Cancel, Card, Clearing, CommandId, EventId, Fix, Gap, Header, IdSet, Incarnation, Location, MILLISECOND,
-    Point, Sample, StreamId, Sweep, Time, Totals, Track, TrackId, Witness,
+    Point, Said, Sample, StreamId, Sweep, Time, Totals, Track, TrackId, Witness,
 };
 use echelon_incident::{Amendment, NodeId};
 use ed25519_dalek::Signature;
@@ -341,6 +341,11 @@ pub enum Item {
     },
     /// It is checked as a `Card`.
     NextCard(NextCard),
+    Answer {
+        id: CommandId,
+        device: NodeId,
+        said: Said,
+    },
 }
 
 /// On disk and under its signature, a command's text is plain.

@@ -1,7 +1,7 @@
 //! The checks that an item passes before anything acts on it. Signatures are checked later, by what takes it.
 
 use echelon_api::TEXT_BYTES_MAX;
-use echelon_crdt::{Body, Card, EventId, IdSet, Receipts};
+use echelon_crdt::{Body, Card, EventId, IdSet, Lineage, Receipts};
 use echelon_incident::{Incident, NodeId};
 
 use super::{Advert, Item, Message, Signed};
@@ -44,6 +44,12 @@ impl Item {
             }
             Self::Receipts { id, rung, devices } => {
                 tree.is_unit(id.issuer()) && *rung < Receipts::RUNGS && are_devices(devices)
+            }
+            Self::Answer { id, device, said } => {
+                tree.is_unit(id.issuer())
+                    && tree.is_device(*device)
+                    && !said.is_first()
+                    && said.by.starts.len() <= Lineage::STARTS_MAX
             }
             Self::Critical { track, number: first, .. } | Self::Backfill { track, first, .. } => {
                 tree.is_device(track.device) && EventId::NUMBERS.contains(first)
@@ -115,7 +121,9 @@ impl Item {
                 track.device == sender
             }
             Self::Start { id, .. } => id.device == sender,
-            Self::Card { device, .. } | Self::MaydayFix { device, .. } => *device == sender,
+            Self::Answer { device, .. } | Self::Card { device, .. } | Self::MaydayFix { device, .. } => {
+                *device == sender
+            }
             Self::Presence(_)
             | Self::Prelude(_)
             | Self::Brief(_)

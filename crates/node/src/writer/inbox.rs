@@ -74,7 +74,10 @@ impl Drafting<'_> {
     }
 
     /// A closer date may end a doubt. It also decides between rival reassignments, and can't be had once one has moved the device.
-    pub(super) fn waits_for_age(&self, id: CommandId, doubt: Option<Doubt>) -> bool {
+    pub(super) fn waits_for_age(&mut self, id: CommandId, doubt: Option<Doubt>) -> bool {
+        if self.waits_for_backlog(id) {
+            return true;
+        }
         let entry = &self.replica.commands()[&id];
         (doubt.is_some() || entry.is_reassignment())
             && self.replicator.awaits_closer_date(id, entry, self.started_at, self.now)

@@ -81,6 +81,7 @@ impl Writing<'_> {
     pub fn tick(&mut self) {
         self.lose_patience();
         self.outrun_lost_cards();
+        self.seek_proof();
     }
 
     /// Every arm that does not return has the inbox looked at again, and the empty ones do no more than that.
@@ -104,6 +105,7 @@ impl Writing<'_> {
             Change::Compared(Section::Orders, _) if self.sync.is_device => {
                 self.own.unconfirmed.retain(|&id| self.sync.state.hearsay().has(id));
                 self.settle_own_card();
+                self.sync.stand_by_first_answers();
             }
             Change::DiskWasOld(ref forgotten) => return self.stand_by(forgotten),
             Change::Reminded(ref card, by) => return self.check_reminder(card, by),
@@ -131,7 +133,7 @@ impl Writing<'_> {
         // A reassignment may have been waiting for a lost move.
         self.own.inbox_may_grow |= matches!(forgotten, Forgotten::Card);
         match *forgotten {
-            Forgotten::Receipt(id) => self.stand_by_own_answer(id),
+            Forgotten::Receipt(id) => self.sync.stand_by_first_answer(id, false),
             Forgotten::Card | Forgotten::Events => {}
         }
     }

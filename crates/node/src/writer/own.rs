@@ -1,16 +1,15 @@
-//! What a node knows of its own writes: those that wait, and on a device its inbox, its answers and its card.
+//! What a node knows of its own writes: those that wait, and on a device its inbox and its card.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use echelon_api::{Answer, ApiError, ErrorCode, Request};
-use echelon_crdt::{Body, CommandId, Entry, IdSet, Inbox, Time};
+use echelon_api::{ApiError, ErrorCode, Request};
+use echelon_crdt::{Body, CommandId, Entry, IdSet, Inbox, Receipts, Time};
 
 use crate::client::Outcome;
 
 use super::own_card::OwnCard;
 use super::patience::Patience;
-use crate::client::{answer_of, rung_for};
 use crate::disk::{InboxLine, LineKind};
 
 use super::Writing;
@@ -38,7 +37,6 @@ pub struct Own {
     /// stands, by sending it or in a comparison. One that the neighbour has only from this device stays here.
     pub(super) unconfirmed: BTreeSet<CommandId>,
 
-    answers: BTreeMap<CommandId, Answer>,
     pub card: OwnCard,
 }
 
@@ -73,7 +71,6 @@ impl Own {
 
     /// For each of a sweep's commands in turn, from the first.
     pub fn command_was_swept(&mut self, id: CommandId, entry: Option<Entry>, swept: &IdSet) {
-        self.answers.remove(&id);
         let is_unannounced = !self.cancellations.remove(&id) && (self.inbox.has(id) || self.entering.contains(&id));
         let was_cancelled = |entry: &Entry| entry.cancel.is_some() || entry.header.expires_s.is_none();
         if let Some(entry) = entry.filter(|entry| is_unannounced && was_cancelled(entry)) {
@@ -115,21 +112,9 @@ impl Own {
 
 impl Writing<'_> {
     pub(super) fn own_receipt_was_saved(&mut self, id: CommandId, rung: u8) {
-        self.own.answers.extend(answer_of(rung).map(|answer| (id, answer)));
-        self.sync.merge_receipts(id, rung, &IdSet::of(self.sync.me.0), None);
-        self.stand_by_own_answer(id);
-    }
-
-    /// A person's answer in this start comes after any that the disk has forgotten.
-    pub(super) fn stand_by_own_answer(&mut self, id: CommandId) {
-        let rung = self
-            .own
-            .answers
-            .get(&id)
-            .and_then(|&answer| rung_for(self.sync.replica.receipts.get(&id)?, self.sync.me, answer));
-        if let Some(rung) = rung {
-            self.sync.merge_receipts(id, rung, &IdSet::of(self.sync.me.0), None);
-            self.sync.saver.save_soon(self.sync.now);
+        match Receipts::answer_on(rung) {
+            Some(is_unable) => self.sync.own_answer_was_saved(id, is_unable),
+            None => self.sync.merge_receipts(id, rung, &IdSet::of(self.sync.me.0), None),
         }
     }
 }

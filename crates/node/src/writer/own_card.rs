@@ -9,6 +9,7 @@ use echelon_incident::NodeId;
 use ed25519_dalek::SigningKey;
 
 use super::Writing;
+use super::reassigned::Backlog;
 use crate::disk::{CardParts, InboxLine, LineKind};
 use crate::replica::{LastMove, Replica};
 
@@ -31,6 +32,7 @@ pub struct OwnCard {
     pub(super) rival: Option<NodeId>,
     /// When it may next ask the units above it how old its last move is.
     asks_at: Time,
+    pub(super) backlog: Backlog,
     /// A digest of what it has last seen of its call sign's earlier radios.
     evidence: u64,
     /// What it has set aside, of two disks' writes that can't be put in order.
@@ -196,14 +198,15 @@ impl Writing<'_> {
         stands_by
     }
 
-    /// A reassignment may wait for the last radio's card, or for the age of this one's last move.
-    fn seek_proof(&mut self) {
+    /// At every tick. A reassignment may wait for the last radio's card, or for the age of this one's last move.
+    pub(super) fn seek_proof(&mut self) {
         let replica = &self.sync.replica;
         let earlier = replica.amendments.with_predecessors(self.sync.me).filter(|&radio| radio != self.sync.me);
         let evidence = earlier
             .map(|radio| fingerprint(&(self.sync.progress.ready, replica.card(radio).crew)))
             .fold(0, u64::wrapping_add);
         self.own.inbox_may_grow |= std::mem::replace(&mut self.own.card.evidence, evidence) != evidence;
+        self.own.inbox_may_grow |= self.own.card.backlog.has_just_ended(self.sync.now);
         if self.own.card.rival.is_some() && self.sync.now >= self.own.card.asks_at {
             self.own.card.asks_at = self.sync.now + ASK_PERIOD;
             self.sync.ask_since_when();
@@ -213,7 +216,6 @@ impl Writing<'_> {
     /// At every tick. A lost disk's last writes may be held up somewhere, with reassignments that follow them. What a person
     /// has set since is given a version far above theirs.
     pub(super) fn outrun_lost_cards(&mut self) {
-        self.seek_proof();
         let own = &mut self.own.card;
         let leaps = CardParts {
             crew: own.written.crew && !own.has_leapt.crew,
@@ -254,6 +256,7 @@ impl Writing<'_> {
     }
 
     pub(super) fn settle_own_card(&mut self) {
+        self.own.card.backlog.has_come(self.sync.now);
         if std::mem::take(&mut self.sync.saver.meta.unsettled).any() {
             self.sync.saver.save_soon(self.sync.now);
         }

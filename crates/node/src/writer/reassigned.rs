@@ -1,28 +1,88 @@
 //! Whether a reassignment moves this device. It does only if it is proved to be later than whatever decided the crew.
 
-use echelon_crdt::{Card, CommandId, OWN_MOVE, Precedence, Receipts, Register};
+use echelon_crdt::{Card, CommandId, OWN_MOVE, Precedence, Receipts, Register, SECOND, Time};
 use echelon_incident::NodeId;
 
 use super::{Draft, Drafting};
 use crate::disk::Effect;
 
+/// An order that has come sooner than this has not been held up.
+const FRESH_FOR: Time = 3 * SECOND;
+/// Time for the next few orders to cross a link, though some frames are lost.
+const BACKLOG_WAIT: Time = 3 * SECOND;
+
+/// The wait for what follows a reassignment that was held up.
+#[derive(Default)]
+pub struct Backlog {
+    ends_at: Option<Time>,
+    has_woken: bool,
+}
+
+impl Backlog {
+    /// One wait serves all the reassignments that come within as long again.
+    fn is_awaited(&mut self, now: Time) -> bool {
+        if self.ends_at.is_none_or(|at| self.has_woken && now >= at + BACKLOG_WAIT) {
+            *self = Self { ends_at: Some(now + BACKLOG_WAIT), has_woken: false };
+        }
+        Some(now) < self.ends_at
+    }
+
+    /// A comparison has brought all that there is.
+    pub(super) fn has_come(&mut self, now: Time) {
+        *self = Self { ends_at: Some(now), has_woken: true };
+    }
+
+    /// At every tick. True once for each wait.
+    pub(super) fn has_just_ended(&mut self, now: Time) -> bool {
+        let has_ended = !self.has_woken && self.ends_at.is_some_and(|at| at <= now);
+        if has_ended {
+            self.has_come(now);
+        }
+        has_ended
+    }
+}
+
 impl Drafting<'_> {
-    /// As a command enters the inbox.
+    /// A reassignment that an outage has held up may have a later one just behind it, which its move would leave out of reach.
+    pub(super) fn waits_for_backlog(&mut self, id: CommandId) -> bool {
+        let (entry, now) = (&self.lookup.replica.commands()[&id], self.now);
+        let leads_away =
+            self.replica.move_for(id, entry, self.me).is_some_and(|order| order.value != self.replica.crew_of(self.me));
+        let is_fresh = entry.issued.known().is_some_and(|at| now - at < FRESH_FOR);
+        if !leads_away || is_fresh || !self.may_show(id) {
+            return false;
+        }
+        self.own.card.backlog.is_awaited(now)
+    }
+
+    /// As a command enters the inbox. Every reassignment that is here enters before any moves the device out of its reach.
     pub(super) fn draft_move(&mut self, draft: &mut Draft, id: CommandId) {
-        let card = self.replica.card_in_contest(self.me);
-        let Some(order) = self.replica.move_for(id, &self.replica.commands()[&id], self.me) else { return };
-        if !self.replica.has_receipt(id, Receipts::APPLIED, self.me) {
+        let replica = self.lookup.replica;
+        if replica.move_for(id, &replica.commands()[&id], self.me).is_none() {
+            return;
+        }
+        if !replica.has_receipt(id, Receipts::APPLIED, self.me) {
             self.own.card.undecided.insert(id);
         }
-        if self.is_open(id, &card, &order) {
-            self.decide(draft, id, card, &order);
+        let is_waiting = |other: CommandId| {
+            let entry = &replica.commands()[&other];
+            other != id && entry.is_reassignment() && !self.own.inbox.has(other) && replica.binds(other, entry, self.me)
+        };
+        if replica.standing().any(is_waiting) {
+            self.own.inbox_may_grow = true;
+        } else {
+            self.weigh_reassignments(draft, Some(id));
         }
     }
 
     /// An age or a lost card may have come since a reassignment entered the inbox.
     pub(super) fn draft_late_move(&mut self, draft: &mut Draft) {
+        self.weigh_reassignments(draft, None);
+    }
+
+    fn weigh_reassignments(&mut self, draft: &mut Draft, entering: Option<CommandId>) {
         let (replica, card) = (self.lookup.replica, self.replica.card_in_contest(self.me));
-        let shown = replica.standing().filter(|&id| self.own.inbox.has(id) && self.may_show(id));
+        let shown = replica.standing().filter(|&id| self.own.inbox.has(id) && self.may_show(id)).chain(entering);
         let orders = shown.filter_map(|id| Some((id, replica.move_for(id, &replica.commands()[&id], self.me)?)));
         let mut open: Vec<_> = orders.filter(|(id, order)| self.is_open(*id, &card, order)).collect();
         open.sort_by_key(|(id, order)| (replica.span_of(*id, self.now).earliest, order.version));

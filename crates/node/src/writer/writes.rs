@@ -14,7 +14,6 @@ use echelon_incident::NodeId;
 
 use super::Draft;
 use super::Drafting;
-use crate::client::rung_for;
 use crate::client::{Measured, check_length};
 use crate::client::{Outcome, bad_request};
 use crate::disk::{Effect, Logged, Row, put, put_mayday, put_receipts};
@@ -247,11 +246,13 @@ impl Drafting<'_> {
             ApiError::new(ErrorCode::NotFound, format!("this device's inbox has no command {name:?}"))
         })?;
         let receipts = draft.receipts.entry(id).or_insert_with(|| self.replica.receipts[&id].clone());
-        let rung = rung_for(receipts, self.me, reply);
-        let rung = rung.ok_or_else(|| {
-            ApiError::new(ErrorCode::Conflict, "the answer to this command has been changed too often")
-        })?;
-        receipts.add(rung, &IdSet::of(self.me.0));
+        let earlier = self.replica.earlier_starts(self.own_track);
+        let said = receipts.say(self.me, reply == Answer::Unable, self.incarnation, &earlier);
+        let rung = said.rung();
+        if said.is_first() {
+            receipts.add(rung, &IdSet::of(self.me.0));
+        }
+        receipts.record(self.me, said);
         draft.own.writes.push(put_receipts(id, receipts));
         draft.own.effects.push(Effect::Receipt(id, rung));
         Ok(Answered { id: self.command_name(id), reply })

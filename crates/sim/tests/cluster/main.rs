@@ -25,6 +25,8 @@ mod forgetting;
 mod guests;
 mod hostile_disk;
 mod hostile_wire;
+mod last_word_answers;
+mod last_word_orders;
 mod last_word_positions;
 mod last_word_radios;
 mod last_word_search;

@@ -3,11 +3,11 @@
 
 use echelon_incident::NodeId;
 
+use super::spread::Way;
+use super::{Origin, Replicating};
 use crate::change::Change;
 use crate::peer::{Class, Source};
 use crate::replica::{Interest, LastMove};
-use crate::sync::spread::Way;
-use crate::sync::{Origin, Replicating};
 use crate::wire::{Age, Message};
 
 /// A link with this many messages waiting takes none of these. The device asks again for as long as its doubt lasts.
@@ -41,8 +41,7 @@ impl Replicating<'_> {
         }
         let answer = Message::Since(device, version, Age::at_most(self.now - by));
         self.post_onward(Some(origin.peer), &answer, |peer, way, side| {
-            let is_guest = || side.guests().contains_key(&device);
-            way == Way::Down && (peer == device || side.members().contains(device.0) || is_guest())
+            way == Way::Down && (peer == device || side.serves(device))
         });
     }
 
