@@ -3,7 +3,7 @@
 //! Whatever tells people of a clearing also brings it: a unit's notice, and a device's own event. So neither can outlive it.
 
 use echelon_api::CLEAR_KIND;
-use echelon_crdt::{Clearing, EventId, IdSet, Sample, Witness};
+use echelon_crdt::{Clearing, EventId, IdSet, Sample, TrackId, Witness};
 use echelon_incident::NodeId;
 
 use super::Replicating;
@@ -37,7 +37,9 @@ impl Replicating<'_> {
     pub(crate) fn receive_clearing(&mut self, id: EventId, clearing: Clearing, source: Source) {
         let holds = match &clearing {
             Clearing::Own(witness) => {
-                !source.is_some_and(|from| self.is_hearsay(id, from))
+                // A radio also speaks for those that it replaces.
+                let heir = self.replica.amendments.current_radio(id.device());
+                !source.is_some_and(|from| from != heir && self.is_hearsay(id, from))
                     || self.is_witnessed(&Statement::ClearedOwn(id), witness.as_ref())
             }
             Clearing::ByUnit { unit, text, signature } => {
@@ -62,7 +64,12 @@ impl Replicating<'_> {
             && let Some((mayday, _)) = parse_clearing(id.device(), event.text())
             && (mayday.track != id.track || mayday.number < id.number)
         {
-            self.merge_clearing(mayday, Clearing::Own(None), source);
+            // The text names only a start, which may be that of a radio that this one replaces.
+            let of = |device| TrackId { device, ..mayday.track }.event(mayday.number);
+            let maydays = &self.replica.maydays;
+            let is_known = |id: &EventId| maydays.open().contains_key(id) || maydays.is_cleared(*id) == Some(true);
+            let known = self.replica.amendments.with_predecessors(id.device()).map(of).find(is_known);
+            self.merge_clearing(known.unwrap_or(mayday), Clearing::Own(None), source);
         }
     }
 

@@ -36,7 +36,8 @@ impl View<'_> {
         // The caller's enrolment may have yet to come.
         let is_in_scope = |device| {
             let mut crews = self.replica.dropped_crew(device).into_iter().chain([self.replica.crew_of(device)]);
-            device == scope || crews.any(|crew| self.incident.tree.contains(scope, crew))
+            [device, self.replica.amendments.current_radio(device)].contains(&scope)
+                || crews.any(|crew| self.incident.tree.contains(scope, crew))
         };
         let open = open.filter(|(id, _)| is_in_scope(id.device()) && !noticed.contains(id));
         let (unnamed, mut open): (Vec<_>, Vec<_>) = open

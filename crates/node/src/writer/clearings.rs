@@ -23,7 +23,8 @@ impl Drafting<'_> {
             let message = format!("this node holds no mayday {name:?}; give an id from its list of maydays");
             return Err(ApiError::new(ErrorCode::NotFound, message));
         };
-        if !self.replica.placed_in(self.me).contains(id.device().0) {
+        let is_inherited = self.replica.amendments.current_radio(id.device()) == self.me;
+        if !self.replica.placed_in(self.me).contains(id.device().0) && !is_inherited {
             let message = format!("only {} or a unit above it can clear this mayday", self.name(id.device()));
             return Err(ApiError::new(ErrorCode::Forbidden, message));
         }

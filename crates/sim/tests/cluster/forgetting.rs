@@ -1,10 +1,10 @@
 //! What a node no longer needs may be the last copy, or all that keeps an ended order or mayday from coming back.
 
-use echelon_api::{EntryType, NewCommand};
+use echelon_api::{EntryType, ErrorCode, MaydaysQuery, NewCommand, Reply, Request};
 use echelon_incident::Settings;
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
-use crate::maydays::{clear, critical, expect_open, list};
+use crate::maydays::{clear, clearing, critical, expect_open, list};
 use crate::support::*;
 
 const NEXT_CREW: &str = "d1-s1-c2";
@@ -128,6 +128,24 @@ fn a_team_does_not_list_a_mayday_that_was_cleared_while_its_caller_was_away() {
 #[should_panic(expected = "bug 115")]
 fn open_nor_does_a_team_that_has_been_cut_off_since() {
     assert!(!is_listed_again(CREW, 0, true), "bug 115");
+}
+
+#[test]
+fn a_new_radio_clears_the_mayday_of_the_one_that_it_replaces_and_no_other() {
+    let mut cluster = Cluster::ready("1x1x1x2", 1);
+    let [id, mates] = [DEVICE, MATE].map(|device| cluster.at(device).emit(critical("mayday", "trapped")));
+    cluster.run_for(10 * SECOND);
+    cluster.kill(DEVICE);
+    let credentials = enrol(&mut cluster, replacement(DEVICE));
+    let mut radio = switch_on(&cluster, credentials);
+    radio.run_for(&mut cluster, MINUTE);
+
+    let own = Request::Maydays(MaydaysQuery { unit: Some(DEVICE.to_owned()), ..MaydaysQuery::default() });
+    assert!(matches!(radio.call(own), Ok(Reply::Maydays(list)) if list.total == 1 && list.maydays[0].id == id));
+    assert_eq!(radio.refusal(clearing(&mates)), ErrorCode::Forbidden);
+    radio.call(clearing(&id)).unwrap();
+    radio.run_for(&mut cluster, MINUTE);
+    expect_open(&mut cluster, &["ic", CREW, MATE], &[&mates]);
 }
 
 /// A notice stands for good, `ic` restarts, and the first order of its new stream expires.
