@@ -163,7 +163,7 @@ impl<T> Outgoing<T> {
         let crossing = Crossing { frame, took, is_timed, way_back: trip - way, others_air: channel.others_air() };
         let queued = link.crossed(now, crossing, &frames);
         channel.crossed(now, link, frame, trip, queued);
-        link.trips.record(trip);
+        link.trips.record(now, trip);
     }
 
     /// How many frames may still be in the radio's queue, and their air time.

@@ -29,6 +29,10 @@ const PRESSING_FOR: Time = SECOND;
 const EAGER_FOR: Time = 300 * MILLISECOND;
 /// For this long a backlog goes strictly in order.
 const HEAD_FOR: Time = 700 * MILLISECOND;
+/// On a link with a longer round trip, several frames are on their way at once.
+const LONG_TRIP: Time = 600 * MILLISECOND;
+/// The most frames of copies that go in the time of one, on such a link.
+const HURRIED_FRAMES_MAX: usize = 6;
 /// How long roster news going down waits for a frame to ride on, unless it would fill one.
 const LAZY_FOR: Time = 2 * SECOND;
 const FULL_FRAME_ITEMS: usize = 12;
@@ -158,6 +162,8 @@ impl Turn {
         let trip = session.estimate().round_trip().unwrap_or(now - session.confirmed_at());
         let spacing = if is_lossy { 0 } else { trip / role.copies };
         let repeats = exchange.repeats(now, spacing, is_lossy, &fresh);
+        let repeats =
+            if trip >= LONG_TRIP && !is_lossy { exchange.hurry(now, spacing, &fresh, repeats) } else { repeats };
         let mut agenda: ByClass<_> = std::array::from_fn(|class| fresh[class].into_iter().chain(repeats[class]).min());
         let (probe_at, unconfirmed_at) = exchange.probe_times(role, session, is_silent.then_some(&agenda), is_lossy);
         if is_silent {
@@ -192,7 +198,19 @@ impl Turn {
             deadlines.drop_delivered(outbox);
         }
 
-        let lead = exchange.scheduler.shares.choose_lead(|class| has_come(agenda[class as usize]));
+        // Copies take turns with roster records that have yet to go at all, as a comparison waits for each of those. Critical
+        // events take turns with its questions and answers, or a flood would hold up the picture.
+        let sent_at = exchange.scheduler.sent_at;
+        let is_comparing =
+            exchange.outbox.waiting(Class::Roster).any(|key| matches!(key, Key::Advert | Key::Message(_)));
+        let gives_way = |class: Class| {
+            class < Class::Roster
+                && !(is_pressing || is_lossy)
+                && (fresh[class as usize].is_none() || (class == Class::Urgent && is_comparing))
+                && has_come(fresh[Class::Roster as usize])
+                && sent_at[class as usize] > sent_at[Class::Roster as usize]
+        };
+        let lead = exchange.scheduler.shares.choose_lead(|class| has_come(agenda[class as usize]) && !gives_way(class));
         let is_bulk = fresh[Class::Roster as usize] == Some(now) || exchange.scheduler.repeat_at.is_some();
         if is_bulk {
             let trip = session.estimate().round_trip().unwrap_or(2 * REPEAT_PERIOD);
@@ -288,6 +306,26 @@ impl Exchange {
         })
     }
 
+    /// On a long link with nothing new to send, everything that is on its way gets its copies, and not only a frame of it.
+    /// The last of a backlog would otherwise take many round trips, while the link stands idle.
+    fn hurry(
+        &self,
+        now: Time,
+        spacing: Time,
+        fresh: &ByClass<Option<Time>>,
+        repeats: ByClass<Option<Time>>,
+    ) -> ByClass<Option<Time>> {
+        if fresh[..Class::Backfill as usize].iter().flatten().any(|&at| at <= now) {
+            return repeats;
+        }
+        Class::ALL.map(|class| {
+            let awaited = self.outbox.queued(class).filter(|key| !key.is_periodic());
+            let frames = awaited.take(2 * HURRIED_FRAMES_MAX).count().div_ceil(2) as Time;
+            let sooner = (frames > 1).then(|| self.scheduler.sent_at[class as usize] + spacing / frames);
+            repeats[class as usize].map(|at| sooner.map_or(at, |sooner| at.min(sooner)))
+        })
+    }
+
     /// When the next probe is due, and from when any frame asks for an acknowledgment at once. A silent link gives
     /// what it would send.
     fn probe_times(
@@ -337,6 +375,20 @@ mod tests {
             exchange.repeats(SECOND, 0, false, &fresh)[Class::Maydays as usize].is_some()
         };
         assert_eq!([is_repeated(50), is_repeated(2_000)], [true, false]);
+    }
+
+    #[test]
+    fn an_idle_long_link_repeats_all_that_is_on_its_way_in_the_time_of_one_copy() {
+        let next_copy = |cards: u32, has_readings: bool| {
+            let mut exchange = Exchange::default();
+            (0..cards).for_each(|device| exchange.outbox.mark(Class::Roster, Key::Card(NodeId(device))));
+            exchange.scheduler.sent_at[Class::Roster as usize] = 0;
+            let only = |class, at: Option<Time>| Class::ALL.map(|other| at.filter(|_| other == class));
+            let fresh = only(Class::Readings, has_readings.then_some(0));
+            exchange.hurry(0, SECOND, &fresh, only(Class::Roster, Some(SECOND)))[Class::Roster as usize]
+        };
+        assert_eq!([next_copy(2, false), next_copy(8, false)], [Some(SECOND), Some(SECOND / 4)]);
+        assert_eq!(next_copy(8, true), Some(SECOND), "copies would hold up the readings");
     }
 
     #[test]

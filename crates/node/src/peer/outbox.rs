@@ -30,6 +30,8 @@ pub struct Outbox {
     backlogs: BTreeMap<Class, Backlog>,
     /// The devices that had many maydays open when their last went.
     many_maydays: IdSet,
+    /// The open maydays that the peer has sent or acknowledged in this session.
+    held_maydays: BTreeMap<TrackId, IdSet>,
     /// The records that are on their way in pieces, each with the serials of those.
     cut: Vec<(Class, Key, Range<u32>)>,
     /// What the disk failed to give, until the next tick.
@@ -260,6 +262,9 @@ impl Outbox {
             Some(&Some((first, _))) if delivered && first <= frame => {
                 self.forget(key);
                 key.event().into_iter().for_each(|id| self.withdraw_critical(id));
+                if let Key::Mayday(id) = key {
+                    self.note_held_mayday(id);
+                }
             }
             Some(&Some((_, latest))) if !delivered && latest == frame => self.mark(class, key),
             _ => {}
@@ -337,6 +342,23 @@ impl Outbox {
         if !self.is_pending(Key::Mayday(id)) {
             self.owe(Class::Maydays, Key::Mayday(id));
         }
+    }
+
+    pub fn note_held_mayday(&mut self, id: EventId) {
+        self.held_maydays.entry(id.track).or_default().insert(id.number);
+    }
+
+    /// A unit keeps a mayday until it is cleared, so one that has crossed need not cross again when its caller moves.
+    pub fn has_held_mayday(&self, id: EventId) -> bool {
+        self.held_maydays.get(&id.track).is_some_and(|numbers| numbers.contains(id.number))
+    }
+
+    pub fn forget_held_maydays(&mut self, is_open: impl Fn(EventId) -> bool) {
+        self.held_maydays.retain(|track, numbers| {
+            *numbers = numbers.iter().filter(|&number| is_open(track.event(number))).collect();
+            !numbers.is_empty()
+        });
+        release_if_empty(&mut self.held_maydays);
     }
 
     /// Returns whether it was owed.

@@ -142,7 +142,13 @@ impl Recovering<'_> {
         self.progress.watch.review(now, live().next().is_some(), unattached.map(|(&id, _)| id));
         let watch = &self.progress.watch;
         let waited = watch.is_over(now);
+        // Movers may never stop coming. One that comes after the wait is like one that comes just after we are ready.
+        let has_just_moved = |id: NodeId| {
+            let moved = self.replica.last_move(id);
+            moved.is_exact && watch.is_over(moved.by)
+        };
         let is_awaited = |id: NodeId| match self.peers.get(&id).filter(|peer| peer.is_alive) {
+            Some(_) if has_just_moved(id) => false,
             Some(peer) => !peer.has_given_all() && (peer.is_attached() || watch.may_yet_attach(now, id)),
             None => !waited,
         };

@@ -10,9 +10,9 @@ use super::Routing;
 use super::hosts::Hosts;
 use crate::change::Change;
 use crate::peer::Outbox;
-use crate::peer::{Peer, WATCHED_FOR};
+use crate::peer::{DEAD_AFTER, Peer, WATCHED_FOR};
 use crate::replica::{Guests, Interest};
-use crate::wire::Advert;
+use crate::wire::{Advert, Section};
 use echelon_incident::Precedence;
 
 /// How long another way must look better before it is taken. When a unit dies, its other children notice at about
@@ -41,6 +41,8 @@ pub struct Route {
     pub carriers: Vec<NodeId>,
     pub hosts: Hosts,
     detour_wanted_since: Option<Time>,
+    /// Once this start has been level with an upstream, how long it waits there for word of whom that has heard.
+    first_way_until: Option<Time>,
     /// Since when a device has heard a crew that leads to units above it which its upstreams don't reach.
     pub(super) apart_since: Option<Time>,
 }
@@ -77,6 +79,8 @@ impl Routing<'_> {
             return false;
         }
         let upstreams = self.choose_upstreams();
+        // Only after the choice, so that the word which ends the wait is taken before the way is left.
+        self.review_first_way();
         let (mut fresh, mut left) = (Vec::new(), Outbox::default());
         for (&id, peer) in self.peers.iter_mut() {
             let was_upstream = std::mem::replace(&mut peer.is_upstream, upstreams.contains(&id));
@@ -132,13 +136,42 @@ impl Routing<'_> {
         (leads_up && path.len() < Advert::PATH_MAX).then_some(offer)
     }
 
+    /// Whether it is a detour over which this unit is making the first comparison of its start. It finishes that before it
+    /// returns to its parent, whose link may keep coming and going, and would then cut every comparison short.
+    fn is_first_way(&self, offer: &Offer, direct: Option<&Offer>) -> bool {
+        let peer = &self.peers[&offer.via];
+        let can_answer = |advert: &Advert| Section::PICTURE.iter().all(|&section| advert.readiness.can_answer(section));
+        !(self.route.first_way_until.is_some_and(|until| self.now >= until)
+            || self.is_device
+            || offer.is_change
+            || offer.is_poor)
+            && offer.is_detour
+            && direct.is_some_and(|direct| direct.root == offer.root)
+            && peer.is_alive
+            && peer.advert().is_some_and(can_answer)
+    }
+
+    fn review_first_way(&mut self) {
+        let level = self
+            .peers
+            .live_upstreams()
+            .filter_map(|(_, peer)| peer.exchange.as_ref().filter(|with| with.resync.is_level));
+        for with in level {
+            let is_told = with.advert().is_some_and(|advert| !advert.word.heard.is_empty());
+            let until = if is_told { self.now } else { self.now + DEAD_AFTER };
+            self.route.first_way_until = Some(self.route.first_way_until.map_or(until, |known| known.min(until)));
+        }
+    }
+
     fn choose_upstreams(&mut self) -> Vec<NodeId> {
         let Some(parent) = self.replica.parent() else { return Vec::new() };
         let is_alive = |id: NodeId| self.peers.get(&id).is_some_and(|peer| peer.is_alive);
         let mut offers: Vec<Offer> = self.peers.iter().filter_map(|(&id, peer)| self.offer(id, peer)).collect();
         let direct = offers.iter().copied().find(|offer| offer.via == parent && is_alive(parent));
         let is_device = self.is_device;
+        let first_way = offers.iter().find(|offer| self.is_first_way(offer, direct.as_ref())).map(|offer| offer.via);
         offers.retain(|offer| match direct.filter(|direct| !direct.is_poor && offer.is_detour) {
+            _ if let Some(via) = first_way => offer.via == via,
             // A lone crew has nothing for another crew's device.
             Some(direct) if is_device => offer.root < direct.root && !offer.is_to_lone_crew,
             // What leads through the parent is no better than the parent says.

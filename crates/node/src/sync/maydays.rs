@@ -103,6 +103,7 @@ impl Replicating<'_> {
             (call.event.at, location) = (None, None);
         }
         self.ask_name(id.device(), Some(from));
+        self.peers.exchange_mut(from).into_iter().for_each(|exchange| exchange.outbox.note_held_mayday(id));
         let event = call.event.clone();
         let has_spread = !is_cleared && self.raise_mayday(id, call, Some(from));
         if has_spread && verdict.is_none() {
@@ -177,7 +178,11 @@ impl Replicating<'_> {
                 && side.wants_maydays_of(replica, device)
                 && !side.holds_commands_of(replica.tree(), from);
             clearings.iter().filter(|_| goes).for_each(|&key| exchange.outbox.mark(Class::Roster, key));
-            open.iter().filter(|_| goes).for_each(|&id| exchange.outbox.owe_mayday(id));
+            for &id in open.iter().filter(|_| goes) {
+                if exchange.interest.is_device() || !exchange.outbox.has_held_mayday(id) {
+                    exchange.outbox.owe_mayday(id);
+                }
+            }
             goes
         });
     }
@@ -263,7 +268,9 @@ impl Replicating<'_> {
     /// No comparison covers the maydays and clearings of a device that has left, yet ours may be the only copies.
     pub(super) fn offer_stray_maydays(&mut self, upstream: NodeId) {
         let devices = self.replica.maydays.cleared().keys().copied().filter(|&device| self.is_stray(device));
-        let mut keys: Vec<Key> = self.stray_maydays().into_iter().map(Key::Mayday).collect();
+        let Some(exchange) = self.peers.get(&upstream).and_then(|peer| peer.exchange.as_ref()) else { return };
+        let lacked = self.stray_maydays().into_iter().filter(|&id| !exchange.outbox.has_held_mayday(id));
+        let mut keys: Vec<Key> = lacked.map(Key::Mayday).collect();
         devices.collect::<Vec<_>>().into_iter().for_each(|device| keys.extend(self.clearings_for(upstream, device)));
         keys.into_iter().for_each(|key| self.repair(upstream, key));
     }
@@ -309,6 +316,8 @@ impl Replicating<'_> {
             self.sign_old_clearings();
             self.clear_by_notices();
             self.review_stray_maydays();
+            let open = self.replica.maydays.open();
+            self.peers.exchanges_mut().for_each(|with| with.outbox.forget_held_maydays(|id| open.contains_key(&id)));
         }
     }
 }

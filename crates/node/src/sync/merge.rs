@@ -136,6 +136,7 @@ impl Replicating<'_> {
             self.changes.push_back(Change::Readings);
             if self.replica.units_above().any(|above| above == unit) {
                 self.saver.mark(self.now, Row::Summary(unit));
+                self.pass_on_summaries();
             }
         }
     }

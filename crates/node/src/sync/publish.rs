@@ -72,18 +72,28 @@ impl Replicating<'_> {
             self.summarise_bypassed_units();
             self.publish_watermark();
         }
+        self.send_summaries(true);
+    }
+
+    /// A summary has come from above. At each of four hops, news would otherwise wait for a tick.
+    pub(super) fn pass_on_summaries(&mut self) {
+        self.send_summaries(false);
+    }
+
+    fn send_summaries(&mut self, goes_up: bool) {
+        let now = self.now;
         let divisions = self.route.below.intersection(&self.incident.tree.child_set(self.incident.tree.command()));
         let is_poor = |&id: &NodeId| self.endpoint.session(id).is_some_and(|session| session.estimate().is_poor());
         let poor: Vec<NodeId> = self.peers.keys().copied().filter(is_poor).collect();
         self.each_onward(None, |replica, peer, way, exchange| {
             let extra = if poor.contains(&peer) { POOR_LINK_EXTRA } else { 0 };
             let (units, period): (Vec<NodeId>, _) = match way {
-                Way::Up => (divisions.iter().map(NodeId).collect(), 0),
+                Way::Up if goes_up => (divisions.iter().map(NodeId).collect(), 0),
                 Way::Down => {
                     let period = if exchange.interest.is_device() { PERIOD_TO_DEVICE } else { PERIOD_TO_UNIT };
                     (exchange.interest.units_above(replica.tree()).collect(), period)
                 }
-                Way::Spare => return false,
+                Way::Up | Way::Spare => return false,
             };
             let mut any = false;
             for (unit, summary) in units.into_iter().filter_map(|unit| Some((unit, replica.summaries.get(&unit)?))) {
@@ -97,7 +107,7 @@ impl Replicating<'_> {
                     let hash = fingerprint(&summary.totals);
                     let last = exchange.summaries_sent.insert(unit, (now, hash));
                     let ends_silence = |at| now - at > 2 * PERIOD_TO_DEVICE + extra;
-                    if last.is_some_and(|(at, sent)| sent != hash && (summary.is_settled || ends_silence(at))) {
+                    if last.is_none_or(|(at, sent)| sent != hash && (summary.is_settled || ends_silence(at))) {
                         // Such news does not wait for a frame to ride on either.
                         exchange.scheduler.repeat_at = Some(now);
                     }

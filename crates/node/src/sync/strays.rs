@@ -7,7 +7,7 @@ use echelon_crdt::{CommandId, Entry, IdSet, Join, StreamId, TrackId};
 use echelon_incident::NodeId;
 
 use super::Replicating;
-use super::probe::{ANSWERS_MAX, PROBES_MAX};
+use super::probe::ANSWERS_MAX;
 use super::shared::signed_part;
 use crate::change::Change;
 use crate::peer::{Class, Key, Part, Peer};
@@ -16,6 +16,9 @@ use crate::wire::{Item, Message, Stock};
 
 /// With more streams than this, asking about them before the link is level would hold up the comparison.
 const EARLY_STREAMS_MAX: usize = 32;
+
+/// The most questions under way at once. Each takes a few bytes, and each batch a round trip.
+const ASKED_MAX: usize = 48;
 
 /// On a link to an upstream, the streams that have strays.
 #[derive(Default)]
@@ -105,7 +108,7 @@ impl Replicating<'_> {
                 strays.unasked.extend(streams);
             }
         }
-        while strays.asked.len() < PROBES_MAX
+        while strays.asked.len() < ASKED_MAX
             && let Some(stream) = strays.unasked.pop_first()
         {
             if strays.asked.insert(stream) {

@@ -116,3 +116,22 @@ fn receipts_come_from_below_while_a_unit_waits_for_its_own_upstream() {
     let [up, _] = air_for(&mut cluster, STRIKE, 8 * SECOND, |cluster| refill_slowly(cluster, StartDisk::Empty));
     assert!(up > 1_300, "{up} B went up");
 }
+
+#[test]
+fn maydays_do_not_cross_a_link_again_when_their_caller_comes_back() {
+    let mut cluster = Cluster::ready("2x1x1x1", 1);
+    lossless(&mut cluster, "d1", 20.0);
+    burst(&mut cluster, "mayday", 100, 140);
+    let move_to = |cluster: &mut Cluster, crew| {
+        cluster.walk(DEVICE, crew);
+        cluster.at(DEVICE).call(place(crew)).unwrap();
+        cluster.run_for(MINUTE);
+    };
+    cluster.run_for(2 * MINUTE);
+    move_to(&mut cluster, "d2-s1-c1");
+    cluster.run_for(MINUTE);
+    let ends = (cluster.id("ic"), cluster.id("d1"));
+    let sent = cluster.capture(|cluster| move_to(cluster, CREW));
+    let down: usize = sent.iter().filter(|sent| (sent.from, sent.to) == ends).map(|sent| sent.bytes.len()).sum();
+    assert!(down < 10_000, "{down} B came down");
+}

@@ -3,6 +3,7 @@
 use crate::support::*;
 use echelon_api::{EntryType, NewCommand};
 use echelon_radio::LinkOverride;
+use echelon_scenario::CutDirection;
 use echelon_sim::{Cluster, MILLISECOND, Micros, SECOND, StartDisk};
 
 const SHAPE: &str = "2x2x2x2";
@@ -113,5 +114,59 @@ fn an_order_from_between_a_lost_disk_and_a_restart_is_delivered_and_the_next_is_
         let next = cluster.at(issuer).evacuate(issuer);
         cluster.expect_delivery(DEVICE, &next);
         assert_eq!(cluster.at(DEVICE).entries_for(&next), [EntryType::Applied], "{issuer}");
+    }
+}
+
+fn is_current(cluster: &mut Cluster, node: &str) -> bool {
+    cluster.at(node).is_ready() && cluster.at(node).status().unheard.is_empty()
+}
+
+/// Each takes several round trips of two seconds to compare, and the next has come by then.
+#[test]
+fn a_crew_becomes_ready_though_newcomers_never_stop() {
+    let mut cluster = Cluster::ready("1x2x1x20", 1);
+    let movers: Vec<String> = (1..=20).map(|number| format!("d1-s2-c1-u{number}")).collect();
+    cluster.restart(CREW, StartDisk::Kept);
+    for mover in &movers {
+        cluster.walk(mover, CREW);
+        cluster.at(mover).call(place(CREW)).unwrap();
+        cluster.change_uplink(mover, LinkOverride { delay_ms: Some(1_000.0), ..LinkOverride::default() });
+        cluster.run_for(5 * SECOND / 2);
+    }
+    assert!(is_current(&mut cluster, CREW));
+}
+
+#[test]
+fn a_start_catches_up_on_a_detour_though_its_parent_keeps_coming_and_going() {
+    let mut cluster = Cluster::ready("2x1x1x1", 1);
+    for node in ["d1", "d2"] {
+        cluster.change_uplink(node, LinkOverride { delay_ms: Some(400.0), ..LinkOverride::default() });
+    }
+    cluster.kill("d1");
+    (0..150).for_each(|_| _ = cluster.at("ic").issue(notice("ic")));
+    cluster.run_for(MINUTE);
+    cluster.start("d1", StartDisk::Empty);
+    for _ in 0..4 {
+        let cut = cluster.cut_uplink("d1", CutDirection::Both);
+        cluster.run_for(12 * SECOND);
+        cluster.mend(cut);
+        cluster.run_for(3 * SECOND);
+    }
+    assert!(is_current(&mut cluster, "d1"));
+}
+
+#[test]
+fn the_first_summary_of_a_start_waits_at_no_hop() {
+    for seed in 1..=5 {
+        let mut cluster = Cluster::ready("1x1x1x1", seed);
+        for node in ["d1", STRIKE, CREW, DEVICE] {
+            cluster.change_uplink(node, LinkOverride { loss: Some(0.0), ..LinkOverride::default() });
+        }
+        cluster.kill("ic");
+        cluster.at(DEVICE).emit(fix(39.0));
+        cluster.run_for(MINUTE);
+        cluster.start("ic", StartDisk::Kept);
+        cluster.expect("ic is ready", |cluster| cluster.at("ic").is_ready());
+        assert!(cluster.run_until(2 * SECOND, |cluster| cluster.at(DEVICE).summary("ic").events == 1), "seed {seed}");
     }
 }
