@@ -121,6 +121,7 @@ impl Recovering<'_> {
     }
 
     /// Of those in touch, a side needs only its own that have turned elsewhere, and their mates if its crew is dead.
+    /// A unit on a detour takes no one's word for a dead crew of its division, so it needs that crew's devices too.
     fn word_down(&self, id: NodeId, peer: &Peer, side: &Interest) -> Word {
         let tree = &self.incident.tree;
         let view = IdSet::union(side.tops().iter().map(|&top| view_of(tree, top)));
@@ -129,6 +130,9 @@ impl Recovering<'_> {
         let crew = peer.advert().and_then(|advert| advert.crew);
         if crew.map_or(tree.tier(self.me) == Tier::Strike, |crew| crew != self.me) {
             wanted.insert_all(&tree.devices());
+        }
+        for &top in side.tops().iter().filter(|&&top| !side.is_device() && tree.parent(top) != Some(self.me)) {
+            wanted.insert_all(&self.replica.placed_in(tree.division_of(top)));
         }
         let in_touch = if crew == Some(self.me) { IdSet::default() } else { self.in_touch(id).intersection(&wanted) };
         Word { heard: self.progress.heard.nodes.intersection(&view), in_touch, ..Word::default() }

@@ -9,11 +9,14 @@ use echelon_crdt::{SECOND, Time};
 use echelon_incident::{NodeId, Tier};
 
 use super::Routing;
+use super::search::Search;
 use crate::change::Change;
 use crate::peer::Peer;
 
 /// How long a device goes without its own team before it dials the crews that it has left, or names a host to its holder.
 const LOST_AFTER: Time = 10 * SECOND;
+/// And how long before it dials all the others.
+const SEARCH_AFTER: Time = 20 * SECOND;
 /// A beckon may have been altered or forged, so none shuts out the next. The oldest gives way.
 const BECKONS_MAX: usize = 8;
 
@@ -25,6 +28,9 @@ pub struct Hosts {
     pub(super) familiar: Option<NodeId>,
     /// The latest last.
     beckons: VecDeque<NodeId>,
+    search: Search,
+    /// Those that it dials only because it is their turn in the search.
+    sought: Vec<NodeId>,
     /// When it last heard a crew of its own team, or else joined that team.
     at_home_at: Time,
     /// The one that serves it, once its own team has had time to answer.
@@ -55,6 +61,8 @@ impl Routing<'_> {
             self.peers.iter_mut().filter(|(crew, _)| left.contains(crew)).for_each(|(_, peer)| peer.is_alive = false);
         }
         self.route.hosts.beckons.clear();
+        self.route.hosts.sought.clear();
+        self.route.hosts.search = Search::default();
         self.route.hosts.dialled = hosts;
         self.route.hosts.stranger = None;
         self.choose_neighbours();
@@ -63,7 +71,11 @@ impl Routing<'_> {
     /// For a device that may not know where it is.
     pub fn follow_beckon(&mut self, crew: NodeId) {
         let is_lost = self.is_device && !self.peers.values().any(|peer| peer.is_alive);
-        if !is_lost || !self.incident.tree.is_crew(crew) || self.peers.contains_key(&crew) {
+        if !is_lost || !self.incident.tree.is_crew(crew) {
+            return;
+        }
+        let is_sought = self.route.hosts.sought.extract_if(.., |sought| *sought == crew).count() > 0;
+        if self.peers.contains_key(&crew) && !is_sought {
             return;
         }
         let hosts = &mut self.route.hosts;
@@ -97,6 +109,9 @@ impl Routing<'_> {
         let is_lost = self.now - at_home_at >= LOST_AFTER;
 
         let mut dialled = self.route.hosts.dialled.clone();
+        let has_session = |crew: &NodeId| self.endpoint.session(*crew).is_some();
+        self.route.hosts.sought.iter().filter(|crew| !has_session(crew)).for_each(|crew| _ = dialled.remove(crew));
+        let is_searching = strange.is_empty() && self.now - at_home_at >= SEARCH_AFTER;
         if let Some(best) = own.iter().filter_map(|(_, peer)| root(peer)).min() {
             // A host that has yet to answer again is given as long as the new team was.
             let leads_higher = |crew: &NodeId| {
@@ -116,13 +131,19 @@ impl Routing<'_> {
 
         let hosts = &mut self.route.hosts;
         hosts.at_home_at = at_home_at;
+        hosts.sought.clear();
+        if is_searching {
+            let turn = hosts.search.crews(tree, self.replica.crew_of(self.me), self.now);
+            hosts.sought.extend(turn.iter().filter(|&&crew| dialled.insert(crew)));
+        } else {
+            hosts.search = Search::default();
+        }
         hosts.beckons.retain(|crew| dialled.contains(crew));
         if std::mem::replace(&mut hosts.stranger, stranger) != stranger {
             self.changes.push_back(Change::Link);
         }
         if dialled != hosts.dialled {
             hosts.dialled = dialled;
-            self.changes.push_back(Change::Link);
             self.choose_neighbours();
         }
     }

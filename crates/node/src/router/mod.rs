@@ -5,6 +5,7 @@ mod hosts;
 mod islands;
 mod neighbours;
 mod route;
+mod search;
 #[cfg(test)]
 mod tests;
 

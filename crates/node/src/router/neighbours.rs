@@ -29,7 +29,8 @@ impl Routing<'_> {
             self.endpoint.forget(id);
         }
         for id in wanted {
-            let delay = if Some(id) == parent { 0 } else { self.random.random_range(0..2 * SECOND) };
+            let is_urgent = Some(id) == parent || self.route.hosts.dialled.contains(&id);
+            let delay = if is_urgent { 0 } else { self.random.random_range(0..2 * SECOND) };
             let peer = self.peers.entry(id).or_default();
             if !std::mem::replace(&mut peer.is_dialled, true) {
                 peer.hello = Some((self.now + delay, 0));

@@ -178,3 +178,31 @@ fn hundreds_of_guests_of_one_team_all_get_their_new_teams_order() {
     let order = cluster.at("d1-s2").evacuate("d1-s2");
     cluster.expect("every name", |cluster| cluster.at("d1-s2").roll_call(&order).applied == 600);
 }
+
+#[test]
+fn a_radio_that_was_reassigned_while_off_finds_the_team_that_it_stands_with() {
+    for (seed, crew) in (1..).zip([OTHER_TEAM, "d4-s5-c1"]) {
+        let mut cluster = Cluster::ready("4x5x1x1", seed);
+        cluster.kill(DEVICE);
+        cluster.at("ic").issue(reassignment(DEVICE, crew));
+        cluster.walk(DEVICE, crew);
+        cluster.start(DEVICE, StartDisk::Kept);
+        call_mayday(&mut cluster, DEVICE, "trapped");
+        cluster.expect("the mayday", |cluster| maydays_on(cluster, "ic") == ["trapped"]);
+        cluster.expect("the move", |cluster| cluster.at(DEVICE).status().parent.unwrap() == crew);
+        cluster.expect_service(DEVICE);
+    }
+}
+
+#[test]
+fn a_visitor_on_an_empty_disk_finds_the_one_crew_in_range_although_that_has_restarted() {
+    let mut cluster = Cluster::ready("1x2x3x1", 9);
+    join(&mut cluster, "d1-s2-c3");
+    cluster.sever(|lower, upper| lower == DEVICE && upper != "d1-s2-c3");
+    cluster.kill(DEVICE);
+    cluster.restart("d1-s2-c3", StartDisk::Kept);
+    cluster.start(DEVICE, StartDisk::Empty);
+    call_mayday(&mut cluster, DEVICE, "trapped");
+    cluster.expect("the mayday", |cluster| maydays_on(cluster, "ic") == ["trapped"]);
+    cluster.expect_service(DEVICE);
+}

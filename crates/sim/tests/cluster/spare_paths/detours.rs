@@ -111,3 +111,17 @@ fn an_ancestor_that_only_a_third_crew_reaches_gets_a_mayday() {
         cluster.expect(node, |cluster| list(cluster, node).total == 1 && cluster.at(node).has_critical(&event));
     }
 }
+
+#[test]
+fn a_team_on_a_detour_through_another_division_hears_past_a_dead_crew() {
+    let mut cluster = Cluster::ready("2x2x2x2", 9);
+    cluster.kill(CREW);
+    cluster.sever(|one, other| {
+        let has_ends =
+            |ours: &str, theirs: &str| ours.starts_with("d1-s2") && (theirs == "d1" || theirs.starts_with(STRIKE));
+        has_ends(one, other) || has_ends(other, one)
+    });
+    cluster.run_for(30 * SECOND);
+    cluster.restart("d1-s2", StartDisk::Kept);
+    cluster.expect("it is current", |cluster| is_current(cluster, "d1-s2", "d1"));
+}
