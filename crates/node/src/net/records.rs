@@ -106,11 +106,12 @@ impl Records<'_> {
                 }
             }
             Key::Amendment(id) => Item::Amendment(replica.amendments.records().get(&id)?.clone()),
-            Key::Dates(stream, is_question) => dates_item(replica, now, stream, is_question),
+            Key::Dates(stream, is_question) => dates_item(replica, now, stream.command(0), is_question),
+            Key::LaterDates(first) => dates_item(replica, now, first, false),
             Key::Gap(stream) => exchange.gap_item(replica, stream)?,
             Key::Sweep(stream) => Item::Sweep { stream, sweep: replica.sweeps().get(&stream)?.clone() },
             Key::Critical(_) | Key::Mayday(_) | Key::Clearing(_) | Key::Holdings(..) | Key::Start(_) => return None,
-            Key::Track(_) | Key::Past(..) | Key::Cleared(_) => return None,
+            Key::Track(_) | Key::Past(..) | Key::Cleared(..) => return None,
         })
     }
 

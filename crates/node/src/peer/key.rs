@@ -33,6 +33,8 @@ pub enum Key {
     Gap(StreamId),
     /// The ages of a stream's commands, and whether we ask for the peer's.
     Dates(StreamId, bool),
+    /// The ages that one item had no room for, from this command on.
+    LaterDates(CommandId),
     Command(CommandId, Part),
     /// One rung of a command's receipts.
     Receipts(CommandId, u8),
@@ -45,8 +47,8 @@ pub enum Key {
     MaydayAges(EventId, bool),
     /// Where a device that has one open is now.
     MaydayFix(NodeId),
-    /// All of a device's clearings. It is never queued as such.
-    Cleared(NodeId),
+    /// All of a device's clearings, or one share of them. It is never queued as such.
+    Cleared(NodeId, Option<u8>),
     /// Which of a track's critical events we hold, and whether that is in answer to the peer's own list.
     Holdings(TrackId, bool),
     Track(TrackId),

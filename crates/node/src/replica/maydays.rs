@@ -42,6 +42,33 @@ pub struct Cleared {
     pub latest: VecDeque<EventId>,
     /// Whether the disk has more than `latest`.
     pub has_more: bool,
+    /// Once it has, the digest of each share, so that a neighbour that lacks one clearing is not sent them all.
+    shares: BTreeMap<u8, u64>,
+}
+
+impl Cleared {
+    pub fn share_of(id: EventId) -> u8 {
+        fingerprint(&id) as u8
+    }
+
+    /// What a comparison takes: one digest of a few clearings, or one for each share of many.
+    pub fn digests(&self) -> impl Iterator<Item = (Option<u8>, u64)> + '_ {
+        let shares = self.shares.iter().map(|(&share, &digest)| (Some(share), digest));
+        (!self.has_more).then_some((None, self.digest)).into_iter().chain(shares)
+    }
+
+    fn add(&mut self, id: EventId) {
+        self.digest = self.digest.wrapping_add(fingerprint(&id));
+        if self.latest.len() == CLEARED_HELD_MAX {
+            let uncounted = if std::mem::replace(&mut self.has_more, true) { 0 } else { CLEARED_HELD_MAX };
+            for &id in self.latest.iter().take(uncounted).chain([&id]) {
+                let digest = self.shares.entry(Self::share_of(id)).or_default();
+                *digest = digest.wrapping_add(fingerprint(&id));
+            }
+        }
+        self.latest.truncate(CLEARED_HELD_MAX - 1);
+        self.latest.push_front(id);
+    }
 }
 
 #[derive(Default)]
@@ -177,11 +204,7 @@ impl Maydays {
 
     /// Once for each cleared mayday.
     pub fn count_cleared(&mut self, id: EventId) {
-        let cleared = self.cleared.entry(id.device()).or_default();
-        cleared.digest = cleared.digest.wrapping_add(fingerprint(&id));
-        cleared.has_more |= cleared.latest.len() == CLEARED_HELD_MAX;
-        cleared.latest.truncate(CLEARED_HELD_MAX - 1);
-        cleared.latest.push_front(id);
+        self.cleared.entry(id.device()).or_default().add(id);
     }
 
     /// Takes the first clearing of a mayday.

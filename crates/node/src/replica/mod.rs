@@ -25,7 +25,7 @@ use echelon_crdt::{
 use echelon_incident::{Incident, NodeId, Tier, Topology};
 pub use interest::{Guests, Interest};
 pub use mayday_text::{cleared_by, clearing_in, clearing_text, is_mayday, parse_clearing};
-pub use maydays::{Call, Maydays, is_sound_clearing};
+pub use maydays::{Call, Cleared, Maydays, is_sound_clearing};
 use past::Past;
 pub use past::{FEW_STARTS, Unfolding};
 use start_order::StartsHeard;

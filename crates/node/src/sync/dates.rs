@@ -1,6 +1,7 @@
 //! A node that restarts can't know how long it was off, and so how long its commands have left. Its neighbours tell it,
 //! a stream at a time, in about three bytes for each command.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use echelon_crdt::{Action, CommandId, Entry, IssuedAt, SECOND, StreamId, Time};
@@ -13,8 +14,8 @@ use crate::peer::{Class, Key};
 use crate::replica::Replica;
 use crate::wire::{Age, Item};
 
-/// The rest go in a later round.
-const DATES_MAX: usize = 2_000;
+/// One item has the ages of a block of so many numbers.
+const BLOCK: u32 = 2_000;
 /// The rest are taken to be up to [`IssuedAt::ERROR_MAX`] younger than their ages.
 const LEAST_AGES_MAX: usize = 200;
 
@@ -27,12 +28,23 @@ pub fn lacks_date(entry: &Entry) -> bool {
     (entry.header.expires_s.is_some() || entry.is_reassignment()) && !entry.is_dead() && entry.issued.known().is_none()
 }
 
-pub fn dates_item(replica: &Replica, now: Time, stream: StreamId, is_question: bool) -> Item {
+/// The key that sends this command's age.
+fn key_of(id: CommandId) -> Key {
+    match id.number / BLOCK {
+        0 => Key::Dates(id.stream, false),
+        block => Key::LaterDates(id.stream.command(block * BLOCK)),
+    }
+}
+
+/// For the block that begins at `first`.
+pub fn dates_item(replica: &Replica, now: Time, first: CommandId, is_question: bool) -> Item {
+    let stream = first.stream;
+    let block = first..stream.command(first.number.saturating_add(BLOCK));
     // A captured device must not be able to age a command, so devices only ask.
     let is_believed = !replica.is_of_device();
-    let open = replica.commands().range(stream.commands()).filter(|(_, entry)| is_believed && !entry.is_dead());
+    let open = replica.commands().range(block).filter(|(_, entry)| is_believed && !entry.is_dead());
     let (mut ages, mut least_ages, mut last) = (Vec::new(), Vec::new(), 0);
-    for (id, entry, at) in open.filter_map(|(&id, entry)| Some((id, entry, entry.issued.known()?))).take(DATES_MAX) {
+    for (id, entry, at) in open.filter_map(|(&id, entry)| Some((id, entry, entry.issued.known()?))) {
         ages.push((id.number - std::mem::replace(&mut last, id.number), Age::at_least(now - at)));
         if entry.is_reassignment() && least_ages.len() < LEAST_AGES_MAX {
             least_ages.push((id.number, Age::at_most(now - replica.issued_by(id, now))));
@@ -93,13 +105,15 @@ impl Replicating<'_> {
     ) {
         self.peers.exchange_mut(from).into_iter().for_each(|exchange| exchange.resync.dates_have_come(stream));
         if is_question && !self.is_device {
-            self.answer_source(Some(from), Key::Dates(stream, false), true);
+            let held = self.replica.commands().range(stream.commands()).filter(|(_, entry)| !entry.is_dead());
+            let keys: BTreeSet<Key> = held.map(|(&id, _)| key_of(id)).chain([Key::Dates(stream, false)]).collect();
+            keys.into_iter().for_each(|key| self.answer_source(Some(from), key, true));
         }
         let Some(built) = built else { return };
         for (number, age) in least_ages {
             self.replica.note_issued_by(stream.command(number), built.end() - age.span());
         }
-        let (mut number, mut learned) = (0u32, false);
+        let (mut number, mut learned) = (0u32, BTreeSet::new());
         for (step, age) in ages {
             number = number.saturating_add(step);
             let id = stream.command(number);
@@ -107,15 +121,15 @@ impl Replicating<'_> {
                 let dated = Entry::new(entry.header.clone(), IssuedAt::Known(built.start() - age.span()));
                 self.replica.join_entry(id, &dated, self.now);
                 self.command_changed(id);
-                learned = true;
+                learned.insert(key_of(id));
             }
         }
         // Its neighbours may have restarted with it.
-        if learned && !self.is_device {
+        if !learned.is_empty() && !self.is_device {
             self.spread(
                 Some(from),
                 |replica, side| side.holds_commands_of(replica.tree(), stream.issuer),
-                |outbox| outbox.mark(Class::Roster, Key::Dates(stream, false)),
+                |outbox| learned.iter().for_each(|&key| outbox.mark(Class::Roster, key)),
             );
         }
     }

@@ -6,6 +6,7 @@ use echelon_incident::{NodeId, Tier};
 use super::Replicating;
 use super::shared::{part_for_issuer, signed_part};
 use crate::peer::{Class, Key, Part};
+use crate::replica::Cleared;
 use crate::wire::Item;
 
 /// A link takes one start of a device in each round trip, so more than these take long to cross.
@@ -36,8 +37,8 @@ impl Replicating<'_> {
 
     /// The keys that a comparison's record stands for.
     pub(super) fn spell_out(&mut self, peer: NodeId, key: Key) -> Vec<Key> {
-        if let Key::Cleared(device) = key {
-            return self.clearings_for(peer, device);
+        if let Key::Cleared(device, share) = key {
+            return self.share_of_clearings(peer, device, share);
         }
         // An upstream that lacks even the header may be an issuer that has lost the command, and ours the only copy.
         if let Key::Command(id, Part::Header) = key
@@ -63,6 +64,17 @@ impl Replicating<'_> {
         let tracks = self.replica.tracks_in_order(device).into_iter();
         let wanted = tracks.filter(|(_, track)| !is_holdings || !track.criticals.is_empty());
         wanted.map(|(id, _)| if is_holdings { Key::Holdings(id, false) } else { Key::Track(id) }).collect()
+    }
+
+    /// One probe may find every share to differ, and the disk is read once for them all.
+    fn share_of_clearings(&mut self, peer: NodeId, device: NodeId, share: Option<u8>) -> Vec<Key> {
+        let version = (device, self.replica.maydays.cleared().get(&device).map_or(0, |cleared| cleared.digest));
+        let listed = self.state.listed_clearings.take().filter(|&(of, _)| of == version);
+        let all = listed.map_or_else(|| self.clearings_for(peer, device), |(_, all)| all);
+        let is_in_share = |id| share.is_none_or(|share| Cleared::share_of(id) == share);
+        let keys = all.iter().copied().filter(|&key| matches!(key, Key::Clearing(id) if is_in_share(id))).collect();
+        self.state.listed_clearings = (!all.is_empty()).then_some((version, all));
+        keys
     }
 
     /// Queues a record that a comparison found the peer to lack.

@@ -24,7 +24,7 @@ use super::{Preludes, compact};
 use crate::change::{Change, Changes};
 use crate::counters::Counters;
 use crate::disk::Saver;
-use crate::peer::{Exchange, Peers, Sessions};
+use crate::peer::{Exchange, Key, Peers, Sessions};
 use crate::recovery::Progress;
 use crate::replica::Replica;
 use crate::router::Route;
@@ -60,6 +60,8 @@ pub struct Replicator {
     pub(super) parked: Parked,
     pub(super) clashes: Clashes,
     pub(super) mayday_watch: MaydayWatch,
+    /// Until the next tick, the clearings that were last listed from the disk, with their device and digest.
+    pub(super) listed_clearings: Option<((NodeId, u64), Vec<Key>)>,
 
     pub(super) custody: Custody,
     pub(super) compact_at: Time,
@@ -85,6 +87,7 @@ impl Replicator {
             parked: Parked::default(),
             clashes: Clashes::default(),
             mayday_watch: MaydayWatch::default(),
+            listed_clearings: None,
             custody: Custody::default(),
             compact_at: now + random.random_range(compact::PERIOD / 2..compact::PERIOD),
         }
@@ -156,6 +159,7 @@ impl Replicating<'_> {
     pub fn tick(&mut self) {
         self.state.recent.drop_old(self.now);
         self.state.recent_commands.drop_old(self.now);
+        self.state.listed_clearings = None;
         self.expire_commands();
         self.ask_for_awaited();
         self.ask_about_hearsay();

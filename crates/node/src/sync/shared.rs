@@ -229,14 +229,16 @@ impl Listing<'_> {
         }
     }
 
-    /// Each open one; for each device, the digest of its cleared ones; and for each block, those that lack their ages.
+    /// Each open one; for each device, the digests of its cleared ones; and for each block, those that lack their ages.
     fn maydays(&mut self) {
         let Self { replica, interest, .. } = *self;
         let place = |device: NodeId| MAYDAYS + (u64::from(device.0) << 32);
         for (&device, cleared) in replica.maydays.cleared() {
-            self.add(place(device), Key::Cleared(device), || {
-                interest.wants_maydays_of(replica, device).then_some(cleared.digest)
-            });
+            let is_wanted = LazyCell::new(|| interest.wants_maydays_of(replica, device));
+            for (share, digest) in cleared.digests() {
+                let place = place(device) + share.map_or(0, u64::from);
+                self.add(place, Key::Cleared(device, share), || is_wanted.then_some(digest));
+            }
         }
         let place_of = |id: EventId| place(id.device()) + u64::from((fingerprint(&id) as u32).max(1));
         let mut undated: BTreeMap<EventId, IdSet> = BTreeMap::new();

@@ -1,0 +1,36 @@
+//! A node that has missed one clearing is not sent all those that came before.
+
+use crate::maydays::{clear, critical, list};
+use crate::support::*;
+use echelon_api::{MaydaysQuery, Reply, Request};
+use echelon_sim::{Cluster, SECOND, StartDisk};
+
+fn is_current(cluster: &mut Cluster) -> bool {
+    matches!(cluster.call(MATE, Request::Maydays(MaydaysQuery::default())), Ok(Reply::Maydays(list)) if !list.stale)
+}
+
+/// With 64, the one that it misses is the first for which the two ends lay their digests out differently.
+#[test]
+fn a_team_mate_that_misses_one_of_a_device_s_many_clearings_catches_up_in_time() {
+    for count in [64, 65, 650, 2_500] {
+        let mut cluster = Cluster::ready("1x1x1x2", 1);
+        for _ in 0..count {
+            let id = cluster.at(DEVICE).emit(critical("mayday", "pocket"));
+            clear(&mut cluster, DEVICE, &id);
+            cluster.run_for(SECOND / 2);
+        }
+        let id = cluster.at(DEVICE).emit(critical("mayday", "pocket"));
+        cluster.run_for(2 * MINUTE);
+        assert_eq!(list(&mut cluster, MATE).total, 1);
+        cluster.kill(MATE);
+        clear(&mut cluster, DEVICE, &id);
+        cluster.run_for(20 * SECOND);
+
+        let before: u64 = cluster.air_bytes(MATE).iter().sum();
+        cluster.start(MATE, StartDisk::Kept);
+        cluster.expect(&format!("the mate is current after {count}"), is_current);
+        assert_eq!(list(&mut cluster, MATE).total, 0);
+        let bytes = cluster.air_bytes(MATE).iter().sum::<u64>() - before;
+        assert!(count == 64 || bytes < 20_000, "{bytes} B after {count}");
+    }
+}
