@@ -161,7 +161,11 @@ impl<T> Endpoint<T> {
     }
 
     pub fn receive(&mut self, now: Time, from: SocketAddr, bytes: &[u8]) -> Incoming {
-        let Some(packet) = Packet::parse(bytes) else { return Incoming::Refused(Refusal::Malformed, None) };
+        let Some(packet) = Packet::parse(bytes) else {
+            // A hello of wire 1 or 2 has no count, and may seem damaged. Its sender gives itself away by its answer.
+            let terms = || self.hint(from, Packet::Terms(&self.terms.to_bytes()), bytes);
+            return Incoming::Refused(Refusal::Malformed, Packet::is_hello(bytes).then(terms).flatten());
+        };
         let incoming = match packet {
             Packet::Sealed(number, sealed) => self.receive_sealed(now, from, number, sealed),
             Packet::Hello(copies, hello) => self.receive_hello(now, from, copies, hello),

@@ -49,6 +49,18 @@ fn both_ends_learn_that_another_unit_was_meant() {
 }
 
 #[test]
+fn any_hello_of_an_older_wire_is_answered_so_that_its_sender_gives_itself_away() {
+    // Those wires put the handshake's random key straight after the first byte, and reset whoever they can't read.
+    let reset = [&[0xc2][..], &NODES[DEVICE].0.to_be_bytes()].concat();
+    for first_of_key in 0..=255 {
+        let (mut crew, hello) = (endpoint(NODES[CREW], 1), [&[0xc0, first_of_key][..], &[7; 160]].concat());
+        assert!(matches!(crew.receive(0, address(DEVICE), &hello), Incoming::Refused(_, Some(_))), "{first_of_key}");
+        crew.receive(0, address(DEVICE), &reset);
+        assert_eq!(crew.take_mismatch(), found_by_both(Cause::Wire(None))[1]);
+    }
+}
+
+#[test]
 fn no_damaged_packet_passes_for_a_mismatch() {
     let mut dialler = endpoint(NODES[DEVICE], 0);
     let (hello, _) = dialler.dial(0, NODES[CREW]).unwrap();
