@@ -97,6 +97,23 @@ fn telemetry_whose_track_is_lost_still_leaves_the_device() {
 }
 
 #[test]
+fn a_cancellation_follows_an_order_whose_own_row_is_lost() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    let order = cluster.at("ic").evacuate("ic");
+    cluster.expect_delivery(DEVICE, &order);
+    cluster.run_for(MINUTE);
+    cluster.kill(DEVICE);
+    cluster.call("ic", cancel(&order)).unwrap();
+    cluster.run_for(10 * SECOND);
+    let mut image = cluster.disk(DEVICE);
+    image.retain(|key, _| key[0] != b'O');
+    let mut device = Guest::start(&cluster, DEVICE, cluster.id(DEVICE), mended(&cluster, DEVICE, image), 0).unwrap();
+    device.expect(&mut cluster, "it confirms", |_, cluster| cluster.at("ic").roll_call(&order).pending.is_empty());
+    let inbox = device.inbox();
+    assert_eq!((inbox.len(), inbox[1].entry_type, &inbox[1].text), (2, EntryType::Cancelled, &inbox[0].text));
+}
+
+#[test]
 fn a_record_that_the_node_cannot_read_costs_no_other() {
     let (mut cluster, _, orders) = lived_in(1);
     cluster.kill("ic");

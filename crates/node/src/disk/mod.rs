@@ -4,6 +4,7 @@ mod batch;
 mod catalogue;
 mod layouts;
 mod maydays;
+mod overtaken;
 mod priority;
 mod salvage;
 mod saver;

@@ -41,6 +41,8 @@ pub struct Saver {
     /// Whether the last batch of the replica left telemetry out.
     pub(super) has_held_back: bool,
     pub(super) criticals: UnsavedCriticals,
+    /// How many entries the disk has beyond the inbox's end.
+    pub(super) lines_taken_back: u64,
     /// Replies that show rows in `dirty`.
     pub(super) replies: Vec<HeldReply>,
     pub(super) out: Option<Batch>,
@@ -63,6 +65,7 @@ impl Saver {
             refused: BTreeSet::new(),
             has_held_back: false,
             criticals: UnsavedCriticals::default(),
+            lines_taken_back: 0,
             replies: Vec::new(),
             out: None,
         }

@@ -17,7 +17,7 @@ use crate::disk::{
 use crate::replica::Replica;
 use crate::{DiskError, Output, Write};
 use echelon_crdt::Incarnation;
-use echelon_incident::Incident;
+use echelon_incident::{Incident, NodeId};
 use std::collections::VecDeque;
 
 /// The clock is saved at least this often, so that a restart forgets little of how old its commands are.
@@ -52,6 +52,7 @@ pub struct Saving<'a> {
     pub outputs: &'a mut VecDeque<Output>,
     pub replica: &'a Replica,
     pub incident: &'a Incident,
+    pub me: NodeId,
     pub incarnation: Incarnation,
     pub now: Time,
 }
@@ -83,6 +84,7 @@ impl Saving<'_> {
         let criticals = self.saver.criticals.len();
         // An event alone is written with as little else as can be: it is most of a device's flash wear.
         let cap = u64::from(self.incident.settings.telemetry_cap_kib) << 10;
+        draft.needs_meta |= self.saver.lines_taken_back > 0;
         let is_full = is_due || is_first || criticals > 0 || draft.needs_meta || draft.ledger.history_bytes > cap;
         let mut batch = Batch { criticals, ..Batch::default() };
         let mut writes = if is_full { self.write_replica(&mut batch, &mut draft, cap) } else { Vec::new() };
@@ -102,6 +104,7 @@ impl Saving<'_> {
         }
         (batch.ledger, batch.effects, batch.acknowledgments) =
             (*ledger, std::mem::take(effects), std::mem::take(acknowledgments));
+        writes.extend(self.wipe_lines_taken_back());
         // The draft's rows are newer than the replica's, so they go last.
         writes.append(&mut draft.writes);
         batch.is_vital = writes.iter().any(Write::is_vital);
@@ -171,8 +174,8 @@ impl Saving<'_> {
 
     /// Returns what the writes that are now saved are to do.
     pub fn finish_batch(&mut self, result: Result<(), DiskError>) -> Vec<Effect> {
-        let batch = self.saver.out.take().expect("a batch is out");
-        self.outputs.extend(batch.replies.into_iter().map(|held| held.release(self.now)));
+        let mut batch = self.saver.out.take().expect("a batch is out");
+        self.outputs.extend(batch.replies.drain(..).map(|held| held.release(self.now)));
         self.saver.is_failing = result.is_err();
         self.saver.has_refused_vital = result.is_err() && batch.is_vital;
         if let Err(error) = result {
@@ -194,6 +197,7 @@ impl Saving<'_> {
             return Vec::new();
         }
 
+        self.take_back_if_overtaken(&mut batch);
         let (before, after) = (self.saver.meta.ledger.counts, batch.ledger.counts);
         let events = (after.criticals - before.criticals) + (after.chunks - before.chunks);
         self.changes.push_back(Change::Saved { inbox: after.inbox - before.inbox, events });

@@ -148,6 +148,7 @@ impl Node {
             outputs: &mut self.outputs,
             replica: &self.replica,
             incident: &self.incident,
+            me: self.me,
             incarnation: self.incarnation,
             now: self.now,
         }

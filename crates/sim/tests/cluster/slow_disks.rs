@@ -81,6 +81,38 @@ fn a_stalled_disk_hides_no_mayday_or_order_and_makes_none_look_fresh() {
 }
 
 #[test]
+fn an_order_that_ends_while_its_entry_is_being_synced_is_not_applied() {
+    for (expires_s, to) in
+        [Some(10), None].into_iter().flat_map(|expires_s| [(expires_s, None), (expires_s, Some("d1-s1-c2"))])
+    {
+        let mut cluster = Cluster::ready("1x1x2x1", 1);
+        cluster.run_for(15 * SECOND);
+        cluster.call(DEVICE, Request::SetCapabilities([].into())).unwrap();
+        cluster.set_disk_stalled(DEVICE, true);
+        let order = to.map_or(evacuation(DEVICE), |to| reassignment(DEVICE, to));
+        let order = cluster.at("ic").issue(NewCommand { expires_s, ..order });
+        cluster.run_for(5 * SECOND);
+        if expires_s.is_none() {
+            cluster.call("ic", cancel(&order)).unwrap();
+        }
+        cluster.run_for(20 * SECOND);
+        cluster.set_disk_stalled(DEVICE, false);
+        for start in 0..2 {
+            cluster.run_for(30 * SECOND);
+            let case = format!("{expires_s:?}, {to:?}, start {start}");
+            assert_eq!(cluster.at(DEVICE).inbox(), [], "{case}");
+            assert_eq!(
+                (cluster.at("ic").member(DEVICE).crew.as_str(), cluster.at("ic").roll_call(&order).applied),
+                (CREW, 0),
+                "{case}"
+            );
+            cluster.restart(DEVICE, StartDisk::Kept);
+        }
+        cluster.expect_service(DEVICE);
+    }
+}
+
+#[test]
 fn a_reply_that_waits_for_the_disk_is_dropped_when_its_client_goes() {
     let cluster = Cluster::ready("1x1x1x1", 1);
     let credentials = cluster.authority().credentials(cluster.id(DEVICE));
