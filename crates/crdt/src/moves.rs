@@ -91,9 +91,10 @@ impl Register<NodeId> {
         self.version = self.version.saturating_add(LOST_WRITES_MAX * CREWS_TOLD_APART * OWN_MOVE);
     }
 
-    /// Whether nothing but earlier reassignments has moved the device since the order's issuer heard of it.
+    /// Whether nothing but reassignments has moved the device since the order's issuer heard of it. Their versions don't say
+    /// whether they were earlier ones, so the order goes after the device, which weighs it.
     pub fn awaits(&self, order: &Self) -> bool {
-        self.version <= order.version && self != order && self.version / OWN_MOVE == order.version / OWN_MOVE
+        self != order && self.version / OWN_MOVE == order.version / OWN_MOVE
     }
 }
 

@@ -39,3 +39,16 @@ fn a_lower_units_later_order_is_obeyed_though_a_higher_ones_leads_out_of_it() {
     cluster.start(DEVICE, StartDisk::Kept);
     assert_obeys(&mut cluster, STRIKE, &id, LAST);
 }
+
+#[test]
+fn a_units_order_follows_a_device_that_two_earlier_ones_have_moved() {
+    let mut cluster = Cluster::ready("1x2x3x1", 2);
+    cluster.cut(STRIKE);
+    for to in ["d1-s1-c2", LAST] {
+        cluster.at(STRIKE).issue(reassignment(DEVICE, to));
+        cluster.run_for(15 * SECOND);
+    }
+    let id = cluster.at("ic").issue(reassignment(CREW, OTHER_TEAM));
+    cluster.heal();
+    assert_obeys(&mut cluster, "ic", &id, OTHER_TEAM);
+}
