@@ -8,7 +8,7 @@ use echelon_incident::{NodeId, Topology};
 use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
 
-use crate::{IdSet, Incarnation, Join, Movers, SECOND, Time, raise};
+use crate::{IdSet, Incarnation, Join, Movers, SECOND, Time, load_version, raise};
 
 /// An unbroken run of one issuer's commands. Every start opens a new one, so that an old disk can't reuse an id.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -105,10 +105,10 @@ impl Action {
     }
 
     /// If it names this device, the version that the device's crew has after the move.
-    pub fn version_for(&self, target: NodeId, device: NodeId) -> Option<u32> {
+    pub fn version_for(&self, target: NodeId, device: NodeId) -> Option<u64> {
         match self {
             Self::Evacuate | Self::Notice | Self::LiteralNotice | Self::Clear(_) => None,
-            Self::ReassignUnlisted { moves, .. } => (device == target).then_some(moves.saturating_add(1)),
+            Self::ReassignUnlisted { moves, .. } => (device == target).then(|| load_version((*moves).into()) + 1),
             Self::Reassign { movers, .. } => movers.version(device),
         }
     }

@@ -25,7 +25,7 @@ pub use echelon_incident::IdSet;
 pub use gaps::{Gap, Gaps};
 pub use lineage::{Lineage, Ruling};
 pub use mayday::{Clearing, Location, Witness};
-pub use moves::{LOST_WRITES_MAX, Mark, Movers, OWN_MOVE, Precedence, Span};
+pub use moves::{LOST_WRITES_MAX, Mark, Movers, OWN_MOVE, Precedence, Span, load_version, store_version};
 pub use order::{Doubt, Holdings, Inbox, Issuing, Next, Numbers};
 pub use packed::{Packed, PackedMap};
 pub use receipts::Receipts;

@@ -16,11 +16,28 @@ use serde::{Deserialize, Serialize};
 use crate::{Card, CommandId, CommandLog, IdSet, Incarnation, Register, Time, fingerprint};
 
 /// The step in version that a device's own move takes.
-pub const OWN_MOVE: u32 = 1 << 10;
+pub const OWN_MOVE: u64 = 1 << 20;
 /// Own moves to this many neighbouring crews have different counts.
-const CREWS_TOLD_APART: u32 = 64;
+const CREWS_TOLD_APART: u64 = 64;
 /// More writes than a lost disk can have made that its successor has not heard of.
-pub const LOST_WRITES_MAX: u32 = 64;
+pub const LOST_WRITES_MAX: u64 = 64;
+
+/// The same in the numbers that disks and signatures hold, which began with 32 bits.
+const STORED_OWN_MOVE: u64 = 1 << 10;
+const STORED_SHORT: u64 = 1 << 32;
+
+/// The number that stands for a crew's version on disk and in what is signed. One that fits the short form keeps it.
+pub fn store_version(version: u64) -> u64 {
+    let (moves, orders) = (version / OWN_MOVE, version % OWN_MOVE);
+    match orders < STORED_OWN_MOVE && moves < STORED_SHORT / STORED_OWN_MOVE {
+        true => moves * STORED_OWN_MOVE + orders,
+        false => version.saturating_add(STORED_SHORT),
+    }
+}
+
+pub fn load_version(stored: u64) -> u64 {
+    stored.checked_sub(STORED_SHORT).unwrap_or_else(|| stored / STORED_OWN_MOVE * OWN_MOVE + stored % STORED_OWN_MOVE)
+}
 
 /// A short name for a move: that of a reassignment, or of the start in which a device moved itself.
 pub type Mark = [u8; 4];
@@ -35,13 +52,13 @@ impl CommandId {
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Movers {
     /// By the version that it gives them.
-    pub by_version: BTreeMap<u32, IdSet>,
+    pub by_version: BTreeMap<u64, IdSet>,
     /// The last moves of those devices that its issuer had heard of.
     pub after: BTreeSet<Mark>,
 }
 
-impl FromIterator<(NodeId, u32)> for Movers {
-    fn from_iter<I: IntoIterator<Item = (NodeId, u32)>>(all: I) -> Self {
+impl FromIterator<(NodeId, u64)> for Movers {
+    fn from_iter<I: IntoIterator<Item = (NodeId, u64)>>(all: I) -> Self {
         let mut movers = Self::default();
         all.into_iter()
             .for_each(|(device, version)| _ = movers.by_version.entry(version).or_default().insert(device.0));
@@ -50,7 +67,7 @@ impl FromIterator<(NodeId, u32)> for Movers {
 }
 
 impl Movers {
-    pub fn version(&self, device: NodeId) -> Option<u32> {
+    pub fn version(&self, device: NodeId) -> Option<u64> {
         self.by_version.iter().find_map(|(&version, devices)| devices.contains(device.0).then_some(version))
     }
 
@@ -82,7 +99,7 @@ impl Register<NodeId> {
     pub fn place(&mut self, crew: NodeId) {
         // A lost disk may have counted a move to another crew, so the count also tells the crew from its neighbours.
         let next = self.version / OWN_MOVE + 1;
-        let count = next + crew.0.wrapping_sub(next) % CREWS_TOLD_APART;
+        let count = next + u64::from(crew.0).wrapping_sub(next) % CREWS_TOLD_APART;
         *self = Self { version: count.saturating_mul(OWN_MOVE), value: crew };
     }
 

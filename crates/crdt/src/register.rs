@@ -9,7 +9,7 @@ use crate::{Incarnation, Join, Lineage, Mark, Values, Visits, raise};
 /// beaten writes it again above the winner.
 #[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Register<T> {
-    pub version: u32,
+    pub version: u64,
     pub value: T,
 }
 

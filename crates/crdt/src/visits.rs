@@ -10,7 +10,7 @@ use crate::{Card, SECOND, Time};
 pub struct Visit {
     pub crew: NodeId,
     /// That of the move that ended it.
-    pub version: u32,
+    pub version: u64,
     /// It ended at least this long before the device's latest move.
     pub before_s: u32,
     /// Whether it ended no earlier. That needs a device that had caught up, and has run ever since.
@@ -43,7 +43,7 @@ impl Visits {
     }
 
     /// The latest move took the device out of this crew.
-    pub fn leave(&mut self, crew: NodeId, version: u32, is_exact: bool) {
+    pub fn leave(&mut self, crew: NodeId, version: u64, is_exact: bool) {
         self.0.retain(|visit| visit.crew != crew);
         self.0.insert(0, Visit { crew, version, before_s: 0, is_exact });
         self.0.truncate(Self::MAX);

@@ -6,8 +6,9 @@ use std::fmt::Debug;
 use std::sync::Arc;
 
 use echelon_crdt::{
-    Action, Body, Cancel, Card, Entry, Fix, Gap, Header, IdSet, IssuedAt, Join, Lineage, Point, Provenance, Receipts,
-    Register, Said, Snapshot, StreamId, Sweep, Time, Track, Values, Visit, Visits,
+    Action, Body, Cancel, Card, Entry, Fix, Gap, Header, IdSet, IssuedAt, Join, Lineage, OWN_MOVE, Point, Provenance,
+    Receipts, Register, Said, Snapshot, StreamId, Sweep, Time, Track, Values, Visit, Visits, load_version,
+    store_version,
 };
 use echelon_incident::NodeId;
 use ed25519_dalek::Signature;
@@ -126,7 +127,7 @@ fn values() -> impl Strategy<Value = Values> {
 }
 
 fn register_of<T: Debug>(value: impl Strategy<Value = T>) -> impl Strategy<Value = Register<T>> {
-    (0..3u32, value).prop_map(|(version, value)| Register { version, value })
+    (0..3u64, value).prop_map(|(version, value)| Register { version, value })
 }
 
 fn register() -> impl Strategy<Value = Register<IdSet>> {
@@ -274,6 +275,13 @@ proptest! {
         if signed.body.is_some() || signed.cancel.is_some() {
             prop_assert_eq!(joined(&signed, &Entry::new(bare, signed.issued)).header, signed.header);
         }
+    }
+
+    #[test]
+    fn a_crews_version_is_stored_without_loss(moves in prop_oneof![0..9u64, 0..1u64 << 40], orders in 0..3_000u64, short: u32) {
+        let version = moves * OWN_MOVE + orders;
+        prop_assert_eq!(load_version(store_version(version)), version);
+        prop_assert_eq!(store_version(load_version(short.into())), u64::from(short));
     }
 
     #[test]

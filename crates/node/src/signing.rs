@@ -139,7 +139,8 @@ mod tests {
         let stream = StreamId { issuer: NodeId(3), epoch: 200, incarnation: [1, 2, 3, 4] };
         let (id, event) = (stream.command(300), TrackId { device: NodeId(400), incarnation: [5, 6, 7, 8] }.event(9));
         let header = Header { target: NodeId(6), expires_s: Some(3_600), after: [stream.command(1)].into() };
-        let (to, movers) = (NodeId(7), Arc::new([(NodeId(400), 1), (NodeId(500), 1_025)].into_iter().collect()));
+        let (to, movers) =
+            (NodeId(7), Arc::new([(NodeId(400), 1), (NodeId(500), echelon_crdt::OWN_MOVE + 1)].into_iter().collect()));
         let sample = Sample {
             at: None,
             point: Some(Point { lat: 3_910_000, lon: -12_090_000 }),

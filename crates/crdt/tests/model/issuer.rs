@@ -48,7 +48,7 @@ impl Issuer {
                 let earlier = earlier.filter_map(|(id, entry)| Some((id.mark(), move_for(entry)?.version)));
                 let (marks, versions): (Vec<_>, Vec<_>) =
                     earlier.filter(|&(_, version)| version >= card.crew.version).unzip();
-                let version = versions.into_iter().fold(card.crew.version, u32::max) + 1;
+                let version = versions.into_iter().fold(card.crew.version, u64::max) + 1;
                 let is_listed = covers(target, card.crew.value) || bug == Some(Bug::ListsEveryone);
                 let after = marks.into_iter().chain(card.last_move()).collect();
                 let movers = Movers { after, ..is_listed.then_some((DEVICE, version)).into_iter().collect() };

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use echelon_crdt::{
     Action, Body, Cancel, Card, Clearing, CommandId, Entry, EventId, Fix, Header, IdSet, IssuedAt, Lineage, Location,
     Movers, Note, Point, Provenance, Receipts, Register, Said, Sample, Snapshot, Stat, StreamId, Sweep, Totals, Track,
-    TrackId, Values, Visit, Visits, Witness,
+    TrackId, Values, Visit, Visits, Witness, load_version, store_version,
 };
 use echelon_incident::layout::{Decode, Encode, Result, layouts};
 use echelon_incident::{Amendment, Amounts, Change, Heritage, Newcomer, NodeId};
@@ -35,12 +35,11 @@ layouts! { Stored:
         0 = Enrol { 0: Box<Newcomer> }, 1 = Revoke { 0: NodeId }, 2 = Replace { 0: Box<Newcomer>, 1: Box<Heritage> },
     }
 
-    struct Register<NodeId> { version: u32, value: NodeId }
-    struct Register<Values> { version: u32, value: Values }
+    struct Register<Values> { version: u64, value: Values }
     struct Provenance { moved_by: Lineage, order: Option<[u8; 4]>, visits: Visits, set_by: Lineage }
     struct Lineage { forgotten: u32, starts: Vec<[u8; 4]> }
     struct Visits { 0: Vec<Visit> }
-    struct Visit { crew: NodeId, version: u32, before_s: u32, is_exact: bool }
+    struct Visit { crew: NodeId, version: u64, before_s: u32, is_exact: bool }
     struct Stat { count: u32, sum: i64, min: i32, max: i32 }
 
     struct StreamId { issuer: NodeId, epoch: u32, incarnation: [u8; 4] }
@@ -80,6 +79,19 @@ layouts! { Stored:
     struct Witness { unit: NodeId, signature: Signature }
     struct Location { version: (u32, u64), fix: Fix }
     enum Clearing { 0 = Own { 0: Option<Witness> }, 1 = ByUnit { unit: NodeId, text: String, signature: Signature } }
+}
+
+impl Encode<Stored> for Register<NodeId> {
+    fn encode(&self, out: &mut Vec<u8>) {
+        Encode::<Stored>::encode(&(store_version(self.version), self.value), out);
+    }
+}
+
+impl Decode<Stored> for Register<NodeId> {
+    fn decode(bytes: &mut &[u8]) -> Result<Self> {
+        let (stored, value) = Decode::<Stored>::decode(bytes)?;
+        Ok(Self { version: load_version(stored), value })
+    }
 }
 
 /// More sets than there are rungs.

@@ -39,7 +39,10 @@ fn sample() -> Sample {
 }
 
 fn actions() -> [Action; 5] {
-    let (to, movers) = (NodeId(7), [(NodeId(400), 1), (NodeId(401), 1), (NodeId(500), 1_025)].into_iter().collect());
+    let (to, movers) = (
+        NodeId(7),
+        [(NodeId(400), 1), (NodeId(401), 1), (NodeId(500), echelon_crdt::OWN_MOVE + 1)].into_iter().collect(),
+    );
     [
         Action::Evacuate,
         Action::Notice,
@@ -79,7 +82,7 @@ impl Dump {
 
     fn roster(&mut self) {
         let card = Card {
-            crew: Register { version: 1_025, value: NodeId(7) },
+            crew: Register { version: echelon_crdt::OWN_MOVE + 1, value: NodeId(7) },
             capabilities: Register { version: 2, value: values() },
             tag: None,
             past: Default::default(),

@@ -67,7 +67,7 @@ impl Replica {
     }
 
     /// The radio that a reassignment lists, which is this device or one that it replaces, and the version that it gives.
-    pub(super) fn listing_in(&self, id: CommandId, entry: &Entry, device: NodeId) -> Option<(NodeId, u32)> {
+    pub(super) fn listing_in(&self, id: CommandId, entry: &Entry, device: NodeId) -> Option<(NodeId, u64)> {
         let action = &entry.body.as_ref()?.action;
         let version = |radio| match self.names_no_one(entry) {
             true => self.version_in_old_reassignment(id, entry.header.target, radio),

@@ -2,6 +2,7 @@
 
 use echelon_crdt::{
     Card, CommandId, Entry, IssuedAt, Mark, OWN_MOVE, Precedence, Receipts, Register, Span, Time, fingerprint,
+    load_version, store_version,
 };
 use echelon_incident::{Heritage, NodeId};
 
@@ -35,18 +36,18 @@ impl Replica {
 
     /// The version up to which the reassignments of an earlier radio have lost to a move of its own, or of a radio after it.
     /// News of such a move may come after the enrolment.
-    fn over_up_to(&self, radio: NodeId, heir: NodeId) -> u32 {
+    fn over_up_to(&self, radio: NodeId, heir: NodeId) -> u64 {
         let Some(newcomer) = self.amendments.newcomer(heir) else { return 0 };
         let Some(place) = newcomer.replaces.iter().position(|&other| other == radio) else { return 0 };
-        let signed = newcomer.moves.get(place).copied().unwrap_or(0);
+        let signed = newcomer.moves.get(place).map_or(0, |&stored| load_version(stored.into()));
         signed.max(self.beaten_by_own_moves(&newcomer.replaces[place..]))
     }
 
     /// The same from the cards alone, for the first of these radios.
-    fn beaten_by_own_moves(&self, radios: &[NodeId]) -> u32 {
+    fn beaten_by_own_moves(&self, radios: &[NodeId]) -> u64 {
         let last_own_move = |&radio: &NodeId| self.card(radio).crew.version / OWN_MOVE * OWN_MOVE;
         let [first, later @ ..] = radios else { return 0 };
-        if later.iter().any(|radio| last_own_move(radio) > 0) { u32::MAX } else { last_own_move(first) }
+        if later.iter().any(|radio| last_own_move(radio) > 0) { u64::MAX } else { last_own_move(first) }
     }
 
     /// A device's card. That of a radio that has yet to move names the move that its enrolment does.
@@ -67,7 +68,8 @@ impl Replica {
             if card.crew.version > 0 || card.past.order == Some(enrolment_mark(heir)) {
                 return None;
             }
-            if left.version / OWN_MOVE > self.amendments.newcomer(heir)?.moves.last()? / OWN_MOVE {
+            let heard = *self.amendments.newcomer(heir)?.moves.last()?;
+            if heard < u32::MAX && left.version / OWN_MOVE > load_version(heard.into()) / OWN_MOVE {
                 return Some(left.value).filter(|&crew| crew != self.crew_of(device));
             }
             heir = last;
@@ -103,7 +105,7 @@ impl Replica {
     pub fn bequeath(&self, radios: &[NodeId], heir: NodeId, is_crew_named: bool, now: Time) -> (Vec<u32>, Heritage) {
         let Some(&last) = radios.last() else { return Default::default() };
         let card = self.card_in_contest(last);
-        let mut moves: Vec<u32> = (0..radios.len())
+        let mut moves: Vec<u64> = (0..radios.len())
             .map(|place| self.beaten_by_own_moves(&radios[place..]).max(self.over_up_to(radios[place], last)))
             .collect();
         // A card from before moves had marks has only its version to go by.
@@ -129,6 +131,8 @@ impl Replica {
         overruled.sort_by_key(|id| std::cmp::Reverse((self.commands[id].issued.time(), *id)));
         let overruled = overruled.into_iter().take(OVERRULED_MAX).map(CommandId::mark).collect();
         let decided_by = if is_crew_named { Some(enrolment_mark(heir)) } else { card.last_move() };
+        // Past what an enrolment can hold, the cards say the rest.
+        let moves = moves.into_iter().map(|version| store_version(version).try_into().unwrap_or(u32::MAX)).collect();
         (moves, Heritage { decided_by, overruled })
     }
 }

@@ -19,7 +19,7 @@ impl Replicating<'_> {
         self.post_onward(None, &question, |_, way, _| way == Way::Up);
     }
 
-    pub(super) fn tell_since_when(&mut self, device: NodeId, version: u32, from: NodeId) {
+    pub(super) fn tell_since_when(&mut self, device: NodeId, version: u64, from: NodeId) {
         if self.is_device {
             return;
         }
@@ -30,7 +30,7 @@ impl Replicating<'_> {
         self.post_onward(Some(from), &Message::SinceWhen(device, version), |_, way, _| way == Way::Up);
     }
 
-    pub(super) fn receive_since(&mut self, device: NodeId, version: u32, age: Age, origin: Origin) {
+    pub(super) fn receive_since(&mut self, device: NodeId, version: u64, age: Age, origin: Origin) {
         if !self.is_from_above(Some(origin.peer)) {
             return;
         }
@@ -46,7 +46,7 @@ impl Replicating<'_> {
     }
 
     /// A radio that has yet to move was put in its crew by its enrolment.
-    fn knows_move(&self, device: NodeId, version: u32) -> bool {
+    fn knows_move(&self, device: NodeId, version: u64) -> bool {
         let card = self.replica.card_in_contest(device);
         card.crew.version == version && (version > 0 || card.last_move().is_some())
     }

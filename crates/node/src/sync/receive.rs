@@ -46,7 +46,7 @@ impl Replicating<'_> {
             Item::Receipts { id, rung, devices } => self.merge_receipts(id, rung, &devices, source),
             Item::Answer { id, device, said } => self.receive_answer(id, device, &said, peer),
             // No version could correct this lie, so the device stays where it is, and gets that crew's orders.
-            Item::Card { device, card, .. } if device == self.me && card.crew.version == u32::MAX => {}
+            Item::Card { device, card, .. } if device == self.me && card.crew.version == u64::MAX => {}
             Item::Card { device, card, stay } => {
                 let Stay { length, is_exact } = stay.unwrap_or_default();
                 self.merge_card(device, &card, LastMove { by: built_by - length.span(), is_exact }, source);

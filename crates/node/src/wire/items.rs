@@ -188,9 +188,9 @@ pub enum Message {
     /// Asks for copies of these numbers of a stream that are not hearsay, or for word of their end.
     Doubted(StreamId, IdSet),
     /// Asks each unit above a device since when it has been in its crew, which has this version.
-    SinceWhen(NodeId, u32),
+    SinceWhen(NodeId, u64),
     /// For at least this long.
-    Since(NodeId, u32, Age),
+    Since(NodeId, u64, Age),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

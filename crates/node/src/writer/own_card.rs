@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use echelon_crdt::{
     Card, CommandId, Incarnation, LOST_WRITES_MAX, Lineage, Register, Ruling, SECOND, Span, Time, Values, fingerprint,
+    store_version,
 };
 use echelon_incident::NodeId;
 use ed25519_dalek::SigningKey;
@@ -100,7 +101,10 @@ impl OwnCard {
 /// `None` if it has never moved.
 pub(super) fn tag_of(crew: &Register<NodeId>, key: &SigningKey) -> Option<[u8; 4]> {
     let key = blake3::derive_key("echelon 3 moves", key.as_bytes());
-    let hash = blake3::keyed_hash(&key, [crew.version, crew.value.0].map(u32::to_be_bytes).as_flattened());
+    // A version that is stored in 32 bits is tagged in as many, as disks hold such tags.
+    let stored = store_version(crew.version);
+    let version = &stored.to_be_bytes()[if u32::try_from(stored).is_ok() { 4 } else { 0 }..];
+    let hash = blake3::keyed_hash(&key, &[version, &crew.value.0.to_be_bytes()].concat());
     hash.as_bytes().first_chunk().copied().filter(|_| crew.version > 0)
 }
 
@@ -146,7 +150,7 @@ impl Writing<'_> {
 
     /// Before a neighbour's card is merged. If it is this device's, it replaces only what it is known to have followed.
     pub fn weigh_own_card(&mut self, device: NodeId, theirs: &Card) {
-        if device != self.sync.me || theirs.crew.version == u32::MAX {
+        if device != self.sync.me || theirs.crew.version == u64::MAX {
             return;
         }
         self.refute_false_move(theirs);

@@ -33,7 +33,7 @@ fn a_false_move_that_cannot_be_outbid_keeps_no_evacuation_from_the_device_and_a_
     let attachment = Some(Attachment { below: IdSet::of(relay.id().0), ..Attachment::default() });
     let advert = Item::Advert { version: 1, advert: Advert { attachment, ..Advert::default() } };
     let card = Card {
-        crew: Register { version: u32::MAX, value: relay.id() },
+        crew: Register { version: u64::MAX, value: relay.id() },
         ..Card::at_home(relay.id(), Default::default())
     };
     let lie = Item::Card { device: cluster.id(DEVICE), card, stay: None };

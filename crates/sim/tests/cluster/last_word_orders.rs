@@ -52,3 +52,38 @@ fn a_units_order_follows_a_device_that_two_earlier_ones_have_moved() {
     cluster.heal();
     assert_obeys(&mut cluster, "ic", &id, OTHER_TEAM);
 }
+
+#[test]
+fn a_device_still_moves_after_a_season_of_placements() {
+    let mut cluster = Cluster::ready("1x2x3x1", 3);
+    for _ in 0..66_000 / 1_000 {
+        let calls: Vec<_> = (0..1_000).map(|_| cluster.begin_call(DEVICE, place(CREW))).collect();
+        cluster.run_for(5 * SECOND);
+        assert!(calls.into_iter().all(|call| cluster.take_outcome(call).is_some()));
+    }
+    cluster.restart(DEVICE, StartDisk::Kept);
+    for crew in ["d1-s1-c2", CREW, LAST] {
+        cluster.at(DEVICE).call(place(crew)).unwrap();
+        cluster.expect("the move", |cluster| cluster.at("ic").member(DEVICE).crew == crew);
+    }
+    let id = cluster.at("ic").issue(reassignment(DEVICE, OTHER_TEAM));
+    assert_obeys(&mut cluster, "ic", &id, OTHER_TEAM);
+}
+
+#[test]
+fn a_thousand_reassignments_do_not_pass_for_a_move_of_its_own() {
+    let mut cluster = Cluster::ready("1x1x3x1", 4);
+    cluster.at(DEVICE).call(place(LAST)).unwrap();
+    cluster.run_for(10 * SECOND);
+    cluster.cut(DEVICE);
+    for _ in 0..1_030 {
+        let id = cluster.at(STRIKE).issue(reassignment(DEVICE, LAST));
+        cluster.at(STRIKE).call(cancel(&id)).unwrap();
+    }
+    let id = cluster.at(STRIKE).issue(reassignment(DEVICE, CREW));
+    cluster.restart(STRIKE, StartDisk::Kept);
+    cluster.heal();
+    // Their bodies and cancellations are some 700 kB.
+    assert!(cluster.run_until(20 * MINUTE, |cluster| cluster.at(STRIKE).is_ready()));
+    assert_obeys(&mut cluster, STRIKE, &id, CREW);
+}

@@ -15,7 +15,7 @@ impl Replica {
     }
 
     /// If it is for this radio, the version that the radio's crew has after the move.
-    pub(super) fn version_in_old_reassignment(&self, id: CommandId, unit: NodeId, radio: NodeId) -> Option<u32> {
+    pub(super) fn version_in_old_reassignment(&self, id: CommandId, unit: NodeId, radio: NodeId) -> Option<u64> {
         let (tree, card) = (self.tree(), self.card(radio));
         if card.past.order == Some(id.mark()) {
             return Some(card.crew.version);
