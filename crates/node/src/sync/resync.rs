@@ -376,7 +376,9 @@ impl Replicating<'_> {
         let Some(exchange) = self.peers.exchange_mut(upstream).filter(|_| is_first) else { return };
         let Some(round) = &mut exchange.resync.round else { return };
         for key in lacked {
+            // An issuer below us stands between us and its targets, and knows its own sweeps.
             if let Key::Command(id, Part::Body) = key
+                && (id.issuer() == self.me || !self.incident.tree.contains(self.me, id.issuer()))
                 && round.unvouched.insert(id.stream)
             {
                 exchange.strays.add(id.stream);

@@ -97,6 +97,15 @@ fn a_radio_shows_the_last_copy_of_an_order_once_its_issuer_has_it_back() {
 }
 
 #[test]
+#[should_panic(expected = "bug 116")]
+fn open_a_second_start_does_not_make_a_radio_s_copy_true() {
+    let (mut cluster, id) = join_with_an_old_copy(true);
+    cluster.restart(DEVICE, StartDisk::Kept);
+    cluster.run_for(MINUTE);
+    assert_eq!(cluster.at(DEVICE).entries_for(&id), [], "bug 116");
+}
+
+#[test]
 fn a_copy_that_no_unit_vouches_for_holds_up_no_later_order() {
     let (mut cluster, first) = join_with_an_old_copy(false);
     // The crew's own radio brings the next from another team, which has no use for the first.

@@ -122,3 +122,14 @@ fn a_lost_radio_keeps_few_orders_in_memory_and_gets_every_cancellation_if_it_ret
         assert_eq!(entries.len(), ids.len());
     }
 }
+
+#[test]
+#[should_panic(expected = "bug 604")]
+fn open_an_issuer_names_a_lost_radio_in_any_number_of_roll_calls() {
+    let mut cluster = Cluster::ready("1x1x1x1", 6);
+    let ids = deliver(&mut cluster, "ic", (0..65).map(|_| evacuation("ic")));
+    cluster.cut(DEVICE);
+    cancel_all(&mut cluster, "ic", &ids);
+    cluster.run_for(2 * HOUR);
+    assert!(!ids.iter().any(|id| is_gone(&mut cluster, "ic", id)), "bug 604");
+}

@@ -1,0 +1,36 @@
+Status: partly fixed
+
+# A radio showed its own old copy of an order that had ended
+
+## Found by
+A model testing from outside, on real processes. The same race on a crew was found while fixing it, in virtual time.
+
+## How it showed
+A radio held another crew's evacuation, and was off while that was cancelled. It started, joined that crew, and showed the order. That happened when the crew was cut off and had never had
+the order, and with every link up once it had been swept. A crew that had been off over a sweep also gave an expired evacuation to its radio.
+
+## Cause
+The end of any comparison counted as a neighbour's word for all of a radio's commands, even those that the neighbour lacked. A finished stream's sweep is not compared, and came only in answer
+to the body, which was a race.
+
+## Fix
+- A body that units have had only from a device is hearsay, and is marked so on the wire (`sync/hearsay.rs`). A radio does not show its own copy of a command that its upstream lacked until a unit sends
+  one that is not hearsay. It asks every 2 s, and the question travels towards the issuer, whose copy always counts. Later orders pass it as repeats after their usual wait.
+- A unit whose first comparison finds that its upstream lacks a standing command asks about that stream, and the answer waits for the sweep. Only then does it vouch for its commands.
+
+Promise 13 forces a guess here: a radio that is cut off from every other copy does not show its own, even if it still stands.
+
+What is left: the mark is not saved, and a comparison does not carry it, so a second start of the radio or its crew takes the copy as vouched for. A radio that had no copy still shows hearsay,
+as that is how an order is carried to a cut-off crew. So a unit that has lost its sweeps with its disk can pass an ended order on, some seconds ahead of the sweep.
+
+## What failed
+These were ruled out on paper. A radio that kept its copy to itself would let an emptied issuer become current without it. Comparing finished streams' sweeps makes every
+comparison grow with the season. Comparing the mark would send each such body again every 45 s while a crew is cut off.
+
+## Cost
+A doubted order enters up to 2 s later for each link to the nearest other copy. A starting unit whose upstream lacks one of its own or a higher unit's commands waits one more round trip, and two if there is a sweep.
+Wire 4 has a new form of `Command` and a new message.
+
+## Test
+`ended_orders.rs`: `a_radio_shows_its_own_copy_of_an_order_only_once_a_unit_has_another`, `no_swept_order_enters_the_inbox_of_a_radio_that_was_off`, `nor_one_that_its_crew_held_while_both_were_off` and
+`a_copy_that_no_unit_vouches_for_holds_up_no_later_order` failed without the fix. `open_a_second_start_does_not_make_a_radio_s_copy_true` shows what is left.
