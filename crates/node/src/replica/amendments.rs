@@ -70,6 +70,12 @@ impl Amendments {
         earlier.chain([node]).filter(move |&other| self.current_radio(other) == node)
     }
 
+    /// The radios that now have the names of any of these that have been replaced.
+    pub fn successors_of(&self, devices: &IdSet) -> IdSet {
+        let replaced = devices.intersection(&self.retired);
+        replaced.iter().filter_map(|radio| Some(self.successors.get(&NodeId(radio))?.0)).collect()
+    }
+
     /// The radios whose names these devices have now.
     pub fn predecessors_of(&self, devices: &IdSet) -> IdSet {
         self.successors

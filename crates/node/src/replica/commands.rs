@@ -35,11 +35,20 @@ impl Replica {
         self.binds_in(id, entry, device, self.crew_of(device))
     }
 
-    /// A reassignment binds only those whom its issuer listed. It follows those whom an earlier one has taken away.
-    pub fn binds_in(&self, id: CommandId, entry: &Entry, device: NodeId, crew: NodeId) -> bool {
+    fn is_within(&self, id: CommandId, entry: &Entry, device: NodeId, crew: NodeId) -> bool {
         let (tree, target) = (self.tree(), entry.header.target);
         let unit = if self.amendments.current_radio(target) == device { id.issuer() } else { target };
-        let is_within = tree.is_unit(unit) && tree.contains(unit, crew);
+        tree.is_unit(unit) && tree.contains(unit, crew)
+    }
+
+    /// Whether a node that has only a command's header can tell that it is for this device.
+    pub fn plainly_binds(&self, id: CommandId, entry: &Entry, device: NodeId) -> bool {
+        self.is_within(id, entry, device, self.crew_of(device)) && self.binds(id, entry, device)
+    }
+
+    /// A reassignment binds only those whom its issuer listed. It follows those whom an earlier one has taken away.
+    pub fn binds_in(&self, id: CommandId, entry: &Entry, device: NodeId, crew: NodeId) -> bool {
+        let (tree, is_within) = (self.tree(), self.is_within(id, entry, device, crew));
         if !entry.is_reassignment() {
             return is_within;
         }

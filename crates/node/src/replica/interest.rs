@@ -210,7 +210,7 @@ impl Interest {
         }
         let here = IdSet::union(self.served().map(|served| devices.intersection(served)));
         match replica.commands().get(&id).filter(|_| rung == Receipts::LISTED) {
-            Some(entry) => here.iter().filter(|&device| !replica.binds(id, entry, NodeId(device))).collect(),
+            Some(entry) => here.iter().filter(|&device| !replica.plainly_binds(id, entry, NodeId(device))).collect(),
             None => here,
         }
     }

@@ -164,6 +164,11 @@ impl Replica {
         &self.dropped
     }
 
+    /// Whether the device was once below this node, and has been compacted away.
+    pub fn has_dropped(&self, device: NodeId) -> bool {
+        self.dropped.contains(device.0)
+    }
+
     /// Whether any of the device's newest values may be in a track that is on disk alone.
     pub fn needs_unfolding(&self, device: NodeId) -> bool {
         self.pasts.get(&device).is_some_and(|past| past.has_newest) || self.dropped.contains(device.0)

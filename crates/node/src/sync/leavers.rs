@@ -29,6 +29,14 @@ impl Leavers<'_> {
         issuer == self.me || (tree.is_command(self.me) && !is_near(device) && !is_near(self.replica.crew_of(device)))
     }
 
+    /// A unit drops the card of a visitor that has gone, and then can't tell which of its stays it had heard of.
+    pub fn keeps_card_of(&self, device: NodeId) -> bool {
+        let tree = self.replica.tree();
+        !self.replica.has_dropped(device)
+            || tree.is_command(self.me)
+            || tree.contains(tree.division_of(self.me), device)
+    }
+
     pub fn ended_in_time(&self, id: CommandId, device: NodeId, visit: &Visit) -> bool {
         let ended_by = visit.ended_by(self.replica.last_move(device).by);
         self.replica.commands()[&id].expires_at().is_none_or(|at| ended_by < at)

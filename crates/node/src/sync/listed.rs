@@ -85,7 +85,9 @@ impl Replicating<'_> {
                 && visits.iter().any(|visit| match leavers.judge(id, device, visit) {
                     Verdict::Left => true,
                     // For a command that it has lost, it may have heard of this stay before, and known better.
-                    Verdict::MayHaveLeft => self.is_kept(id) && leavers.ended_in_time(id, device, visit),
+                    Verdict::MayHaveLeft => {
+                        self.is_kept(id) && leavers.keeps_card_of(device) && leavers.ended_in_time(id, device, visit)
+                    }
                     Verdict::WasNoTarget => false,
                 })
         };
@@ -108,16 +110,33 @@ impl Replicating<'_> {
         // An old card, which a later one is about to replace, must not list anyone.
         let placed = if self.progress.heard.has(self.replica.crew_of(device)) { one.clone() } else { IdSet::default() };
         self.own_commands(|entry| !entry.expired).into_iter().for_each(|id| self.list_among(id, &placed));
+        self.list_heir(device);
         self.each_onward(None, |replica, _, way, exchange| {
             let is_there = way == Way::Down && exchange.interest.serves(device);
             let listed = replica.receipts.iter().filter(|(_, all)| is_there && all.has(Receipts::LISTED, device));
             for (&id, _) in listed {
-                if replica.commands().get(&id).is_some_and(|entry| !replica.binds(id, entry, device)) {
+                if replica.commands().get(&id).is_some_and(|entry| !replica.plainly_binds(id, entry, device)) {
                     exchange.outbox.owe_receipts(Class::Roster, id, Receipts::LISTED, &one);
                 }
             }
             is_there
         });
+    }
+
+    /// A roll call names a call sign, so a new radio is listed wherever the last was, and any cancellation follows it. The issuer
+    /// may be out of reach, and `ic` is not.
+    fn list_heir(&mut self, device: NodeId) {
+        let earlier: IdSet = self.replica.amendments.with_predecessors(device).map(|radio| radio.0).collect();
+        if earlier.len() < 2 {
+            return;
+        }
+        let was_listed = |&(id, receipts): &(&CommandId, &Receipts)| {
+            (id.issuer() == self.me || self.incident.tree.is_command(self.me))
+                && receipts.rung(Receipts::LISTED).is_some_and(|listed| listed.meets(&earlier))
+        };
+        for id in self.replica.receipts.iter().filter(was_listed).map(|(&id, _)| id).collect::<Vec<_>>() {
+            self.merge_receipts(id, Receipts::LISTED, &IdSet::of(device.0), None);
+        }
     }
 
     /// Receipts that came ahead of their command could not be sent to its target, which was not known.
@@ -144,12 +163,14 @@ impl Replicating<'_> {
 
     fn list_among(&mut self, id: CommandId, among: &IdSet) {
         let listed = to_list(self.replica, id, &self.replica.commands()[&id], among);
-        self.merge_receipts(id, Receipts::LISTED, &listed, None);
+        let heirs = self.replica.receipts.get(&id).and_then(|receipts| receipts.rung(Receipts::LISTED));
+        let heirs = heirs.map(|listed| self.replica.amendments.successors_of(listed)).unwrap_or_default();
+        self.merge_receipts(id, Receipts::LISTED, &IdSet::union([listed, heirs]), None);
     }
 }
 
 /// No one can leave the incident, so `ic` needs no list for the main order, nor for one to a device.
-pub(super) fn needs_list(replica: &Replica, id: CommandId, entry: &Entry) -> bool {
+pub fn needs_list(replica: &Replica, id: CommandId, entry: &Entry) -> bool {
     let (tree, target) = (replica.tree(), entry.header.target);
     !tree.is_command(id.issuer()) || (!tree.is_command(target) && tree.is_unit(target))
 }

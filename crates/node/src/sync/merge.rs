@@ -240,7 +240,7 @@ impl Replicating<'_> {
             .get(&id)
             .filter(|entry| entry.cancel.is_some() && matches!(rung, Receipts::APPLIED | Receipts::LISTED))
         {
-            let has_left = |device: &NodeId| !self.replica.binds(id, entry, *device);
+            let has_left = |device: &NodeId| !self.replica.plainly_binds(id, entry, *device);
             for device in new.iter().map(NodeId).filter(has_left).collect::<Vec<_>>() {
                 self.send_after(device, id, Part::Cancel);
             }

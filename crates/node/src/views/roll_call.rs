@@ -11,7 +11,7 @@ use super::View;
 use super::listing::{Lane, Read, Rows};
 use crate::client::Outcome;
 use crate::client::digest;
-use crate::sync::{Leavers, Verdict};
+use crate::sync::{Leavers, Verdict, needs_list};
 
 #[derive(Default, Serialize)]
 pub(super) struct Roll {
@@ -117,8 +117,16 @@ impl View<'_> {
         let target = replica.amendments.current_radio(entry.header.target);
         // A reassignment may follow a device out of its target, but only the nodes that hold that device's card can tell.
         let mut bound = replica.bound_by(id, entry).intersection(&replica.members(target));
-        let named =
-            if tree.is_device(target) { replica.members(target) } else { replica.on_roster(&rung(Receipts::LISTED)) };
+        let listed = rung(Receipts::LISTED);
+        let named = match tree.is_device(target) {
+            true => replica.members(target),
+            false => replica.on_roster(&IdSet::union([replica.amendments.successors_of(&listed), listed])),
+        };
+        // An expired command gains no targets. Its issuer's list is whole once this node is current.
+        let has_list = needs_list(replica, id, entry) && replica.own_interest().holds_roll_call(replica, id);
+        if entry.expired && has_list && !self.staleness(target).0 {
+            bound = bound.intersection(&named);
+        }
         // While it catches up, a device's old moves can reach the issuer before the latest, so it leaves no one out.
         if let Some(possible) = self.replicator.possible_targets(id).filter(|_| self.staleness(target).0) {
             bound.join(&replica.on_roster(possible).minus(&named));
@@ -146,14 +154,17 @@ impl View<'_> {
     }
 
     /// Those who were in the target at a time that no node can place before or after the issue. An issuer that has kept the
-    /// command knows which stays it had heard of, and so has listed the others.
+    /// command knows which stays it had heard of, and so has listed the others, unless they are of a visitor.
     fn maybe_left(&self, id: CommandId, entry: &Entry, roll: &Roll) -> Vec<String> {
-        if entry.expired || (id.issuer() == self.me && self.replicator.has_kept(id, self.saver)) {
+        if entry.expired {
             return Vec::new();
         }
         let leavers = Leavers { replica: self.replica, me: self.me, started_at: self.started_at, now: self.now };
         let devices = self.replica.on_roster(&leavers.all(id, Verdict::MayHaveLeft)).minus(&roll.targets);
-        let mut names: Vec<String> = devices.iter().map(|device| self.name(NodeId(device))).collect();
+        let is_kept = id.issuer() == self.me && self.replicator.has_kept(id, self.saver);
+        let is_unknown = |&device: &NodeId| !is_kept || !leavers.keeps_card_of(device);
+        let mut names: Vec<String> =
+            devices.iter().map(NodeId).filter(is_unknown).map(|device| self.name(device)).collect();
         names.sort();
         names
     }

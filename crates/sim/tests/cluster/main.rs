@@ -30,6 +30,7 @@ mod last_word_answers;
 mod last_word_orders;
 mod last_word_positions;
 mod last_word_radios;
+mod last_word_roll_calls;
 mod last_word_search;
 mod link_faults;
 mod long_items;

@@ -1,0 +1,96 @@
+//! A roll call names call signs, whatever becomes of their radios, and no one who was never a target.
+
+use crate::support::*;
+use echelon_api::NewCommand;
+use echelon_sim::{Cluster, SECOND, StartDisk};
+
+const OTHER_TEAM: &str = "d1-s2-c1";
+
+fn move_to(cluster: &mut Cluster, device: &str, crew: &str) {
+    cluster.at(device).call(place(crew)).unwrap();
+    cluster.expect("the move", |cluster| {
+        cluster.at("ic").roster(crew).members.iter().any(|member| member.device == device)
+    });
+}
+
+#[test]
+fn a_leavers_name_stays_when_its_radio_is_replaced_and_a_cancellation_follows_the_new_one() {
+    for issuer in ["ic", STRIKE] {
+        let mut cluster = Cluster::ready("1x2x1x2", 1);
+        cluster.cut(DEVICE);
+        cluster.at(DEVICE).call(place(OTHER_TEAM)).unwrap();
+        let id = cluster.at(issuer).evacuate(CREW);
+        cluster.run_for(20 * SECOND);
+        cluster.heal();
+        cluster.expect("it has left", |cluster| cluster.at(issuer).roll_call(&id).left == [DEVICE]);
+        cluster.run_for(MINUTE);
+        cluster.kill(DEVICE);
+        let credentials = enrol(&mut cluster, replacement(DEVICE));
+        let mut radio = switch_on(&cluster, credentials);
+        radio.run_for(&mut cluster, MINUTE);
+        assert_eq!(cluster.at(issuer).roll_call(&id).left, [DEVICE]);
+        cluster.at(issuer).call(cancel(&id)).unwrap();
+        assert!(cluster.at(issuer).roll_call(&id).pending.contains(&DEVICE.to_owned()));
+        radio.expect(&mut cluster, "no one is pending", |_, cluster| {
+            cluster.at(issuer).roll_call(&id).pending.is_empty()
+        });
+    }
+}
+
+#[test]
+fn a_replacement_confirms_the_cancellation_of_an_order_that_has_since_expired() {
+    let mut cluster = Cluster::ready("1x2x1x1", 2);
+    let id = cluster.at(STRIKE).issue(NewCommand { expires_s: Some(8), ..evacuation(DEVICE) });
+    cluster.expect_delivery(DEVICE, &id);
+    cluster.at(STRIKE).call(cancel(&id)).unwrap();
+    cluster.run_for(20 * SECOND);
+    move_to(&mut cluster, DEVICE, OTHER_TEAM);
+    cluster.kill(DEVICE);
+    let credentials = enrol(&mut cluster, replacement(DEVICE));
+    switch_on(&cluster, credentials).run_for(&mut cluster, MINUTE);
+    assert_eq!(cluster.at(STRIKE).roll_call(&id).pending, [""; 0]);
+}
+
+#[test]
+fn the_cancellation_of_a_reassignment_follows_one_whom_another_has_taken_away() {
+    let mut cluster = Cluster::ready("1x2x2x1", 3);
+    cluster.cut("d1");
+    cluster.at(STRIKE).issue(reassignment(DEVICE, OTHER_TEAM));
+    cluster.run_for(20 * SECOND);
+    let id = cluster.at("ic").issue(reassignment(CREW, "d1-s1-c2"));
+    cluster.at("ic").call(cancel(&id)).unwrap();
+    cluster.run_for(20 * SECOND);
+    cluster.heal();
+    cluster.expect("no one is pending", |cluster| cluster.at("ic").roll_call(&id).pending.is_empty());
+}
+
+#[test]
+fn a_visit_that_the_issuer_has_forgotten_does_not_make_a_leaver() {
+    const VISITOR: &str = "d2-s1-c1-u1";
+    let mut cluster = Cluster::ready("2x1x2x1", 4);
+    for crew in [CREW, "d2-s1-c1"] {
+        move_to(&mut cluster, VISITOR, crew);
+        cluster.run_for(30 * SECOND);
+    }
+    let id = cluster.at(CREW).evacuate(CREW);
+    cluster.restart(VISITOR, StartDisk::Kept);
+    assert!(cluster.run_until(20 * MINUTE, |cluster| cluster.at(CREW).counter("held_cards") == 0));
+    move_to(&mut cluster, VISITOR, "d1-s1-c2");
+    cluster.run_for(MINUTE);
+    let roll = cluster.at(CREW).roll_call(&id);
+    assert_eq!((roll.targets, roll.left), (1, Vec::new()));
+}
+
+#[test]
+fn an_expired_order_gains_no_target() {
+    let mut cluster = Cluster::ready("1x1x2x2", 5);
+    cluster.kill(MATE);
+    let id = cluster.at("ic").issue(NewCommand { expires_s: Some(15), ..evacuation(CREW) });
+    cluster.run_for(40 * SECOND);
+    move_to(&mut cluster, "d1-s1-c2-u1", CREW);
+    cluster.run_for(MINUTE);
+    for node in [CREW, "ic"] {
+        let roll = cluster.at(node).roll_call(&id);
+        assert_eq!((roll.targets, roll.pending), (2, vec![MATE.to_owned()]));
+    }
+}
