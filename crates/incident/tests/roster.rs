@@ -42,6 +42,22 @@ fn each_device_is_where_its_row_puts_it_with_what_it_can_do() {
 }
 
 #[test]
+fn no_row_is_invented_or_set_apart_by_how_it_was_typed() {
+    let clean = read(format!("{HEADER},notes\nA,S,Tahoe,E1,\nA,S,Tahoe,E2,")).unwrap().tree;
+    for second in [
+        "division,strike_team,crew,device,notes,\nA,S,Tahoe,E2,",
+        "DIVISION,Strike Team,CREW,Call Sign,Notes\nA,S,Tahoe,E2,",
+        "A,S, \"Tahoe\",E2,",
+        "A,S,Tahoe\u{200e},E2,",
+        "A,S,Tahoe,E2,\"needs:\nfuel, water, food, gloves\"",
+    ] {
+        assert_eq!(read(format!("{HEADER},notes\nA,S,Tahoe,E1,\n{second}")).unwrap().tree, clean, "{second}");
+    }
+    let ics = "Request #,Division/Group,Strike Team/Task Force,Resource Name,Radio Call Sign";
+    assert_eq!(read(format!("{ics}\nE-14.1,A,S,Tahoe,E1\nE-14.2,A,S,Tahoe,E2")).unwrap().tree, clean);
+}
+
+#[test]
 fn untidy_files_give_the_same_incident() {
     let utf_16 = format!("\u{feff}{}", resaved(b'\t', |_| {})).encode_utf16().flat_map(u16::to_le_bytes).collect();
     let texts = [
@@ -115,6 +131,12 @@ fn a_refusal_names_the_row_and_the_cause() {
         ("", &format!("A,S,C,{long}"), "is 81 bytes long"),
         ("", "A,S,C,E\u{1b}[2J", "control code U+001B"),
         ("", "", "there are 0 rows"),
+        (",notes", "A,S,C,E1,\"\nA,S,C,E2,\nA,S,C,E3,has 2\" hose", "row 3: a lone quotation mark joins"),
+        (",notes,age", "A,S,C,E1,\"tall\nA,S,C,E2,6'2\"\nA,S,C,E3,", "row 3: a lone quotation mark joins"),
+        (",kind", "A,S,C, \"Peña, José\"", "row 3: a lone quotation mark joins"),
+        ("", "A,S,Tahoe,E1\nA,S,Tahoe\u{200d},E2", "row 4: crew"),
+        ("", "A,S,C,E1\nCrew,Strike Team,Division,Call Sign\nC,S,A,E2", "row 4: this header names other columns"),
+        (",medic", "A,S,C,E1,x\ndivision,strike_team,crew,device,sawyer\nA,S,C,E2,x", "row 4: this header names"),
         (",notes", "A,S,C,E1,\"tall\nA,S,C,E2,", "row 3: a quotation mark is never closed"),
         (",medic", "A,S,C,E1,maybe", "row 3: medic is \"maybe\"; give yes, no"),
         (",pump_lpm", "A,S,C,E1,1.000", "row 3: pump_lpm is \"1.000\""),

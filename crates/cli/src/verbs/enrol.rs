@@ -45,14 +45,14 @@ pub fn enrol(args: EnrolArgs) -> Result<()> {
     let session = args.session.open()?;
     let device = name::tidy(&args.device);
     anyhow::ensure!(!device.is_empty(), "the name is empty; give the device's call sign");
-    let spare = SpareFolder::prepare(&args.session.target.dir, &device, args.out.as_deref())
+    let spare = SpareFolder::prepare(&args.session.target.dir, &device, args.out.as_deref(), args.key.key.as_deref())
         .with_context(|| format!("{device:?} was not enrolled, as its folder can't be made"))?;
     let capabilities = (!args.capabilities.is_empty()).then(|| args.capabilities.into_iter().collect());
     let device = NewDevice { device, crew: args.crew, kind: args.kind, capabilities, replace: args.replace };
     let enrolled = call!(session, Request::Enrol { device, key: args.key.key } => Enrolled)?;
-    let folder = spare
-        .fill(&enrolled.key, args.listen)
-        .context("the device was enrolled, but has no folder; enrol it again with --replace")?;
+    let folder = spare.fill(&enrolled.key, args.listen).context(
+        "the device was enrolled, but has no folder; repeat this with the same --key, or enrol it again with --replace",
+    )?;
     session.show(&enrolled, |enrolled| {
         let fate = if enrolled.replaced { " Its earlier radio is shut out wherever the news reaches." } else { "" };
         line(format_args!("Enrolled {} in {}.{fate}", enrolled.device, enrolled.crew))?;
@@ -76,6 +76,10 @@ pub fn revoke(args: RevokeArgs) -> Result<()> {
     let session = args.session.open()?;
     let request = Request::Revoke { revocation: Revocation { device: args.device }, key: args.key.key };
     session.show(&call!(session, request => Revoked)?, |Revocation { device }| {
-        line(format_args!("Revoked {device}. It is off the roster, and is shut out wherever the news reaches."))
+        line(format_args!("Revoked {device}. It is off the roster, and is shut out wherever the news reaches."))?;
+        if !session.status()?.links.iter().any(|link| link.up) {
+            line("CUT OFF: no division is in reach, so only this node's disk has it. If that disk is lost first, revoke again.")?;
+        }
+        Ok(())
     })
 }

@@ -1,7 +1,7 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 
-use echelon_incident::{Authority, NodeId, Settings, Tree};
+use echelon_incident::{Amendment, Authority, Change, Newcomer, NodeId, Settings, Tree};
 use tempfile::TempDir;
 
 use super::*;
@@ -91,4 +91,30 @@ fn a_claim_outlasts_the_removal_of_data() {
     assert!(problem(folder.claim()).contains("another process"));
     drop(claim);
     folder.claim().unwrap();
+}
+
+fn enrolled_key(ic: &NodeFolder) -> String {
+    let (incident, credentials) = ic.identity().unwrap();
+    let device = NodeId(incident.tree.spares_in(NodeId(3)).iter().next().unwrap());
+    let (name, kind) = ("Drone".to_owned(), String::new());
+    let newcomer =
+        Newcomer { device, name, kind, capabilities: Default::default(), replaces: Vec::new(), moves: Vec::new() };
+    credentials.for_newcomer(Amendment::sign(Change::Enrol(newcomer.into()), &credentials).into()).to_text()
+}
+
+#[test]
+fn an_enrolment_that_is_repeated_makes_its_folder_whole_and_then_leaves_it_alone() {
+    let (temp, dir) = incident();
+    let (key, card, book) =
+        (enrolled_key(&dir.node(NodeId(0))), temp.path().join("card"), temp.path().join("addresses.txt"));
+    let prepare = |request| SpareFolder::prepare(temp.path(), "Drone", Some(&card), Some(request));
+    let (first, addresses) = (prepare("k").unwrap(), fs::read(&book).unwrap());
+    fs::remove_file(&book).unwrap();
+    assert!(first.fill(&key, None).is_err() && !card.exists(), "half a folder would pass for a whole one");
+    fs::write(&book, addresses).unwrap();
+
+    let token = || fs::read(prepare("k").unwrap().fill(&key, None).unwrap().path().join("api.token")).unwrap();
+    assert_eq!(token(), token());
+    assert!(card.join("addresses.txt").exists());
+    assert!(problem(prepare("another")).contains("exists"));
 }

@@ -7,7 +7,12 @@ use crate::{Catalogue, SettingError};
 
 pub const TIERS: [&str; 4] = ["division", "strike_team", "crew", "device"];
 /// For each of those, what else it may be called where nothing has that name.
-const OTHER_TITLES: [&[&str]; 4] = [&["div"], &["strike"], &["resource"], &["callsign"]];
+const OTHER_TITLES: [&[&str]; 4] = [
+    &["div", "division/group", "div/group"],
+    &["strike", "strike team/task force", "st/tf", "task force"],
+    &["resource", "resource name", "resource identifier"],
+    &["callsign", "radio call sign"],
+];
 
 pub struct Columns {
     pub tiers: [usize; 4],
@@ -34,6 +39,18 @@ fn tier_position(header: &Row, tier: usize) -> Option<usize> {
 
 pub fn missing_tiers(row: &Row) -> Vec<&'static str> {
     (0..TIERS.len()).filter(|&tier| tier_position(row, tier).is_none()).map(|tier| TIERS[tier]).collect()
+}
+
+/// The place of each tier's column, if the row names them all.
+pub fn tier_positions(row: &Row) -> Option<Vec<usize>> {
+    (0..TIERS.len()).map(|tier| tier_position(row, tier)).collect()
+}
+
+/// Whether a later header has each column where the first has it, however it is spelled.
+pub fn repeats(header: &Row, row: &Row) -> bool {
+    let tiers = tier_positions(header).unwrap_or_default();
+    let is_same = |index| tiers.contains(&index) || key(header.cell(index)) == key(row.cell(index));
+    tier_positions(row).as_ref() == Some(&tiers) && (0..header.cells.len().max(row.cells.len())).all(is_same)
 }
 
 impl Columns {

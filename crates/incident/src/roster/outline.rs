@@ -35,7 +35,8 @@ pub struct Outline {
 /// orders. A break between two digits counts, so `1-2` is not `12`.
 fn spoken(name: &str) -> String {
     let mut spoken = String::new();
-    for word in name::fold(name).split([' ', '.', ',', '-', '_', '#', '\'']) {
+    let silent = [' ', '.', ',', '-', '_', '#', '\'', '"', '\u{200c}', '\u{200d}', '\u{fe0e}', '\u{fe0f}'];
+    for word in name::fold(name).split(silent) {
         if spoken.ends_with(char::is_numeric) && word.starts_with(char::is_numeric) {
             spoken.push(' ');
         }

@@ -1,5 +1,7 @@
 //! Turns a file that a spreadsheet saved into tidy cells, numbered as the spreadsheet numbers its rows.
 
+use std::collections::HashSet;
+
 use super::columns::{self, TIERS};
 use super::ditto;
 use crate::{SettingError, name};
@@ -12,8 +14,10 @@ const TITLE_ROWS_MAX: usize = 100;
 pub struct Row {
     pub number: usize,
     pub cells: Vec<String>,
-    /// Whether two ditto marks were read as the quotation marks around one cell, which swallows all between them.
-    has_swallowed: bool,
+    /// Whether a quotation mark that was meant as a ditto has opened a cell, or one that was meant to open a cell has not.
+    has_stray_mark: bool,
+    /// The later lines of its cells, each split as a row would be.
+    inner_lines: Vec<Vec<String>>,
 }
 
 impl Row {
@@ -48,15 +52,37 @@ impl Sheet {
         if let Some(Row { number, .. }) = rows.pop().filter(|last| last.cells != [END]) {
             return Err(SettingError(format!("row {number}: a quotation mark is never closed; close or remove it")));
         }
-        if let Some(Row { number, .. }) = rows.iter().find(|row| row.has_swallowed) {
+        if let Some(Row { number, .. }) = find_swallower(&rows) {
             let advice = "write out what it stands for, or save the file from a spreadsheet";
             return Err(SettingError(format!("row {number}: a lone quotation mark joins several cells; {advice}")));
         }
         let header = rows.remove(0);
-        rows.retain(|row| row.cells != header.cells && row.cells.iter().any(|cell| !cell.is_empty()));
+        rows.retain(|row| !columns::repeats(&header, row) && row.cells.iter().any(|cell| !cell.is_empty()));
+        if let Some(Row { number, .. }) = rows.iter().find(|row| columns::tier_positions(row).is_some()) {
+            let advice = format!("give every list the columns of row {}", header.number);
+            return Err(SettingError(format!("row {number}: this header names other columns; {advice}")));
+        }
         ditto::fill_in(&mut rows);
         Ok(Self { header, rows })
     }
+}
+
+/// Two stray marks make one cell of all between them. A note may have several lines too, but those don't read as rows of
+/// this roster. The header is the first row.
+fn find_swallower(rows: &[Row]) -> Option<&Row> {
+    let (header, tiers) = (&rows[0], columns::tier_positions(&rows[0]).expect("the header has every tier"));
+    let divisions: HashSet<&str> = rows.iter().map(|row| row.cell(tiers[0])).collect();
+    let is_row = |line: &Vec<String>| {
+        let is_known = |division: &str| divisions.contains(division) || ditto::is_ditto(division);
+        tiers.iter().all(|&index| index < line.len()) && (line.len() == header.cells.len() || is_known(&line[tiers[0]]))
+    };
+    rows.iter().find(|row| row.has_stray_mark || row.inner_lines.iter().any(is_row))
+}
+
+/// Text that is pasted from mail brings marks of direction with it. After a space, CSV takes a quotation mark for text.
+fn tidy(cell: &str) -> String {
+    let quoted = cell.strip_prefix(' ').and_then(|rest| rest.trim().strip_prefix('"')?.strip_suffix('"'));
+    name::tidy(&quoted.filter(|text| !text.is_empty()).unwrap_or(cell).replace(['\u{200e}', '\u{200f}', '\u{61c}'], ""))
 }
 
 /// UTF-8, or whatever a byte-order mark says, with `\n` after each line.
@@ -82,13 +108,18 @@ fn rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
         let start = record.position().map_or(0, |position| position.byte() as usize);
         number += 1 + text.as_bytes()[start..].iter().take_while(|&&byte| byte == b'\n').count();
         let borders = [char::from(delimiter), '\n'];
-        let is_between_marks = |cell: &str| {
-            cell.trim_start_matches(' ').starts_with(borders) && cell.ends_with(borders) && cell.contains(borders[0])
+        let has_stray_mark = |cell: &str| {
+            let text = cell.trim_matches(' ');
+            let is_left_open =
+                cell.starts_with(' ') && text.starts_with('"') && text.len() > 1 && text.matches('"').count() == 1;
+            is_left_open || (text.starts_with(borders) && text.contains(borders[0]))
         };
+        let inner_lines = record.iter().flat_map(|cell| cell.lines().skip(1));
         Row {
             number,
-            cells: record.iter().map(name::tidy).collect(),
-            has_swallowed: record.iter().any(is_between_marks),
+            cells: record.iter().map(tidy).collect(),
+            has_stray_mark: record.iter().any(has_stray_mark),
+            inner_lines: inner_lines.map(|line| line.split(borders[0]).map(tidy).collect()).collect(),
         }
     })
 }

@@ -103,7 +103,7 @@ impl Drafting<'_> {
         let Some((first, reply)) = self.saver.get::<(u64, String)>(&Table::Replies.key(&key))? else { return Ok(None) };
         let conflict = "this Idempotency-Key was used for a different request; use a new key for each new request";
         let reply = serde_json::from_str(&reply).ok().filter(|_| first == fingerprint(request));
-        reply.map(|reply| Some(self.with_secret(reply))).ok_or_else(|| ApiError::new(ErrorCode::Conflict, conflict))
+        self.with_secret(reply.ok_or_else(|| ApiError::new(ErrorCode::Conflict, conflict))?).map(Some)
     }
 
     fn draft_keyed(&self, draft: &mut Draft, request: &Request, key: Option<KeyHash>) -> Outcome<Reply> {

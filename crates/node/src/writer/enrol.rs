@@ -34,7 +34,7 @@ pub(super) fn without_secret(draft: &Draft, reply: &Reply) -> Reply {
 
 impl Drafting<'_> {
     /// The reverse of [`without_secret`]. A key follows from `ic`'s own and the enrolment.
-    pub(super) fn with_secret(&self, mut reply: Reply) -> Reply {
+    pub(super) fn with_secret(&self, mut reply: Reply) -> Outcome<Reply> {
         let find = |text: &str| {
             let (device, tag) = text.split_once(' ')?;
             self.replica
@@ -42,12 +42,17 @@ impl Drafting<'_> {
                 .records()
                 .get(&AmendmentId { device: NodeId(device.parse().ok()?), tag: tag.parse().ok()? })
         };
-        if let Reply::Enrolled(Enrolled { key, .. }) = &mut reply
+        if let Reply::Enrolled(Enrolled { device, key, .. }) = &mut reply
             && let Some(enrolment) = find(key)
         {
+            // Whoever repeats the request would put a dead key in the place of the live one.
+            if self.replica.amendments.retired().contains(enrolment.id().device.0) {
+                let fate = "but that radio has been replaced or revoked since; nothing was changed";
+                return Err(conflict(format!("{device:?} was enrolled by this request, {fate}")));
+            }
             *key = self.credentials.for_newcomer(enrolment.clone()).to_text();
         }
-        reply
+        Ok(reply)
     }
 
     /// An id or a name may have been given out on a disk that is lost, and be known only to a unit that is not heard.
@@ -143,6 +148,7 @@ impl Drafting<'_> {
         Revocation { device }: &Revocation,
     ) -> Outcome<Revocation> {
         let radios = self.radios_named(device)?;
+        self.require_current_roster()?;
         let last = *radios.last().ok_or_else(|| self.unknown_name(device))?;
         for radio in radios.into_iter().filter(|&radio| radio == last || self.replica.is_on_roster(radio)) {
             self.draft_amendment(draft, Change::Revoke(radio));

@@ -255,3 +255,47 @@ fn a_radio_is_retired_by_nothing_but_ics_signature_on_its_own_retirement() {
         assert_eq!(["held_amendments", "signatures_refused"].map(|name| cluster.at(DEVICE).counter(name)), outcome);
     }
 }
+
+#[test]
+fn an_old_disk_revokes_no_one_until_it_knows_which_radio_has_the_name() {
+    let mut cluster = cluster();
+    let old = cluster.snapshot("ic");
+    cluster.kill(DEVICE);
+    let radio = enrol(&mut cluster, replacement(DEVICE));
+    cluster.run_for(MINUTE);
+    ["d1", "d2"].into_iter().for_each(|division| _ = cluster.cut(division));
+    cluster.restart("ic", old);
+    cluster.expect("ic is ready", |cluster| cluster.at("ic").is_ready());
+    assert_eq!(cluster.at("ic").refusal(revocation(DEVICE)), ErrorCode::CatchingUp);
+
+    cluster.heal();
+    cluster.expect("it is revoked", |cluster| cluster.call("ic", revocation(DEVICE)).is_ok());
+    cluster.run_for(MINUTE);
+    let mut thief = Captured::with(&cluster, radio);
+    thief.dial(cluster.id(CREW));
+    thief.run_for(&mut cluster, 5 * SECOND);
+    assert!(thief.peers.is_empty());
+}
+
+#[test]
+fn a_repeated_enrolment_gives_out_no_key_that_has_died_since() {
+    let mut cluster = cluster();
+    let request = |key: &str| Request::Enrol { device: replacement(DEVICE), key: Some(key.to_owned()) };
+    cluster.call("ic", request("monday")).unwrap();
+    let latest = cluster.call("ic", request("friday")).unwrap();
+    assert_eq!(cluster.at("ic").refusal(request("monday")), ErrorCode::Conflict);
+    assert_eq!(cluster.call("ic", request("friday")).unwrap(), latest);
+}
+
+/// The only copy is destroyed, so no later node can tell this history from one in which nothing was revoked.
+#[test]
+#[should_panic(expected = "bug K11")]
+fn open_a_revocation_outlives_the_disk_of_an_ic_that_is_cut_off() {
+    let mut cluster = cluster();
+    ["d1", "d2"].into_iter().for_each(|division| _ = cluster.cut(division));
+    revoke(&mut cluster, DEVICE);
+    cluster.restart("ic", StartDisk::Empty);
+    cluster.heal();
+    cluster.run_for(2 * MINUTE);
+    assert!(cluster.at(DEVICE).status().revoked, "bug K11");
+}

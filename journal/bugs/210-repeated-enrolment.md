@@ -1,0 +1,29 @@
+Status: fixed
+
+# 210: Repeating `enrol --key` does harm, or says what is not so
+
+## Found by
+A model testing from outside.
+
+## How it showed
+- After a later replacement, the repeat moved the live folder aside and put the revoked key in its place.
+- After a full disk, it took half a folder for a whole one.
+- With `--out`, or while the radio ran, it said that the device "was not enrolled".
+
+## Cause
+`ic` gave a repeat its first reply, dead key and all. The folder was written in place, and judged by its key file alone. And the check that
+the folder can be made comes before the call, so that no key is killed in vain, but could not tell a repeat's own folder from another's.
+
+## Fix
+`ic` refuses a repeat whose radio has been retired since, with `conflict`. The folder is made beside its place and renamed, and its predecessor is set aside only then.
+It keeps the idempotency key in `enrolment.id`, by which a repeat knows it.
+
+## What failed
+Letting any `--key` pass over an existing folder was rejected: a new key with `--replace` would kill the running radio, and then have nowhere to write.
+
+## Cost
+One small file in an enrolled folder. A repeat after a replacement gets a refusal in place of its first reply.
+
+## Test
+`revoke::a_repeated_enrolment_gives_out_no_key_that_has_died_since`, and the daemon's
+`an_enrolment_that_is_repeated_makes_its_folder_whole_and_then_leaves_it_alone`.
