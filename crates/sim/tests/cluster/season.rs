@@ -39,11 +39,15 @@ fn an_evacuation_is_confirmed_by_every_name_after_a_season_of_moves_restarts_ord
     }
     cluster.run_for(62 * SECOND);
     cluster.heal();
-    cluster.run_for(HOUR + 25 * MINUTE);
+    cluster.run_for(6 * MINUTE);
+    let is_lower_unit = |name: &String| name.contains("-s") && !devices.contains(name);
+    let lower_units: Vec<String> = cluster.names().into_iter().filter(is_lower_unit).collect();
+    lower_units.iter().for_each(|unit| cluster.kill(unit));
+    cluster.run_for(HOUR + 15 * MINUTE);
     assert!(cluster.at("ic").counter("held_commands") < 1_000, "what has expired is swept");
 
-    ["d1", STRIKE, CREW].iter().for_each(|unit| cluster.restart(unit, StartDisk::Kept));
-    devices.iter().for_each(|device| cluster.start(device, StartDisk::Kept));
+    cluster.restart("d1", StartDisk::Kept);
+    lower_units.iter().chain(&devices).for_each(|node| cluster.start(node, StartDisk::Kept));
     cluster.run_for(5 * MINUTE);
     let id = cluster.at("ic").evacuate("ic");
     cluster.expect("every name", |cluster| cluster.at("ic").roll_call(&id).pending.is_empty());
