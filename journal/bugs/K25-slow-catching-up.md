@@ -1,0 +1,63 @@
+Status: partly fixed
+
+# K25: With 600 ms of delay, a restart takes over 60 s to settle
+
+## Found by
+The swarm; it is the journal's own.
+
+## How it showed
+Seeds 39, 7604, 94111, 94141 and 708292 were late with no bad link. `ic` became ready 50 to 56 s after its start, and its summary had
+not reached the last devices at the check.
+
+## Cause
+We printed every item that each node received, and read one link at a time. The links were mostly idle.
+
+| wait | seen in | why |
+| --- | --- | --- |
+| 10 s between the last verdict and the link being level | 94111 | only one frame of what was on its way was repeated in each third of a round trip, and 40% of frames and of acknowledgments were lost |
+| 5 s for one probe | 94111 | critical events and copies of orders go first, and left the roster's class one frame in 13 |
+| 9 s of maydays that `ic` had already | 94111, 66224 | see [K26](K26-maydays-cross-again.md) |
+| a round trip for each eight streams of strays | 94111 | only eight questions were under way at once |
+| up to 6 s from `ic` to a device | 7604 | a summary waited for a tick at each hop, and a session's first waited 2 s for a frame to ride on |
+| 50 s for a device that had walked off | 128596 | a crew read an old acknowledgment after a pause, took its 39 s for the round trip, and so held the link alive |
+| every comparison cut short | 33312 | the uplink worked for 9 s in every 30. The division left a working detour each time, and needed 15 s to take it again |
+
+## Fix
+Each row has its own.
+
+- An idle long link repeats all that is on its way, up to six frames in the time of one.
+- Copies take turns with roster records that have yet to go, and critical events with a comparison's messages. An order's first second is exempt.
+- 48 questions on strays go at once.
+- A summary is passed on as it comes.
+- A trip of over 5 s is believed only once a frame that left after it ended has taken as long.
+- A unit stays on a detour until its start's first comparison is done there, and it has been told whom the upstream has heard.
+
+The table counts late runs in 20, with the scenario's seed changed. Other parts changed between the two builds too.
+
+| scenario | before | after |
+| --- | ---: | ---: |
+| 7604 | 5 | 0 |
+| 94111 | 4 | 0 |
+| 8529 | 3 | 0 |
+| 33312 | 10 | 6 |
+| 66224 | 17 | 4 |
+
+The last column was measured with the first two rows of the next section still in.
+
+## What failed
+- An advert that rides on every third frame until acknowledged. It gained nothing that we could tell from chance, so it is out.
+- Copies of orders 300 ms apart while the unit below catches up. A new order then reached a device no sooner than its restarted relay became ready, which a test forbids.
+- Returning from the detour as soon as it was level. The word of whom the upstream has heard comes just afterwards, and 33312 gained nothing.
+- Asking about every leaf at once, judged on paper: 45 probes take as long as the round trip that they save.
+
+## What is left
+A unit whose uplink keeps failing can stay stale for over 60 s on half-duplex links that lose 40%, as each change of upstream starts a comparison
+of about 10 s. Each tier still waits for the one above.
+
+## Cost
+More copies on idle links with a round trip of 600 ms or more. A unit that starts on a detour returns to its parent later. Neither was measured by itself.
+
+## Test
+In `catching_up`: `a_start_catches_up_on_a_detour_though_its_parent_keeps_coming_and_going` and `the_first_summary_of_a_start_waits_at_no_hop`.
+In the crates: `an_idle_long_link_repeats_all_that_is_on_its_way_in_the_time_of_one_copy` and
+`the_trips_that_one_pause_has_lengthened_are_not_taken_for_the_link_s`. Taking turns and the 48 questions have no test of their own.

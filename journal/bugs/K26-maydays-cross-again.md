@@ -1,0 +1,31 @@
+Status: partly fixed
+
+# K26: Open maydays cross each link again
+
+## Found by
+The swarm; it is the journal's own.
+
+## How it showed
+After a restart, hundreds of open maydays took over 60 s to settle (seeds 42611, 48218, 705493 and 704752). In 66224, most maydays crossed
+one half-duplex uplink twice within 40 s, ahead of the comparison that everything waited for.
+
+## Cause
+Whether a mayday's age was known was part of its hash, so each crossed whole to bring its age. And each move, and each link that became level,
+offered a caller's maydays again without asking whether the peer had had them.
+
+## Fix
+Ages have [records of their own](../maydays.md#maydays-that-were-late). Each link also remembers which open maydays the peer has sent or
+acknowledged in this session. A unit keeps a mayday until it is cleared, so those are not offered to it again. A comparison still sends whatever it finds lacking.
+
+## What failed
+Devices are left out, as a device lets go of a stranger's mayday once it has handed it over.
+
+## What is left
+A node on an empty disk has to fetch them all, with a signature of 66 B each on the last hop.
+
+## Cost
+A set of numbers for each calling start on each link, pruned every ten minutes. In the test, a caller's return with 100 maydays open brought 21,642 B down one link before,
+and brings under 10,000.
+
+## Test
+`bulk::maydays_do_not_cross_a_link_again_when_their_caller_comes_back`.
