@@ -21,6 +21,9 @@ use crate::{SECOND, Time};
 /// How long a dial goes unanswered before the unit is first asked for its terms, and how long between askings.
 const TERMS_AFTER: Time = 5 * SECOND;
 const TERMS_PERIOD: Time = 20 * SECOND;
+/// A peer of an older wire can't read our resets, and so never dials. After so many, every fourth gives way to our terms.
+const RESETS_UNHEEDED: u32 = 32;
+const UNHEEDING_MAX: usize = 64;
 
 #[derive(Debug, Clone)]
 pub struct Transmit {
@@ -70,6 +73,8 @@ pub struct Endpoint<T> {
     retries: HandshakeRetries,
     terms: Terms,
     mismatch: Option<Mismatch>,
+    /// How many resets each address has earned since its last hello.
+    unheeding: BTreeMap<SocketAddr, u32>,
     dismissals: Pieces,
 }
 
@@ -83,6 +88,7 @@ impl<T> Endpoint<T> {
             links: BTreeMap::new(),
             retries: HandshakeRetries::default(),
             mismatch: None,
+            unheeding: BTreeMap::new(),
             dismissals: Pieces::default(),
         }
     }
@@ -161,11 +167,7 @@ impl<T> Endpoint<T> {
     }
 
     pub fn receive(&mut self, now: Time, from: SocketAddr, bytes: &[u8]) -> Incoming {
-        let Some(packet) = Packet::parse(bytes) else {
-            // A hello of wire 1 or 2 has no count, and may seem damaged. Its sender gives itself away by its answer.
-            let terms = || self.hint(from, Packet::Terms(&self.terms.to_bytes()), bytes);
-            return Incoming::Refused(Refusal::Malformed, Packet::is_hello(bytes).then(terms).flatten());
-        };
+        let Some(packet) = Packet::parse(bytes) else { return Incoming::Refused(Refusal::Malformed, None) };
         let incoming = match packet {
             Packet::Sealed(number, sealed) => self.receive_sealed(now, from, number, sealed),
             Packet::Hello(copies, hello) => self.receive_hello(now, from, copies, hello),
@@ -222,14 +224,29 @@ impl<T> Endpoint<T> {
     /// Frames of the old session may still be on their way after a welcome. The reset names that welcome, so that the
     /// dialler can tell whether it holds the keys that we do. Keeping silent would let a recorded hello cut it off.
     fn reset(&mut self, now: Time, from: SocketAddr, number: ShortNumber, sealed: &[u8]) -> Option<Transmit> {
+        let unheeded = self.count_unheeded(from);
         let offer = self.links.values().flat_map(|link| link.offers.iter()).find(|offer| offer.from == from);
         let welcome = offer.map_or(Digest::default(), |offer| digest(&offer.welcome));
         let reset = self.hint(from, Packet::Reset(mark_of(sealed), welcome), sealed)?;
+        if unheeded.checked_sub(RESETS_UNHEEDED).is_some_and(|beyond| beyond % 4 == 0) {
+            return Some(Transmit { bytes: Packet::Terms(&self.terms.to_bytes()).to_bytes(), ..reset });
+        }
         // A welcome that is being repeated must go on.
         if !offer.is_some_and(|offer| offer.session.is_opening(now)) {
             self.retries.begin(now, from, (number.expand(0) as u8, 0), &reset);
         }
         Some(reset)
+    }
+
+    fn count_unheeded(&mut self, from: SocketAddr) -> u32 {
+        if self.unheeding.len() == UNHEEDING_MAX && !self.unheeding.contains_key(&from) {
+            // A stray packet displaces no one who keeps sending.
+            let least = self.unheeding.iter().min_by_key(|&(_, &count)| count).map(|(&address, _)| address);
+            least.iter().for_each(|address| _ = self.unheeding.remove(address));
+        }
+        let count = self.unheeding.entry(from).or_default();
+        *count = count.wrapping_add(1);
+        *count
     }
 
     fn receive_reset(&mut self, now: Time, from: SocketAddr, mark: Mark, welcome: Digest) -> Incoming {
@@ -256,6 +273,7 @@ impl<T> Endpoint<T> {
     }
 
     fn receive_hello(&mut self, now: Time, from: SocketAddr, copies: u8, hello: &[u8]) -> Incoming {
+        self.unheeding.remove(&from);
         let mut offers = self.links.iter().flat_map(|(&peer, link)| link.offers.iter().map(move |offer| (peer, offer)));
         let known = offers.find(|(_, offer)| offer.hello == hello).map(|(peer, offer)| (peer, offer.welcome.clone()));
         drop(offers);

@@ -106,11 +106,6 @@ impl<'a> Packet<'a> {
         }
     }
 
-    /// Of any wire.
-    pub fn is_hello(bytes: &[u8]) -> bool {
-        bytes.first() == Some(&HELLO)
-    }
-
     pub fn to_bytes(&self) -> Vec<u8> {
         let join = |head: &[u8], rest: &[u8]| [head, rest].concat();
         match *self {

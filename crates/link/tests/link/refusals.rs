@@ -49,15 +49,19 @@ fn both_ends_learn_that_another_unit_was_meant() {
 }
 
 #[test]
-fn any_hello_of_an_older_wire_is_answered_so_that_its_sender_gives_itself_away() {
-    // Those wires put the handshake's random key straight after the first byte, and reset whoever they can't read.
-    let reset = [&[0xc2][..], &NODES[DEVICE].0.to_be_bytes()].concat();
-    for first_of_key in 0..=255 {
-        let (mut crew, hello) = (endpoint(NODES[CREW], 1), [&[0xc0, first_of_key][..], &[7; 160]].concat());
-        assert!(matches!(crew.receive(0, address(DEVICE), &hello), Incoming::Refused(_, Some(_))), "{first_of_key}");
-        crew.receive(0, address(DEVICE), &reset);
-        assert_eq!(crew.take_mismatch(), found_by_both(Cause::Wire(None))[1]);
-    }
+fn a_peer_of_an_older_wire_that_heeds_no_reset_is_told_our_terms_and_gives_itself_away() {
+    let mut crew = endpoint(NODES[CREW], 1);
+    let mut answer_to = |number: u8| match crew.receive(i64::from(number) * MINUTE, address(DEVICE), &[number; 20]) {
+        Incoming::Refused(_, Some(answer)) => answer.bytes,
+        other => panic!("{other:?}"),
+    };
+    let answers: Vec<_> = (0..60).map(&mut answer_to).collect();
+    // That wire takes terms for a frame, and resets its sender at the fourth that it can't read.
+    let is_terms = |answer: &&Vec<u8>| answer[0] == 0xbf;
+    assert_eq!((answers[..30].iter().filter(is_terms).count(), answers.iter().filter(is_terms).count()), (0, 8));
+    assert!(answers.concat().len() < 60 * 20);
+    crew.receive(61 * MINUTE, address(DEVICE), &[&[0xc2][..], &NODES[DEVICE].0.to_be_bytes()].concat());
+    assert_eq!(crew.take_mismatch(), found_by_both(Cause::Wire(None))[1]);
 }
 
 #[test]
