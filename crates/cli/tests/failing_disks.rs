@@ -7,6 +7,7 @@ use std::io::Write as _;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::process::{Child, Command};
+use std::time::Instant;
 
 use common::{DEVICE, Incident, eventually};
 use echelon_node::Write;
@@ -126,6 +127,16 @@ fn a_sector_that_never_reads_again_costs_only_its_own_rows() {
     drop(device);
     incident.start(DEVICE);
     assert_the_mayday_reaches_command(&mut incident);
+}
+
+#[test]
+#[should_panic(expected = "bug 216")]
+fn open_a_sector_that_never_reads_again_keeps_no_mayday_waiting() {
+    let incident = with_a_mayday(Signal::TERM);
+    let (inode, since) = (fs::metadata(data(&incident, "store/node.sqlite")).unwrap().ino(), Instant::now());
+    let _device = Device::with_failing_reads(&incident, &format!("0 1000000000 {inode} 1024"));
+    incident.ok(&format!("mayday again --node {DEVICE}"));
+    assert!(since.elapsed().as_secs() < 15, "bug 216");
 }
 
 #[test]

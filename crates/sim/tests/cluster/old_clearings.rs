@@ -100,3 +100,15 @@ fn a_new_notice_clears_nothing_whatever_it_says() {
     let Ok(Reply::Tallies(list)) = cluster.call("ic", Request::Tallies(Default::default())) else { panic!() };
     assert_eq!(list.tallies.iter().map(|tally| &tally.clears).collect::<Vec<_>>(), [&None, &None]);
 }
+
+#[test]
+#[should_panic(expected = "bug 204")]
+fn open_an_old_clearing_follows_its_caller_though_its_issuer_never_starts() {
+    let (mut cluster, ids) = with_maydays::<1>("2x1x1x1");
+    clear_as_release_0_2(&mut cluster, &ids, &[]);
+    cluster.expect("ic has the notice", |cluster| list(cluster, "ic").total == 0);
+    move_to(&mut cluster, "d2-s1-c1");
+    cluster.run_for(3 * MINUTE);
+    assert_eq!(cluster.at("ic").roster("d2").members.len(), 2);
+    assert_eq!(list(&mut cluster, "d2").total, 0, "bug 204");
+}

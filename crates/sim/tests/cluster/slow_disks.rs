@@ -134,3 +134,35 @@ fn a_reply_that_waits_for_the_disk_is_dropped_when_its_client_goes() {
     });
     assert_eq!(replies.collect::<Vec<_>>(), [2]);
 }
+
+#[test]
+#[should_panic(expected = "bug 221")]
+fn open_an_entry_that_was_taken_back_stays_away_if_the_device_stops_before_it_is_wiped_out() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    cluster.run_for(15 * SECOND);
+    cluster.call(DEVICE, Request::SetCapabilities([].into())).unwrap();
+    cluster.set_disk_stalled(DEVICE, true);
+    cluster.at("ic").issue(NewCommand { expires_s: Some(10), ..evacuation(DEVICE) });
+    cluster.run_for(25 * SECOND);
+    cluster.set_disk_stalled(DEVICE, false);
+    cluster.set_disk_full(DEVICE, true);
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.at(DEVICE).inbox(), []);
+    cluster.restart(DEVICE, StartDisk::Kept);
+    assert_eq!(cluster.at(DEVICE).inbox(), [], "bug 221");
+}
+
+#[test]
+#[should_panic(expected = "bug 214")]
+fn open_a_cursor_repeats_no_event_that_was_shown_unsaved_before_a_restart() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    cluster.set_disk_full(CREW, true);
+    let mayday = raise(&mut cluster);
+    cluster.expect("it is shown", |cluster| cluster.at(CREW).has_critical(&mayday));
+    let cursor = cluster.at(CREW).page(EventClass::Critical, None).next;
+    cluster.kill(CREW);
+    cluster.set_disk_full(CREW, false);
+    cluster.start(CREW, StartDisk::Kept);
+    cluster.expect("it is back", |cluster| cluster.at(CREW).has_critical(&mayday));
+    assert_eq!(cluster.at(CREW).page(EventClass::Critical, Some(cursor)).events, [], "bug 214");
+}
