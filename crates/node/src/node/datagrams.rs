@@ -81,7 +81,8 @@ impl Node {
             Item::Advert { version, advert } => self.router().receive_advert(origin.peer, version, advert),
             Item::Presence(report) => self.presence().receive_presence(origin.peer, origin.built_at, report),
             Item::Readings(bytes) => {
-                if let Some(readings) = self.framer().decode_readings(origin, frame, &bytes)? {
+                if let Some(mut readings) = self.framer().decode_readings(origin, frame, &bytes)? {
+                    self.replicator().learn_peaks(&mut readings);
                     self.replicator().merge_readings(readings, origin.peer);
                 }
             }

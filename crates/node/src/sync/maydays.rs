@@ -226,19 +226,19 @@ impl Replicating<'_> {
         ids
     }
 
-    /// With no strike team in reach, the other crews of its team may hear of a mayday only from the caller itself.
+    /// With no strike team in reach, the other crews of its team may hear of a mayday only from the caller itself. So may
+    /// one that is cut off from all that the caller's upstreams reach.
     fn call_other_crews(&mut self) {
         let (tree, me, now) = (&self.incident.tree, self.me, self.now);
-        let roots = || self.peers.live_upstreams().filter_map(|(_, peer)| peer.exchange.as_ref()?.root());
-        if roots().any(|root| !tree.is_crew(root)) {
-            return;
-        }
+        let roots = self.peers.live_upstreams().filter_map(|(_, peer)| peer.exchange.as_ref()?.root());
+        let roots: Vec<NodeId> = roots.filter(|&root| !tree.is_crew(root)).collect();
         let open = self.newest_maydays(self.replica.maydays.open_of(me));
         let ended = self.state.mayday_watch.ended().filter(|(at, ..)| now - at < ENDED_TOLD_FOR);
         let mut keys: Vec<Key> = ended.map(|&(_, id, _)| Key::Clearing(id)).collect();
         keys.extend((!open.is_empty()).then_some(Key::MaydayFix(me)));
         self.each_onward(None, |_, _, way, exchange| {
-            let goes = way == Way::Spare && !keys.is_empty();
+            let is_apart = roots.is_empty() || exchange.root().is_some_and(|root| !roots.contains(&root));
+            let goes = way == Way::Spare && is_apart && !keys.is_empty();
             if goes {
                 exchange.spare_until = Some(now + FRESH_FOR);
                 keys.iter().for_each(|&key| exchange.outbox.mark(Class::Roster, key));

@@ -1,6 +1,6 @@
 //! Joins deltas of devices' tracks and their events, and passes on and saves what was new.
 
-use echelon_crdt::{EventId, IdSet, SECOND, Sample, Snapshot, Time, TrackId};
+use echelon_crdt::{EventId, IdSet, SECOND, Sample, Snapshot, Time, Track, TrackId};
 
 use super::Replicating;
 use super::onward::Links;
@@ -9,7 +9,7 @@ use crate::change::Change;
 use crate::change::Forgotten;
 use crate::disk::{Logged, Row};
 use crate::peer::{Class, Key, Source};
-use crate::telemetry::Update;
+use crate::telemetry::{Received, Update};
 
 /// Past this many gaps in a track's whole events, the oldest are no longer filled in.
 const WHOLE_RUNS_MAX: usize = 64;
@@ -21,6 +21,11 @@ impl Replicating<'_> {
         if update.id != self.own_track || source.is_none() {
             self.merge_news(update.id, News::Update(update), source);
         }
+    }
+
+    /// For the entries of one item, before they are merged.
+    pub fn learn_peaks(&mut self, readings: &mut Received) {
+        readings.peaks.drain(..).for_each(|(id, peaks)| self.state.recent.peaks.learn(self.now, id, peaks));
     }
 
     /// Takes whole events, numbered from `first`, that were counted as coarsened before.
@@ -46,6 +51,15 @@ impl Replicating<'_> {
         let before = self.replica.tracks().get(&id).map(|known| known.snapshot.clone());
         let logged = before.as_ref().map_or(0, |before| before.telemetry);
         let folded = track.snapshot.telemetry - samples.len() as u32;
+        let links = self.links_for_telemetry(id.device, source);
+        if track.snapshot.telemetry > logged && (folded > logged || !self.is_last_stop(&links)) {
+            let (unknown, catalogue) = (Track::default(), &self.incident.settings.catalogue);
+            let known = self.replica.tracks().get(&id).unwrap_or(&unknown);
+            track.worst = self.state.recent.peaks.advance(self.now, id, known, &track, &samples, catalogue);
+            if self.is_last_stop(&links) {
+                self.state.recent.peaks.forget(id.device);
+            }
+        }
         if folded > logged {
             self.counters.telemetry_coarsened += u64::from(folded - logged);
             let mut from = before.clone().unwrap_or_default();
@@ -65,7 +79,6 @@ impl Replicating<'_> {
         {
             exchange.telemetry.mark(self.now, id);
         }
-        let links = self.links_for_telemetry(id.device, source);
         if self.replica.join_track(id, &track) {
             self.changes.push_back(Change::Readings);
             self.watch_for_clash(id, track.snapshot.at.filter(|_| source.is_some()));
@@ -89,6 +102,11 @@ impl Replicating<'_> {
         self.merge_whole(id, (folded.saturating_add(1)..u32::MAX).zip(samples), logged, source, &links);
     }
 
+    /// Any other node may yet get an upstream that lacks these events.
+    fn is_last_stop(&self, links: &Links) -> bool {
+        self.incident.tree.is_command(self.me) && links.is_empty()
+    }
+
     /// Those up to `logged` were counted as coarsened before.
     fn merge_whole(
         &mut self,
@@ -98,8 +116,7 @@ impl Replicating<'_> {
         source: Source,
         links: &Links,
     ) {
-        // Any other node may yet get an upstream that lacks them.
-        let is_last_stop = self.incident.tree.is_command(self.me) && links.is_empty();
+        let is_last_stop = self.is_last_stop(links);
         for (number, sample) in samples {
             if !is_last_stop && self.state.recent.insert(self.now, id, number, &sample) {
                 self.each_sender(links, |sender| sender.owe_whole(id, number..number + 1));
@@ -169,6 +186,7 @@ impl Replicating<'_> {
     /// At every tick.
     pub(super) fn review_criticals(&mut self) {
         self.state.floods.drop_old(self.now);
+        self.state.recent.peaks.drop_old(self.now);
         for peer in self.peers.values_mut() {
             let unread = peer.exchange.as_mut().map_or(0, |exchange| exchange.outbox.retry_unread());
             if unread > 0 {

@@ -67,6 +67,7 @@ struct Flags {
     same_places: Odds,
     places: [[Odds; 2]; Catalogue::ENTRIES_MAX],
     worst: Odds,
+    peaks: Odds,
     note: Odds,
 }
 
@@ -85,6 +86,7 @@ const FLAGS: Flags = Flags {
     same_places: Odds::LIKELY,
     places: [[Odds::SELDOM, Odds::EVEN]; Catalogue::ENTRIES_MAX],
     worst: Odds::LIKELY,
+    peaks: Odds::EVEN,
     note: Odds::UNLIKELY,
 };
 
@@ -315,6 +317,11 @@ impl<'a, C: Channel> Coder<'a, C> {
         let (telemetry, at) = (base.snapshot.telemetry.wrapping_add(events), moment.map(|(at, _)| at));
         (base.rank, base.snapshot) = (counts[0], Snapshot { telemetry, criticals: counts[1], at, fix, readings });
         Ok(coded)
+    }
+
+    /// Whether a track's first entry goes on to say when its worst readings came.
+    pub fn has_peaks(&mut self, has: bool) -> Coded<bool> {
+        self.channel.flag(&mut self.flags.peaks, has)
     }
 
     /// A snapshot's position, which is usually that of its newest event.

@@ -6,6 +6,7 @@ use echelon_crdt::{Incarnation, Join, Sample, Snapshot, Time, Track, TrackId, Va
 
 use super::Recent;
 use super::codec::{Base, Coder, Head, Step};
+use super::peaks::Peaks;
 use crate::coding::{Coded, Writer};
 
 const ROUNDED_FROM_EVENTS: u64 = 2;
@@ -55,12 +56,13 @@ impl Cursor {
     }
 
     /// Turns to a track of its device. Returns whether the peer has it as it is.
-    pub fn turn_to(&mut self, id: TrackId, track: &Track) -> bool {
+    pub fn turn_to(&mut self, id: TrackId, track: &Track, recent: &Recent) -> bool {
         if self.incarnation != id.incarnation {
             *self = Self { parity: self.parity, incarnation: id.incarnation, ..Self::default() };
         }
-        if std::mem::replace(&mut self.covered, track.snapshot.telemetry) < track.snapshot.telemetry {
-            self.worst.join(&track.worst);
+        let covered = std::mem::replace(&mut self.covered, track.snapshot.telemetry);
+        if covered < track.snapshot.telemetry {
+            self.worst.join(&recent.peaks.get(id, track).after(covered));
         }
         self.base.as_ref().is_some_and(|base| (base.rank, &base.snapshot) == (track.rank, &track.snapshot))
     }
@@ -85,6 +87,7 @@ impl Cursor {
         track: &Track,
         run: &[Sample],
         may_round: bool,
+        peaks: impl FnOnce() -> Option<Peaks>,
     ) -> Coded<InFlight> {
         let step = match &self.base {
             None => Step::Start,
@@ -105,7 +108,13 @@ impl Cursor {
             {
                 to.fix.iter_mut().for_each(|fix| fix.point = fix.point.rounded());
             }
-            coder.leap(&mut state, track.rank, &to, if step == Step::Start { &track.worst } else { &self.worst })?;
+            let worst = if step == Step::Start { &track.worst } else { &self.worst };
+            let worst = coder.leap(&mut state, track.rank, &to, worst)?;
+            if step == Step::Start {
+                let peaks = peaks().filter(|peaks| !worst.is_empty() && *peaks != Peaks::of(track));
+                coder.has_peaks(peaks.is_some())?;
+                peaks.map(|peaks| peaks.code(&mut coder.channel, to.telemetry, &worst)).transpose()?;
+            }
         }
         // The times that crossed were rounded. Ours are kept, to tell whether the track has changed since.
         let Snapshot { at, fix, telemetry, .. } = track.snapshot;

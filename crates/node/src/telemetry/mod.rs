@@ -3,6 +3,7 @@
 mod codec;
 mod cursor;
 mod owed;
+mod peaks;
 mod predict;
 mod receiver;
 mod recent;

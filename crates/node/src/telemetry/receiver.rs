@@ -5,6 +5,7 @@ use echelon_incident::{Incident, NodeId};
 use rustc_hash::FxHashMap;
 
 use super::codec::{Base, Coder, Head, NO_SAMPLES, Step};
+use super::peaks::Peaks;
 use super::summaries::SummaryBase;
 use super::{ENTRIES_MAX, badness};
 use crate::coding::{Malformed, Reader};
@@ -20,6 +21,8 @@ pub struct Update {
 #[derive(Default)]
 pub struct Received {
     pub updates: Vec<Update>,
+    /// For the tracks that are new on this link.
+    pub peaks: Vec<(TrackId, Peaks)>,
     pub summaries: Vec<(NodeId, Published)>,
     /// Whether a later frame came first, so that this one could not be read to its end.
     pub is_overtaken: bool,
@@ -102,8 +105,12 @@ impl Receiver {
             } else {
                 worst = coder.leap(&mut state, 0, &Snapshot::default(), &worst)?;
             }
+            let id = TrackId { device, incarnation: state.incarnation };
+            if step == Step::Start && coder.has_peaks(false)? {
+                received.peaks.push((id, Peaks::default().code(&mut coder.channel, state.snapshot.telemetry, &worst)?));
+            }
             let track = Track { rank: state.rank, snapshot: state.snapshot.clone(), worst, ..Track::default() };
-            received.updates.push(Update { id: TrackId { device, incarnation: state.incarnation }, track, samples });
+            received.updates.push(Update { id, track, samples });
             known.latest = Some(state);
         }
         Ok(received)

@@ -9,6 +9,8 @@ use echelon_crdt::{SECOND, Sample, Time, TrackId};
 use echelon_incident::Tier;
 use smallvec::SmallVec;
 
+use super::peaks::AllPeaks;
+
 const BLOCK_EVENTS: u32 = u16::BITS;
 /// About what a block takes in memory with its keys, before any event.
 const BLOCK_BYTES: usize = 120;
@@ -40,6 +42,7 @@ pub struct Recent {
     queue: BTreeSet<(Time, BlockId)>,
     bytes: usize,
     bytes_max: usize,
+    pub peaks: AllPeaks,
 }
 
 impl Recent {
@@ -49,7 +52,7 @@ impl Recent {
     pub fn new(tier: Tier) -> Self {
         // More than this would not cross the uplink in `KEPT_FOR`.
         let bytes_max = if tier == Tier::Device { 512 << 10 } else { 1 << 20 };
-        Self { blocks: BTreeMap::new(), queue: BTreeSet::new(), bytes: 0, bytes_max }
+        Self { blocks: BTreeMap::new(), queue: BTreeSet::new(), bytes: 0, bytes_max, peaks: AllPeaks::default() }
     }
 
     /// Returns whether it is new here.

@@ -257,7 +257,7 @@ impl Sender {
             longest_wait = longest_wait.max(is_in_rotation.then_some(now - since));
             let is_behind = self.is_behind || is_crowded || longest_wait >= Some(PATIENCE);
             let (cursor, track) = (self.cursors.entry(id.device).or_default(), &replica.tracks()[&id]);
-            if cursor.turn_to(id, track) {
+            if cursor.turn_to(id, track, recent) {
                 self.owed.pass(id, 0..0, u32::MAX);
             } else {
                 let may_round = is_crowded && !self.hurried.contains(&(since, id));
@@ -266,7 +266,9 @@ impl Sender {
                 let run = cursor.whole_run(id, track, recent, most);
                 let written = |run: &[Sample]| {
                     let mut coder = coder.clone();
-                    cursor.write(&mut coder, id, track, run, may_round).ok().map(|flight| (coder, flight))
+                    // They would put off the picture of thousands of devices by half as long again.
+                    let peaks = || (!is_crowded).then(|| recent.peaks.get(id, track));
+                    cursor.write(&mut coder, id, track, run, may_round, peaks).ok().map(|flight| (coder, flight))
                 };
                 let fitting = written(&run).filter(|(coder, _)| fits(coder));
                 let Some((longer, flight)) = fitting.or_else(|| (must && devices.is_empty()).then(|| written(&[]))?)

@@ -180,3 +180,39 @@ fn a_summary_is_no_fresher_than_the_earlier_starts_that_have_yet_to_cross() {
     };
     assert!(cluster.run_until(10 * MINUTE, is_fresh));
 }
+
+/// The worst wind of each range that `ic` has for the five reports that an outage of the relay folds away.
+fn worst_of_an_outage(cluster: &mut Cluster, relay: &str, winds: [f64; 5]) -> Vec<f64> {
+    let report = |cluster: &mut Cluster, winds: &[f64]| {
+        for &wind in winds {
+            cluster.at(DEVICE).emit(reading("wind_kph", wind));
+            cluster.run_for(SECOND);
+        }
+    };
+    report(cluster, &[10.0, 120.0, 10.0, 60.0, 10.0, 10.0]);
+    cluster.run_for(MINUTE);
+    cluster.kill(relay);
+    report(cluster, &winds);
+    cluster.start(relay, StartDisk::Kept);
+    cluster.run_for(2 * MINUTE);
+    let events = cluster.at("ic").page(EventClass::Telemetry, None).events;
+    let ranges = events.into_iter().filter(|event| event.origin == DEVICE && !event.whole && event.first > 6);
+    ranges.map(|event| event.worst["wind_kph"]).collect()
+}
+
+#[test]
+fn a_range_has_the_worst_of_its_own_events() {
+    for (seed, relay) in (1..).zip([CREW, STRIKE, "d1", "ic"]) {
+        let mut cluster = Cluster::ready("1x1x1x1", seed);
+        assert_eq!(worst_of_an_outage(&mut cluster, relay, [10.0, 30.0, 10.0, 20.0, 10.0]), [30.0], "{relay}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 120")]
+fn open_a_range_has_the_worst_of_its_own_events_on_a_crowded_link() {
+    let mut cluster = Cluster::ready("1x3x4x50", 1);
+    let worst = worst_of_an_outage(&mut cluster, "ic", [10.0, 30.0, 10.0, 20.0, 10.0]);
+    assert!(!worst.is_empty());
+    assert!(worst == [30.0], "bug 120: {worst:?}");
+}

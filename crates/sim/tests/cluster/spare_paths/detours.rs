@@ -1,6 +1,6 @@
 //! What goes round a relay, or has left it, is owed all that goes through it.
 
-use crate::maydays::list;
+use crate::maydays::{clear, list};
 use crate::support::*;
 use echelon_api::{EventClass, NewEvent, Reply, Request};
 use echelon_scenario::CutDirection;
@@ -124,4 +124,16 @@ fn a_team_on_a_detour_through_another_division_hears_past_a_dead_crew() {
     cluster.run_for(30 * SECOND);
     cluster.restart("d1-s2", StartDisk::Kept);
     cluster.expect("it is current", |cluster| is_current(cluster, "d1-s2", "d1"));
+}
+
+#[test]
+fn a_cut_off_crew_hears_of_a_mayday_and_its_clearing_from_the_caller() {
+    let mut cluster = Cluster::ready("1x1x3x1", 8);
+    cluster.sever(|one, other| [one, other].contains(&"d1-s1-c3") && !one.contains("-u"));
+    cluster.sever(|one, other| one == "d1-s1-c3-u1" && other != "d1-s1-c3");
+    cluster.run_for(MINUTE);
+    let id = cluster.at(DEVICE).emit(mayday());
+    cluster.expect("the mayday", |cluster| list(cluster, "d1-s1-c3-u1").total == 1);
+    clear(&mut cluster, "ic", &id);
+    cluster.expect("the clearing", |cluster| list(cluster, "d1-s1-c3-u1").total == 0);
 }

@@ -1,0 +1,174 @@
+//! When a track's worst readings came, so that a range is given the worst of its own events and not of the whole start.
+//!
+//! A link's first entry for a track can't tell which events the peer has. So it lists each reading that nothing later has
+//! equalled, and the peer takes the first of those that is past its own count. They are few, as each is milder than the last.
+
+use echelon_crdt::{SECOND, Sample, Time, Track, TrackId, Values};
+use echelon_incident::{Catalogue, NodeId};
+use rustc_hash::FxHashMap;
+
+use super::badness;
+use crate::coding::{Channel, Coded, Malformed, Spread};
+
+/// For each reading. Past this the two nearest in value become one, which makes no range look milder than it was.
+const STEPS_MAX: usize = 8;
+/// Those of a device that has been silent for this long are dropped.
+const KEPT_FOR: Time = 3_600 * SECOND;
+
+/// No event after the step before this one, up to the number `until`, is worse than `value`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+struct Step {
+    place: u8,
+    until: u32,
+    value: i32,
+}
+
+/// Of the first `count` telemetry events of one track. The steps are in order of place, and then of number.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Peaks {
+    count: u32,
+    steps: Vec<Step>,
+}
+
+impl Peaks {
+    /// With no knowledge of when any came.
+    pub fn of(track: &Track) -> Self {
+        let mut peaks = Self::default();
+        peaks.add(track.snapshot.telemetry, &track.worst);
+        peaks
+    }
+
+    /// `worst` is that of the events that take the count to `until`.
+    fn add(&mut self, until: u32, worst: &Values) {
+        self.count = until;
+        for (place, value) in worst.iter() {
+            self.steps.retain(|step| step.place != place || step.value > value);
+            let [first, end] = [false, true]
+                .map(|is_end| self.steps.partition_point(|step| step.place < place || (is_end && step.place == place)));
+            self.steps.reserve_exact(1);
+            self.steps.insert(end, Step { place, until, value });
+            let fall = |&at: &usize| self.steps[at].value.abs_diff(self.steps[at + 1].value);
+            if let Some(at) = (first..end).min_by_key(fall).filter(|_| end - first >= STEPS_MAX) {
+                self.steps[at].until = self.steps.remove(at + 1).until;
+            }
+        }
+    }
+
+    /// The worst of the events after the first `count`.
+    pub fn after(&self, count: u32) -> Values {
+        let mut worst = Values::default();
+        self.steps.iter().rev().filter(|step| step.until > count).for_each(|step| worst.set(step.place, step.value));
+        worst
+    }
+
+    /// Writes these, or reads them. Both ends have the track's count and its worst.
+    pub(super) fn code(&self, channel: &mut impl Channel, count: u32, worst: &Values) -> Coded<Self> {
+        let mut coded = Self { count, steps: Vec::new() };
+        for (place, top) in worst.iter() {
+            let ours = || self.steps.iter().filter(|step| step.place == place);
+            let until = ours().filter(|step| step.value >= top).map(|step| step.until).next_back().unwrap_or(0);
+            let until = count.checked_sub(channel.unsigned(Spread::roughly(30.0), count.saturating_sub(until))?);
+            let mut last = Step { place, until: until.ok_or(Malformed)?, value: top };
+            coded.steps.push(last);
+            let milder: Vec<Step> = ours().filter(|step| step.value < top).copied().collect();
+            let more =
+                if last.until < count { channel.unsigned(Spread::roughly(3.0), milder.len() as u32)? } else { 0 };
+            for index in 0..Some(more as usize).filter(|&more| more <= STEPS_MAX).ok_or(Malformed)? {
+                let next = milder.get(index).unwrap_or(&last);
+                let left = count - last.until;
+                let ago = channel.unsigned(Spread::roughly(left as f32 / 3.0 + 1.0), count - next.until)?;
+                let fall = channel.unsigned(Spread::roughly(20.0), last.value.abs_diff(next.value))?;
+                let until = count.checked_sub(ago).ok_or(Malformed)?;
+                last = Step { place, until, value: last.value.wrapping_sub_unsigned(fall) };
+                coded.steps.push(last);
+            }
+        }
+        Ok(coded)
+    }
+}
+
+/// For each device, those of the track that last had news, and when that was.
+#[derive(Default)]
+pub struct AllPeaks(FxHashMap<NodeId, (TrackId, Time, Peaks)>);
+
+impl AllPeaks {
+    fn held(&self, id: TrackId, count: u32) -> Option<&Peaks> {
+        let (held, _, peaks) = self.0.get(&id.device)?;
+        (*held == id && peaks.count == count).then_some(peaks)
+    }
+
+    pub fn get(&self, id: TrackId, track: &Track) -> Peaks {
+        self.held(id, track.snapshot.telemetry).cloned().unwrap_or_else(|| Peaks::of(track))
+    }
+
+    /// Takes those that a neighbour has sent, ahead of the delta that they came with.
+    pub fn learn(&mut self, now: Time, id: TrackId, peaks: Peaks) {
+        if self.0.get(&id.device).is_none_or(|(held, _, ours)| *held != id || ours.count < peaks.count) {
+            self.0.insert(id.device, (id, now, peaks));
+        }
+    }
+
+    /// Follows a delta that takes a track past `known`, and returns the worst of the events that are new.
+    pub fn advance(
+        &mut self,
+        now: Time,
+        id: TrackId,
+        known: &Track,
+        delta: &Track,
+        samples: &[Sample],
+        catalogue: &Catalogue,
+    ) -> Values {
+        let (from, to) = (known.snapshot.telemetry, delta.snapshot.telemetry);
+        if self.held(id, to).is_none() {
+            let is_held = self.held(id, from).is_some();
+            let mut peaks =
+                self.0.remove(&id.device).filter(|_| is_held).map_or_else(|| Peaks::of(known), |held| held.2);
+            let folded = to - samples.len() as u32;
+            if folded > from {
+                peaks.add(folded, &delta.worst);
+            }
+            for (number, sample) in (folded.saturating_add(1)..=to).zip(samples).filter(|&(number, _)| number > from) {
+                peaks.add(number, &badness(catalogue, &sample.readings));
+            }
+            self.0.insert(id.device, (id, now, peaks));
+        }
+        let mut worst = self.held(id, to).map_or_else(|| delta.worst.clone(), |peaks| peaks.after(from));
+        // A new worst of the whole start must go on, even if a critical event brought it.
+        let records = delta.worst.iter().filter(|&(place, value)| Some(value) > known.worst.get(place));
+        records.for_each(|(place, value)| worst.set(place, value));
+        worst
+    }
+
+    pub fn forget(&mut self, device: NodeId) {
+        self.0.remove(&device);
+    }
+
+    pub fn drop_old(&mut self, now: Time) {
+        self.0.retain(|_, (_, at, _)| now - *at < KEPT_FOR);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+    use crate::coding::{Reader, Writer};
+
+    proptest! {
+        #[test]
+        fn no_range_looks_milder_than_it_was_and_few_peaks_are_exact(values in proptest::collection::vec(-40..40, 1..80)) {
+            let mut peaks = Peaks::default();
+            (1..).zip(&values).for_each(|(number, &value)| peaks.add(number, &Values::from_iter([(4, value)])));
+            let (count, mut writer) = (values.len() as u32, Writer::default());
+            peaks.code(&mut writer, count, &peaks.after(0)).unwrap();
+            let bytes = writer.into_bytes();
+            let read = Peaks::default().code(&mut Reader::new(&bytes).unwrap(), count, &peaks.after(0)).unwrap();
+            prop_assert_eq!(&read, &peaks);
+            for from in 0..values.len() {
+                let (shown, truth) = (read.after(from as u32).get(4), values[from..].iter().copied().max());
+                prop_assert!(shown == truth || (shown > truth && values.len() > STEPS_MAX));
+            }
+        }
+    }
+}
