@@ -12,7 +12,7 @@ use crate::session::Target;
 
 #[derive(clap::Args)]
 struct GatewayArgs {
-    /// The folder of the gateway's certificates [default: tak, in the node's folder]
+    /// The folder of the gateway's certificates and memory [default: tak, in the node's folder]
     #[arg(long, value_name = "DIR")]
     certs: Option<PathBuf>,
     #[command(flatten, next_help_heading = "Node")]
@@ -20,11 +20,15 @@ struct GatewayArgs {
 }
 
 impl GatewayArgs {
-    fn certificates(&self) -> Result<Certificates> {
-        Ok(Certificates::new(match &self.certs {
+    fn folder(&self) -> Result<PathBuf> {
+        Ok(match &self.certs {
             Some(folder) => folder.clone(),
             None => self.target.folder()?.path().join("tak"),
-        }))
+        })
+    }
+
+    fn certificates(&self) -> Result<Certificates> {
+        self.folder().map(Certificates::new)
     }
 }
 
@@ -50,7 +54,8 @@ pub fn serve(TakArgs { listen, tls, unit, gateway, log }: TakArgs) -> Result<()>
     let _log = log.start();
     let listen = listen.unwrap_or((Ipv4Addr::LOCALHOST, if tls { TLS_PORT } else { TCP_PORT }).into());
     let certificates = (tls || !echelon_tak::is_local(listen)).then(|| gateway.certificates()).transpose()?;
-    echelon_tak::run(Options { listen, certificates, unit, find_node: Box::new(move || gateway.target.client()) })
+    let (folder, find_node) = (gateway.folder().ok(), Box::new(move || gateway.target.client()));
+    echelon_tak::run(Options { listen, certificates, folder, unit, find_node })
 }
 
 #[derive(clap::Args)]

@@ -1,14 +1,18 @@
 //! Serves Cursor-on-Target to TAK apps, as a client of one node's API.
 //!
-//! The gateway keeps nothing on disk. `feeds` hold the node's latest state, and each `handset` connection sends what
-//! it has not sent yet, so nothing queues up behind a slow one. `uplink` carries the other direction.
+//! `feeds` hold the node's latest state, and each `handset` connection sends what it has not sent yet, so nothing
+//! queues up behind a slow one. `uplink` carries the other direction. `sight` judges what the node's lists prove, and
+//! `memory` keeps on disk what is owed to either side.
 
 mod cot;
 mod feeds;
+mod files;
 mod handset;
+mod memory;
 mod node;
 mod places;
 mod server;
+mod sight;
 mod tls;
 mod uplink;
 mod words;

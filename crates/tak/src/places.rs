@@ -75,6 +75,10 @@ impl Place {
         *self.holder() = Holder { uid, heard_at: Instant::now() };
     }
 
+    pub fn heard_at(&self) -> Instant {
+        self.holder().heard_at
+    }
+
     /// Ends when a newcomer has been given this place.
     pub async fn lost(&self) {
         self.lost.notified().await;

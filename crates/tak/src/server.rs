@@ -1,7 +1,9 @@
 //! Starts the gateway, and admits handsets.
 
 use std::net::SocketAddr;
+use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -14,7 +16,8 @@ use tracing::{Instrument, info, info_span, warn};
 
 use crate::cot::write::Contact;
 use crate::feeds::{Feeds, Reach};
-use crate::handset::Histories;
+use crate::handset::{Histories, Marks, Post};
+use crate::memory::{Kept, Memory};
 use crate::node::{Finder, Node, RETRY, ask};
 use crate::places::Places;
 use crate::uplink::Uplink;
@@ -24,6 +27,8 @@ const HANDSETS_MAX: usize = 128;
 /// Strangers wait in places of their own, so they can't take those of handsets.
 const HANDSHAKES_MAX: usize = 256;
 const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
+/// How long a node that hangs keeps the port closed.
+const FIRST_ANSWER_WAIT: Duration = Duration::from_secs(1);
 /// The kernel would otherwise queue megabytes of markers ahead of an order.
 const SEND_BUFFER_BYTES: u32 = 32 * 1024;
 
@@ -31,6 +36,8 @@ pub struct Options {
     pub listen: SocketAddr,
     /// With these it speaks TLS. Without, it listens only on loopback.
     pub certificates: Option<Certificates>,
+    /// Where it keeps what it must remember across a restart.
+    pub folder: Option<PathBuf>,
     /// The unit whose markers are sent, if not all that the node holds.
     pub unit: Option<String>,
     pub find_node: Finder,
@@ -50,6 +57,11 @@ pub(crate) struct Gateway {
     pub feeds: Feeds,
     pub uplink: Uplink,
     pub histories: Histories,
+    pub marks: watch::Sender<Marks>,
+    pub post: Post,
+    pub memory: Memory,
+    /// How many there have been.
+    pub connections: AtomicU64,
     certificates: Option<Certificates>,
     handsets: Places,
     handshakes: Places,
@@ -69,21 +81,28 @@ pub fn run(options: Options) -> Result<()> {
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(options))
 }
 
-async fn serve(Options { listen, certificates, unit, find_node }: Options) -> Result<()> {
+async fn serve(Options { listen, certificates, folder, unit, find_node }: Options) -> Result<()> {
     let node = Node::new(find_node)?;
-    let attempt = first_status(&node, &unit).await?;
+    let attempt = timeout(FIRST_ANSWER_WAIT, first_status(&node, &unit)).await;
+    let attempt = attempt.unwrap_or_else(|_| Ok(Err(CallError::Unreachable("it has not answered yet".into()))))?;
     // Even if the node is down: ATAK sends an emergency only once, and only if it is connected.
     let listener =
         bind(listen).with_context(|| format!("can't listen on {listen}; give another address with --listen"))?;
     let name = attempt.as_ref().ok().map(|status| status.node.as_str());
     info!(node = name, listen = %listener.local_addr()?, tls = certificates.is_some(), "running");
 
+    let (memory, Kept { errands, calls, reports, orders, maydays, addressees, marks, .. }) =
+        Memory::open(folder.as_deref(), listen.port());
     let gateway = Arc::new(Gateway {
         node,
         role: watch::Sender::new(None),
-        feeds: Feeds::default(),
-        uplink: Uplink::default(),
+        feeds: Feeds { orders: watch::Sender::new(orders), maydays: watch::Sender::new(maydays), ..Feeds::default() },
+        uplink: Uplink::new(errands, calls, reports),
         histories: Histories::default(),
+        marks: watch::Sender::new(marks),
+        post: Post(watch::Sender::new(addressees)),
+        memory,
+        connections: AtomicU64::new(0),
         certificates,
         handsets: Places::new(HANDSETS_MAX),
         handshakes: Places::new(HANDSHAKES_MAX),
@@ -91,7 +110,7 @@ async fn serve(Options { listen, certificates, unit, find_node }: Options) -> Re
     tokio::select! {
         biased;
         result = gateway.follow_node(attempt, unit) => result,
-        _ = async { tokio::join!(gateway.uplink.carry(&gateway), accept(&gateway, listener)) } => Ok(()),
+        _ = async { tokio::join!(gateway.uplink.carry(&gateway), gateway.memory.keep(&gateway), accept(&gateway, listener)) } => Ok(()),
     }
 }
 
@@ -169,7 +188,7 @@ impl Gateway {
             attempt = first_status(&self.node, &unit).await?;
         };
         self.role.send_replace(Some(Role { name: status.node.clone(), is_device: status.tier == "device" }));
-        self.feeds.follow(&self.node, &status, unit).await;
+        self.feeds.follow(self, &status, unit).await;
         Ok(())
     }
 

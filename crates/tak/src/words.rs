@@ -1,8 +1,8 @@
 //! What the gateway says in chat, and the answers that it understands.
 
-use echelon_api::{Answer, Command, CommandKind, CommandState, RepeatReason};
+use echelon_api::{Answer, Command, CommandKind, CommandState, Mayday, RepeatReason};
 
-use crate::feeds::{Order, Reach};
+use crate::feeds::{Book, End, Order, Reach};
 
 /// Four digits for a gloved hand to type. They come from the order's id, so no restart gives them to another order.
 pub fn number(order: &Command) -> String {
@@ -11,22 +11,25 @@ pub fn number(order: &Command) -> String {
     (1000 + u32::from_le_bytes(*head) % 9000).to_string()
 }
 
-fn numbers_standing(orders: &[Order]) -> String {
-    let numbers: Vec<_> = orders.iter().filter(|order| order.stands()).map(|order| number(&order.command)).collect();
-    if numbers.is_empty() { "No order stands.".into() } else { format!("Standing orders: {}.", numbers.join(", ")) }
+fn numbers_standing(book: &Book) -> String {
+    let numbers: Vec<_> = book.standing().map(number).collect();
+    match numbers[..] {
+        [] if book.is_current => "No order stands.".into(),
+        [] => "The radio knows of no standing order, but it may have missed one.".into(),
+        _ => format!("Standing orders: {}.", numbers.join(", ")),
+    }
 }
 
 /// An ended order's text is left out, so that no one can take it for the order. A repeat reads as any other order
 /// does, with one more line.
-pub fn order(order: &Order, all: &[Order], can_answer: bool) -> String {
+pub fn order(order: &Order, all: &Book, can_answer: bool) -> String {
     let doubts = [
         order.repeat.map(repeat),
-        order
-            .is_unchecked
+        all.is_unchecked(order)
             .then_some("The radio has been out of contact since it started, so it would not know of a cancellation."),
     ];
     let doubts: String = doubts.into_iter().flatten().flat_map(|doubt| ["\n", doubt]).collect();
-    let order = &order.command;
+    let (is_missing, order) = (order.is_missing, &order.command);
     let Command { issuer, target, text, .. } = order;
     let number = number(order);
     let kind = match order.kind {
@@ -41,6 +44,9 @@ pub fn order(order: &Order, all: &[Order], can_answer: bool) -> String {
             ended("CANCELLED") + " This moves no one back."
         }
         CommandState::Cancelled => ended("CANCELLED"),
+        CommandState::Expired if is_missing => {
+            ended("ENDED") + " The radio no longer holds it, and did not see how it ended."
+        }
         CommandState::Expired => ended("ENDED"),
         CommandState::Standing => {
             let hint = if can_answer { format!(" Answer ACCEPT {number} or UNABLE {number}.") } else { String::new() };
@@ -58,7 +64,7 @@ fn repeat(reason: RepeatReason) -> &'static str {
 }
 
 /// The order that a chat answers, and the answer. The error is what to say back.
-pub fn answer<'a>(text: &str, orders: &'a [Order]) -> Result<(&'a Command, Answer), String> {
+pub fn answer<'a>(text: &str, orders: &'a Book) -> Result<(&'a Command, Answer), String> {
     let unknown = || {
         format!("NOT PASSED ON. To answer an order, send ACCEPT or UNABLE and its number. {}", numbers_standing(orders))
     };
@@ -69,15 +75,32 @@ pub fn answer<'a>(text: &str, orders: &'a [Order]) -> Result<(&'a Command, Answe
         _ => return Err(unknown()),
     };
     let name = name.trim();
-    let commands = orders.iter().map(|order| &order.command);
-    match commands.filter(|order| order.id == name || number(order) == name).collect::<Vec<_>>()[..] {
-        [] => Err(unknown()),
-        [order] if order.state == CommandState::Standing => Ok((order, answer)),
-        [_] => Err(format!("NOT PASSED ON. Order {name} no longer stands. {}", numbers_standing(orders))),
+    let commands = orders.orders.iter().map(|order| &order.command);
+    let named = commands.filter(|order| order.id == name || number(order) == name);
+    let (standing, ended): (Vec<_>, Vec<_>) = named.partition(|order| order.state == CommandState::Standing);
+    match standing[..] {
+        [order] => Ok((order, answer)),
+        [] if ended.is_empty() => Err(unknown()),
+        [] => Err(format!("NOT PASSED ON. Order {name} no longer stands. {}", numbers_standing(orders))),
         ref several => {
             let choices: Vec<_> = several.iter().map(|order| format!("{} for \"{}\"", order.id, order.text)).collect();
             Err(format!("NOT PASSED ON. Several orders have that number. Use {}.", choices.join(", or ")))
         }
+    }
+}
+
+/// `has_another` is whether this radio has a mayday that is still open.
+pub fn mayday_end(Mayday { device, text, .. }: &Mayday, end: End, is_own: bool, has_another: bool) -> Option<String> {
+    match end {
+        End::OutOfView => Some(format!(
+            "{device} is no longer in this radio's view, so its mayday is not followed here. It may still be open: {text}"
+        )),
+        End::Cleared if !is_own => None,
+        End::Cleared if has_another => {
+            Some(format!("One of this radio's maydays is cleared: {text}\nAnother is still open."))
+        }
+        // The app that raised it still shows its own emergency as on.
+        End::Cleared => Some(format!("This radio's mayday is cleared: {text}\nIf you still need help, call again.")),
     }
 }
 
@@ -108,7 +131,7 @@ mod tests {
 
     #[test]
     fn a_repeat_is_the_whole_order_and_then_its_reason() {
-        let applied = order(&standing(1), &[], true);
+        let applied = order(&standing(1), &Book::default(), true);
         for (reason, words) in [
             (RepeatReason::BeforeStart, "had it already"),
             (RepeatReason::OrderUnknown, "out of order"),
@@ -116,7 +139,7 @@ mod tests {
         ] {
             let mut repeat = standing(1);
             repeat.repeat = Some(reason);
-            let text = order(&repeat, &[], true);
+            let text = order(&repeat, &Book::default(), true);
             assert!(text.starts_with(&format!("{applied}\nREPEAT: ")) && text.contains(words), "{text}");
         }
     }
@@ -125,11 +148,12 @@ mod tests {
     fn only_a_plain_answer_with_a_standing_orders_number_counts() {
         let orders = [standing(1), command(2, CommandState::Cancelled).into()];
         let [live, cancelled] = orders.each_ref().map(|order| number(&order.command));
-        assert_eq!(answer(&format!(" Accept  {live}."), &orders), Ok((&orders[0].command, Answer::Accepted)));
-        assert_eq!(answer(&format!("UNABLE {live}"), &orders), Ok((&orders[0].command, Answer::Unable)));
+        let book = Book { orders: orders.to_vec(), ..Book::default() };
+        assert_eq!(answer(&format!(" Accept  {live}."), &book), Ok((&orders[0].command, Answer::Accepted)));
+        assert_eq!(answer(&format!("UNABLE {live}"), &book), Ok((&orders[0].command, Answer::Unable)));
         let others = ["accept", "ok", "accept 1", "can't accept N", "accept N?", "accept N if the road is open"];
         for text in others.map(|text| text.replace('N', &live)).into_iter().chain([format!("accept {cancelled}")]) {
-            assert!(answer(&text, &orders).unwrap_err().ends_with(&format!("Standing orders: {live}.")), "{text}");
+            assert!(answer(&text, &book).unwrap_err().ends_with(&format!("Standing orders: {live}.")), "{text}");
         }
     }
 
@@ -138,13 +162,14 @@ mod tests {
         let first = standing(0);
         let twin = (1..).map(standing).find(|order| number(&order.command) == number(&first.command)).unwrap();
         let orders = [first, twin];
+        let book = Book { orders: orders.to_vec(), ..Book::default() };
         assert!(
-            answer(&format!("accept {}", number(&orders[0].command)), &orders)
+            answer(&format!("accept {}", number(&orders[0].command)), &book)
                 .unwrap_err()
                 .contains(&orders[1].command.id)
         );
         assert_eq!(
-            answer(&format!("accept {}", orders[1].command.id), &orders),
+            answer(&format!("accept {}", orders[1].command.id), &book),
             Ok((&orders[1].command, Answer::Accepted))
         );
     }

@@ -61,6 +61,11 @@ impl Framer {
         self.quote.as_ref().is_some_and(|quote| quote.holds_mark)
     }
 
+    /// Whether bytes that are no part of an event have yet to be given out. More of them must not keep those waiting.
+    pub fn has_stray_bytes(&self) -> bool {
+        self.place == Place::Between && !is_prologue(&String::from_utf8_lossy(&self.bytes[self.given..]))
+    }
+
     pub fn release(&mut self) -> Vec<Frame> {
         if self.is_holding() {
             self.distrust_quote();
@@ -72,6 +77,11 @@ impl Framer {
     pub fn flush(&mut self) -> Vec<Frame> {
         let mut frames = self.release();
         self.give_broken(self.bytes.len());
+        if self.place == Place::Between && self.quote.is_none() && self.given > OPEN.len() {
+            // They are given once, but for an end that may be the start of a tag or of an alert's type.
+            self.restart(Place::Between, OPEN.len());
+            self.given = OPEN.len();
+        }
         frames.append(&mut self.frames);
         frames
     }
@@ -82,7 +92,7 @@ impl Framer {
         }
         if self.bytes.len() >= EVENT_BYTES_MAX {
             self.give_broken(self.bytes.len());
-            self.restart(Place::Excess, CLOSE.len());
+            self.restart(if self.place == Place::Between { Place::Between } else { Place::Excess }, CLOSE.len());
         }
     }
 

@@ -2,11 +2,13 @@
 
 use echelon_api::Position;
 use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
 
 #[derive(Debug, PartialEq)]
 pub struct Incoming {
     /// By the handset's clock.
     pub time: Option<Timestamp>,
+    pub uid: Option<String>,
     pub sender: Option<Sender>,
     /// Empty only for what an app sends by itself, and expects nothing of.
     pub messages: Vec<Message>,
@@ -77,7 +79,7 @@ pub enum Source {
     Nowhere,
 }
 
-#[derive(Debug, Clone, PartialEq)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Alert {
     /// The same for each of a handset's alerts. It may be a phone number.
     pub uid: String,
@@ -90,7 +92,7 @@ pub struct Alert {
 }
 
 /// Anything on the map that is not the handset.
-#[derive(Debug, Clone, PartialEq)]
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Item {
     pub uid: String,
     pub class: ItemClass,
@@ -102,7 +104,7 @@ pub struct Item {
     pub is_damaged: bool,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq)]
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum ItemClass {
     /// A request to evacuate a casualty.
     Casevac,

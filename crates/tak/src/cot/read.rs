@@ -2,6 +2,8 @@
 
 use echelon_api::Position;
 use jiff::Timestamp;
+use jiff::civil::DateTime;
+use jiff::tz::Offset;
 
 use super::xml::Element;
 use super::{Alert, Evidence, Frame, Incoming, Item, ItemClass, Message, NoPosition, Report, Sender, Source};
@@ -23,12 +25,12 @@ pub fn read(frame: &Frame) -> Incoming {
             // Whoever this is, the alert says where they are.
             messages.push(Message::Unit(report, event.item(ItemClass::Other)));
         }
-        _ if !messages.is_empty() => {}
         Some(Message::Item(item)) if item.class == ItemClass::Casevac => messages.push(Message::Item(item)),
+        _ if !messages.is_empty() => {}
         _ if !frame.is_whole => messages.push(Message::Unreadable),
         content => messages.extend(content),
     }
-    Incoming { time: event.time("time"), sender: event.sender(), messages }
+    Incoming { time: event.time("time"), uid: event.uid(), sender: event.sender(), messages }
 }
 
 struct Event<'a> {
@@ -50,8 +52,10 @@ impl Event<'_> {
         self.root.get("uid").and_then(name)
     }
 
+    /// One with no zone is taken for UTC. If it is not, the handset's clock only seems wrong.
     fn time(&self, key: &str) -> Option<Timestamp> {
-        self.root.get(key)?.trim().parse().ok()
+        let text = self.root.get(key)?.trim();
+        text.parse().or_else(|_| Offset::UTC.to_timestamp(text.parse::<DateTime>()?)).ok()
     }
 
     fn how(&self) -> &str {
@@ -104,14 +108,14 @@ impl Event<'_> {
             && (frame.xml.contains("b-a-o-") || frame.xml.contains("<emergency"))
             && !frame.xml.contains(CANCEL);
         let is_alarm = self.kind == "b-a" || self.kind.starts_with("b-a-");
-        (is_alarm || self.has("emergency") || is_garbled_alert).then(|| Message::Alert(self.alert()))
+        (is_alarm || self.has("emergency") || is_garbled_alert).then(|| Message::Alert(self.alert(frame)))
     }
 
     fn has_type(&self) -> bool {
         !self.kind.is_empty() && !self.kind.contains(['<', '>', '=', ' '])
     }
 
-    fn alert(&self) -> Alert {
+    fn alert(&self, frame: &Frame) -> Alert {
         let usual = match self.kind.as_str() {
             "b-a-o-tbl" => Some("911 Alert"),
             "b-a-o-pan" => Some("Ring The Bell"),
@@ -124,8 +128,10 @@ impl Event<'_> {
         let label = self.callsign().and_then(|label| name(label.strip_suffix("-Alert").unwrap_or(&label)));
         let text = self.root.find("emergency").map_or("", |emergency| emergency.text.trim());
         let (callsign, words) = if text.len() <= NAME_BYTES_MAX { (name(text), "") } else { (None, text) };
+        // A tag that was cut short can't be read as XML.
+        let bare_uid = || name(frame.xml.split_once(" uid=\"")?.1.split_once('"')?.0).filter(|_| !self.has_type());
         Alert {
-            uid: self.uid().or_else(|| self.maker()).unwrap_or_default(),
+            uid: self.uid().or_else(|| self.maker()).or_else(bare_uid).unwrap_or_default(),
             what: what.unwrap_or_else(|| "Emergency".into()),
             callsign: either(callsign, label),
             remarks: joined([words.to_owned(), self.remarks()]),

@@ -99,7 +99,7 @@ pub fn marker(device: &str, at: Position, age: Option<Duration>, battery_pct: Op
 fn doubt(age: Option<Duration>) -> Option<String> {
     match age {
         None => Some("The age of this position is unknown".into()),
-        Some(age) => (age > FRESH).then(|| format!("Last fix {} min ago", age.as_secs() / 60)),
+        Some(age) => (age > FRESH).then(|| format!("Last fix {} min ago", (age.as_secs() + 30) / 60)),
     }
 }
 
@@ -126,6 +126,14 @@ pub fn cancel(mayday: &Mayday, now: Timestamp) -> String {
 
 fn alert_uid(mayday: &Mayday) -> String {
     format!("echelon-{}-9-1-1", fingerprint(&mayday.id))
+}
+
+/// Whether it is the uid of an alert, chat or contact that a gateway made, or of this device's marker.
+pub fn is_own_uid(uid: &str, device: &str) -> bool {
+    let alert = uid.strip_prefix("echelon-").and_then(|rest| rest.strip_suffix("-9-1-1"));
+    let contact = uid.trim_start_matches("GeoChat.").strip_prefix("Echelon-").and_then(|rest| rest.split('.').next());
+    let is_fingerprint = |text: &str| text.len() == 16 && text.bytes().all(|byte| byte.is_ascii_hexdigit());
+    alert.or(contact).is_some_and(is_fingerprint) || uid == device_uid(device)
 }
 
 /// Chats with the same `subject` have the same id, which makes them one message to the handset.

@@ -1,5 +1,6 @@
 //! The node's latest state. Each feed keeps what it last knew while the node does not answer.
 
+mod book;
 mod markers;
 mod maydays;
 mod orders;
@@ -12,13 +13,14 @@ use tokio::sync::watch::Sender;
 use tokio::time::sleep;
 use tracing::{debug, info, warn};
 
-pub use markers::Markers;
-pub use maydays::Board;
-pub use orders::Order;
 #[cfg(test)]
-pub use orders::tests::command;
+pub use book::tests::command;
+pub use book::{Book, Order};
+pub use markers::Markers;
+pub use maydays::{Board, End};
 
 use crate::node::{Node, RETRY, ask};
+use crate::server::Gateway;
 
 const STATUS_EVERY: Duration = Duration::from_secs(2);
 
@@ -36,19 +38,19 @@ pub enum Reach {
 #[derive(Default)]
 pub struct Feeds {
     pub reach: Sender<Reach>,
-    /// Those that stand, and the last that ended, in the order in which they came.
-    pub orders: Sender<Vec<Order>>,
+    pub orders: Sender<Book>,
     pub maydays: Sender<Board>,
     pub markers: Sender<Markers>,
 }
 
 impl Feeds {
     /// `unit` narrows the markers.
-    pub async fn follow(&self, node: &Node, status: &Status, unit: Option<String>) {
+    pub async fn follow(&self, gateway: &Gateway, status: &Status, unit: Option<String>) {
+        let node = &gateway.node;
         tokio::join!(
             follow_reach(node, &self.reach),
-            orders::follow(node, status, &self.orders),
-            maydays::follow(node, &self.maydays),
+            orders::follow(gateway, status),
+            maydays::follow(gateway),
             markers::follow(node, unit, &self.markers),
         );
     }

@@ -1,233 +1,185 @@
-//! The orders that bind whoever carries the node.
+//! Follows the orders that bind whoever carries the node.
 
 use std::collections::HashMap;
 use std::time::Duration;
 
 use echelon_api::{
-    Command, CommandState, CommandsQuery, CursorQuery, EntryType, ErrorCode, InboxEntry, NodeState, RepeatReason,
-    Request, RollCallQuery, Stale, StateFilter, Status,
+    Command, CommandKind, CommandState, CommandsQuery, CursorQuery, EntryType, ErrorCode, InboxEntry, NodeState,
+    RepeatReason, Request, RollCallQuery, Stale, StateFilter, Status,
 };
 use echelon_daemon::CallError;
-use tokio::sync::watch::Sender;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
-use super::{or_pause, publish};
+use super::{Book, Order, or_pause, publish};
 use crate::node::{HOLD_S, Node, ask, code};
+use crate::server::Gateway;
+use crate::sight::{self, Sight};
 
-const ENDED_KEPT: usize = 32;
 /// A unit's revisions change with every reading, so they are not read more often than this.
 const UNIT_PAUSE: Duration = Duration::from_millis(200);
+/// Longer than a device holds an order back for want of a proof. After that, only its disk keeps one out of the inbox.
+const ENTRY_WAIT_MAX: Duration = Duration::from_secs(45);
 
-pub async fn follow(node: &Node, status: &Status, out: &Sender<Vec<Order>>) {
-    if status.tier == "device" {
-        follow_inbox(node, &status.node, out).await
-    } else {
-        follow_unit(node, status, out).await
-    }
+pub async fn follow(gateway: &Gateway, status: &Status) {
+    if status.tier == "device" { follow_inbox(gateway).await } else { follow_unit(gateway, status).await }
 }
 
-#[derive(Debug, Clone, PartialEq)]
-pub struct Order {
-    pub command: Command,
-    /// What the device could not prove, if it took the order as a repeat.
-    pub repeat: Option<RepeatReason>,
-    /// Whether it comes from the node's disk, while the node has not heard those who could have cancelled it.
-    pub is_unchecked: bool,
-    /// Whether it counts as ended only because the node no longer holds it.
-    is_missing: bool,
+fn binds(status: &Status, order: &Command) -> bool {
+    order.target == status.node || status.chain.iter().any(|up| up.unit == order.target)
 }
 
-impl From<Command> for Order {
-    fn from(command: Command) -> Self {
-        Self { command, repeat: None, is_unchecked: false, is_missing: false }
-    }
+/// What the node says of its commands.
+struct States<'a> {
+    node: &'a Node,
+    /// Those that stand, and then those that have ended, newest first.
+    listed: Vec<Command>,
+    sight: Sight,
 }
 
-impl Order {
-    pub fn stands(&self) -> bool {
-        self.command.state == CommandState::Standing
+impl<'a> States<'a> {
+    async fn read(node: &'a Node, stale: Option<Stale>) -> Result<Self, CallError> {
+        let query = CommandsQuery { unit: None, state: Some(StateFilter::All), stale };
+        let (list, sight) = sight::commands(node, Request::Commands(query)).await?;
+        Ok(Self { node, listed: list.commands, sight })
     }
 
-    fn missing(command: Command) -> Self {
-        Self { is_missing: true, ..Command { state: CommandState::Expired, ..command }.into() }
-    }
-}
-
-/// In the order in which they came or ended. One that was seen to end never stands again, whatever disk the node
-/// restarts on.
-#[derive(Default)]
-struct Orders(Vec<Order>);
-
-impl Orders {
-    fn take(&mut self, order: Order) {
-        if let Some(index) = self.0.iter().position(|known| known.command.id == order.command.id) {
-            let known = &self.0[index];
-            if known.stands() == order.stands() || !(known.stands() || known.is_missing) {
-                return;
-            }
-            self.0.remove(index);
+    /// The list lacks an order to a unit that the device has left, and all but the newest that have ended. The node
+    /// forgets an order only some time after it ends.
+    async fn look_up(&self, id: &str) -> Result<Option<Command>, CallError> {
+        if let Some(order) = self.listed.iter().find(|order| order.id == id) {
+            return Ok(Some(order.clone()));
         }
-        self.0.push(order);
+        let query = RollCallQuery { stale: Some(Stale::Ok), ..RollCallQuery::default() };
+        match ask!(self.node, Request::RollCall { id: id.to_owned(), query } => RollCall) {
+            Ok(roll_call) => Ok(Some(roll_call.command)),
+            Err(error) if matches!(code(&error), Some(ErrorCode::NotFound | ErrorCode::OutOfView)) => Ok(None),
+            Err(error) => Err(error),
+        }
     }
 
-    fn standing(&self) -> Vec<Command> {
-        self.0.iter().filter(|order| order.stands()).map(|order| order.command.clone()).collect()
-    }
-
-    fn publish(&mut self, out: &Sender<Vec<Order>>) {
-        let excess = self.0.iter().filter(|order| !order.stands()).count().saturating_sub(ENDED_KEPT);
-        self.0.extract_if(.., |order| !order.stands()).take(excess).for_each(drop);
-        publish(out, self.0.clone());
+    /// Ends those of the book's orders that have ended, and publishes it. No trouble with one holds up the others.
+    async fn settle(&self, mut book: Book, gateway: &Gateway) -> Result<(), CallError> {
+        let mut result = Ok(());
+        for command in book.standing().cloned().collect::<Vec<_>>() {
+            match self.look_up(&command.id).await {
+                Ok(Some(command)) => book.take(command.into()),
+                Ok(None) if self.sight.is_current() => book.take(Order::missing(command)),
+                Ok(None) => {}
+                Err(error) => result = Err(error),
+            }
+        }
+        book.is_current = book.is_open && self.sight.is_current();
+        book.stale_start = self.sight.is_stale.then(|| self.sight.boot.clone());
+        book.trim(&gateway.post.owed_to_any());
+        publish(&gateway.feeds.orders, book);
+        result
     }
 }
 
 /// A unit has no inbox. Its people are bound by the orders to it and to the units above it.
-async fn follow_unit(node: &Node, status: &Status, out: &Sender<Vec<Order>>) {
-    let binds = |order: &Command| order.target == status.node || status.chain.iter().any(|up| up.unit == order.target);
-    let (mut orders, mut seen, mut after) = (Orders::default(), None, None);
+async fn follow_unit(gateway: &Gateway, status: &Status) {
+    let (mut seen, mut after, mut boot) = (None, None, None);
     loop {
         sleep(UNIT_PAUSE).await;
         let query = CursorQuery { after: after.take(), wait: Some(HOLD_S) };
-        let Some(revisions) = or_pause(ask!(node, Request::Revisions(query) => Revisions)).await else { continue };
+        let revisions = ask!(gateway.node, Request::Revisions(query) => Revisions);
+        let Some(revisions) = or_pause(revisions).await else { continue };
         let revision = Some((revisions.boot, revisions.commands, revisions.status));
-        if revision != seen {
-            let query = CommandsQuery { state: Some(StateFilter::All), ..CommandsQuery::default() };
-            let Some(list) = or_pause(ask!(node, Request::Commands(query) => Commands)).await else { continue };
-            let listed: Vec<_> = list.commands.into_iter().filter(binds).collect();
-            let gone = orders.standing().into_iter().filter(|order| listed.iter().all(|other| other.id != order.id));
-            let gone: Vec<_> = gone.filter(|_| !list.stale).map(Order::missing).collect();
-            gone.into_iter().chain(listed.into_iter().map(Order::from)).for_each(|order| orders.take(order));
-            orders.publish(out);
+        if revision != seen && or_pause(read_unit(gateway, status, &mut boot).await).await.is_none() {
+            continue;
         }
         (seen, after) = (revision, Some(revisions.next));
     }
 }
 
-async fn follow_inbox(node: &Node, device: &str, out: &Sender<Vec<Order>>) {
+/// `boot` is the node's start at the last read.
+async fn read_unit(gateway: &Gateway, status: &Status, boot: &mut Option<String>) -> Result<(), CallError> {
+    let mut book = gateway.feeds.orders.borrow().clone();
+    // Once the orders are going out, a restart of the node holds up neither them nor the doubt that it casts on them.
+    let states = States::read(&gateway.node, book.is_open.then_some(Stale::Ok)).await?;
+    let arrived_in = boot.replace(states.sight.boot.clone()).filter(|boot| *boot == states.sight.boot);
+    let bound = states.listed.iter().filter(|order| binds(status, order));
+    let (standing, ended): (Vec<_>, Vec<_>) = bound.partition(|order| order.state == CommandState::Standing);
+    for command in ended.into_iter().rev().chain(standing) {
+        book.take(Order { arrived_in: arrived_in.clone(), ..command.clone().into() });
+    }
+    book.is_open = true;
+    states.settle(book, gateway).await
+}
+
+async fn follow_inbox(gateway: &Gateway) {
     let mut inbox = Inbox::default();
     loop {
-        let result = inbox.advance(node, device).await;
-        inbox.orders.publish(out);
-        or_pause(result).await;
+        or_pause(inbox.advance(gateway).await).await;
     }
 }
 
 #[derive(Default)]
 struct Inbox {
-    orders: Orders,
-    after: Option<String>,
-    /// Whether it has read up to the entries that came after the gateway started.
-    is_live: bool,
-    /// Earlier entries wait until the node is ready: an old disk may hold an order that was cancelled since.
-    earlier: Vec<InboxEntry>,
-    /// Entries that the node has yet to give the state of.
-    fresh: Vec<InboxEntry>,
+    /// The start of the node whose inbox has been read to its end. What comes after that has just arrived.
+    live_in: Option<String>,
+    /// The evacuations that the node lists and the inbox lacks, each with since when.
+    awaited: HashMap<String, Instant>,
 }
 
 impl Inbox {
-    async fn advance(&mut self, node: &Node, device: &str) -> Result<(), CallError> {
-        let wait = match (self.is_live && self.fresh.is_empty(), self.earlier.is_empty()) {
-            (false, _) => None,
-            (true, false) => Some(1.0),
-            (true, true) => Some(HOLD_S),
-        };
-        let page = ask!(node, Request::Inbox(CursorQuery { after: self.after.clone(), wait }) => Inbox)?;
-        self.after = Some(page.next);
-        if !self.is_live && !page.entries.is_empty() {
-            self.earlier.extend(page.entries);
-            return Ok(());
+    async fn advance(&mut self, gateway: &Gateway) -> Result<(), CallError> {
+        let (node, mut book) = (&gateway.node, gateway.feeds.orders.borrow().clone());
+        let is_live = self.live_in == Some(sight::boot(node).await?);
+        let mut wait = is_live.then_some(if book.is_open && book.is_current { HOLD_S } else { 1.0 });
+        let mut entries = Vec::new();
+        loop {
+            let page =
+                ask!(node, Request::Inbox(CursorQuery { after: book.after.take(), wait: wait.take() }) => Inbox)?;
+            book.after = Some(page.next);
+            if page.entries.is_empty() {
+                break;
+            }
+            entries.extend(page.entries);
         }
-        self.is_live = true;
-        self.fresh.extend(page.entries);
-        let standing = self.orders.standing();
-        if standing.is_empty() && self.fresh.is_empty() && self.earlier.is_empty() {
-            return Ok(());
-        }
-
-        let may_show_earlier =
-            !self.earlier.is_empty() && ask!(node, Request::Status => Status)?.state == NodeState::Ready;
+        let status = ask!(node, Request::Status => Status)?;
         // The inbox does not tell of expiry.
-        let query = CommandsQuery { unit: None, state: Some(StateFilter::All), stale: Some(Stale::Ok) };
-        let list = ask!(node, Request::Commands(query) => Commands)?;
-        let listed: HashMap<_, _> = list.commands.into_iter().map(|order| (order.id.clone(), order)).collect();
-        // New entries come first, so that no trouble with an old one holds them up.
-        for entry in &self.fresh {
-            order_of(node, &listed, entry, device).await?.into_iter().for_each(|order| self.orders.take(order));
+        let states = States::read(node, Some(Stale::Ok)).await?;
+        let arrived_in = self.live_in.clone().filter(|boot| *boot == states.sight.boot);
+        // A new order waits for nothing, and those before it in the inbox go before it.
+        book.is_open |= status.state == NodeState::Ready || (arrived_in.is_some() && !entries.is_empty());
+        for (index, entry) in entries.iter().enumerate() {
+            let is_its_end = |later: &InboxEntry| later.id == entry.id && later.entry_type == EntryType::Cancelled;
+            if !entries[index + 1..].iter().any(is_its_end)
+                && let Some(command) = command_of(&states, entry, &status.node).await?
+            {
+                book.take(Order { repeat: entry.reason, arrived_in: arrived_in.clone(), ..command.into() });
+            }
         }
-        self.fresh.clear();
-        if may_show_earlier {
-            let mut earlier = Orders::default();
-            for entry in &self.earlier {
-                if let Some(command) = look_up(node, &listed, &entry.id).await? {
-                    earlier.take(Order { repeat: entry.reason, is_unchecked: list.stale, ..command.into() });
+        self.take_overdue(&mut book, &states, &status);
+        self.live_in = Some(states.sight.boot.clone());
+        states.settle(book, gateway).await
+    }
+
+    /// An inbox takes nothing while the disk takes no write, and an evacuation can't wait for that.
+    fn take_overdue(&mut self, book: &mut Book, states: &States, status: &Status) {
+        let before = std::mem::take(&mut self.awaited);
+        for command in states.listed.iter().filter(|order| !states.sight.is_stale && binds(status, order)) {
+            if (command.kind, command.state) == (CommandKind::Evacuate, CommandState::Standing)
+                && book.find(&command.id).is_none()
+            {
+                let since = before.get(&command.id).copied().unwrap_or_else(Instant::now);
+                self.awaited.insert(command.id.clone(), since);
+                if since.elapsed() > ENTRY_WAIT_MAX {
+                    book.take(Order { repeat: Some(RepeatReason::OrderUnknown), ..command.clone().into() });
                 }
             }
-            self.earlier.clear();
-            std::mem::replace(&mut self.orders, earlier).0.into_iter().for_each(|order| self.orders.take(order));
         }
-        for command in standing {
-            match look_up(node, &listed, &command.id).await? {
-                Some(command) => self.orders.take(command.into()),
-                None if list.stale => {}
-                None => self.orders.take(Order::missing(command)),
-            }
-        }
-        Ok(())
     }
 }
 
-async fn order_of(
-    node: &Node,
-    listed: &HashMap<String, Command>,
-    entry: &InboxEntry,
-    device: &str,
-) -> Result<Option<Order>, CallError> {
-    let InboxEntry { entry_type, reason, id, issuer, kind, text, to } = entry.clone();
-    let command = match entry_type {
+async fn command_of(states: &States<'_>, entry: &InboxEntry, device: &str) -> Result<Option<Command>, CallError> {
+    let InboxEntry { entry_type, id, issuer, kind, text, to, .. } = entry.clone();
+    match entry_type {
         EntryType::Cancelled => {
             let (target, state) = (device.into(), CommandState::Cancelled);
-            Some(Command { id, issuer, kind, target, text, to, state, note: None })
+            Ok(Some(Command { id, issuer, kind, target, text, to, state, note: None }))
         }
-        EntryType::Applied | EntryType::Repeat => look_up(node, listed, &id).await?,
-    };
-    Ok(command.map(|command| Order { repeat: reason, ..command.into() }))
-}
-
-/// The list lacks an order to a unit that the device has left. The node forgets an order only some time after it ends.
-async fn look_up(node: &Node, listed: &HashMap<String, Command>, id: &str) -> Result<Option<Command>, CallError> {
-    if let Some(order) = listed.get(id) {
-        return Ok(Some(order.clone()));
-    }
-    let query = RollCallQuery { stale: Some(Stale::Ok), ..RollCallQuery::default() };
-    match ask!(node, Request::RollCall { id: id.to_owned(), query } => RollCall) {
-        Ok(roll_call) => Ok(Some(roll_call.command)),
-        Err(error) if code(&error) == Some(ErrorCode::NotFound) => Ok(None),
-        Err(error) => Err(error),
-    }
-}
-
-#[cfg(test)]
-pub mod tests {
-    use echelon_api::CommandKind;
-
-    use super::*;
-
-    pub fn command(serial: u32, state: CommandState) -> Command {
-        let (id, issuer, target, text) = (format!("ic.1.0.{serial}"), "ic".into(), "d1".into(), "Go".into());
-        Command { id, issuer, kind: CommandKind::Evacuate, target, text, to: None, state, note: None }
-    }
-
-    #[test]
-    fn an_order_stands_again_only_if_it_had_gone_missing() {
-        let standing = command(1, CommandState::Standing);
-        for (end, stands_again) in [
-            (Order::missing(standing.clone()), true),
-            (command(1, CommandState::Cancelled).into(), false),
-            (command(1, CommandState::Expired).into(), false),
-        ] {
-            let mut orders = Orders::default();
-            [standing.clone().into(), end, standing.clone().into()].into_iter().for_each(|order| orders.take(order));
-            assert_eq!(orders.standing().len(), usize::from(stands_again));
-        }
+        EntryType::Applied | EntryType::Repeat => states.look_up(&id).await,
     }
 }

@@ -34,6 +34,15 @@ impl Clock {
         self.now().duration_since(time).abs() <= SLACK
     }
 
+    /// Whether `time` is further on than any clock could have run, as in a backlog.
+    pub fn is_outrun_by(&self, time: Timestamp) -> bool {
+        time > later(self.now(), TICK)
+    }
+
+    pub fn has_run_for(&self, duration: Duration) -> bool {
+        self.1.elapsed() >= duration
+    }
+
     /// Whether `time`, which agrees with it, shows a clock that has run since this one was read.
     pub fn has_run_to(&self, time: Timestamp) -> bool {
         time > self.0 && self.1.elapsed() >= TICK

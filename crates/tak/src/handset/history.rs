@@ -3,6 +3,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Mutex;
+use std::time::Duration;
 
 use echelon_api::Position;
 use jiff::{SignedDuration, Timestamp};
@@ -12,6 +13,8 @@ use crate::cot::{NoPosition, Report, Source};
 
 /// A fix that is older than this when it arrives is not passed off as new.
 const AGE_MAX: SignedDuration = SignedDuration::from_secs(10);
+/// A backlog drains, and only a clock stays the same distance behind for this long.
+const BACKLOG_MAX: Duration = Duration::from_secs(30);
 const HANDSETS_KEPT: usize = 1024;
 
 /// By uid, so that connecting again makes nothing new. The most recently heard is last.
@@ -44,6 +47,10 @@ pub struct History {
     clock: Clock,
     /// The clock that the last event would show, if that seemed late.
     set_back: Option<Clock>,
+    /// The time of the last event that was not late.
+    newest: Option<Timestamp>,
+    /// Whether the late events since then may have been held up on their way.
+    may_be_backlog: bool,
     /// The point and source of the last report that had one.
     last: Option<(Position, Source)>,
     /// Of the last fix that counted.
@@ -52,7 +59,6 @@ pub struct History {
     /// Whether its receiver has lost the fix, and the point has not moved since.
     is_frozen: bool,
     is_in_trouble: bool,
-    last_alert: Option<Position>,
 }
 
 impl History {
@@ -61,11 +67,19 @@ impl History {
     pub fn hear(&mut self, time: Option<Timestamp>) -> bool {
         let Some(time) = time else { return false };
         let behind = self.clock.now().duration_since(time);
+        // A backlog comes faster than a clock runs, or goes on from where the prompt events stopped.
+        self.may_be_backlog |= self.set_back.is_some_and(|clock| clock.is_outrun_by(time))
+            || self.newest.is_some_and(|newest| newest <= time);
         match self.set_back.take().filter(|clock| clock.agrees(time)) {
             _ if behind.is_negative() => self.clock.follow(time),
             _ if behind <= AGE_MAX => {}
-            Some(clock) if clock.has_run_to(time) => (self.clock, self.start) = (clock, None),
+            Some(clock) if clock.has_run_to(time) && (!self.may_be_backlog || clock.has_run_for(BACKLOG_MAX)) => {
+                (self.clock, self.start) = (clock, None)
+            }
             clock => self.set_back = Some(clock.unwrap_or(Clock::reading(time))),
+        }
+        if self.set_back.is_none() {
+            (self.newest, self.may_be_backlog) = (Some(time), false);
         }
         self.set_back.is_some()
     }
@@ -93,7 +107,8 @@ impl History {
 
         let now = time.unwrap_or_else(|| self.clock.now());
         let is_stale = report.stale.is_some_and(|stale| stale < now);
-        let start = report.start.or(time);
+        // A date in the future would make every later fix seem older.
+        let start = report.start.or(time).map(|start| start.min(now));
         let is_old = start.is_some_and(|start| now.duration_since(start) > AGE_MAX);
         let is_overtaken = start.zip(self.start).is_some_and(|(start, newest)| start < newest);
         if is_late || is_stale || is_old || is_overtaken {
@@ -110,17 +125,10 @@ impl History {
         let is_lost = self.is_in_trouble && self.last.is_some_and(|(last, _)| last == point);
         if self.hear(time) { self.has_had_fix } else { is_lost }
     }
-
-    /// Whether an alert has moved since it was last sent. Some beacons repeat their first point for ever.
-    pub fn alert_moves_to(&mut self, point: Position) -> bool {
-        self.last_alert.replace(point).is_some_and(|before| before != point)
-    }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use super::*;
     use crate::cot::Source::{Hand, Nowhere, Receiver, ReceiverEstimate};
 
@@ -171,6 +179,18 @@ mod tests {
         assert_eq!(verdicts(&[dated(0, 1.0, 0), dated(0, 2.0, 5)]).await, "NO");
         assert_eq!(verdicts(&[dated(0, 1.0, 0), dated(2, 2.0, 3600), dated(2, 3.0, 3600)]).await, "NON");
         assert_eq!(verdicts(&[dated(0, 1.0, -3600), dated(2, 2.0, 0), dated(2, 3.0, 0)]).await, "NON");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_backlog_is_old_however_it_trickles_and_a_date_in_the_future_blocks_nothing() {
+        let dated = |pause_s, lat, age_s| (pause_s, lat, Receiver, age_s, age_s);
+        assert_eq!(
+            verdicts(&[dated(0, 1.0, 0), dated(90, 2.0, 89), dated(1, 3.0, 89), dated(1, 4.0, 89)]).await,
+            "NOOO"
+        );
+        assert_eq!(verdicts(&[dated(0, 1.0, 90), dated(0, 2.0, 89), dated(1, 3.0, 89)]).await, "OOO");
+        assert_eq!(verdicts(&[dated(0, 1.0, 0), dated(90, 2.0, 60), dated(40, 3.0, 60)]).await, "NON");
+        assert_eq!(verdicts(&[(0, 1.0, Receiver, 0, -3600), dated(2, 2.0, 0)]).await, "NN");
     }
 
     #[test]

@@ -1,8 +1,10 @@
 //! Acts on what a handset sends. Each thing is handed to the uplink, or the handset is told that it was not.
 
 use std::io;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use echelon_api::Position;
 use jiff::Timestamp;
 use tokio::io::{AsyncBufReadExt, AsyncRead, BufReader};
 use tokio::time::{Instant, timeout_at};
@@ -10,9 +12,10 @@ use tracing::info;
 
 use super::Handset;
 use super::history::Trouble;
-use crate::cot::{self, Alert, Evidence, Frame, Framer, Incoming, Item, ItemClass, Message, Report, Sender};
+use super::sequence::Mark;
+use crate::cot::{self, Alert, Evidence, Frame, Framer, Incoming, Item, ItemClass, Message, Report, Sender, Source};
 use crate::server::Gateway;
-use crate::uplink::{Emergency, Errand, Sample};
+use crate::uplink::{Emergency, Errand, Fix, Sample};
 use crate::words;
 
 /// How long the end of an event, or of a comment with events in it, is waited for.
@@ -23,12 +26,35 @@ pub struct Listener<'a> {
     gateway: &'a Gateway,
     handset: &'a Handset,
     framer: Framer,
+    /// Its place among the gateway's connections.
+    number: u64,
+    /// The last frame and its alert's uid, if it was an alert that had not ended.
+    first_part: Option<(String, String)>,
+    /// The name under which it last called, which it may have done before it named itself.
+    called_as: Option<String>,
     has_refused_remarks: bool,
+}
+
+/// However the connection has ended, even if it is shut out.
+impl Drop for Listener<'_> {
+    fn drop(&mut self) {
+        self.flush();
+        self.gateway.uplink.positions.leave(&self.handset.notes);
+    }
 }
 
 impl<'a> Listener<'a> {
     pub fn new(gateway: &'a Gateway, handset: &'a Handset) -> Self {
-        Self { gateway, handset, framer: Framer::default(), has_refused_remarks: false }
+        let number = gateway.connections.fetch_add(1, Ordering::Relaxed) + 1;
+        Self {
+            gateway,
+            handset,
+            framer: Framer::default(),
+            number,
+            first_part: None,
+            called_as: None,
+            has_refused_remarks: false,
+        }
     }
 
     pub async fn listen(&mut self, input: impl AsyncRead + Unpin) -> io::Result<()> {
@@ -36,12 +62,12 @@ impl<'a> Listener<'a> {
         if is_another_protocol(input.fill_buf().await?) {
             return Err(io::Error::other("it does not speak Cursor-on-Target; if it tries TLS, serve it with --tls"));
         }
-        // It starts again with each read, unless events may be hidden: more bytes must not keep those waiting.
+        // It starts again with each read, unless events may be hidden or bytes are stray: more bytes must not keep those waiting.
         let mut deadline: Option<Instant> = None;
         loop {
-            let was_holding = self.framer.is_holding();
+            let (was_holding, was_stray) = (self.framer.is_holding(), self.framer.has_stray_bytes());
             let read = match deadline {
-                Some(deadline) if was_holding && deadline <= Instant::now() => None,
+                Some(deadline) if (was_holding || was_stray) && deadline <= Instant::now() => None,
                 Some(deadline) => timeout_at(deadline, input.fill_buf()).await.ok(),
                 None => Some(input.fill_buf().await),
             };
@@ -62,17 +88,12 @@ impl<'a> Listener<'a> {
                     return end.map(drop);
                 }
             };
-            if !(was_holding && self.framer.is_holding() && frames.is_empty()) {
+            let is_stuck = (was_holding && self.framer.is_holding()) || (was_stray && self.framer.has_stray_bytes());
+            if !(is_stuck && frames.is_empty()) {
                 deadline = Some(Instant::now() + PATIENCE);
             }
             frames.iter().for_each(|frame| self.take(frame));
         }
-    }
-
-    /// However the connection has ended.
-    pub fn finish(mut self) {
-        self.flush();
-        self.gateway.uplink.positions.leave(&self.handset.notes);
     }
 
     fn flush(&mut self) {
@@ -80,34 +101,66 @@ impl<'a> Listener<'a> {
     }
 
     fn take(&mut self, frame: &Frame) {
-        let Incoming { time, sender, messages } = cot::read(frame);
+        let Incoming { time, uid, sender, messages } = cot::read(frame);
+        if uid.is_some_and(|uid| cot::write::is_own_uid(&uid, &self.gateway.node_name())) {
+            return self.handset.notes.refuse("", "what came from Echelon, and was sent back to it.");
+        }
+        let first_part = self.first_part.take().filter(|(xml, _)| frame.xml.starts_with(xml)).map(|(_, uid)| uid);
+        // As it was before this event, which may be late.
+        let (mark, now) = (Mark::new(self.number, time), self.handset.now());
         let is_own = sender.as_ref().map(|sender| self.meet(sender));
         self.handset.place.heard(self.handset.uid());
         // A marker may have been made long before it is sent.
-        let is_live = is_own == Some(true) && sender.is_some_and(|sender| sender.evidence > Evidence::Maker);
+        let is_marker = sender.is_some_and(|sender| sender.evidence == Evidence::Maker);
+        let is_live = is_own == Some(true) && !is_marker;
         if let Some(time) = time.filter(|_| is_live || messages == [Message::Ping]) {
             self.handset.clock.send_modify(|clock| clock.follow(time));
         }
 
         let is_emergency = matches!(messages.first(), Some(Message::Alert(_) | Message::Cancel(_)));
+        // An alert's point is judged as that of the report that it comes in. That of a casualty or a marker is not the handset's.
+        let (mut is_own, mut outcome) = (is_own != Some(false), Ok(None));
+        match messages.last() {
+            Some(Message::Unit(report, _)) if self.handset.uid().as_ref() == Some(&report.uid) => {
+                outcome = self.gateway.histories.with(&report.uid, |past| past.report(report, time));
+            }
+            Some(Message::Unit(..)) => is_own &= !is_marker,
+            Some(Message::Item(_)) => is_own = false,
+            _ => {}
+        }
         for message in messages {
             match message {
                 Message::Ping => {
                     self.handset.uid().inspect(|uid| _ = self.gateway.histories.with(uid, |past| past.hear(time)));
                     self.handset.pinged.notify_one();
                 }
+                Message::Unreadable if !frame.xml.contains("<event") => {
+                    let why = "something that you sent was broken, or is not XML. The radio reads no protobuf.";
+                    self.handset.notes.refuse("", why)
+                }
                 Message::Unreadable => {
                     self.handset.notes.refuse(&frame.xml, "something that you sent was broken or too long.")
                 }
                 Message::Unit(report, _) if self.handset.uid().as_ref() == Some(&report.uid) => {
-                    self.report(report, time, is_emergency)
+                    self.report(report, outcome, is_emergency)
                 }
                 Message::Unit(..) if is_emergency => {}
                 _ if !self.gateway.is_device() => self.refuse_on_unit(message, frame),
                 Message::Unit(_, item) | Message::Item(item) => self.item(item),
-                Message::Alert(alert) => self.alert(alert, time, is_own != Some(false)),
+                Message::Alert(alert) => {
+                    self.first_part = (!frame.is_whole).then(|| (frame.xml.clone(), alert.uid.clone()));
+                    // It is raised even if a cancel has overtaken it.
+                    self.gateway.marks.send_modify(|marks| marks.note(&alert.uid, mark, now));
+                    let caller = if is_own { self.caller(&alert, time) } else { None };
+                    self.called_as = caller.clone().or(self.called_as.take());
+                    self.send(Errand::Raise(Emergency { alert, caller, first_part: first_part.clone() }));
+                }
+                Message::Cancel(uids) if uids.iter().any(|uid| self.is_overtaken(uid, mark, now)) => self.post(
+                    "NOT CANCELLED: a cancel came late, after a newer emergency. If you need no help, cancel again."
+                        .into(),
+                ),
                 Message::Cancel(uids) => self.send(Errand::Cancel(uids)),
-                Message::Chat { room, text } => self.chat(&room, &text),
+                Message::Chat { room, text } => self.chat(&room, &text, mark, now),
             }
         }
     }
@@ -131,7 +184,17 @@ impl<'a> Listener<'a> {
     }
 
     fn send(&self, errand: Errand) {
-        self.gateway.uplink.errands.add(errand, self.handset.uid(), self.handset.notes.clone());
+        self.gateway.uplink.errands.add(self.gateway, errand, self.handset.uid(), self.handset.notes.clone());
+    }
+
+    fn is_overtaken(&self, subject: &str, mark: Mark, now: Timestamp) -> bool {
+        self.gateway.marks.borrow().is_overtaken(subject, mark, now)
+    }
+
+    /// For what the handset must hear though it may have left this connection.
+    fn post(&self, text: String) {
+        self.handset.notes.say(&text);
+        self.handset.uid().inspect(|uid| self.gateway.post.send(uid, text, &self.handset.notes));
     }
 
     fn refuse_on_unit(&self, message: Message, frame: &Frame) {
@@ -145,7 +208,7 @@ impl<'a> Listener<'a> {
         }
     }
 
-    fn report(&mut self, report: Report, time: Option<Timestamp>, is_emergency: bool) {
+    fn report(&mut self, report: Report, outcome: Result<Option<Position>, Trouble>, is_emergency: bool) {
         let notes = &self.handset.notes;
         if !self.gateway.is_device() {
             return notes.position(Err(format!("{} is a unit, which has none.", self.gateway.node_name())));
@@ -153,9 +216,15 @@ impl<'a> Listener<'a> {
         if report.has_remarks && !is_emergency && !std::mem::replace(&mut self.has_refused_remarks, true) {
             notes.say("NOT PASSED ON: the remarks on your own marker. Put them on a new marker.");
         }
-        let outcome = self.gateway.histories.with(&report.uid, |past| past.report(&report, time));
-        let sample = Sample { position: outcome.unwrap_or_default(), battery_pct: report.battery_pct };
-        let is_carrier = self.gateway.uplink.positions.report(&report.uid, sample, notes);
+        let fix = outcome.ok().map(|new| match (new, report.position) {
+            (Some(point), _) => Fix::New(point),
+            (None, Ok(point)) if report.source == Source::Hand => Fix::Standing(point),
+            (None, _) => Fix::Repeated,
+        });
+        let (uplink, sample) = (&self.gateway.uplink, Sample { fix, battery_pct: report.battery_pct });
+        let caller = uplink.caller();
+        let caller = if caller.is_some() && caller == self.called_as { Some(&*report.uid) } else { caller.as_deref() };
+        let is_carrier = uplink.positions.report(&report.uid, sample, caller, notes);
         notes.position(Err(match outcome {
             _ if !is_carrier => "Another handset gives this radio's position. Your emergencies are still sent.",
             Err(Trouble::NoFix) => "your handset has no fix. If it can't get one, place yourself on the map.",
@@ -167,20 +236,16 @@ impl<'a> Listener<'a> {
         .into()));
     }
 
-    fn alert(&self, alert: Alert, time: Option<Timestamp>, is_own: bool) {
-        let (histories, positions) = (&self.gateway.histories, &self.gateway.uplink.positions);
-        let mut is_here = is_own;
-        if let (Some(uid), Some(point), true) = (self.handset.uid(), alert.position, is_own) {
-            is_here = !histories.with(&uid, |past| past.doubts(point, time));
-            if is_here {
-                // Command follows the device's position, so that must now be this handset's.
-                positions.hand_to(&uid, &self.handset.notes);
-                if histories.with(&uid, |past| past.alert_moves_to(point)) {
-                    positions.report(&uid, Sample { position: Some(point), battery_pct: None }, &self.handset.notes);
-                }
-            }
+    /// The handset's uid, if its alert's point is where it is now. Command follows the device's position, so that
+    /// becomes this handset's.
+    fn caller(&self, alert: &Alert, time: Option<Timestamp>) -> Option<String> {
+        let uid = self.handset.uid().unwrap_or_else(|| alert.uid.trim_end_matches("-9-1-1").to_owned());
+        let point = alert.position?;
+        if self.gateway.histories.with(&uid, |past| past.doubts(point, time)) {
+            return None;
         }
-        self.send(Errand::Raise(Emergency { alert, is_here }));
+        self.gateway.uplink.positions.hand_to(&uid, &self.handset.notes);
+        Some(uid)
     }
 
     fn item(&self, item: Item) {
@@ -198,13 +263,22 @@ impl<'a> Listener<'a> {
         self.handset.notes.refuse(&item.uid, &format!("{label}. {why}"));
     }
 
-    fn chat(&self, room: &str, text: &str) {
+    fn chat(&self, room: &str, text: &str, mark: Mark, now: Timestamp) {
         if room != self.gateway.contact().uid {
             return self.handset.notes.say("NOT PASSED ON: Echelon carries no chat.");
         }
         let orders = self.gateway.feeds.orders.borrow();
         match words::answer(text, &orders) {
-            Ok((order, reply)) => self.send(Errand::Answer(order.clone(), reply)),
+            Ok((order, reply)) => {
+                let subject = format!("{:?} {}", self.handset.uid(), order.id);
+                if self.is_overtaken(&subject, mark, now) {
+                    let number = words::number(order);
+                    return self
+                        .post(format!("NOT PASSED ON: an answer to order {number} came late. Your newer one stands."));
+                }
+                self.gateway.marks.send_modify(|marks| marks.note(&subject, mark, now));
+                self.send(Errand::Answer(order.clone(), reply));
+            }
             Err(refusal) => self.handset.notes.say(refusal),
         }
     }

@@ -4,6 +4,8 @@ mod clock;
 mod history;
 mod listen;
 mod notes;
+mod post;
+mod sequence;
 mod tell;
 
 use std::io;
@@ -19,6 +21,8 @@ use tokio::time::timeout;
 use clock::Clock;
 pub use history::Histories;
 pub use notes::Notes;
+pub use post::{Addressees, Post};
+pub use sequence::Marks;
 
 use crate::cot::Sender;
 use crate::cot::write::Contact;
@@ -68,13 +72,9 @@ pub async fn converse(gateway: &Gateway, place: Arc<Place>, stream: impl AsyncRe
         result
     };
     let (mut listener, mut telling) = (listen::Listener::new(gateway, &handset), pin!(telling));
-    let result = {
-        let mut listening = pin!(listener.listen(input));
-        tokio::select! {
-            result = &mut listening => (result, timeout(LINGER, telling).await).0,
-            result = &mut telling => (result, timeout(LINGER, listening).await).0,
-        }
-    };
-    listener.finish();
-    result
+    let mut listening = pin!(listener.listen(input));
+    tokio::select! {
+        result = &mut listening => (result, timeout(LINGER, telling).await).0,
+        result = &mut telling => (result, timeout(LINGER, listening).await).0,
+    }
 }

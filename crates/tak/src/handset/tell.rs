@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use echelon_api::{Command, CommandState, Position};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
-use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 
 use super::Handset;
+use super::post::{Letter, Owed};
 use crate::cot::write::{self, Contact};
-use crate::feeds::{Order, Reach};
+use crate::feeds::{End, Order, Reach};
 use crate::server::Gateway;
 use crate::words;
 
@@ -23,13 +24,17 @@ const ALL_MARKERS_EVERY: Duration = Duration::from_secs(60);
 const MARKERS_AT_ONCE: usize = 20;
 /// A handset that takes nothing for this long is dropped. When it returns it is sent the state of that moment.
 const STALL_MAX: Duration = Duration::from_secs(30);
+/// A handset that connects is told of this many orders that have ended, and of any other that it was told of.
+const ENDED_SHOWN: usize = 32;
+/// A connection that has died takes writes for a while, so one counts only if the handset is heard this long after it.
+const ARRIVAL_MAX: Duration = Duration::from_secs(3);
 
 pub async fn tell(gateway: &Gateway, handset: &Handset, mut output: impl AsyncWrite + Unpin) -> io::Result<()> {
     let feeds = &gateway.feeds;
     let (mut orders, mut maydays) = (feeds.orders.subscribe(), feeds.maydays.subscribe());
     let (mut reach, mut markers) = (feeds.reach.subscribe(), feeds.markers.subscribe());
     let (mut sender, mut role) = (handset.sender.subscribe(), gateway.role.subscribe());
-    let mut unsaid = handset.notes.subscribe();
+    let (mut unsaid, mut post) = (handset.notes.subscribe(), gateway.post.0.subscribe());
     sender.mark_changed();
     unsaid.mark_changed();
     let [mut alerts_due, mut markers_due] = [ALERTS_EVERY, ALL_MARKERS_EVERY].map(|period| {
@@ -50,7 +55,11 @@ pub async fn tell(gateway: &Gateway, handset: &Handset, mut output: impl AsyncWr
             _ = maydays.changed() => told.maydays(false),
             _ = unsaid.changed() => handset.notes.take().iter().map(|note| told.note(note)).collect(),
             _ = reach.changed() => told.reach(),
-            _ = alerts_due.tick() => told.maydays(true),
+            _ = post.changed() => told.letters(),
+            _ = alerts_due.tick() => {
+                told.settle();
+                told.maydays(true)
+            }
             () = std::future::ready(()), if told.pass.is_some() => told.some_markers(),
             _ = markers_due.tick() => {
                 told.begin_pass(0);
@@ -61,10 +70,15 @@ pub async fn tell(gateway: &Gateway, handset: &Handset, mut output: impl AsyncWr
                 Vec::new()
             }
         };
+        if let Some(uid) = handset.uid().filter(|_| !told.begun.is_empty()) {
+            gateway.post.owe_ends(&uid, std::mem::take(&mut told.begun));
+            gateway.memory.flush().await;
+        }
         for event in events {
             timeout(STALL_MAX, output.write_all(event.as_bytes())).await??;
         }
         timeout(STALL_MAX, output.flush()).await??;
+        told.sent.extend(told.sending.drain(..).map(|id| (id, Instant::now())));
     }
 }
 
@@ -77,10 +91,17 @@ struct Pass {
 struct Told<'a> {
     gateway: &'a Gateway,
     handset: &'a Handset,
-    orders: HashMap<String, CommandState>,
+    /// None until the orders have gone out once.
+    orders: Option<HashMap<String, CommandState>>,
     /// The open maydays, each with where it was drawn.
     raised: HashMap<String, Option<Position>>,
-    cancelled: HashSet<String>,
+    ended: HashMap<String, End>,
+    letters: HashSet<String>,
+    /// The orders and maydays that are about to go out, whose ends will then be owed.
+    begun: Vec<String>,
+    /// The ends and letters that are about to go out, and those that may not have arrived yet.
+    sending: Vec<String>,
+    sent: Vec<(String, Instant)>,
     reach: Reach,
     /// Of the markers, when the last pass began.
     generation: u64,
@@ -89,8 +110,46 @@ struct Told<'a> {
 
 impl<'a> Told<'a> {
     fn new(gateway: &'a Gateway, handset: &'a Handset) -> Self {
-        let (orders, raised, cancelled, reach) = Default::default();
-        Self { gateway, handset, orders, raised, cancelled, reach, generation: 0, pass: None }
+        let (orders, raised, ended, letters, reach, begun, sending, sent) = Default::default();
+        Self {
+            gateway,
+            handset,
+            orders,
+            raised,
+            ended,
+            letters,
+            begun,
+            sending,
+            sent,
+            reach,
+            generation: 0,
+            pass: None,
+        }
+    }
+
+    fn owed(&self) -> Owed {
+        self.handset.uid().map(|uid| self.gateway.post.owed(&uid)).unwrap_or_default()
+    }
+
+    fn settle(&mut self) {
+        let heard_at = self.handset.place.heard_at();
+        let arrived = self.sent.extract_if(.., |(_, at)| *at + ARRIVAL_MAX <= heard_at);
+        let arrived: HashSet<_> = arrived.map(|(id, _)| id).collect();
+        if let Some(uid) = self.handset.uid().filter(|_| !arrived.is_empty()) {
+            self.gateway.post.settle(&uid, &arrived);
+        }
+    }
+
+    fn letters(&mut self) -> Vec<String> {
+        let (letters, mut chats) = (self.owed().letters, Vec::new());
+        for Letter { id, text, said_on } in letters.iter().filter(|letter| !self.letters.contains(&letter.id)) {
+            if !said_on.is_same(&self.handset.notes) {
+                chats.push(self.chat(id, &format!("About what you sent on an earlier connection:\n{text}")));
+            }
+            self.sending.push(id.clone());
+        }
+        self.letters = letters.into_iter().map(|letter| letter.id).collect();
+        chats
     }
 
     /// For a handset that has just said who it is and what time it has.
@@ -100,7 +159,7 @@ impl<'a> Told<'a> {
         let contact = vec![write::contact(&self.gateway.contact(), self.handset.now())];
         let is_due = self.gateway.is_device() && self.handset.uid().is_some();
         let greeting = Vec::from_iter(is_due.then(|| self.note(words::GREETING)));
-        [contact, greeting, self.maydays(true), self.reach(), self.orders()].concat()
+        [contact, greeting, self.letters(), self.maydays(true), self.reach(), self.orders()].concat()
     }
 
     fn chat(&self, subject: &str, text: &str) -> String {
@@ -121,47 +180,68 @@ impl<'a> Told<'a> {
     /// They are direct chats, so they wait until the handset has named itself. What stands comes last, where a chat's
     /// reader looks first.
     fn orders(&mut self) -> Vec<String> {
-        if self.handset.uid().is_none() {
+        let book = self.gateway.feeds.orders.borrow();
+        if self.handset.uid().is_none() || !book.is_open {
             return Vec::new();
         }
-        let orders = self.gateway.feeds.orders.borrow();
-        let is_news = |order: &&Order| self.orders.get(&order.command.id) != Some(&order.command.state);
-        let mut news: Vec<_> = orders.iter().filter(is_news).collect();
+        let state = |order: &Order| (order.command.id.clone(), order.command.state);
+        let owed = self.owed().ends;
+        let told = self.orders.replace(book.orders.iter().map(state).collect()).unwrap_or_else(|| {
+            let older = book.orders.iter().rev().filter(|order| !order.stands()).skip(ENDED_SHOWN);
+            older.filter(|order| !owed.contains(&order.command.id)).map(state).collect()
+        });
+        let is_news = |order: &&Order| told.get(&order.command.id) != Some(&order.command.state);
+        let mut news: Vec<_> = book.orders.iter().filter(is_news).collect();
         news.sort_by_key(|order| order.stands());
-        let chats = news.into_iter().map(|order| {
+        let mut chats = Vec::new();
+        for order in news {
             let Command { id, state, .. } = &order.command;
             // An app would take an order that stands again for the chat that it has already.
-            let is_back = order.stands() && self.orders.contains_key(id);
+            let is_back = order.stands() && told.contains_key(id);
             let subject = format!("{id} {state:?}{}", if is_back { " again" } else { "" });
-            self.chat(&subject, &words::order(order, &orders, self.gateway.is_device()))
-        });
-        let chats = chats.collect();
-        self.orders = orders.iter().map(|order| (order.command.id.clone(), order.command.state)).collect();
+            chats.push(self.chat(&subject, &words::order(order, &book, self.gateway.is_device())));
+            self.track(id, order.stands());
+        }
         chats
     }
 
-    /// The alerts that are new or have moved, or else all of them, and the cancels that are new.
+    fn track(&mut self, id: &str, has_begun: bool) {
+        self.sent.retain(|(other, _)| other != id);
+        if self.handset.uid().is_some() {
+            if has_begun { &mut self.begun } else { &mut self.sending }.push(id.to_owned());
+        }
+    }
+
+    /// The alerts that are new or have moved, or else all of them, and the ends that are new.
     fn maydays(&mut self, sends_all: bool) -> Vec<String> {
         let (board, now) = (self.gateway.feeds.maydays.borrow(), self.handset.now());
+        if !board.is_loaded {
+            return Vec::new();
+        }
         let (mut events, mut raised) = (Vec::new(), HashMap::new());
         for open in &board.open {
-            let (at, age) = open.whereabouts();
-            if sends_all || self.raised.get(&open.mayday.id) != Some(&at) {
+            let ((at, age), id) = (open.whereabouts(), &open.mayday.id);
+            if sends_all || self.raised.get(id) != Some(&at) {
                 events.push(write::alert(&open.mayday, at, age, now));
             }
-            raised.insert(open.mayday.id.clone(), at);
+            if !self.raised.contains_key(id) {
+                self.track(id, true);
+            }
+            raised.insert(id.clone(), at);
         }
-        for mayday in board.cleared.iter().filter(|mayday| !self.cancelled.contains(&mayday.id)) {
-            events.push(write::cancel(mayday, now));
-            // The app that raised it still shows its own emergency as on.
-            if self.raised.contains_key(&mayday.id) && mayday.device == self.gateway.node_name() {
-                let text = &mayday.text;
-                events.push(
-                    self.note(&format!("This radio's mayday is cleared: {text}\nIf you still need help, call again.")),
-                );
+        let (owed, device) = (self.owed().ends, self.gateway.node_name());
+        let told = std::mem::take(&mut self.ended);
+        for (mayday, end) in board.ended.iter().filter(|(mayday, end)| told.get(&mayday.id) != Some(end)) {
+            events.extend((*end == End::Cleared).then(|| write::cancel(mayday, now)));
+            if self.raised.contains_key(&mayday.id) || owed.contains(&mayday.id) {
+                let has_another = board.open.iter().any(|open| open.mayday.device == device);
+                let text = words::mayday_end(mayday, *end, mayday.device == device, has_another);
+                events.extend(text.map(|text| self.chat(&format!("{} {end:?}", mayday.id), &text)));
+                self.track(&mayday.id, false);
             }
         }
-        (self.raised, self.cancelled) = (raised, board.cleared.iter().map(|mayday| mayday.id.clone()).collect());
+        (self.raised, self.ended) =
+            (raised, board.ended.iter().map(|(mayday, end)| (mayday.id.clone(), *end)).collect());
         events
     }
 

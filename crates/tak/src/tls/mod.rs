@@ -4,8 +4,6 @@ mod package;
 
 use std::collections::BTreeSet;
 use std::fs;
-use std::io::Write;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,6 +19,8 @@ use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use tokio_rustls::rustls::server::WebPkiClientVerifier;
 use tokio_rustls::rustls::{RootCertStore, ServerConfig};
+
+use crate::files::{make_folder, replace};
 
 const AUTHORITY_KEY: &str = "authority.key";
 const AUTHORITY: &str = "authority.pem";
@@ -42,6 +42,10 @@ impl Certificates {
     /// Writes the data package with which a handset connects to `host` and `port`. Makes the authority if there is none.
     pub fn issue(&self, name: &str, host: &str, port: u16, package: &Path) -> Result<()> {
         let listing = self.listing(name)?;
+        make_folder(&self.0.join(HANDSETS))?;
+        // Runs take turns, or each would make an authority of its own.
+        let turn = fs::File::open(&self.0).and_then(|folder| folder.lock().map(|()| folder));
+        let _turn = turn.with_context(|| format!("can't lock {}", self.0.display()))?;
         ensure!(!listing.exists(), "{name} has a certificate already; give another name, or revoke that one first");
         ensure!(!package.exists(), "{} exists; move it, or name another file with --out", package.display());
         ensure!(
@@ -81,8 +85,6 @@ impl Certificates {
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         let key_path = self.0.join(AUTHORITY_KEY);
         if !self.0.join(AUTHORITY).exists() {
-            let made = fs::DirBuilder::new().recursive(true).mode(0o700).create(self.0.join(HANDSETS));
-            made.with_context(|| format!("can't make {}", self.0.display()))?;
             let key = KeyPair::generate()?;
             replace(&key_path, key.serialize_pem())?;
             replace(&self.0.join(AUTHORITY), params.self_signed(&key)?.pem())?;
@@ -152,16 +154,4 @@ fn leaf(name: &str, hosts: Vec<String>, purpose: ExtendedKeyUsagePurpose) -> Res
 
 fn read_pem<T: PemObject>(path: &Path) -> Result<T> {
     T::from_pem_file(path).with_context(|| format!("can't read {}", path.display()))
-}
-
-/// In one step, and for its owner's eyes only.
-fn replace(path: &Path, bytes: impl AsRef<[u8]>) -> Result<()> {
-    let draft = path.with_added_extension("new");
-    let write = || {
-        let mut file = fs::File::options().write(true).create(true).truncate(true).mode(0o600).open(&draft)?;
-        file.write_all(bytes.as_ref())?;
-        file.sync_all()?;
-        fs::rename(&draft, path)
-    };
-    write().with_context(|| format!("can't write {}", path.display()))
 }

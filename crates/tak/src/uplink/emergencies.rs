@@ -1,16 +1,20 @@
-//! Opens and clears the maydays of alerts. Both are safe to repeat, as they go by what is open on the node.
+//! Opens and clears the maydays of alerts. When in doubt, it opens one and clears none.
 
 use std::time::Duration;
 
-use echelon_api::{Clearing, Mayday, MaydaysQuery, NewEvent, Request};
+use echelon_api::{ApiError, Clearing, ErrorCode, Mayday, NewEvent, Position, Request};
 use echelon_daemon::CallError;
+use serde::{Deserialize, Serialize};
 use tracing::info;
 
+use super::calls::{Call, Repeat, State};
+use super::errands::Attempt;
 use super::{coordinates, fitted};
 use crate::cot::Alert;
+use crate::feeds::End;
 use crate::fingerprint;
-use crate::handset::Notes;
-use crate::node::{Node, ask};
+use crate::node::{Node, ask, code};
+use crate::sight::Listing;
 
 /// An alert that has waited this long for the node no longer says where its sender is.
 const LATE: Duration = Duration::from_secs(15);
@@ -18,12 +22,18 @@ const LATE: Duration = Duration::from_secs(15);
 const OPEN_PER_ALERT_MAX: usize = 8;
 /// For the point and the tag at the end of the text.
 const ENDING_BYTES_MAX: usize = 64;
+const WAS_AT: &str = " Was at ";
+/// About 50 m, which is more than a receiver wanders while it stands still.
+const SAME_PLACE_DEGREES: f64 = 0.0005;
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Emergency {
     pub alert: Alert,
-    /// Whether its point is where the device is now. The node would take it for that, so otherwise it goes in the text.
-    pub is_here: bool,
+    /// The handset that is at its point now, if that is one of this device's. The node would take the point for the
+    /// device's position, so otherwise it goes in the text.
+    pub caller: Option<String>,
+    /// The uid under which its first part was raised, if it stalled on its way.
+    pub first_part: Option<String>,
 }
 
 impl Emergency {
@@ -35,68 +45,203 @@ impl Emergency {
         fitted(text, ENDING_BYTES_MAX, *is_damaged)
     }
 
-    pub async fn raise(&self, node: &Node, device: &str, waited: Duration, notes: &Notes) -> Result<(), CallError> {
-        let ((words, loss), tag) = (self.words(), tag(&self.alert.uid));
-        let own = match own_maydays(node, device).await {
+    /// Whether a mayday of this alert has all its words.
+    fn is_said_by(&self, mayday: &Mayday) -> bool {
+        let Some(rest) = mayday.text.strip_prefix(&self.words().0) else { return false };
+        let ending = rest.strip_suffix(&tag(&self.alert.uid)).unwrap_or(rest);
+        ending == " "
+            || (mayday.position.is_none() && ending.starts_with(WAS_AT))
+            || (self.alert.remarks.is_empty() && rest.starts_with(": "))
+    }
+
+    fn is_here(&self, attempt: &Attempt) -> bool {
+        self.caller.is_some() && !attempt.waiting.is_from_disk && attempt.waiting.heard_at.elapsed() <= LATE
+    }
+
+    pub async fn raise(&self, attempt: &Attempt<'_>) -> Result<(), CallError> {
+        let (gateway, waiting, uid) = (attempt.gateway, attempt.waiting, &self.alert.uid);
+        let calls = &gateway.uplink.calls;
+        if let Some(part) = self.first_part.as_ref().and_then(|uid| calls.of_alert(uid).pop()) {
+            calls.change(|call| call.id == part.id, |call| call.uid.clone_from(uid));
+        }
+        let own = match Listing::of_unit(&gateway.node, &attempt.device).await {
             // Better twice than not at all.
-            Err(CallError::Refused(_)) => Vec::new(),
+            Err(CallError::Refused(_)) => Listing::default(),
             own => own?,
         };
-        let open: Vec<_> = own.iter().filter(|mayday| mayday.text.ends_with(&tag)).collect();
-        if open.iter().any(|mayday| mayday.text.contains(&words)) {
-            if notes.mention(&tag) {
-                notes.say(format!("Your mayday is open already, and stays up until cleared.{loss}"));
-            }
-            return Ok(());
+        let (tag, open) = (tag(uid), self.open_calls(attempt, &own));
+        let is_here = self.is_here(attempt);
+        let is_elsewhere = |call: &Call| !is_here && self.alert.position.is_some_and(|at| is_far(at, call.point));
+        let same = open.iter().find(|(mayday, call)| self.is_said_by(mayday) && !is_elsewhere(call));
+        let Some((_, call)) = same.or(open.first().filter(|_| open.len() >= OPEN_PER_ALERT_MAX)) else {
+            return self.open(attempt, &own).await;
+        };
+        let known = calls.of_alert(uid).pop().map_or(call.point, |last| last.point);
+        // Some beacons repeat their first point for ever.
+        if let Some(point) = self.alert.position.filter(|&point| is_here && known != Some(point)) {
+            gateway.uplink.positions.offer(point, &waiting.notes);
         }
-        if open.len() >= OPEN_PER_ALERT_MAX {
-            notes.refuse(&tag, "your emergency's new words, as they have changed too often. Your mayday is open.");
-            return Ok(());
+        let point = self.alert.position.filter(|_| is_here).or(call.point);
+        let caller = self.caller.clone().or(call.caller.clone());
+        calls.put(Call { serial: waiting.serial, point, caller, repeat: Some(self.held(attempt)), ..call.clone() });
+        if same.is_none() {
+            let why = "your emergency's new words or place, as they have changed too often. Your mayday is open.";
+            waiting.notes.refuse(&tag, why);
+        } else if waiting.notes.mention(&tag) || waiting.has_waited() {
+            attempt.say(format!("Your mayday is open already, and stays up until cleared.{}", self.words().1));
         }
+        Ok(())
+    }
+
+    /// The maydays of this alert that command can be relied on to have open, or to get. The newest is first.
+    fn open_calls<'a>(&self, attempt: &Attempt, own: &'a Listing) -> Vec<(&'a Mayday, Call)> {
+        let (uplink, waiting, sight) = (&attempt.gateway.uplink, attempt.waiting, &own.sight);
+        let (tag, cancel) = (tag(&self.alert.uid), uplink.errands.last_cancel(&self.alert.uid, waiting.serial));
+        let open = own.list.maydays.iter().filter(|mayday| mayday.text.ends_with(&tag)).filter_map(|mayday| {
+            let call = match uplink.calls.find(&mayday.id) {
+                Some(call) => call,
+                // After a failed try it may be this errand's own, which its key will show.
+                None if sight.is_current() && !waiting.has_waited() => self.call(&mayday.id, 0, mayday.position, own),
+                None => return None,
+            };
+            let is_called_off = call.state != State::Open || cancel.is_some_and(|cancel| cancel > call.serial);
+            let may_be_from_old_disk = sight.is_stale && call.boot != sight.boot;
+            let may_be_cleared = !sight.reaches_command && call.has_had_contact;
+            (!(is_called_off || may_be_from_old_disk || may_be_cleared)).then_some((mayday, call))
+        });
+        open.collect()
+    }
+
+    async fn open(&self, attempt: &Attempt<'_>, own: &Listing) -> Result<(), CallError> {
+        let (gateway, waiting, (words, loss)) = (attempt.gateway, attempt.waiting, self.words());
         let (position, place) = match self.alert.position {
-            Some(point) if !self.is_here || waited > LATE => (None, format!(" Was at {}.", coordinates(point))),
+            Some(point) if !self.is_here(attempt) => (None, format!("{WAS_AT}{}.", coordinates(point))),
             position => (position, String::new()),
         };
-        let event = NewEvent::mayday(format!("{words}{place} {tag}"), position);
-        let saved = ask!(node, Request::Emit { event, key: None } => Emitted)?;
-        info!(id = saved.id, "saved a mayday");
-        notes.mention(&tag);
+        let text = format!("{words}{place} {}", tag(&self.alert.uid));
+        let id = self.emit(attempt, NewEvent::mayday(text.clone(), position)).await?;
+        info!(id, "saved a mayday");
+
+        let calls = &gateway.uplink.calls;
+        calls.change(|call| call.uid == self.alert.uid && call.serial < waiting.serial, |call| call.repeat = None);
+        // An earlier try may have saved it, and it may have been cleared before the alert was last heard.
+        let repeat = (waiting.has_waited() && waiting.is_repeated).then(|| self.held(attempt));
+        calls.put(Call { repeat, ..self.call(&id, waiting.serial, self.alert.position, own) });
+        waiting.handset.iter().for_each(|uid| gateway.post.owe_ends(uid, [id.clone()]));
+        let mayday =
+            Mayday { id, device: attempt.device.clone(), text, position, age_ms: Some(0), ..Mayday::default() };
+        gateway.feeds.maydays.send_if_modified(|board| {
+            board.add(mayday, own.sight.boot.clone());
+            // The next list will say where to draw it.
+            false
+        });
+        gateway.memory.flush().await;
         let unplaced = if self.alert.position.is_none() { " It had no position that could be read." } else { "" };
-        notes.say(format!(
+        attempt.say(format!(
             "MAYDAY saved on the radio. It goes to command by any path there is, and stays up until cleared.{unplaced}{loss}"
         ));
         Ok(())
     }
+
+    /// Returns the mayday's id.
+    async fn emit(&self, attempt: &Attempt<'_>, event: NewEvent) -> Result<String, CallError> {
+        let (gateway, mut key) = (attempt.gateway, attempt.waiting.key.clone());
+        let emit = async |key| ask!(gateway.node, Request::Emit { event: event.clone(), key: Some(key) } => Emitted);
+        match emit(key.clone()).await {
+            Err(error) if code(&error) == Some(ErrorCode::Conflict) => {}
+            saved => return Ok(saved?.id),
+        }
+        // An earlier try was saved, with the point as it was then.
+        let own = Listing::of_unit(&gateway.node, &attempt.device).await?.list.maydays;
+        let is_it = |mayday: &Mayday| self.is_said_by(mayday) && gateway.uplink.calls.find(&mayday.id).is_none();
+        match own.into_iter().find(is_it) {
+            Some(mayday) if !attempt.waiting.has_moved => Ok(mayday.id),
+            _ => {
+                key += &fingerprint(&format!("{event:?}"));
+                Ok(emit(key).await?.id)
+            }
+        }
+    }
+
+    fn call(&self, id: &str, serial: u64, point: Option<Position>, Listing { sight, .. }: &Listing) -> Call {
+        Call {
+            id: id.to_owned(),
+            uid: self.alert.uid.clone(),
+            serial,
+            point,
+            caller: self.caller.clone(),
+            boot: sight.boot.clone(),
+            has_had_contact: sight.reaches_command,
+            state: State::Open,
+            repeat: None,
+        }
+    }
+
+    fn held(&self, Attempt { waiting, .. }: &Attempt) -> Repeat {
+        Repeat::new(self.clone(), waiting.handset.clone(), waiting.notes.clone(), waiting.heard_at)
+    }
 }
 
-/// Clears the maydays of the first of these uids that has any.
-pub async fn cancel(node: &Node, device: &str, uids: &[String], notes: &Notes) -> Result<(), CallError> {
-    let own = own_maydays(node, device).await?;
-    let named = uids.iter().map(|uid| tag(uid)).find(|tag| own.iter().any(|mayday| mayday.text.ends_with(tag)));
-    let Some(tag) = named else {
-        if notes.mention(&format!("cancel {uids:?} {}", own.len())) {
-            notes.say(match own.len() {
-                0 => "Nothing to cancel: this radio knows of no open mayday from this handset.",
-                _ => {
-                    "NOT CANCELLED: that names no open mayday. This radio still has one open; ask command to clear it."
-                }
-            });
-        }
-        return Ok(());
+pub fn is_far(point: Position, from: Option<Position>) -> bool {
+    from.is_none_or(|from| (point.lat - from.lat).abs().max((point.lon - from.lon).abs()) > SAME_PLACE_DEGREES)
+}
+
+/// Clears the maydays of the first of these uids that is an alert's, but none that was raised after the cancel came.
+pub async fn cancel(uids: &[String], attempt: &Attempt<'_>) -> Result<(), CallError> {
+    let (gateway, waiting) = (attempt.gateway, attempt.waiting);
+    let calls = &gateway.uplink.calls;
+    // A team-mate's may have the same tag, if the handset has changed radios.
+    let own = Listing::of_unit(&gateway.node, &attempt.device).await?;
+    let tagged = |uid: &str| {
+        let tag = tag(uid);
+        own.list.maydays.iter().filter(move |mayday| mayday.text.ends_with(&tag)).map(|mayday| mayday.id.clone())
     };
-    for Mayday { id, .. } in own.into_iter().filter(|mayday| mayday.text.ends_with(&tag)) {
-        let clearing = Clearing { text: "Cancelled on the handset.".into() };
-        node.call(Request::ClearMayday { id: id.clone(), clearing, key: None }).await?;
-        info!(id, "cleared a mayday");
+    let mut ids = Vec::new();
+    if let Some(uid) = uids.iter().find(|uid| !calls.of_alert(uid).is_empty() || tagged(uid).next().is_some()) {
+        let is_earlier = |call: &Call| call.uid == *uid && call.serial < waiting.serial;
+        calls.change(is_earlier, |call| call.repeat = None);
+        let may_be_open = |call: &Call| {
+            own.has(&call.id) || (call.state == State::Open && !own.rules_out(&call.id, &attempt.device, &call.boot))
+        };
+        ids.extend(calls.of_alert(uid).into_iter().filter(is_earlier).filter(may_be_open).map(|call| call.id));
+        // A cancel from the gateway's disk may be from a backup, and older than a mayday that the gateway has no record of.
+        ids.extend(tagged(uid).filter(|id| !waiting.is_from_disk && calls.find(id).is_none()));
     }
-    notes.say("Your mayday is cancelled.");
+    let mut is_behind = false;
+    for id in &ids {
+        match clear(&gateway.node, id).await {
+            Err(error) if code(&error) == Some(ErrorCode::NotFound) => is_behind |= own.sight.is_stale,
+            result => {
+                result?;
+                info!(id, "cleared a mayday");
+                calls.change(|call| call.id == *id, |call| call.state = State::Cancelled);
+                gateway.feeds.maydays.send_modify(|board| board.end(id, End::Cleared));
+            }
+        }
+    }
+    if is_behind {
+        let why = "the radio has yet to get that mayday back from its neighbours";
+        return Err(CallError::Refused(ApiError::new(ErrorCode::CatchingUp, why)));
+    }
+    if !ids.is_empty() {
+        attempt.say("Your mayday is cancelled.".into());
+    } else if waiting.notes.mention(&format!("cancel {uids:?} {}", own.list.total)) {
+        let text = match own.list.total {
+            0 if own.sight.is_stale => {
+                "Nothing to cancel that this radio knows of, but it has not caught up. If you called, ask command to clear it."
+            }
+            0 => "Nothing to cancel: this radio knows of no open mayday from this handset.",
+            _ => "NOT CANCELLED: that names no open mayday. This radio still has one open; ask command to clear it.",
+        };
+        attempt.say(text.into());
+    }
     Ok(())
 }
 
-/// A team-mate's may have the same tag, if the handset has changed radios.
-async fn own_maydays(node: &Node, device: &str) -> Result<Vec<Mayday>, CallError> {
-    let query = MaydaysQuery { unit: Some(device.to_owned()), ..MaydaysQuery::default() };
-    Ok(ask!(node, Request::Maydays(query) => Maydays)?.maydays)
+/// It is safe to repeat.
+pub async fn clear(node: &Node, id: &str) -> Result<(), CallError> {
+    let clearing = Clearing { text: "Cancelled on the handset.".into() };
+    node.call(Request::ClearMayday { id: id.to_owned(), clearing, key: None }).await.map(drop)
 }
 
 /// Ends the text of an alert's maydays, so that the node's own list says which are open. A phone number stays off the air.

@@ -4,12 +4,13 @@ use std::collections::HashMap;
 
 use echelon_api::{Answer, Command, NewAnswer, Request};
 use echelon_daemon::CallError;
+use serde::{Deserialize, Serialize};
 use tokio::sync::watch::Sender;
 use tokio::time::{Instant, timeout};
 use tracing::warn;
 
 use super::emergencies::{self, Emergency};
-use super::reports::{self, Reports};
+use super::reports;
 use crate::cot::{Item, ItemClass};
 use crate::handset::Notes;
 use crate::node::{RETRY, code, may_pass};
@@ -18,7 +19,7 @@ use crate::words;
 
 const WAITING_MAX: usize = 256;
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Errand {
     Raise(Emergency),
     /// With the uids that may be its alert's.
@@ -73,59 +74,165 @@ impl Errand {
     }
 }
 
-#[derive(Clone)]
-struct Waiting {
-    /// Also its idempotency key.
-    id: u128,
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Waiting {
+    /// Its place among all that have come.
+    pub serial: u64,
+    /// The idempotency key of each of its tries.
+    pub key: String,
     errand: Errand,
-    handset: Option<String>,
-    notes: Notes,
-    heard_at: Instant,
+    pub handset: Option<String>,
+    /// Whether it has been sent again while it waited, and whether from another place.
+    pub is_repeated: bool,
+    pub has_moved: bool,
+    #[serde(skip)]
+    pub notes: Notes,
+    #[serde(skip, default = "Instant::now")]
+    pub heard_at: Instant,
+    /// Whether it came before the gateway started, so that `heard_at` is too late.
+    #[serde(skip, default = "yes")]
+    pub is_from_disk: bool,
     /// Set once it has failed.
+    #[serde(skip)]
     retry_at: Option<Instant>,
 }
 
-/// Oldest first.
-#[derive(Default)]
-pub struct Errands(Sender<Vec<Waiting>>);
+/// It can't follow from the event alone: an alert that is sent again after a clearing is a new call.
+fn new_key() -> String {
+    format!("tak-{:x}", rand::random::<u128>())
+}
+
+fn yes() -> bool {
+    true
+}
+
+impl Waiting {
+    pub fn has_waited(&self) -> bool {
+        self.is_from_disk || self.retry_at.is_some()
+    }
+
+    /// Says it on any later connection of the handset too, until it is known to have arrived.
+    fn post(&self, gateway: &Gateway, text: String) {
+        self.notes.say(&text);
+        self.handset.iter().for_each(|uid| gateway.post.send(uid, text.clone(), &self.notes));
+    }
+}
+
+/// One try to save an errand.
+pub struct Attempt<'a> {
+    pub gateway: &'a Gateway,
+    pub waiting: &'a Waiting,
+    pub device: String,
+}
+
+impl Attempt<'_> {
+    /// Tells the handset how it has ended.
+    pub fn say(&self, text: String) {
+        if self.waiting.has_waited() { self.waiting.post(self.gateway, text) } else { self.waiting.notes.say(text) }
+    }
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Queue {
+    /// Oldest first.
+    waiting: Vec<Waiting>,
+    count: u64,
+}
+
+pub struct Errands(pub Sender<Queue>);
 
 impl Errands {
-    pub fn add(&self, errand: Errand, handset: Option<String>, notes: Notes) {
-        self.0.send_modify(|queue| match queue.iter_mut().rfind(|earlier| earlier.errand.is_related(&errand)) {
-            Some(last) if last.errand.repeats(&errand) && last.notes.is_same(&notes) => {
-                (last.errand, last.heard_at) = (errand, Instant::now());
-            }
-            _ => {
-                let (id, heard_at) = (rand::random(), Instant::now());
-                queue.push(Waiting { id, errand, handset, notes, heard_at, retry_at: None });
-                if queue.len() > WAITING_MAX {
-                    let Waiting { errand, notes, .. } = queue.remove(least_urgent(queue));
-                    let why = format!("{}. Too much is waiting for the radio. Use voice.", errand.name());
-                    match errand {
-                        Errand::Report(item, _) if item.class == ItemClass::Marker => notes.refuse(&item.uid, &why),
-                        _ => notes.say(format!("NOT SENT: {why}")),
+    pub fn add(&self, gateway: &Gateway, errand: Errand, handset: Option<String>, notes: Notes) {
+        self.add_late(gateway, errand, handset, notes, Instant::now());
+    }
+
+    pub fn add_late(
+        &self,
+        gateway: &Gateway,
+        errand: Errand,
+        handset: Option<String>,
+        notes: Notes,
+        heard_at: Instant,
+    ) {
+        self.0.send_modify(|Queue { waiting: queue, count }| {
+            match queue.iter_mut().rfind(|earlier| earlier.errand.is_related(&errand)) {
+                Some(last) if last.errand.repeats(&errand) && last.notes.is_same(&notes) => {
+                    if let (Errand::Raise(before), Errand::Raise(Emergency { alert, .. })) = (&last.errand, &errand) {
+                        last.has_moved |=
+                            alert.position.is_some_and(|at| emergencies::is_far(at, before.alert.position));
                     }
+                    // It now covers the maydays that were raised while it waited, too.
+                    if matches!(errand, Errand::Cancel(_)) {
+                        *count += 1;
+                        last.serial = *count;
+                    }
+                    (last.errand, last.heard_at, last.is_repeated) = (errand, heard_at, true);
+                }
+                _ => {
+                    *count += 1;
+                    queue.push(Waiting {
+                        serial: *count,
+                        key: new_key(),
+                        errand,
+                        handset,
+                        is_repeated: false,
+                        has_moved: false,
+                        notes,
+                        heard_at,
+                        is_from_disk: false,
+                        retry_at: None,
+                    });
+                }
+            }
+            if queue.len() > WAITING_MAX {
+                let dropped = queue.remove(least_urgent(queue));
+                let why = format!("{}. Too much is waiting for the radio. Use voice.", dropped.errand.name());
+                match &dropped.errand {
+                    Errand::Report(item, _) if item.class == ItemClass::Marker => dropped.notes.refuse(&item.uid, &why),
+                    _ => dropped.post(gateway, format!("NOT SENT: {why}")),
                 }
             }
         });
     }
 
+    /// The serial of the last cancel of this alert that waits, of those that came before `serial`.
+    pub fn last_cancel(&self, uid: &String, serial: u64) -> Option<u64> {
+        let queue = self.0.borrow();
+        let earlier = queue.waiting.iter().filter(|waiting| waiting.serial < serial);
+        let cancels = earlier.filter(|waiting| matches!(&waiting.errand, Errand::Cancel(uids) if uids.contains(uid)));
+        cancels.map(|waiting| waiting.serial).max()
+    }
+
+    /// The handset that called last, of those whose emergencies wait.
+    pub fn caller(&self) -> Option<String> {
+        self.0.borrow().waiting.iter().rev().find_map(|waiting| match &waiting.errand {
+            Errand::Raise(emergency) => emergency.caller.clone(),
+            _ => None,
+        })
+    }
+
     pub async fn carry(&self, gateway: &Gateway) {
-        let (mut changes, mut reports) = (self.0.subscribe(), Reports::default());
-        while changes.wait_for(|queue| !queue.is_empty()).await.is_ok() {
-            let next = next(&changes.borrow_and_update()).cloned();
-            match next {
-                Some(waiting) => self.settle(&waiting, save(gateway, &mut reports, &waiting).await),
-                None => _ = timeout(RETRY, changes.changed()).await,
+        let mut changes = self.0.subscribe();
+        while changes.wait_for(|queue| !queue.waiting.is_empty()).await.is_ok() {
+            let next = next(&changes.borrow_and_update().waiting).cloned();
+            let Some(waiting) = next else {
+                _ = timeout(RETRY, changes.changed()).await;
+                continue;
+            };
+            let outcome = save(gateway, &waiting).await;
+            if outcome.is_err() && waiting.retry_at.is_none() {
+                // The handset is about to be promised more tries.
+                gateway.memory.flush().await;
             }
+            self.settle(gateway, &waiting, outcome);
         }
     }
 
-    fn settle(&self, tried: &Waiting, outcome: Result<(), CallError>) {
-        self.0.send_modify(|queue| match outcome {
+    fn settle(&self, gateway: &Gateway, tried: &Waiting, outcome: Result<(), CallError>) {
+        self.0.send_modify(|Queue { waiting: queue, .. }| match outcome {
             Err(error) if may_pass(&error) => {
                 // A node that gives no answer would give none to the others.
-                for waiting in queue.iter_mut().filter(|waiting| waiting.id == tried.id || code(&error).is_none()) {
+                for waiting in queue.iter_mut().filter(|waiting| waiting.key == tried.key || code(&error).is_none()) {
                     if waiting.retry_at.replace(Instant::now() + RETRY).is_none() {
                         let name = waiting.errand.name();
                         warn!(%error, what = name, "not saved yet");
@@ -133,13 +240,21 @@ impl Errands {
                     }
                 }
             }
-            outcome => {
-                queue.retain(|waiting| waiting.id != tried.id);
-                if let Err(error) = outcome {
-                    let name = tried.errand.name();
-                    warn!(%error, what = name, "the node refused");
-                    tried.notes.say(format!("NOT SENT: the radio refused {name}: {error}. Use voice."));
+            Ok(()) => queue.retain_mut(|waiting| {
+                // An alert that came again during the try may be from a new place, and a cancel may cover more.
+                let is_again = waiting.key == tried.key
+                    && waiting.heard_at != tried.heard_at
+                    && matches!(waiting.errand, Errand::Raise(_) | Errand::Cancel(_));
+                if is_again {
+                    (waiting.key, waiting.retry_at) = (new_key(), None);
                 }
+                waiting.key != tried.key
+            }),
+            Err(error) => {
+                queue.retain(|waiting| waiting.key != tried.key);
+                let name = tried.errand.name();
+                warn!(%error, what = name, "the node refused");
+                tried.post(gateway, format!("NOT SENT: the radio refused {name}: {error}. Use voice."));
             }
         });
     }
@@ -147,11 +262,22 @@ impl Errands {
 
 /// One that keeps failing holds up only those that are related to it.
 fn next(queue: &[Waiting]) -> Option<&Waiting> {
-    let ready = queue.iter().enumerate().filter(|&(index, waiting)| {
-        waiting.retry_at.is_none_or(|at| at <= Instant::now())
-            && !queue[..index].iter().any(|earlier| earlier.errand.is_related(&waiting.errand))
+    let ready = queue.iter().filter(|waiting| {
+        waiting.retry_at.is_none_or(|at| at <= Instant::now()) && !queue.iter().any(|other| goes_before(other, waiting))
     });
-    ready.map(|(_, waiting)| waiting).min_by_key(|waiting| (waiting.errand.rank(), waiting.retry_at))
+    ready.min_by_key(|waiting| (waiting.errand.rank(), waiting.retry_at))
+}
+
+/// Related errands keep their order, but nothing waits behind a cancel that is in trouble.
+fn goes_before(one: &Waiting, other: &Waiting) -> bool {
+    let is_in_trouble = one.has_waited() || other.has_waited();
+    one.errand.is_related(&other.errand)
+        && match (&one.errand, &other.errand) {
+            (Errand::Raise(_), Errand::Cancel(_)) if is_in_trouble => true,
+            (Errand::Cancel(_), Errand::Raise(_)) if is_in_trouble => false,
+            (Errand::Cancel(_), Errand::Cancel(_)) => false,
+            _ => one.serial < other.serial,
+        }
 }
 
 /// Of the last rank, the newest of the handset that has the most waiting.
@@ -162,18 +288,19 @@ fn least_urgent(queue: &[Waiting]) -> usize {
     ranked.map_or(0, |(index, _)| index)
 }
 
-async fn save(gateway: &Gateway, reports: &mut Reports, waiting: &Waiting) -> Result<(), CallError> {
-    let (node, notes, key) = (&gateway.node, &waiting.notes, format!("tak-{:x}", waiting.id));
+async fn save(gateway: &Gateway, waiting: &Waiting) -> Result<(), CallError> {
     let role = gateway.role.borrow().clone();
     let device = role.ok_or_else(|| CallError::Unreachable("it has not answered yet".into()))?.name;
+    let attempt = Attempt { gateway, waiting, device };
     match &waiting.errand {
-        Errand::Raise(emergency) => emergency.raise(node, &device, waiting.heard_at.elapsed(), notes).await,
-        Errand::Cancel(uids) => emergencies::cancel(node, &device, uids, notes).await,
-        Errand::Report(item, from) => reports.save(node, (item, from.as_deref()), &key, notes).await,
+        Errand::Raise(emergency) => emergency.raise(&attempt).await,
+        Errand::Cancel(uids) => emergencies::cancel(uids, &attempt).await,
+        Errand::Report(item, from) => gateway.uplink.reports.save(item, from.as_deref(), &attempt).await,
         &Errand::Answer(ref order, reply) => {
-            node.call(Request::Answer { id: order.id.clone(), answer: NewAnswer { reply }, key: Some(key) }).await?;
+            let (id, key) = (order.id.clone(), Some(waiting.key.clone()));
+            gateway.node.call(Request::Answer { id, answer: NewAnswer { reply }, key }).await?;
             let word = if reply == Answer::Accepted { "ACCEPTED" } else { "UNABLE" };
-            notes.say(format!("Saved on the radio: {word} for order {}.", words::number(order)));
+            attempt.say(format!("Saved on the radio: {word} for order {}.", words::number(order)));
             Ok(())
         }
     }

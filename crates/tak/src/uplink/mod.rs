@@ -1,27 +1,46 @@
 //! Saves what handsets send on the node, and tells each how that went.
 
+mod calls;
 mod emergencies;
 mod errands;
 mod positions;
 mod reports;
 
 use echelon_api::{Position, TEXT_BYTES_MAX};
+use tokio::sync::watch::Sender;
 
-pub use emergencies::Emergency;
-pub use errands::Errand;
-pub use positions::Sample;
+pub use calls::Call;
+pub use emergencies::{Emergency, clear};
+pub use errands::{Errand, Queue};
+pub use positions::{Fix, Sample};
+pub use reports::SavedReport;
 
 use crate::server::Gateway;
 
-#[derive(Default)]
 pub struct Uplink {
     pub positions: positions::Positions,
     pub errands: errands::Errands,
+    pub calls: calls::Calls,
+    pub reports: reports::Reports,
 }
 
 impl Uplink {
+    pub fn new(errands: Queue, calls: Vec<Call>, reports: Vec<SavedReport>) -> Self {
+        Self {
+            positions: positions::Positions::default(),
+            errands: errands::Errands(Sender::new(errands)),
+            calls: calls::Calls(Sender::new(calls)),
+            reports: reports::Reports(Sender::new(reports)),
+        }
+    }
+
     pub async fn carry(&self, gateway: &Gateway) {
-        tokio::join!(self.positions.carry(&gateway.node), self.errands.carry(gateway));
+        tokio::join!(self.positions.carry(&gateway.node), self.errands.carry(gateway), self.calls.watch(gateway));
+    }
+
+    /// Command draws a mayday at its device, so while one is open no handset but this may move the device.
+    pub fn caller(&self) -> Option<String> {
+        self.errands.caller().or_else(|| self.calls.caller())
     }
 }
 

@@ -1,17 +1,18 @@
 //! Saves CASEVACs and markers as critical events. Their points go in the text, since an event's position is its device's.
 
-use std::collections::VecDeque;
 use std::time::Duration;
 
 use echelon_api::{EventClass, NewEvent, Request};
 use echelon_daemon::CallError;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch::Sender;
 use tokio::time::Instant;
 
+use super::errands::Attempt;
 use super::{coordinates, fitted};
 use crate::cot::{Item, ItemClass};
 use crate::fingerprint;
-use crate::handset::Notes;
-use crate::node::Node;
+use crate::node::ask;
 
 /// No link may drop a critical event, so a map that is sent whole must not reach them. Twenty markers of 100 B are
 /// about a second of one link's air.
@@ -19,26 +20,24 @@ const MARKERS_MAX: usize = 20;
 const MARKERS_WITHIN: Duration = Duration::from_secs(60);
 const REMEMBERED_MAX: usize = 256;
 
-struct Saved {
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SavedReport {
     uid: String,
     /// Of its text.
     fingerprint: String,
-    at: Instant,
+    /// Its idempotency key, and the id of its event.
+    key: String,
+    id: String,
+    #[serde(skip)]
+    at: Option<Instant>,
 }
 
 /// What was saved lately, newest last. Apps can send a marker again every minute by themselves.
-#[derive(Default)]
-pub struct Reports(VecDeque<Saved>);
+pub struct Reports(pub Sender<Vec<SavedReport>>);
 
 impl Reports {
-    /// `key` is the same for each try.
-    pub async fn save(
-        &mut self,
-        node: &Node,
-        (item, from): (&Item, Option<&str>),
-        key: &str,
-        notes: &Notes,
-    ) -> Result<(), CallError> {
+    pub async fn save(&self, item: &Item, from: Option<&str>, attempt: &Attempt<'_>) -> Result<(), CallError> {
+        let notes = &attempt.waiting.notes;
         let (label, is_casevac) = (label(item), item.class == ItemClass::Casevac);
         let place = item.position.map_or("an unknown place".into(), coordinates);
         let colon = if item.remarks.is_empty() { "" } else { ": " };
@@ -46,28 +45,33 @@ impl Reports {
         let (text, loss) = fitted(text, 0, item.is_damaged);
 
         let fingerprint = fingerprint(&text);
-        if self.0.iter().rfind(|saved| saved.uid == item.uid).is_some_and(|last| last.fingerprint == fingerprint) {
-            if notes.mention(&text) {
-                notes.say(format!("{label} is saved on the radio already.{loss}"));
-            }
-            return Ok(());
-        }
-        if !is_casevac && self.0.iter().filter(|saved| saved.at.elapsed() < MARKERS_WITHIN).count() >= MARKERS_MAX {
+        let last = self.0.borrow().iter().rfind(|saved| saved.uid == item.uid).cloned();
+        let same = last.filter(|last| last.fingerprint == fingerprint);
+        let is_recent = |saved: &&SavedReport| saved.at.is_some_and(|at| at.elapsed() < MARKERS_WITHIN);
+        if !is_casevac && same.is_none() && self.0.borrow().iter().filter(is_recent).count() >= MARKERS_MAX {
             notes
                 .refuse(&item.uid, &format!("{label}. The radio takes {MARKERS_MAX} markers a minute. Send it later."));
             return Ok(());
         }
-        notes.mention(&text);
-        let kind = Some(if is_casevac { "casevac" } else { "marker" }.into());
-        let event =
-            NewEvent { class: EventClass::Critical, position: None, readings: [].into(), kind, text: Some(text) };
-        node.call(Request::Emit { event, key: Some(key.to_owned()) }).await?;
-        self.0.push_back(Saved { uid: item.uid.clone(), fingerprint, at: Instant::now() });
-        if self.0.len() > REMEMBERED_MAX {
-            self.0.pop_front();
+        // Only the node knows whether it still has the first. If so, the same key saves nothing.
+        let key = same.as_ref().map_or(&attempt.waiting.key, |same| &same.key).clone();
+        let (class, kind) = (EventClass::Critical, Some(if is_casevac { "casevac" } else { "marker" }.into()));
+        let event = NewEvent { class, position: None, readings: [].into(), kind, text: Some(text.clone()) };
+        let id = ask!(attempt.gateway.node, Request::Emit { event, key: Some(key.clone()) } => Emitted)?.id;
+        let is_news = notes.mention(&text) || attempt.waiting.has_waited();
+        if same.is_some_and(|same| same.id == id) {
+            if is_news {
+                attempt.say(format!("{label} is saved on the radio already.{loss}"));
+            }
+            return Ok(());
         }
+        self.0.send_modify(|all| {
+            all.push(SavedReport { uid: item.uid.clone(), fingerprint, key, id, at: Some(Instant::now()) });
+            all.drain(..all.len().saturating_sub(REMEMBERED_MAX));
+        });
+        attempt.gateway.memory.flush().await;
         let advice = if is_casevac { " It sounds no alarm there: raise a 911 as well, or use voice." } else { "" };
-        notes.say(format!(
+        attempt.say(format!(
             "{label} is saved on the radio. It goes to command as a report, not to other maps.{advice}{loss}"
         ));
         Ok(())

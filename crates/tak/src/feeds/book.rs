@@ -1,0 +1,124 @@
+//! The orders that the gateway knows of.
+
+use std::collections::HashSet;
+
+use echelon_api::{Command, CommandState, RepeatReason};
+use serde::{Deserialize, Serialize};
+
+/// More than a node lists, so that none comes back as news. Those that a handset has yet to hear the end of come on top.
+const ENDED_KEPT: usize = 2_048;
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Order {
+    pub command: Command,
+    /// What the device could not prove, if it took the order as a repeat.
+    pub repeat: Option<RepeatReason>,
+    /// The start of the node in which it was seen to arrive. Any other start has it from its disk.
+    pub arrived_in: Option<String>,
+    /// Whether it counts as ended only because a node that is in contact no longer holds it.
+    pub is_missing: bool,
+}
+
+impl From<Command> for Order {
+    fn from(command: Command) -> Self {
+        Self { command, repeat: None, arrived_in: None, is_missing: false }
+    }
+}
+
+impl Order {
+    pub fn stands(&self) -> bool {
+        self.command.state == CommandState::Standing
+    }
+
+    pub fn missing(command: Command) -> Self {
+        Self { is_missing: true, ..Command { state: CommandState::Expired, ..command }.into() }
+    }
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Book {
+    /// In the order in which they came or ended. One that was seen to end never stands again, whatever disk the node
+    /// restarts on.
+    pub orders: Vec<Order>,
+    /// How far the inbox has been read.
+    pub after: Option<String>,
+    /// Whether the orders go out. They wait for the node to be ready, as an old disk may hold one that was cancelled since.
+    #[serde(skip)]
+    pub is_open: bool,
+    /// Whether an order that is not here can be said not to stand.
+    #[serde(skip)]
+    pub is_current: bool,
+    /// The node's start, while it has not heard since then from those who could have cancelled an order.
+    #[serde(skip)]
+    pub stale_start: Option<String>,
+}
+
+impl Book {
+    pub fn find(&self, id: &str) -> Option<&Order> {
+        self.orders.iter().find(|order| order.command.id == id)
+    }
+
+    pub fn standing(&self) -> impl Iterator<Item = &Command> {
+        self.orders.iter().filter(|order| order.stands()).map(|order| &order.command)
+    }
+
+    /// Whether the node has it from its disk, and would not know of a cancellation.
+    pub fn is_unchecked(&self, order: &Order) -> bool {
+        self.stale_start.is_some() && self.stale_start != order.arrived_in
+    }
+
+    pub fn take(&mut self, mut order: Order) {
+        if let Some(index) = self.orders.iter().position(|known| known.command.id == order.command.id) {
+            let known = &self.orders[index];
+            if known.stands() == order.stands() || !(known.stands() || known.is_missing) {
+                return;
+            }
+            self.orders.remove(index);
+        }
+        if !order.stands() {
+            order.command.text.clear();
+        }
+        self.orders.push(order);
+    }
+
+    pub fn trim(&mut self, owed: &HashSet<String>) {
+        let excess = self.orders.iter().filter(|order| !order.stands()).count().saturating_sub(ENDED_KEPT);
+        let spare = |order: &mut Order| !order.stands() && !owed.contains(&order.command.id);
+        let oldest = self.orders.len().saturating_sub(ENDED_KEPT);
+        self.orders.extract_if(..oldest, spare).take(excess).for_each(drop);
+    }
+}
+
+#[cfg(test)]
+pub mod tests {
+    use echelon_api::CommandKind;
+
+    use super::*;
+
+    pub fn command(serial: u32, state: CommandState) -> Command {
+        let (id, issuer, target, text) = (format!("ic.1.0.{serial}"), "ic".into(), "d1".into(), "Go".into());
+        Command { id, issuer, kind: CommandKind::Evacuate, target, text, to: None, state, note: None }
+    }
+
+    #[test]
+    fn an_order_stands_again_only_if_it_had_gone_missing() {
+        let standing = command(1, CommandState::Standing);
+        for (end, stands_again) in [
+            (Order::missing(standing.clone()), true),
+            (command(1, CommandState::Cancelled).into(), false),
+            (command(1, CommandState::Expired).into(), false),
+        ] {
+            let mut book = Book::default();
+            [standing.clone().into(), end, standing.clone().into()].into_iter().for_each(|order| book.take(order));
+            assert_eq!(book.standing().count(), usize::from(stands_again));
+        }
+    }
+
+    #[test]
+    fn an_end_that_a_handset_has_yet_to_hear_outlasts_any_number_of_others() {
+        let mut book = Book::default();
+        (0..3_000).for_each(|serial| book.take(command(serial, CommandState::Cancelled).into()));
+        book.trim(&["ic.1.0.0".to_owned()].into());
+        assert_eq!((book.orders.len(), book.find("ic.1.0.0").is_some()), (ENDED_KEPT + 1, true));
+    }
+}

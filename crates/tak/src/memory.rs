@@ -1,0 +1,130 @@
+//! Keeps on disk what the gateway owes to handsets and to the node. A disk that fails or stalls stops nothing.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{fs, io};
+
+use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch::Sender;
+use tokio::time::{sleep, timeout};
+use tracing::{info, warn};
+
+use crate::feeds::{Board, Book};
+use crate::files;
+use crate::handset::{Addressees, Marks};
+use crate::node::RETRY;
+use crate::server::Gateway;
+use crate::uplink::{Call, Queue, SavedReport};
+
+const FORMAT: u32 = 1;
+/// The longest that anything waits for the gateway's disk.
+const PATIENCE: Duration = Duration::from_millis(500);
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Kept {
+    format: u32,
+    pub errands: Queue,
+    pub calls: Vec<Call>,
+    pub reports: Vec<SavedReport>,
+    pub orders: Book,
+    pub maydays: Board,
+    pub addressees: Addressees,
+    pub marks: Marks,
+}
+
+pub struct Memory {
+    file: Option<PathBuf>,
+    /// How often a write has been asked for, and how many of those have been tried.
+    asked: Sender<u64>,
+    tried: Sender<u64>,
+}
+
+impl Memory {
+    /// Gateways that share a folder are told apart by their ports.
+    pub fn open(folder: Option<&Path>, port: u16) -> (Self, Kept) {
+        let file = folder.map(|folder| folder.join(format!("memory-{port}.json")));
+        let kept = match &file {
+            Some(file) => read(file).unwrap_or_else(|error| {
+                let (aside, error) = (file.with_added_extension("damaged"), format!("{error:#}"));
+                warn!(error, aside = %aside.display(), "can't read the gateway's memory, so it starts with none");
+                _ = fs::rename(file, aside);
+                Kept::default()
+            }),
+            None => {
+                warn!("with no folder, the gateway forgets what waits when it stops; give it one with --certs");
+                Kept::default()
+            }
+        };
+        (Self { file, asked: Sender::new(0), tried: Sender::new(0) }, kept)
+    }
+
+    /// Ends once the present state is on disk, or the disk has failed or is slow.
+    pub async fn flush(&self) {
+        if self.file.is_some() {
+            self.asked.send_modify(|asked| *asked += 1);
+            let asked = *self.asked.borrow();
+            _ = timeout(PATIENCE, self.tried.subscribe().wait_for(|&tried| tried >= asked)).await;
+        }
+    }
+
+    pub async fn keep(&self, gateway: &Gateway) {
+        let Some(file) = &self.file else { return };
+        let (uplink, feeds) = (&gateway.uplink, &gateway.feeds);
+        let (mut errands, mut calls) = (uplink.errands.0.subscribe(), uplink.calls.0.subscribe());
+        let (mut orders, mut maydays) = (feeds.orders.subscribe(), feeds.maydays.subscribe());
+        let (mut reports, mut addressees) = (uplink.reports.0.subscribe(), gateway.post.0.subscribe());
+        let (mut asked, mut written, mut is_failing) = (self.asked.subscribe(), None, false);
+        loop {
+            tokio::select! {
+                _ = asked.changed() => {}
+                _ = errands.changed() => {}
+                _ = calls.changed() => {}
+                _ = reports.changed() => {}
+                _ = orders.changed() => {}
+                _ = maydays.changed() => {}
+                _ = addressees.changed() => {}
+                () = sleep(RETRY), if is_failing => {}
+            }
+            let serial = *asked.borrow_and_update();
+            let kept = Kept {
+                format: FORMAT,
+                errands: errands.borrow_and_update().clone(),
+                calls: calls.borrow_and_update().clone(),
+                reports: reports.borrow_and_update().clone(),
+                orders: orders.borrow_and_update().clone(),
+                maydays: maydays.borrow_and_update().lasting(),
+                addressees: addressees.borrow_and_update().clone(),
+                // They change only with the errands.
+                marks: gateway.marks.borrow().clone(),
+            };
+            let bytes = serde_json::to_vec(&kept).expect("it has only text for keys");
+            let hash = Some(blake3::hash(&bytes));
+            if hash != written {
+                let file = file.clone();
+                let result = tokio::task::spawn_blocking(move || write(&file, &bytes)).await.expect("it never panics");
+                match &result {
+                    Err(error) if !is_failing => warn!(error = format!("{error:#}"), "a restart would lose what waits"),
+                    Ok(()) if is_failing => info!("the gateway's memory is on disk again"),
+                    _ => {}
+                }
+                (written, is_failing) = (hash.filter(|_| result.is_ok()), result.is_err());
+            }
+            self.tried.send_replace(serial);
+        }
+    }
+}
+
+fn read(file: &Path) -> Result<Kept> {
+    let kept: Kept = match fs::read(file) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Kept::default()),
+        bytes => serde_json::from_slice(&bytes?)?,
+    };
+    ensure!(kept.format == FORMAT, "it has format {}, and this release reads {FORMAT}", kept.format);
+    Ok(kept)
+}
+
+fn write(file: &Path, bytes: &[u8]) -> Result<()> {
+    file.parent().map_or(Ok(()), files::make_folder)?;
+    files::replace(file, bytes)
+}

@@ -1,0 +1,170 @@
+//! The maydays that the gateway has raised, and the repeats of them that it has not.
+//!
+//! A radio learns late that a unit has cleared its mayday, so an alert that seems a repeat may be a new call. It is held
+//! until that can be ruled out, and raised after all if the clearing turns out to be the older of the two.
+
+use std::time::Duration;
+
+use echelon_api::{CommandsQuery, Position, Request, Stale, StateFilter};
+use echelon_daemon::CallError;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch::Sender;
+use tokio::time::{Instant, sleep};
+
+use super::{Emergency, Errand};
+use crate::handset::Notes;
+use crate::node::{RETRY, ask};
+use crate::server::Gateway;
+use crate::sight::Listing;
+
+const OVER_KEPT: usize = 256;
+/// Twice the time in which a clearing reaches a radio that is in contact.
+const HELD_FOR: Duration = Duration::from_secs(120);
+/// How long the notice that dates a clearing is waited for.
+const NOTICE_WAIT: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum State {
+    Open,
+    /// By its handset.
+    Cancelled,
+    Cleared,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Call {
+    /// Of its mayday.
+    pub id: String,
+    /// Of its alert.
+    pub uid: String,
+    /// Of the last errand that it stands for.
+    pub serial: u64,
+    pub point: Option<Position>,
+    /// The handset whose position it follows.
+    pub caller: Option<String>,
+    /// The last start of the node that is known to hold it as open.
+    pub boot: String,
+    /// Whether command may have had it, and so may have cleared it.
+    pub has_had_contact: bool,
+    pub state: State,
+    pub repeat: Option<Repeat>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Repeat {
+    emergency: Emergency,
+    handset: Option<String>,
+    #[serde(skip)]
+    notes: Notes,
+    /// After a restart this is too late, which errs towards raising it.
+    #[serde(skip, default = "Instant::now")]
+    heard_at: Instant,
+    /// Since when its mayday has been in a current list, or out of any.
+    #[serde(skip)]
+    listed_since: Option<Instant>,
+    #[serde(skip)]
+    unlisted_since: Option<Instant>,
+}
+
+impl Repeat {
+    pub fn new(emergency: Emergency, handset: Option<String>, notes: Notes, heard_at: Instant) -> Self {
+        Self { emergency, handset, notes, heard_at, listed_since: None, unlisted_since: None }
+    }
+}
+
+/// Oldest first.
+pub struct Calls(pub Sender<Vec<Call>>);
+
+impl Calls {
+    pub fn find(&self, id: &str) -> Option<Call> {
+        self.0.borrow().iter().find(|call| call.id == id).cloned()
+    }
+
+    pub fn of_alert(&self, uid: &str) -> Vec<Call> {
+        self.0.borrow().iter().filter(|call| call.uid == uid).cloned().collect()
+    }
+
+    pub fn is_cancelled(&self, id: &str) -> bool {
+        self.0.borrow().iter().any(|call| call.id == id && call.state == State::Cancelled)
+    }
+
+    /// The handset that called last, of those whose maydays are open.
+    pub fn caller(&self) -> Option<String> {
+        self.0.borrow().iter().rev().filter(|call| call.state == State::Open).find_map(|call| call.caller.clone())
+    }
+
+    pub fn put(&self, call: Call) {
+        self.0.send_modify(|calls| {
+            calls.retain(|other| other.id != call.id);
+            calls.push(call);
+            let is_over = |call: &Call| call.state != State::Open && call.repeat.is_none();
+            let excess = calls.iter().filter(|call| is_over(call)).count().saturating_sub(OVER_KEPT);
+            calls.extract_if(.., |call| is_over(call)).take(excess).for_each(drop);
+        });
+    }
+
+    pub fn change(&self, is_meant: impl Fn(&Call) -> bool, change: impl FnMut(&mut Call)) {
+        self.0.send_modify(|calls| calls.iter_mut().filter(|call| is_meant(call)).for_each(change));
+    }
+
+    pub async fn watch(&self, gateway: &Gateway) {
+        let is_live = |call: &Call| call.state == State::Open || call.repeat.is_some();
+        while self.0.subscribe().wait_for(|calls| calls.iter().any(is_live)).await.is_ok() {
+            sleep(RETRY).await;
+            let calls: Vec<_> = self.0.borrow().iter().filter(|call| is_live(call)).cloned().collect();
+            if gateway.role.borrow().is_none() || self.review(gateway, calls).await.is_err() {
+                self.change(|_| true, |call| call.repeat.iter_mut().for_each(|repeat| repeat.listed_since = None));
+            }
+        }
+    }
+
+    async fn review(&self, gateway: &Gateway, calls: Vec<Call>) -> Result<(), CallError> {
+        let device = gateway.node_name();
+        let own = Listing::of_unit(&gateway.node, &device).await?;
+        let is_in_question = |call: &Call| call.repeat.is_some() && !own.has(&call.id);
+        let notices = match calls.iter().any(is_in_question) {
+            true => {
+                let query = CommandsQuery { unit: None, state: Some(StateFilter::All), stale: Some(Stale::Ok) };
+                ask!(gateway.node, Request::Tallies(query) => Tallies).map(|all| all.tallies).unwrap_or_default()
+            }
+            false => Vec::new(),
+        };
+        let mut due = Vec::new();
+        // One that an errand has touched meanwhile waits for the next review.
+        let is_as_read = |call: &Call| calls.iter().any(|read| (&read.id, read.serial) == (&call.id, call.serial));
+        self.change(is_as_read, |call| {
+            call.has_had_contact |= own.sight.reaches_command;
+            if own.has(&call.id) {
+                if !own.sight.is_stale {
+                    call.boot.clone_from(&own.sight.boot);
+                }
+                call.repeat.take_if(|repeat| {
+                    let since = repeat.listed_since.unwrap_or_else(Instant::now);
+                    (repeat.listed_since, repeat.unlisted_since) = (own.sight.is_current().then_some(since), None);
+                    since.elapsed() > HELD_FOR
+                });
+                return;
+            }
+            let is_over = own.rules_out(&call.id, &device, &call.boot);
+            if is_over && call.state == State::Open {
+                call.state = State::Cleared;
+            }
+            let Some(repeat) = &mut call.repeat else { return };
+            let notice = notices.iter().find(|notice| notice.clears.as_ref() == Some(&call.id));
+            let is_by_unit = notice.is_some() || own.list.cleared.iter().any(|cleared| cleared.id == call.id);
+            let is_new_call = match notice.and_then(|notice| notice.age_ms) {
+                Some(age_ms) => Duration::from_millis(age_ms) > repeat.heard_at.elapsed(),
+                // The radio's own clearings take no time to reach it.
+                None if is_over && !is_by_unit && call.boot == own.sight.boot => false,
+                None if repeat.unlisted_since.get_or_insert_with(Instant::now).elapsed() < NOTICE_WAIT => return,
+                None => true,
+            };
+            let is_called_off = gateway.uplink.errands.last_cancel(&call.uid, u64::MAX) > Some(call.serial);
+            due.extend(call.repeat.take().filter(|_| is_new_call && !is_called_off));
+        });
+        for Repeat { emergency, handset, notes, heard_at, .. } in due {
+            gateway.uplink.errands.add_late(gateway, Errand::Raise(emergency), handset, notes, heard_at);
+        }
+        Ok(())
+    }
+}
