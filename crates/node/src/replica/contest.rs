@@ -60,12 +60,14 @@ impl Replica {
     }
 
     /// Where an earlier radio's holder had taken it, if `ic` had not heard of that when it enrolled the next, and nothing has moved
-    /// the call sign since.
+    /// the call sign since but an order which that move has overruled.
     pub fn unheard_crew_of_predecessor(&self, device: NodeId) -> Option<NodeId> {
         let mut heir = device;
         for &last in self.amendments.newcomer(device)?.replaces.iter().rev() {
             let (card, left) = (self.card_in_contest(heir), self.card(last).crew);
-            if card.crew.version > 0 || card.past.order == Some(enrolment_mark(heir)) {
+            let is_over = |id| heir == device && self.move_for(id, &self.commands[&id], heir).is_none();
+            let has_moved = card.crew.version > 0 && !card.cause_in(&self.commands).is_some_and(is_over);
+            if has_moved || card.past.order == Some(enrolment_mark(heir)) {
                 return None;
             }
             let heard = *self.amendments.newcomer(heir)?.moves.last()?;

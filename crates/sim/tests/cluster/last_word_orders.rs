@@ -87,3 +87,19 @@ fn a_thousand_reassignments_do_not_pass_for_a_move_of_its_own() {
     assert!(cluster.run_until(20 * MINUTE, |cluster| cluster.at(STRIKE).is_ready()));
     assert_obeys(&mut cluster, STRIKE, &id, CREW);
 }
+
+/// `ic`'s order is the later, but no node can prove that, so the device stays and asks its holder.
+#[test]
+#[should_panic(expected = "bug 405")]
+fn open_a_reassignment_that_is_in_doubt_is_not_reported_as_applied() {
+    let mut cluster = Cluster::ready("1x1x3x1", 5);
+    cluster.cut("d1");
+    cluster.at(STRIKE).issue(reassignment(DEVICE, "d1-s1-c2"));
+    cluster.run_for(30 * SECOND);
+    let id = cluster.at("ic").issue(reassignment(DEVICE, LAST));
+    cluster.restart("ic", StartDisk::Kept);
+    cluster.heal();
+    cluster.run_for(2 * MINUTE);
+    assert_eq!(cluster.at(DEVICE).status().maybe_crew.as_deref(), Some(LAST));
+    assert_eq!(cluster.at("ic").roll_call(&id).applied, 0, "bug 405");
+}

@@ -153,3 +153,21 @@ fn a_restarted_radio_learns_from_above_that_an_order_is_later_than_its_last_move
     cluster.heal();
     cluster.expect("the move", |cluster| cluster.at("ic").member(DEVICE).crew == THIRD_CREW);
 }
+
+#[test]
+fn one_that_has_obeyed_an_order_before_news_of_the_last_radios_move_asks_its_holder() {
+    const AWAY: &str = "d1-s2-c1";
+    let mut cluster = Cluster::ready("1x2x2x1", 9);
+    cluster.cut("d1-s2");
+    cluster.walk(DEVICE, AWAY);
+    cluster.at(DEVICE).call(place(AWAY)).unwrap();
+    cluster.expect("its new crew has heard", |cluster| cluster.at(AWAY).summary(AWAY).devices == 2);
+    cluster.kill(DEVICE);
+    assert_eq!(cluster.at("ic").member(DEVICE).crew, CREW);
+    reassign(&mut cluster, "ic", SECOND_CREW);
+    let credentials = replace(&mut cluster, None);
+    let mut radio = switch_on(&cluster, credentials);
+    radio.expect(&mut cluster, "the move", |radio, _| radio.status().parent.unwrap() == SECOND_CREW);
+    cluster.heal();
+    radio.expect(&mut cluster, "the question", |radio, _| radio.status().maybe_crew.as_deref() == Some(AWAY));
+}

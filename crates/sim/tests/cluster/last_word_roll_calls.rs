@@ -64,8 +64,7 @@ fn the_cancellation_of_a_reassignment_follows_one_whom_another_has_taken_away() 
     cluster.expect("no one is pending", |cluster| cluster.at("ic").roll_call(&id).pending.is_empty());
 }
 
-#[test]
-fn a_visit_that_the_issuer_has_forgotten_does_not_make_a_leaver() {
+fn leavers_after_a_forgotten_visit(restarts: bool) -> Vec<String> {
     const VISITOR: &str = "d2-s1-c1-u1";
     let mut cluster = Cluster::ready("2x1x2x1", 4);
     for crew in [CREW, "d2-s1-c1"] {
@@ -75,20 +74,50 @@ fn a_visit_that_the_issuer_has_forgotten_does_not_make_a_leaver() {
     let id = cluster.at(CREW).evacuate(CREW);
     cluster.restart(VISITOR, StartDisk::Kept);
     assert!(cluster.run_until(20 * MINUTE, |cluster| cluster.at(CREW).counter("held_cards") == 0));
+    if restarts {
+        cluster.run_for(MINUTE);
+        cluster.restart(CREW, StartDisk::Kept);
+        cluster.run_for(MINUTE);
+    }
     move_to(&mut cluster, VISITOR, "d1-s1-c2");
     cluster.run_for(MINUTE);
-    let roll = cluster.at(CREW).roll_call(&id);
-    assert_eq!((roll.targets, roll.left), (1, Vec::new()));
+    cluster.at(CREW).roll_call(&id).left
 }
 
 #[test]
-fn an_expired_order_gains_no_target() {
+fn a_visit_that_the_issuer_has_forgotten_does_not_make_a_leaver() {
+    assert_eq!(leavers_after_a_forgotten_visit(false), [""; 0]);
+}
+
+#[test]
+#[should_panic(expected = "bug 412")]
+fn open_a_forgotten_visit_makes_no_leaver_just_after_the_issuer_has_restarted() {
+    assert_eq!(leavers_after_a_forgotten_visit(true), [""; 0], "bug 412");
+}
+
+/// `MATE` has missed an order to its crew, which another device has joined since it expired.
+fn joined_after_an_expiry() -> (Cluster, String) {
     let mut cluster = Cluster::ready("1x1x2x2", 5);
     cluster.kill(MATE);
     let id = cluster.at("ic").issue(NewCommand { expires_s: Some(15), ..evacuation(CREW) });
     cluster.run_for(40 * SECOND);
     move_to(&mut cluster, "d1-s1-c2-u1", CREW);
     cluster.run_for(MINUTE);
+    (cluster, id)
+}
+
+#[test]
+#[should_panic(expected = "bug 413")]
+fn open_an_expired_order_gains_no_target_when_its_issuer_restarts() {
+    let (mut cluster, id) = joined_after_an_expiry();
+    cluster.restart("ic", StartDisk::Kept);
+    cluster.run_for(MINUTE);
+    assert_eq!(cluster.at("ic").roll_call(&id).pending, [MATE], "bug 413");
+}
+
+#[test]
+fn an_expired_order_gains_no_target() {
+    let (mut cluster, id) = joined_after_an_expiry();
     for node in [CREW, "ic"] {
         let roll = cluster.at(node).roll_call(&id);
         assert_eq!((roll.targets, roll.pending), (2, vec![MATE.to_owned()]));

@@ -1,0 +1,30 @@
+Status: fixed
+
+# A replaced or emptied radio obeyed an overruled reassignment
+
+## Found by
+A model testing from outside, on real processes.
+
+## How it showed
+`ic` reassigned a radio twice behind a ridge, and its team's later order rightly won. A replacement or an empty disk then obeyed `ic`'s. A second replacement obeyed an order that the first's enrolment had overruled.
+In K15 the old radio had moved back unheard.
+
+## Cause
+The loser had the higher version, and what had settled the contest was ages in one radio's memory. Each enrolment worked its numbers out afresh, and never looked at a card that came later.
+
+## Fix
+The winner is recorded where it replicates. The card names it, and the loser's receipts gain a rung, "overruled". An enrolment names the standing orders that are over, with those that the last enrolment named.
+A new radio also reads its predecessors' cards, so a move of the holder's that `ic` had not heard of still ends an order.
+
+Such a radio starts where `ic`'s reply said, and asks its holder about the crew that the old one had gone to. It does not follow the old radio, which may be stolen.
+
+**What can't be known.** If the old radio's move is behind a ridge, the new one sees just what it would had there been none, and must obey the order. It asks its holder once the card comes.
+
+## What failed
+Raising the card's version above the loser's. An old disk would then also outrank a lost card with a later move, which trades a needless question for a wrong crew. A receipt can't do that.
+
+## Cost
+One more receipt, and one fsync, for each order that loses with a version that is not lower. See also bug 401.
+
+## Test
+`last_word_radios` and `last_word_search`.

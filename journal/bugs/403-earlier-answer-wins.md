@@ -1,0 +1,35 @@
+Status: fixed
+
+# An earlier answer beat a later one, and the 32nd was refused
+
+## Found by
+A model testing from outside, on real processes.
+
+## How it showed
+A radio was restored from a backup, answered out of range, and restarted. `ic` showed the lost disk's answer for good, be it `accepted` or `unable`. And after 31 changes an answer got 409.
+
+## Cause
+Answers were rungs on a ladder of 32, and the highest won. A restored disk climbed again from below, and only memory knew that its answer was the later.
+
+## Fix
+A first answer is still a place in a set. Any later one is a register with a version and a lineage, ordered by the rule for a card's: a write that knew of another beats it, and otherwise the one on the surviving disk does.
+The device keeps on disk which start gave its first answer.
+
+**What can't be known.** Disk A answers unheard and is set aside, disk B answers, and A is put back. Every node is in the state that it would be in had B come first and been lost. Only in that second history does a promise hold, so A's answer stands.
+Where a lineage has forgotten the starts that would tell, or two versions tie, `unable` stands.
+
+## What failed
+| option | why not |
+| --- | --- |
+| a wider rung, and a flag on disk | a backup that is put back has the flag too, and would undo every later answer |
+| the start's name inside the rung | 32 bits hold one name, or a filter that is sometimes wrong |
+| name every first answer | 40,000 answers would no longer be a few runs of ids |
+| `unable` wins every fork | the restored radio's `accepted` is the only answer that a surviving disk has confirmed |
+
+## Cost
+First answers cost what they did on the air. A later one is an item of its own, with 4 B for each start that has answered, up to four. A row of receipts with any is padded to 40 sets.
+Released ladders are read as before.
+
+## Test
+`last_word_answers`, and the model's `a_person_changes_their_answer`. That used to excuse any start before catching up, and any lost disk. It now excuses only an answer that is lost with its disk,
+and finds two more planted bugs. The law on stored receipts now goes through the list of sets, as the serde form is no longer that list.
