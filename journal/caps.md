@@ -80,7 +80,7 @@ that has waited 40 s enters as a repeat. `season.rs` in the cluster tests passes
 | 10,000 entries of an inbox, 20,000 events looked at | `views/history.rs` | pages |
 | 1,000 ended commands in a list, 200 tallies | `views/picture.rs`, `views/overview.rs` | the rest are left out, and can be read by id |
 
-The caps on guests, on changes of an answer, on a card's versions, on idempotency keys and on the list of maydays have journal files of their own, under bugs 106, 403, 408, 211 and 504.
+The caps on guests, on changes of an answer, on a card's versions, on idempotency keys and on the list of maydays belong to bugs 106, 403, 408, 211 and 504, and are not repeated here.
 
 ## What is left
 

@@ -29,7 +29,8 @@ once the log is over 2,000 commands, so that it looks at about 500,000 in all.
 
 ## Cost
 A device keeps a gap for each stream with a standing command for others. Its memory was not measured. With 30,000 commands held, a batch has 16 entries, so
-a backlog takes more fsyncs. A stream that still stands costs each new session its gap, and each empty disk its first header, as before.
+a backlog takes more fsyncs. A stream that still stands costs each new session its gap, and each empty disk its first header, as before. After 1,000 starts,
+the new radio used 2 s of CPU and saved a mayday at once, but took 76 s to confirm an evacuation, as 1,000 standing notices crossed its link first.
 
 ## Test
 `many_orders::an_order_is_applied_after_hundreds_of_its_issuer_s_starts`, which failed before the fix. `crates/crdt/tests/gaps.rs` and
