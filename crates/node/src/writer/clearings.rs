@@ -4,6 +4,7 @@ use echelon_api::{
     ApiError, CLEAR_KIND, Cleared, CommandKind, ErrorCode, EventClass, NewCommand, NewEvent, TEXT_BYTES_MAX,
 };
 use echelon_crdt::{Clearing, Entry, EventId};
+use echelon_incident::NodeId;
 
 use super::{Draft, Drafting};
 use crate::client::{Outcome, check_length};
@@ -18,16 +19,19 @@ impl Drafting<'_> {
     /// A mayday that this node may clear, and the clearing that it has already.
     fn find_mayday(&self, name: &str) -> Outcome<(EventId, Option<Clearing>)> {
         let (maydays, id) = (&self.replica.maydays, self.parse_mayday_name(name));
+        let may_clear = |radio: NodeId| {
+            self.replica.placed_in(self.me).contains(radio.0) || self.replica.amendments.current_radio(radio) == self.me
+        };
+        // The answer must not depend on whether the mayday has got here yet.
+        if let Some(caller) = id.map(|id| id.device()).filter(|&caller| !may_clear(caller)) {
+            let message = format!("only {} or a unit above it can clear this mayday", self.name(caller));
+            return Err(ApiError::new(ErrorCode::Forbidden, message));
+        }
         let known = id.map(|id| self.saver.clearing(maydays, id)).transpose()?.flatten();
         let Some(id) = id.filter(|id| known.is_some() || maydays.open().contains_key(id)) else {
             let message = format!("this node holds no mayday {name:?}; give an id from its list of maydays");
             return Err(ApiError::new(ErrorCode::NotFound, message));
         };
-        let is_inherited = self.replica.amendments.current_radio(id.device()) == self.me;
-        if !self.replica.placed_in(self.me).contains(id.device().0) && !is_inherited {
-            let message = format!("only {} or a unit above it can clear this mayday", self.name(id.device()));
-            return Err(ApiError::new(ErrorCode::Forbidden, message));
-        }
         Ok((id, known))
     }
 

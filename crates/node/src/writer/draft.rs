@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use echelon_api::{ApiError, ErrorCode, Reply, Request};
+use echelon_api::{ApiError, ErrorCode, EventClass, Reply, Request, is_mayday_kind};
 use echelon_crdt::{Card, CommandId, Receipts, Track, fingerprint};
 
 use super::Drafting;
@@ -17,7 +17,7 @@ use crate::telemetry::Update;
 
 pub(super) const BATCH_WRITES_MAX: usize = 256;
 const KEY_BYTES_MAX: usize = 256;
-/// How many idempotency keys a node remembers.
+/// How many idempotency keys of telemetry a node remembers. It keeps all others, which are few.
 const KEYS_KEPT: u64 = 100_000;
 
 type KeyHash = [u8; 32];
@@ -109,16 +109,20 @@ impl Drafting<'_> {
     fn draft_keyed(&self, draft: &mut Draft, request: &Request, key: Option<KeyHash>) -> Outcome<Reply> {
         let Some(key) = key else { return self.draft_write(draft, request) };
         let count = draft.own.ledger.counts.replies;
-        let expired = count.checked_sub(KEYS_KEPT).map(|index| Table::ReplyOrder.nth(index));
+        let is_telemetry = matches!(request, Request::Emit { event, .. }
+            if event.class == EventClass::Telemetry && !event.kind.as_deref().is_some_and(is_mayday_kind));
+        let expired = count.checked_sub(KEYS_KEPT).filter(|_| is_telemetry).map(|index| Table::ReplyOrder.nth(index));
         let expired_key: Option<KeyHash> = expired.as_ref().map(|order| self.saver.get(order)).transpose()?.flatten();
 
         let reply = self.draft_write(draft, request)?;
         let json = serde_json::to_string(&without_secret(draft, &reply)).expect("a reply serialises");
         draft.own.writes.push(put(Table::Replies.key(&key), &(fingerprint(request), json)));
-        draft.own.writes.push(put(Table::ReplyOrder.nth(count), &key));
+        if is_telemetry {
+            draft.own.writes.push(put(Table::ReplyOrder.nth(count), &key));
+            draft.own.ledger.counts.replies += 1;
+        }
         let expired = expired.into_iter().chain(expired_key.map(|key| Table::Replies.key(&key)));
         draft.own.writes.extend(expired.map(|key| Write::Delete { key }));
-        draft.own.ledger.counts.replies += 1;
         draft.keys.insert(key);
         Ok(reply)
     }

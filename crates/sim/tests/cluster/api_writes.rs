@@ -205,6 +205,32 @@ fn a_retry_gets_the_first_result_even_after_a_restart() {
 }
 
 #[test]
+fn no_amount_of_telemetry_pushes_out_a_mayday_s_key() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    let mayday = keyed(emit(NewEvent { kind: Some("mayday".to_owned()), ..event(EventClass::Telemetry, None) }), "m");
+    let reading = |number: u32| keyed(emit(fix(34.0)), &number.to_string());
+    let firsts = [mayday.clone(), reading(0)].map(|write| cluster.call(DEVICE, write).unwrap());
+    for batch in 0..1_001 {
+        (1..100).for_each(|number| _ = cluster.begin_call(DEVICE, reading(100 * batch + number)));
+        cluster.call(DEVICE, reading(100 * batch + 100)).unwrap();
+    }
+    assert_eq!(cluster.call(DEVICE, mayday).as_ref(), Ok(&firsts[0]));
+    assert_ne!(cluster.call(DEVICE, reading(0)).as_ref(), Ok(&firsts[1]), "the keys of telemetry have a limit");
+}
+
+#[test]
+#[should_panic(expected = "bug 211")]
+fn open_a_retry_gets_the_first_result_on_a_restored_disk_that_has_its_order_back() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    let (backup, write) = (cluster.snapshot("ic"), keyed(issue(evacuation("ic")), "a"));
+    let first = cluster.call("ic", write.clone()).unwrap();
+    cluster.expect("the device has it", |cluster| cluster.at(DEVICE).inbox().len() == 1);
+    cluster.restart("ic", backup);
+    cluster.expect("ic has it back", |cluster| cluster.at("ic").is_ready() && cluster.at("ic").standing().len() == 1);
+    assert_eq!(cluster.call("ic", write).unwrap(), first, "bug 211");
+}
+
+#[test]
 fn a_retry_of_a_write_whose_outcome_is_unknown_saves_it_once() {
     let mut cluster = Cluster::ready("1x1x1x1", 1);
     for round in 1..=20 {
