@@ -13,7 +13,7 @@ A radio learns of such a cancellation from the sweep, if the command is in its i
 A sweep also went only to those under its issuer, so it reached a mover by one comparison for each link, 45 s apart.
 
 ## Fix
-The inbox forgets each command at its own turn. A command whose entry is being saved as the sweep comes counts as in the inbox. A sweep follows
+The inbox forgets each command at its own turn. A sweep follows
 every device in the roll calls that it ends. Most radios now get the cancellation itself, as the sweep waits for them (bug 604).
 
 ## What failed

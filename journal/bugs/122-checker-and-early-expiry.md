@@ -23,3 +23,4 @@ A list that lacks a command in its last 60 s is no longer reported by this rule.
 
 ## Test
 `a_current_list_may_lack_a_command_only_near_its_expiry`, in the checker's histories, failed without the fix. It also requires a report at 65 s before the expiry.
+The four-hour run now holds every promise.

@@ -43,8 +43,7 @@ impl Drafting<'_> {
                 }
             }
         }
-        drafted.iter().for_each(|&id| self.own.inbox.take_back(id));
-        self.own.entering = drafted;
+        drafted.into_iter().for_each(|id| self.own.inbox.take_back(id));
         self.replicator.set_awaited(self.lookup.now, awaited);
     }
 

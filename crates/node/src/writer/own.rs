@@ -25,8 +25,6 @@ pub struct Own {
 
     pub inbox: Inbox,
     pub(super) patience: Patience,
-    /// The commands that the last batch was to put in the inbox.
-    pub(super) entering: Vec<CommandId>,
     /// The commands whose cancellation is in the inbox.
     pub(super) cancellations: BTreeSet<CommandId>,
     /// Commands in the inbox that were swept before their cancellation came.
@@ -71,7 +69,7 @@ impl Own {
 
     /// For each of a sweep's commands in turn, from the first.
     pub fn command_was_swept(&mut self, id: CommandId, entry: Option<Entry>, swept: &IdSet) {
-        let is_unannounced = !self.cancellations.remove(&id) && (self.inbox.has(id) || self.entering.contains(&id));
+        let is_unannounced = !self.cancellations.remove(&id) && self.inbox.has(id);
         let was_cancelled = |entry: &Entry| entry.cancel.is_some() || entry.header.expires_s.is_none();
         if let Some(entry) = entry.filter(|entry| is_unannounced && was_cancelled(entry)) {
             self.ended_unseen.extend(entry.body.map(|body| (id, body)));
