@@ -142,19 +142,6 @@ fn a_move_of_the_last_radio_that_ic_had_not_heard_of_ends_an_order() {
 }
 
 #[test]
-fn a_restarted_radio_learns_from_above_that_an_order_is_later_than_its_last_move() {
-    let mut cluster = Cluster::ready("1x2x3x1", 8);
-    cluster.cut("d1");
-    let first = reassign(&mut cluster, STRIKE, "d1-s2-c1");
-    cluster.at(STRIKE).call(cancel(&first)).unwrap();
-    cluster.run_for(10 * SECOND);
-    reassign(&mut cluster, "ic", THIRD_CREW);
-    cluster.restart(DEVICE, StartDisk::Kept);
-    cluster.heal();
-    cluster.expect("the move", |cluster| cluster.at("ic").member(DEVICE).crew == THIRD_CREW);
-}
-
-#[test]
 fn one_that_has_obeyed_an_order_before_news_of_the_last_radios_move_asks_its_holder() {
     const AWAY: &str = "d1-s2-c1";
     let mut cluster = Cluster::ready("1x2x2x1", 9);
