@@ -78,15 +78,15 @@ impl Heard {
             .collect()
     }
 
-    /// For a crew that has no one by our roster. That may be from before a return, unless it agrees with the strike team's,
-    /// or all who began there are answering from elsewhere.
+    /// For a crew that has no one by our roster, which may be from before a return. A node that holds its strike team's roster
+    /// and commands must have been heard: the team, or a crew of it that has devices. If that is this node, so must one above.
     fn is_surely_empty(&self, replica: &Replica, crew: NodeId) -> bool {
-        let tree = replica.tree();
-        let witness = tree.lineage(crew).skip(1).find(|&above| above != self.me);
-        let is_team_or_ours = |&above: &NodeId| above == tree.team_of(crew) || self.me == tree.team_of(crew);
-        let leavers = tree.listed_in(crew).minus(replica.amendments.retired());
-        witness.filter(is_team_or_ours).is_some_and(|above| self.has(above))
-            || leavers.iter().all(|device| replica.is_present(NodeId(device)))
+        let (tree, team) = (replica.tree(), replica.tree().team_of(crew));
+        let is_witness = |unit: NodeId| match unit == self.me {
+            true => tree.lineage(unit).skip(1).any(|above| self.has(above)),
+            false => self.has(unit),
+        };
+        is_witness(team) || tree.children(team).any(|other| is_witness(other) && !replica.members(other).is_empty())
     }
 
     /// This node's devices whose crews have been heard.

@@ -206,3 +206,15 @@ fn a_visitor_on_an_empty_disk_finds_the_one_crew_in_range_although_that_has_rest
     cluster.expect("the mayday", |cluster| maydays_on(cluster, "ic") == ["trapped"]);
     cluster.expect_service(DEVICE);
 }
+
+#[test]
+#[should_panic(expected = "bug 124")]
+fn open_a_lost_radio_finds_the_last_of_many_teams_within_a_minute() {
+    let mut cluster = Cluster::ready("10x12x1x1", 10);
+    cluster.walk(DEVICE, "d10-s12-c1");
+    cluster.restart(DEVICE, StartDisk::Kept);
+    let began = cluster.now();
+    call_mayday(&mut cluster, DEVICE, "trapped");
+    assert!(cluster.run_until(5 * MINUTE, |cluster| maydays_on(cluster, "ic") == ["trapped"]));
+    assert!(cluster.now() - began < MINUTE, "bug 124: {} s", (cluster.now() - began) / SECOND);
+}

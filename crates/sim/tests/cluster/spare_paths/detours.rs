@@ -12,23 +12,48 @@ fn is_current(cluster: &mut Cluster, node: &str, of: &str) -> bool {
     matches!(cluster.call(node, Request::Roster(unit(of))), Ok(Reply::Roster(roster)) if !roster.stale)
 }
 
+/// Both devices of a crew leave it, these relays die, and all the rest restart.
+fn after_leaving(shape: &str, dead: &[&str]) -> (Cluster, Vec<String>) {
+    let mut cluster = Cluster::ready(shape, 1);
+    for device in [DEVICE, MATE] {
+        cluster.at(device).call(place("d1-s2-c1")).unwrap();
+        cluster.walk(device, "d1-s2-c1");
+    }
+    dead.iter().for_each(|relay| cluster.kill(relay));
+    cluster.run_for(MINUTE);
+    let live: Vec<String> = cluster.names().into_iter().filter(|name| !dead.contains(&name.as_str())).collect();
+    live.iter().for_each(|node| cluster.restart(node, StartDisk::Kept));
+    (cluster, live)
+}
+
 #[test]
 fn a_dead_crew_that_everyone_has_left_leaves_no_one_stale() {
-    for (seed, dead) in (1..).zip([&[CREW][..], &[CREW, STRIKE]]) {
-        let mut cluster = Cluster::ready("1x2x1x2", seed);
-        for device in [DEVICE, MATE] {
-            cluster.at(device).call(place("d1-s2-c1")).unwrap();
-            cluster.walk(device, "d1-s2-c1");
-        }
-        dead.iter().for_each(|relay| cluster.kill(relay));
-        cluster.run_for(MINUTE);
-        let live: Vec<String> = cluster.names().into_iter().filter(|name| !dead.contains(&name.as_str())).collect();
-        live.iter().for_each(|node| cluster.restart(node, StartDisk::Kept));
+    for (shape, dead) in [("1x2x1x2", &[CREW][..]), ("1x2x2x2", &[CREW, STRIKE])] {
+        let (mut cluster, live) = after_leaving(shape, dead);
         for node in &live {
             cluster.expect(node, |cluster| is_current(cluster, node, "d1"));
         }
         enrol(&mut cluster, newcomer("drone", "d1-s2-c1"));
     }
+}
+
+#[test]
+#[should_panic(expected = "bug 111")]
+fn open_a_dead_team_that_everyone_has_left_leaves_no_one_stale() {
+    let (mut cluster, _) = after_leaving("1x2x1x2", &[CREW, STRIKE]);
+    cluster.expect("ic is ready", |cluster| cluster.at("ic").is_ready());
+    assert!(cluster.run_until(2 * MINUTE, |cluster| is_current(cluster, "ic", "d1")), "bug 111");
+}
+
+#[test]
+fn a_cut_off_team_is_not_heard_because_its_last_device_has_left() {
+    let mut cluster = Cluster::ready("1x2x1x1", 2);
+    cluster.cut(STRIKE);
+    cluster.at(DEVICE).call(place("d1-s2-c1")).unwrap();
+    cluster.walk(DEVICE, "d1-s2-c1");
+    cluster.at(STRIKE).evacuate(STRIKE);
+    cluster.restart("d1", StartDisk::Kept);
+    assert!(!cluster.run_until(2 * MINUTE, |cluster| is_current(cluster, "d1", "d1")));
 }
 
 #[test]

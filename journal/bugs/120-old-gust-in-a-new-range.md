@@ -1,0 +1,41 @@
+Status: partly fixed
+
+# 120: An old gust showed as the worst of a range that was seconds old
+
+## Found by
+
+A model testing from outside.
+
+## How it showed
+
+A sensor reported one gust of 120 kph, and then 10 kph. After a restart of the division, `ic` showed a range of five calm events with 120 as its worst.
+
+## Cause
+
+A link's first entry for a track can't tell which events the peer has, so it carried the worst of the whole start. The receiver put that on the range of new numbers.
+
+## Fix
+
+Each node below `ic` keeps, in memory, the readings of a track that nothing later has equalled, with their numbers (`telemetry/peaks.rs`). The first entry lists them, and the receiver takes the
+first that is past its own count. Only that goes on to the next link.
+
+A range can still look worse than it was, though never milder:
+
+- on a link that is behind with 500 devices or more, such as a large division's uplink after a restart, which sends no peaks;
+- for events from before the sender's own restart;
+- past eight peaks of one reading, where the two nearest in value become one.
+
+## What failed
+
+- Leaving out a worst that is no new record would hide a second gust, which is the unsafe mistake.
+- On a crowded link we reckoned 20 B more for each device. For 2,000 that is over 20 s of the uplink, while the picture has 60 s to return. So it was left out.
+- Asking the peer for its counts first would add a round trip to catching up, and as many bytes.
+
+## Cost
+
+Wire 4 adds a flag to a first entry, and the peaks if there are any. A node keeps up to 96 B for each reading with a bad direction, for each device. The bytes on the air were not measured.
+
+## Test
+
+`readings::a_range_has_the_worst_of_its_own_events` fails without the fix, and a property test in `peaks.rs` shows that no range looks milder.
+`readings::open_a_range_has_the_worst_of_its_own_events_on_a_crowded_link` shows what is left, and is expected to fail.
