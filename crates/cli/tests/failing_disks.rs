@@ -301,6 +301,50 @@ fn a_unit_that_starts_on_a_full_disk_saves_maydays_and_its_own_orders_ahead_of_t
 }
 
 #[test]
+fn a_reserve_goes_to_rows_and_not_to_whatever_fills_the_disk() {
+    if !may_mount() {
+        return;
+    }
+    let mut incident = Incident::new();
+    mount_small_disk(&incident, DEVICE);
+    incident.start(DEVICE);
+    incident.stop(DEVICE, Signal::TERM);
+    take_all_room(&incident, DEVICE);
+    incident.start(DEVICE);
+    let mayday = format!(r#"{{"class": "critical", "kind": "mayday", "text": "{}"}}"#, call_for_help());
+    for number in 0..100 {
+        take_all_room(&incident, DEVICE);
+        assert_eq!(incident.http(DEVICE, "POST /v1/events", &[], &mayday).status(), 201, "mayday {number}");
+    }
+}
+
+#[test]
+fn a_salvage_with_no_room_for_telemetry_keeps_the_orders() {
+    if !may_mount() {
+        return;
+    }
+    let mut incident = Incident::new();
+    mount_small_disk(&incident, "ic");
+    incident.start("ic");
+    incident.ok("order evacuate ic south");
+    incident.stop("ic", Signal::TERM);
+    let data = incident.folder("ic").data();
+    let (mut store, _) = Store::open(&data, Load::Unit).unwrap();
+    for place in 0..25u64 {
+        let chunk = Write::Put { key: [&b"h"[..], &place.to_be_bytes()].concat(), value: vec![0; 40_000] };
+        store.commit(&[chunk]).unwrap();
+        store.tidy();
+    }
+    drop(store);
+    let path = data.join("store/node.sqlite");
+    fs::File::options().write(true).open(path).unwrap().write_all(&[0; 16]).unwrap();
+    take_all_room(&incident, "ic");
+    incident.start("ic");
+    assert!(data.join("damaged-1").exists());
+    assert_eq!(count(&incident, "orders --stale", "commands"), 1);
+}
+
+#[test]
 fn init_and_enrol_sync_every_key_and_each_folder_above_it() {
     let mut incident = Incident::whole();
     incident.stop(DEVICE, Signal::KILL);

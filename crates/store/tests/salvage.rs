@@ -71,6 +71,13 @@ fn a_spoilt_header_costs_no_row_and_brings_none_back() {
 }
 
 #[test]
+fn the_loss_of_the_list_of_free_pages_brings_no_row_back() {
+    let (data, rows) = lived_in();
+    spoil(data.path(), "node.sqlite", |bytes| bytes[..512].fill(0));
+    assert_eq!(salvaged(data.path(), Keep::Everything), rows);
+}
+
+#[test]
 fn a_spoilt_log_is_noticed_and_its_later_commits_are_kept() {
     let data = TempDir::new().unwrap();
     let (mut store, reader) = open(data.path());

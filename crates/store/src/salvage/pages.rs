@@ -16,6 +16,9 @@ const INTERIOR: u8 = 0x02;
 const LEAF: u8 = 0x0a;
 /// Where the first page names the first of the pages that list the free ones.
 const FREE_LIST_AT: usize = 32;
+const FIRST_BYTES: &[u8] = b"SQLite format 3\0";
+/// The root of the table of rows.
+const ROOT: u32 = 2;
 
 pub struct Pages {
     page_bytes: usize,
@@ -49,12 +52,16 @@ impl Pages {
     /// that has since been rewritten or freed, so it may have been changed or deleted.
     pub fn each_row(&self, mut visit: impl FnMut(Write, bool) -> Result<(), StoreError>) -> Result<(), StoreError> {
         let free = self.free_pages();
+        // A freed page keeps its old rows. If the list of those is lost with the header, a whole tree tells as much.
+        let tree =
+            self.read(1).is_none_or(|first| !first.starts_with(FIRST_BYTES)).then(|| self.tree_pages()).flatten();
+        let is_in_use = |number| tree.as_ref().map_or(!free.contains(&number), |tree| tree.contains(&number));
         let main_bytes = self.main.as_ref().map(File::metadata).transpose()?.map_or(0, |about| about.len());
         let count = u32::try_from(main_bytes.div_ceil(self.page_bytes as u64)).unwrap_or(u32::MAX);
         let in_main = (1..=count).map(|number| (number, None, self.read_main(number)));
         let in_log = self.log.frames.iter().map(|frame| (frame.page, Some(frame.offset), self.read_log(frame.offset)));
         for (number, offset, page) in in_main.chain(in_log) {
-            let is_newest = offset >= self.newest.get(&number).copied() && !free.contains(&number);
+            let is_newest = offset >= self.newest.get(&number).copied() && is_in_use(number);
             let is_current = is_newest || self.before_damage.contains(&(number, offset));
             self.rows_of(&page.unwrap_or_default()).try_for_each(|row| visit(row, is_current))?;
         }
@@ -98,16 +105,25 @@ impl Pages {
         free
     }
 
+    /// `None` unless each page of the table can be reached from its root.
+    fn tree_pages(&self) -> Option<BTreeSet<u32>> {
+        let (mut tree, mut waiting) = (BTreeSet::new(), vec![ROOT]);
+        while let Some(number) = waiting.pop() {
+            let page = self.read(number).filter(|page| [INTERIOR, LEAF].contains(&page[0]) && tree.insert(number))?;
+            if page[0] == INTERIOR {
+                // The last child is named in the header.
+                for at in cells_of(&page).chain([8]) {
+                    waiting.push(number_at(&page, at)?);
+                }
+            }
+        }
+        Some(tree)
+    }
+
     fn rows_of<'a>(&'a self, page: &'a [u8]) -> impl Iterator<Item = Write> + 'a {
-        let short_at = |at: usize| Some(usize::from(u16::from_be_bytes(*page.get(at..)?.first_chunk()?)));
         // The cells of an interior page start with the number of a child.
-        let (header_bytes, child_bytes, count) = match page.first() {
-            Some(&INTERIOR) => (12, 4, short_at(3)),
-            Some(&LEAF) => (8, 0, short_at(3)),
-            _ => (0, 0, None),
-        };
-        let cells = (0..count.unwrap_or(0)).map_while(move |index| short_at(header_bytes + 2 * index));
-        cells.filter_map(move |at| row_of(&self.record(page.get(at + child_bytes..)?)?))
+        let child_bytes = if page.first() == Some(&INTERIOR) { 4 } else { 0 };
+        cells_of(page).filter_map(move |at| row_of(&self.record(page.get(at + child_bytes..)?)?))
     }
 
     /// A long record goes on in a chain of pages, each of which starts with the number of the next.
@@ -128,6 +144,17 @@ impl Pages {
         record.truncate(length);
         Some(record)
     }
+}
+
+/// Where each starts.
+fn cells_of(page: &[u8]) -> impl Iterator<Item = usize> {
+    let short_at = |at: usize| Some(usize::from(u16::from_be_bytes(*page.get(at..)?.first_chunk()?)));
+    let (header_bytes, count) = match page.first() {
+        Some(&INTERIOR) => (12, short_at(3)),
+        Some(&LEAF) => (8, short_at(3)),
+        _ => (0, None),
+    };
+    (0..count.unwrap_or(0)).map_while(move |index| short_at(header_bytes + 2 * index))
 }
 
 /// None of ours takes more than four bytes.
