@@ -66,16 +66,19 @@ class Handset:
     def expect(self, kind: str, holds: Callable[[ET.Element], bool] = lambda _: True) -> ET.Element:
         deadline = datetime.now(UTC) + timedelta(seconds=PATIENCE_S)
         while True:
-            while END not in self.unread:
-                if not (data := self.socket.recv(65536)):
-                    raise ConnectionError("the gateway hung up")
-                assert datetime.now(UTC) < deadline, f"no such {kind} came; chats: {self.chats()}"
-                self.unread += data
-            xml, self.unread = self.unread.split(END, 1)
-            event = ET.fromstring(xml + END)
-            self.seen.append(event)
+            event = self.expect_any()
             if event.get("type") == kind and holds(event):
                 return event
+            assert datetime.now(UTC) < deadline, f"no such {kind} came; chats: {self.chats()}"
+
+    def expect_any(self) -> ET.Element:
+        while END not in self.unread:
+            if not (data := self.socket.recv(65536)):
+                raise ConnectionError("the gateway hung up")
+            self.unread += data
+        xml, self.unread = self.unread.split(END, 1)
+        self.seen.append(ET.fromstring(xml + END))
+        return self.seen[-1]
 
     def expect_chat(self, part: str) -> ET.Element:
         return self.expect("b-t-f", lambda event: part in remarks(event))

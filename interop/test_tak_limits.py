@@ -130,6 +130,7 @@ class TroubledDevice(StandIn):
 
     def do_POST(self):
         self.server.writes.append(self.rfile.read(int(self.headers["Content-Length"])).decode())
+        self.server.keys.add((self.server.writes[-1], self.headers["Idempotency-Key"]))
         status, code = self.server.refusal
         self.respond(status, {"error": {"code": code, "message": f"because of {code}"}})
 
@@ -137,7 +138,7 @@ class TroubledDevice(StandIn):
 class StandInTest(IncidentTest):
     def stand_in(self, handler):
         node = self.enterContext(ThreadingHTTPServer(("127.0.0.1", 17000), handler))
-        node.commands, node.writes = [], []
+        node.commands, node.writes, node.keys = [], [], set()
         threading.Thread(target=node.serve_forever).start()
         self.addCleanup(node.shutdown)
         self.start("tak", "tak")
@@ -165,6 +166,8 @@ class StandInTest(IncidentTest):
         handset.expect_chat("NOT SENT YET: your emergency: because of storage")
         eventually(lambda: str(node.writes).count("third") > 1)
         self.assertEqual(str(node.writes).count("first"), 1)
+        [key] = {key for write, key in node.keys if "third" in write}
+        self.assertTrue(key, "a try that a stalled disk saves late must not be saved again")
 
     def test_an_order_overtakes_the_markers_of_a_slow_handset_and_none_is_lost(self):
         node = self.stand_in(StandIn)

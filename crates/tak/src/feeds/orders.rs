@@ -151,15 +151,16 @@ impl Inbox {
                 book.take(Order { repeat: entry.reason, arrived_in: arrived_in.clone(), ..command.into() });
             }
         }
-        self.take_overdue(&mut book, &states, &status);
+        let bound = states.listed.iter().filter(|order| !states.sight.is_stale && binds(&status, order));
+        self.take_overdue(&mut book, bound);
         self.live_in = Some(states.sight.boot.clone());
         states.settle(book, gateway).await
     }
 
     /// An inbox takes nothing while the disk takes no write, and an evacuation can't wait for that.
-    fn take_overdue(&mut self, book: &mut Book, states: &States, status: &Status) {
+    fn take_overdue<'a>(&mut self, book: &mut Book, listed: impl IntoIterator<Item = &'a Command>) {
         let before = std::mem::take(&mut self.awaited);
-        for command in states.listed.iter().filter(|order| !states.sight.is_stale && binds(status, order)) {
+        for command in listed {
             if (command.kind, command.state) == (CommandKind::Evacuate, CommandState::Standing)
                 && book.find(&command.id).is_none()
             {
@@ -181,5 +182,22 @@ async fn command_of(states: &States<'_>, entry: &InboxEntry, device: &str) -> Re
             Ok(Some(Command { id, issuer, kind, target, text, to, state, note: None }))
         }
         EntryType::Applied | EntryType::Repeat => states.look_up(&id).await,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::feeds::command;
+
+    #[tokio::test(start_paused = true)]
+    async fn an_evacuation_that_never_enters_the_inbox_goes_out_as_a_repeat() {
+        let (mut inbox, mut book) = (Inbox::default(), Book::default());
+        let listed = [command(1, CommandState::Standing), command(2, CommandState::Cancelled)];
+        for repeats in [vec![], vec![], vec![Some(RepeatReason::OrderUnknown)]] {
+            inbox.take_overdue(&mut book, &listed);
+            assert_eq!(book.orders.iter().map(|order| order.repeat).collect::<Vec<_>>(), repeats);
+            tokio::time::advance(Duration::from_secs(40)).await;
+        }
     }
 }

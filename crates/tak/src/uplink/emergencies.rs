@@ -61,6 +61,12 @@ impl Emergency {
     pub async fn raise(&self, attempt: &Attempt<'_>) -> Result<(), CallError> {
         let (gateway, waiting, uid) = (attempt.gateway, attempt.waiting, &self.alert.uid);
         let calls = &gateway.uplink.calls;
+        // The gateway may have stopped between saving it and striking it off.
+        let is_done = |call: &Call| call.serial == waiting.serial && call.state == State::Open;
+        if waiting.is_from_disk && !waiting.is_repeated && calls.of_alert(uid).iter().any(is_done) {
+            self.confirm(attempt);
+            return Ok(());
+        }
         if let Some(part) = self.first_part.as_ref().and_then(|uid| calls.of_alert(uid).pop()) {
             calls.change(|call| call.id == part.id, |call| call.uid.clone_from(uid));
         }
@@ -113,7 +119,7 @@ impl Emergency {
     }
 
     async fn open(&self, attempt: &Attempt<'_>, own: &Listing) -> Result<(), CallError> {
-        let (gateway, waiting, (words, loss)) = (attempt.gateway, attempt.waiting, self.words());
+        let (gateway, waiting, words) = (attempt.gateway, attempt.waiting, self.words().0);
         let (position, place) = match self.alert.position {
             Some(point) if !self.is_here(attempt) => (None, format!("{WAS_AT}{}.", coordinates(point))),
             position => (position, String::new()),
@@ -136,11 +142,16 @@ impl Emergency {
             false
         });
         gateway.memory.flush().await;
+        self.confirm(attempt);
+        Ok(())
+    }
+
+    fn confirm(&self, attempt: &Attempt) {
+        let loss = self.words().1;
         let unplaced = if self.alert.position.is_none() { " It had no position that could be read." } else { "" };
         attempt.say(format!(
             "MAYDAY saved on the radio. It goes to command by any path there is, and stays up until cleared.{unplaced}{loss}"
         ));
-        Ok(())
     }
 
     /// Returns the mayday's id.

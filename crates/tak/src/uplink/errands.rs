@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use echelon_api::{Answer, Command, NewAnswer, Request};
+use echelon_api::{Answer, Command};
 use echelon_daemon::CallError;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch::Sender;
@@ -10,7 +10,7 @@ use tokio::time::{Instant, timeout};
 use tracing::warn;
 
 use super::emergencies::{self, Emergency};
-use super::reports;
+use super::{answers, reports};
 use crate::cot::{Item, ItemClass};
 use crate::handset::Notes;
 use crate::node::{RETRY, code, may_pass};
@@ -155,6 +155,10 @@ impl Errands {
         heard_at: Instant,
     ) {
         self.0.send_modify(|Queue { waiting: queue, count }| {
+            if matches!(errand, Errand::Answer(..)) {
+                // One from the disk may wait for the radio to catch up, and this one replaces it.
+                queue.retain(|earlier| !(earlier.is_from_disk && earlier.errand.is_related(&errand)));
+            }
             match queue.iter_mut().rfind(|earlier| earlier.errand.is_related(&errand)) {
                 Some(last) if last.errand.repeats(&errand) && last.notes.is_same(&notes) => {
                     if let (Errand::Raise(before), Errand::Raise(Emergency { alert, .. })) = (&last.errand, &errand) {
@@ -220,19 +224,24 @@ impl Errands {
                 continue;
             };
             let outcome = save(gateway, &waiting).await;
-            if outcome.is_err() && waiting.retry_at.is_none() {
-                // The handset is about to be promised more tries.
+            let count = self.0.borrow().count;
+            if outcome.is_err() && self.0.borrow().waiting.iter().any(|waiting| waiting.retry_at.is_none()) {
+                // Their handsets are about to be promised more tries.
                 gateway.memory.flush().await;
             }
-            self.settle(gateway, &waiting, outcome);
+            self.settle(gateway, &waiting, outcome, count);
         }
     }
 
-    fn settle(&self, gateway: &Gateway, tried: &Waiting, outcome: Result<(), CallError>) {
+    /// Those after the serial `kept` may not be on disk yet.
+    fn settle(&self, gateway: &Gateway, tried: &Waiting, outcome: Result<(), CallError>, kept: u64) {
         self.0.send_modify(|Queue { waiting: queue, .. }| match outcome {
             Err(error) if may_pass(&error) => {
                 // A node that gives no answer would give none to the others.
-                for waiting in queue.iter_mut().filter(|waiting| waiting.key == tried.key || code(&error).is_none()) {
+                for waiting in queue
+                    .iter_mut()
+                    .filter(|waiting| waiting.key == tried.key || (code(&error).is_none() && waiting.serial <= kept))
+                {
                     if waiting.retry_at.replace(Instant::now() + RETRY).is_none() {
                         let name = waiting.errand.name();
                         warn!(%error, what = name, "not saved yet");
@@ -296,12 +305,6 @@ async fn save(gateway: &Gateway, waiting: &Waiting) -> Result<(), CallError> {
         Errand::Raise(emergency) => emergency.raise(&attempt).await,
         Errand::Cancel(uids) => emergencies::cancel(uids, &attempt).await,
         Errand::Report(item, from) => gateway.uplink.reports.save(item, from.as_deref(), &attempt).await,
-        &Errand::Answer(ref order, reply) => {
-            let (id, key) = (order.id.clone(), Some(waiting.key.clone()));
-            gateway.node.call(Request::Answer { id, answer: NewAnswer { reply }, key }).await?;
-            let word = if reply == Answer::Accepted { "ACCEPTED" } else { "UNABLE" };
-            attempt.say(format!("Saved on the radio: {word} for order {}.", words::number(order)));
-            Ok(())
-        }
+        Errand::Answer(order, reply) => answers::save(order, *reply, &attempt).await,
     }
 }

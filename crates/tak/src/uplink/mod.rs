@@ -1,5 +1,6 @@
 //! Saves what handsets send on the node, and tells each how that went.
 
+mod answers;
 mod calls;
 mod emergencies;
 mod errands;

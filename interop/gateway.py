@@ -1,0 +1,106 @@
+"""A radio with its TAK gateway, and the faults that can befall them."""
+
+import re
+import shutil
+import signal
+import tempfile
+import xml.etree.ElementTree as ET
+from datetime import timedelta
+from typing import Any
+
+from interop.handset import Handset, remarks
+from interop.rig import CREW, DEVICE, IncidentTest, eventually
+
+UNITS = [CREW, "d1-s1", "d1", "ic"]
+
+
+def number(chat: ET.Element) -> str:
+    [found] = re.findall(r"\nOrder (\d{4}) ", remarks(chat))
+    return str(found)
+
+
+class GatewayCase(IncidentTest):
+    shape = "1x1x1x1"
+
+    def setUp(self) -> None:
+        # The gateway does not wait for a slow disk, so one would make it a race what a kill loses.
+        self.memory = self.enterContext(tempfile.TemporaryDirectory(dir="/dev/shm"))
+        super().setUp()
+
+    def gateway(self, node: str = DEVICE, port: int = 8087) -> None:
+        """Starts it, or kills it and starts it again."""
+        if f"tak-{node}" in self.running:
+            self.stop(f"tak-{node}")
+        self.start(
+            f"tak-{node}", "tak", "--node", node, "--listen", f"127.0.0.1:{port}", "--certs", self.memory
+        )
+
+    def nameless(self, uid: str = "ANDROID-1", port: int = 8087, skew_s: float = 0) -> Handset:
+        handset = Handset(port, uid, timedelta(seconds=skew_s))
+        self.addCleanup(handset.socket.close)
+        return handset
+
+    def handset(self, uid: str = "ANDROID-1", port: int = 8087) -> Handset:
+        handset = self.nameless(uid, port)
+        handset.settle()
+        return handset
+
+    def alone(self) -> Handset:
+        self.start(DEVICE)
+        self.gateway()
+        return self.handset()
+
+    def in_contact(self) -> Handset:
+        self.start_all()
+        self.await_contact()
+        self.gateway()
+        return self.handset()
+
+    def reaches_command(self) -> bool:
+        return bool(self.read("status", "--node", DEVICE)["chain"][-1]["in_reach"])
+
+    def await_contact(self) -> None:
+        eventually(lambda: self.reaches_command() and not self.read("maydays", "--node", DEVICE)["stale"])
+
+    def pause(self, *nodes: str) -> None:
+        for node in nodes:
+            self.running[node].send_signal(signal.SIGSTOP)
+
+    def resume(self, *nodes: str) -> None:
+        for node in nodes:
+            self.running[node].send_signal(signal.SIGCONT)
+
+    def back_up(self) -> None:
+        self.stop(DEVICE)
+        self.back_up_stopped()
+        self.start(DEVICE)
+
+    def back_up_stopped(self) -> None:
+        shutil.copytree(self.home / "incident/nodes" / DEVICE / "data", self.home / "backup")
+
+    def lose_disk(self, *, has_backup: bool = False) -> None:
+        """Leaves the radio's node stopped."""
+        self.stop(DEVICE)
+        data = self.home / "incident/nodes" / DEVICE / "data"
+        shutil.rmtree(data)
+        if has_backup:
+            shutil.copytree(self.home / "backup", data)
+
+    def order(self, *words: str) -> str:
+        return str(self.read("order", *words)["id"])
+
+    def maydays(self, node: str = DEVICE) -> list[Any]:
+        return list(self.read("maydays", "--node", node)["maydays"])
+
+    def texts(self, node: str = DEVICE) -> list[str]:
+        return [mayday["text"] for mayday in self.maydays(node)]
+
+    def saved(self, kind: str, node: str = DEVICE) -> list[str]:
+        events = self.read("events", "--node", node, "--class", "critical")["events"]
+        return [event["text"] for event in events if event["kind"] == kind]
+
+    def telemetry(self) -> list[Any]:
+        return list(self.read("events", "--node", DEVICE, "--class", "telemetry")["events"])
+
+    def latitudes(self) -> list[float]:
+        return [event["position"]["lat"] for event in self.telemetry() if event["position"]]

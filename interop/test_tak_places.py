@@ -1,0 +1,151 @@
+"""The gateway gives the device's position from the right handset, and admits the right handsets."""
+
+import re
+import shutil
+import ssl
+import subprocess
+import time
+from configparser import ConfigParser
+from datetime import timedelta
+
+from pytak.client_functions import get_ssl_ctx, read_pref_package  # type: ignore[import-untyped]
+
+from interop.gateway import GatewayCase
+from interop.handset import RIDGE, Handset
+from interop.rig import DEVICE, eventually
+
+NORTH = (39.5, -120.9)
+
+
+class PositionTest(GatewayCase):
+    def test_a_caller_keeps_the_position_with_no_new_fix_no_connection_and_a_new_gateway(self) -> None:
+        caller = self.alone()
+        caller.send(caller.alert(at=NORTH))
+        caller.expect_chat("MAYDAY saved")
+        caller.socket.close()
+        self.gateway()
+        engine = self.handset("ENGINE")
+        engine.send(engine.position())
+        engine.expect_chat("Another handset")
+        [mayday] = self.maydays()
+        self.assertEqual(mayday["last_position"]["lat"], 39.5)
+        self.run_verb("clear", mayday["id"], "--node", DEVICE)
+
+        def report() -> bool:
+            engine.send(engine.position())
+            return 39.1 in self.latitudes()
+
+        eventually(report)
+
+    def test_open_each_of_two_callers_on_one_radio_is_drawn_where_they_are(self) -> None:
+        first, second = self.alone(), self.handset("ENGINE")
+        for caller, at in [(first, NORTH), (second, RIDGE)]:
+            caller.send(caller.alert(at=at, uid=caller.uid))
+            caller.expect_chat("MAYDAY saved")
+        drawn = [mayday["last_position"]["lat"] for mayday in self.maydays()]
+        # Expected to fail, and only here.
+        with self.assertRaisesRegex(AssertionError, "bug 303"):
+            self.assertEqual(drawn, [39.1, 39.5], "bug 303")
+
+    def test_a_repeated_alert_carries_its_new_place_after_a_restart_or_for_another(self) -> None:
+        beacon = self.alone()
+        beacon.send(beacon.alert())
+        beacon.expect_chat("MAYDAY saved")
+        self.gateway()
+        beacon = self.handset()
+        beacon.send(beacon.alert(at=NORTH))
+        eventually(lambda: self.maydays()[0]["last_position"]["lat"] == 39.5)
+        other = self.nameless("OTHER")
+        beacon.send(other.alert(uid="relayed"), other.alert(at=(39.7, -120.9), uid="relayed"))
+        eventually(lambda: "Was at 39.70000" in str(self.texts()))
+
+    def test_a_point_placed_by_hand_is_offered_until_it_is_saved(self) -> None:
+        self.gateway()
+        handset = self.nameless(skew_s=-120)
+
+        def report() -> None:
+            handset.send(handset.position(NORTH, how="h-e"))
+
+        report()
+        handset.expect_chat("not a new one")
+        time.sleep(0.6)  # A clock shows that it runs only as time passes.
+        report()
+        handset.expect_chat("POSITION NOT SENT: can't connect")
+        self.start(DEVICE)
+
+        def is_saved() -> bool:
+            report()
+            return self.latitudes() == [39.5]
+
+        eventually(is_saved)
+
+    def test_an_old_fix_is_old_in_an_emergency_and_with_no_zone(self) -> None:
+        handset = self.alone()
+        handset.skew = timedelta(minutes=-20)
+        [old] = re.findall(b'start=".*?"', handset.position())
+        handset.skew = timedelta()
+        handset.send(re.sub(b'start=".*?"', old, handset.position(more="<emergency/>")).replace(b'Z"', b'"'))
+        self.assertIn("Was at 39.1", eventually(self.texts)[0])
+        self.assertEqual(self.latitudes(), [])
+
+
+class DoorTest(GatewayCase):
+    def make_certificates(self, *names: str) -> None:
+        commands = [["echelon", "tak-cert", name, "--host", "127.0.0.1", "--node", DEVICE] for name in names]
+        runs = [subprocess.Popen(command, cwd=self.home, stdout=subprocess.DEVNULL) for command in commands]
+        self.assertEqual([run.wait() for run in runs], [0] * len(names))
+
+    def serve(self) -> None:
+        self.start("tak", "tak", "--node", DEVICE, "--tls")
+
+    def secure(self, name: str) -> Handset:
+        settings = read_pref_package(str(self.home / f"{name}.zip"))
+        config = ConfigParser()
+        config[name] = settings
+        context = get_ssl_ctx(config[name])
+        context.load_verify_locations(settings["PYTAK_TLS_CLIENT_CAFILE"])
+        handset = self.nameless(name, 8089)
+        handset.socket = self.enterContext(context.wrap_socket(handset.socket, server_hostname="127.0.0.1"))
+        handset.settle()
+        return handset
+
+    def test_packages_that_are_made_at_once_all_connect(self) -> None:
+        names = [f"saw-{n}" for n in range(10)]
+        self.make_certificates(*names)
+        self.serve()
+        for name in names:
+            self.secure(name)
+
+    def test_a_revoked_handset_gives_up_the_position(self) -> None:
+        self.make_certificates("lost")
+        self.make_certificates("spare")
+        self.start(DEVICE)
+        self.serve()
+        lost, spare = self.secure("lost"), self.secure("spare")
+        lost.send(lost.position())
+        eventually(self.latitudes)
+        self.run_verb("tak-cert", "lost", "--revoke", "--node", DEVICE)
+        self.assertRaises((ssl.SSLError, ConnectionError), lost.expect, "nothing")
+        spare.send(spare.position(NORTH))
+        eventually(lambda: 39.5 in self.latitudes())
+
+    def test_a_node_that_hangs_does_not_keep_the_port_closed(self) -> None:
+        self.start(DEVICE)
+        self.pause(DEVICE)
+        began = time.monotonic()
+        self.gateway()
+        self.assertLess(time.monotonic() - began, 9, "a call to the node is given up after 10 s")
+        self.handset()
+
+    def test_open_a_restored_folder_keeps_a_revoked_handset_out(self) -> None:
+        self.make_certificates("lost")
+        folder = self.home / "incident/nodes" / DEVICE / "tak"
+        shutil.copytree(folder, self.home / "backup")
+        self.run_verb("tak-cert", "lost", "--revoke", "--node", DEVICE)
+        shutil.rmtree(folder)
+        shutil.copytree(self.home / "backup", folder)
+        self.serve()
+        # Expected to fail, and only here.
+        shut_out = self.assertRaises((ssl.SSLError, ConnectionError), msg="bug T4")
+        with self.assertRaisesRegex(AssertionError, "bug T4"), shut_out:
+            self.secure("lost")

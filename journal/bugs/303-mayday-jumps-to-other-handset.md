@@ -1,0 +1,31 @@
+Status: partly fixed
+
+# 303: An open mayday moves to another handset's position
+
+## Found by
+A model testing from outside.
+
+## How it showed
+Two handsets shared a radio. The caller was placed by hand, or lost its fix or its Wi-Fi, and command drew its mayday at the
+other, 44 km away.
+
+## Cause
+Any report with no new fix, or a closed connection, gave up the right to set the device's position.
+
+## Fix
+The caller keeps that right while its emergency waits or its mayday is open, across connections and restarts.
+
+Still open: if two handsets of one radio both call, both maydays follow the later caller. Each keeps the point that it was raised
+at in `position`.
+
+## What failed
+For two callers, leaving the position with the first only moves the error to the second. A node has one position for a device, so
+a fix needs a position for each mayday on the wire.
+
+## Cost
+The other handsets' positions are not carried while the mayday is open, even if the caller's certificate is revoked. They are
+told.
+
+## Test
+`test_a_caller_keeps_the_position_with_no_new_fix_no_connection_and_a_new_gateway`, and for what is open
+`test_open_each_of_two_callers_on_one_radio_is_drawn_where_they_are`, in `interop/test_tak_places.py`.
