@@ -4,6 +4,7 @@ mod enrolment;
 mod error;
 mod mayday;
 mod overview;
+mod partial;
 mod reply;
 mod request;
 
@@ -11,6 +12,7 @@ pub use enrolment::*;
 pub use error::{ApiError, ErrorCode};
 pub use mayday::*;
 pub use overview::*;
+pub use partial::Partial;
 pub use reply::*;
 pub use request::*;
 

@@ -3,7 +3,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{EventClass, NewEvent, Position};
+use crate::{EventClass, NewEvent, Partial, Position};
 
 /// A mayday is an event of this `kind`, in any letter case and with any spaces or punctuation. It is critical, whatever `class` it was given.
 const MAYDAY_KIND: &str = "mayday";
@@ -30,6 +30,9 @@ pub struct MaydaysQuery {
     pub after: Option<String>,
     /// Seconds to hold the read until the list differs from that of `after`.
     pub wait: Option<f64>,
+    /// The `rest` of an earlier reply. Later pages may repeat some of the first.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub from: Option<String>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
@@ -68,7 +71,7 @@ pub struct ClearedMayday {
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Maydays {
-    /// The open ones, the last that this node learned of first. If they don't all fit, each device's last are kept.
+    /// The open ones, newest first. If they don't all fit, each device's last are kept, and `rest` leads to the others.
     pub maydays: Vec<Mayday>,
     /// How many are open.
     pub total: u64,
@@ -81,6 +84,12 @@ pub struct Maydays {
     /// On a device, the last few of its own maydays that units have cleared since it started, newest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub cleared: Vec<ClearedMayday>,
+    /// Why it may lack something, even if it is not stale.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub partial: Option<Partial>,
+    /// If more are open than this reply and those before it have listed, the `from` that reads on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rest: Option<String>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

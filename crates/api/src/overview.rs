@@ -3,7 +3,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Command, Summary};
+use crate::{Command, Partial, Summary};
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct Summaries {
@@ -59,16 +59,26 @@ pub struct Tally {
     pub unable: u64,
     pub pending: u64,
     pub left: u64,
+    /// Why the counts are not those of the whole roll call.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub partial: Option<Partial>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Tallies {
     /// 200 at most: standing evacuations, standing reassignments, then all others, each newest first.
+    /// If they don't all fit, each kind and state keeps its newest.
     pub tallies: Vec<Tally>,
     /// How many there are without that limit.
     pub total: u64,
+    /// How many of those stand.
+    #[serde(default)]
+    pub standing: u64,
     pub stale: bool,
     /// The units that this node has not heard from since it started. What lies behind them may be missing or old.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unheard: Vec<String>,
+    /// Why it may lack something, even if it is not stale.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub partial: Option<Partial>,
 }

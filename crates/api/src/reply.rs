@@ -6,7 +6,7 @@ use schemars::{JsonSchema, Schema, json_schema};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Answer, Capabilities, Cleared, CommandKind, Enrolled, EventClass, Maydays, Placement, Position, Readings,
+    Answer, Capabilities, Cleared, CommandKind, Enrolled, EventClass, Maydays, Partial, Placement, Position, Readings,
     Revocation, Summaries, Tallies, Whereabouts,
 };
 
@@ -287,6 +287,9 @@ pub struct Commands {
     /// The units that this node has not heard from since it started. What lies behind them may be missing or old.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unheard: Vec<String>,
+    /// Why it may lack something, even if it is not stale.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub partial: Option<Partial>,
 }
 
 /// `targets` is `applied` plus `pending` plus `left`. Those who answered count as applied too. Once the command is
@@ -316,6 +319,9 @@ pub struct RollCall {
     /// The units that this node has not heard from since it started. What lies behind them may be missing or old.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unheard: Vec<String>,
+    /// Why it may lack something, even if it is not stale.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub partial: Option<Partial>,
 }
 
 /// But for `crews`, each list has a place for every name in `unable`, then in `left`, then in `pending`.
@@ -392,6 +398,8 @@ pub struct Revisions {
     pub roll_calls: u64,
     pub events: u64,
     pub inbox: u64,
+    #[serde(default)]
+    pub maydays: u64,
     pub next: String,
 }
 

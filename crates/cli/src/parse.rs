@@ -29,12 +29,19 @@ pub fn finite(text: &str) -> Result<f64, String> {
         .ok_or_else(|| format!("{text:?} is not a number"))
 }
 
-pub fn reading(text: &str) -> Result<(String, f64), String> {
-    let (name, value) = named::<String>(text)?;
-    Ok((name, finite(&value)?))
+/// What a sensor gave, which may be `nan` or `inf`. With `is_excused`, whatever is no number at all counts as `nan`.
+fn measured(text: &str, is_excused: bool) -> Result<f64, String> {
+    text.trim().parse().ok().or(is_excused.then_some(f64::NAN)).ok_or_else(|| format!("{text:?} is not a number"))
 }
 
-pub fn position(text: &str) -> Result<Position, String> {
-    let (lat, lon) = text.split_once(',').ok_or("give degrees of latitude and longitude, such as 39.1,-120.9")?;
-    Ok(Position { lat: finite(lat)?, lon: finite(lon)? })
+pub fn reading(text: &str, is_excused: bool) -> Result<(String, f64), String> {
+    let (name, value) =
+        named::<String>(text).or_else(|why| if is_excused { Ok((text.into(), String::new())) } else { Err(why) })?;
+    Ok((name, measured(&value, is_excused)?))
+}
+
+pub fn position(text: &str, is_excused: bool) -> Result<Position, String> {
+    let parts = text.split_once(',').or(is_excused.then_some(("", "")));
+    let (lat, lon) = parts.ok_or("give degrees of latitude and longitude, such as 39.1,-120.9")?;
+    Ok(Position { lat: measured(lat, is_excused)?, lon: measured(lon, is_excused)? })
 }

@@ -125,9 +125,14 @@ fn a_cancellation_is_waited_for_by_name() {
 
 #[test]
 fn a_roll_call_below_its_issuer_says_that_it_is_a_part() {
+    let part = json!({"partial": {"whole_on": "ic"}});
     let below = status(json!({"node": "Alpha", "tier": "division", "chain": [{"unit": "ic", "in_reach": true}]}));
-    let ran = run("orders A", &[("GET /v1/status", below), ("GET /v1/commands/A", roll_call(json!({})))]);
+    let ran = run("orders A", &[("GET /v1/status", below), ("GET /v1/commands/A", roll_call(part.clone()))]);
     check(&ran, 0, &["counts only Alpha"], &[]);
+    let read = |line, changes| run(line, &[("GET /v1/commands/A", roll_call(with(part.clone(), changes)))]);
+    check(&read("orders A --wait", json!({})), 3, &["the whole roll call is on ic"], &[]);
+    check(&read("cancel A --wait", json!({"state": "cancelled"})), 3, &["no device that this node knows of"], &[]);
+    check(&read("orders A", json!({"targets": 0, "applied": 0})), 0, &["there may be some"], &["NO ONE"]);
 }
 
 #[test]
@@ -153,12 +158,19 @@ fn an_empty_list_is_no_all_clear_for_those_out_of_reach() {
     let none = ("GET /v1/maydays", json!({"maydays": [], "total": 0, "next": "", "stale": false}));
     let (in_reach, cut_off) = (("GET /v1/status", device(true)), ("GET /v1/status", device(false)));
     check(&run("maydays", &[none.clone(), in_reach]), 0, &["No mayday is open.\n"], &["contact"]);
-    let one_silent = ("GET /v1/summary", summary(json!({"present": 1})));
-    check(&run("maydays", &[none.clone(), one_silent]), 0, &["among those in contact", "here: 1."], &[]);
-    check(&run("maydays", &[none, cut_off.clone()]), 0, &["there may be one", "CUT OFF"], &["No mayday is open"]);
+    let partial = |partial| (none.0, with(none.1.clone(), json!({"partial": partial})));
+    check(&run("maydays", &[partial(json!({"absent": 1}))]), 0, &["among those in contact", "here: 1."], &[]);
+    let lost = partial(json!({"out_of_reach": ["Valley"]}));
+    check(&run("maydays", &[lost, cut_off.clone()]), 0, &["there may be one", "CUT OFF"], &["No mayday is open"]);
+    for (partial, said) in [(json!({"whole_on": "ic"}), "ask ic"), (json!({"out_of_reach": ["Ridge"]}), "reach Ridge")]
+    {
+        let list = ("GET /v1/commands", json!({"commands": [], "partial": partial}));
+        check(&run("orders", &[list]), 0, &["PARTIAL", said], &["No order stands"]);
+    }
 
     let reads = [
-        ("orders", "GET /v1/commands", json!({"commands": []})),
+        ("orders", "GET /v1/commands", json!({"commands": [], "partial": {"out_of_reach": ["Engine 7"]}})),
+        ("orders A", "GET /v1/commands/A", roll_call(json!({}))),
         ("inbox", "GET /v1/inbox", json!({"entries": [], "next": ""})),
         ("mayday", "POST /v1/events", json!({"id": "M", "log": "", "number": 1})),
     ];
@@ -211,4 +223,23 @@ fn directions_have_no_mean() {
         [(10, 350), (10, 30)].map(|(min, max)| json!({"count": 2, "sum": min + max, "min": min, "max": max}));
     let readings = json!({"wind_deg": north, "drone_heading": north, "wind_kph": speed});
     check(&run("summary", &[("GET /v1/summary", summary(json!({"readings": readings})))]), 0, &["20.00"], &["180"]);
+}
+
+#[test]
+fn every_page_of_maydays_is_listed_and_each_mayday_once() {
+    let page = |ids: [&str; 2], rest: Option<&str>| {
+        let maydays = ids.map(|id| json!({"id": id, "device": "Baker", "crew": "Hotshots", "text": ""}));
+        ("GET /v1/maydays", json!({"maydays": maydays, "total": 3, "next": "", "stale": false, "rest": rest}))
+    };
+    let ran = run("maydays", &[page(["M3", "M2"], Some("M1")), page(["M2", "M1"], None)]);
+    assert_eq!(["M1", "M2", "M3"].map(|id| ran.out.matches(id).count()), [1; 3], "{}", ran.out);
+}
+
+#[test]
+fn nothing_in_its_position_or_readings_stops_a_mayday() {
+    let saved = [("POST /v1/events", json!({"id": "M", "log": "", "number": 1}))];
+    for values in ["--position nan,nan", "--position ,", "--reading wind_kph=inf", "--reading wind_kph="] {
+        check(&run(&format!("emit --kind mayday {values}"), &saved), 0, &["Saved M"], &[]);
+    }
+    check(&run("emit --position north", &saved), 2, &[], &["Saved"]);
 }

@@ -293,6 +293,7 @@ impl Model {
         let accepted = Vec::from_iter((command.id == "o1" && at > s(26)).then(|| WITNESS.to_owned()));
         let roll = RollCall {
             maybe_left: Vec::new(),
+            partial: None,
             command: command.clone(),
             targets: targets.len() as u64,
             applied: names(true).len() as u64,
@@ -420,7 +421,7 @@ impl Model {
             maybe_capabilities: None,
         };
         self.records.push(read(at, &name, Request::Status, Reply::Status(status)));
-        let commands = Commands { commands: self.standing.clone(), stale: false, unheard: Vec::new() };
+        let commands = Commands { commands: self.standing.clone(), partial: None, stale: false, unheard: Vec::new() };
         self.records.push(read(at, &name, Request::Commands(CommandsQuery::default()), Reply::Commands(commands)));
         let crew = if tier == Tier::Device { self.crew(node, at) } else { node };
         let scope = self.tree.ancestor(crew, Tier::Strike).unwrap_or(node);

@@ -17,6 +17,7 @@ fn roll_call(at: Micros, node: &str, command: &Command, [applied, pending, left]
     let only_pending = pending.iter().filter(|name| !applied.contains(name)).count();
     let roll = RollCall {
         maybe_left: Vec::new(),
+        partial: None,
         command: command.clone(),
         targets: (applied.len() + only_pending + left.len()) as u64,
         applied: applied.len() as u64,

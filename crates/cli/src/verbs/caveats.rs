@@ -1,7 +1,7 @@
 //! What a reader must know before trusting what a node has said.
 
 use anyhow::Result;
-use echelon_api::Status;
+use echelon_api::{Partial, Status};
 
 use crate::output::{command, line};
 
@@ -14,6 +14,26 @@ pub fn warn_if_stale(stale: bool, unheard: &[String]) -> Result<()> {
     Ok(())
 }
 
+/// Says what a list of `things` may lack. `status` has named the units above that are out of reach.
+pub fn warn_if_partial(partial: Option<&Partial>, things: &str, status: Option<&Status>) -> Result<()> {
+    let Some(Partial { whole_on, out_of_reach, absent }) = partial else { return Ok(()) };
+    if let Some(unit) = whole_on {
+        line(format_args!("PARTIAL: this node holds only some of these {things}; ask {unit}."))?;
+    }
+    let is_new = |unit: &&str| !status.is_some_and(|status| unreached(status).any(|above| above == *unit));
+    let units = Vec::from_iter(out_of_reach.iter().map(String::as_str).filter(is_new));
+    if !units.is_empty() {
+        line(format_args!(
+            "PARTIAL: this node can't reach {}, whose newest {things} would not be here.",
+            units.join(", ")
+        ))?;
+    }
+    if *absent > 0 {
+        line(format_args!("Devices out of contact, whose newest {things} would not be here: {absent}."))?;
+    }
+    Ok(())
+}
+
 pub fn why_stale(unheard: &[String]) -> String {
     match unheard {
         [] => "this node is still catching up".to_owned(),
@@ -22,7 +42,7 @@ pub fn why_stale(unheard: &[String]) -> String {
 }
 
 /// Whether news from some unit above can't reach the node, nor its own get there.
-pub fn is_isolated(status: &Status) -> bool {
+fn is_isolated(status: &Status) -> bool {
     status.revoked || unreached(status).next().is_some()
 }
 

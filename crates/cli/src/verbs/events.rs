@@ -1,7 +1,8 @@
 //! `emit` and `events`
 
 use anyhow::Result;
-use echelon_api::{Event, EventClass, Events, EventsQuery, NewEvent, Position, Request, is_mayday_kind};
+use clap::error::ErrorKind;
+use echelon_api::{Event, EventClass, Events, EventsQuery, NewEvent, Request, is_mayday_kind};
 
 use super::KeyArg;
 use crate::output::{Feed, age, line, pairs, place, word};
@@ -14,11 +15,11 @@ pub struct EmitArgs {
     #[arg(long)]
     critical: bool,
     /// In degrees
-    #[arg(long, value_name = "LAT,LON", value_parser = parse::position, allow_hyphen_values = true)]
-    position: Option<Position>,
+    #[arg(long, value_name = "LAT,LON", allow_hyphen_values = true)]
+    position: Option<String>,
     /// A reading from the incident's catalogue
-    #[arg(long = "reading", value_name = "NAME=NUMBER", value_parser = parse::reading)]
-    readings: Vec<(String, f64)>,
+    #[arg(long = "reading", value_name = "NAME=NUMBER")]
+    readings: Vec<String>,
     /// A short label, such as spot_fire. A mayday is always critical
     #[arg(long)]
     kind: Option<String>,
@@ -31,13 +32,21 @@ pub struct EmitArgs {
     session: SessionArgs,
 }
 
+/// For the arguments that can be judged only once the event's class is known.
+fn or_usage<T>(option: &str, parsed: Result<T, String>) -> T {
+    let refusal = |why| clap::Error::raw(ErrorKind::ValueValidation, format!("invalid value for {option}: {why}\n"));
+    parsed.unwrap_or_else(|why| refusal(why).exit())
+}
+
 pub fn emit(args: EmitArgs) -> Result<()> {
+    let is_critical = args.critical || args.kind.as_deref().is_some_and(is_mayday_kind);
+    let position = args.position.map(|text| or_usage("--position", parse::position(&text, is_critical)));
+    let readings = args.readings.iter().map(|text| or_usage("--reading", parse::reading(text, is_critical))).collect();
     let session = args.session.open()?;
-    let is_mayday = args.kind.as_deref().is_some_and(is_mayday_kind);
     let event = NewEvent {
-        class: if args.critical || is_mayday { EventClass::Critical } else { EventClass::Telemetry },
-        position: args.position,
-        readings: args.readings.into_iter().collect(),
+        class: if is_critical { EventClass::Critical } else { EventClass::Telemetry },
+        position,
+        readings,
         kind: args.kind,
         text: args.text,
     };

@@ -1,9 +1,11 @@
 //! `mayday`, `maydays` and `clear`
 
-use anyhow::Result;
-use echelon_api::{ClearedMayday, Clearing, Mayday, MaydaysQuery, NewEvent, Request, Stale, Status, UnitQuery};
+use std::collections::HashSet;
 
-use super::caveats::{warn_if_isolated, warn_if_stale};
+use anyhow::Result;
+use echelon_api::{ClearedMayday, Clearing, Mayday, Maydays, MaydaysQuery, NewEvent, Request};
+
+use super::caveats::{warn_if_isolated, warn_if_partial, warn_if_stale};
 use super::{KeyArg, TextArg, remarked};
 use crate::output::{age, line, place, table};
 use crate::session::{Session, SessionArgs, call};
@@ -40,44 +42,48 @@ pub struct MaydaysArgs {
 
 pub fn maydays(args: MaydaysArgs) -> Result<()> {
     let session = args.session.open()?;
-    let query = MaydaysQuery { unit: args.unit, ..MaydaysQuery::default() };
-    session.show(&call!(session, Request::Maydays(query.clone()) => Maydays)?, |list| {
+    session.show(&read_all(&session, args.unit)?, |list| {
         // The list is shown even if the node fails in between.
         let status = session.status().ok();
-        let silent = status.as_ref().and_then(|status| out_of_contact(&session, status, query.unit));
-        if list.total == 0 && (list.stale || silent.is_none()) {
-            line("This node knows of no open mayday, but there may be one.")?;
-        } else if list.total == 0 {
-            line(if silent == Some(0) { "No mayday is open." } else { "No mayday is open among those in contact." })?;
-        } else {
-            table(["ID", "DEVICE", "CREW", "AGE", "POSITION", "ITS AGE", "TEXT"], list.maydays.iter().map(row))?;
+        match &list.partial {
+            _ if list.total > 0 => {
+                table(["ID", "DEVICE", "CREW", "AGE", "POSITION", "ITS AGE", "TEXT"], list.maydays.iter().map(row))?;
+            }
+            None if !list.stale => line("No mayday is open.")?,
+            Some(partial) if !list.stale && partial.out_of_reach.is_empty() => {
+                line("No mayday is open among those in contact.")?;
+            }
+            _ => line("This node knows of no open mayday, but there may be one.")?,
         }
         if list.total > list.maydays.len() as u64 {
-            line(format_args!("{} are open; name a smaller unit to see the older ones.", list.total))?;
+            line(format_args!("{} are open, and not all could be read; try again.", list.total))?;
         }
-        if let Some(silent @ 1..) = silent {
-            line(format_args!("Devices out of contact, whose newest maydays would not be here: {silent}."))?;
-        }
+        warn_if_partial(list.partial.as_ref(), "maydays", status.as_ref())?;
         for ClearedMayday { id, by, text, .. } in &list.cleared {
             line(format_args!("{by} cleared this radio's mayday {id}: {text}"))?;
         }
-        if let Some(status) = status.filter(|status| status.tier == "device") {
+        if let Some(status) = status {
             warn_if_isolated(&status, "")?;
         }
         warn_if_stale(list.stale, &list.unheard)
     })
 }
 
-/// How many of the devices that a list covers can't get a mayday to this node, if the node can tell.
-fn out_of_contact(session: &Session, status: &Status, unit: Option<String>) -> Option<u64> {
-    // A device lists its strike team's maydays, and counts its members by that unit's summary.
-    let team = status.chain.get(1).filter(|_| status.tier == "device");
-    if status.revoked || team.is_some_and(|team| !team.in_reach) {
-        return None;
+/// Every page, as one list. What a later page fails to give is left to `total` and `rest` to show.
+fn read_all(session: &Session, unit: Option<String>) -> Result<Maydays> {
+    let read = |from| call!(session, Request::Maydays(MaydaysQuery { unit: unit.clone(), from, ..MaydaysQuery::default() }) => Maydays);
+    let mut list = read(None)?;
+    let mut ids: HashSet<String> = list.maydays.iter().map(|mayday| mayday.id.clone()).collect();
+    let first_page = list.maydays.len();
+    while let Some(Ok(page)) = list.rest.clone().map(|from| read(Some(from))) {
+        list.maydays.extend(page.maydays.into_iter().filter(|mayday| ids.insert(mayday.id.clone())));
+        (list.rest, list.stale) = (page.rest, list.stale || page.stale);
     }
-    let query = UnitQuery { unit: unit.or(team.map(|team| team.unit.clone())), stale: Some(Stale::Ok) };
-    let summary = call!(session, Request::Summary(query) => Summary).ok()?;
-    Some(summary.devices.saturating_sub(summary.present))
+    if list.maydays.len() > first_page {
+        list.maydays.sort_by_key(|mayday| mayday.age_ms.unwrap_or(u64::MAX));
+        list.total = list.total.max(list.maydays.len() as u64);
+    }
+    Ok(list)
 }
 
 fn row(mayday: &Mayday) -> [String; 7] {

@@ -6,7 +6,7 @@ use std::slice;
 use anyhow::{Context, Result};
 use echelon_api::{Command, CommandKind, CommandState, CommandsQuery, NewCommand, Request, StateFilter};
 
-use super::caveats::{ORDERS_MAY_BE_MISSING, is_isolated, warn_if_isolated, warn_if_stale};
+use super::caveats::{ORDERS_MAY_BE_MISSING, warn_if_isolated, warn_if_partial, warn_if_stale};
 use super::roll_call::{self, Goal, WaitArgs};
 use super::{KeyArg, StaleArg, TextArg, order_text};
 use crate::output::{line, table, word};
@@ -117,11 +117,12 @@ pub fn orders(args: OrdersArgs) -> Result<ExitCode> {
             session.show(&call!(session, Request::Commands(query) => Commands)?, |found| {
                 let status = session.status()?;
                 match found.commands.is_empty() {
-                    true if found.stale || is_isolated(&status) => line("This node knows of no standing order.")?,
+                    true if found.stale || found.partial.is_some() => line("This node knows of no standing order.")?,
                     true => line("No order stands.")?,
                     false => list(&found.commands)?,
                 }
                 warn_if_isolated(&status, ORDERS_MAY_BE_MISSING)?;
+                warn_if_partial(found.partial.as_ref(), "orders", Some(&status))?;
                 warn_if_stale(found.stale, &found.unheard)
             })?
         }

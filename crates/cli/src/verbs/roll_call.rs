@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use echelon_api::{CommandState, LastSeen, Request, RollCall, RollCallQuery, Stale, Status};
 
-use super::caveats::{warn_if_stale, why_stale};
+use super::caveats::{warn_if_isolated, warn_if_stale, why_stale};
 use crate::output::{last_position, line, lines, table, word, yes_or_no};
 use crate::session::{HOLD_S, Session, call};
 
@@ -16,8 +16,6 @@ use crate::session::{HOLD_S, Session, call};
 const EXIT_MISSING: u8 = 3;
 /// Each read costs the node a list of every target, so they are spaced out.
 const READ_GAP: Duration = Duration::from_millis(100);
-/// A read is not woken when its roll call only stops being stale, so a stale one is held this many seconds at most.
-const HOLD_STALE_S: f64 = 0.5;
 const NAMES_IN_A_LINE: usize = 6;
 const HEAD: [&str; 5] = ["DEVICE", "CREW", "PRESENT", "LAST POSITION", "ITS AGE"];
 
@@ -52,7 +50,7 @@ pub enum Goal {
 
 impl Goal {
     fn is_met(self, roll_call: &RollCall) -> bool {
-        let is_known = is_settled(roll_call) && roll_call.maybe_left.is_empty();
+        let is_known = is_settled(roll_call) && roll_call.maybe_left.is_empty() && roll_call.partial.is_none();
         match self {
             Self::Delivery => is_known && roll_call.targets > 0 && roll_call.applied == roll_call.targets,
             Self::End => is_known && roll_call.command.state == CommandState::Cancelled,
@@ -84,11 +82,11 @@ pub fn follow(session: &Session, id: &str, goal: Goal, args: &WaitArgs) -> Resul
             let lacks_places = !session.json && sought(&roll_call).next().is_some();
             let with_places = lacks_places.then(|| read(session, id, Some(Stale::Ok)).ok()).flatten();
             let roll_call = with_places.unwrap_or(roll_call);
-            session.show(&roll_call, |roll_call| report(roll_call, &status))?;
+            session.show(&roll_call, |roll_call| report(roll_call, &session.status().unwrap_or(status)))?;
             return Ok(if goal.is_met(&roll_call) { ExitCode::SUCCESS } else { EXIT_MISSING.into() });
         }
         std::thread::sleep(READ_GAP);
-        query.wait = Some(left_s.min(if roll_call.stale { HOLD_STALE_S } else { HOLD_S }));
+        query.wait = Some(left_s.min(HOLD_S));
         query.after = Some(roll_call.next);
     }
 }
@@ -144,10 +142,12 @@ fn sought(roll_call: &RollCall) -> impl Iterator<Item = (&str, &Vec<String>)> {
 
 pub fn report(roll_call: &RollCall, status: &Status) -> Result<()> {
     let RollCall { applied, targets, accepted, command, pending, .. } = roll_call;
-    let known = if roll_call.stale { " that this node knows of" } else { "" };
+    let known = if roll_call.stale || roll_call.partial.is_some() { " that this node knows of" } else { "" };
     let have = if command.state == CommandState::Standing { "have" } else { "had" };
-    if *targets == 0 {
-        line(format_args!("NO ONE has the order: it is for no device{known}."))?;
+    if *targets == 0 && !known.is_empty() {
+        line("This node knows of no device that the order is for, but there may be some.")?;
+    } else if *targets == 0 {
+        line("NO ONE has the order: it is for no device.")?;
     } else {
         line(format_args!("{applied} of {targets} devices{known} {have} the order; {accepted} accepted."))?;
     }
@@ -158,8 +158,8 @@ pub fn report(roll_call: &RollCall, status: &Status) -> Result<()> {
         }
         state => line(format_args!("The order no longer stands: it is {}.", word(state)))?,
     }
-    if status.chain.iter().any(|above| above.unit == command.issuer) {
-        line(format_args!("This counts only {}; the whole roll call is on {}.", status.node, command.issuer))?;
+    if let Some(whole_on) = roll_call.partial.as_ref().and_then(|partial| partial.whole_on.as_ref()) {
+        line(format_args!("This counts only {}; the whole roll call is on {whole_on}.", status.node))?;
     }
     let mut places = 0..;
     for (title, names) in sought(roll_call) {
@@ -175,6 +175,7 @@ pub fn report(roll_call: &RollCall, status: &Status) -> Result<()> {
         line(format_args!("Moved away, perhaps before the order was given ({}):", roll_call.maybe_left.len()))?;
         lines(roll_call.maybe_left.iter().cloned())?;
     }
+    warn_if_isolated(status, ", so a cancellation from there may be missing.")?;
     warn_if_stale(roll_call.stale, &roll_call.unheard)
 }
 

@@ -118,7 +118,7 @@ impl<T: JsonSchema> OperationInput for Body<T> {
     }
 }
 
-/// Like `Body`, but a critical event gets through whatever its sensors said.
+/// Like `Body`, but an event gets through whatever its sensors said.
 pub struct Event(pub NewEvent);
 
 impl FromRequest<()> for Event {
@@ -126,7 +126,7 @@ impl FromRequest<()> for Event {
 
     async fn from_request(request: Request, _: &()) -> Result<Self, ErrorBody> {
         let text = json_text(request).await?;
-        parse(&text).or_else(|error| lenient::critical_event(&text).ok_or(error)).map(Self)
+        parse(&text).or_else(|error| lenient::event(&text).ok_or(error)).map(Self)
     }
 }
 

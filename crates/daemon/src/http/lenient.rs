@@ -1,18 +1,74 @@
-//! A critical event must not be refused for what a broken sensor made of its position or readings.
+//! An event must not be refused for what a broken sensor made of its position or readings.
 
-use echelon_api::{EventClass, NewEvent, Position, is_mayday_kind};
+use echelon_api::{EventClass, NewEvent, Position, Readings, is_mayday_kind};
 use serde_json::{Map, Value};
 
-/// Reads a body that is not a valid event, if it would be a critical one without those two fields. Whatever is not a number
-/// there, such as the `null` that JavaScript writes for NaN, becomes NaN, which the node leaves out and reports.
-pub fn critical_event(body: &[u8]) -> Option<NewEvent> {
-    let mut fields: Map<String, Value> = serde_json::from_slice(body).ok()?;
+/// Reads a body that is not a valid event, if it would be one without those two fields. Whatever is not a number there
+/// becomes NaN, which the node leaves out and reports. Telemetry is excused only for what programs write for NaN and
+/// infinity, as anything else is its client's mistake.
+pub fn event(body: &[u8]) -> Option<NewEvent> {
+    let mut fields: Map<String, Value> = serde_json::from_slice(&with_nulls(body)).ok()?;
     let [position, readings] = ["position", "readings"].map(|name| fields.remove(name).unwrap_or_default());
     let event: NewEvent = serde_json::from_value(fields.into()).ok()?;
+    let is_critical = event.class == EventClass::Critical || event.kind.as_deref().is_some_and(is_mayday_kind);
+    let extras = entries(&position).filter(|(name, _)| !["lat", "lon"].contains(&name.as_str()));
+    let mut unknown: Vec<String> = extras.map(|(name, _)| format!("position.{name}")).collect();
+    unknown.extend((!readings.is_null() && !readings.is_object()).then(|| "readings".to_owned()));
+    let is_sound = unknown.is_empty()
+        && (position.is_null() || entries(&position).count() == 2)
+        && entries(&position).chain(entries(&readings)).all(|(_, value)| value.is_number() || value.is_null());
+
     let number = |value: &Value| value.as_f64().unwrap_or(f64::NAN);
-    let readings = readings.as_object().into_iter().flatten().map(|(name, value)| (name.clone(), number(value)));
+    let mut readings: Readings = entries(&readings).map(|(name, value)| (name.clone(), number(value))).collect();
+    readings.extend(unknown.into_iter().map(|name| (name, f64::NAN)));
     let position =
         (!position.is_null()).then(|| Position { lat: number(&position["lat"]), lon: number(&position["lon"]) });
-    let is_critical = event.class == EventClass::Critical || event.kind.as_deref().is_some_and(is_mayday_kind);
-    is_critical.then(|| NewEvent { position, readings: readings.collect(), ..event })
+    (is_critical || is_sound).then_some(NewEvent { position, readings, ..event })
+}
+
+fn entries(value: &Value) -> impl Iterator<Item = (&String, &Value)> {
+    value.as_object().into_iter().flatten()
+}
+
+/// Puts `null` for each number that is not finite, such as Python's `NaN`, C's `-nan` and `1e999`. Strings stay as they are.
+fn with_nulls(json: &[u8]) -> Vec<u8> {
+    let is_in_word = |byte: &u8| byte.is_ascii_alphanumeric() || b"+-.".contains(byte);
+    let (mut out, mut is_in_string, mut is_escaped) = (Vec::new(), false, false);
+    for token in json.chunk_by(|one, next| is_in_word(one) && is_in_word(next)) {
+        let number = str::from_utf8(token).ok().and_then(|word| word.parse::<f64>().ok());
+        let is_wild = !is_in_string && number.is_some_and(|number| !number.is_finite());
+        out.extend_from_slice(if is_wild { b"null" } else { token });
+        is_in_string ^= token == b"\"" && !is_escaped;
+        is_escaped = token == b"\\" && !is_escaped;
+    }
+    out
+}
+
+#[cfg(test)]
+mod tests {
+    use super::event;
+
+    #[test]
+    fn a_number_that_is_not_finite_costs_only_itself_and_text_stays_as_it_is() {
+        for class in ["critical", "telemetry"] {
+            for wild in ["NaN", "-nan", "Infinity", "-inf", "1e999", "null"] {
+                let body = format!(
+                    r#"{{"class": "{class}", "text": "a \" NaN \\", "position": {{"lat": {wild}, "lon": 2}},
+                        "readings": {{"wind_kph":{wild},"battery_pct":7e0}}}}"#
+                );
+                let event = event(body.as_bytes()).expect(&body);
+                assert!(event.position.unwrap().lat.is_nan() && event.readings["wind_kph"].is_nan());
+                assert_eq!((event.readings["battery_pct"], event.text.unwrap().as_str()), (7.0, r#"a " NaN \"#));
+            }
+        }
+    }
+
+    #[test]
+    fn a_mistake_refuses_telemetry_and_is_reported_of_a_mayday() {
+        for (fields, name) in [(r#""readings": [1]"#, "readings"), (r#""position": {"x": 1}"#, "position.x")] {
+            let of = |class| event(format!(r#"{{"class": "{class}", {fields}}}"#).as_bytes());
+            assert_eq!(of("telemetry"), None);
+            assert!(of("critical").unwrap().readings.contains_key(name));
+        }
+    }
 }

@@ -195,7 +195,7 @@ fn resync(reason: &str) -> String {
 /// Names the reads whose answers may have changed: all of them at first, and after the node has restarted.
 fn notice(known: Option<&Revisions>, now: &Revisions) -> String {
     let parts = |revisions: &Revisions| {
-        let &Revisions { status, roster, readings, commands, roll_calls, .. } = revisions;
+        let &Revisions { status, roster, readings, commands, roll_calls, maydays, .. } = revisions;
         [
             ("status", status),
             ("roster", roster),
@@ -203,6 +203,7 @@ fn notice(known: Option<&Revisions>, now: &Revisions) -> String {
             ("summary", readings + roster + commands),
             ("commands", commands),
             ("roll_calls", roll_calls),
+            ("maydays", maydays),
         ]
     };
     let known = known.filter(|known| known.boot == now.boot).map(parts);

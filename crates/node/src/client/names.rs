@@ -163,8 +163,10 @@ impl Lookup<'_> {
         let is_critical = event.class == EventClass::Critical || event.kind.as_deref().is_some_and(api::is_mayday_kind);
         let mut measured = Measured::default();
         let excuse = |mistake: ApiError| if is_critical { Ok(mistake.message) } else { Err(mistake) };
+        let is_lost = event.position.is_some_and(|at| !(at.lat.is_finite() && at.lon.is_finite()));
         match event.position.map(parse_position) {
             Some(Ok(NO_FIX)) => measured.ignored.push("position 0, 0 is what a receiver gives with no fix".to_owned()),
+            Some(Err(_)) if is_lost => measured.ignored.push("the position is not a number".to_owned()),
             Some(Ok(point)) => measured.point = Some(point),
             Some(Err(mistake)) => measured.ignored.push(excuse(mistake)?),
             None => {}
@@ -172,7 +174,8 @@ impl Lookup<'_> {
         for (name, &value) in &event.readings {
             let range = self.incident.settings.ranges.of(name);
             match self.parse_reading(name, value) {
-                Ok((place, steps)) if range.contains(&value) => measured.readings.set(place, steps),
+                Ok((place, Ok(steps))) if range.contains(&value) => measured.readings.set(place, steps),
+                Ok((_, Err(beyond))) => measured.ignored.push(beyond),
                 Ok(_) => measured.ignored.push(format!(
                     "{name} is {value}; a working sensor gives {} to {}",
                     range.start(),
@@ -182,22 +185,20 @@ impl Lookup<'_> {
             }
         }
         let says_more = is_critical || measured.point.is_some() || event.kind.is_some() || event.text.is_some();
-        if !says_more && !event.readings.is_empty() && measured.readings.is_empty() {
+        if !says_more && (is_lost || !event.readings.is_empty()) && measured.readings.is_empty() {
             return Err(bad_request(format!("nothing is left to save: {}", measured.ignored.join(", and "))));
         }
         Ok(measured)
     }
 
-    fn parse_reading(&self, name: &str, value: f64) -> Outcome<(u8, i32)> {
+    /// Its place in the catalogue, and its steps or why it has none.
+    fn parse_reading(&self, name: &str, value: f64) -> Outcome<(u8, Result<i32, String>)> {
         let catalogue = &self.incident.settings.catalogue;
         let known = catalogue.readings.iter().map(|kind| kind.name.as_str());
         let place = catalogue.reading(name).ok_or_else(|| not_in_catalogue("reading", name, known))?;
         let kind = &catalogue.readings[usize::from(place)];
         let most = kind.value(ReadingKind::STEPS_MAX.into());
-        let steps = kind
-            .quantise(value)
-            .ok_or_else(|| bad_request(format!("{name} is {value:?}; it must be within ±{most}")))?;
-        Ok((place, steps))
+        Ok((place, kind.quantise(value).ok_or_else(|| format!("{name} is {value:?}; it must be within ±{most}"))))
     }
 
     pub fn capabilities(&self, values: &Values) -> Capabilities {

@@ -260,6 +260,10 @@ impl Replica {
         self.reach = reach;
     }
 
+    pub fn absent_in(&self, node: NodeId) -> IdSet {
+        self.members(node).minus(&self.present).minus(&IdSet::of(self.me.0))
+    }
+
     pub fn is_present(&self, device: NodeId) -> bool {
         device == self.me || self.present.contains(device.0)
     }

@@ -54,8 +54,8 @@ fn wait_of(request: &Request) -> Option<f64> {
     }
 }
 
-/// Whether any revision can wake this read. The others are looked at only when `status`, `roll_calls`, `events`
-/// or `inbox` has risen, whatever their triggers say, as readings change all the time.
+/// Whether any revision can wake this read. The others are looked at only when `status`, `roll_calls`, `events`,
+/// `maydays` or `inbox` has risen, whatever their triggers say, as readings change all the time.
 fn watches_all(request: &Request) -> bool {
     matches!(request, Request::Revisions(_))
 }
@@ -90,9 +90,12 @@ impl Serving<'_> {
 
     pub(super) fn poll(&mut self) {
         self.poll_listings();
-        let Revisions { status, roll_calls, events, inbox, .. } = *self.view.revisions;
-        let seen =
-            if self.held_reads.has_watchers { self.view.revision() } else { status + roll_calls + events + inbox };
+        let Revisions { status, roll_calls, events, inbox, maydays, .. } = *self.view.revisions;
+        let seen = if self.held_reads.has_watchers {
+            self.view.revision()
+        } else {
+            status + roll_calls + events + inbox + maydays
+        };
         if std::mem::replace(&mut self.held_reads.seen, seen) == seen
             && self.held_reads.due.is_none_or(|due| due > self.view.now)
         {
@@ -114,8 +117,8 @@ impl Serving<'_> {
 
 impl View<'_> {
     fn revision(&self) -> u64 {
-        let Revisions { status, roster, readings, commands, roll_calls, events, inbox, .. } = *self.revisions;
-        status + roster + readings + commands + roll_calls + events + inbox
+        let Revisions { status, roster, readings, commands, roll_calls, events, inbox, maydays, .. } = *self.revisions;
+        status + roster + readings + commands + roll_calls + events + inbox + maydays
     }
 
     /// Changes whenever the read may have something new. See also [`watches_all`].
@@ -128,9 +131,7 @@ impl View<'_> {
             Request::Events(_) => self.revisions.events,
             Request::Inbox(_) => self.revisions.inbox,
             Request::RollCall { id, .. } => self.roll_call_trigger(id),
-            Request::Maydays(_) => {
-                self.revisions.events + self.revisions.commands + self.revisions.status + self.replica.moves
-            }
+            Request::Maydays(_) => self.revisions.maydays,
             _ => self.revision(),
         }
     }

@@ -1,14 +1,14 @@
 //! The list of open maydays, with those of a device's own that a unit has cleared.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use echelon_api::{ClearedMayday, Mayday, Maydays, MaydaysQuery};
-use echelon_crdt::{Clearing, EventId, fingerprint};
+use echelon_crdt::{Clearing, EventId, Time, fingerprint};
 use echelon_incident::{NodeId, Tier};
 
 use super::View;
-use crate::client::Outcome;
-use crate::client::{digest, position};
+use crate::client::{Outcome, bad_request, digest, position};
 use crate::sync::cleared_by_old_notices;
 
 const LISTED_MAX: usize = 1_000;
@@ -20,7 +20,7 @@ impl View<'_> {
         let widest = tree.ancestor(self.replica.unit_of(self.me), Tier::Strike).unwrap_or(self.me);
         match name {
             None => Ok(if self.is_device { widest } else { self.me }),
-            Some(name) if name == self.name(self.me) => Ok(self.me),
+            Some(name) if self.replica.find(name) == Some(self.me) || name == self.name(self.me) => Ok(self.me),
             name => {
                 let what = "only its descendants' and its own strike team's maydays";
                 self.unit_in_view(name, what, |unit| tree.contains(widest, unit))
@@ -40,7 +40,7 @@ impl View<'_> {
                 || crews.any(|crew| self.incident.tree.contains(scope, crew))
         };
         let open = open.filter(|(id, _)| is_in_scope(id.device()) && !noticed.contains(id));
-        let (unnamed, mut open): (Vec<_>, Vec<_>) = open
+        let (unnamed, open): (Vec<_>, Vec<_>) = open
             .map(|(&id, open)| (id, open.order))
             .partition(|(id, _)| self.replica.awaits_name(id.device(), self.now));
         let (stale, unheard) = self.staleness(scope);
@@ -52,37 +52,80 @@ impl View<'_> {
         };
         let lacks_any = !unnamed.is_empty() || self.replicator.mayday_watch().lacks_any_of(&members);
         let stale = stale || lacks_any || open.iter().any(is_in_doubt);
-        let next = digest(fingerprint(&(&open, stale, &unheard)));
+        let (partial, cleared) = (self.sight_of_maydays(scope), self.own_cleared_maydays());
+        let shown = Vec::from_iter(open.iter().map(|&(id, _)| {
+            let (device, is_dated) = (id.device(), self.replica.maydays.open()[&id].at.is_some());
+            let point = self.replica.location(device).map(|location| location.fix.point);
+            (id, is_dated, self.crew_of_caller(device), point, self.replica.is_on_roster(device))
+        }));
+        let cleared_ids = Vec::from_iter(cleared.iter().map(|mayday| &mayday.id));
+        let next = digest(fingerprint(&(shown, stale, &unheard, &partial, cleared_ids)));
         if may_wait && query.after.as_ref() == Some(&next) {
             return Ok(None);
         }
-        let (maydays, has_unread) = self.describe_maydays(&mut open);
-        let (stale, cleared) = (stale || has_unread, self.own_cleared_maydays());
-        Ok(Some(Maydays { maydays, total: open.len() as u64, next, stale, unheard, cleared }))
+        let from = query.from.as_deref().map(|from| {
+            self.parse_mayday_name(from)
+                .ok_or_else(|| bad_request(format!("from={from:?} is not the `rest` of an earlier reply")))
+        });
+        let ahead = &open[from.transpose()?.map_or(0, |from| open.partition_point(|&(id, _)| id < from))..];
+        let (mut listed, has_unread) = self.describe_maydays(ahead, query.from.is_none());
+        // A later page passes over those that the disk fails to give, or it would never end. It is stale then.
+        let passed = if query.from.is_some() { listed.keys().next_back().copied() } else { None };
+        let rest = ahead.iter().find(|(id, _)| Some(*id) > passed && !listed.contains_key(id));
+        let rest = rest.filter(|_| query.from.is_none() || passed.is_some()).map(|&(id, _)| self.mayday_name(id));
+        let newest_first = self.newest_first(listed.keys().copied());
+        let maydays = newest_first.iter().filter_map(|id| listed.remove(id)).collect();
+        let (total, stale) = (open.len() as u64, stale || has_unread);
+        Ok(Some(Maydays { maydays, total, next, stale, unheard, cleared, partial, rest }))
     }
 
-    /// Each comes with its order of arrival. The devices take turns to fill the page, so that no flood hides another's.
-    /// Also returns whether the disk has failed to give any, which is never a device's newest.
-    fn describe_maydays(&self, open: &mut [(EventId, u64)]) -> (Vec<Mayday>, bool) {
-        open.sort_unstable_by_key(|&(id, order)| (id.device(), Reverse(order)));
-        let by_device = open.chunk_by(|one, other| one.0.device() == other.0.device());
-        let mut turns: Vec<_> = by_device.flat_map(|of_device| of_device.iter().enumerate()).collect();
-        turns.sort_unstable_by_key(|&(turn, &(_, order))| (turn, Reverse(order)));
+    /// `open` is in the order of the ids, and each comes with its order of arrival. The devices take turns to fill the first
+    /// page, so that no flood hides another's, and each one's last is there however long the texts are. Later pages go by id,
+    /// which no change between two reads can upset. Also returns whether the disk has failed to give any.
+    fn describe_maydays(&self, open: &[(EventId, u64)], is_first: bool) -> (BTreeMap<EventId, Mayday>, bool) {
+        let mut turns = Vec::new();
+        for of_device in open.chunk_by(|one, other| one.0.device() == other.0.device()) {
+            let mut of_device = of_device.to_vec();
+            of_device.sort_unstable_by_key(|&(_, order)| Reverse(order));
+            turns.extend(of_device.into_iter().enumerate());
+        }
+        match is_first {
+            true => turns.sort_unstable_by_key(|&(turn, (_, order))| (turn, Reverse(order))),
+            false => turns.sort_unstable_by_key(|&(_, (id, _))| id),
+        }
         let (mut page, mut has_unread) = (self.page(LISTED_MAX), false);
-        for &(_, &(id, order)) in &turns {
-            if !page.has_room() {
+        for (place, (turn, (id, _))) in turns.into_iter().enumerate() {
+            if !(page.has_room() || (is_first && turn == 0 && place < LISTED_MAX)) {
                 break;
             }
             // A failing disk is slow, so it is asked only once.
             let is_skipped = has_unread && self.replica.maydays.open()[&id].call.is_none();
             match (!is_skipped).then(|| self.describe_mayday(id)) {
-                Some(Ok(mayday)) => page.push((order, mayday)),
+                Some(Ok(mayday)) => page.push((id, mayday)),
                 _ => has_unread = true,
             }
         }
-        let mut listed = page.into_entries();
-        listed.sort_unstable_by_key(|&(order, _)| Reverse(order));
-        (listed.into_iter().map(|(_, mayday)| mayday).collect(), has_unread)
+        (page.into_entries().into_iter().collect(), has_unread)
+    }
+
+    /// `ids` are in order. One whose age is unknown keeps its place in the order of arrival.
+    fn newest_first(&self, ids: impl Iterator<Item = EventId>) -> Vec<EventId> {
+        let (mut arrivals, mut dated) = (Vec::new(), Vec::<(Time, EventId)>::new());
+        for id in ids {
+            let open = &self.replica.maydays.open()[&id];
+            arrivals.push((open.order, id, open.at.is_some()));
+            // An age is only a bound, but the order within a track is certain.
+            let earlier = dated.last().filter(|(_, last)| last.track == id.track).map(|&(at, _)| at);
+            dated.extend(open.at.map(|at| (earlier.map_or(at, |earlier| earlier.max(at)), id)));
+        }
+        arrivals.sort_unstable();
+        dated.sort_unstable();
+        let pick = |(_, id, is_dated)| if is_dated { dated.pop().map_or(id, |(_, newest)| newest) } else { id };
+        arrivals.into_iter().rev().map(pick).collect()
+    }
+
+    fn crew_of_caller(&self, device: NodeId) -> NodeId {
+        self.replica.dropped_crew(device).unwrap_or(self.replica.crew_of(device))
     }
 
     fn describe_mayday(&self, id: EventId) -> Outcome<Mayday> {
@@ -92,7 +135,7 @@ impl View<'_> {
         Ok(Mayday {
             id: self.mayday_name(id),
             device: self.name(device),
-            crew: self.name(self.replica.dropped_crew(device).unwrap_or(self.replica.crew_of(device))),
+            crew: self.name(self.crew_of_caller(device)),
             text: event.text().to_owned(),
             age_ms: self.age_ms(event.at),
             position: event.point.map(position),

@@ -9,7 +9,9 @@ mod members;
 mod overview;
 mod page;
 mod picture;
+mod revisions;
 mod roll_call;
+mod sight;
 mod status;
 
 use std::ops::Deref;
@@ -19,6 +21,7 @@ use echelon_crdt::Time;
 use held::HeldReads;
 use link_rates::LinkRates;
 use listing::Read;
+use revisions::Revising;
 
 use crate::RequestId;
 use crate::change::Change;
@@ -32,7 +35,7 @@ use crate::writer::Own;
 pub struct Views {
     held_reads: HeldReads,
     link_rates: LinkRates,
-    revisions: Revisions,
+    revisions: Revising,
 }
 
 /// What reads may see of the other parts.
@@ -78,10 +81,13 @@ struct Serving<'a> {
 
 impl Views {
     pub fn new(now: Time) -> Self {
-        Self { held_reads: HeldReads::default(), link_rates: LinkRates::new(now), revisions: Revisions::default() }
+        Self { held_reads: HeldReads::default(), link_rates: LinkRates::new(now), revisions: Revising::default() }
     }
 
     pub fn read(&mut self, sources: Sources, id: RequestId, request: Request) -> Replies {
+        if matches!(request, Request::Revisions(_)) {
+            self.revisions.review(sources.replica);
+        }
         let mut serving = self.serving(sources);
         serving.read(id, request);
         serving.replies
@@ -89,6 +95,7 @@ impl Views {
 
     /// Answers the held reads that have news, or have waited long enough.
     pub fn poll(&mut self, sources: Sources) -> Replies {
+        self.revisions.review_if_due(sources.replica, sources.now);
         let mut serving = self.serving(sources);
         serving.poll();
         serving.replies
@@ -106,31 +113,17 @@ impl Views {
         self.link_rates.measure(now, peers, endpoint);
     }
 
-    /// Raises the revision of each view that the change may show in.
     pub fn note(&mut self, change: &Change) {
-        let Revisions { status, roster, readings, commands, roll_calls, events, inbox, .. } = &mut self.revisions;
-        let changed: &mut [&mut u64] = match *change {
-            Change::Link | Change::Clashes | Change::Ready | Change::OwnMove { .. } => &mut [status],
-            Change::Card | Change::Presence => &mut [roster],
-            Change::Readings => &mut [readings],
-            Change::Maydays | Change::DiskRefused { has_criticals: true } => &mut [events],
-            Change::Placed(_) | Change::Receipts { .. } => &mut [roll_calls],
-            Change::Command | Change::Swept(..) => &mut [commands, roll_calls],
-            Change::NameWaitEnded => &mut [events, commands],
-            Change::Heard => &mut [status, roster, commands, roll_calls],
-            Change::Amendment(_) => &mut [status, roster, readings, commands, roll_calls, events],
-            Change::Saved { inbox: lines, events: logged } => {
-                (*inbox, *events) = (*inbox + lines, *events + logged);
-                return;
-            }
-            _ => return,
-        };
-        changed.iter_mut().for_each(|revision| **revision += 1);
+        self.revisions.note(change);
     }
 
     fn serving<'a>(&'a mut self, sources: Sources<'a>) -> Serving<'a> {
         let Self { held_reads, link_rates, revisions } = self;
-        Serving { view: View { sources, link_rates, revisions }, held_reads, replies: Replies::new() }
+        Serving {
+            view: View { sources, link_rates, revisions: &revisions.counts },
+            held_reads,
+            replies: Replies::new(),
+        }
     }
 }
 

@@ -4,8 +4,8 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use echelon_api::{
-    CommandsQuery, DeviceColumns, Position, Reply, StateFilter, Summaries, Tallies, Tally, UnitQuery, UnitRow,
-    Whereabouts,
+    CommandKind, CommandsQuery, DeviceColumns, Position, Reply, StateFilter, Summaries, Tallies, Tally, UnitQuery,
+    UnitRow, Whereabouts,
 };
 use echelon_crdt::{Action, Body, CommandId, Entry};
 use echelon_incident::NodeId;
@@ -18,6 +18,8 @@ use crate::replica::cleared_by;
 use echelon_crdt::IdSet;
 
 const TALLIES_MAX: usize = 200;
+/// This many standing evacuations need not wait for their turn.
+const EVACUATIONS_FIRST: usize = 150;
 
 struct WhereaboutsRows {
     all: Whereabouts,
@@ -87,9 +89,32 @@ impl View<'_> {
         held.filter(|(_, entry, _)| query.state == Some(StateFilter::All) || !entry.is_dead()).collect()
     }
 
+    /// Each kind and state takes its turn, newest first, so that no flood of one hides another. Cancellations that some
+    /// device lacks have a turn of their own.
+    fn keep_a_share_of_each(&self, commands: &mut Vec<(CommandId, &Entry, &Body)>) {
+        if commands.len() <= TALLIES_MAX {
+            return;
+        }
+        commands.sort_by_key(|&(id, entry, _)| Reverse((entry.issued.time(), id)));
+        let (mut counts, mut turns) = (BTreeMap::new(), BTreeMap::new());
+        for &(id, entry, body) in commands.iter() {
+            let (kind, _) = self.describe_action(&body.action);
+            let may_be_obeyed = entry.cancel.is_some() && !self.roll(id, entry).pending.is_empty();
+            let count: &mut usize = counts.entry((kind, entry.is_dead(), may_be_obeyed)).or_default();
+            let lead = if kind == CommandKind::Evacuate && !entry.is_dead() { EVACUATIONS_FIRST } else { 0 };
+            turns.insert(id, count.saturating_sub(lead));
+            *count += 1;
+        }
+        commands.sort_by_key(|(id, ..)| turns[id]);
+        commands.truncate(TALLIES_MAX);
+    }
+
     pub(super) fn tallies(&self, query: &CommandsQuery) -> Outcome<Tallies> {
         self.require_ready(query.stale)?;
         let mut commands = if self.is_device { self.commands_entered(query) } else { self.commands_listed(query)? };
+        let total = commands.len() as u64;
+        let standing = commands.iter().filter(|(_, entry, _)| !entry.is_dead()).count() as u64;
+        self.keep_a_share_of_each(&mut commands);
         commands.sort_by_key(|&(id, entry, body)| {
             let urgency = match body.action {
                 Action::Evacuate if !entry.is_dead() => 2,
@@ -109,10 +134,12 @@ impl View<'_> {
                 unable: roll.unable.len(),
                 pending: roll.pending.len(),
                 left: roll.left.len(),
+                partial: self.sight_of_roll_call(id, entry),
             }
         };
-        let tallies = commands.iter().take(TALLIES_MAX).map(tally).collect();
-        let (stale, unheard) = self.staleness(query.unit.as_deref().map_or(Ok(self.me), |name| self.find(name))?);
-        Ok(Tallies { tallies, total: commands.len() as u64, stale, unheard })
+        let tallies = commands.iter().map(tally).collect();
+        let node = query.unit.as_deref().map_or(Ok(self.me), |name| self.find(name))?;
+        let (stale, unheard) = self.staleness(node);
+        Ok(Tallies { tallies, total, standing, stale, unheard, partial: self.sight_of_commands(node) })
     }
 }

@@ -1,14 +1,14 @@
 //! A unit's summary, and its commands.
 
 use echelon_api::{ApiError, Commands, CommandsQuery, ErrorCode, ReadingSummary, StateFilter, Summary, UnitQuery};
-use echelon_crdt::{Body, CommandId, Entry};
+use echelon_crdt::{Action, Body, CommandId, Entry};
 
 use super::View;
 use crate::client::Outcome;
 use crate::client::digest;
 use crate::replica::Published;
 
-/// The most cancelled and expired commands that a list shows.
+/// The most cancelled and expired commands that a list shows. Evacuations come first.
 const PAST_COMMANDS_MAX: usize = 1_000;
 
 impl View<'_> {
@@ -55,11 +55,13 @@ impl View<'_> {
         self.require_ready(query.stale)?;
         let mut commands = self.commands_listed(query)?;
         commands.sort_unstable_by_key(|&(id, ..)| id);
-        let (stale, unheard) = self.staleness(query.unit.as_deref().map_or(Ok(self.me), |name| self.find(name))?);
+        let node = query.unit.as_deref().map_or(Ok(self.me), |name| self.find(name))?;
+        let (stale, unheard) = self.staleness(node);
         Ok(Commands {
             commands: commands.into_iter().map(|(id, entry, body)| self.describe(id, entry, body)).collect(),
             stale,
             unheard,
+            partial: self.sight_of_commands(node),
         })
     }
 
@@ -73,8 +75,13 @@ impl View<'_> {
         )?;
         let listed = |id: CommandId| {
             let command @ (_, entry, _) = self.in_full(id)?;
-            let scope = replica.scope(id.issuer(), &entry.header)?;
-            let binds = tree.contains(unit, scope) || (tree.is_unit(entry.header.target) && tree.contains(scope, unit));
+            let binds = match replica.scope(id.issuer(), &entry.header) {
+                Some(scope) => {
+                    tree.contains(unit, scope) || (tree.is_unit(entry.header.target) && tree.contains(scope, unit))
+                }
+                // Its device has left the issuer's unit. It may still show the order, and is bound again on its return.
+                None => tree.contains(unit, id.issuer()),
+            };
             let is_named = !self.replica.awaits_name(entry.header.target, self.now);
             (binds && is_named && view.wants_body(replica, id, entry)).then_some(command)
         };
@@ -86,7 +93,9 @@ impl View<'_> {
                 .filter(|(_, entry)| entry.is_dead())
                 .filter_map(|(&id, _)| listed(id))
                 .collect();
-            past.sort_by_key(|(_, entry, _)| std::cmp::Reverse(entry.issued.time()));
+            past.sort_by_key(|(_, entry, body)| {
+                std::cmp::Reverse((body.action == Action::Evacuate, entry.issued.time()))
+            });
             commands.extend(past.into_iter().take(PAST_COMMANDS_MAX));
         }
         Ok(commands)

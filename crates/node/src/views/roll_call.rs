@@ -194,7 +194,8 @@ impl View<'_> {
         let command = self.describe(id, entry, body);
         let (stale, unheard) = self.staleness(self.replica.scope(id.issuer(), &entry.header).unwrap_or(id.issuer()));
         let maybe_left = self.maybe_left(id, entry, &roll);
-        let next = digest(fingerprint(&(&roll, &maybe_left, command.state, &unheard)));
+        let partial = self.sight_of_roll_call(id, entry);
+        let next = digest(fingerprint(&(&roll, &maybe_left, command.state, stale, &unheard, &partial)));
         if may_wait
             && (query.after.is_some() || !roll.pending.is_empty())
             && *query.after.get_or_insert(next.clone()) == next
@@ -216,6 +217,7 @@ impl View<'_> {
             next,
             stale,
             unheard,
+            partial,
         };
         let has_all_names = query.names.unwrap_or(false);
         let [applied, accepted] = if has_all_names { [roll.applied, roll.accepted] } else { Default::default() };

@@ -1,7 +1,10 @@
 //! Whole nodes under faults and attacks, in virtual time. The suites share one binary, which is linked once.
 
+mod api_long_lists;
 mod api_overview;
 mod api_reads;
+mod api_sight;
+mod api_waking;
 mod api_writes;
 mod authentic;
 mod authentic_brief;

@@ -204,7 +204,8 @@ fn a_held_read_returns_when_one_is_raised_and_when_it_is_cleared() {
     let mut cluster = Cluster::ready("1x1x1x1", 7);
     let mut total_after = |change: &dyn Fn(&mut Cluster)| {
         let after = Some(list(&mut cluster, "ic").next);
-        let held = cluster.begin_call("ic", Request::Maydays(MaydaysQuery { unit: None, after, wait: Some(300.0) }));
+        let held = cluster
+            .begin_call("ic", Request::Maydays(MaydaysQuery { after, wait: Some(300.0), ..MaydaysQuery::default() }));
         cluster.run_for(10 * SECOND);
         assert!(cluster.take_outcome(held).is_none());
         change(&mut cluster);

@@ -55,7 +55,8 @@ fn a_stalled_disk_hides_no_mayday_or_order_and_makes_none_look_fresh() {
     let mut cluster = Cluster::ready("1x1x1x1", 1);
     cluster.run_for(10 * SECOND);
     let after = Some(list(&mut cluster, STRIKE).next);
-    let poll = cluster.begin_call(STRIKE, Request::Maydays(MaydaysQuery { after, wait: Some(300.0), unit: None }));
+    let poll = cluster
+        .begin_call(STRIKE, Request::Maydays(MaydaysQuery { after, wait: Some(300.0), ..MaydaysQuery::default() }));
     cluster.set_disk_stalled(STRIKE, true);
     let (mayday, raised) = (raise(&mut cluster), cluster.now());
     cluster.run_for(20 * SECOND);

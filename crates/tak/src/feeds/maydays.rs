@@ -105,7 +105,7 @@ async fn read(gateway: &Gateway, after: Option<String>) -> Result<String, CallEr
     // Only these are sure to be older than the list.
     let before = out.borrow().open.clone();
     let wait = Some(if before.is_empty() { HOLD_S } else { FOLLOW_S });
-    let listing = Listing::read(&gateway.node, MaydaysQuery { unit: None, after, wait }).await?;
+    let listing = Listing::read(&gateway.node, MaydaysQuery { after, wait, ..MaydaysQuery::default() }).await?;
     let take = |board: &mut Board| board.take(&listing, |id| gateway.uplink.calls.is_cancelled(id));
     // No alert waits for an inquiry, but those from the gateway's disk are not sent before the first.
     if out.borrow().is_loaded {

@@ -1,0 +1,25 @@
+//! How far a reply sees.
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+/// Why a reply may lack something, even if it is not `stale`. Only a reply that is neither shows that there is nothing more.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(default)]
+pub struct Partial {
+    /// This node holds only a part of what was asked for. That unit holds it all.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub whole_on: Option<String>,
+    /// The units that could add to the reply, and to which this node has no path. Each stands for those behind it too.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub out_of_reach: Vec<String>,
+    /// How many of the devices that could add to it are out of contact.
+    pub absent: u64,
+}
+
+impl Partial {
+    /// `None` if it gives no reason.
+    pub fn if_any(self) -> Option<Self> {
+        (self != Self::default()).then_some(self)
+    }
+}

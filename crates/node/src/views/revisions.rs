@@ -1,0 +1,65 @@
+//! Counts the changes to each part of the node's picture, so that whatever changes a reply wakes those who wait for it.
+
+use echelon_api::Revisions;
+use echelon_crdt::{SECOND, Time, fingerprint};
+
+use crate::change::Change;
+use crate::replica::Replica;
+
+#[derive(Default)]
+pub(super) struct Revising {
+    pub counts: Revisions,
+    /// Digests, as of the last review, of the units in reach and of what is known of those who have called mayday.
+    reach: u64,
+    callers: u64,
+    review_at: Time,
+}
+
+impl Revising {
+    /// Raises the revision of each view that the change may show in.
+    pub fn note(&mut self, change: &Change) {
+        let Revisions { status, roster, readings, commands, roll_calls, events, inbox, maydays, .. } = &mut self.counts;
+        let changed: &mut [&mut u64] = match *change {
+            Change::Link | Change::Clashes | Change::Upstream(_) | Change::Side(_) => &mut [status],
+            Change::Card | Change::Presence => &mut [roster, maydays],
+            Change::Readings => &mut [readings],
+            // A team-mate's mayday is no event of a device's, and a client that knows no `maydays` part goes by `commands`.
+            Change::Maydays => &mut [events, commands, maydays],
+            Change::DiskRefused { has_criticals: true } => &mut [events, maydays],
+            Change::Receipts { .. } => &mut [roll_calls],
+            Change::Placed(_) => &mut [roster, readings, commands, roll_calls, maydays],
+            Change::Command | Change::Swept(..) => &mut [commands, roll_calls, maydays],
+            Change::NameWaitEnded => &mut [events, commands, maydays],
+            Change::Heard | Change::Ready | Change::OwnMove { .. } => {
+                &mut [status, roster, readings, commands, roll_calls, maydays]
+            }
+            Change::Amendment(_) => &mut [status, roster, readings, commands, roll_calls, events, maydays],
+            Change::Saved { inbox: lines, events: logged } => {
+                (*inbox, *events) = (*inbox + lines, *events + logged);
+                // A device's tallies are of what has entered its inbox.
+                *commands += lines;
+                return;
+            }
+            _ => return,
+        };
+        changed.iter_mut().for_each(|revision| **revision += 1);
+    }
+
+    pub fn review_if_due(&mut self, replica: &Replica, now: Time) {
+        if now >= self.review_at {
+            self.review_at = now + SECOND / 2;
+            self.review(replica);
+        }
+    }
+
+    /// Looks for what no change names. Readings change all the time, but seldom a caller's position.
+    pub fn review(&mut self, replica: &Replica) {
+        let reach = fingerprint(replica.reach());
+        let points = replica.maydays.callers().map(|caller| replica.location(caller).map(|at| at.fix.point));
+        let callers = fingerprint(&(Vec::from_iter(points), replica.maydays.undecided.len()));
+        let has_new_reach = std::mem::replace(&mut self.reach, reach) != reach;
+        let has_moved = std::mem::replace(&mut self.callers, callers) != callers;
+        self.counts.commands += u64::from(has_new_reach);
+        self.counts.maydays += u64::from(has_new_reach || has_moved);
+    }
+}

@@ -1,0 +1,44 @@
+//! How far a reply sees: what this node does not hold, and whom it can't hear now.
+
+use echelon_api::Partial;
+use echelon_crdt::{CommandId, Entry};
+use echelon_incident::NodeId;
+
+use super::View;
+
+impl View<'_> {
+    fn is_out_of_reach(&self, unit: NodeId) -> bool {
+        unit != self.me && (self.is_revoked() || !self.replica.reach().contains(unit.0))
+    }
+
+    /// Any unit above `unit` or in it may have given an order. A device's own orders come only from above it.
+    pub(super) fn sight_of_commands(&self, node: NodeId) -> Option<Partial> {
+        let (tree, unit) = (&self.incident.tree, self.replica.unit_of(node));
+        let is_held = tree.contains(tree.team_of(self.replica.unit_of(self.me)), unit);
+        let mut lost: Vec<NodeId> = tree.lineage(unit).filter(|&above| self.is_out_of_reach(above)).collect();
+        if is_held {
+            let below = tree.units_in(unit).minus(self.replica.reach());
+            let is_nearest = |&other: &NodeId| {
+                other != unit && tree.parent(other).is_some_and(|parent| !self.is_out_of_reach(parent))
+            };
+            lost.extend(below.iter().map(NodeId).filter(|&other| other != self.me).filter(is_nearest));
+        }
+        let out_of_reach = lost.into_iter().map(|unit| self.name(unit)).collect();
+        Partial { whole_on: (!is_held).then(|| self.name(unit)), out_of_reach, absent: 0 }.if_any()
+    }
+
+    /// The maydays of other crews come through `scope`, and none comes from a device that is absent.
+    pub(super) fn sight_of_maydays(&self, scope: NodeId) -> Option<Partial> {
+        let out_of_reach = Vec::from_iter(self.is_out_of_reach(scope).then(|| self.name(scope)));
+        let absent = self.replica.absent_in(scope).len();
+        Partial { whole_on: None, out_of_reach, absent }.if_any()
+    }
+
+    /// A node that does not hold a roll call counts its own devices, which is everyone only if the order is for one of them.
+    pub(super) fn sight_of_roll_call(&self, id: CommandId, entry: &Entry) -> Option<Partial> {
+        let target = self.replica.amendments.current_radio(entry.header.target);
+        let is_whole = self.replica.own_interest().holds_roll_call(self.replica, id)
+            || (self.incident.tree.is_device(target) && self.replica.members(self.me).contains(target.0));
+        (!is_whole).then(|| Partial { whole_on: Some(self.name(id.issuer())), ..Partial::default() })
+    }
+}

@@ -1,0 +1,104 @@
+//! A reply says how far it sees, and a broken sensor costs only its own value.
+
+use crate::maydays::{clear, critical, list};
+use crate::support::*;
+use echelon_api::*;
+use echelon_sim::{Cluster, StartDisk};
+
+const OTHER_CREW: &str = "d1-s1-c2";
+
+fn commands(cluster: &mut Cluster, node: &str, unit: Option<&str>) -> Commands {
+    let query = CommandsQuery { unit: unit.map(str::to_owned), ..CommandsQuery::default() };
+    let Ok(Reply::Commands(list)) = cluster.call(node, Request::Commands(query)) else { panic!("no list") };
+    list
+}
+
+fn whole_on(unit: &str) -> Option<Partial> {
+    Some(Partial { whole_on: Some(unit.to_owned()), ..Partial::default() })
+}
+
+#[test]
+fn with_every_link_up_no_node_s_own_lists_are_partial() {
+    let mut cluster = Cluster::ready("2x2x2x2", 1);
+    cluster.run_for(MINUTE);
+    for node in cluster.names() {
+        assert_eq!(commands(&mut cluster, &node, None).partial, None, "{node}");
+        assert_eq!(list(&mut cluster, &node).partial, None, "{node}");
+    }
+    assert_eq!(commands(&mut cluster, DEVICE, Some(STRIKE)).partial, None);
+    assert_eq!(commands(&mut cluster, "d1", Some("ic")).partial, whole_on("ic"));
+}
+
+#[test]
+fn both_sides_of_a_ridge_say_whom_they_can_t_hear() {
+    let mut cluster = Cluster::ready("1x1x2x2", 1);
+    cluster.cut(CREW);
+    cluster.run_for(2 * MINUTE);
+    let team = MaydaysQuery { unit: Some(STRIKE.to_owned()), ..MaydaysQuery::default() };
+    let Ok(Reply::Maydays(of_team)) = cluster.call(CREW, Request::Maydays(team)) else { panic!("no list") };
+    assert_eq!(of_team.partial, Some(Partial { whole_on: None, out_of_reach: vec![STRIKE.to_owned()], absent: 2 }));
+    assert_eq!(list(&mut cluster, CREW).partial, None);
+    assert_eq!(list(&mut cluster, "ic").partial.unwrap().absent, 2);
+    assert_eq!(commands(&mut cluster, CREW, None).partial.unwrap().out_of_reach, [STRIKE, "d1", "ic"]);
+    assert_eq!(commands(&mut cluster, "ic", None).partial.unwrap().out_of_reach, [CREW]);
+    assert_eq!(commands(&mut cluster, "ic", Some(OTHER_CREW)).partial, None);
+}
+
+#[test]
+fn a_roll_call_that_counts_only_some_says_where_the_whole_is() {
+    let mut cluster = Cluster::ready("1x1x2x2", 1);
+    let [everyone, one] = ["ic", DEVICE].map(|target| cluster.at("ic").evacuate(target));
+    let crew_s = cluster.at(CREW).evacuate(CREW);
+    cluster.run_for(MINUTE);
+    for (node, id, partial) in [
+        ("ic", &everyone, None),
+        (CREW, &everyone, whole_on("ic")),
+        (CREW, &one, None),
+        (OTHER_CREW, &one, whole_on("ic")),
+        (STRIKE, &crew_s, None),
+        (OTHER_CREW, &crew_s, whole_on(CREW)),
+    ] {
+        assert_eq!(cluster.at(node).roll_call(id).partial, partial, "{id} on {node}");
+    }
+}
+
+#[test]
+fn an_order_stays_listed_when_its_device_leaves_the_issuer_s_unit() {
+    let mut cluster = Cluster::ready("1x1x2x2", 1);
+    let id = cluster.at(CREW).evacuate(DEVICE);
+    cluster.expect_delivery(DEVICE, &id);
+    cluster.walk(DEVICE, OTHER_CREW);
+    cluster.call(DEVICE, place(OTHER_CREW)).unwrap();
+    cluster.run_for(MINUTE);
+    for node in [CREW, STRIKE, "ic"] {
+        assert_eq!(cluster.at(node).standing(), [id.as_str()], "{node}");
+    }
+    assert!(cluster.at(OTHER_CREW).standing().is_empty());
+}
+
+#[test]
+fn a_wild_value_costs_telemetry_nothing_else() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    for (lat, wild) in [(30.0, 4_294_967_295.0), (31.0, -3.4e38), (32.0, f64::NAN)] {
+        let event = NewEvent { position: fix(lat).position, ..reading("wind_kph", wild) };
+        let Ok(Reply::Emitted(saved)) = cluster.call(DEVICE, emit(event)) else { panic!("{wild} was refused") };
+        assert_eq!((saved.ignored.len(), cluster.at(DEVICE).latitude(DEVICE)), (1, Some(lat)));
+    }
+    let event = NewEvent { position: fix(f64::NAN).position, ..reading("wind_kph", 80.0) };
+    let Ok(Reply::Emitted(saved)) = cluster.call(DEVICE, emit(event)) else { panic!("it was refused") };
+    assert_eq!(saved.ignored.len(), 1);
+}
+
+#[test]
+#[should_panic(expected = "bug 504")]
+fn open_a_device_still_says_who_cleared_its_mayday_after_a_restart() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    let id = cluster.at(DEVICE).emit(critical("mayday", "trapped"));
+    cluster.expect("ic has it", |cluster| list(cluster, "ic").total == 1);
+    clear(&mut cluster, "ic", &id);
+    cluster.expect("the device is told", |cluster| list(cluster, DEVICE).cleared.len() == 1);
+    cluster.run_for(MINUTE);
+    cluster.restart(DEVICE, StartDisk::Kept);
+    cluster.run_for(MINUTE);
+    assert_eq!(list(&mut cluster, DEVICE).cleared.len(), 1, "bug 504");
+}
