@@ -40,4 +40,4 @@ A large store runs for a while before its check has ended. Rows that are read me
 
 ## Test
 `a_large_store_takes_commits_while_it_is_checked_and_its_damage_is_still_found` in `crates/store/tests/damage.rs`. Expected to fail:
-`open_a_sector_that_never_reads_again_keeps_no_mayday_waiting` in `crates/cli/tests/failing_disks.rs`, and `crates/store/tests/refused_write.rs`.
+`hostile_disk::open_a_start_reads_no_more_rows_after_many_starts_of_a_device`, `open_a_sector_that_never_reads_again_keeps_no_mayday_waiting` in `crates/cli/tests/failing_disks.rs`, and `crates/store/tests/refused_write.rs`.

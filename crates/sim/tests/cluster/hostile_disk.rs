@@ -1,10 +1,11 @@
 //! Fuzzes all that reads a disk. The store's checksums keep such records from a real node, so this is a second line.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering};
 
 use echelon_api::{Answer, NewCommand, Request};
-use echelon_node::StartError;
+use echelon_node::{Disk, DiskError, Node, StartError, Visit};
 use echelon_sim::{Cluster, SECOND, StartDisk};
 use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -102,4 +103,32 @@ fn another_nodes_disk_is_refused_and_not_called_damaged() {
     let cluster = lived_in(1);
     let started = Guest::start(&cluster, MATE, ELSEWHERE, cluster.disk(DEVICE), 0);
     assert!(matches!(started, Err(StartError::Refused(message)) if message.contains("another node")));
+}
+
+struct Counted(Image, Arc<AtomicUsize>);
+
+impl Disk for Counted {
+    fn scan(&self, from: &[u8], to: &[u8], visit: Visit<'_>) -> Result<(), DiskError> {
+        let rows = self.0.range(from.to_vec()..to.to_vec());
+        rows.inspect(|_| _ = self.1.fetch_add(1, Ordering::Relaxed)).all(|(key, value)| visit(key, value));
+        Ok(())
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 216")]
+fn open_a_start_reads_no_more_rows_after_many_starts_of_a_device() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    let [early, late] = [5, 30].map(|starts| {
+        for _ in 0..starts {
+            cluster.restart(DEVICE, StartDisk::Kept);
+            cluster.at(DEVICE).emit(fix(34.0));
+            cluster.run_for(20 * SECOND);
+        }
+        let (read, credentials) = (Arc::default(), cluster.authority().credentials(cluster.id("ic")));
+        let disk = Box::new(Counted(cluster.disk("ic"), Arc::clone(&read)));
+        Node::new(cluster.incident().clone(), credentials, disk, [1; 32], 0).unwrap();
+        read.load(Ordering::Relaxed)
+    });
+    assert!(late < early + 10, "bug 216: {early} rows, and then {late}");
 }
