@@ -158,6 +158,9 @@ pub struct Events {
     pub next: String,
     /// Whether the node holds more to look through after `next`. A page may be empty and still have more.
     pub more: bool,
+    /// Whether `after` was of entries that this disk never had, so that the page starts earlier and may repeat some.
+    #[serde(default, skip_serializing_if = "is_false")]
+    pub rewound: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -378,6 +381,9 @@ pub struct InboxEntry {
 pub struct Inbox {
     pub entries: Vec<InboxEntry>,
     pub next: String,
+    /// Whether `after` was of entries that this disk never had, so that the page starts earlier and may repeat some.
+    #[serde(default, skip_serializing_if = "is_false")]
+    pub rewound: bool,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

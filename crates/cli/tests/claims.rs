@@ -243,3 +243,12 @@ fn nothing_in_its_position_or_readings_stops_a_mayday() {
     }
     check(&run("emit --position north", &saved), 2, &[], &["Saved"]);
 }
+
+#[test]
+#[should_panic(expected = "bug 509")]
+fn open_a_direction_with_an_unusual_name_has_no_mean() {
+    let readings = json!({"vane": {"count": 2, "sum": 360, "min": 10, "max": 350}});
+    let ran = run("summary", &[("GET /v1/summary", summary(json!({"readings": readings})))]);
+    check(&ran, 0, &["vane"], &[]);
+    assert!(!ran.out.contains("180"), "bug 509");
+}

@@ -19,12 +19,18 @@ pub struct Handle {
     /// Bounded by the server's limit on connections, as each has one call out at most.
     messages: mpsc::UnboundedSender<Message>,
     next_id: Arc<AtomicU64>,
+    /// The calls that were refused as busy before they reached the node, and so are in no count of its own.
+    turned_away: Arc<AtomicU64>,
 }
 
 impl Handle {
     pub fn new() -> (Self, mpsc::UnboundedReceiver<Message>) {
         let (messages, receiver) = mpsc::unbounded_channel();
-        (Self { messages, next_id: Arc::default() }, receiver)
+        (Self { messages, next_id: Arc::default(), turned_away: Arc::default() }, receiver)
+    }
+
+    pub fn count_busy(&self) {
+        self.turned_away.fetch_add(1, Ordering::Relaxed);
     }
 
     /// Dropping the future makes the node forget a read. A write goes ahead.
@@ -34,8 +40,11 @@ impl Handle {
         let (responder, response) = oneshot::channel();
         // A failure to send drops the responder, which is reported below.
         let _ = self.messages.send(Message::Call(id, Box::new(request), responder));
-        let reply = response.await;
+        let mut reply = response.await;
         guard.id = None;
+        if let Ok(Ok(Reply::Status(status))) = &mut reply {
+            *status.counters.entry("requests_busy".to_owned()).or_default() += self.turned_away.load(Ordering::Relaxed);
+        }
         reply.unwrap_or_else(|_| Err(ApiError::new(ErrorCode::Busy, "the node is restarting; try again")))
     }
 }

@@ -44,6 +44,7 @@ mod writer;
 pub use disk::mend_salvaged;
 pub use io::*;
 pub use node::Node;
+pub use views::page_bytes;
 
 /// For the benchmark of comparisons.
 #[doc(hidden)]

@@ -88,7 +88,7 @@ impl StandIns {
                         (unique.clone(), name.clone(), command.kind, command.text, command.to);
                     let entries =
                         vec![InboxEntry { entry_type: EntryType::Applied, id, issuer, kind, text, to, reason: None }];
-                    let inbox = Reply::Inbox(Inbox { entries, next: unique.clone() });
+                    let inbox = Reply::Inbox(Inbox { entries, next: unique.clone(), rewound: false });
                     outcomes.push((self.inbox_polls.remove(&target).unwrap(), Outcome::Reply(inbox)));
                 }
                 Reply::Issued(Issued { id: unique, issuer: name })
@@ -101,7 +101,7 @@ impl StandIns {
                 self.inbox_polls.insert(node, id);
                 return outcomes;
             }
-            Request::Inbox(_) => Reply::Inbox(Inbox { entries: Vec::new(), next: unique }),
+            Request::Inbox(_) => Reply::Inbox(Inbox { entries: Vec::new(), next: unique, rewound: false }),
             _ => return vec![(id, Outcome::Refused(ApiError::new(ErrorCode::CatchingUp, "a stand-in")))],
         };
         outcomes.insert(0, (id, Outcome::Reply(reply)));

@@ -57,11 +57,16 @@ pub fn entry(entry_type: EntryType, id: &str) -> InboxEntry {
 
 pub fn inbox_page(at: Micros, device: &str, from_start: bool, entries: Vec<InboxEntry>) -> Record {
     let query = CursorQuery { after: (!from_start).then(String::new), wait: None };
-    read(at, device, Request::Inbox(query), Reply::Inbox(Inbox { entries, next: String::new() }))
+    read(at, device, Request::Inbox(query), Reply::Inbox(Inbox { entries, next: String::new(), rewound: false }))
 }
 
 pub fn events_page(at: Micros, node: &str, query: EventsQuery, events: Vec<Event>) -> Record {
-    read(at, node, Request::Events(query), Reply::Events(Events { events, next: String::new(), more: false }))
+    read(
+        at,
+        node,
+        Request::Events(query),
+        Reply::Events(Events { events, next: String::new(), more: false, rewound: false }),
+    )
 }
 
 /// A whole, current list of the maydays of these devices.

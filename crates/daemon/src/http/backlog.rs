@@ -15,6 +15,7 @@ const SMALL_BYTES: usize = 2048;
 
 pub struct Backlog {
     bytes_max: usize,
+    page_bytes: usize,
     waiting: Mutex<Waiting>,
 }
 
@@ -35,12 +36,16 @@ impl Backlog {
             Tier::Strike | Tier::Crew => 2,
             Tier::Device => 1,
         };
-        Arc::new(Self { bytes_max: mebibytes << 20, waiting: Mutex::default() })
+        Arc::new(Self {
+            bytes_max: mebibytes << 20,
+            page_bytes: echelon_node::page_bytes(tier),
+            waiting: Mutex::default(),
+        })
     }
 
     /// A reply that can be cut short, and read on from, should stop at this size.
     pub fn page_bytes(&self) -> usize {
-        self.bytes_max / 4
+        self.page_bytes
     }
 
     pub fn admit(self: &Arc<Self>) -> Account {

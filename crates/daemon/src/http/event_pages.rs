@@ -21,7 +21,8 @@ pub struct EventPages {
 fn bytes_of(event: &Event) -> usize {
     let text = event.text.as_deref().unwrap_or_default();
     let escapes = text.bytes().filter(u8::is_ascii_control).count();
-    200 + 20 * (event.readings.len() + event.worst.len()) + text.len() + 5 * escapes
+    let position = if event.position.is_some() { 30 } else { 0 };
+    230 + position + 20 * (event.readings.len() + event.worst.len()) + text.len() + 5 * escapes
 }
 
 impl EventPages {
@@ -47,11 +48,11 @@ impl EventPages {
         }
         // A short slice has looked through as much as one read may.
         let (mut found, mut bytes) = (page.events.len(), page.events.iter().map(bytes_of).sum::<usize>());
-        while page.more
-            && found >= SLICE_EVENTS as usize
-            && page.events.len() < limit as usize
-            && bytes < self.bytes_max
-        {
+        while page.more && found >= SLICE_EVENTS as usize && page.events.len() < limit as usize {
+            // The next slice is taken to be like those before it.
+            if bytes + bytes / page.events.len() * SLICE_EVENTS as usize > self.bytes_max {
+                break;
+            }
             let mut slice = read(Some(page.next), None, limit - page.events.len() as u32).await?;
             (found, page.next, page.more) = (slice.events.len(), slice.next, slice.more);
             bytes += slice.events.iter().map(bytes_of).sum::<usize>();

@@ -101,6 +101,34 @@ impl<T: JsonSchema> OperationInput for Query<T> {
     }
 }
 
+/// What a request has brought. The server adds it, so that a call can refuse what it has no place for.
+#[derive(Clone)]
+pub struct Given {
+    parameter: Option<String>,
+    has_body: bool,
+}
+
+impl Given {
+    /// An empty object counts as no body, as many clients send one with every POST.
+    pub fn new(query: Option<&str>, body: &[u8]) -> Self {
+        let mut pairs = form_urlencoded::parse(query.unwrap_or_default().as_bytes());
+        let parameter = pairs.find(|(_, value)| !value.is_empty()).map(|(name, _)| name.into_owned());
+        let letters = Vec::from_iter(body.iter().copied().filter(|byte| !byte.is_ascii_whitespace()).take(5));
+        Self { parameter, has_body: !matches!(&*letters, b"" | b"{}" | b"null") }
+    }
+
+    /// `places` are those of the call's row in the table of routes.
+    pub fn fits(self, places: &[&str]) -> Result<(), ErrorBody> {
+        if let Some(name) = self.parameter.filter(|_| !places.contains(&"query")) {
+            return Err(bad(format!("this call takes no parameters, and was given `{name}`; nothing was done")));
+        }
+        if self.has_body && !places.contains(&"body") && !places.contains(&"event") {
+            return Err(bad("this call takes no body, and was given one; nothing was done".to_owned()));
+        }
+        Ok(())
+    }
+}
+
 /// JSON, whatever the `Content-Type` says, as `curl -d` calls it a form.
 pub struct Body<T>(pub T);
 

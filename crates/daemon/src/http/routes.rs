@@ -11,6 +11,7 @@ use echelon_api::{Reply, Request};
 use hyper::{Method, StatusCode};
 
 use super::client::Call;
+use super::extract::Given;
 use super::handlers::{self, Caller};
 use super::openapi::{self, Success};
 use super::{extract, reply};
@@ -52,7 +53,7 @@ impl Route {
     }
 }
 
-/// The server adds each request's `Caller`.
+/// The server adds each request's `Caller`, and what it was `Given`.
 pub fn router() -> Router {
     let router = Router::new().route(OPENAPI, get(handlers::openapi));
     all().fold(router, |router, route| router.route(route.path, route.handler)).fallback(handlers::not_found)
@@ -96,8 +97,9 @@ macro_rules! routes {
             vec![$(Route::new(
                 (Method::$method, $path),
                 (stringify!($request), $summary.trim()),
-                |Extension(caller): Extension<Caller>, $($place: extractor!($place)),*| {
-                    caller.call(Request::$request { $($field: $place.0),* })
+                |Extension(caller): Extension<Caller>, Extension(given): Extension<Given>, $($place: extractor!($place)),*| async move {
+                    given.fits(&[$(stringify!($place)),*])?;
+                    caller.call(Request::$request { $($field: $place.0),* }).await
                 },
                 openapi::json(StatusCode::$status, Reply::$reply),
             )),*]

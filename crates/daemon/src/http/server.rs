@@ -25,6 +25,7 @@ use tokio::time::{sleep, timeout};
 use tracing::{debug, warn};
 
 use super::backlog::Backlog;
+use super::extract::Given;
 use super::handlers::{Api, Caller};
 use super::reply::ErrorBody;
 use super::routes;
@@ -44,16 +45,17 @@ const BODY_TIME_MAX: Duration = Duration::from_secs(10);
 struct Server {
     router: TowerToHyperService<Router>,
     api: Arc<Api>,
+    node: Handle,
     token: String,
     backlog: Arc<Backlog>,
 }
 
 pub async fn serve(listener: TcpListener, node: Handle, token: String, tier: Tier) {
     let backlog = Backlog::new(tier);
-    let api = Arc::new(Api::new(node, &backlog));
+    let api = Arc::new(Api::new(node.clone(), &backlog));
     // Without `with_state`, axum would make a service of the handler anew for each request.
     let router = TowerToHyperService::new(routes::router().with_state(()));
-    let server = Arc::new(Server { router, api, token, backlog });
+    let server = Arc::new(Server { router, api, node, token, backlog });
     let places = Arc::new(Semaphore::new(CONNECTIONS_MAX));
     loop {
         match listener.accept().await {
@@ -82,7 +84,7 @@ impl Server {
         rustix::net::sockopt::set_tcp_user_timeout(&socket, IDLE_MAX.as_millis() as u32)?;
         let caller = &Caller { api: self.api.clone(), account: self.backlog.admit() };
         let service = service_fn(|request| async move {
-            let result = if admitted { self.answer(request, caller).await } else { Err(too_many_connections()) };
+            let result = if admitted { self.answer(request, caller).await } else { Err(self.turn_away()) };
             Ok::<_, Infallible>(result.map_err(ErrorBody::from).into_response())
         });
         let connection = http1::Builder::new()
@@ -99,15 +101,23 @@ impl Server {
         }
     }
 
+    fn turn_away(&self) -> ApiError {
+        self.node.count_busy();
+        ApiError::new(
+            ErrorCode::Busy,
+            format!("the node has {CONNECTIONS_MAX} connections open; close some or reuse them"),
+        )
+    }
+
     async fn answer(&self, request: Request<Incoming>, caller: &Caller) -> Result<Response, ApiError> {
         let (mut head, body) = request.into_parts();
         let (method, uri) = (head.method.clone(), head.uri.clone());
-        if let (&Method::GET, Some(file)) = (&method, Site::Console.get(uri.path())) {
+        if let (&Method::GET | &Method::HEAD, Some(file)) = (&method, Site::Console.get(uri.path())) {
             return Ok(file.map(Body::from));
         }
         authorize(&head.headers, &self.token).or_else(|refusal| match (&method, uri.path()) {
             // It is the same on every node, and tools fetch it before they know how to authenticate.
-            (&Method::GET, routes::OPENAPI) => Ok(()),
+            (&Method::GET | &Method::HEAD, routes::OPENAPI) => Ok(()),
             (_, routes::METRICS) => authorize(&head.headers, &metrics_token(&self.token)),
             _ => Err(refusal),
         })?;
@@ -115,6 +125,7 @@ impl Server {
             ApiError::new(ErrorCode::BadRequest, format!("the body must arrive within {BODY_TIME_MAX:?}"))
         })??;
         head.extensions.insert(caller.clone());
+        head.extensions.insert(Given::new(uri.query(), &body));
         let Ok(response) = self.router.call(Request::from_parts(head, Body::from(body))).await;
         Ok(explain_wrong_method(response, &method, uri.path()))
     }
@@ -137,10 +148,6 @@ fn authorize(headers: &HeaderMap, expected: &str) -> Result<(), ApiError> {
         None => "send `Authorization: Bearer` with the text of api.token in the node's folder",
     };
     Err(ApiError::new(ErrorCode::Unauthorized, message))
-}
-
-fn too_many_connections() -> ApiError {
-    ApiError::new(ErrorCode::Busy, format!("the node has {CONNECTIONS_MAX} connections open; close some or reuse them"))
 }
 
 async fn read_body(mut body: Incoming) -> Result<Vec<u8>, ApiError> {

@@ -45,6 +45,8 @@ enum Start {
 struct Cursors {
     events: Option<String>,
     inbox: Option<String>,
+    /// How many entries after `inbox` it has had, as a page of those may be long.
+    had: Option<usize>,
 }
 
 pub struct Body(mpsc::Receiver<Bytes>);
@@ -110,7 +112,7 @@ impl Stream {
 
     /// Sends the id at once, so that a reader who reconnects before the first entry misses nothing.
     async fn skip_to_now(&mut self) -> Result<(), ApiError> {
-        self.cursors = Cursors { events: Some("now".into()), inbox: Some("now".into()) };
+        self.cursors = Cursors { events: Some("now".into()), inbox: Some("now".into()), had: None };
         self.send_inbox().await?;
         self.send_events().await?;
         self.send(format!("id: {}\n\n", self.id())).await;
@@ -130,14 +132,26 @@ impl Stream {
             .await
             .map(body_of!(Inbox))
         {
-            Ok(page) => {
-                self.cursors.inbox = Some(page.next);
+            Ok(mut page) => {
                 let may_be_more = !page.entries.is_empty();
+                let had = self.cursors.had.take().filter(|_| !page.rewound).unwrap_or(0);
+                self.tell_if_rewound(page.rewound).await;
+                let mut passed = page.entries.drain(..had.min(page.entries.len())).count();
+                while page.entries.len() > PAGE_EVENTS as usize {
+                    let part = Vec::from_iter(page.entries.drain(..PAGE_EVENTS as usize));
+                    passed += part.len();
+                    (self.cursors.inbox, self.cursors.had) = (after.clone(), Some(passed));
+                    self.send_page("inbox", part).await;
+                }
+                (self.cursors.inbox, self.cursors.had) = (Some(page.next), None);
                 self.send_page("inbox", page.entries).await;
                 Ok(may_be_more)
             }
             Err(error) if error.code == ErrorCode::WrongTier => Ok(false),
-            Err(error) => self.start_again(after, error).await,
+            Err(error) => {
+                self.cursors.had = None;
+                self.start_again(after, error).await
+            }
         }
     }
 
@@ -148,11 +162,18 @@ impl Stream {
             EventsQuery { class: self.class, after: after.clone(), limit: Some(PAGE_EVENTS), ..Default::default() };
         match self.node.call(Request::Events(query)).await.map(body_of!(Events)) {
             Ok(page) => {
+                self.tell_if_rewound(page.rewound).await;
                 self.cursors.events = Some(page.next);
                 self.send_page("event", page.events).await;
                 Ok(page.more)
             }
             Err(error) => self.start_again(after, error).await,
+        }
+    }
+
+    async fn tell_if_rewound(&self, is_rewound: bool) {
+        if is_rewound {
+            self.send(resync("unknown_id")).await;
         }
     }
 

@@ -164,6 +164,10 @@ async fn refusals_name_the_cause() {
         ("PUT /v1/capabilities", r#"{"medic": 0.5}"#, ErrorCode::BadRequest, "this call takes: medic"),
         ("PUT /v1/capabilities", "{} {}", ErrorCode::BadRequest, "trailing"),
         ("PUT /v1/capabilities", "", ErrorCode::BadRequest, "the body"),
+        ("POST /v1/commands?expires_s=5", r#"{"kind": "notice", "target": "ic"}"#, ErrorCode::BadRequest, "expires_s"),
+        ("POST /v1/commands/A/cancel", r#"{"target": "one crew"}"#, ErrorCode::BadRequest, "takes no body"),
+        ("POST /v1/commands/A/cancel", "{ }", ErrorCode::Conflict, "Cancel"),
+        ("GET /v1/status?unit=d1", "", ErrorCode::BadRequest, "unit"),
     ] {
         let error = raw_refusal(api, line, body).await;
         assert!(error.code == code && error.message.contains(cause), "{line}: {error:?}");
@@ -178,6 +182,7 @@ async fn replies_have_their_statuses_and_bodies() {
         ("POST /v1/commands", r#"{"kind": "notice", "target": "d1"}"#, 201, r#"{"id":"k1","issuer":"d1"}"#),
         ("POST /v1/commands", "{", 400, r#"{"error":{"code":"bad_request""#),
         ("POST /v1/commands", &oversize, 413, r#""code":"too_large""#),
+        ("HEAD /", "", 200, "text/html"),
         ("GET /v2/status", "", 404, r#""code":"not_found""#),
         ("DELETE /v1/commands", "", 405, "allow: POST, GET"),
         ("POST /metrics", "", 405, "allow: GET"),
@@ -232,7 +237,8 @@ async fn connections_past_the_limit_are_refused_until_one_closes() {
     }
     let extra = Client::new(api, TOKEN);
     assert_eq!(refusal(extra.call(Request::Status).await), ErrorCode::Busy);
-    clients[0].call(Request::Status).await.expect("it reuses its connection");
+    let status = clients[0].call(Request::Status).await.map(body_of!(Status)).expect("it reuses its connection");
+    assert_eq!(status.counters["requests_busy"], 1);
     clients.pop();
     while let Err(error) = extra.call(Request::Status).await {
         assert_eq!(refusal(Err(error)), ErrorCode::Busy);
@@ -305,4 +311,55 @@ async fn a_large_page_of_events_is_whole_but_holds_the_node_for_a_slice_at_a_tim
         assert!(page.events.iter().map(|event| event.first).eq(0..end));
         assert_eq!((page.next, page.more), (end.to_string(), end < 2_600));
     }
+}
+
+#[tokio::test]
+async fn a_page_that_is_made_of_slices_keeps_to_its_size() {
+    let page = raw(listen(unit(10_000)).await, "GET /v1/events?limit=10000", "").await;
+    assert!((1 << 19..1 << 20).contains(&page.len()) && page.contains(r#""more":true"#), "{}", page.len());
+}
+
+/// A device with 250 entries in its inbox, and a disk that never gave out the cursor `lost`.
+fn device() -> Handle {
+    let ((front, mut calls), node) = (Handle::new(), unit(0));
+    tokio::spawn(async move {
+        while let Some(Message::Call(_, request, responder)) = calls.recv().await {
+            let Request::Inbox(CursorQuery { after, .. }) = *request else {
+                let _ = responder.send(node.call(*request).await);
+                continue;
+            };
+            let entry =
+                |n| json!({"type": "applied", "id": format!("o{n}"), "issuer": "ic", "kind": "notice", "text": ""});
+            let entries = Vec::from_iter((0..250).filter(|_| after.as_deref() != Some("end")).map(entry));
+            let page = json!({"entries": entries, "next": "end", "rewound": after.as_deref() == Some("lost")});
+            let _ = responder.send(Ok(Reply::Inbox(from_value(page).unwrap())));
+        }
+    });
+    front
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_inbox_has_an_id_in_every_hundred_entries_and_a_rewound_one_a_resync() {
+    let first = read_until(&mut open_stream(&device(), None), "\nid: ").await;
+    assert_eq!(first.matches("event: inbox\n").count(), 100);
+    let id = first.lines().find_map(|line| line.strip_prefix("id: "));
+    let rest = read_until(&mut open_stream(&device(), id), "\"o249\"").await;
+    assert!(rest.matches("event: inbox\n").count() == 150 && !rest.contains("resync"));
+    assert!(read_until(&mut open_stream(&device(), Some("inbox=lost&had=100")), "\"o0\"").await.contains("unknown_id"));
+}
+
+#[tokio::test]
+#[should_panic(expected = "bug 506")]
+async fn open_a_reader_that_stalls_with_little_to_read_is_told_to_resync() {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.set_recv_buffer_size(4096).unwrap();
+    let mut socket = socket.connect(listen(unit(100)).await).await.unwrap();
+    let request = format!("GET /v1/stream HTTP/1.0\r\nAuthorization: Bearer {TOKEN}\r\n\r\n");
+    socket.write_all(request.as_bytes()).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    let mut late = Vec::new();
+    let _ =
+        tokio::time::timeout(Duration::from_secs(1), async { while socket.read_buf(&mut late).await.unwrap() > 0 {} })
+            .await;
+    assert!(String::from_utf8_lossy(&late).contains("slow_reader"), "bug 506");
 }

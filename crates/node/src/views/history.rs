@@ -3,7 +3,7 @@
 use echelon_api::{
     CursorQuery, Event, EventClass, Events, EventsQuery, Inbox, InboxEntry, PAGE_EVENTS_DEFAULT, PAGE_EVENTS_MAX,
 };
-use echelon_crdt::{Incarnation, TrackId};
+use echelon_crdt::{IdSet, Incarnation, TrackId};
 use echelon_incident::NodeId;
 
 use super::View;
@@ -22,19 +22,20 @@ const SCANNED_AT_ONCE: usize = 256;
 const RECENT: u64 = 100;
 
 impl View<'_> {
-    /// A cursor is the start that gave it, and a place in each of the tables that `places` picks.
+    /// A cursor is the start that gave it, and a place in each of the tables that `places` picks. Also returns
+    /// whether it was beyond what this disk shares with that start.
     fn parse_cursor<const N: usize>(
         &self,
         cursor: Option<&str>,
         places: impl Fn(Counts) -> [u64; N],
-    ) -> Outcome<[u64; N]> {
-        let Some(cursor) = cursor else { return Ok([0; N]) };
+    ) -> Outcome<([u64; N], bool)> {
+        let Some(cursor) = cursor else { return Ok(([0; N], false)) };
         let present = places(Counts { criticals: self.saver.criticals_shown(), ..self.saver.meta.ledger.counts });
         if cursor == "now" {
-            return Ok(present);
+            return Ok((present, false));
         }
         if cursor == "recent" {
-            return Ok(present.map(|count| count.saturating_sub(RECENT)));
+            return Ok((present.map(|count| count.saturating_sub(RECENT)), false));
         }
         let parsed = cursor.split_once('.').and_then(|(start, numbers)| {
             let numbers: Vec<u64> = numbers.split('.').map(|number| number.parse().ok()).collect::<Option<_>>()?;
@@ -47,12 +48,13 @@ impl View<'_> {
         };
         let (start, numbers) = parsed.ok_or_else(unknown)?;
         let shared = places(self.saver.shared_with(start)?);
-        Ok(std::array::from_fn(|index| numbers[index].min(shared[index])))
+        let placed = std::array::from_fn(|index| numbers[index].min(shared[index]));
+        Ok((placed, placed != numbers))
     }
 
     pub(super) fn inbox(&self, query: &CursorQuery) -> Outcome<Inbox> {
         self.require_device("has an inbox")?;
-        let [first] = self.parse_cursor(query.after.as_deref(), |counts| [counts.inbox])?;
+        let ([first], rewound) = self.parse_cursor(query.after.as_deref(), |counts| [counts.inbox])?;
         let mut entries = self.page(INBOX_PAGE_MAX);
         let next = self.saver.scan(Table::Inbox, first, self.saver.meta.ledger.counts.inbox, |line: InboxLine| {
             let (kind, to) = self.describe_action(&line.action);
@@ -61,7 +63,11 @@ impl View<'_> {
             entries.push(InboxEntry { entry_type, id, issuer, kind, text: line.text, to, reason });
             entries.has_room()
         })?;
-        Ok(Inbox { entries: entries.into_entries(), next: cursor(self.saver.meta.ledger.incarnation, &[next]) })
+        Ok(Inbox {
+            entries: entries.into_entries(),
+            next: cursor(self.saver.meta.ledger.incarnation, &[next]),
+            rewound,
+        })
     }
 
     fn event(&self, class: EventClass, Logged { track, last, folded, sample }: Logged) -> Event {
@@ -97,13 +103,14 @@ impl View<'_> {
             return Err(bad_request("origin must name a device, not a unit"));
         }
         let (after, mut tracks_from) = split_cursor(query.after.as_deref());
-        let [mut critical, mut chunk] = self.parse_cursor(after, |counts| [counts.criticals, counts.chunks])?;
+        let ([mut critical, mut chunk], rewound) =
+            self.parse_cursor(after, |counts| [counts.criticals, counts.chunks])?;
         let mut search = Search { view: self, origin, page: self.page(limit as usize), looked_at: 0 };
         let mut more = query.class != Some(EventClass::Telemetry) && search.add_criticals(&mut critical)?;
         if query.class != Some(EventClass::Critical) && !more {
             let first_chunk = self.saver.meta.ledger.first_chunk;
             if chunk < first_chunk && tracks_from.is_none() {
-                (chunk, tracks_from) = (first_chunk, Some(*TrackId::all_of(origin.unwrap_or_default()).start()));
+                (chunk, tracks_from) = (first_chunk, Some(*TrackId::all_of(NodeId::default()).start()));
             }
             tracks_from = tracks_from.map(|from| search.add_tracks(from)).transpose()?.flatten();
             more = tracks_from.is_some() || chunk < first_chunk || search.add_telemetry(&mut chunk)?;
@@ -112,7 +119,12 @@ impl View<'_> {
         let ledger = &self.saver.meta.ledger;
         let start = if critical > ledger.counts.criticals { self.incarnation } else { ledger.incarnation };
         let rest = tracks_from.map(|id| format!("-{}-{}", id.device.0, hex(id.incarnation))).unwrap_or_default();
-        Ok(Events { events: search.page.into_entries(), next: cursor(start, &[critical, chunk]) + &rest, more })
+        Ok(Events {
+            events: search.page.into_entries(),
+            next: cursor(start, &[critical, chunk]) + &rest,
+            more,
+            rewound,
+        })
     }
 }
 
@@ -184,9 +196,21 @@ impl Search<'_> {
 
     /// One range for all of each track. Returns the first track that there was no room for.
     fn add_tracks(&mut self, from: TrackId) -> Outcome<Option<TrackId>> {
+        let Some(origin) = self.origin else { return self.add_tracks_of(None, from) };
+        let mut radios = self.view.replica.amendments.predecessors_of(&IdSet::of(origin.0));
+        radios.insert(origin.0);
+        for radio in radios.iter().map(NodeId).filter(|&radio| radio >= from.device) {
+            if let Some(rest) = self.add_tracks_of(Some(radio), from.max(*TrackId::all_of(radio).start()))? {
+                return Ok(Some(rest));
+            }
+        }
+        Ok(None)
+    }
+
+    fn add_tracks_of(&mut self, radio: Option<NodeId>, from: TrackId) -> Outcome<Option<TrackId>> {
         let (view, mut rest) = (self.view, None);
         view.saver.scan_tracks(from, |id, mut track| {
-            if self.origin.is_some_and(|origin| origin != id.device) {
+            if radio.is_some_and(|radio| radio != id.device) {
                 return false;
             }
             if !self.page.has_bytes() {

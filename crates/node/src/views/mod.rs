@@ -21,6 +21,7 @@ use echelon_crdt::Time;
 use held::HeldReads;
 use link_rates::LinkRates;
 use listing::Read;
+pub use page::page_bytes;
 use revisions::Revising;
 
 use crate::RequestId;

@@ -9,6 +9,11 @@ use super::View;
 const SMALL_NODE_BYTES: usize = 128 << 10;
 const LARGE_NODE_BYTES: usize = 1 << 20;
 
+/// The size at which a page ends on a node of this tier.
+pub fn page_bytes(tier: Tier) -> usize {
+    if tier <= Tier::Division { LARGE_NODE_BYTES } else { SMALL_NODE_BYTES }
+}
+
 /// The entry that fills it is still taken, so every page makes progress.
 pub(super) struct Page<T> {
     entries: Vec<T>,
@@ -51,7 +56,6 @@ impl<T: Serialize> Page<T> {
 
 impl View<'_> {
     pub(super) fn page<T>(&self, entries_max: usize) -> Page<T> {
-        let is_large = self.incident.tree.tier(self.me) <= Tier::Division;
-        Page { entries: Vec::new(), entries_max, room: if is_large { LARGE_NODE_BYTES } else { SMALL_NODE_BYTES } }
+        Page { entries: Vec::new(), entries_max, room: page_bytes(self.incident.tree.tier(self.me)) }
     }
 }

@@ -1,7 +1,7 @@
 //! A unit's summary, and its commands.
 
 use echelon_api::{ApiError, Commands, CommandsQuery, ErrorCode, ReadingSummary, StateFilter, Summary, UnitQuery};
-use echelon_crdt::{Action, Body, CommandId, Entry};
+use echelon_crdt::{Action, Body, CommandId, Entry, Totals};
 
 use super::View;
 use crate::client::Outcome;
@@ -24,7 +24,14 @@ impl View<'_> {
                 format!("no summary of {} has reached this node yet; try again", self.name(unit)),
             )
         };
-        let Published { at, oldest, totals, .. } = summary.ok_or_else(missing)?;
+        let (at, oldest, totals, is_known) = match summary {
+            Some(Published { at, oldest, totals, .. }) => (at, oldest, totals, true),
+            None if query.stale.is_some() => {
+                let devices = self.replica.members(unit).len() as u32;
+                (None, None, Totals { devices, ..Totals::default() }, false)
+            }
+            None => return Err(missing()),
+        };
 
         let catalogue = &self.incident.settings.catalogue;
         let capabilities =
@@ -46,7 +53,7 @@ impl View<'_> {
             readings: readings.collect(),
             roster_digest: digest(totals.roster_digest),
             commands_digest: digest(totals.commands_digest),
-            stale,
+            stale: stale || !is_known,
             unheard,
         })
     }

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use crate::maydays::{critical, list};
 use crate::support::*;
 use echelon_api::*;
+use echelon_incident::Settings;
 use echelon_sim::{Cluster, SECOND};
 
 fn tallies(cluster: &mut Cluster, node: &str) -> Tallies {
@@ -73,4 +74,20 @@ fn no_flood_of_one_kind_of_order_hides_another_from_the_tallies() {
         assert_eq!((list.tallies.len(), list.total, list.standing), (200, 212, if is_ended { 1 } else { 211 }));
         assert!([evacuation, standing].iter().all(|id| list.tallies.iter().any(|tally| tally.command.id == *id)));
     }
+}
+
+#[test]
+fn past_the_cap_on_telemetry_an_origin_still_has_its_replaced_radio_s() {
+    let mut cluster = ready_with("1x1x1x2", Settings { telemetry_cap_kib: 16, ..Settings::default() });
+    cluster.at(DEVICE).emit(reading("wind_kph", 90.0));
+    cluster.run_for(30 * SECOND);
+    enrol(&mut cluster, replacement(DEVICE));
+    for _ in 0..100 {
+        cluster.at(MATE).emit(event(EventClass::Telemetry, Some(&"wind is steady ".repeat(20))));
+        cluster.run_for(SECOND);
+    }
+    assert!(cluster.at("ic").counter("history_trims") > 0);
+    let read = Request::Events(EventsQuery { origin: Some(DEVICE.to_owned()), ..EventsQuery::default() });
+    let Ok(Reply::Events(page)) = cluster.call("ic", read) else { panic!("no page") };
+    assert_eq!(Vec::from_iter(page.events.iter().map(|event| &event.origin)), [DEVICE]);
 }

@@ -90,6 +90,28 @@ fn a_wild_value_costs_telemetry_nothing_else() {
 }
 
 #[test]
+fn a_cursor_of_a_lost_disk_is_said_to_be_rewound() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    let id = cluster.at(DEVICE).emit_critical("spot fire");
+    cluster.expect("ic has it", |cluster| cluster.at("ic").has_critical(&id));
+    let after = cluster.at("ic").page(EventClass::Critical, None).next;
+    for (disk, is_rewound) in [(StartDisk::Kept, false), (StartDisk::Empty, true)] {
+        cluster.restart("ic", disk);
+        assert_eq!(cluster.at("ic").page(EventClass::Critical, Some(after.clone())).rewound, is_rewound);
+    }
+}
+
+#[test]
+fn a_device_that_has_heard_no_one_gives_a_stale_summary_if_asked_to() {
+    let mut cluster = Cluster::ready("1x1x1x2", 1);
+    cluster.cut(DEVICE);
+    cluster.restart(DEVICE, StartDisk::Empty);
+    let read = Request::Summary(UnitQuery { unit: None, stale: Some(Stale::Ok) });
+    let Ok(Reply::Summary(summary)) = cluster.call(DEVICE, read) else { panic!("it was refused") };
+    assert_eq!((summary.stale, summary.devices, summary.age_ms), (true, 2, None));
+}
+
+#[test]
 #[should_panic(expected = "bug 504")]
 fn open_a_device_still_says_who_cleared_its_mayday_after_a_restart() {
     let mut cluster = Cluster::ready("1x1x1x1", 1);
