@@ -33,6 +33,7 @@ const FILES: &[(&str, &str)] = files![
     "main.js",
     "maydays.js",
     "sign-in.js",
+    "taps.js",
     "unit/camera.js",
     "unit/compose.js",
     "unit/desk.js",

@@ -2,80 +2,17 @@
 // The node is real. Where a state is slow or hard to bring about, its replies are changed on their way to the page.
 
 import assert from "node:assert/strict";
-import { writeFileSync } from "node:fs";
-import { join } from "node:path";
-import { after, afterEach, before, test } from "node:test";
-import { assertAccessible, button, DESK, isUncovered, PHONE, Rig, see } from "./rig.js";
+import { test } from "node:test";
+import { assertUnsaid, find, json, open, rig, useIncident } from "./incident.js";
+import { assertAccessible, button, isUncovered, see } from "./rig.js";
 
-/** @import { Page } from "playwright-core" */
+/** @import { Changes } from "./incident.js" */
 
-const ROSTER = `division,strike_team,crew,device
-Alpha,Valley,Engine 7,Ortiz
-Alpha,Valley,Engine 7,Baker
-Alpha,Valley,Hotshots,Chen
-`;
 const UNHEARD = { stale: true, unheard: ["Ridge", "Saddle"] };
 const MAYDAY = { id: "M", device: "Chen", crew: "Hotshots", text: "Trapped", age_ms: 5000, position: null };
 const ROLL_CALL = "/v1/commands/[^/]+";
 
-/** @type {Rig} */
-let rig;
-
-/** @typedef {Record<string, object | ((reply: ReturnType<typeof JSON.parse>) => object)>} Changes By path, fields to lay over its replies. */
-
-/**
- * @param {string} node
- * @param {Changes} changes Read at each reply, so that a test can change them as it goes.
- */
-async function open(node, changes = {}) {
-  const page = await rig.open("about:blank", node === "Ortiz" ? PHONE : DESK);
-  const changeFor = (/** @type {URL} */ url) =>
-    Object.entries(changes).find(([path]) => new RegExp(`^${path}$`).test(url.pathname))?.[1];
-  await page.route(
-    (url) => changeFor(url) !== undefined,
-    async (route) => {
-      const reply = await (await route.fetch()).json();
-      const change = changeFor(new URL(route.request().url()));
-      await route.fulfill({ json: { ...reply, ...(typeof change === "function" ? change(reply) : change) } });
-    },
-  );
-  await page.goto(rig.run("console", "--node", node));
-  return page;
-}
-
-/** @param {string[]} args */
-const json = (...args) => JSON.parse(rig.run(...args, "--json"));
-
-/**
- * @param {Page} page
- * @param {RegExp} words
- */
-const assertUnsaid = async (page, words) => assert.doesNotMatch(await page.locator("body").innerText(), words);
-
-/**
- * @param {Page} page
- * @param {string} name
- */
-async function find(page, name) {
-  await page.getByRole("searchbox").fill(name);
-  await page.getByRole("treeitem", { name }).click();
-}
-
-before(async () => {
-  rig = await Rig.launch();
-  writeFileSync(join(rig.dir, "roster.csv"), ROSTER);
-  rig.run("init", "--roster", "roster.csv");
-  await rig.start(["up", "--no-traffic"], /Ctrl-C/);
-  await see(await open("ic"), "3 of 3 present");
-});
-afterEach(async () => {
-  for (const context of rig.browser.contexts()) {
-    await Promise.all(context.pages().map((page) => page.unrouteAll({ behavior: "ignoreErrors" })));
-    await context.close();
-  }
-  assert.deepEqual(rig.mishaps, []);
-});
-after(() => rig.close());
+useIncident();
 
 test("empty lists are no all-clear while a unit is unheard", async () => {
   /** @type {Changes} */

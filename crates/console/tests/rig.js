@@ -14,7 +14,7 @@ import { chromium } from "playwright-core";
 
 const ECHELON = resolve(process.env.ECHELON ?? join(import.meta.dirname, "../../../target/release/echelon"));
 /** Beyond every promise's deadline. */
-const PATIENCE_MS = 120_000;
+export const PATIENCE_MS = 120_000;
 
 export const DESK = { viewport: { width: 1440, height: 860 } };
 export const PHONE = { viewport: { width: 360, height: 720 }, hasTouch: true };

@@ -64,10 +64,33 @@ export const get = (path, query = {}) => call(`${path}?${new URLSearchParams(que
 export const put = (path, fields) =>
   call(path, { method: "PUT", body: JSON.stringify(fields), priority: "high" }, { "content-type": "application/json" });
 
-/** Sends writes. One that it has sent before goes with the same idempotency key, so trying again is safe. */
+export const newKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
+
+/**
+ * The node saves at most one write with each key, however late a copy of it comes.
+ * @template T
+ * @param {string} path
+ * @param {object} fields
+ * @param {string} key
+ * @returns {Promise<T>}
+ */
+export const post = (path, fields, key) =>
+  call(
+    path,
+    { method: "POST", body: JSON.stringify(fields), priority: "high" },
+    { "content-type": "application/json", "idempotency-key": key },
+  );
+
+/** @param {unknown} error */
+export const isConflict = (error) => error instanceof Refusal && error.code === "conflict";
+
+/** A write was changed and tried again, and its earlier form turns out to have been saved. */
+export class AlreadySaved extends Error {}
+
+/** Sends the writes of one question. Every try goes with the same key, even if it was changed, so only one is saved. */
 export class Writer {
-  /** @type {Map<string, string>} */
-  #keys = new Map();
+  /** @type {Map<string, {key: string, forms: Set<string>}>} By path. */
+  #tries = new Map();
 
   /**
    * @template T
@@ -75,15 +98,17 @@ export class Writer {
    * @param {object} fields
    * @returns {Promise<T>}
    */
-  post(path, fields = {}) {
-    const body = JSON.stringify(fields);
-    const key = this.#keys.get(path + body) ?? crypto.getRandomValues(new Uint32Array(4)).join("-");
-    this.#keys.set(path + body, key);
-    return call(
-      path,
-      { method: "POST", body, priority: "high" },
-      { "content-type": "application/json", "idempotency-key": key },
-    );
+  async post(path, fields = {}) {
+    const tries = this.#tries.get(path) ?? { key: newKey(), forms: new Set() };
+    this.#tries.set(path, tries);
+    tries.forms.add(JSON.stringify(fields));
+    try {
+      return await post(path, fields, tries.key);
+    } catch (error) {
+      if (!isConflict(error) || tries.forms.size === 1) throw error;
+      this.#tries.delete(path);
+      throw new AlreadySaved();
+    }
   }
 }
 
@@ -92,7 +117,10 @@ export const commandPath = (id) => `/v1/commands/${encodeURIComponent(id)}`;
 
 /** @param {unknown} error */
 export function explain(error) {
+  if (error instanceof AlreadySaved) {
+    return "Your earlier try was saved after all, as it was before you changed it. This one was not. Send it again only if you want both.";
+  }
   return error instanceof Refusal
     ? `Refused: ${error.message}`
-    : "The node did not answer, so this may not have been saved. It is safe to try again.";
+    : "The node did not answer, so this may not have been saved. Try again.";
 }

@@ -3,6 +3,7 @@
 import { explain, Writer } from "./api.js";
 import { button, h, redraw, warning } from "./dom.js";
 import { Feed } from "./feed.js";
+import { uncovered } from "./taps.js";
 
 /** @import { Child } from "./dom.js" */
 
@@ -11,6 +12,7 @@ import { Feed } from "./feed.js";
  * @property {() => Child[]} body Its heading and fields. It is drawn again as figures change.
  * @property {() => string} yes
  * @property {boolean} [isGrave]
+ * @property {boolean} [isUrgent] Whether even the second half of a double tap may send it.
  * @property {(writer: Writer, field: (name: string) => string) => Promise<unknown>} act
  */
 
@@ -21,6 +23,7 @@ const BLANK = /^[\p{White_Space}\p{Default_Ignorable_Code_Point}]*$/u;
 
 /** @param {Question} question */
 export function ask(question) {
+  if (open?.isBusy) return;
   open = { question, writer: new Writer(), isBusy: false, problem: "", key: asks++ };
   redraw();
   requestAnimationFrame(() => document.querySelector("dialog")?.showModal());
@@ -42,6 +45,7 @@ async function submit(event) {
   redraw();
   try {
     await asked.question.act(asked.writer, (name) => String(form.get(name) ?? "").trim());
+    asked.isBusy = false;
     close();
   } catch (error) {
     Object.assign(asked, { isBusy: false, problem: explain(error) });
@@ -59,22 +63,28 @@ function sendOnlyByButton(event) {
   if (event.key === "Enter" && isField) event.preventDefault();
 }
 
-const close = () => document.querySelector("dialog")?.close();
+function close() {
+  document.querySelector("dialog")?.close();
+  uncovered();
+}
 
 export function dialog() {
   if (!open) return null;
   const { question, isBusy, problem, key } = open;
-  const onclose = () => {
-    if (open?.key === key) open = undefined;
+  // Leaving while a write is out would hide whether it was saved. A browser may close a dialog even if told not to.
+  const onclose = (/** @type {Event} */ { target }) => {
+    if (open?.key !== key) return;
+    if (open.isBusy) /** @type {HTMLDialogElement} */ (target).showModal();
+    else open = undefined;
     redraw();
   };
-  // Leaving while a write is out would hide whether it was saved.
   const oncancel = (/** @type {Event} */ event) => {
-    if (isBusy) event.preventDefault();
+    if (open?.isBusy) event.preventDefault();
   };
+  const yes = { class: question.isGrave ? "danger" : "primary", "data-urgent": question.isUrgent };
   return h(
     "dialog",
-    { key, onclose, oncancel, "aria-labelledby": "question" },
+    { key, onclose, oncancel, closedby: isBusy && "none", "aria-labelledby": "question" },
     h(
       "form",
       { onsubmit: submit, onkeydown: sendOnlyByButton },
@@ -84,7 +94,7 @@ export function dialog() {
         "footer",
         {},
         button("", "Go back", close, { disabled: isBusy }),
-        h("button", { class: question.isGrave ? "danger" : "primary" }, isBusy ? "Saving…" : question.yes()),
+        h("button", yes, isBusy ? "Saving…" : question.yes()),
       ),
     ),
   );
@@ -94,9 +104,10 @@ export function dialog() {
 export const heading = (...words) => h("h2", { id: "question" }, words);
 
 /**
- * In a text area Enter starts a line, so a key that is held down sends nothing.
+ * In a text area Enter starts a line, so a key that is held down sends nothing. It has no `maxlength`, which would
+ * cut a paste in silence: the node refuses a text that is too long, and says by how much.
  * @param {string} label
  * @param {import("./dom.js").Props} props
  */
 export const textField = (label, props = {}) =>
-  h("label", { key: "text" }, label, h("textarea", { name: "text", rows: 2, maxlength: 1000, ...props }));
+  h("label", { key: "text" }, label, h("textarea", { name: "text", rows: 2, ...props }));

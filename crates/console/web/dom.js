@@ -1,5 +1,7 @@
 // Keeps the page in step with a description of it. Strings only ever become text nodes, so no one's text is markup.
 
+import { watchingMoves } from "./taps.js";
+
 /**
  * Attributes, and `on...` listeners. `key` keeps an element, and so its focus, as its siblings come and go.
  * @typedef {Record<string, string | number | boolean | null | undefined | ((event: never) => unknown)>} Props
@@ -98,7 +100,7 @@ export function redraw() {
 function drawIfDue() {
   if (!isDue) return;
   isDue = false;
-  render(/** @type {Element} */ (document.getElementById("page")), view());
+  watchingMoves(() => render(/** @type {Element} */ (document.getElementById("page")), view()));
 }
 
 // Keys may come faster than frames, and each must act on the page as the one before left it.
@@ -114,12 +116,12 @@ export function show(page) {
  * A button that draws the page again after its action.
  * @param {string} classes
  * @param {Child | Child[]} label
- * @param {() => unknown} action
+ * @param {(click: MouseEvent) => unknown} action
  * @param {Props} props
  */
 export function button(classes, label, action, props = {}) {
-  const onclick = () => {
-    action();
+  const onclick = (/** @type {MouseEvent} */ click) => {
+    action(click);
     redraw();
   };
   return h("button", { type: "button", class: classes, onclick, ...props }, label);

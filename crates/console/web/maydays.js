@@ -1,6 +1,6 @@
 // What a device's page and a unit's both do with maydays.
 
-import { Refusal } from "./api.js";
+import { AlreadySaved, isConflict } from "./api.js";
 import { h, quoted } from "./dom.js";
 import { ago } from "./words.js";
 
@@ -46,8 +46,8 @@ export const said = ({ text, age_ms }, at) =>
 export async function clear(writer, maydays, text) {
   for (const { id } of maydays) {
     await writer.post(`/v1/maydays/${encodeURIComponent(id)}/clear`, { text }).catch((error) => {
-      // Someone else has cleared it meanwhile.
-      if (!(error instanceof Refusal && error.code === "conflict")) throw error;
+      // An earlier try, or someone else, has cleared it meanwhile.
+      if (!(error instanceof AlreadySaved || isConflict(error))) throw error;
     });
   }
 }

@@ -1,6 +1,24 @@
 // Saves a person's answers to orders, so that the last one given is the one that stands.
 
-import { commandPath, explain, Writer } from "../api.js";
+import { commandPath, explain, isConflict, newKey, post } from "../api.js";
+
+/**
+ * An answer that the node never confirmed may still be on its way, even after a reload, and would undo a later one.
+ * So its key is kept, and is used up before the next answer goes.
+ * @param {string} id
+ * @param {string | undefined} reply
+ */
+async function save(id, reply) {
+  const path = `${commandPath(id)}/reply`;
+  const slot = `echelon unconfirmed ${path}`;
+  const unconfirmed = localStorage.getItem(slot);
+  if (unconfirmed)
+    await post(path, { reply }, unconfirmed).catch((error) => isConflict(error) || Promise.reject(error));
+  const key = newKey();
+  localStorage.setItem(slot, key);
+  await post(path, { reply }, key);
+  if (localStorage.getItem(slot) === key) localStorage.removeItem(slot);
+}
 
 export class Answers {
   /** @type {Map<string, string>} By order, the last answer given, until the node has dealt with it. */
@@ -45,7 +63,7 @@ export class Answers {
     for (let reply; reply !== this.#unsaved.get(id); ) {
       reply = this.#unsaved.get(id);
       this.#problems.delete(id);
-      await new Writer().post(`${commandPath(id)}/reply`, { reply }).catch((error) => this.refuse(id, explain(error)));
+      await save(id, reply).catch((error) => this.refuse(id, explain(error)));
     }
     this.#unsaved.delete(id);
     this.#onSaved();

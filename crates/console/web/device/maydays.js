@@ -1,7 +1,7 @@
 // The holder's own maydays, and those of the strike team. They sit beside the button, so that they push no order away.
 
 import { Alarm } from "../alarm.js";
-import { get } from "../api.js";
+import { AlreadySaved, get } from "../api.js";
 import { ask, heading, textField } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
 import { staleNote } from "../doubt.js";
@@ -117,8 +117,13 @@ export function sendMayday() {
     ],
     yes: () => "Send mayday",
     isGrave: true,
+    isUrgent: true,
     // It carries no position, as an old fix would look new. Units show the last one, with its age.
-    act: (writer, field) => writer.post("/v1/events", { class: "critical", kind: "mayday", text: field("text") }),
+    act: (writer, field) => {
+      const send = () => writer.post("/v1/events", { class: "critical", kind: "mayday", text: field("text") });
+      // New words are worth a second call, and no one in trouble should be asked about that.
+      return send().catch((error) => (error instanceof AlreadySaved ? send() : Promise.reject(error)));
+    },
   });
 }
 

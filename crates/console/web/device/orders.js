@@ -2,16 +2,14 @@
 
 import { Alarm } from "../alarm.js";
 import { get } from "../api.js";
-import { button, h, quoted, redraw, warning } from "../dom.js";
-import { Feed, HOLD_S, Moment } from "../feed.js";
+import { button, h, quoted, warning } from "../dom.js";
+import { Feed, HOLD_S } from "../feed.js";
+import { wasAimed, watchingMoves } from "../taps.js";
 import { ago, HOUR_MS, whom } from "../words.js";
 import { Answers } from "./answers.js";
 
 /** @import { Contact } from "../contact.js" */
 /** @import { Inbox, RepeatReason, Tallies, Tally } from "../types.js" */
-
-/** When cards have just moved, a tap may have been meant for the one that was there before. */
-const SETTLE_MS = 700;
 
 /** @type {Record<RepeatReason, string>} What the radio could not prove of an order. It binds all the same. */
 const REPEATS = {
@@ -36,8 +34,6 @@ export class Orders {
   /** @type {Map<string, RepeatReason>} By order. */
   #repeats = new Map();
   #isStale = false;
-  #layout = "";
-  #moved = new Moment();
   #answers = new Answers(() => this.#feed.refresh());
   #feed = new Feed(
     () => this.#read(),
@@ -71,14 +67,9 @@ export class Orders {
     const isNews = this.#alarm.check(
       orders.filter(({ state }) => state !== "expired").map(({ id, state }) => id + state),
     );
-    if (isNews) document.querySelector("main")?.scrollTo(0, 0);
+    if (isNews) watchingMoves(() => document.querySelector("main")?.scrollTo(0, 0));
     const isEvacuating = orders.some((order) => rank(order) === 0);
     document.title = `${isEvacuating ? "EVACUATE · " : ""}${this.device} · Echelon`;
-    const layout = orders.map(({ id }) => id).join();
-    if (layout !== this.#layout) {
-      [this.#layout, this.#moved] = [layout, new Moment()];
-      setTimeout(redraw, SETTLE_MS);
-    }
     return orders;
   }
 
@@ -143,15 +134,14 @@ export class Orders {
    * @param {boolean} isGiven
    */
   #answer(id, reply, label, isGiven) {
-    const isSettled = () => this.#moved.elapsed >= SETTLE_MS;
-    const give = () =>
-      isSettled()
+    const give = (/** @type {MouseEvent} */ click) =>
+      wasAimed(click)
         ? this.#answers.give(id, reply)
         : this.#answers.refuse(id, "The orders moved just as you tapped, so that answer was not saved. Tap again.");
     const mark = isGiven && h("span", { "aria-hidden": true }, "✓ ");
     return button("", [mark, label, this.#answers.unsaved(id) === reply && "…"], give, {
       "aria-pressed": isGiven,
-      "aria-disabled": !isSettled(),
+      "data-instant": true,
     });
   }
 }

@@ -1,14 +1,18 @@
 // Writing an order, and confirming how many it goes to.
 
+import { get } from "../api.js";
 import { ask, heading, textField } from "../dialog.js";
 import { h, quoted, redraw } from "../dom.js";
 import { staleNote } from "../doubt.js";
+import { Moment } from "../feed.js";
 import { age, count, heard, number, whom } from "../words.js";
 
 /** @import { Desk } from "./desk.js" */
-/** @import { Kind } from "../types.js" */
+/** @import { Command, Kind, Tallies } from "../types.js" */
 
 export const MOVES_NO_ONE_BACK = "Cancelling a reassignment moves no one back.";
+/** An age that came back from a neighbour is rounded up on the way. */
+const AGE_SLACK_MS = 60_000;
 const EXPIRIES = { "When cancelled": "", "After 1 hour": "3600", "After 4 hours": "14400", "After 12 hours": "43200" };
 
 /**
@@ -56,12 +60,31 @@ function choice(label, options, props) {
 }
 
 /**
+ * A node that loses its disk forgets its idempotency keys, but gets its orders back from its neighbours.
+ * @param {Desk} desk
+ * @param {Pick<Command, "kind" | "target" | "text" | "to">} order
+ * @param {{at: Moment, older: Set<string>}} first When it was first tried, and the orders that were known then.
+ */
+async function savedAlready(desk, { kind, target, text, to }, first) {
+  /** @type {Tallies | undefined} A read that fails must not hold back an order. */
+  const list = await get("/v1/tallies", { stale: "ok" }).catch(() => undefined);
+  const since = list?.tallies.filter(
+    ({ id, age_ms }) => !first.older.has(id) && (age_ms ?? 0) <= first.at.elapsed + AGE_SLACK_MS,
+  );
+  return since?.find(
+    (it) => it.issuer === desk.me && it.kind === kind && it.target === target && it.text === text && it.to === to,
+  );
+}
+
+/**
  * @param {Desk} desk
  * @param {string} target
  * @param {Kind} first An evacuation stays one. Any other order can be made another kind.
  */
 export function compose(desk, target, first) {
   let kind = first;
+  /** @type {Map<string, {at: Moment, older: Set<string>}>} Each form of the order that has been tried. */
+  const tried = new Map();
   const onchange = (/** @type {Event} */ event) => {
     kind = /** @type {Kind} */ (/** @type {HTMLSelectElement} */ (event.target).value);
     redraw();
@@ -104,8 +127,13 @@ export function compose(desk, target, first) {
         to: field("to") || null,
         expires_s: Number(field("expiry")) || null,
       };
+      const form = JSON.stringify(order);
+      const before = tried.get(form);
+      if (!before)
+        tried.set(form, { at: new Moment(), older: new Set(desk.orders.value?.tallies.map(({ id }) => id)) });
       /** @type {{id: string}} */
-      const { id } = await writer.post("/v1/commands", order);
+      const { id } =
+        (before && (await savedAlready(desk, order, before))) ?? (await writer.post("/v1/commands", order));
       desk.openOrder(id);
       // On a narrow screen the roll call is below the map.
       document.getElementById("tab-panel")?.scrollIntoView({ block: "nearest" });

@@ -109,7 +109,7 @@ function askToClear(name, calls) {
       ),
       h("p", {}, "Do this only when you know that they are safe. It clears everywhere as the news spreads."),
       h("p.note", {}, "It can't be undone. Only a new mayday from their device opens one again."),
-      textField("How you know", { required: true, autofocus: true, maxlength: 200 }),
+      textField("How you know", { required: true, autofocus: true }),
     ],
     yes: () => "Clear mayday",
     isGrave: true,
