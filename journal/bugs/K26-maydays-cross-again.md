@@ -17,6 +17,9 @@ offered a caller's maydays again without asking whether the peer had had them.
 Ages have [records of their own](../maydays.md#maydays-that-were-late). Each link also remembers which open maydays the peer has sent or
 acknowledged in this session. A unit keeps a mayday until it is cleared, so those are not offered to it again. A comparison still sends whatever it finds lacking.
 
+A mover's card rode on each of its maydays, and had grown to 50 B of their 103. In seed 35 that made a flood late at 9.6 kbps. It now goes up only until one has been
+acknowledged, and again while a change to it is on its way. In the test, a hundred maydays took 20,450 B before, against 13,724 for a device that never moved.
+
 ## What failed
 Devices are left out, as a device lets go of a stranger's mayday once it has handed it over.
 
@@ -28,4 +31,4 @@ A set of numbers for each calling start on each link, pruned every ten minutes. 
 and brings under 10,000.
 
 ## Test
-`bulk::maydays_do_not_cross_a_link_again_when_their_caller_comes_back`.
+`bulk::maydays_do_not_cross_a_link_again_when_their_caller_comes_back`, and `bulk::a_mover_s_card_goes_up_with_its_first_maydays_only`.

@@ -45,7 +45,10 @@ impl Records<'_> {
                     let whereabouts = replica.location(id.device()).map(|at| Whereabouts::new(now, at, Some(&sample)));
                     let wants_confirmation = self.custody.awaits_confirmation(id)
                         && exchange.advert().is_none_or(|advert| advert.attachment.is_none());
-                    let moved = self.card(id.device()).and_then(|(card, stay)| Some((card, stay?)));
+                    // A mover's card is half as long as its mayday.
+                    let is_known = self.is_upstream && exchange.outbox.has_card_of_caller(id.device());
+                    let moved =
+                        self.card(id.device()).filter(|_| !is_known).and_then(|(card, stay)| Some((card, stay?)));
                     Item::Mayday { id, sample: encode(&sample), whereabouts, witness, moved, wants_confirmation }
                 })
             }

@@ -32,6 +32,8 @@ pub struct Outbox {
     many_maydays: IdSet,
     /// The open maydays that the peer has sent or acknowledged in this session.
     held_maydays: BTreeMap<TrackId, IdSet>,
+    /// The devices of which it has acknowledged a mayday, and so a card, since records were last dropped.
+    known_callers: IdSet,
     /// The records that are on their way in pieces, each with the serials of those.
     cut: Vec<(Class, Key, Range<u32>)>,
     /// What the disk failed to give, until the next tick.
@@ -122,6 +124,7 @@ impl Outbox {
         self.gathered.clear();
         self.backlogs.clear();
         self.unread.clear();
+        self.known_callers = IdSet::default();
     }
 
     fn of_class(&self, class: Class) -> impl Iterator<Item = (Key, Carried)> + '_ {
@@ -264,6 +267,7 @@ impl Outbox {
                 key.event().into_iter().for_each(|id| self.withdraw_critical(id));
                 if let Key::Mayday(id) = key {
                     self.note_held_mayday(id);
+                    self.known_callers.insert(id.device().0);
                 }
             }
             Some(&Some((_, latest))) if !delivered && latest == frame => self.mark(class, key),
@@ -342,6 +346,11 @@ impl Outbox {
         if !self.is_pending(Key::Mayday(id)) {
             self.owe(Class::Maydays, Key::Mayday(id));
         }
+    }
+
+    /// For an upstream, which is sent every change to a card.
+    pub fn has_card_of_caller(&self, device: NodeId) -> bool {
+        self.known_callers.contains(device.0) && !self.is_pending(Key::Card(device))
     }
 
     pub fn note_held_mayday(&mut self, id: EventId) {

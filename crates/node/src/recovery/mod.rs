@@ -8,7 +8,7 @@ mod word;
 
 use std::collections::BTreeMap;
 
-use echelon_crdt::{SECOND, Time};
+use echelon_crdt::{IdSet, SECOND, Time};
 use echelon_incident::NodeId;
 
 pub use fence::Fence;
@@ -58,6 +58,8 @@ struct Watch {
     last: Option<(Time, bool)>,
     /// Since when each live child has been sending up another way, or none.
     unattached: BTreeMap<NodeId, Time>,
+    /// Those that have sent up through us before the wait was over. Others' detours may never stop coming.
+    carried: IdSet,
 }
 
 impl Watch {
@@ -140,8 +142,11 @@ impl Recovering<'_> {
         let live = || self.peers.iter().filter(|(_, peer)| peer.is_alive);
         let unattached = live().filter(|(id, peer)| children.contains(id.0) && !peer.is_attached());
         self.progress.watch.review(now, live().next().is_some(), unattached.map(|(&id, _)| id));
+        let waited = self.progress.watch.is_over(now);
+        for (id, _) in live().filter(|(_, peer)| peer.is_attached() && !waited) {
+            self.progress.watch.carried.insert(id.0);
+        }
         let watch = &self.progress.watch;
-        let waited = watch.is_over(now);
         // Movers may never stop coming. One that comes after the wait is like one that comes just after we are ready.
         let has_just_moved = |id: NodeId| {
             let moved = self.replica.last_move(id);
@@ -152,8 +157,8 @@ impl Recovering<'_> {
             Some(peer) => !peer.has_given_all() && (peer.is_attached() || watch.may_yet_attach(now, id)),
             None => !waited,
         };
-        let attached = live().filter(|(_, peer)| peer.is_attached()).map(|(&id, _)| id);
-        let gathered = !children.iter().map(NodeId).chain(attached).any(is_awaited);
+        let carried = live().filter(|(id, peer)| peer.is_attached() && watch.carried.contains(id.0)).map(|(&id, _)| id);
+        let gathered = !children.iter().map(NodeId).chain(carried).any(is_awaited);
         if std::mem::replace(&mut self.progress.gathered, gathered) != gathered {
             self.changes.push_back(Change::Readiness);
         }

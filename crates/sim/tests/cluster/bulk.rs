@@ -135,3 +135,24 @@ fn maydays_do_not_cross_a_link_again_when_their_caller_comes_back() {
     let down: usize = sent.iter().filter(|sent| (sent.from, sent.to) == ends).map(|sent| sent.bytes.len()).sum();
     assert!(down < 10_000, "{down} B came down");
 }
+
+#[test]
+fn a_mover_s_card_goes_up_with_its_first_maydays_only() {
+    let [stayed, moved] = [0, 4].map(|moves| {
+        let mut cluster = Cluster::ready("1x1x5x1", 1);
+        lossless(&mut cluster, "d1", 20.0);
+        for crew in (0..moves).map(|number| format!("d1-s1-c{}", number + 2)) {
+            cluster.at(DEVICE).call(place(&crew)).unwrap();
+            cluster.run_for(10 * SECOND);
+        }
+        let ends = (cluster.id("d1"), cluster.id("ic"));
+        let sent = cluster.capture(|cluster| {
+            for _ in 0..100 {
+                burst(cluster, "mayday", 1, 10);
+                cluster.run_for(SECOND / 2);
+            }
+        });
+        sent.iter().filter(|sent| (sent.from, sent.to) == ends).map(|sent| sent.bytes.len()).sum::<usize>()
+    });
+    assert!(moved < stayed + 2_000, "{moved} B against {stayed}");
+}

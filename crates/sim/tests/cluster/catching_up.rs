@@ -170,3 +170,19 @@ fn the_first_summary_of_a_start_waits_at_no_hop() {
         assert!(cluster.run_until(2 * SECOND, |cluster| cluster.at(DEVICE).summary("ic").events == 1), "seed {seed}");
     }
 }
+
+/// Its own teams and its parent have given it all that it had lost.
+#[test]
+fn a_unit_does_not_wait_for_a_neighbour_that_turns_to_it_long_after_its_start() {
+    let mut cluster = Cluster::ready("2x1x1x1", 1);
+    let slow = LinkOverride { kbps: Some(8.0), ..LinkOverride::default() };
+    (0..400).for_each(|_| _ = cluster.at("d2").issue(notice("d2")));
+    (0..150).for_each(|_| _ = cluster.at("ic").issue(notice("ic")));
+    cluster.run_for(5 * MINUTE);
+    cluster.change_uplink("d1", slow);
+    cluster.restart("d1", StartDisk::Empty);
+    cluster.run_for(5 * SECOND);
+    cluster.cut_uplink("d2", CutDirection::Both);
+    let is_ready = cluster.run_until(5 * MINUTE, |cluster| cluster.at("d1").is_ready());
+    assert!(is_ready && cluster.at("d1").counter("held_commands") < 550, "it waited for all of the other's commands");
+}
