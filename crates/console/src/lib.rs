@@ -30,6 +30,7 @@ const FILES: &[(&str, &str)] = files![
     "field/page.js",
     "icon.svg",
     "index.html",
+    "lapsed.js",
     "main.js",
     "maydays.js",
     "sign-in.js",

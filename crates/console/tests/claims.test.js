@@ -65,6 +65,7 @@ test("a direction has no mean, and the silent may have a mayday", async () => {
   const readings = { wind_deg: north, drone_heading: north, wind_kph: { count: 2, sum: 44, min: 14, max: 30 } };
   const ic = await open("ic", {
     "/v1/summaries": ({ summaries }) => ({ summaries: [{ ...summaries[0], readings, present: 1 }] }),
+    "/v1/maydays": { partial: { absent: 2 } },
   });
   await ic.getByRole("cell", { name: "22" }).waitFor();
   assert.equal(await ic.getByRole("cell", { name: "180" }).count(), 0);

@@ -1,6 +1,7 @@
 // A write is saved once and whole, or its writer is told. The last answer stands.
 
 import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
 import { test } from "node:test";
 import { json, open, rig, until, useIncident } from "./incident.js";
 import { button, see } from "./rig.js";
@@ -38,6 +39,13 @@ async function holdNext(page, path) {
  */
 const deliver = (request) =>
   fetch(request.url(), { method: "POST", headers: request.headers(), body: request.postData() });
+
+/**
+ * The node saves the write but has no record of its key, and its reply is lost.
+ * @param {Route} route
+ */
+const saveAndForget = (route) =>
+  route.fetch({ headers: { ...route.request().headers(), "idempotency-key": randomUUID() } }).then(() => route.abort());
 
 /**
  * @param {Page} page
@@ -119,10 +127,7 @@ test("an order that comes late does not join the one that was sent in its place"
 
 test("an order is not doubled by a node that has it back but has lost its key", async () => {
   const ic = await open("ic");
-  /** @param {Route} route */
-  const forgetful = (route) =>
-    route.fetch({ headers: { ...route.request().headers(), "idempotency-key": "lost" } }).then(() => route.abort());
-  await ic.route("**/v1/commands", forgetful, { times: 1 });
+  await ic.route("**/v1/commands", saveAndForget, { times: 1 });
   await button(ic, "Other order").click();
   await sendNotice(ic, "Restored");
   await see(ic, "may not have been saved");
@@ -154,12 +159,14 @@ for (const [story, standing, reloads] of /** @type {const} */ ([
     const ortiz = await open("Ortiz");
     const card = ortiz.locator("article", { hasText: `Answer${story}.` });
     const held = await holdNext(ortiz, "**/reply");
+    await button(card, "Accepted").click({ trial: true });
     // By key, which nothing that moves the cards can turn away.
     await button(card, "Accepted").press("Enter");
     const route = await held.route;
     await route.abort();
     await see(card, "may not have been saved");
     if (reloads) await ortiz.reload();
+    await button(card, "Unable").click({ trial: true });
     await Promise.all([ortiz.waitForResponse("**/reply"), button(card, "Unable").press("Enter")]);
     await card.getByRole("button", { name: /^Unable$/, pressed: true }).waitFor();
     await deliver(route.request());
@@ -167,3 +174,17 @@ for (const [story, standing, reloads] of /** @type {const} */ ([
     assert.deepEqual({ accepted, unable }, { accepted: 0, unable: ["Ortiz"] });
   });
 }
+
+test("open: an order is not doubled by a node that has lost its key and has yet to get it back", async () => {
+  const ic = await open("ic", { "/v1/tallies": { tallies: [], total: 0, standing: 0, stale: true } });
+  await ic.route("**/v1/commands", saveAndForget, { times: 1 });
+  await button(ic, "Other order").click();
+  await sendNotice(ic, "Emptied");
+  await see(ic, "may not have been saved");
+  await button(ic, "Send notice").click();
+  await ic.getByRole("dialog").waitFor({ state: "detached" });
+  const orders = ordersLike("Emptied");
+  assert.ok(orders.length > 0);
+  // It is expected to fail.
+  assert.throws(() => assert.equal(orders.length, 1, "bug 608"), /bug 608/);
+});

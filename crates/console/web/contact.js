@@ -4,7 +4,7 @@ import { get, Refusal, signOut } from "./api.js";
 import { button, h, quoted } from "./dom.js";
 import { names, whyStale } from "./doubt.js";
 import { Feed, LOST_AFTER_MS, Moment } from "./feed.js";
-import { age, ago, number } from "./words.js";
+import { age, ago, atLeast, number } from "./words.js";
 
 /** @import { Child } from "./dom.js" */
 /** @import { Link, Status } from "./types.js" */
@@ -14,8 +14,8 @@ export class Contact {
     () => this.#read(),
     () => 1000,
   );
-  /** @type {Moment | undefined} When the node was last seen to have incident command in reach. */
-  #hadCommand;
+  /** @type {Moment | undefined} When the node was first seen to be cut off, this time. */
+  #lostCommand;
 
   /** @param {Status} status */
   constructor(status) {
@@ -24,7 +24,7 @@ export class Contact {
 
   async #read() {
     this.status = await get("/v1/status");
-    if (!this.isCutOff) this.#hadCommand = new Moment();
+    this.#lostCommand = this.isCutOff ? (this.#lostCommand ?? new Moment()) : undefined;
     return this.status;
   }
 
@@ -48,7 +48,7 @@ export class Contact {
     const { chain, state, unheard, clashes, revoked } = this.status;
     const trouble = Feed.trouble();
     const highest = chain.findLast((above) => above.in_reach);
-    const since = this.#hadCommand ? `For over ${age(this.#hadCommand.elapsed)}. ` : "";
+    const since = this.#lostCommand ? `For over ${atLeast(this.#lostCommand.elapsed)}. ` : "";
     if (trouble instanceof Refusal && trouble.code === "unauthorized") {
       const again = button("small", "Sign in again", signOut);
       return [banner("grave", "Not updating", "The node no longer takes this page's token. ", again)];

@@ -1,9 +1,9 @@
 // Says when a reply is not the whole truth, beside whatever is shown of it.
 
 import { h, quoted } from "./dom.js";
-import { number } from "./words.js";
+import { count, number } from "./words.js";
 
-/** @import { Doubt } from "./types.js" */
+/** @import { Doubt, Sight, Tallies } from "./types.js" */
 
 const NAMES_MAX = 8;
 
@@ -20,8 +20,43 @@ export const whyStale = ({ unheard }) =>
     : ["This node is still catching up."];
 
 /**
+ * Only such a reply shows that there is none, or that everyone has it.
+ * @param {Doubt} reply
+ */
+export const isWhole = ({ stale, partial }) => !stale && !partial;
+
+/** @param {Sight} sight */
+const whyPartial = ({ whole_on, out_of_reach = [], absent }) => [
+  ...(whole_on ? [" This node holds only a part, and ", quoted(whole_on), " holds it all."] : []),
+  ...(out_of_reach.length > 0 ? [" This node has no path to ", ...names(out_of_reach), "."] : []),
+  absent > 0 && ` ${count(absent, "device")} out of contact.`,
+];
+
+/**
  * @param {Doubt | undefined} reply
  * @param {string} meaning What follows for the reader.
  */
-export const staleNote = (reply, meaning) =>
-  reply?.stale && h("p.doubt", { key: "doubt" }, "⚠ ", h("b", {}, meaning), " ", whyStale(reply));
+export const doubtNote = (reply, meaning) =>
+  reply &&
+  !isWhole(reply) &&
+  h(
+    "p.doubt",
+    { key: "doubt" },
+    ["⚠ ", h("b", {}, meaning)],
+    reply.stale && [" ", ...whyStale(reply)],
+    reply.partial && whyPartial(reply.partial),
+  );
+
+/**
+ * What a list of orders had no room for.
+ * @param {Tallies} list
+ * @param {string} advice
+ */
+export function unlistedNote({ tallies, total, standing }, advice) {
+  if (total <= tallies.length) return null;
+  const stand = standing - tallies.filter(({ state }) => state === "standing").length;
+  const words = `${count(total - tallies.length, "order")} not shown`;
+  return stand > 0
+    ? h("p.doubt", { key: "unlisted" }, "⚠ ", h("b", {}, `${words}, ${number(stand)} of them standing.`), ` ${advice}`)
+    : h("p.note", { key: "unlisted" }, `${words}, all of them ended.`);
+}

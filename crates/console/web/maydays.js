@@ -1,11 +1,32 @@
 // What a device's page and a unit's both do with maydays.
 
-import { AlreadySaved, isConflict } from "./api.js";
+import { AlreadySaved, get, isConflict } from "./api.js";
 import { h, quoted } from "./dom.js";
+import { HOLD_S } from "./feed.js";
 import { ago } from "./words.js";
 
 /** @import { Moment } from "./feed.js" */
-/** @import { Mayday } from "./types.js" */
+/** @import { Mayday, Maydays } from "./types.js" */
+
+/** A list is read on until it has this many, unless its reader asks for more. */
+export const MAYDAYS_AT_ONCE = 1000;
+
+/**
+ * @param {Maydays | undefined} last
+ * @param {number} wanted
+ */
+export async function readMaydays(last, wanted = MAYDAYS_AT_ONCE) {
+  /** @type {Maydays} */
+  const first = await get("/v1/maydays", { after: last?.next ?? "", wait: HOLD_S });
+  const all = new Map(first.maydays.map((call) => [call.id, call]));
+  for (let { rest } = first; rest && all.size < wanted; ) {
+    /** @type {Maydays} */
+    const page = await get("/v1/maydays", { from: rest });
+    for (const call of page.maydays) all.set(call.id, call);
+    rest = page.rest;
+  }
+  return { ...first, maydays: [...all.values()] };
+}
 
 /**
  * Each radio's calls, newest first. A radio that was replaced is not the one that has its name now.

@@ -3,9 +3,10 @@
 /**
  * @typedef {{lat: number, lon: number}} Position
  * @typedef {"evacuate" | "reassign" | "notice"} Kind
- * @typedef {{stale?: boolean, unheard?: string[]}} Doubt
+ * @typedef {{whole_on?: string, out_of_reach?: string[], absent: number}} Sight
+ * @typedef {{stale?: boolean, unheard?: string[], partial?: Sight}} Doubt
  * @typedef {"before_start" | "order_unknown" | "age_unknown"} RepeatReason
- * @typedef {{entries: {id: string, reason?: RepeatReason}[], next: string}} Inbox
+ * @typedef {{entries: {id: string, type: string, reason?: RepeatReason}[], next: string}} Inbox
  *
  * @typedef {object} Link
  * @property {string} peer
@@ -68,8 +69,8 @@
  * @property {number} applied
  * @property {number} accepted
  *
- * @typedef {Command & {age_ms: number | null, clears: string | null, unable: number, pending: number, left: number}} Tally
- * @typedef {{tallies: Tally[], total: number} & Doubt} Tallies
+ * @typedef {Command & {age_ms: number | null, clears: string | null, unable: number, pending: number, left: number, partial?: Sight}} Tally
+ * @typedef {{tallies: Tally[], total: number, standing: number} & Doubt} Tallies
  *
  * @typedef {object} Names
  * @property {string} next
@@ -93,7 +94,7 @@
  * @property {number | null} last_position_age_ms
  * @property {boolean} [revoked]
  * @typedef {{id: string, by: string, text: string, learned_ms: number}} Cleared
- * @typedef {{maydays: Mayday[], total: number, next: string, cleared?: Cleared[]} & Doubt} Maydays
+ * @typedef {{maydays: Mayday[], total: number, next: string, rest?: string, cleared?: Cleared[]} & Doubt} Maydays
  *
  * @typedef {object} Report
  * @property {string} id

@@ -29,6 +29,17 @@ export function age(ms) {
   return minutes < 120 ? `${minutes} min` : `${Math.ceil(minutes / 60)} h`;
 }
 
+/**
+ * Rounded down, for a time that is said to have been exceeded.
+ * @param {number} ms
+ */
+export function atLeast(ms) {
+  const seconds = Math.floor(ms / 1000);
+  const minutes = Math.floor(seconds / 60);
+  if (seconds < 120) return `${seconds} s`;
+  return minutes < 120 ? `${minutes} min` : `${Math.floor(minutes / 60)} h`;
+}
+
 /** @param {number | null} ms */
 export const ago = (ms) => (ms === null ? "time unknown" : `${age(ms)} ago`);
 

@@ -1,12 +1,12 @@
 // The holder's own maydays, and those of the strike team. They sit beside the button, so that they push no order away.
 
 import { Alarm } from "../alarm.js";
-import { AlreadySaved, get } from "../api.js";
+import { AlreadySaved } from "../api.js";
 import { ask, heading, textField } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
-import { staleNote } from "../doubt.js";
-import { Feed, HOLD_S } from "../feed.js";
-import { byCaller, callerPosition, clear, said } from "../maydays.js";
+import { doubtNote } from "../doubt.js";
+import { Feed } from "../feed.js";
+import { byCaller, callerPosition, clear, readMaydays, said } from "../maydays.js";
 import { ago, count, HOUR_MS, lastSeen } from "../words.js";
 
 /** @import { Contact } from "../contact.js" */
@@ -27,8 +27,7 @@ export class TeamMaydays {
 
   /** @param {Maydays | undefined} last */
   async #read(last) {
-    /** @type {Maydays} */
-    const list = await get("/v1/maydays", { after: last?.next ?? "", wait: HOLD_S });
+    const list = await readMaydays(last);
     this.#alarm.check(list.maydays.filter((call) => !this.#isOwn(call)).map(({ id }) => id));
     return list;
   }
@@ -68,19 +67,19 @@ export class TeamMaydays {
   #others(open) {
     const { value, at } = this.#feed;
     const callers = byCaller(open);
-    const card = (/** @type {[Mayday, ...Mayday[]]} */ [call]) =>
+    const card = (/** @type {[Mayday, ...Mayday[]]} */ [call, ...earlier]) =>
       h(
         "article",
         { key: call.id, "aria-label": `Mayday from ${call.device}` },
         h("h3", {}, quoted(call.device), h("small", {}, quoted(call.crew), call.revoked && " · radio revoked")),
-        said(call, at),
+        [call, ...earlier.filter(({ text }) => text)].map((it) => said(it, at)),
         h("p", {}, "Last position: ", lastSeen(callerPosition(call, at))),
       );
     return h(
       "section.team-maydays",
       { key: "team", "aria-label": "Maydays in your strike team" },
       h("h2", { role: "alert" }, `▲ ${count(callers.length, "team-mate")} calling mayday`),
-      h("div", { tabindex: 0 }, callers.map(card), staleNote(value, "There may be more.")),
+      h("div", { tabindex: 0 }, callers.map(card), doubtNote(value, "There may be more.")),
     );
   }
 

@@ -3,13 +3,17 @@
 import { Alarm } from "../alarm.js";
 import { get } from "../api.js";
 import { button, h, quoted, warning } from "../dom.js";
+import { isWhole, unlistedNote } from "../doubt.js";
 import { Feed, HOLD_S } from "../feed.js";
+import { Lapsed } from "../lapsed.js";
 import { wasAimed, watchingMoves } from "../taps.js";
 import { ago, HOUR_MS, whom } from "../words.js";
 import { Answers } from "./answers.js";
 
 /** @import { Contact } from "../contact.js" */
 /** @import { Inbox, RepeatReason, Tallies, Tally } from "../types.js" */
+
+const NEWS = 2;
 
 /** @type {Record<RepeatReason, string>} What the radio could not prove of an order. It binds all the same. */
 const REPEATS = {
@@ -19,13 +23,13 @@ const REPEATS = {
 };
 
 /**
- * That an evacuation is over, or that a mayday has just been cleared, matters more than any notice.
+ * Notices and evacuations that are over share a rank, so that the latest news of either comes first.
  * @param {Tally} order
  */
 function rank({ kind, state, clears, age_ms }) {
   if (state === "standing")
-    return { evacuate: 0, reassign: 1, notice: clears && (age_ms ?? 0) < HOUR_MS ? 1 : 3 }[kind];
-  return kind === "evacuate" ? 2 : 4;
+    return { evacuate: 0, reassign: 1, notice: clears && (age_ms ?? 0) < HOUR_MS ? 1 : NEWS }[kind];
+  return kind === "evacuate" ? NEWS : 3;
 }
 
 export class Orders {
@@ -33,7 +37,14 @@ export class Orders {
   #cursor = "";
   /** @type {Map<string, RepeatReason>} By order. */
   #repeats = new Map();
-  #isStale = false;
+  /** @type {Tallies | undefined} */
+  #list;
+  #lapsed = new Lapsed(({ state, clears }) => state === "standing" && !clears);
+  /** @type {Set<string>} The orders whose cancellation is in the inbox. */
+  #cancelled = new Set();
+  #reads = 0;
+  /** @type {Map<string, number>} By order and state, the read that first had it. */
+  #firstRead = new Map();
   #answers = new Answers(() => this.#feed.refresh());
   #feed = new Feed(
     () => this.#read(),
@@ -51,6 +62,7 @@ export class Orders {
         const page = await get("/v1/inbox", { after: this.#cursor, wait: HOLD_S });
         this.#cursor = page.next;
         for (const { id, reason } of page.entries) if (reason) this.#repeats.set(id, reason);
+        for (const { id, type } of page.entries) if (type === "cancelled") this.#cancelled.add(id);
         if (page.entries.length > 0) this.#feed.refresh();
       },
       () => 0,
@@ -59,11 +71,12 @@ export class Orders {
 
   async #read() {
     /** @type {Tallies} */
-    const { tallies, stale } = await get("/v1/tallies", { state: "all", stale: "ok" });
-    this.#isStale = Boolean(stale);
+    const list = await get("/v1/tallies", { state: "all", stale: "ok" });
+    this.#list = list;
+    const tallies = list.tallies.concat(this.#cancelledUnlisted(list));
     // A clearing outlasts its notice, which would deny it if it were struck out.
     const orders = tallies.filter(({ clears, state }) => !clears || state === "standing");
-    orders.sort((a, b) => rank(a) - rank(b));
+    this.#sort(orders);
     const isNews = this.#alarm.check(
       orders.filter(({ state }) => state !== "expired").map(({ id, state }) => id + state),
     );
@@ -73,6 +86,27 @@ export class Orders {
     return orders;
   }
 
+  /**
+   * A radio that was away for long gets a cancellation in its inbox alone. The order must not just vanish.
+   * @param {Tallies} list
+   * @returns {Tally[]}
+   */
+  #cancelledUnlisted({ tallies }) {
+    this.#lapsed.note(tallies);
+    return this.#lapsed.all
+      .filter(({ order, at }) => this.#cancelled.has(order.id) && at.elapsed < HOUR_MS)
+      .map(({ order, at }) => ({ ...order, state: "cancelled", age_ms: at.aged(order.age_ms) }));
+  }
+
+  /** @param {Tally[]} orders */
+  #sort(orders) {
+    const read = this.#reads++;
+    const keys = orders.map(({ id, state }) => id + state);
+    this.#firstRead = new Map(keys.map((key) => [key, this.#firstRead.get(key) ?? read]));
+    const turn = (/** @type {Tally} */ it) => (rank(it) === NEWS && this.#firstRead.get(it.id + it.state)) || 0;
+    orders.sort((a, b) => rank(a) - rank(b) || turn(b) - turn(a));
+  }
+
   /** @param {string} mayday */
   tellsOfClearing(mayday) {
     return this.#feed.value?.some(({ clears }) => clears === mayday) ?? false;
@@ -80,12 +114,13 @@ export class Orders {
 
   view() {
     const orders = this.#feed.value;
-    if (!orders) return [];
-    const { isCutOff, isLost, status } = this.contact;
-    const isUnsure = this.#isStale || this.#feed.error || isCutOff || isLost || status.revoked;
+    const list = this.#list;
+    if (!orders || !list) return [];
+    const isUnsure = !isWhole(list) || this.#feed.error || this.contact.isLost;
     const words = isUnsure ? "No standing order is known here, but there may be one." : "No standing orders";
-    const none = !orders.some(({ state }) => state === "standing") && h("p.empty", { key: "none" }, words);
-    return [none, ...orders.map((order) => this.#card(order))];
+    const isNone = !list.standing && !orders.some(({ state }) => state === "standing");
+    const none = isNone && h("p.empty", { key: "none" }, words);
+    return [none, unlistedNote(list, "Ask your crew boss for them."), ...orders.map((order) => this.#card(order))];
   }
 
   /** @param {Tally} order */

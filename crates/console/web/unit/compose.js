@@ -3,7 +3,7 @@
 import { get } from "../api.js";
 import { ask, heading, textField } from "../dialog.js";
 import { h, quoted, redraw } from "../dom.js";
-import { staleNote } from "../doubt.js";
+import { doubtNote } from "../doubt.js";
 import { Moment } from "../feed.js";
 import { age, count, heard, number, whom } from "../words.js";
 
@@ -44,7 +44,7 @@ function statement(desk, target) {
     devices > present &&
       h("p.bad", {}, h("b", {}, `✕ ${number(devices - present)} out of contact`), ", who get it when contact returns"),
     devices > 0 && longest !== null && h("p.note", {}, `Longest unheard: ${age(longest)}`),
-    staleNote(figures, "These counts may be wrong."),
+    doubtNote(figures, "These counts may be wrong."),
     desk.contact.isLost && h("p.bad", {}, "⚠ These counts may be out of date."),
   );
 }

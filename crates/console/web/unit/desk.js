@@ -2,8 +2,9 @@
 
 import { Alarm } from "../alarm.js";
 import { commandPath, get, Refusal } from "../api.js";
-import { Feed, HOLD_S, Moment } from "../feed.js";
-import { byCaller, callerPosition } from "../maydays.js";
+import { Feed, Moment } from "../feed.js";
+import { Lapsed } from "../lapsed.js";
+import { byCaller, callerPosition, MAYDAYS_AT_ONCE, readMaydays } from "../maydays.js";
 import { Picture } from "./picture.js";
 import { remembered } from "./remembered.js";
 
@@ -36,9 +37,12 @@ export class Desk {
 
   /** @type {Tally[]} Standing evacuations from the units above, those of this whole unit first. */
   fromAbove = [];
+  /** Cancelled orders that some device may have been obeying when they were last listed. */
+  lapsed = new Lapsed(({ state, pending }) => state === "cancelled" && pending > 0);
 
   #alarms = { maydays: new Alarm(), orders: new Alarm() };
-  #reportsCursor = "recent";
+  #maydaysWanted = MAYDAYS_AT_ONCE;
+  #reportsCursor = `recent:${REPORTS_KEPT}`;
   /** @type {string | undefined} The mayday of a revoked radio that the reader is looking at. */
   #retired;
 
@@ -95,6 +99,18 @@ export class Desk {
   /** The open maydays of each radio. */
   get callers() {
     return callers(this.maydays.value);
+  }
+
+  readMoreMaydays() {
+    this.#maydaysWanted = (this.maydays.value?.maydays.length ?? 0) + MAYDAYS_AT_ONCE;
+  }
+
+  /**
+   * Whether an order from above is for this whole unit.
+   * @param {Tally} order
+   */
+  bindsAll({ target }) {
+    return target === this.me || this.contact.status.chain.some(({ unit }) => unit === target);
   }
 
   /**
@@ -171,9 +187,10 @@ export class Desk {
     /** @type {(unit: string) => Promise<Tallies & {unit: string}>} */
     const read = async (unit) => ({ ...(await get("/v1/tallies", { unit, state: "all", ...EVEN_IF_STALE })), unit });
     const all = await read(this.me);
+    this.lapsed.note(all.tallies);
     const above = this.contact.status.chain.map(({ unit }) => unit);
     const orders = all.tallies.filter(({ issuer, state }) => state === "standing" && above.includes(issuer));
-    const bindsAll = (/** @type {Tally} */ { target }) => Number(target === this.me || above.includes(target));
+    const bindsAll = (/** @type {Tally} */ order) => Number(this.bindsAll(order));
     this.fromAbove = orders.filter(({ kind }) => kind === "evacuate").sort((a, b) => bindsAll(b) - bindsAll(a));
     this.#alarms.orders.check(this.fromAbove.map(({ id }) => id));
     return all.total > all.tallies.length && this.unit !== this.me ? read(this.unit) : all;
@@ -204,7 +221,7 @@ export class Desk {
       const last = this.#rollCall.value;
       // Keeping the last one spares all that was worked out from it.
       const mark = (/** @type {RollCall} */ it) =>
-        JSON.stringify([it.id, it.next, !it.applied_names, it.stale, it.unheard]);
+        JSON.stringify([it.id, it.next, !it.applied_names, it.stale, it.unheard, it.partial]);
       return last && mark(last) === mark(call) ? last : call;
     } catch (error) {
       // An order is forgotten an hour after it ends.
@@ -216,8 +233,7 @@ export class Desk {
 
   /** @param {Maydays | undefined} last */
   async #readMaydays(last) {
-    /** @type {Maydays} */
-    const list = await get("/v1/maydays", { after: last?.next ?? "", wait: HOLD_S });
+    const list = await readMaydays(last, this.#maydaysWanted);
     this.#alarms.maydays.check(list.maydays.map(({ id }) => id));
     document.title = `${list.total > 0 ? `MAYDAY (${list.total}) · ` : ""}${this.me} · Echelon`;
     return list;

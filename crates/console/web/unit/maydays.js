@@ -2,7 +2,7 @@
 
 import { ask, heading, textField } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
-import { staleNote } from "../doubt.js";
+import { doubtNote, isWhole } from "../doubt.js";
 import { clear, said } from "../maydays.js";
 import { count, lastSeen, number } from "../words.js";
 import { compose } from "./compose.js";
@@ -32,15 +32,15 @@ export function maydays(desk) {
       { role: "alert" },
       `▲ ${count(list.total, "open mayday")}`,
       unlisted === 0 && callers.length < list.total && ` from ${count(callers.length, "device")}`,
-      list.stale && ", and there may be more",
+      !isWhole(list) && ", and there may be more",
     ),
     h(
       "div.scroll",
       {},
       cards,
-      staleNote(list, "There may be more."),
+      doubtNote(list, "There may be more."),
       callers.length > shown && button("small", `Show more (${number(callers.length - shown)} devices)`, showMore),
-      unlisted > 0 && h("p", {}, `${number(unlisted)} older ones are listed as these are cleared.`),
+      unlisted > 0 && button("small", `Read more (${number(unlisted)} not shown)`, () => desk.readMoreMaydays()),
     ),
   );
 }
@@ -49,16 +49,18 @@ export function maydays(desk) {
  * An empty list is an all-clear only for those who could have been heard.
  * @param {Desk} desk
  */
-function none({ maydays, summaries, me, contact }) {
-  const line = (/** @type {string} */ words) => h("p.no-maydays", { key: "none" }, words);
-  if (!maydays.value) return line("Looking for maydays…");
-  if (maydays.value.stale) return staleNote(maydays.value, "There may be maydays that are not known here.");
+function none({ maydays, me, contact }) {
+  const line = (/** @type {import("../dom.js").Child[]} */ ...words) => h("p.no-maydays", { key: "none" }, words);
+  const list = maydays.value;
+  if (!list) return line("Looking for maydays…");
+  if (list.stale || list.partial?.whole_on || list.partial?.out_of_reach) {
+    return doubtNote(list, "There may be maydays that are not known here.");
+  }
   if (maydays.error || contact.isLost) return line("The list of maydays is not updating.");
-  const { devices = 0, present = 0 } = summaries.value?.get(me) ?? {};
-  if (devices === present) return line("No open maydays");
-  return line(
-    `No open maydays among those in contact. ${count(devices - present, "device")} out of contact may have one.`,
-  );
+  const within = me === "ic" ? [] : [" in ", quoted(me)];
+  if (!list.partial) return line("No open maydays", ...within);
+  const absent = count(list.partial.absent, "device");
+  return line("No open maydays among those in contact", ...within, `. ${absent} out of contact may have one.`);
 }
 
 /**
@@ -67,7 +69,10 @@ function none({ maydays, summaries, me, contact }) {
  */
 function card(desk, calls) {
   // Someone who keeps pressing the button must not push the next caller out of sight.
-  const [latest, ...earlier] = calls;
+  const [latest] = calls;
+  // Nor may a call with no words hide what is wrong.
+  const worded = calls.find(({ text }) => text);
+  const earlier = calls.filter((call) => call !== latest && call !== worded);
   const { device: name, crew, revoked } = latest;
   const isAbsent = desk.picture.value?.device(name)?.present === false;
   const say = (/** @type {Mayday} */ call) => said(call, desk.maydays.at);
@@ -85,6 +90,7 @@ function card(desk, calls) {
         (revoked || isAbsent) && h("b.pill", {}, revoked ? "✕ radio revoked" : "✕ no contact"),
       ),
       say(latest),
+      worded && worded !== latest && say(worded),
       earlier.length > 0 && h("details", {}, h("summary", {}, count(earlier.length, "earlier call")), earlier.map(say)),
       h("small", {}, "Last position: ", lastSeen(desk.locateCaller(latest))),
     ),

@@ -3,7 +3,7 @@
 import { commandPath } from "../api.js";
 import { ask, heading } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
-import { names as someNames, staleNote } from "../doubt.js";
+import { doubtNote, isWhole, names as someNames, unlistedNote } from "../doubt.js";
 import { ago, count, number, whom } from "../words.js";
 import { MOVES_NO_ONE_BACK } from "./compose.js";
 import { People } from "./people.js";
@@ -40,11 +40,11 @@ const wordsFor = ({ state }, part) => (state === "cancelled" && part === "pendin
 const isLive = ({ state, pending }) => state === "standing" || (state === "cancelled" && pending > 0);
 
 /**
- * Below its issuer, a node counts only its own devices.
- * @param {Desk} desk
+ * Only its issuer and the units above that may cancel an order.
+ * @param {Picture} picture
  * @param {Command} order
  */
-const isFromAbove = (desk, { issuer }) => desk.contact.status.chain.some(({ unit }) => unit === issuer);
+const mayCancel = (picture, { issuer }) => picture.unit(issuer) !== undefined;
 
 const silent = remembered((/** @type {RollCall} */ call) => {
   const answered = new Set(call.unable.concat(call.accepted_names ?? []));
@@ -92,16 +92,16 @@ export function orderList(desk) {
   const { value, at } = desk.orders;
   if (!value) return [];
   const only = value.unit !== desk.me && h("p.note", {}, "Only those that bind ", quoted(value.unit), ".");
-  const doubt = staleNote(value, "Orders may be missing, and counts may be wrong.");
-  const none = desk.contact.isCutOff ? "No order has reached this node" : "No orders";
-  if (value.total === 0) return [only, doubt || h("p.empty", { key: "none" }, none)];
+  const doubt = doubtNote(value, "Orders may be missing, and counts may be wrong.");
+  const lapsed = desk.lapsed.all.map((it) => lapsedCard(desk, it));
+  if (value.total === 0 && lapsed.length === 0) return [only, doubt || h("p.empty", { key: "none" }, "No orders")];
   const card = (/** @type {Tally} */ order) => {
     const { id, text, issuer, applied, pending, unable, left, state, note } = order;
     const all = applied + pending + left;
     const progress = h(
       "span.progress",
       {},
-      h("span", {}, `${number(applied)} of ${number(all)} have it`, isFromAbove(desk, order) && " here"),
+      h("span", {}, `${number(applied)} of ${number(all)} have it`, order.partial && " here"),
       left > 0 && h("b.bad", {}, `${number(left)} moved away`),
       unable > 0 && h("b.bad", {}, `${number(unable)} unable`),
       pending > 0 && h("b.bad", {}, `✕ ${number(pending)} missing it`),
@@ -117,10 +117,23 @@ export function orderList(desk) {
     return button(`order ${state === "standing" ? order.kind : "ended"}`, label, () => open(desk, id), { key: id });
   };
   const orders = value.tallies.toSorted((a, b) => Number(isLive(b)) - Number(isLive(a)));
-  const older = value.total - orders.length;
-  const more =
-    older > 0 && h("p.note", {}, `${count(older, "older order")} not shown. Choose a smaller unit to see them.`);
-  return [doubt, h("div.scroll", { key: "orders" }, only, orders.map(card), more)];
+  const more = unlistedNote(value, "Choose a smaller unit to see them.");
+  return [doubt, h("div.scroll", { key: "orders" }, only, more, lapsed, orders.map(card))];
+}
+
+/**
+ * @param {Desk} desk
+ * @param {{order: Tally, at: import("../feed.js").Moment}} lapsed
+ */
+function lapsedCard(desk, { order, at }) {
+  return h(
+    "div.doubt",
+    { key: `lapsed ${order.id}` },
+    h("p", {}, title(order), " ", quoted(order.text)),
+    h("p", {}, h("b", {}, `${count(order.pending, "device")} may still obey it.`)),
+    h("p", {}, `That was so ${ago(at.elapsed)}, and this node no longer lists it.`),
+    button("small", "Dismiss", () => desk.lapsed.forget(order.id)),
+  );
 }
 
 /**
@@ -143,7 +156,7 @@ export function rollCall(desk, picture) {
   if (!call) return [h("div.roll-call", { key: "call" }, h("nav", {}, back))];
   const { applied, accepted, pending, unable, left } = call;
   const tally = desk.orders.value?.tallies.find(({ id }) => id === call.id);
-  const isOurs = !isFromAbove(desk, call);
+  const wholeOn = call.partial?.whole_on;
   const sizes = {
     pending: pending.length,
     unable: unable.length,
@@ -160,31 +173,37 @@ export function rollCall(desk, picture) {
   );
   const names = desk.part === "silent" ? silent(call) : call[desk.part];
   const words = wordsFor(call, desk.part);
-  const isWhole = isOurs && !call.stale && !call.maybe_left && call.targets > 0;
-  let none = isWhole ? words.none : "This node knows of no one.";
-  if (words === PARTS.pending && left.length > 0) none = "No one else, but those who moved away never got it.";
+  const isCertain = isWhole(call) && !call.maybe_left && call.targets > 0;
+  let none = isCertain ? words.none : "This node knows of no one.";
+  if (isCertain && words === PARTS.pending && left.length > 0)
+    none = "No one else, but those who moved away never got it.";
   const cancel = () => askToCancel(call, Boolean(tally?.clears));
   return [
     h(
       "div.roll-call",
       { key: "call" },
-      h("nav", {}, back, isOurs && call.state === "standing" && button("small", "Cancel order…", cancel)),
+      h(
+        "nav",
+        {},
+        back,
+        mayCancel(picture, call) && call.state === "standing" && button("small", "Cancel order…", cancel),
+      ),
       h("h2", {}, title(call)),
       h("p.words", {}, quoted(call.text)),
       h("p.note", {}, "From ", quoted(call.issuer), tally && ` · issued ${ago(desk.orders.at.aged(tally.age_ms))}`),
       call.note && h("p", { key: "note" }, h("b", {}, call.note)),
       figure(call),
-      !isOurs &&
+      wholeOn &&
         h(
           "p",
           { key: "part" },
           "This counts only ",
           quoted(desk.me),
           ". The whole roll call is on ",
-          quoted(call.issuer),
+          quoted(wholeOn),
           ".",
         ),
-      staleNote(call, "It may be for others too."),
+      doubtNote({ stale: call.stale, unheard: call.unheard }, "It may be for others too."),
       call.maybe_left &&
         h("p", { key: "maybe" }, "Moved away, perhaps before it was given: ", ...someNames(call.maybe_left), "."),
       h("p.note", {}, `${number(accepted)} accepted. A device's receipt is not a person's answer.`),
@@ -196,7 +215,9 @@ export function rollCall(desk, picture) {
 }
 
 /** @param {RollCall} call */
-function figure({ state, targets, applied, pending }) {
+function figure(call) {
+  const { state, targets, applied, pending } = call;
+  if (targets === 0 && !isWhole(call)) return [h("p.figure", {}, "This node knows of no device in its target.")];
   if (targets === 0)
     return [h("p.figure.bad", {}, h("b", {}, "No one"), " has it: no device is known to be in its target.")];
   const [amount, done, words] =
@@ -204,7 +225,7 @@ function figure({ state, targets, applied, pending }) {
       ? [pending.length, targets - pending.length, "may still obey it"]
       : [applied, applied, state === "standing" ? "have it" : "had it"];
   return [
-    h("p.figure", {}, h("b", {}, number(amount)), ` of ${count(targets, "device")} ${words}`),
+    h("p.figure", {}, h("b", {}, number(amount)), ` of ${count(targets, "device")} ${words}`, call.partial && " here"),
     meter(done, targets),
   ];
 }

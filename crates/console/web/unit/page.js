@@ -63,14 +63,18 @@ export function unitPage(contact) {
  * On a narrow screen the banners and maydays scroll out of sight, and only the bar stays.
  * @param {Desk} desk
  */
-function reminder({ contact, fromAbove, maydays }) {
+function reminder(desk) {
+  const { contact, fromAbove, maydays } = desk;
   const open = maydays.value?.total ?? 0;
   const words = [
     contact.isLost && "Not updating",
     contact.isCutOff && "Cut off",
     contact.isStale && "Incomplete",
     contact.status.clashes?.length && "One identity on two radios",
-    fromAbove.length > 0 && "Ordered to evacuate",
+    fromAbove[0] &&
+      (desk.bindsAll(fromAbove[0])
+        ? "Ordered to evacuate"
+        : `${count(fromAbove.length, "evacuation")} within this unit`),
     open > 0 && count(open, "mayday"),
   ].filter(Boolean);
   return words.length > 0 && button("small reminder", `⚠ ${words.join(" · ")}`, () => scrollTo(0, 0));

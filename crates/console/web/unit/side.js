@@ -1,7 +1,7 @@
 // The tabs beside the map.
 
 import { button, h, quoted, redraw } from "../dom.js";
-import { staleNote } from "../doubt.js";
+import { doubtNote } from "../doubt.js";
 import { heard, number } from "../words.js";
 import { orderList, rollCall } from "./orders.js";
 import { People } from "./people.js";
@@ -71,7 +71,7 @@ export function side(desk, picture) {
  */
 function missing(desk, picture, absent) {
   const unit = desk.unit === "ic" ? "the incident" : quoted(desk.unit);
-  const doubt = staleNote(picture, "Others may be missing.");
+  const doubt = doubtNote(picture, "Others may be missing.");
   if (absent.length === 0) {
     const isEmpty = picture.within(desk.unit).length === 0;
     const words = isEmpty ? ["No device is in ", unit, "."] : ["✓ Everyone in ", unit, ` was ${heard(picture.at)}.`];

@@ -1,7 +1,7 @@
 // The chain of command, with who is present in each unit, and the chosen unit's totals.
 
 import { h, quoted, redraw } from "../dom.js";
-import { staleNote } from "../doubt.js";
+import { doubtNote } from "../doubt.js";
 import { age, ago, isDirection, label, number, tier } from "../words.js";
 import { LongList } from "./long-list.js";
 import { remembered } from "./remembered.js";
@@ -159,7 +159,7 @@ function totals(desk, picture) {
     title,
     h("p.figure", {}, h("b", {}, number(summary.present)), ` of ${number(summary.devices)} present`),
     h("p.note", {}, `As of ${ago(at.aged(summary.age_ms))}. Longest unheard: ${age(at.aged(summary.oldest_ms))}.`),
-    staleNote(summary, "These figures may be wrong."),
+    doubtNote(summary, "These figures may be wrong."),
     h("h3", {}, "Capabilities, present or not"),
     capabilities.length > 0 ? h("ul.chips", {}, capabilities) : h("p.note", {}, "None known"),
     readings.length > 0 && h("table", {}, h("thead", {}, h("tr", {}, head)), h("tbody", {}, readings)),

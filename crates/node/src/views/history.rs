@@ -18,7 +18,7 @@ const INBOX_PAGE_MAX: usize = 10_000;
 /// A read that filters looks through no more entries than this, so that it can't hold up an order for long.
 const LOOKED_AT_MAX: usize = 20_000;
 const SCANNED_AT_ONCE: usize = 256;
-/// How many entries of each table `after=recent` goes back.
+/// How many entries of each table `after=recent` goes back. `after=recent:N` goes back N.
 const RECENT: u64 = 100;
 
 impl View<'_> {
@@ -34,8 +34,9 @@ impl View<'_> {
         if cursor == "now" {
             return Ok((present, false));
         }
-        if cursor == "recent" {
-            return Ok((present.map(|count| count.saturating_sub(RECENT)), false));
+        let given = cursor.strip_prefix("recent:").and_then(|count| count.parse().ok());
+        if let Some(back) = given.or((cursor == "recent").then_some(RECENT)) {
+            return Ok((present.map(|count| count.saturating_sub(back)), false));
         }
         let parsed = cursor.split_once('.').and_then(|(start, numbers)| {
             let numbers: Vec<u64> = numbers.split('.').map(|number| number.parse().ok()).collect::<Option<_>>()?;
