@@ -122,11 +122,15 @@ fn moves(facts: &Facts, orders: &Orders, device: NodeId) -> Vec<Move> {
         .iter()
         .filter(|loss| faults.unreadable.touches(loss.killed.saturating_sub(UNREAD_MAX), loss.killed))
     {
+        // Each radio of a name takes a reassignment afresh, so an earlier one's inbox says nothing of this one.
+        let new_radio = faults.losses.iter().rfind(|other| other.is_new_radio && other.killed < loss.killed);
+        let this_radio = new_radio.map_or(0, |other| other.started)..=loss.killed;
         for order in orders.iter().filter(|order| order.sent <= loss.killed) {
             let mut crews = moves.iter().map(|moved| moved.version.value).chain(tree.parent(device));
             let may_bind = order.target == device || crews.any(|crew| tree.contains(order.target, crew));
-            let is_seen =
-                moves.iter().any(|moved| moved.cause == Cause::Order(order.id) && moved.version.done <= loss.killed);
+            let is_seen = moves
+                .iter()
+                .any(|moved| moved.cause == Cause::Order(order.id) && this_radio.contains(&moved.version.done));
             if let Some(value) = destination(order).filter(|_| may_bind && !is_seen) {
                 let version = Version { sent: order.sent, done: loss.killed, certain: false, lost: loss.killed, value };
                 moves.push(Move { version, cause: Cause::Unwitnessed });

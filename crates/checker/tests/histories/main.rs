@@ -14,6 +14,7 @@ mod moves;
 mod presence;
 mod repeats;
 mod roll_calls;
+mod verdicts;
 
 use std::ops::{Range, RangeBounds};
 
