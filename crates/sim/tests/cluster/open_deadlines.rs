@@ -1,0 +1,183 @@
+//! Deadlines that are still missed. Each test is expected to fail, and none rests on one draw of the losses.
+
+use echelon_incident::Settings;
+use echelon_scenario::{CutDirection, Promise, Scenario};
+use echelon_sim::{Cluster, Options, SECOND, run};
+use rand::SeedableRng;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
+
+use crate::maydays::{critical, list};
+use crate::support::*;
+
+/// A fault that shows in one run of five gets past them all once in five billion times.
+const SEEDS: u64 = 100;
+
+/// Plays the scenario with one seed after another, until a run breaks `promise` in these words. Most do so at once, and
+/// the bug counts as fixed only when all the seeds hold.
+#[track_caller]
+fn assert_in_time(bug: &str, promise: Promise, words: &str, text: &str) {
+    for seed in 1..=SEEDS {
+        let scenario = Scenario { seed, ..text.parse().unwrap() };
+        let report = run(&scenario, &Options::default()).unwrap();
+        assert!(!report.has_lasting_wrong(), "seed {seed} is wrong, and not only late:\n{report}");
+        let missed = report.promises[&promise].examples.iter().find(|example| example.contains(words));
+        assert_eq!(missed, None, "bug {bug}, with seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug K24")]
+fn open_an_order_crosses_a_nearly_useless_link_in_a_minute() {
+    let scenario = r#"
+        shape = "1x1x1x2"
+        duration_s = 120
+        load = { events_per_s = 0.1, critical_share = 0, moves_per_h = 0, commands_per_min = 0 }
+        step = [
+            { at_s = 0, do = "link", nodes = "d1", kbps = 2.4, loss = 0.95, delay_ms = 2000 },
+            { at_s = 10, do = "kill", nodes = "d1", for_s = 1 },
+            { at_s = 12, do = "command", nodes = "ic" },
+        ]
+    "#;
+    assert_in_time("K24", Promise::Delivered, "was due in the inbox", scenario);
+}
+
+#[test]
+#[should_panic(expected = "bug K25")]
+fn open_a_restarted_unit_whose_long_uplink_keeps_failing_is_current_in_a_minute() {
+    let scenario = r#"
+        shape = "2x2x1x2"
+        duration_s = 150
+        link = { kbps = 9.6, loss = 0.4, duplex = "half", delay_ms = 600 }
+        load = { events_per_s = 0.1, critical_share = 0, moves_per_h = 0, commands_per_min = 10 }
+        step = [
+            { at_s = 30, do = "kill", nodes = "d1", for_s = 5 },
+            { at_s = 38, every_s = 25, times = 5, do = "cut_uplink", nodes = "d1", for_s = 18 },
+        ]
+    "#;
+    assert_in_time("K25", Promise::CaughtUp, "as stale, after 60 s", scenario);
+}
+
+#[test]
+#[should_panic(expected = "bug K25")]
+fn open_a_whole_incident_on_long_links_settles_in_a_minute_after_a_restart() {
+    let scenario = r#"
+        shape = "2x2x1x2"
+        duration_s = 20
+        link = { delay_ms = 2000 }
+        load = { events_per_s = 0.1, critical_share = 0, moves_per_h = 0, commands_per_min = 10 }
+        step = [
+            { at_s = 15, do = "kill", nodes = ["ic", "d1", "d2"] },
+            { at_s = 15, do = "kill", nodes = { tier = "strike", count = 4 } },
+            { at_s = 15, do = "kill", nodes = { tier = "crew", count = 4 } },
+            { at_s = 15, do = "kill", nodes = { tier = "device", count = 8 } },
+        ]
+    "#;
+    assert_in_time("K25", Promise::CaughtUp, "still catching up", scenario);
+}
+
+/// By the promises' count the 400 maydays are 24 kB, which earns no extension.
+#[test]
+#[should_panic(expected = "bug K26")]
+fn open_an_emptied_crew_and_its_device_have_their_team_s_maydays_in_a_minute() {
+    let scenario = r#"
+        shape = "1x1x2x1"
+        duration_s = 240
+        link = { kbps = 9.6, duplex = "half" }
+        load = { events_per_s = 0.1, critical_share = 0, moves_per_h = 0, commands_per_min = 0 }
+        step = [
+            { at_s = 1, do = "burst", kind = "mayday", nodes = "d1-s1-c2", count = 400, over_s = 150, text_bytes = 0 },
+            { at_s = 239, do = "kill", nodes = ["d1-s1-c1", "d1-s1-c1-u1"], disk = "empty" },
+        ]
+    "#;
+    assert_in_time("K26", Promise::Critical, "ended without the mayday", scenario);
+}
+
+#[test]
+#[should_panic(expected = "bug K28")]
+fn open_a_flood_from_a_device_that_keeps_moving_crosses_slow_links_in_time() {
+    let scenario = r#"
+        shape = "1x2x1x2"
+        duration_s = 70
+        link = { kbps = 9.6, duplex = "half" }
+        load = { events_per_s = 3, critical_share = 0, moves_per_h = 0, commands_per_min = 10 }
+        step = [
+            { at_s = 5, do = "burst", nodes = "d1-s1-c1-u1", count = 250 },
+            { at_s = 10, every_s = 5, times = 10, do = "move", nodes = "d1-s1-c1-u1", to = "any" },
+        ]
+    "#;
+    assert_in_time("K28", Promise::Critical, "was due at ic", scenario);
+}
+
+#[test]
+#[should_panic(expected = "bug K29")]
+fn open_ic_has_the_lower_units_roll_calls_in_time_across_a_nearly_full_uplink() {
+    let scenario = r#"
+        shape = "1x4x2x2"
+        duration_s = 120
+        neighbours = false
+        link = { kbps = 4.8, duplex = "half" }
+        load = { events_per_s = 1, critical_share = 0, moves_per_h = 0, commands_per_min = 15 }
+        step = [{ at_s = 5, do = "cut", nodes = "d1", for_s = 25 }]
+    "#;
+    assert_in_time("K29", Promise::Converged, "times as applied, pending and left", scenario);
+}
+
+/// One crew has lost its way down, and the crew that its devices have turned to loses its own just before an order.
+#[test]
+#[should_panic(expected = "bug K32")]
+fn open_an_order_whose_age_is_held_up_is_no_repeat() {
+    let scenario = r#"
+        shape = "1x1x3x4"
+        duration_s = 60
+        neighbours = false
+        load = { moves_per_h = 0, commands_per_min = 0 }
+        step = [
+            { at_s = 4, do = "kill", nodes = "d1-s1-c3", for_s = 3 },
+            { at_s = 5, do = "cut_uplink", nodes = "d1-s1-c3", direction = "down" },
+            { at_s = 35, do = "cut_uplink", nodes = "d1-s1-c1", direction = "down" },
+            { at_s = 35.2, do = "command", kind = "notice", nodes = "d1" },
+        ]
+    "#;
+    assert_in_time("K32", Promise::OnceInOrder, "needlessly", scenario);
+}
+
+/// Moves have shuffled the division, and all its teams but one then reach it round their ring.
+#[test]
+#[should_panic(expected = "bug K30")]
+fn open_devices_on_a_long_detour_show_as_present_after_a_minute() {
+    for seed in 1..=5 {
+        let (mut cluster, mut random) = (Cluster::ready("1x40x1x2", seed), ChaCha8Rng::seed_from_u64(seed));
+        let names = cluster.names();
+        let with_parts = |parts| names.iter().filter(|name| name.split('-').count() == parts).collect::<Vec<_>>();
+        let crews = with_parts(3);
+        for device in with_parts(4) {
+            let crew = crews.choose(&mut random).unwrap();
+            cluster.walk(device, crew);
+            cluster.at(device).call(place(crew)).unwrap();
+        }
+        let absent =
+            |cluster: &mut Cluster| cluster.at("ic").roster("d1").members.iter().filter(|one| !one.present).count();
+        cluster.run_for(MINUTE);
+        cluster.expect("all are present", |cluster| absent(cluster) == 0);
+        with_parts(2)[1..].iter().for_each(|team| _ = cluster.cut_uplink(team, CutDirection::Both));
+        cluster.run_for(MINUTE);
+        for _ in 0..12 {
+            assert_eq!(absent(&mut cluster), 0, "bug K30, with seed {seed}");
+            cluster.run_for(5 * SECOND);
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug K31")]
+fn open_with_no_strike_team_and_no_ring_another_crew_gets_all_of_a_caller_s_maydays() {
+    const MAYDAYS: u64 = 100;
+    let mut cluster = ready_with("1x1x2x1", Settings { neighbours: false, ..Settings::default() });
+    cluster.kill(STRIKE);
+    cluster.run_for(MINUTE);
+    (0..MAYDAYS).for_each(|_| _ = cluster.at(DEVICE).emit(critical("mayday", "trapped")));
+    cluster.run_for(MINUTE);
+    assert_eq!(list(&mut cluster, CREW).total, MAYDAYS);
+    assert_eq!(list(&mut cluster, "d1-s1-c2-u1").total, MAYDAYS, "bug K31");
+}
