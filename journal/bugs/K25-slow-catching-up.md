@@ -61,3 +61,9 @@ More copies on idle links with a round trip of 600 ms or more. A unit that start
 In `catching_up`: `a_start_catches_up_on_a_detour_though_its_parent_keeps_coming_and_going` and `the_first_summary_of_a_start_waits_at_no_hop`.
 In the crates: `an_idle_long_link_repeats_all_that_is_on_its_way_in_the_time_of_one_copy` and
 `the_trips_that_one_pause_has_lengthened_are_not_taken_for_the_link_s`. Taking turns and the 48 questions have no test of their own.
+
+Two tests in `open_deadlines` show what is left, and are expected to fail. Each was late in 20 runs of 20:
+
+- `open_a_restarted_unit_whose_long_uplink_keeps_failing_is_current_in_a_minute`.
+- `open_a_whole_incident_on_long_links_settles_in_a_minute_after_a_restart`, which has 2 s of delay. With 600 ms, on half-duplex 9.6 kbps that loses 40%,
+  such a restart was late in 2 runs of 3 under a busy load, and in none of 6 under a light one.

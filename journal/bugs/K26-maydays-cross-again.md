@@ -32,3 +32,6 @@ and brings under 10,000.
 
 ## Test
 `bulk::maydays_do_not_cross_a_link_again_when_their_caller_comes_back`, and `bulk::a_mover_s_card_goes_up_with_its_first_maydays_only`.
+
+`open_deadlines::open_an_emptied_crew_and_its_device_have_their_team_s_maydays_in_a_minute` shows what is left, and is expected to fail.
+With 400 maydays on half-duplex 9.6 kbps, it was late in 20 runs of 20.

@@ -1,0 +1,30 @@
+Status: partly fixed
+
+# K31: A caller tells other crews only of its newest maydays
+
+## Found by
+It is the journal's own.
+
+## How it showed
+With its strike team dead and no ring, a device raised 100 maydays. A minute later its own crew had them all, and a device of the next crew had 32.
+
+The journal also said that an empty disk takes minutes to get hundreds of a device's starts.
+
+## Cause
+A caller sends its newest 16 maydays over its spare links, and no comparison runs on those (`sync/maydays.rs`). Readings carried one start of a device
+in each round trip.
+
+## Fix
+None yet for the maydays. The newest always arrives, so the caller is listed.
+
+The starts had been mended already, by [plain items](../critical-events.md). With 300 starts and 600 ms of delay on every link, an emptied unit had
+them all in 28 to 39 s, in two runs for each tier. The device itself took 59 and 60 s, so more starts would take it over a minute.
+
+## What failed
+No fix was tried.
+
+## Cost
+None, as nothing has changed.
+
+## Test
+`open_deadlines::open_with_no_strike_team_and_no_ring_another_crew_gets_all_of_a_caller_s_maydays` is expected to fail. No test times the starts.

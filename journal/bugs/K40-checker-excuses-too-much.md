@@ -1,0 +1,34 @@
+Status: open
+
+# K40: The checker and the audit excuse too much
+
+## Found by
+A model that read the checker and the audit against the promises.
+
+## How it showed
+The checker passed a product with many bugs. We wrote two wrong histories that it still excuses:
+
+- An order stands for three minutes with a path, never arrives, and expires. That is only late, and so no fault in a run with a bad link.
+- A radio joins a team that it can't hear, and gets an order 100 s late, though no link to its old crew is down. No deadline is counted as missed.
+
+## Cause
+A missed deadline is wrong only if the order still stands at the check. A device's links are taken to be those of its present strike team, as
+scenarios move its range with its move. So no run can show [bug 101](101-reassigned-out-of-range.md).
+
+## Fix
+None yet. An order that had a steady path for well over its deadline and never came could be wrong. Scenarios need a step that moves a radio's range
+by itself.
+
+Three more excuses were reported: a radio's code for a target or an origin, `unheard` after a move, and repeats on a resumed stream. A
+[review](../test-review.md#the-reviewers-own-changes) has narrowed them, and we did not test what is left. A code may still stand for a name until the
+check.
+
+## What failed
+No fix was tried.
+
+## Cost
+None, as nothing has changed.
+
+## Test
+`open_an_order_that_never_arrives_is_wrong_though_it_has_expired` and `open_a_mover_is_owed_an_order_through_the_crew_that_it_still_hears`, in the
+checker's `verdicts`, are expected to fail.
