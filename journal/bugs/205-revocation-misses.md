@@ -17,16 +17,19 @@ Enrolment waited until `ic` had heard every unit, and revocation did not. So it 
 In K11 the only copy is destroyed.
 
 ## Fix
-A revocation needs a current roster too, and is refused with `catching_up` and the names of the unheard units until then.
+A revocation that is made before every unit has been heard takes effect at once, and stays *open* in a row of its own. While it is open, `ic` also revokes any
+radio of that name that turns up. No one is enrolled meanwhile, so such a radio can only be from a lost disk.
 
 For K11, `revoke` now says when no division is in reach, and so that only one disk has the change.
 
 ## What failed
+The first fix refused a revocation until the roster was current, as an enrolment is. A model that tested it from outside destroyed a crew's node, switched its stolen radio off,
+and rebooted the relays above. That crew could then be heard only through the stolen radio, so no radio could ever be revoked again. That was worse than the bug.
+
 These were judged on paper.
 
 - **Revoke the known radios, and refuse all the same.** That shuts a stolen radio out sooner. But a refused write would have had an effect, which
   clients and the checker rely on never happening.
-- **Remember the name, and revoke whatever replacement turns up.** It needs a row of its own, and is lost with the next old disk.
 - **Revoke a radio and all its heirs by one record.** No node could tell a lost replacement from one that was enrolled after the revocation, as
   released enrolments don't say whether their predecessor had been revoked.
 - **For K11, wait for a second disk before replying.** A cut-off `ic` could then revoke no one, and the change would still be on its disk, neither made nor refused.
@@ -34,8 +37,10 @@ These were judged on paper.
 K11 can't be repaired afterwards. With the disk gone, every node is in the state that it would have had if nothing had been revoked.
 
 ## Cost
-Availability. After `ic` restarts, no radio can be revoked while any unit has yet to be heard, such as a team behind a ridge. No bytes.
+Records 3 has the table `V`, which `ic` reads once a second while it has rows. Those rows are on one disk, so they are lost as K11's revocation is.
+A backup that is taken while one is open brings it back. If the name has been given a new radio since, that radio is then revoked too, is told so, and must be
+enrolled again. We saw this by reading, and took it as the lesser risk.
 
 ## Test
-`revoke::an_old_disk_revokes_no_one_until_it_knows_which_radio_has_the_name`. K11 is the expected failure
+`revoke::a_revocation_on_an_old_disk_shuts_out_the_replacement_that_it_had_lost`. K11 is the expected failure
 `revoke::open_a_revocation_outlives_the_disk_of_an_ic_that_is_cut_off`.

@@ -15,12 +15,14 @@ Each check matched the one spelling that had been seen. A swallowed cell had to 
 letter, and only four invisible characters were dropped.
 
 ## Fix
-- A cell is refused if any of its later lines reads as a row of this roster: it reaches every tier's column, and has the header's length or a known division.
+- A row is refused if, without its quotation marks, two of its lines read as rows of this roster: each has the header's length, or two units that other rows name.
 - Any row that names all four tiers is a header. It is passed over if its columns are the first header's, and refused if not.
 - Quotation marks after a space are taken as quoting, and marks of direction are dropped. Joiners and variation selectors belong in some scripts, so they
   stay, but two units that differ only by them are refused as one unit spelled in two ways.
 
 ## What failed
+- At first each cell's later lines were judged alone. A model that tested that from outside showed that it missed a swallowed row when the notes were not the last
+  column, and refused a note with the line `A, B, C, D`.
 - Refusing every cell with a line break would refuse the notes that spreadsheets really save.
 - Dropping more characters in `name::tidy` would change the hashes in released directories. So the roster's reader drops them.
 

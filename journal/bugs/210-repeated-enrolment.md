@@ -16,9 +16,12 @@ the folder can be made comes before the call, so that no key is killed in vain, 
 
 ## Fix
 `ic` refuses a repeat whose radio has been retired since, with `conflict`. The folder is made beside its place and renamed, and its predecessor is set aside only then.
-It keeps the idempotency key in `enrolment.id`, by which a repeat knows it.
+It keeps the request and its reply in `enrolment.json`, and a repeat that finds them there does not call `ic` at all.
 
 ## What failed
+At first such a repeat only skipped the check that the radio is not running. A model that tested that from outside restored `ic`, which had then lost the key,
+took the repeat for a new replacement, and revoked the running radio.
+
 Letting any `--key` pass over an existing folder was rejected: a new key with `--replace` would kill the running radio, and then have nowhere to write.
 
 ## Cost

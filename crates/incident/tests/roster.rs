@@ -49,10 +49,14 @@ fn no_row_is_invented_or_set_apart_by_how_it_was_typed() {
         "DIVISION,Strike Team,CREW,Call Sign,Notes\nA,S,Tahoe,E2,",
         "A,S, \"Tahoe\",E2,",
         "A,S,Tahoe\u{200e},E2,",
+        "A,S,Tahoe,E2,\"\nBring water, food\"",
+        "A,S,Tahoe,E2,\"Covers divisions\nA, B, C, D\"",
         "A,S,Tahoe,E2,\"needs:\nfuel, water, food, gloves\"",
     ] {
         assert_eq!(read(format!("{HEADER},notes\nA,S,Tahoe,E1,\n{second}")).unwrap().tree, clean, "{second}");
     }
+    let swallowed = "division,strike_team,crew,notes,device\nA,S,C,\"Big Jim,E1\nA,S,C,hose 3\",E2";
+    assert!(read(swallowed).unwrap_err().starts_with("row 2: a lone quotation mark"));
     let ics = "Request #,Division/Group,Strike Team/Task Force,Resource Name,Radio Call Sign";
     assert_eq!(read(format!("{ics}\nE-14.1,A,S,Tahoe,E1\nE-14.2,A,S,Tahoe,E2")).unwrap().tree, clean);
 }

@@ -45,12 +45,17 @@ pub fn enrol(args: EnrolArgs) -> Result<()> {
     let session = args.session.open()?;
     let device = name::tidy(&args.device);
     anyhow::ensure!(!device.is_empty(), "the name is empty; give the device's call sign");
-    let spare = SpareFolder::prepare(&args.session.target.dir, &device, args.out.as_deref(), args.key.key.as_deref())
-        .with_context(|| format!("{device:?} was not enrolled, as its folder can't be made"))?;
     let capabilities = (!args.capabilities.is_empty()).then(|| args.capabilities.into_iter().collect());
-    let device = NewDevice { device, crew: args.crew, kind: args.kind, capabilities, replace: args.replace };
-    let enrolled = call!(session, Request::Enrol { device, key: args.key.key } => Enrolled)?;
-    let folder = spare.fill(&enrolled.key, args.listen).context(
+    let new =
+        NewDevice { device: device.clone(), crew: args.crew, kind: args.kind, capabilities, replace: args.replace };
+    let keyed = args.key.key.as_ref().map(|key| serde_json::to_string(&(key, &new))).transpose()?;
+    let spare = SpareFolder::prepare(&args.session.target.dir, &device, args.out.as_deref(), keyed)
+        .with_context(|| format!("{device:?} was not enrolled, as its folder can't be made"))?;
+    let enrolled = match spare.first_result() {
+        Some(enrolled) => enrolled,
+        None => call!(session, Request::Enrol { device: new, key: args.key.key } => Enrolled)?,
+    };
+    let folder = spare.fill(&enrolled, args.listen).context(
         "the device was enrolled, but has no folder; repeat this with the same --key, or enrol it again with --replace",
     )?;
     session.show(&enrolled, |enrolled| {

@@ -4,13 +4,14 @@ use std::fs::{self, File};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
+use echelon_api::Enrolled;
 use echelon_incident::{Credentials, Incident, Tier};
 
 use super::files::{self, At, FolderError};
 use super::{AddressBook, Endpoints, NodeFolder};
 
-/// In a folder whose enrolment had an idempotency key, so that a repeat can tell the folder for its own.
-const REQUEST_KEY: &str = "enrolment.id";
+/// In a folder whose enrolment had an idempotency key, the request and its reply.
+const RECEIPT: &str = "enrolment.json";
 
 /// Made before the device is enrolled, so that what can go wrong does so before any key has been killed.
 pub struct SpareFolder {
@@ -20,38 +21,45 @@ pub struct SpareFolder {
     folder: NodeFolder,
     /// The lock on the folder of the radio that had the name, if this one takes its place.
     predecessor: Option<File>,
-    request_key: Option<String>,
+    request: Option<String>,
 }
 
 impl SpareFolder {
-    /// `dir` has the shared files. Without `out`, the folder takes its place among the nodes of `dir`. `request_key` is the
-    /// enrolment's idempotency key.
-    pub fn prepare(dir: &Path, name: &str, out: Option<&Path>, request_key: Option<&str>) -> Result<Self, FolderError> {
+    /// `dir` has the shared files. Without `out`, the folder takes its place among the nodes of `dir`. `request` spells out an
+    /// enrolment that has an idempotency key.
+    pub fn prepare(dir: &Path, name: &str, out: Option<&Path>, request: Option<String>) -> Result<Self, FolderError> {
         let incident = files::read_incident(dir)?;
         let book = AddressBook::read(&dir.join(files::ADDRESSES), &incident.founding)?;
         let old = NodeFolder::named(dir, name).filter(|_| out.is_none());
         let has_predecessor = old.is_some();
         let folder =
             old.or(out.map(|out| NodeFolder(out.to_owned()))).unwrap_or_else(|| NodeFolder::in_incident(dir, name));
-        let is_repeat =
-            request_key.is_some() && fs::read_to_string(folder.path().join(REQUEST_KEY)).ok().as_deref() == request_key;
-        let mut predecessor = None;
-        if has_predecessor {
+        let mut spare = Self { dir: dir.to_owned(), incident, book, folder, predecessor: None, request };
+        let path = spare.folder.path();
+        if spare.first_result().is_some() {
+            return Ok(spare);
+        } else if has_predecessor {
             let busy = "a node of this name is running; give a new device another name, or to replace that radio, \
                         stop it or name another folder with --out";
-            predecessor =
-                folder.claim().map(Some).or_else(|_| if is_repeat { Ok(None) } else { Err(busy) }).at(folder.path())?;
-        } else if !is_repeat {
-            fs::create_dir(folder.path()).and_then(|()| fs::remove_dir(folder.path())).at(folder.path())?;
+            spare.predecessor = Some(spare.folder.claim().map_err(|_| busy).at(path)?);
+        } else {
+            fs::create_dir(path).and_then(|()| fs::remove_dir(path)).at(path)?;
         }
-        let request_key = request_key.map(str::to_owned);
-        Ok(Self { dir: dir.to_owned(), incident, book, folder, predecessor, request_key })
+        Ok(spare)
     }
 
-    /// `key` is what the enrolment returned. A folder that takes another's place keeps its addresses. It appears whole or
+    /// If this very request has made the folder. `ic` must then not be asked: a restored one would take the request for a new
+    /// one, and revoke that folder's radio.
+    pub fn first_result(&self) -> Option<Enrolled> {
+        let (request, enrolled): (String, Enrolled) =
+            serde_json::from_slice(&fs::read(self.folder.path().join(RECEIPT)).ok()?).ok()?;
+        (Some(request) == self.request).then_some(enrolled)
+    }
+
+    /// A folder that takes another's place keeps its addresses. It appears whole or
     /// not at all.
-    pub fn fill(&self, key: &str, listen: Option<SocketAddr>) -> Result<&NodeFolder, FolderError> {
-        let credentials = Credentials::from_text(key).filter(|credentials| self.incident.owns(credentials));
+    pub fn fill(&self, enrolled: &Enrolled, listen: Option<SocketAddr>) -> Result<&NodeFolder, FolderError> {
+        let credentials = Credentials::from_text(&enrolled.key).filter(|credentials| self.incident.owns(credentials));
         let credentials = credentials.ok_or("the node that was called is of another incident").at(&self.dir)?;
         let path = self.folder.path();
         // The enrolment was a repeat, and its folder may have a disk by now.
@@ -71,8 +79,9 @@ impl SpareFolder {
         for name in files::SHARED {
             fs::copy(self.dir.join(name), draft.path().join(name)).at(&path.join(name))?;
         }
-        if let Some(request_key) = &self.request_key {
-            files::write_new(&draft.path().join(REQUEST_KEY), files::SECRET, request_key)?;
+        if let Some(request) = &self.request {
+            let receipt = serde_json::to_vec(&(request, enrolled)).expect("a reply serialises");
+            files::write_new(&draft.path().join(RECEIPT), files::SECRET, receipt)?;
         }
         files::sync_folder(draft.path())?;
         if self.predecessor.is_some() {

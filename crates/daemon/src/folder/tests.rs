@@ -93,21 +93,22 @@ fn a_claim_outlasts_the_removal_of_data() {
     folder.claim().unwrap();
 }
 
-fn enrolled_key(ic: &NodeFolder) -> String {
+fn enrolled(ic: &NodeFolder) -> echelon_api::Enrolled {
     let (incident, credentials) = ic.identity().unwrap();
     let device = NodeId(incident.tree.spares_in(NodeId(3)).iter().next().unwrap());
     let (name, kind) = ("Drone".to_owned(), String::new());
     let newcomer =
         Newcomer { device, name, kind, capabilities: Default::default(), replaces: Vec::new(), moves: Vec::new() };
-    credentials.for_newcomer(Amendment::sign(Change::Enrol(newcomer.into()), &credentials).into()).to_text()
+    let key = credentials.for_newcomer(Amendment::sign(Change::Enrol(newcomer.into()), &credentials).into()).to_text();
+    echelon_api::Enrolled { device: "Drone".to_owned(), crew: "d1-s1-c1".to_owned(), replaced: false, key }
 }
 
 #[test]
 fn an_enrolment_that_is_repeated_makes_its_folder_whole_and_then_leaves_it_alone() {
     let (temp, dir) = incident();
     let (key, card, book) =
-        (enrolled_key(&dir.node(NodeId(0))), temp.path().join("card"), temp.path().join("addresses.txt"));
-    let prepare = |request| SpareFolder::prepare(temp.path(), "Drone", Some(&card), Some(request));
+        (enrolled(&dir.node(NodeId(0))), temp.path().join("card"), temp.path().join("addresses.txt"));
+    let prepare = |request: &str| SpareFolder::prepare(temp.path(), "Drone", Some(&card), Some(request.to_owned()));
     let (first, addresses) = (prepare("k").unwrap(), fs::read(&book).unwrap());
     fs::remove_file(&book).unwrap();
     assert!(first.fill(&key, None).is_err() && !card.exists(), "half a folder would pass for a whole one");
@@ -116,5 +117,10 @@ fn an_enrolment_that_is_repeated_makes_its_folder_whole_and_then_leaves_it_alone
     let token = || fs::read(prepare("k").unwrap().fill(&key, None).unwrap().path().join("api.token")).unwrap();
     assert_eq!(token(), token());
     assert!(card.join("addresses.txt").exists());
+    assert_eq!(
+        prepare("k").unwrap().first_result(),
+        Some(key),
+        "a restored ic would take the repeat for a new request"
+    );
     assert!(problem(prepare("another")).contains("exists"));
 }

@@ -16,8 +16,8 @@ pub struct Row {
     pub cells: Vec<String>,
     /// Whether a quotation mark that was meant as a ditto has opened a cell, or one that was meant to open a cell has not.
     has_stray_mark: bool,
-    /// The later lines of its cells, each split as a row would be.
-    inner_lines: Vec<Vec<String>>,
+    /// If it has several lines, each as the row that it would be without quotation marks.
+    lines: Vec<Vec<String>>,
 }
 
 impl Row {
@@ -71,12 +71,16 @@ impl Sheet {
 /// this roster. The header is the first row.
 fn find_swallower(rows: &[Row]) -> Option<&Row> {
     let (header, tiers) = (&rows[0], columns::tier_positions(&rows[0]).expect("the header has every tier"));
-    let divisions: HashSet<&str> = rows.iter().map(|row| row.cell(tiers[0])).collect();
-    let is_row = |line: &Vec<String>| {
-        let is_known = |division: &str| divisions.contains(division) || ditto::is_ditto(division);
-        tiers.iter().all(|&index| index < line.len()) && (line.len() == header.cells.len() || is_known(&line[tiers[0]]))
+    let units = || tiers[..TIERS.len() - 1].iter().copied();
+    let known: HashSet<(usize, &str)> =
+        rows.iter().flat_map(|row| units().map(|index| (index, row.cell(index)))).collect();
+    let is_row = |line: &&Vec<String>| {
+        let is_known = |&index: &usize| {
+            line.get(index).is_some_and(|unit| known.contains(&(index, unit)) || ditto::is_ditto(unit))
+        };
+        units().filter(is_known).count() > 1 || line.len() == header.cells.len()
     };
-    rows.iter().find(|row| row.has_stray_mark || row.inner_lines.iter().any(is_row))
+    rows.iter().find(|row| row.has_stray_mark || row.lines.iter().filter(is_row).count() > 1)
 }
 
 /// Text that is pasted from mail brings marks of direction with it. After a space, CSV takes a quotation mark for text.
@@ -107,19 +111,20 @@ fn rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
         // The reader passes over empty lines, but a spreadsheet counts them.
         let start = record.position().map_or(0, |position| position.byte() as usize);
         number += 1 + text.as_bytes()[start..].iter().take_while(|&&byte| byte == b'\n').count();
-        let borders = [char::from(delimiter), '\n'];
+        let border = char::from(delimiter);
         let has_stray_mark = |cell: &str| {
             let text = cell.trim_matches(' ');
             let is_left_open =
                 cell.starts_with(' ') && text.starts_with('"') && text.len() > 1 && text.matches('"').count() == 1;
-            is_left_open || (text.starts_with(borders) && text.contains(borders[0]))
+            is_left_open || text.starts_with(border)
         };
-        let inner_lines = record.iter().flat_map(|cell| cell.lines().skip(1));
+        let unquoted = record.iter().collect::<Vec<_>>().join(&border.to_string());
+        let lines = unquoted.split('\n').filter(|_| unquoted.contains('\n'));
         Row {
             number,
             cells: record.iter().map(tidy).collect(),
             has_stray_mark: record.iter().any(has_stray_mark),
-            inner_lines: inner_lines.map(|line| line.split(borders[0]).map(tidy).collect()).collect(),
+            lines: lines.map(|line| line.split(border).map(tidy).collect()).collect(),
         }
     })
 }

@@ -58,6 +58,7 @@ pub fn mend_salvaged(
     let tree = &incident.tree;
     mending.keep(Table::Catalogue, |_, _: Entries| true)?;
     mending.keep(Table::Amendments, |_, amendment: Arc<Amendment>| amendment.is_well_formed(incident))?;
+    mending.keep(Table::OpenRevocations, |_, radio: NodeId| tree.is_device(radio))?;
     mending.keep(Table::Cards, |_, row| sound::card(incident, &row))?;
     mending.keep(Table::Receipts, |_, row| sound::receipts(tree, &row))?;
     mending.keep(Table::Sweeps, |_, (stream, _): (StreamId, Arc<Sweep>)| tree.is_unit(stream.issuer))?;

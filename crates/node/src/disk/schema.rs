@@ -26,6 +26,8 @@ pub enum Table {
     /// For each earlier start, the [`Counts`] that it left.
     Starts = b'B',
     Amendments = b'A',
+    /// The radios that `ic` revoked before it had heard every unit. A lost disk may have replaced them.
+    OpenRevocations = b'V',
     Cards = b'C',
     Commands = b'O',
     Receipts = b'R',

@@ -66,6 +66,9 @@ impl Drafting<'_> {
         if std::mem::take(&mut self.own.inbox_may_grow) && self.is_device {
             self.draft_inbox(&mut draft);
         }
+        if std::mem::take(&mut self.own.reviews_revocations) {
+            self.review_open_revocations(&mut draft);
+        }
         let hash = |request: &Request| key_of(request).map(|key| KeyHash::from(blake3::hash(key.as_bytes())));
         // A retry waits for the batch that has its first try.
         while draft.own.acknowledgments.len() < BATCH_WRITES_MAX
@@ -83,6 +86,7 @@ impl Drafting<'_> {
                 },
             }
         }
+        self.own.has_no_open_revocation &= !draft.amends;
         if let Some(track) = &draft.track {
             draft.own.writes.push(put(Row::Track(self.own_track).key(), &(self.own_track, track)));
         }

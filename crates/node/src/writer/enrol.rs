@@ -9,10 +9,15 @@ use echelon_incident::{Amendment, AmendmentId, Change, Heritage, Newcomer, NodeI
 use super::Draft;
 use super::Drafting;
 use crate::client::{Outcome, bad_request};
-use crate::disk::{Effect, Row, put};
+use crate::disk::{Effect, Row, Table, put};
+use crate::{DiskError, Write};
 
 fn conflict(message: String) -> ApiError {
     ApiError::new(ErrorCode::Conflict, message)
+}
+
+fn open_revocation(radio: NodeId) -> Vec<u8> {
+    Table::OpenRevocations.nth(radio.0.into())
 }
 
 fn tidy(what: &str, text: &str) -> Outcome<String> {
@@ -87,6 +92,10 @@ impl Drafting<'_> {
         let name = tidy("name", &new.device)?;
         let replaces = self.radios_named(&name)?;
         self.require_current_roster()?;
+        if !self.open_revocations()?.is_empty() {
+            let message = "this node is finishing a revocation; nothing was changed. Try again in a moment";
+            return Err(ApiError::new(ErrorCode::CatchingUp, message));
+        }
         let last = replaces.last().copied();
         match last {
             _ if name.is_empty() => return Err(bad_request("the name is empty; give the device's call sign")),
@@ -148,12 +157,43 @@ impl Drafting<'_> {
         Revocation { device }: &Revocation,
     ) -> Outcome<Revocation> {
         let radios = self.radios_named(device)?;
-        self.require_current_roster()?;
+        if radios.is_empty() {
+            self.require_current_roster()?;
+        }
         let last = *radios.last().ok_or_else(|| self.unknown_name(device))?;
         for radio in radios.into_iter().filter(|&radio| radio == last || self.replica.is_on_roster(radio)) {
             self.draft_amendment(draft, Change::Revoke(radio));
         }
+        // A stolen radio can't wait for every unit to be heard, as its own silence may be what keeps one unheard.
+        if !self.unheard(self.me).is_empty() {
+            draft.own.writes.push(put(open_revocation(last), &last));
+        }
         Ok(Revocation { device: self.name(last) })
+    }
+
+    fn open_revocations(&self) -> Result<Vec<NodeId>, DiskError> {
+        let mut radios = Vec::new();
+        self.saver.scan(Table::OpenRevocations, 0, u64::MAX, |radio| {
+            radios.push(radio);
+            true
+        })?;
+        Ok(radios)
+    }
+
+    /// No radio is enrolled while a revocation is open. So any that turns up under its name is from a lost disk, and was meant.
+    pub(super) fn review_open_revocations(&mut self, draft: &mut Draft) {
+        let Ok(open) = self.open_revocations() else { return };
+        self.own.has_no_open_revocation = open.is_empty();
+        let is_current = self.progress.ready && self.unheard(self.me).is_empty();
+        for radio in open {
+            let heirs = self.replica.namesakes(&self.name(radio)).into_iter();
+            for heir in heirs.filter(|&heir| self.incident.tree.is_device(heir) && self.replica.is_on_roster(heir)) {
+                self.draft_amendment(draft, Change::Revoke(heir));
+            }
+            draft.own.writes.extend(is_current.then(|| Write::Delete { key: open_revocation(radio) }));
+        }
+        // Clients' writes need not wait for these, as no enrolment is among them.
+        draft.amends = false;
     }
 
     fn draft_amendment(&self, draft: &mut Draft, change: Change) -> Arc<Amendment> {

@@ -82,6 +82,8 @@ impl Writing<'_> {
         self.lose_patience();
         self.outrun_lost_cards();
         self.seek_proof();
+        self.own.reviews_revocations =
+            self.sync.incident.tree.is_command(self.sync.me) && !self.own.has_no_open_revocation;
     }
 
     /// Every arm that does not return has the inbox looked at again, and the empty ones do no more than that.

@@ -35,6 +35,10 @@ pub struct Own {
     /// stands, by sending it or in a comparison. One that the neighbour has only from this device stays here.
     pub(super) unconfirmed: BTreeSet<CommandId>,
 
+    /// On `ic`: whether the disk is known to have no open revocation, and whether a look at them is due.
+    pub(super) has_no_open_revocation: bool,
+    pub(super) reviews_revocations: bool,
+
     pub card: OwnCard,
 }
 
@@ -56,7 +60,7 @@ impl Own {
 
     /// After a refused batch, the inbox waits until the disk may be tried again.
     pub fn has_work(&self, may_retry: bool) -> bool {
-        !self.requests.is_empty() || (self.inbox_may_grow && may_retry)
+        !self.requests.is_empty() || ((self.inbox_may_grow || self.reviews_revocations) && may_retry)
     }
 
     pub fn enter(&mut self, line: &InboxLine) {

@@ -105,6 +105,15 @@ fn open_a_second_start_does_not_make_a_radio_s_copy_true() {
     assert_eq!(cluster.at(DEVICE).entries_for(&id), [], "bug 116");
 }
 
+/// To the radio and its crew, this history looks like the one in which the order has been cancelled.
+#[test]
+#[should_panic(expected = "bug 126")]
+fn open_a_radio_shows_the_standing_order_that_it_has_carried_to_a_cut_off_crew() {
+    let (mut cluster, id) = join_with_an_old_copy(false);
+    cluster.run_for(MINUTE);
+    assert_eq!(cluster.at(DEVICE).entries_for(&id), [EntryType::Repeat], "bug 126");
+}
+
 #[test]
 fn a_copy_that_no_unit_vouches_for_holds_up_no_later_order() {
     let (mut cluster, first) = join_with_an_old_copy(false);

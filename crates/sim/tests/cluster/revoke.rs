@@ -257,7 +257,7 @@ fn a_radio_is_retired_by_nothing_but_ics_signature_on_its_own_retirement() {
 }
 
 #[test]
-fn an_old_disk_revokes_no_one_until_it_knows_which_radio_has_the_name() {
+fn a_revocation_on_an_old_disk_shuts_out_the_replacement_that_it_had_lost() {
     let mut cluster = cluster();
     let old = cluster.snapshot("ic");
     cluster.kill(DEVICE);
@@ -266,15 +266,19 @@ fn an_old_disk_revokes_no_one_until_it_knows_which_radio_has_the_name() {
     ["d1", "d2"].into_iter().for_each(|division| _ = cluster.cut(division));
     cluster.restart("ic", old);
     cluster.expect("ic is ready", |cluster| cluster.at("ic").is_ready());
-    assert_eq!(cluster.at("ic").refusal(revocation(DEVICE)), ErrorCode::CatchingUp);
+    revoke(&mut cluster, DEVICE);
+    cluster.restart("ic", StartDisk::Kept);
 
     cluster.heal();
-    cluster.expect("it is revoked", |cluster| cluster.call("ic", revocation(DEVICE)).is_ok());
     cluster.run_for(MINUTE);
     let mut thief = Captured::with(&cluster, radio);
     thief.dial(cluster.id(CREW));
     thief.run_for(&mut cluster, 5 * SECOND);
     assert!(thief.peers.is_empty());
+
+    enrol(&mut cluster, replacement(DEVICE));
+    cluster.run_for(MINUTE);
+    assert!(cluster.at("ic").roster("ic").members.iter().any(|member| member.device == DEVICE), "a later radio stays");
 }
 
 #[test]
