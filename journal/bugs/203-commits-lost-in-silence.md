@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # Damage to the end of the log, or an empty main file, lost confirmed writes with no warning
 

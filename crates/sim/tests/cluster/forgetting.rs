@@ -148,6 +148,22 @@ fn a_new_radio_clears_the_mayday_of_the_one_that_it_replaces_and_no_other() {
     expect_open(&mut cluster, &["ic", CREW, MATE], &[&mates]);
 }
 
+#[test]
+#[should_panic(expected = "bug 123")]
+fn open_a_new_radio_in_another_team_clears_the_mayday_of_the_one_that_it_replaces() {
+    let mut cluster = Cluster::ready("1x2x1x2", 1);
+    let id = cluster.at(DEVICE).emit(critical("mayday", "trapped"));
+    cluster.run_for(10 * SECOND);
+    cluster.kill(DEVICE);
+    let mut elsewhere = replacement(DEVICE);
+    elsewhere.crew = Some(ELSEWHERE.to_owned());
+    let credentials = enrol(&mut cluster, elsewhere);
+    let mut radio = switch_on(&cluster, credentials);
+    radio.run_for(&mut cluster, MINUTE);
+    expect_open(&mut cluster, &["ic"], &[&id]);
+    assert!(radio.call(clearing(&id)).is_ok(), "bug 123");
+}
+
 /// A notice stands for good, `ic` restarts, and the first order of its new stream expires.
 fn held_after_a_first_order_expires(is_followed: bool) -> (Cluster, u64) {
     let mut cluster = Cluster::ready("1x1x1x1", 4);
