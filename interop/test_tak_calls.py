@@ -143,6 +143,17 @@ class CallTest(GatewayCase):
         handset.expect_chat("This radio's mayday is cleared")
         self.assertIn(("b-a-o-can", alert.get("uid")), [(e.get("type"), e.get("uid")) for e in handset.seen])
 
+    def test_a_list_that_is_longer_than_a_page_is_shown_whole_and_hides_no_clearing(self) -> None:
+        self.start(DEVICE)
+        for n in range(150):
+            self.run_verb("emit", "--node", DEVICE, "--kind", "mayday", "--text", f"{n} {'help ' * 190}")
+        self.gateway()
+        handset = self.handset()
+        oldest = handset.expect("b-a-o-tbl", lambda alert: remarks(alert).startswith("0 "))
+        events = self.read("events", "--node", DEVICE, "--class", "critical")["events"]
+        self.run_verb("clear", events[0]["id"], "--node", DEVICE)
+        self.assertEqual(handset.expect("b-a-o-can").get("uid"), oldest.get("uid"))
+
     def test_a_casevac_is_saved_again_only_if_the_node_has_lost_it(self) -> None:
         handset = self.alone()
         casevac = handset.marker("b-r-f-h-c", "Medic")

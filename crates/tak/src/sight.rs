@@ -1,8 +1,8 @@
 //! The one judgment of whether a list is whole and current, and so of what it proves by lacking something.
 
-use std::collections::HashMap;
+use std::collections::HashSet;
 
-use echelon_api::{Commands, CursorQuery, Maydays, MaydaysQuery, Request, Status};
+use echelon_api::{Commands, CursorQuery, Maydays, MaydaysQuery, Request};
 use echelon_daemon::CallError;
 
 use crate::node::{Node, ask};
@@ -16,20 +16,29 @@ pub struct Sight {
     /// Whether it is stale for want of units that the node has not heard, as opposed to a failing disk.
     pub lacks_units: bool,
     pub reaches_command: bool,
+    /// A unit on the way to command may be out of reach, with orders and clearings of its own.
+    pub reaches_all_above: bool,
 }
 
 impl Sight {
     /// `boot` is the node's start as of before the read.
     async fn of(node: &Node, boot: String, is_stale: bool, unheard: &[String]) -> Result<Self, CallError> {
-        let reaches_command = reaches_command(&ask!(node, Request::Status => Status)?);
+        let status = ask!(node, Request::Status => Status)?;
+        let reaches_command = !status.revoked && status.chain.last().is_none_or(|command| command.in_reach);
+        let reaches_all_above = reaches_command && status.chain.iter().all(|above| above.in_reach);
         if self::boot(node).await? != boot {
             return Err(CallError::Unreachable("it has just started again".into()));
         }
-        Ok(Self { boot, is_stale, lacks_units: !unheard.is_empty(), reaches_command })
+        Ok(Self { boot, is_stale, lacks_units: !unheard.is_empty(), reaches_command, reaches_all_above })
     }
 
-    /// Whether the list has all that command has done, but for what is on its way.
+    /// Whether the list has all that the units above have done, but for what is on its way.
     pub fn is_current(&self) -> bool {
+        !self.is_stale && self.reaches_all_above
+    }
+
+    /// Whether an order that the node once held, and now lacks, has ended.
+    pub fn rules_out_lost_orders(&self) -> bool {
         !self.is_stale && self.reaches_command
     }
 
@@ -37,10 +46,6 @@ impl Sight {
     pub fn would_hold(&self, seen_in: &str) -> bool {
         !self.is_stale || (self.lacks_units && seen_in == self.boot)
     }
-}
-
-pub fn reaches_command(status: &Status) -> bool {
-    !status.revoked && status.chain.last().is_none_or(|command| command.in_reach)
 }
 
 pub async fn boot(node: &Node) -> Result<String, CallError> {
@@ -54,7 +59,7 @@ pub async fn commands(node: &Node, request: Request) -> Result<(Commands, Sight)
     Ok((list, sight))
 }
 
-/// A list of open maydays.
+/// A list of open maydays, with all its pages.
 #[derive(Default)]
 pub struct Listing {
     pub list: Maydays,
@@ -64,7 +69,15 @@ pub struct Listing {
 impl Listing {
     pub async fn read(node: &Node, query: MaydaysQuery) -> Result<Self, CallError> {
         let boot = boot(node).await?;
-        let list = ask!(node, Request::Maydays(query) => Maydays)?;
+        let unit = query.unit.clone();
+        let mut list = ask!(node, Request::Maydays(query) => Maydays)?;
+        let mut ids: HashSet<_> = list.maydays.iter().map(|mayday| mayday.id.clone()).collect();
+        while let Some(from) = list.rest.take() {
+            let query = MaydaysQuery { unit: unit.clone(), from: Some(from), ..MaydaysQuery::default() };
+            let page = ask!(node, Request::Maydays(query) => Maydays)?;
+            list.maydays.extend(page.maydays.into_iter().filter(|mayday| ids.insert(mayday.id.clone())));
+            (list.rest, list.stale) = (page.rest, list.stale || page.stale);
+        }
         Ok(Self { sight: Sight::of(node, boot, list.stale, &list.unheard).await?, list })
     }
 
@@ -77,18 +90,11 @@ impl Listing {
     }
 
     /// Whether a mayday that was open in the start `seen_in` is over, provided that its device is still in the unit.
-    pub fn rules_out(&self, id: &str, device: &str, seen_in: &str) -> bool {
+    pub fn rules_out(&self, id: &str, seen_in: &str) -> bool {
+        // A disk that fails to give some makes the list short, and stale.
+        let is_whole = !self.sight.is_stale || self.list.total <= self.list.maydays.len() as u64;
         self.list.cleared.iter().any(|cleared| cleared.id == id)
-            || (!self.has(id) && self.sight.would_hold(seen_in) && self.has_all_of(device))
-    }
-
-    /// Devices take turns to fill a page, so one that has missed a whole turn has no more.
-    fn has_all_of(&self, device: &str) -> bool {
-        let mut counts = HashMap::<&str, usize>::new();
-        self.list.maydays.iter().for_each(|mayday| *counts.entry(&mayday.device).or_default() += 1);
-        let own = counts.get(device).copied().unwrap_or_default();
-        self.list.total == self.list.maydays.len() as u64
-            || (!self.sight.is_stale && counts.values().any(|&count| count > own + 1))
+            || (is_whole && self.sight.would_hold(seen_in) && !self.has(id))
     }
 }
 
@@ -100,19 +106,18 @@ mod tests {
 
     #[test]
     fn only_a_list_that_would_have_a_mayday_rules_it_out() {
-        for (devices, total, is_stale, lacks_units, seen_in, is_over) in [
+        for (ids, total, is_stale, lacks_units, seen_in, is_over) in [
             ("", 0, false, false, "earlier", true),
-            ("", 0, true, true, "this", true),
+            ("a", 1, false, false, "this", false),
+            ("b", 1, true, true, "this", true),
+            ("b", 2, true, true, "this", false),
             ("", 0, true, true, "earlier", false),
             ("", 0, true, false, "this", false),
-            ("bc", 3, false, false, "this", false),
-            ("bbc", 9, false, false, "this", true),
-            ("abbc", 9, false, false, "this", false),
         ] {
-            let maydays = devices.chars().map(|device| Mayday { device: device.into(), ..Mayday::default() }).collect();
-            let sight = Sight { boot: "this".into(), is_stale, lacks_units, reaches_command: true };
+            let maydays = ids.chars().map(|id| Mayday { id: id.into(), ..Mayday::default() }).collect();
+            let sight = Sight { boot: "this".into(), is_stale, lacks_units, ..Sight::default() };
             let listing = Listing { list: Maydays { maydays, total, ..Maydays::default() }, sight };
-            assert_eq!(listing.rules_out("a.1", "a", seen_in), is_over, "{devices} {total} {is_stale} {seen_in}");
+            assert_eq!(listing.rules_out("a", seen_in), is_over, "{ids} {total} {is_stale} {seen_in}");
         }
     }
 }

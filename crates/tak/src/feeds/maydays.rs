@@ -6,7 +6,7 @@ use std::time::Duration;
 use echelon_api::{Mayday, MaydaysQuery, Position, Request, Stale, UnitQuery};
 use echelon_daemon::CallError;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::or_pause;
 use crate::node::{HOLD_S, Node, ask, may_pass};
@@ -14,10 +14,12 @@ use crate::server::Gateway;
 use crate::sight::Listing;
 use crate::uplink;
 
-/// Twice what the node lists at once. Those that a handset has yet to hear the end of come on top.
+/// Twice the callers that the node lists on one page. Those that a handset has yet to hear the end of come on top.
 const KEPT_MAX: usize = 2_000;
-/// The node does not end a held read for a caller who has only moved, so this is how often an alert follows.
+/// A held read does not end for a new fix at the same point, so this is how often an alert's age is renewed.
 const FOLLOW_S: f64 = 2.0;
+/// The list changes with each caller's every move, so it is not read more often than this.
+const PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Open {
@@ -96,6 +98,7 @@ pub async fn follow(gateway: &Gateway) {
     let mut after = None;
     loop {
         after = or_pause(read(gateway, after).await).await;
+        sleep(PAUSE).await;
     }
 }
 
@@ -144,7 +147,7 @@ impl Inquiry<'_> {
     async fn end_of(&mut self, Open { mayday, boot, .. }: &Open) -> Result<Option<End>, CallError> {
         let (node, Mayday { id, device, crew, .. }) = (&self.gateway.node, mayday);
         let is_own = *device == self.gateway.node_name();
-        if self.listing.rules_out(id, device, boot) {
+        if self.listing.rules_out(id, boot) {
             let is_in_view = is_own || mayday.revoked || self.is_in_view(device).await?;
             return Ok(Some(if is_in_view { End::Cleared } else { End::OutOfView }));
         }
@@ -152,7 +155,7 @@ impl Inquiry<'_> {
         if !self.crews.contains_key(unit) {
             self.crews.insert(unit.clone(), unless_refused(Listing::of_unit(node, unit).await)?);
         }
-        let is_lacking = self.crews[unit].as_ref().is_some_and(|listing| listing.rules_out(id, device, boot));
+        let is_lacking = self.crews[unit].as_ref().is_some_and(|listing| listing.rules_out(id, boot));
         Ok((is_lacking && (is_own || members(node, crew).await?.contains(device))).then_some(End::Cleared))
     }
 

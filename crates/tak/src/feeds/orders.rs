@@ -63,7 +63,7 @@ impl<'a> States<'a> {
         for command in book.standing().cloned().collect::<Vec<_>>() {
             match self.look_up(&command.id).await {
                 Ok(Some(command)) => book.take(command.into()),
-                Ok(None) if self.sight.is_current() => book.take(Order::missing(command)),
+                Ok(None) if self.sight.rules_out_lost_orders() => book.take(Order::missing(command)),
                 Ok(None) => {}
                 Err(error) => result = Err(error),
             }

@@ -145,7 +145,7 @@ impl Calls {
                 });
                 return;
             }
-            let is_over = own.rules_out(&call.id, &device, &call.boot);
+            let is_over = own.rules_out(&call.id, &call.boot);
             if is_over && call.state == State::Open {
                 call.state = State::Cleared;
             }

@@ -211,9 +211,8 @@ pub async fn cancel(uids: &[String], attempt: &Attempt<'_>) -> Result<(), CallEr
     if let Some(uid) = uids.iter().find(|uid| !calls.of_alert(uid).is_empty() || tagged(uid).next().is_some()) {
         let is_earlier = |call: &Call| call.uid == *uid && call.serial < waiting.serial;
         calls.change(is_earlier, |call| call.repeat = None);
-        let may_be_open = |call: &Call| {
-            own.has(&call.id) || (call.state == State::Open && !own.rules_out(&call.id, &attempt.device, &call.boot))
-        };
+        let may_be_open =
+            |call: &Call| own.has(&call.id) || (call.state == State::Open && !own.rules_out(&call.id, &call.boot));
         ids.extend(calls.of_alert(uid).into_iter().filter(is_earlier).filter(may_be_open).map(|call| call.id));
         // A cancel from the gateway's disk may be from a backup, and older than a mayday that the gateway has no record of.
         ids.extend(tagged(uid).filter(|id| !waiting.is_from_disk && calls.find(id).is_none()));
