@@ -35,7 +35,7 @@ pub struct Device {
     /// It has compared with a crew since its start and its last move.
     pub is_caught_up: bool,
     unconfirmed: BTreeSet<CommandId>,
-    start: Incarnation,
+    pub start: Incarnation,
     /// Whether this start has written its crew.
     has_moved: bool,
     undecided: BTreeSet<CommandId>,

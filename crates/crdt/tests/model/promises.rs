@@ -291,7 +291,9 @@ impl History {
 
     pub fn answered(&mut self, id: CommandId, accepts: bool, receipts: &Receipts) {
         self.command(id).said[usize::from(accepts)] = true;
-        self.command(id).last_word = receipts.said(DEVICE).cloned();
+        let said = receipts.said(DEVICE).expect("a device keeps its own answer");
+        assert_eq!(said.is_unable, !accepts, "the device has recorded what its holder did not say");
+        self.command(id).last_word = Some(said.clone());
     }
 
     pub fn started(&mut self, role: Role, lost_its_disk: bool, before: &World, after: &World) {
@@ -370,10 +372,12 @@ impl World {
             require(!is_in_inbox || relay.rung(id).is_some(), Broken::RollCallIsBehind)?;
             require(!(is_cancelled && is_listed) || relay.has_receipt(id, Receipts::ENDED), Broken::RollCallIsBehind)?;
             require(relay.answer(id) == held.answer(id), Broken::NotRecovered)?;
-            // An answer that follows one whose start is unknown may have followed this one too. Then "unable" stands.
+            // An answer that follows one whose start is unknown may have followed this one too. Then "unable" stands,
+            // though never against an answer of the present start.
             let is_unordered = |last: &Said| {
                 let won = relay.receipts.get(&id).and_then(|receipts| receipts.said(DEVICE));
-                won.is_some_and(|won| won.is_unable && won.by.forgotten > 0 && won.by.last() != last.by.last())
+                last.by.last() != Some(device.start)
+                    && won.is_some_and(|won| won.is_unable && won.by.forgotten > 0 && won.by.last() != last.by.last())
             };
             let stands = |last: &Said| relay.answer(id) == Some(!last.is_unable) || is_unordered(last);
             require(last_word.as_ref().is_none_or(stands), Broken::RollCallIsBehind)?;

@@ -205,6 +205,29 @@ fn every_kind_of_row_has_its_released_bytes() {
 }
 
 #[test]
+fn a_row_of_receipts_with_answers_keeps_its_bytes() {
+    let mut receipts = Receipts::default();
+    receipts.add(Receipts::APPLIED, &set());
+    let by = Lineage { forgotten: 3, starts: vec![TRACK.incarnation] };
+    receipts.record(TRACK.device, Said { version: 2, is_unable: true, by });
+    let mut dump = Dump::default();
+    dump.add::<(CommandId, Option<Receipts>, Option<IdSet>)>(put_receipts(COMMAND, &receipts));
+    let (sets, answers) = (format!("28020302c301a006{}", "00".repeat(39)), "0190030201030105060708");
+    assert_eq!(dump.0, format!("R 00000003000000c8010203040000012c: 03c80101020304ac0201{sets}{answers}00\n"));
+}
+
+#[test]
+fn a_reassignment_that_names_earlier_moves_keeps_its_bytes() {
+    let mut movers: Movers = [(TRACK.device, 1)].into_iter().collect();
+    movers.after.extend([STREAM.incarnation, TRACK.incarnation]);
+    let action = Action::Reassign { to: NodeId(7), movers: Arc::new(movers) };
+    let bytes = hex::decode(concat!("0307", "02", "0101900301", "0000", "02", "01020304", "05060708")).unwrap();
+    assert_eq!(decode::<Action>(&bytes).unwrap(), action);
+    let key = Row::Command(COMMAND).key();
+    assert_eq!(put(key.clone(), &action), Write::Put { key, value: bytes });
+}
+
+#[test]
 fn damaged_lengths_numbers_and_runs_are_errors() {
     let most = [0xff, 0xff, 0xff, 0xff, 0x0f];
     assert!(decode::<Vec<Logged>>(&most).is_err());

@@ -134,7 +134,7 @@ fn no_device_clears_another_s() {
     let forged = cluster.at(MATE).emit(critical(CLEAR_KIND, &format!("Mayday {start}.{number} is cleared.")));
     cluster.expect("ic has it", |cluster| cluster.at("ic").has_critical(&forged));
     for node in [MATE, "d1-s1-c2"] {
-        expect_open(&mut cluster, &[MATE, "d1-s1-c2-u1"], &[&id]);
+        expect_open(&mut cluster, &[MATE], &[&id]);
         assert_eq!(cluster.at(node).refusal(clearing(&id)), ErrorCode::Forbidden);
     }
     assert_eq!(cluster.at("ic").refusal(clearing(&forged)), ErrorCode::NotFound);

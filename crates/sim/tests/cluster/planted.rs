@@ -202,6 +202,7 @@ fn a_replacement_does_not_obey_a_reassignment_that_the_last_radio_had_moved_on_f
     radio.run_for(&mut cluster, MINUTE);
     assert_eq!(radio.inbox().len(), 1);
     assert_eq!(cluster.at("ic").member(DEVICE).crew, "d1-s1-c3");
+    assert_eq!(radio.status().maybe_crew, None);
 }
 
 #[test]
