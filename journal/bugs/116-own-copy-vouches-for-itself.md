@@ -34,3 +34,5 @@ Wire 4 has a new form of `Command` and a new message.
 ## Test
 `ended_orders.rs`: `a_radio_shows_its_own_copy_of_an_order_only_once_a_unit_has_another`, `no_swept_order_enters_the_inbox_of_a_radio_that_was_off`, `nor_one_that_its_crew_held_while_both_were_off` and
 `a_copy_that_no_unit_vouches_for_holds_up_no_later_order` failed without the fix. `open_a_second_start_does_not_make_a_radio_s_copy_true` shows what is left.
+
+`open_a_crew_that_has_lost_its_sweeps_passes_on_no_ended_order` shows the lost sweep. Its crew is behind a ridge, so that the sweep can't win the race.

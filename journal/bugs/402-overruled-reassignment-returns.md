@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # A replaced or emptied radio obeyed an overruled reassignment
 
@@ -28,3 +28,5 @@ One more receipt, and one fsync, for each order that loses with a version that i
 
 ## Test
 `last_word_radios` and `last_word_search`.
+
+`last_word_radios::open_it_obeys_no_order_that_a_move_behind_a_ridge_has_overruled` shows what is left.

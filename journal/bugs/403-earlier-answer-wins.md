@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # An earlier answer beat a later one, and the 32nd was refused
 
@@ -31,5 +31,8 @@ First answers cost what they did on the air. A later one is an item of its own, 
 Released ladders are read as before.
 
 ## Test
-`last_word_answers`, and the model's `a_person_changes_their_answer`. That used to excuse any start before catching up, and any lost disk. It now excuses only an answer that is lost with its disk,
-and finds two more planted bugs. The law on stored receipts now goes through the list of sets, as the serde form is no longer that list.
+`last_word_answers`, and the model's `a_person_changes_their_answer`. That used to excuse any start before catching up, and any lost disk. It now excuses an answer that is lost with its disk,
+and an earlier start's that loses to an `unable` whose lineage has forgotten a start. That second excuse is read from the lineage, and does not check that a disk was lost.
+The model checks that each recorded answer is the person's word, and finds two more planted bugs. The law on stored receipts now goes through the list of sets, as the serde form is no longer that list.
+
+`last_word_answers::open_a_backup_s_unable_undoes_no_answer_of_five_later_starts` shows what is left: a backup's `unable` beats a later `accepted`.

@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # An earlier move or set of capabilities from another disk won
 
@@ -22,3 +22,6 @@ Each register of a card names the last four starts that wrote it. The device tak
 
 ## Test
 `two_disks`, and the model's `a_device_moves_on_several_disks`.
+
+Two tests in `two_disks` show what is left. In `open_a_copy_with_an_unheard_move_undoes_none_of_five_later_starts` an earlier move wins, and in
+`open_an_unanswered_question_about_two_disks_outlives_a_restart` the question is lost.

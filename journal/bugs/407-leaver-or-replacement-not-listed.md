@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # A leaver was missing from `left`, and a replacement stayed pending for a cancellation
 
@@ -22,3 +22,5 @@ Up to eight stays on a card. Not measured on the air.
 
 ## Test
 `roll_calls::a_stay_that_the_issuer_never_knew_of_is_named_whatever_the_device_does_next`, and `last_word_roll_calls::a_replacement_confirms_the_cancellation_of_an_order_that_has_since_expired`.
+
+`roll_calls::open_a_stay_is_named_after_any_number_of_unheard_moves` shows what is left: a stay that the card has dropped is named nowhere.

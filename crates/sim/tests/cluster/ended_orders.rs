@@ -162,3 +162,28 @@ fn nor_one_that_its_crew_held_while_both_were_off() {
         assert_eq!(cluster.at(DEVICE).inbox(), [], "seed {seed}");
     }
 }
+
+/// What an emptied radio shows of a swept order, when its mate returns on an old disk and their crew restarts behind a ridge.
+fn entries_beside_an_old_disk(crews_disk: StartDisk) -> Vec<EntryType> {
+    let mut cluster = Cluster::ready("1x1x1x2", 1);
+    let id = cluster.at("ic").evacuate(CREW);
+    [DEVICE, MATE].into_iter().for_each(|device| cluster.expect_delivery(device, &id));
+    cluster.run_for(10 * SECOND);
+    let old = cluster.snapshot(DEVICE);
+    cluster.at("ic").call(cancel(&id)).unwrap();
+    assert!(cluster.run_until(120 * MINUTE, |cluster| cluster.at(CREW).counter("held_commands") == 0));
+    cluster.run_for(MINUTE);
+    cluster.cut(CREW);
+    cluster.restart(CREW, crews_disk);
+    cluster.restart(MATE, StartDisk::Empty);
+    cluster.restart(DEVICE, old);
+    cluster.run_for(3 * MINUTE);
+    cluster.at(MATE).entries_for(&id)
+}
+
+#[test]
+#[should_panic(expected = "bug 116")]
+fn open_a_crew_that_has_lost_its_sweeps_passes_on_no_ended_order() {
+    assert_eq!(entries_beside_an_old_disk(StartDisk::Kept), []);
+    assert_eq!(entries_beside_an_old_disk(StartDisk::Empty), [], "bug 116");
+}

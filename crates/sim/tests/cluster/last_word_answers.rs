@@ -99,3 +99,19 @@ fn an_answer_can_be_changed_any_number_of_times_and_outlives_every_restart() {
         assert_stands(&mut cluster, &id, reply);
     }
 }
+
+#[test]
+#[should_panic(expected = "bug 403")]
+fn open_a_backup_s_unable_undoes_no_answer_of_five_later_starts() {
+    let (mut cluster, id) = with_an_order();
+    say(&mut cluster, &id, Unable);
+    let backup = cluster.snapshot(DEVICE);
+    for _ in 0..5 {
+        cluster.restart(DEVICE, StartDisk::Kept);
+        say(&mut cluster, &id, Accepted);
+    }
+    assert_stands(&mut cluster, &id, Accepted);
+    cluster.restart(DEVICE, backup);
+    cluster.run_for(MINUTE);
+    assert_eq!(shown(&mut cluster, "ic", &id), Some(Accepted), "bug 403");
+}

@@ -158,3 +158,27 @@ fn one_that_has_obeyed_an_order_before_news_of_the_last_radios_move_asks_its_hol
     cluster.heal();
     radio.expect(&mut cluster, "the question", |radio, _| radio.status().maybe_crew.as_deref() == Some(AWAY));
 }
+
+/// To the new radio, this history looks like the one in which the last radio never moved.
+#[test]
+#[should_panic(expected = "bug 402")]
+fn open_it_obeys_no_order_that_a_move_behind_a_ridge_has_overruled() {
+    let mut cluster = Cluster::ready("1x2x2x1", 7);
+    cluster.cut(DEVICE);
+    reassign(&mut cluster, "ic", SECOND_CREW);
+    cluster.at(DEVICE).call(place("d1-s2-c1")).unwrap();
+    cluster.kill(DEVICE);
+    cluster.heal();
+    cluster.cut("d1-s2");
+    cluster.walk(DEVICE, "d1-s2-c1");
+    cluster.start(DEVICE, StartDisk::Kept);
+    cluster.run_for(MINUTE);
+    assert!(cluster.at("d1-s2").roster("d1-s2-c1").members.iter().any(|member| member.device == DEVICE));
+    cluster.kill(DEVICE);
+    let credentials = replace(&mut cluster, None);
+    let mut radio = switch_on(&cluster, credentials);
+    radio.run_for(&mut cluster, MINUTE);
+    cluster.heal();
+    radio.run_for(&mut cluster, MINUTE);
+    assert_ne!(radio.status().parent.as_deref(), Some(SECOND_CREW), "bug 402");
+}

@@ -430,3 +430,26 @@ fn a_device_that_left_long_ago_is_not_named_for_placing_itself_on_an_empty_disk(
     cluster.run_for(MINUTE);
     assert_eq!(cluster.at("d1").roll_call(&id).left, [""; 0]);
 }
+
+/// Out of everyone's reach, `DEVICE` is in a crew when that is evacuated, and then goes home through so many others.
+fn leavers_after_unheard_moves(others: usize) -> Vec<String> {
+    let mut cluster = Cluster::ready("3x1x9x1", 1);
+    cluster.cut(DEVICE);
+    cluster.at(DEVICE).call(place(AWAY)).unwrap();
+    cluster.run_for(10 * SECOND);
+    let id = cluster.at("ic").evacuate(AWAY);
+    for crew in (1..=others).map(|number| format!("d3-s1-c{number}")).chain([CREW.to_owned()]) {
+        cluster.run_for(10 * SECOND);
+        cluster.at(DEVICE).call(place(&crew)).unwrap();
+    }
+    cluster.heal();
+    cluster.run_for(MINUTE);
+    cluster.at("ic").roll_call(&id).left
+}
+
+#[test]
+#[should_panic(expected = "bug 407")]
+fn open_a_stay_is_named_after_any_number_of_unheard_moves() {
+    assert_eq!(leavers_after_unheard_moves(7), [DEVICE]);
+    assert_eq!(leavers_after_unheard_moves(9), [DEVICE], "bug 407");
+}

@@ -141,3 +141,36 @@ fn a_copy_that_is_older_than_the_card_remembers_gives_way_and_its_holder_is_aske
         part.assert_settles(&mut cluster, 1, Some(0));
     }
 }
+
+#[test]
+#[should_panic(expected = "bug 406")]
+fn open_a_copy_with_an_unheard_move_undoes_none_of_five_later_starts() {
+    let mut cluster = Cluster::ready("1x1x4x1", 5);
+    Part::Crew.write_unheard(&mut cluster, StartDisk::Kept, 0);
+    let copy = cluster.snapshot(DEVICE);
+    Part::Crew.assert_settles(&mut cluster, 0, None);
+    for value in [1, 2, 1, 2, 1] {
+        cluster.restart(DEVICE, StartDisk::Kept);
+        Part::Crew.write(&mut cluster, value);
+        Part::Crew.assert_settles(&mut cluster, value, None);
+    }
+    cluster.restart(DEVICE, copy);
+    cluster.run_for(MINUTE);
+    assert_eq!(cluster.at("ic").member(DEVICE).crew, CREWS[1], "bug 406");
+}
+
+#[test]
+#[should_panic(expected = "bug 406")]
+fn open_an_unanswered_question_about_two_disks_outlives_a_restart() {
+    let mut cluster = Cluster::ready("1x1x4x1", 2);
+    Part::Crew.write_unheard(&mut cluster, StartDisk::Empty, 0);
+    let earlier = cluster.snapshot(DEVICE);
+    Part::Crew.write_unheard(&mut cluster, StartDisk::Empty, 2);
+    Part::Crew.write(&mut cluster, 1);
+    Part::Crew.assert_settles(&mut cluster, 1, None);
+    cluster.restart(DEVICE, earlier);
+    Part::Crew.assert_settles(&mut cluster, 0, Some(1));
+    cluster.restart(DEVICE, StartDisk::Kept);
+    cluster.run_for(MINUTE);
+    assert_eq!(cluster.at(DEVICE).status().maybe_crew.as_deref(), Some(CREWS[1]), "bug 406");
+}
