@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: open
 
 # An expired order gained targets
 
@@ -12,15 +12,15 @@ Everyone confirmed an evacuation, and it expired. A radio that joined the crew 2
 A roll call took today's members for targets, whether or not the order had expired.
 
 ## Fix
-Once the order has expired, a current node that holds its whole roll call goes by the issuer's list.
-
-**Still open.** An issuer that restarts lists today's members again, as it can't tell whether its first list was finished. Nodes below the target have no list, nor has `ic`'s order to everyone.
+None.
 
 ## What failed
+Going by the issuer's list once the order had expired. That dropped real targets (bug 414), and was undone.
+
 Listing no one after an expiry. An issuer that was cut off until then would name none of those who missed the order, which is the worse mistake.
 
 ## Cost
 None.
 
 ## Test
-`last_word_roll_calls::an_expired_order_gains_no_target`. What is open: `open_an_expired_order_gains_no_target_when_its_issuer_restarts`.
+`last_word_roll_calls::open_an_expired_order_gains_no_target` and `open_an_expired_order_gains_no_target_when_its_issuer_restarts`.

@@ -187,3 +187,15 @@ fn assert_carries_on(archive: &[u8]) {
         assert_eq!(incident.json(&format!("status --node {node}"))["counters"]["signatures_refused"], 0, "{node}");
     }
 }
+
+/// The team's later order had moved the device. `ic`'s two, of which one has a higher version, still stand.
+#[test]
+fn a_reassignment_that_had_lost_moves_no_one_after_the_upgrade() {
+    let (mut incident, _) = released(include_bytes!("releases/5f514d1-overruled.tar.gz"));
+    UNITS.into_iter().chain([DEVICE]).for_each(|name| incident.start(name));
+    incident.until(&format!("status --node {DEVICE}"), |status| status["state"] == "ready");
+    let notice = incident.until(&format!("order notice {DEVICE} upgraded"), |_| true);
+    incident.until(&format!("orders {}", notice["id"].as_str().unwrap()), |roll_call| roll_call["applied"] == 1);
+    let status = incident.json(&format!("status --node {DEVICE}"));
+    assert_eq!((&status["parent"], &status["maybe_crew"]), (&json!("d1-s1-c3"), &Value::Null));
+}

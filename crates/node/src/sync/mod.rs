@@ -47,7 +47,7 @@ pub use dates::dates_item;
 pub use gaps::GapsOwed;
 pub use hearsay::Hearsay;
 pub use leavers::{Leavers, Verdict};
-pub use listed::{needs_list, to_list};
+pub use listed::to_list;
 pub use mayday_ages::mayday_ages_item;
 pub use old_maydays::cleared_by_old_notices;
 pub use prelude::{Preludes, PreludesOnLink};

@@ -11,7 +11,7 @@ use super::View;
 use super::listing::{Lane, Read, Rows};
 use crate::client::Outcome;
 use crate::client::digest;
-use crate::sync::{Leavers, Verdict, needs_list};
+use crate::sync::{Leavers, Verdict};
 
 #[derive(Default, Serialize)]
 pub(super) struct Roll {
@@ -118,18 +118,18 @@ impl View<'_> {
         // A reassignment may follow a device out of its target, but only the nodes that hold that device's card can tell.
         let mut bound = replica.bound_by(id, entry).intersection(&replica.members(target));
         let listed = rung(Receipts::LISTED);
-        let named = match tree.is_device(target) {
+        let mut named = match tree.is_device(target) {
             true => replica.members(target),
             false => replica.on_roster(&IdSet::union([replica.amendments.successors_of(&listed), listed])),
         };
-        // An expired command gains no targets. Its issuer's list is whole once this node is current.
-        let has_list = needs_list(replica, id, entry) && replica.own_interest().holds_roll_call(replica, id);
-        if entry.expired && has_list && !self.staleness(target).0 {
-            bound = bound.intersection(&named);
-        }
         // While it catches up, a device's old moves can reach the issuer before the latest, so it leaves no one out.
         if let Some(possible) = self.replicator.possible_targets(id).filter(|_| self.staleness(target).0) {
             bound.join(&replica.on_roster(possible).minus(&named));
+        }
+        // A call sign has not left without a command that an earlier radio of it had confirmed.
+        if entry.cancel.is_none() {
+            let confirmed = rung(Receipts::APPLIED).minus(&replica.amendments.contested());
+            named = named.minus(&replica.amendments.successors_of(&confirmed).minus(&bound));
         }
         roll.targets = IdSet::union([&bound, &named, &roll.applied]);
         if entry.cancel.is_some() {

@@ -91,7 +91,8 @@ impl Drafting<'_> {
         let was_placed = self.own.card.decided().earliest.is_some();
         let surely_binds = (binds_anywhere || was_placed) && !entry.is_reassignment();
         // The last radio's card, which comes with the roster, may show a move that came after its reassignment.
-        let lacks_card = !self.progress.ready && self.replica.is_inherited(entry, self.me);
+        // Being ready is not enough, as an empty disk gets there alone.
+        let lacks_card = !(self.progress.ready && self.saver.meta.filled) && self.replica.is_inherited(entry, self.me);
         (self.progress.may_apply || surely_binds) && !lacks_card && !self.own.unconfirmed.contains(&id)
     }
 

@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use echelon_crdt::{
-    Card, CommandId, Incarnation, LOST_WRITES_MAX, Lineage, Register, Ruling, SECOND, Span, Time, Values, fingerprint,
-    store_version,
+    Card, CommandId, Entry, Incarnation, LOST_WRITES_MAX, Lineage, Register, Ruling, SECOND, Span, Time, Values,
+    fingerprint, store_version,
 };
 use echelon_incident::NodeId;
 use ed25519_dalek::SigningKey;
@@ -29,6 +29,8 @@ pub struct OwnCard {
     was_old: bool,
     /// The reassignments in the inbox that it has neither obeyed nor found to be overtaken.
     pub(super) undecided: BTreeSet<CommandId>,
+    /// Those in the inbox of a disk whose last move was under release 0.2, which weighed each as it came and kept no verdict.
+    pub(super) weighed_unrecorded: BTreeSet<CommandId>,
     /// Where a reassignment leads that may be later than the present crew, or earlier.
     pub(super) rival: Option<NodeId>,
     /// When it may next ask the units above it how old its last move is.
@@ -64,7 +66,14 @@ impl OwnCard {
         if line.kind == LineKind::Cancelled || line.action.destination().is_none() {
             return;
         }
-        match replica.card(me).past.order {
+        let card = replica.card(me);
+        if card.crew.version > 0
+            && card.last_move().is_none()
+            && replica.commands().get(&line.id).is_some_and(Entry::is_reassignment)
+        {
+            self.weighed_unrecorded.insert(line.id);
+        }
+        match card.past.order {
             Some(mark) if mark == line.id.mark() => self.undecided.clear(),
             Some(_) if replica.commands().contains_key(&line.id) => _ = self.undecided.insert(line.id),
             _ => {}
@@ -207,7 +216,9 @@ impl Writing<'_> {
         let replica = &self.sync.replica;
         let earlier = replica.amendments.with_predecessors(self.sync.me).filter(|&radio| radio != self.sync.me);
         let evidence = earlier
-            .map(|radio| fingerprint(&(self.sync.progress.ready, replica.card(radio).crew)))
+            .map(|radio| {
+                fingerprint(&(self.sync.progress.ready && self.sync.saver.meta.filled, replica.card(radio).crew))
+            })
             .fold(0, u64::wrapping_add);
         self.own.inbox_may_grow |= std::mem::replace(&mut self.own.card.evidence, evidence) != evidence;
         self.own.inbox_may_grow |= self.own.card.backlog.has_just_ended(self.sync.now);

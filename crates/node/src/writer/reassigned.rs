@@ -125,6 +125,7 @@ impl Drafting<'_> {
         // Its issuer had heard of a move that this disk has not. That came before any move of this start.
         let mover = card.past.moved_by.last().filter(|_| order.version / OWN_MOVE > card.crew.version / OWN_MOVE);
         match mover {
+            _ if self.own.card.weighed_unrecorded.contains(&id) => Precedence::Earlier,
             Some(start) if start == self.incarnation => Precedence::Earlier,
             Some(start) if self.saver.has_run(start) => Precedence::Unknown,
             _ => card.precedence(

@@ -116,10 +116,77 @@ fn open_an_expired_order_gains_no_target_when_its_issuer_restarts() {
 }
 
 #[test]
-fn an_expired_order_gains_no_target() {
+#[should_panic(expected = "bug 413")]
+fn open_an_expired_order_gains_no_target() {
     let (mut cluster, id) = joined_after_an_expiry();
     for node in [CREW, "ic"] {
         let roll = cluster.at(node).roll_call(&id);
-        assert_eq!((roll.targets, roll.pending), (2, vec![MATE.to_owned()]));
+        assert_eq!((roll.targets, roll.pending), (2, vec![MATE.to_owned()]), "bug 413");
+    }
+}
+
+#[test]
+fn an_expired_order_names_a_target_whose_move_was_heard_of_late() {
+    const JOINER: &str = "d1-s1-c2-u1";
+    let mut cluster = Cluster::ready("1x1x2x1", 6);
+    cluster.cut(JOINER);
+    cluster.at(JOINER).call(place(CREW)).unwrap();
+    cluster.run_for(3 * SECOND);
+    let id = cluster.at("ic").issue(NewCommand { expires_s: Some(20), ..evacuation(CREW) });
+    cluster.run_for(25 * SECOND);
+    cluster.heal();
+    cluster.run_for(2 * MINUTE);
+    assert_eq!(cluster.at("ic").member(JOINER).crew, CREW);
+    assert_eq!(cluster.at("ic").roll_call(&id).pending, [JOINER]);
+}
+
+fn replace_device(cluster: &mut Cluster) {
+    cluster.kill(DEVICE);
+    let credentials = enrol(cluster, replacement(DEVICE));
+    switch_on(cluster, credentials).run_for(cluster, MINUTE);
+}
+
+#[test]
+fn a_replacement_has_not_left_without_an_order_that_the_last_radio_confirmed() {
+    let mut cluster = Cluster::ready("1x1x2x1", 7);
+    let id = cluster.at("ic").evacuate(CREW);
+    cluster.expect_delivery(DEVICE, &id);
+    move_to(&mut cluster, DEVICE, "d1-s1-c2");
+    cluster.run_for(MINUTE);
+    assert_eq!(cluster.at("ic").roll_call(&id).left, [""; 0]);
+    replace_device(&mut cluster);
+    assert_eq!(cluster.at("ic").roll_call(&id).left, [""; 0]);
+}
+
+#[test]
+#[should_panic(expected = "bug 418")]
+fn open_a_replacement_is_not_pending_for_an_order_that_was_confirmed_and_has_expired() {
+    let mut cluster = Cluster::ready("1x1x1x2", 8);
+    let id = cluster.at("ic").issue(NewCommand { expires_s: Some(15), ..evacuation(CREW) });
+    cluster.run_for(40 * SECOND);
+    assert_eq!(cluster.at("ic").roll_call(&id).applied, 2);
+    replace_device(&mut cluster);
+    assert_eq!(cluster.at("ic").roll_call(&id).pending, [""; 0], "bug 418");
+}
+
+#[test]
+fn a_replacement_that_was_ready_alone_obeys_no_overruled_reassignment() {
+    for seed in 1..=12 {
+        let mut cluster = Cluster::ready("1x1x3x1", seed);
+        cluster.cut(STRIKE);
+        cluster.at("ic").issue(reassignment(DEVICE, "d1-s1-c2"));
+        cluster.run_for(3 * SECOND);
+        cluster.at(DEVICE).call(place("d1-s1-c3")).unwrap();
+        cluster.run_for(20 * SECOND);
+        cluster.kill(DEVICE);
+        let credentials = enrol(&mut cluster, replacement(DEVICE));
+        cluster.heal();
+        let mut radio = switch_on(&cluster, credentials);
+        for _ in 0..500 {
+            cluster.run_for(SECOND / 10);
+            radio.exchange(cluster.now(), Vec::new());
+        }
+        radio.run_for(&mut cluster, MINUTE);
+        assert_ne!(cluster.at("ic").member(DEVICE).crew, "d1-s1-c2", "seed {seed}");
     }
 }
