@@ -36,6 +36,8 @@ pub enum Change {
     Command,
     /// A unit has sent this command's body, and so knows of no cancellation.
     Vouched(CommandId),
+    /// This command's body has come as hearsay.
+    Rumoured(CommandId),
     /// More devices stand on this rung of some command's receipts.
     Receipts { rung: u8 },
     /// More of a stream's numbers are known to be for others.

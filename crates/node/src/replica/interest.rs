@@ -174,7 +174,14 @@ impl Interest {
         (id.number == 1 && self.is_under(tree, id.issuer()))
             || self.has_over(tree, id.issuer())
             || self.wants_body(replica, id, entry)
-            || (entry.expired && self.has_target_of(replica, id))
+            || (entry.expired && (self.has_target_of(replica, id) || self.is_home_for(replica, id, entry)))
+    }
+
+    /// The units of a device's home keep what a higher one has ordered it, as all other copies may be lost. So they need
+    /// word of its end. That issuer's sweep still comes here.
+    pub fn is_home_for(&self, replica: &Replica, id: CommandId, entry: &Entry) -> bool {
+        let (tree, target) = (replica.tree(), entry.header.target);
+        tree.is_device(target) && self.has_over(tree, target) && self.is_under(tree, id.issuer())
     }
 
     /// Whether a device that it serves has been the command's target.
@@ -185,7 +192,7 @@ impl Interest {
 
     /// A cancellation goes where the command does, and after any device that has been its target.
     pub fn wants_cancel(&self, replica: &Replica, id: CommandId, entry: &Entry) -> bool {
-        self.wants_body(replica, id, entry) || self.has_target_of(replica, id)
+        self.wants_body(replica, id, entry) || self.has_target_of(replica, id) || self.is_home_for(replica, id, entry)
     }
 
     /// Those at or above a command's issuer, or a unit that it is for, have its whole roll call.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use echelon_crdt::{CommandId, Entry, Gap, IdSet, Receipts, SECOND, Time, TrackId};
+use echelon_crdt::{CommandId, Gap, IdSet, Receipts, SECOND, Time, TrackId};
 use echelon_incident::NodeId;
 
 use super::Replicating;
@@ -72,15 +72,8 @@ impl Replicating<'_> {
             let mut rungs = replica.receipts.get(&id).into_iter().flat_map(|receipts| receipts.rungs());
             rungs.any(|(rung, devices)| !interest.share_of_receipts(replica, id, rung, devices).is_empty())
         };
-        // The units of a device's home keep what a higher one has ordered it, as all other copies may be lost. That issuer's
-        // sweep still comes here.
-        let is_for_absentee = |id: CommandId, entry: &Entry| {
-            let (tree, target) = (replica.tree(), entry.header.target);
-            let is_from_here = tree.is_device(target) && interest.has_over(tree, target);
-            is_from_here && entry.standing().is_some() && interest.is_under(tree, id.issuer())
-        };
         let is_foreign = |&id: &CommandId| {
-            let is_kept = |entry| interest.wants_header(replica, id, entry) || is_for_absentee(id, entry);
+            let is_kept = |entry| interest.wants_header(replica, id, entry) || interest.is_home_for(replica, id, entry);
             !replica.commands().get(&id).is_some_and(is_kept)
                 && !has_share(id)
                 && !self.peers.values().flat_map(|peer| &peer.exchange).any(|link| link.strays.awaits(id.stream))

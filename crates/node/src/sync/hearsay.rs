@@ -2,6 +2,9 @@
 //! is *hearsay*, wherever it spreads, until its issuer has it or a unit sends one that is not.
 //!
 //! A device does not show its own copy meanwhile. It asks, and the question travels towards the issuer.
+//!
+//! A unit may answer comparisons before it has caught up, so a higher unit's reassignment on its disk is hearsay too, until
+//! it is cut off. A device that has just started holds back a reassignment that comes as hearsay.
 
 use std::collections::BTreeSet;
 
@@ -19,6 +22,8 @@ use crate::wire::{Message, Signed};
 const ASK_PERIOD: Time = 2 * SECOND;
 /// The first are asked about first.
 const ASKED_MAX: usize = 64;
+/// How long after its start a unit that has no upstream speaks for its own disk.
+const ALONE_AFTER: Time = 15 * SECOND;
 
 #[derive(Default)]
 pub struct Hearsay {
@@ -26,6 +31,8 @@ pub struct Hearsay {
     /// On a device, those that its inbox waits for. On a unit, those that neighbours have asked about since it last did.
     wanted: BTreeSet<CommandId>,
     ask_at: Time,
+    /// On a unit, when it first looked at its disk's reassignments, and those that it does not yet speak for.
+    from_disk: Option<(Time, Vec<CommandId>)>,
 }
 
 impl Hearsay {
@@ -60,13 +67,34 @@ impl Replicating<'_> {
                 self.state.hearsay.held.remove(&id);
                 self.changes.push_back(Change::Vouched(id));
             }
-            Signed::Body(_) | Signed::Hearsay(_) if is_new && id.issuer() != self.me => self.state.hearsay.add(id),
+            Signed::Body(_) | Signed::Hearsay(_) if is_new && id.issuer() != self.me => {
+                self.state.hearsay.add(id);
+                self.changes.push_back(Change::Rumoured(id));
+            }
             _ => {}
+        }
+    }
+
+    fn weigh_own_disk(&mut self) {
+        let (Hearsay { held, from_disk, .. }, replica) = (&mut self.state.hearsay, &self.replica);
+        let (since, ids) = from_disk.get_or_insert_with(|| {
+            let is_from_above =
+                |id: &CommandId| id.issuer() != self.me && replica.units_above().any(|unit| unit == id.issuer());
+            let moves = replica.standing().filter(|id| replica.commands()[id].is_reassignment());
+            let ids: Vec<CommandId> = moves.filter(is_from_above).collect();
+            held.extend(&ids);
+            (self.now, ids)
+        });
+        if self.now - *since > ALONE_AFTER && self.peers.live_upstreams().next().is_none() {
+            ids.drain(..).for_each(|id| _ = held.remove(&id));
         }
     }
 
     /// At every tick.
     pub(super) fn ask_about_hearsay(&mut self) {
+        if !self.is_device {
+            self.weigh_own_disk();
+        }
         let (hearsay, commands) = (&mut self.state.hearsay, self.replica.commands());
         if self.now < hearsay.ask_at || hearsay.held.is_empty() {
             return;

@@ -34,6 +34,8 @@ pub struct Own {
     /// The commands that a device held before its start or its last move. None is shown until a neighbour has said that it
     /// stands, by sending it or in a comparison. One that the neighbour has only from this device stays here.
     pub(super) unconfirmed: BTreeSet<CommandId>,
+    /// It has compared commands with a unit in this start.
+    pub(super) has_compared: bool,
 
     /// On `ic`: whether the disk is known to have no open revocation, and whether a look at them is due.
     pub(super) has_no_open_revocation: bool,

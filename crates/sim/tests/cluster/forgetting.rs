@@ -191,3 +191,21 @@ fn a_stream_s_first_order_is_swept_with_its_last() {
 fn open_a_stream_s_first_order_is_swept_from_between_two_that_stand() {
     assert_eq!(held_after_a_first_order_expires(true).1, 2, "bug 121");
 }
+
+#[test]
+fn a_radio_s_home_learns_that_an_order_to_it_was_cancelled_after_it_left() {
+    let mut cluster = Cluster::ready("2x1x1x1", 2);
+    cluster.at("ic").issue(notice("ic"));
+    let id = cluster.at("ic").evacuate(DEVICE);
+    cluster.expect_delivery(DEVICE, &id);
+    move_to(&mut cluster, "d2-s1-c1");
+    cluster.run_for(MINUTE);
+    cluster.at("ic").call(cancel(&id)).unwrap();
+    cluster.run_for(COMPACTION);
+    cluster.cut(CREW);
+    cluster.kill(DEVICE);
+    cluster.walk(DEVICE, CREW);
+    cluster.start(DEVICE, StartDisk::Empty);
+    cluster.run_for(2 * MINUTE);
+    assert_eq!(cluster.at(DEVICE).entries_for(&id), [], "bug 128");
+}

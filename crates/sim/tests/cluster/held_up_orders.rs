@@ -69,3 +69,29 @@ fn a_division_s_order_does_not_wait_for_the_commands_of_the_one_that_it_stands_b
         assert_eq!(cluster.at(DEVICE).doubt_of(&id), None);
     }
 }
+
+/// A radio that was off is reassigned, and its division starts with so much to fetch that its units stop waiting.
+fn obeys_after_a_mass_cancellation(is_cancelled_too: bool) -> bool {
+    let mut cluster = Cluster::ready("1x2x2x1", 5);
+    let division: Vec<String> = cluster.names().into_iter().filter(|name| name != "ic").collect();
+    let (other_team, rest): (Vec<_>, Vec<_>) = division.iter().partition(|name| name.starts_with("d1-s2"));
+    other_team.iter().for_each(|node| cluster.kill(node));
+    cluster.kill(DEVICE);
+    let mut ids: Vec<String> = (0..1_000).map(|_| cluster.at("ic").issue(notice("d1-s2"))).collect();
+    let moves = cluster.at("ic").issue(reassignment(DEVICE, "d1-s1-c2"));
+    cluster.run_for(200 * SECOND);
+    assert!(cluster.at(CREW).standing().contains(&moves));
+    rest.iter().filter(|node| **node != DEVICE).for_each(|node| cluster.kill(node));
+    ids.extend(is_cancelled_too.then(|| moves.clone()));
+    ids.iter().for_each(|id| _ = cluster.call("ic", cancel(id)).unwrap());
+    cluster.run_for(10 * SECOND);
+    rest.iter().for_each(|node| cluster.start(node, StartDisk::Kept));
+    cluster.run_for(170 * SECOND);
+    !cluster.at(DEVICE).entries_for(&moves).is_empty()
+}
+
+#[test]
+fn a_radio_does_not_obey_a_cancelled_reassignment_from_its_crew_s_old_disk() {
+    assert!(obeys_after_a_mass_cancellation(false));
+    assert!(!obeys_after_a_mass_cancellation(true), "bug 127");
+}
