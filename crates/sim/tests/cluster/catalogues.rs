@@ -64,3 +64,15 @@ fn a_catalogue_that_is_too_short_for_a_mayday_or_an_enrolment_is_no_damage() {
         assert_refused_for(&cluster, image, "lacks", |catalogue| _ = catalogue.capabilities.pop());
     }
 }
+
+#[test]
+#[should_panic(expected = "bug 222")]
+fn open_a_disk_that_never_linked_under_a_misspelt_catalogue_starts_under_the_right_one() {
+    let cluster = after(emit(reading("wind_kph", 80.0)));
+    let mut of_older_release = cluster.disk("ic");
+    of_older_release.remove(&b"L"[..]).unwrap();
+    let mut misspelt =
+        start_under(&cluster, of_older_release, |catalogue| catalogue.readings[0].name.push('x')).unwrap();
+    misspelt.drain();
+    assert!(start_under(&cluster, misspelt.image(), |_| ()).is_ok(), "bug 222");
+}
