@@ -1,0 +1,28 @@
+# What the fixes since `5f514d1` cost together
+
+`echelon sim scenarios/division.toml --seed 7101`, at `5f514d1` and `3988b85`, three times each in turn, on an idle machine of 32 cores.
+Every promise held in both. A seed gives the same figures each time, and only one was run, so a small difference may be the draw.
+
+| measure | `5f514d1` | `3988b85` |
+| --- | ---: | ---: |
+| order in the inbox, p99 ms | 423 | 394 |
+| order confirmed by name, p99 ms | 1,022 | 1,112 |
+| critical event at `ic`, p99 ms | 984 | 1,021 |
+| age of a position at `ic`, p99 ms | 13,156 | 13,557 |
+| first waiting order after a team returns, p50 and p99 ms | 695, 1,035 | 956, 1,211 |
+| a device's air, up and down, B/s | 233, 413 | 234, 428 |
+| the run's processor time, median and range, s | 216 (203 to 228) | 240 (238 to 242) |
+
+The simulator has no real disk, so the second sync of 203 is not in these figures.
+
+## Leads and weak tests that second readers left
+
+- The store's torn-log test deletes `last-commit`, where a real torn commit has the witness of the commit before it.
+- The second `ready_at` in the recovery test of an empty disk no longer shows that help makes it ready before 45 s.
+- No law covers the padded row of receipts. Only examples pin its bytes.
+- `Handset.expect` accepts a match just past its deadline, and `only_a_list_that_would_have_a_mayday_rules_it_out` lost the checks that an ended mayday reopens and of the board's order.
+- A salvage of the log can bring back the row of a mayday that was dropped because its caller left.
+- An order that expired and was swept while a gateway was down may go out as standing on a cut-off node.
+- The console's `savedAlready` ignores an order's expiry, and it sends no answer if `localStorage` throws.
+- A mayday with `-nan(ind)` or `1.#QNAN` gets 400, and `echelon mayday "-10 C"` takes its text for an option.
+- The `memory` tests use up to 9.8 of their 10%. The peaks are passing allocations, and are not traced.
