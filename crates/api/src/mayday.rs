@@ -33,6 +33,9 @@ pub struct MaydaysQuery {
     /// The `rest` of an earlier reply. Later pages may repeat some of the first.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub from: Option<String>,
+    /// Lists only this mayday, and says whether it is cleared.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub id: Option<String>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
@@ -84,6 +87,10 @@ pub struct Maydays {
     /// On a device, the last few of its own maydays that units have cleared since it started, newest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub cleared: Vec<ClearedMayday>,
+    /// With `id`, whether this node holds a clearing of that mayday. One can also leave the list because its caller has left the
+    /// unit, or because every disk that held it is lost.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub is_cleared: Option<bool>,
     /// Why it may lack something, even if it is not stale.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub partial: Option<Partial>,

@@ -32,7 +32,13 @@ impl View<'_> {
     pub(super) fn maydays(&self, query: &MaydaysQuery, may_wait: bool) -> Outcome<Option<Maydays>> {
         let scope = self.mayday_scope(query.unit.as_deref())?;
         let (members, noticed) = (self.replica.placed_in(scope), cleared_by_old_notices(self.replica));
-        let open = self.replica.maydays.open().iter();
+        let only = query.id.as_deref().map(|name| {
+            self.parse_mayday_name(name).ok_or_else(|| bad_request(format!("id={name:?} is not the id of a mayday")))
+        });
+        let only = only.transpose()?;
+        let is_cleared =
+            only.map(|id| self.holds_clearing(id).map(|holds| holds || noticed.contains(&id))).transpose()?;
+        let open = self.replica.maydays.open().iter().filter(|&(&id, _)| only.is_none_or(|only| only == id));
         // The caller's enrolment may have yet to come.
         let is_in_scope = |device| {
             let mut crews = self.replica.dropped_crew(device).into_iter().chain([self.replica.crew_of(device)]);
@@ -59,7 +65,7 @@ impl View<'_> {
             (id, is_dated, self.crew_of_caller(device), point, self.replica.is_on_roster(device))
         }));
         let cleared_ids = Vec::from_iter(cleared.iter().map(|mayday| &mayday.id));
-        let next = digest(fingerprint(&(shown, stale, &unheard, &partial, cleared_ids)));
+        let next = digest(fingerprint(&(shown, stale, &unheard, &partial, cleared_ids, is_cleared)));
         if may_wait && query.after.as_ref() == Some(&next) {
             return Ok(None);
         }
@@ -76,7 +82,13 @@ impl View<'_> {
         let newest_first = self.newest_first(listed.keys().copied());
         let maydays = newest_first.iter().filter_map(|id| listed.remove(id)).collect();
         let (total, stale) = (open.len() as u64, stale || has_unread);
-        Ok(Some(Maydays { maydays, total, next, stale, unheard, cleared, partial, rest }))
+        Ok(Some(Maydays { maydays, total, next, stale, unheard, cleared, is_cleared, partial, rest }))
+    }
+
+    fn holds_clearing(&self, id: EventId) -> Outcome<bool> {
+        let maydays = &self.replica.maydays;
+        let is_in_memory = maydays.is_cleared(id) == Some(true) || matches!(maydays.undecided.get(&id), Some(Some(_)));
+        Ok(is_in_memory || self.saver.clearing(maydays, id)?.is_some())
     }
 
     /// `open` is in the order of the ids, and each comes with its order of arrival. The devices take turns to fill the first

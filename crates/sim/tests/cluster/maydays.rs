@@ -831,3 +831,25 @@ fn a_position_from_a_lost_disk_gives_way_to_a_later_one_even_where_it_arrives_af
         }
     }
 }
+
+#[test]
+fn a_read_by_id_tells_a_cleared_mayday_from_an_open_one_and_from_one_that_is_lost() {
+    let mut cluster = Cluster::ready("1x1x1x2", 1);
+    let [cleared, open] = ["found", "trapped"].map(|text| cluster.at(DEVICE).emit(critical("mayday", text)));
+    expect_open(&mut cluster, &ANCESTORS, &[&open, &cleared]);
+    clear(&mut cluster, "ic", &cleared);
+    expect_open(&mut cluster, &[DEVICE, MATE], &[&open]);
+    ANCESTORS.iter().for_each(|node| cluster.kill(node));
+    let lost = cluster.at(DEVICE).emit(critical("mayday", "unheard"));
+    cluster.restart(DEVICE, StartDisk::Empty);
+    ANCESTORS.iter().for_each(|node| cluster.start(node, StartDisk::Kept));
+    let by_id = |id: &str| Request::Maydays(MaydaysQuery { id: Some(id.to_owned()), ..MaydaysQuery::default() });
+    for node in [DEVICE, MATE, "ic"] {
+        expect_open(&mut cluster, &[node], &[&open]);
+        for (id, listed, is_cleared) in [(&cleared, 0, true), (&open, 1, false), (&lost, 0, false)] {
+            let Ok(Reply::Maydays(list)) = cluster.call(node, by_id(id)) else { panic!("{node} refuses {id}") };
+            assert_eq!((list.maydays.len(), list.is_cleared), (listed, Some(is_cleared)), "{id} on {node}");
+        }
+    }
+    assert_eq!(cluster.at(DEVICE).refusal(by_id("7")), ErrorCode::BadRequest);
+}
