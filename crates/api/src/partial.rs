@@ -13,7 +13,7 @@ pub struct Partial {
     /// The units that could add to the reply, and to which this node has no path. Each stands for those behind it too.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub out_of_reach: Vec<String>,
-    /// How many of the devices that could add to it are out of contact.
+    /// How many of the devices that could add to it are out of contact. One whose link has just failed may still be `present`.
     pub absent: u64,
 }
 

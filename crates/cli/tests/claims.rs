@@ -218,6 +218,16 @@ fn a_repeat_has_its_reason_and_a_cancelled_reassignment_moves_no_one_back() {
 }
 
 #[test]
+fn a_listing_that_could_not_go_on_from_its_cursor_says_so() {
+    for (verb, list) in [("inbox", "entries"), ("events", "events")] {
+        let call = format!("GET /v1/{verb}");
+        let page = |rewound| (&*call, json!({list: [], "next": "n", "more": false, "rewound": rewound}));
+        check(&run(&format!("{verb} --after c"), &[page(true), page(false)]), 0, &["REWOUND"], &[]);
+        check(&run(&format!("{verb} --after c"), &[page(false)]), 0, &[], &["REWOUND"]);
+    }
+}
+
+#[test]
 fn directions_have_no_mean() {
     let [north, speed] =
         [(10, 350), (10, 30)].map(|(min, max)| json!({"count": 2, "sum": min + max, "min": min, "max": max}));

@@ -34,6 +34,15 @@ pub fn warn_if_partial(partial: Option<&Partial>, things: &str, status: Option<&
     Ok(())
 }
 
+pub fn warn_if_rewound(is_rewound: bool) -> Result<()> {
+    if is_rewound {
+        line(
+            "REWOUND: this node has an older or a new disk, so the list goes back, and may repeat what you have seen.",
+        )?;
+    }
+    Ok(())
+}
+
 pub fn why_stale(unheard: &[String]) -> String {
     match unheard {
         [] => "this node is still catching up".to_owned(),

@@ -2,10 +2,10 @@
 
 use anyhow::Result;
 use echelon_api::{
-    Answer, CommandKind, CursorQuery, EntryType, InboxEntry, NewAnswer, Placement, RepeatReason, Request,
+    Answer, CommandKind, CursorQuery, EntryType, Inbox, InboxEntry, NewAnswer, Placement, RepeatReason, Request,
 };
 
-use super::caveats::{ORDERS_MAY_BE_MISSING, warn_if_isolated};
+use super::caveats::{ORDERS_MAY_BE_MISSING, warn_if_isolated, warn_if_rewound};
 use super::{KeyArg, order_text};
 use crate::output::{Feed, line, pairs, word};
 use crate::parse;
@@ -36,8 +36,12 @@ pub fn inbox(args: InboxArgs) -> Result<()> {
         inbox.entries.extend(page.entries);
     }
     let mut feed = Feed::new([("ENTRY", 9), ("ID", 22), ("FROM", 8), ("KIND", 8), ("TEXT", 0)]);
+    let mut print = |inbox: &Inbox| {
+        warn_if_rewound(inbox.rewound)?;
+        feed.print(inbox.entries.iter().map(row))
+    };
     session.show(&inbox, |inbox| {
-        feed.print(inbox.entries.iter().map(row))?;
+        print(inbox)?;
         warn_if_isolated(&session.status()?, ORDERS_MAY_BE_MISSING)
     })?;
     if !args.follow {
@@ -45,8 +49,8 @@ pub fn inbox(args: InboxArgs) -> Result<()> {
     }
     loop {
         inbox = read(Some(inbox.next), Some(HOLD_S))?;
-        if !inbox.entries.is_empty() {
-            session.show(&inbox, |inbox| feed.print(inbox.entries.iter().map(row)))?;
+        if inbox.rewound || !inbox.entries.is_empty() {
+            session.show(&inbox, &mut print)?;
         }
     }
 }

@@ -5,6 +5,7 @@ use clap::error::ErrorKind;
 use echelon_api::{Event, EventClass, Events, EventsQuery, NewEvent, Request, is_mayday_kind};
 
 use super::KeyArg;
+use super::caveats::warn_if_rewound;
 use crate::output::{Feed, age, line, pairs, place, word};
 use crate::parse;
 use crate::session::{HOLD_S, Session, SessionArgs, call};
@@ -85,8 +86,12 @@ pub fn events(args: EventsArgs) -> Result<()> {
     let mut page = gather(&session, &query)?;
     let mut feed =
         Feed::new([("AGE", 5), ("ORIGIN", 12), ("CLASS", 9), ("NUMBER", 6), ("POSITION", 19), ("REPORT", 0)]);
+    let mut print = |page: &Events| {
+        warn_if_rewound(page.rewound)?;
+        feed.print(page.events.iter().map(row))
+    };
     session.show(&page, |page| {
-        feed.print(page.events.iter().map(row))?;
+        print(page)?;
         if page.more && !args.follow { line(format_args!("There is more: add --after {}", page.next)) } else { Ok(()) }
     })?;
     if !args.follow {
@@ -96,8 +101,8 @@ pub fn events(args: EventsArgs) -> Result<()> {
     loop {
         query.after = Some(page.next);
         page = call!(session, Request::Events(query.clone()) => Events)?;
-        if !page.events.is_empty() {
-            session.show(&page, |page| feed.print(page.events.iter().map(row)))?;
+        if page.rewound || !page.events.is_empty() {
+            session.show(&page, &mut print)?;
         }
     }
 }

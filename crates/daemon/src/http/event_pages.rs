@@ -42,7 +42,7 @@ impl EventPages {
         };
         let turn = self.turn.lock().await;
         let mut page = read(query.after.clone(), None, limit).await?;
-        if page.events.is_empty() && !page.more && query.wait.is_some() {
+        if page.events.is_empty() && !page.more && !page.rewound && query.wait.is_some() {
             drop(turn);
             return read(Some(page.next), query.wait, limit).await;
         }

@@ -6,7 +6,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use echelon_api::{ApiError, CursorQuery, ErrorCode, EventClass, EventsQuery, Request, Revisions, body_of};
+use echelon_api::{ApiError, CursorQuery, ErrorCode, EventClass, EventsQuery, Inbox, Request, Revisions, body_of};
 use hyper::body::Frame;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -47,6 +47,8 @@ struct Cursors {
     inbox: Option<String>,
     /// How many entries after `inbox` it has had, as a page of those may be long.
     had: Option<usize>,
+    /// The end of that page. Only a disk that shares it has the entries that `had` counts.
+    of: Option<String>,
 }
 
 pub struct Body(mpsc::Receiver<Bytes>);
@@ -112,7 +114,7 @@ impl Stream {
 
     /// Sends the id at once, so that a reader who reconnects before the first entry misses nothing.
     async fn skip_to_now(&mut self) -> Result<(), ApiError> {
-        self.cursors = Cursors { events: Some("now".into()), inbox: Some("now".into()), had: None };
+        self.cursors = Cursors { events: Some("now".into()), inbox: Some("now".into()), ..Cursors::default() };
         self.send_inbox().await?;
         self.send_events().await?;
         self.send(format!("id: {}\n\n", self.id())).await;
@@ -123,35 +125,34 @@ impl Stream {
         serde_urlencoded::to_string(&self.cursors).expect("cursors are flat")
     }
 
+    async fn read_inbox(&self, after: Option<String>) -> Result<Inbox, ApiError> {
+        self.node.call(Request::Inbox(CursorQuery { after, wait: None })).await.map(body_of!(Inbox))
+    }
+
     /// Sends one page, and says whether there may be another.
     async fn send_inbox(&mut self) -> Result<bool, ApiError> {
-        let after = self.cursors.inbox.take();
-        match self
-            .node
-            .call(Request::Inbox(CursorQuery { after: after.clone(), wait: None }))
-            .await
-            .map(body_of!(Inbox))
-        {
+        let (after, had, of) = (self.cursors.inbox.take(), self.cursors.had.take(), self.cursors.of.take());
+        let is_page_shared = of.is_some() && self.read_inbox(of).await.is_ok_and(|rest| !rest.rewound);
+        match self.read_inbox(after.clone()).await {
             Ok(mut page) => {
                 let may_be_more = !page.entries.is_empty();
-                let had = self.cursors.had.take().filter(|_| !page.rewound).unwrap_or(0);
-                self.tell_if_rewound(page.rewound).await;
+                let is_rewound = page.rewound || (had.is_some() && !is_page_shared);
+                let had = had.filter(|_| !is_rewound).unwrap_or(0);
+                self.tell_if_rewound(is_rewound).await;
                 let mut passed = page.entries.drain(..had.min(page.entries.len())).count();
+                (self.cursors.inbox, self.cursors.of) = (after, Some(page.next.clone()));
                 while page.entries.len() > PAGE_EVENTS as usize {
                     let part = Vec::from_iter(page.entries.drain(..PAGE_EVENTS as usize));
                     passed += part.len();
-                    (self.cursors.inbox, self.cursors.had) = (after.clone(), Some(passed));
+                    self.cursors.had = Some(passed);
                     self.send_page("inbox", part).await;
                 }
-                (self.cursors.inbox, self.cursors.had) = (Some(page.next), None);
+                (self.cursors.inbox, self.cursors.had, self.cursors.of) = (Some(page.next), None, None);
                 self.send_page("inbox", page.entries).await;
                 Ok(may_be_more)
             }
             Err(error) if error.code == ErrorCode::WrongTier => Ok(false),
-            Err(error) => {
-                self.cursors.had = None;
-                self.start_again(after, error).await
-            }
+            Err(error) => self.start_again(after, error).await,
         }
     }
 

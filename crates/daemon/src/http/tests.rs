@@ -319,8 +319,8 @@ async fn a_page_that_is_made_of_slices_keeps_to_its_size() {
     assert!((1 << 19..1 << 20).contains(&page.len()) && page.contains(r#""more":true"#), "{}", page.len());
 }
 
-/// A device with 250 entries in its inbox, and a disk that never gave out the cursor `lost`.
-fn device() -> Handle {
+/// A device with 250 entries in its inbox, which end at the cursor `end`. Its disk shares only `start` with any other.
+fn device(end: &'static str) -> Handle {
     let ((front, mut calls), node) = (Handle::new(), unit(0));
     tokio::spawn(async move {
         while let Some(Message::Call(_, request, responder)) = calls.recv().await {
@@ -330,8 +330,9 @@ fn device() -> Handle {
             };
             let entry =
                 |n| json!({"type": "applied", "id": format!("o{n}"), "issuer": "ic", "kind": "notice", "text": ""});
-            let entries = Vec::from_iter((0..250).filter(|_| after.as_deref() != Some("end")).map(entry));
-            let page = json!({"entries": entries, "next": "end", "rewound": after.as_deref() == Some("lost")});
+            let entries = Vec::from_iter((0..250).filter(|_| after.as_deref() != Some(end)).map(entry));
+            let is_rewound = after.is_some_and(|after| !["start", end].contains(&after.as_str()));
+            let page = json!({"entries": entries, "next": end, "rewound": is_rewound});
             let _ = responder.send(Ok(Reply::Inbox(from_value(page).unwrap())));
         }
     });
@@ -340,12 +341,37 @@ fn device() -> Handle {
 
 #[tokio::test(start_paused = true)]
 async fn a_long_inbox_has_an_id_in_every_hundred_entries_and_a_rewound_one_a_resync() {
-    let first = read_until(&mut open_stream(&device(), None), "\nid: ").await;
+    let first = read_until(&mut open_stream(&device("end"), None), "\nid: ").await;
     assert_eq!(first.matches("event: inbox\n").count(), 100);
     let id = first.lines().find_map(|line| line.strip_prefix("id: "));
-    let rest = read_until(&mut open_stream(&device(), id), "\"o249\"").await;
+    let rest = read_until(&mut open_stream(&device("end"), id), "\"o249\"").await;
     assert!(rest.matches("event: inbox\n").count() == 150 && !rest.contains("resync"));
-    assert!(read_until(&mut open_stream(&device(), Some("inbox=lost&had=100")), "\"o0\"").await.contains("unknown_id"));
+    assert!(
+        read_until(&mut open_stream(&device("end"), Some("inbox=lost&had=100")), "\"o0\"").await.contains("unknown_id")
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_id_within_a_page_of_a_lost_disk_skips_nothing_on_the_next() {
+    for start in [None, Some("inbox=start")] {
+        let first = read_until(&mut open_stream(&device("end"), start), "\nid: ").await;
+        let id = first.lines().find_map(|line| line.strip_prefix("id: "));
+        let rest = read_until(&mut open_stream(&device("other"), id), "\"o249\"").await;
+        assert_eq!((rest.matches("event: inbox\n").count(), rest.matches("unknown_id").count()), (250, 1));
+    }
+}
+
+#[tokio::test]
+async fn a_page_of_events_that_is_empty_and_rewound_does_not_wait() {
+    let (front, mut calls) = Handle::new();
+    tokio::spawn(async move {
+        while let Some(Message::Call(_, request, responder)) = calls.recv().await {
+            let Request::Events(query) = *request else { continue };
+            let page = json!({"events": [], "next": "0", "more": false, "rewound": query.after.unwrap() != "0"});
+            let _ = responder.send(Ok(Reply::Events(from_value(page).unwrap())));
+        }
+    });
+    assert!(raw(listen(front).await, "GET /v1/events?after=lost&wait=5", "").await.contains(r#""rewound":true"#));
 }
 
 #[tokio::test]

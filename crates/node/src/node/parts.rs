@@ -37,8 +37,11 @@ impl Node {
     }
 
     pub(super) fn views(&mut self) -> (&mut Views, Sources<'_>) {
-        let Self { own, replicator, route, peers, endpoint, counters, .. } = self;
-        (&mut self.views, Sources { lookup: lookup!(self), own, replicator, route, peers, endpoint, counters })
+        let Self { own, replicator, route, peers, presence, endpoint, counters, .. } = self;
+        (
+            &mut self.views,
+            Sources { lookup: lookup!(self), own, replicator, route, peers, presence, endpoint, counters },
+        )
     }
 
     pub(super) fn drafter(&mut self) -> Drafting<'_> {

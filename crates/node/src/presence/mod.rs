@@ -43,6 +43,11 @@ pub enum Audience {
 }
 
 impl Presence {
+    /// The devices that have a live link to this unit, or that a neighbour says have one. It is empty on a device.
+    pub fn vouched(&self) -> &IdSet {
+        &self.vouched
+    }
+
     /// `None` if the last went too lately. A lossy link loses most, so it takes every one.
     pub fn report(
         &self,

@@ -142,12 +142,12 @@ impl View<'_> {
             Request::Events(query) => {
                 let page = self.events(query)?;
                 query.after = Some(page.next.clone());
-                (!may_wait || page.more || !page.events.is_empty()).then_some(Reply::Events(page))
+                (!may_wait || page.more || page.rewound || !page.events.is_empty()).then_some(Reply::Events(page))
             }
             Request::Inbox(query) => {
                 let page = self.inbox(query)?;
                 query.after = Some(page.next.clone());
-                (!may_wait || !page.entries.is_empty()).then_some(Reply::Inbox(page))
+                (!may_wait || page.rewound || !page.entries.is_empty()).then_some(Reply::Inbox(page))
             }
             Request::RollCall { id, query } => return self.roll_call(id, query, may_wait),
             Request::Maydays(query) => self.maydays(query, may_wait)?.map(Reply::Maydays),

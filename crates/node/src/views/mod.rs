@@ -29,6 +29,7 @@ use crate::change::Change;
 use crate::client::{Lookup, Outcome, Replies};
 use crate::counters::Counters;
 use crate::peer::{Peers, Sessions};
+use crate::presence::Presence;
 use crate::router::Route;
 use crate::sync::Replicator;
 use crate::writer::Own;
@@ -46,6 +47,7 @@ pub struct Sources<'a> {
     pub replicator: &'a Replicator,
     pub route: &'a Route,
     pub peers: &'a Peers,
+    pub presence: &'a Presence,
     pub endpoint: &'a Sessions,
     pub counters: &'a Counters,
 }
@@ -87,7 +89,7 @@ impl Views {
 
     pub fn read(&mut self, sources: Sources, id: RequestId, request: Request) -> Replies {
         if matches!(request, Request::Revisions(_)) {
-            self.revisions.review(sources.replica);
+            self.revisions.review(&sources);
         }
         let mut serving = self.serving(sources);
         serving.read(id, request);
@@ -96,7 +98,7 @@ impl Views {
 
     /// Answers the held reads that have news, or have waited long enough.
     pub fn poll(&mut self, sources: Sources) -> Replies {
-        self.revisions.review_if_due(sources.replica, sources.now);
+        self.revisions.review_if_due(&sources);
         let mut serving = self.serving(sources);
         serving.poll();
         serving.replies

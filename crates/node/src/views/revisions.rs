@@ -3,13 +3,13 @@
 use echelon_api::Revisions;
 use echelon_crdt::{SECOND, Time, fingerprint};
 
+use super::Sources;
 use crate::change::Change;
-use crate::replica::Replica;
 
 #[derive(Default)]
 pub(super) struct Revising {
     pub counts: Revisions,
-    /// Digests, as of the last review, of the units in reach and of what is known of those who have called mayday.
+    /// Digests, as of the last review, of the units in reach and of what is known of those who have called mayday or could.
     reach: u64,
     callers: u64,
     review_at: Time,
@@ -45,18 +45,20 @@ impl Revising {
         changed.iter_mut().for_each(|revision| **revision += 1);
     }
 
-    pub fn review_if_due(&mut self, replica: &Replica, now: Time) {
-        if now >= self.review_at {
-            self.review_at = now + SECOND / 2;
-            self.review(replica);
+    pub fn review_if_due(&mut self, sources: &Sources) {
+        if sources.now >= self.review_at {
+            self.review_at = sources.now + SECOND / 2;
+            self.review(sources);
         }
     }
 
     /// Looks for what no change names. Readings change all the time, but seldom a caller's position.
-    pub fn review(&mut self, replica: &Replica) {
+    pub fn review(&mut self, sources: &Sources) {
+        let replica = sources.replica;
         let reach = fingerprint(replica.reach());
         let points = replica.maydays.callers().map(|caller| replica.location(caller).map(|at| at.fix.point));
-        let callers = fingerprint(&(Vec::from_iter(points), replica.maydays.undecided.len()));
+        let callers =
+            fingerprint(&(Vec::from_iter(points), replica.maydays.undecided.len(), sources.presence.vouched()));
         let has_new_reach = std::mem::replace(&mut self.reach, reach) != reach;
         let has_moved = std::mem::replace(&mut self.callers, callers) != callers;
         self.counts.commands += u64::from(has_new_reach);

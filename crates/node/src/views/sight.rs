@@ -11,27 +11,42 @@ impl View<'_> {
         unit != self.me && (self.is_revoked() || !self.replica.reach().contains(unit.0))
     }
 
+    /// The nearest units within `unit` to which there is no path.
+    fn lost_within(&self, unit: NodeId) -> Vec<NodeId> {
+        let tree = &self.incident.tree;
+        let is_nearest = |&other: &NodeId| {
+            other != unit && other != self.me && tree.parent(other).is_some_and(|parent| !self.is_out_of_reach(parent))
+        };
+        tree.units_in(unit).minus(self.replica.reach()).iter().map(NodeId).filter(is_nearest).collect()
+    }
+
     /// Any unit above `unit` or in it may have given an order. A device's own orders come only from above it.
     pub(super) fn sight_of_commands(&self, node: NodeId) -> Option<Partial> {
         let (tree, unit) = (&self.incident.tree, self.replica.unit_of(node));
         let is_held = tree.contains(tree.team_of(self.replica.unit_of(self.me)), unit);
         let mut lost: Vec<NodeId> = tree.lineage(unit).filter(|&above| self.is_out_of_reach(above)).collect();
         if is_held {
-            let below = tree.units_in(unit).minus(self.replica.reach());
-            let is_nearest = |&other: &NodeId| {
-                other != unit && tree.parent(other).is_some_and(|parent| !self.is_out_of_reach(parent))
-            };
-            lost.extend(below.iter().map(NodeId).filter(|&other| other != self.me).filter(is_nearest));
+            lost.extend(self.lost_within(unit));
         }
         let out_of_reach = lost.into_iter().map(|unit| self.name(unit)).collect();
         Partial { whole_on: (!is_held).then(|| self.name(unit)), out_of_reach, absent: 0 }.if_any()
     }
 
-    /// The maydays of other crews come through `scope`, and none comes from a device that is absent.
+    /// The maydays of other crews come through `scope` and the units in it. A device stays present for a minute after it
+    /// was last heard, but no mayday comes from it once its link is known to be down.
     pub(super) fn sight_of_maydays(&self, scope: NodeId) -> Option<Partial> {
-        let out_of_reach = Vec::from_iter(self.is_out_of_reach(scope).then(|| self.name(scope)));
-        let absent = self.replica.absent_in(scope).len();
-        Partial { whole_on: None, out_of_reach, absent }.if_any()
+        if self.incident.tree.is_device(scope) {
+            return None;
+        }
+        let lost = if self.is_out_of_reach(scope) { vec![scope] } else { self.lost_within(scope) };
+        let mut absent = self.replica.absent_in(scope);
+        // A neighbour's word on its devices lapses now and then, so it is not asked for where there is a path.
+        let own_crew = self.incident.tree.is_crew(self.me).then_some(&self.me);
+        for &unit in lost.iter().chain(own_crew).filter(|_| !self.is_device) {
+            absent.insert_all(&self.replica.members(unit).minus(self.presence.vouched()));
+        }
+        let out_of_reach = lost.into_iter().map(|unit| self.name(unit)).collect();
+        Partial { whole_on: None, out_of_reach, absent: absent.len() }.if_any()
     }
 
     /// A node that does not hold a roll call counts its own devices, which is everyone only if the order is for one of them.

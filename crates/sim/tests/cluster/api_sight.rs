@@ -3,7 +3,7 @@
 use crate::maydays::{clear, critical, list};
 use crate::support::*;
 use echelon_api::*;
-use echelon_sim::{Cluster, StartDisk};
+use echelon_sim::{Cluster, SECOND, StartDisk};
 
 const OTHER_CREW: &str = "d1-s1-c2";
 
@@ -42,6 +42,34 @@ fn both_sides_of_a_ridge_say_whom_they_can_t_hear() {
     assert_eq!(commands(&mut cluster, CREW, None).partial.unwrap().out_of_reach, [STRIKE, "d1", "ic"]);
     assert_eq!(commands(&mut cluster, "ic", None).partial.unwrap().out_of_reach, [CREW]);
     assert_eq!(commands(&mut cluster, "ic", Some(OTHER_CREW)).partial, None);
+}
+
+#[test]
+fn no_unit_gives_an_all_clear_once_its_status_shows_a_link_below_it_down() {
+    for (above, lost) in [("ic", "d1"), ("d1", STRIKE), (STRIKE, CREW), (CREW, DEVICE)] {
+        let mut cluster = Cluster::ready("2x1x2x2", 1);
+        cluster.run_for(MINUTE);
+        let after = Some(list(&mut cluster, above).next);
+        let held = MaydaysQuery { after, wait: Some(300.0), ..MaydaysQuery::default() };
+        let held = cluster.begin_call(above, Request::Maydays(held));
+        cluster.cut(lost);
+        cluster.at(DEVICE).emit(critical("mayday", "trapped"));
+        cluster.expect("the link is down", |cluster| {
+            cluster.at(above).status().links.iter().any(|link| link.peer == lost && !link.up)
+        });
+        cluster.run_for(SECOND);
+        assert!(cluster.take_outcome(held).is_some(), "{lost}");
+        let partial = list(&mut cluster, above).partial.expect(lost);
+        assert_eq!(partial.out_of_reach, Vec::from_iter((lost != DEVICE).then_some(lost)));
+        assert!(partial.absent > 0, "{lost}");
+        cluster.run_for(10 * SECOND);
+        assert!(lost == DEVICE || list(&mut cluster, "ic").partial.is_some(), "{lost}");
+        cluster.expect("ic knows", |cluster| list(cluster, "ic").partial.is_some());
+        assert_eq!(list(&mut cluster, "d2").partial, None, "{lost}");
+        cluster.heal();
+        cluster.expect("ic sees all", |cluster| list(cluster, "ic").partial.is_none());
+        assert_eq!(list(&mut cluster, "ic").total, 1, "{lost}");
+    }
 }
 
 #[test]
@@ -99,6 +127,23 @@ fn a_cursor_of_a_lost_disk_is_said_to_be_rewound() {
         cluster.restart("ic", disk);
         assert_eq!(cluster.at("ic").page(EventClass::Critical, Some(after.clone())).rewound, is_rewound);
     }
+}
+
+#[test]
+fn a_read_that_may_wait_says_at_once_that_it_is_rewound() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    let order = cluster.at("ic").evacuate(DEVICE);
+    cluster.expect_delivery(DEVICE, &order);
+    cluster.at(DEVICE).emit_critical("spot fire");
+    let Ok(Reply::Inbox(inbox)) = cluster.call(DEVICE, Request::Inbox(CursorQuery::default())) else { panic!() };
+    let after = cluster.at(DEVICE).page(EventClass::Critical, None).next;
+    cluster.cut(DEVICE);
+    cluster.restart(DEVICE, StartDisk::Empty);
+    let wait = Some(2.0);
+    let read = cluster.call(DEVICE, Request::Inbox(CursorQuery { after: Some(inbox.next), wait }));
+    assert!(matches!(read, Ok(Reply::Inbox(Inbox { rewound: true, .. }))), "{read:?}");
+    let read = cluster.call(DEVICE, Request::Events(EventsQuery { after: Some(after), wait, ..Default::default() }));
+    assert!(matches!(read, Ok(Reply::Events(Events { rewound: true, .. }))), "{read:?}");
 }
 
 #[test]
