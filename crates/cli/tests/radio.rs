@@ -97,6 +97,25 @@ fn both_ends_log_that_their_catalogues_differ() {
 }
 
 #[test]
+fn a_mayday_that_was_saved_under_a_misspelt_catalogue_leaves_once_that_is_mended() {
+    let incident = Incident::new();
+    let path = incident.folder(DEVICE).path().join("settings.toml");
+    let right = fs::read_to_string(&path).unwrap();
+    fs::remove_file(&path).and_then(|()| fs::write(&path, right.replace("wind_kph", "wind_khp"))).unwrap();
+    let nodes = Running::pair(&incident, ["127.0.0.1"; 2]);
+    incident.ok(&format!("emit --critical --reading wind_khp=80 --node {DEVICE}"));
+    raise_mayday(&incident);
+    drop(nodes);
+    [CREW, DEVICE].iter().for_each(|name| fs::remove_file(incident.folder(name).data().join("bound.toml")).unwrap());
+
+    fs::write(&path, right).unwrap();
+    let [_crew, device] = Running::pair(&incident, ["127.0.0.1"; 2]);
+    device.line_with("wind_khp is now wind_kph");
+    incident.until(&format!("maydays --node {CREW}"), |list| list["total"] == 1);
+    eventually(|| incident.ok(&format!("events --node {CREW}")).contains("wind_kph=80").then_some(()));
+}
+
+#[test]
 fn a_node_logs_that_its_unit_is_of_an_earlier_release() {
     let (incident, crew) = (Incident::new(), UdpSocket::bind("127.0.0.1:0").unwrap());
     let options = format!("--listen 127.0.0.1:0 --api 127.0.0.1:0 --peer {CREW}={}", crew.local_addr().unwrap());

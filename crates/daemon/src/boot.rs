@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use echelon_incident::{Credentials, Incident};
-use echelon_node::{Node, StartError};
+use echelon_node::{Conversion, Node, StartError, Write};
 use echelon_store::{Keep, Load, Reader, Salvage, Store, StoreError};
 use tracing::warn;
 
@@ -94,8 +94,24 @@ impl Boot {
     }
 
     fn open(&self, patience: Option<Duration>) -> Result<(Node, Store), StartError> {
-        let (store, reader) = Store::open_within(&self.data, self.load(), patience).map_err(start_error)?;
+        let (mut store, reader) = Store::open_within(&self.data, self.load(), patience).map_err(start_error)?;
+        self.convert(&reader, |batch| store.commit(batch))?;
         Ok((self.node_on(reader)?, store))
+    }
+
+    /// Carries values over to a catalogue that has been mended.
+    fn convert(
+        &self,
+        reader: &Reader,
+        commit: impl FnOnce(&[Write]) -> Result<(), StoreError>,
+    ) -> Result<(), CopyError> {
+        let conversion = echelon_node::convert_catalogue(&self.incident, &self.credentials, reader);
+        let Conversion { writes, notes } = conversion.map_err(StartError::from)?;
+        if !writes.is_empty() {
+            commit(&writes)?;
+            warn!(renamed = notes.join("; "), "the catalogue has changed; saved values have been converted by name");
+        }
+        Ok(())
     }
 
     fn node_on(&self, reader: Reader) -> Result<Node, StartError> {
@@ -127,6 +143,7 @@ impl Boot {
     /// Gives only a copy that the node has been seen to start on.
     fn copy(&self, keep: Keep) -> Result<Salvage, CopyError> {
         let (mut salvage, reader) = Salvage::copy(&self.data, self.load(), keep)?;
+        self.convert(&reader, |batch| salvage.commit(batch))?;
         salvage.commit(&echelon_node::mend_salvaged(&self.incident, &self.credentials, &reader)?)?;
         self.node_on(reader)?;
         Ok(salvage)

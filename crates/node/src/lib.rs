@@ -41,7 +41,7 @@ mod views;
 pub mod wire;
 mod writer;
 
-pub use disk::mend_salvaged;
+pub use disk::{Conversion, convert_catalogue, mend_salvaged};
 pub use io::*;
 pub use node::Node;
 pub use views::page_bytes;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use echelon_incident::{Credentials, Incident};
-use echelon_node::{Micros, Node, Output, StartError};
+use echelon_node::{Micros, Node, Output, StartError, convert_catalogue};
 
 use crate::disk::{Image, Pages, SharedDisk, Twins};
 
@@ -24,6 +24,7 @@ impl Solo {
         now: Micros,
     ) -> Result<Self, StartError> {
         let disk = SharedDisk::new(Pages::of(&image));
+        disk.apply(&convert_catalogue(&incident, &credentials, &disk)?.writes, &mut Twins::default());
         Ok(Self { node: Node::new(incident, credentials, Box::new(disk.clone()), seed, now)?, now, disk })
     }
 

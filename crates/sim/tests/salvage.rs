@@ -5,7 +5,7 @@ mod support;
 
 use std::collections::BTreeSet;
 
-use echelon_api::{EntryType, EventClass, NewEvent};
+use echelon_api::{EntryType, EventClass, NewEvent, Reply, Request};
 use echelon_node::{Disk, DiskError, Visit, Write};
 use echelon_sim::{Cluster, SECOND, StartDisk};
 use rand::{Rng, SeedableRng};
@@ -111,6 +111,75 @@ fn a_cancellation_follows_an_order_whose_own_row_is_lost() {
     device.expect(&mut cluster, "it confirms", |_, cluster| cluster.at("ic").roll_call(&order).pending.is_empty());
     let inbox = device.inbox();
     assert_eq!((inbox.len(), inbox[1].entry_type, &inbox[1].text), (2, EntryType::Cancelled, &inbox[0].text));
+}
+
+#[test]
+fn a_salvage_without_room_keeps_the_keys_of_what_it_keeps() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    let keyed = |event: NewEvent, key: &str| Request::Emit { event, key: Some(key.to_owned()) };
+    let (mayday, telemetry) = (keyed(NewEvent::mayday("trapped".to_owned(), None), "m"), keyed(fix(34.0), "t"));
+    let order = Request::Issue { command: evacuation("ic"), key: Some("o".to_owned()) };
+    let (vital, last_resort): (fn(&Write) -> bool, _) = (Write::is_vital, |_: &Write| false);
+    let cases = [
+        ("ic", &order, vital, true),
+        ("ic", &order, last_resort, false),
+        (DEVICE, &mayday, vital, true),
+        (DEVICE, &mayday, last_resort, true),
+        (DEVICE, &telemetry, vital, false),
+    ];
+    for (name, request, is_wanted, is_kept) in cases {
+        let (first, mut image) = (cluster.call(name, request.clone()).unwrap(), cluster.disk(name));
+        image.retain(|key, value| {
+            let row = Write::Put { key: key.clone(), value: value.clone() };
+            row.is_last_resort() || is_wanted(&row)
+        });
+        let mut node = Guest::start(&cluster, name, cluster.id(name), mended(&cluster, name, image), 0).unwrap();
+        assert_eq!(node.call(request.clone()).unwrap() == first, is_kept, "{request:?}");
+    }
+}
+
+#[test]
+fn a_salvage_makes_no_event_of_a_team_mate_s_mayday() {
+    let mut cluster = Cluster::ready("1x1x2x1", 1);
+    cluster.at("d1-s1-c2-u1").emit(NewEvent::mayday("trapped".to_owned(), None));
+    cluster.run_for(MINUTE);
+    for name in [DEVICE, CREW] {
+        let image = mended(&cluster, name, cluster.disk(name));
+        assert!(image.keys().any(|key| key[0] == b'Y'));
+        assert_eq!(Guest::start(&cluster, name, cluster.id(name), image, 0).unwrap().criticals(), [], "{name}");
+    }
+}
+
+/// A salvage of the log keeps the pages that a damaged commit replaced, with the rows that it deleted.
+#[test]
+fn a_revived_row_does_not_open_the_cleared_mayday_of_a_caller_who_has_left() {
+    let (mut cluster, caller) = (Cluster::ready("1x2x1x2", 1), "d1-s1-c1-u2");
+    let mayday = cluster.at(caller).emit(NewEvent::mayday("trapped".to_owned(), None));
+    cluster.run_for(MINUTE);
+    let is_open = |key: &[u8]| key[0] == b'Y';
+    let row = cluster.disk(DEVICE).into_iter().find(|(key, _)| is_open(key)).unwrap();
+    cluster.walk(caller, "d1-s2-c1");
+    cluster.call(caller, place("d1-s2-c1")).unwrap();
+    assert!(cluster.run_until(25 * MINUTE, |cluster| !cluster.disk(DEVICE).keys().any(|key| is_open(key))));
+    cluster.cut(DEVICE);
+    cluster.call("ic", Request::ClearMayday { id: mayday, clearing: Default::default(), key: None }).unwrap();
+    cluster.run_for(MINUTE);
+    cluster.kill(DEVICE);
+    cluster.heal();
+    let mut image = cluster.disk(DEVICE);
+    image.extend([row]);
+    let mut device = Guest::start(&cluster, DEVICE, cluster.id(DEVICE), mended(&cluster, DEVICE, image), 0).unwrap();
+    for second in 0..180 {
+        if second == 90 {
+            cluster.walk(caller, CREW);
+            cluster.call(caller, place(CREW)).unwrap();
+        }
+        let list = Request::Maydays(Default::default());
+        for reply in [device.call(list.clone()), cluster.call(CREW, list.clone()), cluster.call("ic", list)] {
+            assert!(matches!(&reply, Ok(Reply::Maydays(list)) if list.total == 0), "at {second} s: {reply:?}");
+        }
+        device.run_for(&mut cluster, SECOND);
+    }
 }
 
 #[test]

@@ -130,11 +130,10 @@ fn a_crash_during_a_salvage_leaves_the_old_store_or_the_new() {
 }
 
 #[test]
-#[should_panic(expected = "bug 223")]
-fn open_a_salvage_without_room_keeps_the_idempotency_key_of_an_order() {
+fn a_salvage_without_room_keeps_the_idempotency_key_of_an_order() {
     let data = TempDir::new().unwrap();
     // A node saves such a reply in table `D`.
     open(data.path()).0.commit(&[Write::Put { key: b"Dorder-1".to_vec(), value: b"its id".to_vec() }]).unwrap();
     assert_eq!(salvaged(data.path(), Keep::Everything).len(), 1);
-    assert_eq!(salvaged(data.path(), Keep::Vital).len(), 1, "bug 223");
+    assert_eq!(salvaged(data.path(), Keep::Vital).len(), 1);
 }

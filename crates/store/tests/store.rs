@@ -127,16 +127,23 @@ fn damage_met_while_running_fails_the_scan_and_later_commits() {
 fn a_torn_log_reads_as_an_earlier_commit() {
     let data = TempDir::new().unwrap();
     let (mut store, reader) = open(data.path());
-    (0..20).for_each(|number| store.commit(&[put(2 * number), put(2 * number + 1)]).unwrap());
-    let length = fs::read(log(data.path())).unwrap().iter().rposition(|&byte| byte != 0).unwrap() as u64;
-    for kept in (0..length).step_by(1500) {
-        let copy = snapshot(data.path());
-        // A commit that is torn has not been witnessed.
-        fs::remove_file(copy.path().join("store/last-commit")).unwrap();
-        fs::OpenOptions::new().write(true).open(log(copy.path())).unwrap().set_len(kept).unwrap();
-        let rows = all(&open(copy.path()).1);
-        assert!(rows.len().is_multiple_of(2) && rows.len() < 40 && all(&reader).starts_with(&rows));
+    let mut torn = 0;
+    for number in 0..20 {
+        let (before, rows) = (snapshot(data.path()), all(&reader));
+        store.commit(&[put(2 * number), put(2 * number + 1)]).unwrap();
+        let [old, new] = [before.path(), data.path()].map(|data| fs::read(log(data)).unwrap());
+        let differs = |at: &usize| old.get(*at) != Some(&new[*at]);
+        let (first, last) = ((0..new.len()).find(differs).unwrap(), (0..new.len()).rfind(differs).unwrap());
+        // A power cut leaves the witness of the commit before, and the log either cut short or as it was from some byte on.
+        for (kept, is_cut) in (first..=last).step_by(301).chain([last]).flat_map(|kept| [(kept, true), (kept, false)]) {
+            let copy = snapshot(before.path());
+            fs::write(log(copy.path()), [&new[..kept], if is_cut { &[] } else { &old[kept..] }].concat()).unwrap();
+            let (store, reader) = open(copy.path());
+            assert_eq!((all(&reader), store.commits_lost()), (rows.clone(), 0), "commit {number}, byte {kept}");
+            torn += 1;
+        }
     }
+    assert!(torn > 200, "only {torn} commits were torn");
 }
 
 #[test]

@@ -2,19 +2,50 @@
 
 use std::sync::Arc;
 
-use echelon_crdt::{Card, Incarnation, Sample, Totals, Track, TrackId, Values};
-use echelon_incident::layout::Decode;
-use echelon_incident::{Amendment, Amounts, Catalogue, Incident, NodeId, Topology};
+use echelon_crdt::{Card, Incarnation, Sample, Time, Totals, Track, TrackId, Values};
+use echelon_incident::layout::{Decode, layouts};
+use echelon_incident::{Amendment, Amounts, Catalogue, Incident, NodeId, ReadingKind, Topology, Worst};
 
+use super::Saver;
 use super::layouts::Stored;
 use super::maydays::OpenRow;
-use super::schema::{Logged, Table, decode, get, put};
+use super::schema::{Logged, Meta, Row, Table, decode, get, put};
 use crate::{Disk, DiskError, StartError, Write};
 
 /// Each entry as words, which have all that gives a value its meaning. The capabilities, and then the readings.
 pub(super) type Entries = (Vec<String>, Vec<String>);
 
-fn entries(catalogue: &Catalogue) -> Entries {
+/// What neighbours have vouched for. A link comes up only between nodes that have the same catalogue.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Accepted {
+    /// How many of the first entries.
+    pub(super) capabilities: u32,
+    pub(super) readings: u32,
+    /// Whether a link has come up under this very catalogue.
+    pub(super) has_linked: bool,
+}
+
+layouts! { Stored: struct Accepted { capabilities: u32, readings: u32, has_linked: bool } }
+
+impl Accepted {
+    pub(super) fn all_of(catalogue: &Catalogue) -> Self {
+        let (capabilities, readings) = (catalogue.capabilities.len() as u32, catalogue.readings.len() as u32);
+        Self { capabilities, readings, has_linked: true }
+    }
+
+    /// What is left of it once `catalogue` has taken the place of `saved`.
+    pub(super) fn under(self, saved: &Entries, catalogue: &Catalogue) -> Self {
+        let present = entries(catalogue);
+        let kept = |saved: &[String], present| places_kept(Some(saved), present).unwrap_or(saved.len()) as u32;
+        Self {
+            capabilities: self.capabilities.min(kept(&saved.0, &present.0)),
+            readings: self.readings.min(kept(&saved.1, &present.1)),
+            has_linked: self.has_linked && *saved == present,
+        }
+    }
+}
+
+pub(super) fn entries(catalogue: &Catalogue) -> Entries {
     let readings = catalogue.readings.iter().map(|kind| {
         let worst = match kind.worst.sign() {
             None => "",
@@ -26,8 +57,55 @@ fn entries(catalogue: &Catalogue) -> Entries {
     (catalogue.capabilities.clone(), readings.collect())
 }
 
-pub(super) fn put_catalogue(catalogue: &Catalogue) -> Write {
-    put(Table::Catalogue.key(&[]), &entries(catalogue))
+/// The reverse of [`entries`].
+pub(super) fn parse_entries((capabilities, readings): &Entries) -> Catalogue {
+    let parse = |entry: &String| {
+        let (name, rest) = entry.trim_end_matches(')').split_once(" (resolution ")?;
+        let (resolution, worst) = match rest.split_once(", worst ") {
+            None => (rest, Worst::Neither),
+            Some((resolution, "highest")) => (resolution, Worst::Highest),
+            Some((resolution, _)) => (resolution, Worst::Lowest),
+        };
+        Some(ReadingKind { name: name.to_owned(), resolution: resolution.parse().ok()?, worst })
+    };
+    Catalogue { capabilities: capabilities.clone(), readings: readings.iter().map_while(parse).collect() }
+}
+
+pub(super) fn put_catalogue(catalogue: &Catalogue, accepted: Accepted) -> Write {
+    put(Table::Catalogue.key(&[]), &(entries(catalogue), accepted))
+}
+
+pub(super) fn read_catalogue(disk: &dyn Disk) -> Result<Option<(Entries, Accepted)>, DiskError> {
+    let key = Table::Catalogue.key(&[]);
+    let Some(saved) = get::<Entries>(disk, &key)? else { return Ok(None) };
+    if let Ok(whole @ Some(_)) = get(disk, &key) {
+        return Ok(whole);
+    }
+    // The row of an earlier build has only the entries. A disk that has caught up has had a link.
+    let has_linked = get::<Meta>(disk, &Table::Meta.key(&[]))?.is_none_or(|meta| meta.filled);
+    let accepted = if has_linked { Accepted::all_of(&parse_entries(&saved)) } else { Accepted::default() };
+    Ok(Some((saved, accepted)))
+}
+
+impl Saver {
+    /// For a start whose catalogue has passed its check. An older release's disk has values under a catalogue that is not
+    /// known, so it takes none as theirs until a neighbour has accepted it.
+    pub fn adopt_catalogue(&mut self, catalogue: &Catalogue) -> Result<(), DiskError> {
+        let is_empty = get::<u32>(&*self.disk, &Table::Format.key(&[]))?.is_none();
+        let saved = read_catalogue(&*self.disk)?;
+        let kept = saved.map(|(saved, accepted)| accepted.under(&saved, catalogue));
+        self.accepted = kept.or(is_empty.then(Accepted::default));
+        self.dirty.extend(self.accepted.map(|_| Row::Catalogue));
+        Ok(())
+    }
+
+    /// A link has come up.
+    pub fn catalogue_was_accepted(&mut self, now: Time, catalogue: &Catalogue) {
+        let all = Accepted::all_of(catalogue);
+        if self.accepted.replace(all) != Some(all) {
+            self.mark(now, Row::Catalogue);
+        }
+    }
 }
 
 /// Refuses a catalogue that would drop a saved value, or give it another meaning.

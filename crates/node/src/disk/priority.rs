@@ -2,24 +2,42 @@
 
 use std::collections::BTreeSet;
 
+use echelon_api::Reply;
 use echelon_crdt::{Time, TrackId};
 
 use super::Saver;
-use super::schema::{Logged, Row, Table};
+use super::schema::{Logged, Row, Table, decode};
 use crate::Write;
+
+/// The name of a log of telemetry ends so.
+fn is_of_telemetry(reply: &Reply) -> bool {
+    matches!(reply, Reply::Emitted(event) if event.log.ends_with(".t"))
+}
 
 impl Write {
     /// Whether it is worth the room that a store keeps for a full disk. Only telemetry is not, and the rows that go with
     /// any batch.
     pub fn is_vital(&self) -> bool {
         use Table::*;
-        self.puts_in([History, Tracks, Summaries, Format, Meta, Catalogue, Starts, Replies, ReplyOrder]) == Some(false)
+        self.puts_in([History, Tracks, Summaries, Format, Meta, Catalogue, Starts, ReplyOrder]) == Some(false)
+            && !self.reply().is_some_and(|reply| is_of_telemetry(&reply))
     }
 
-    /// Whether it is a critical event or a clearing, or says whose disk this is and what its values mean. Such a row is never deleted and any copy
-    /// of it will do, and a node can start on these alone once they are [mended](crate::mend_salvaged).
+    /// Whether it is a critical event, a clearing or the idempotency key of either, or says whose disk this is and what its
+    /// values mean. Such a row is never deleted and any copy of it will do, and a node can start on these alone once they are
+    /// [mended](crate::mend_salvaged).
     pub fn is_last_resort(&self) -> bool {
         self.puts_in([Table::Criticals, Table::Clearings, Table::Format, Table::Meta, Table::Catalogue]) == Some(true)
+            || self
+                .reply()
+                .is_some_and(|reply| matches!(reply, Reply::Emitted(_) | Reply::Cleared(_)) && !is_of_telemetry(&reply))
+    }
+
+    /// What it keeps for an idempotency key.
+    fn reply(&self) -> Option<Reply> {
+        let Self::Put { key, value } = self else { return None };
+        let (_, json): (u64, String) = key.starts_with(&[Table::Replies as u8]).then(|| decode(value).ok())??;
+        serde_json::from_str(&json).ok()
     }
 
     /// `None` for a deletion.

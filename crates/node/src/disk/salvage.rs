@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use echelon_crdt::{CommandId, Entry, IdSet, Incarnation, Join, Sample, StreamId, Sweep, Time, Totals, Track, TrackId};
+use echelon_crdt::{
+    Card, CommandId, Entry, IdSet, Incarnation, Join, Sample, StreamId, Sweep, Time, Totals, Track, TrackId,
+};
 use echelon_incident::layout::{self, Decode};
 use echelon_incident::{Amendment, Credentials, Incident, NodeId, Topology};
 
@@ -50,7 +52,7 @@ pub fn mend_salvaged(
         meta.clock = if sound::time(found.clock) { found.clock } else { 0 };
         true
     })?;
-    let held = mending.number_criticals()?;
+    let held = mending.number_criticals(credentials.node)?;
     let tracks = mending.list_in_tracks(held, credentials.node)?;
     mending.bridge_history(&tracks)?;
     meta.clock = meta.clock.max(mending.number_inbox()?).max(mending.last_issue()?);
@@ -59,7 +61,6 @@ pub fn mend_salvaged(
     mending.keep(Table::Catalogue, |_, _: Entries| true)?;
     mending.keep(Table::Amendments, |_, amendment: Arc<Amendment>| amendment.is_well_formed(incident))?;
     mending.keep(Table::OpenRevocations, |_, radio: NodeId| tree.is_device(radio))?;
-    mending.keep(Table::Cards, |_, row| sound::card(incident, &row))?;
     mending.keep(Table::Receipts, |_, row| sound::receipts(tree, &row))?;
     mending.keep(Table::Sweeps, |_, (stream, _): (StreamId, Arc<Sweep>)| tree.is_unit(stream.issuer))?;
     mending.keep(Table::Summaries, |_, (unit, _): (NodeId, Totals)| tree.is_unit(unit))?;
@@ -108,16 +109,23 @@ impl Mending<'_> {
     }
 
     /// Keeps the order of arrival where that is known. Returns the numbers that are held of each track.
-    fn number_criticals(&mut self) -> Result<BTreeMap<TrackId, IdSet>, DiskError> {
+    fn number_criticals(&mut self, me: NodeId) -> Result<BTreeMap<TrackId, IdSet>, DiskError> {
         let (tree, mut unplaced, mut order) = (self.tree, BTreeSet::new(), Vec::new());
         self.keep(Table::Criticals, |key, _: (Incarnation, Sample)| {
             parse_critical_key(key).is_some_and(|id| tree.is_device(id.0.device) && unplaced.insert(id))
         })?;
-        // An open mayday's row has its event too.
-        let (incident, mut restored) = (self.incident, Vec::new());
+        // An open mayday's row has its event too. That of a caller elsewhere in the strike team is not this node's to hold.
+        let (incident, mut restored, mut crews) = (self.incident, Vec::new(), BTreeMap::new());
+        self.keep(Table::Cards, |_, row: (NodeId, Card)| {
+            let is_sound = sound::card(incident, &row);
+            crews.extend(is_sound.then_some((row.0, row.1.crew.value)));
+            is_sound
+        })?;
+        let crew_of = |device| crews.get(&device).copied().or_else(|| tree.parent(device));
+        let is_ours = |device| device == me || crew_of(device).is_some_and(|crew| tree.contains(me, crew));
         self.keep(Table::Maydays, |_, row: OpenRow| {
             let (id, _, call, _) = &row;
-            if is_sound_mayday(incident, &row) && unplaced.insert((id.track, id.number)) {
+            if is_sound_mayday(incident, &row) && is_ours(id.device()) && unplaced.insert((id.track, id.number)) {
                 restored.push(put(critical_key(*id), &(Incarnation::default(), &call.event)));
             }
             true

@@ -7,6 +7,7 @@ use echelon_incident::layout::Decode;
 use echelon_incident::{NodeId, Tier};
 
 use super::batch::Batch;
+use super::catalogue::Accepted;
 use super::layouts::Stored;
 use super::schema::{Counts, Logged, Meta, Row, Table, critical_key, get};
 use super::shown::HeldReply;
@@ -24,6 +25,8 @@ pub struct Saver {
     incarnation: Incarnation,
     /// Its ledger is that of the last batch saved.
     pub meta: Meta,
+    /// `None` while the disk has no catalogue of its own.
+    pub(super) accepted: Option<Accepted>,
     /// Other nodes' records can be fetched again, so they wait this long and share one fsync.
     lazy_for: Time,
     pub(super) due: Time,
@@ -57,6 +60,7 @@ impl Saver {
             due: meta.clock,
             retry_at: meta.clock,
             meta,
+            accepted: None,
             dirty: BTreeSet::new(),
             history: Vec::new(),
             has_hole: false,

@@ -92,7 +92,6 @@ impl Saving<'_> {
         if is_first {
             let Ledger { incarnation, counts, .. } = self.saver.meta.ledger;
             writes.push(put(Table::Format.key(&[]), &FORMAT_VERSION));
-            writes.push(put_catalogue(&self.incident.settings.catalogue));
             writes.push(put(Table::Starts.key(&incarnation), &counts));
             ledger.incarnation = self.incarnation;
         }
@@ -145,6 +144,7 @@ impl Saving<'_> {
             Row::Track(id) => replica.tracks().get(&id).map(|track| put(key, &(id, track))),
             Row::Mayday(id) => write_mayday(replica, id),
             Row::Clearing(id) => replica.maydays.unsaved().get(&id).map(|clearing| put_clearing(id, clearing)),
+            Row::Catalogue => self.saver.accepted.map(|part| put_catalogue(&self.incident.settings.catalogue, part)),
             Row::MaydaysAdopted => Some(put(key, &true)),
             Row::Sweep(id) => replica.sweeps().get(&id).map(|sweep| put(key, &(id, sweep))),
             Row::Receipts(id) => replica.receipts.get(&id).map(|receipts| put_receipts(id, receipts)),

@@ -21,8 +21,10 @@ pub enum Table {
     /// The format's version, under this letter alone in every format.
     Format = b'!',
     Meta = b'M',
-    /// One row: the catalogue that the values were saved under.
+    /// One row: the catalogue that the values were saved under, and how much of it neighbours have accepted.
     Catalogue = b'L',
+    /// By their own keys, the rows that lost a value when they were converted to another catalogue.
+    Originals = b'l',
     /// For each earlier start, the [`Counts`] that it left.
     Starts = b'B',
     Amendments = b'A',
@@ -151,6 +153,7 @@ pub enum Row {
     Clearing(EventId),
     MaydaysAdopted,
     Sweep(StreamId),
+    Catalogue,
 }
 
 impl Row {
@@ -175,6 +178,7 @@ impl Row {
             Self::Mayday(id) => Table::Maydays.key(&event_bytes(id)),
             Self::Clearing(id) => Table::Clearings.key(&event_bytes(id)),
             Self::MaydaysAdopted => Table::MaydaysAdopted.key(&[]),
+            Self::Catalogue => Table::Catalogue.key(&[]),
         }
     }
 }

@@ -100,6 +100,12 @@ fn an_empty_disk_waits_longer_and_counts_as_filled_only_with_help() {
     assert_eq!(command.ready_at(0..100), Some(46));
     assert!(!command.saver.meta.filled);
     command.division_attaches(true);
-    assert_eq!(command.ready_at(100..200), Some(100));
+    command.ready_at([47]);
     assert!(command.saver.meta.filled);
+
+    let mut helped = Command::start(false);
+    assert_eq!(helped.ready_at(0..20), None);
+    helped.division_attaches(true);
+    assert_eq!(helped.ready_at(20..100), Some(20));
+    assert!(helped.saver.meta.filled);
 }

@@ -2,17 +2,24 @@
 
 use std::sync::Arc;
 
-use echelon_api::{EventClass, NewEvent, Request};
+use echelon_api::{EventClass, EventsQuery, NewEvent, Reply, Request};
 use echelon_incident::{Catalogue, Incident, ReadingKind, Worst};
-use echelon_node::StartError;
+use echelon_node::{Output, StartError};
 use echelon_sim::{Cluster, Solo};
 
 use crate::support::*;
 
-fn start_under(cluster: &Cluster, image: Image, edit: fn(&mut Catalogue)) -> Result<Solo, StartError> {
+type Edit = fn(&mut Catalogue);
+
+fn start_under(cluster: &Cluster, image: Image, edit: Edit) -> Result<Solo, StartError> {
+    start_node_under(cluster, "ic", image, edit)
+}
+
+fn start_node_under(cluster: &Cluster, node: &str, image: Image, edit: Edit) -> Result<Solo, StartError> {
     let mut incident = Incident::clone(cluster.incident());
     edit(&mut incident.settings.catalogue);
-    Solo::start(Arc::new(incident), cluster.authority().credentials(cluster.id("ic")), image, [1; 32], 0)
+    let image_seed = image.len() as u8;
+    Solo::start(Arc::new(incident), cluster.authority().credentials(cluster.id(node)), image, [image_seed; 32], 0)
 }
 
 fn after(request: Request) -> Cluster {
@@ -23,7 +30,7 @@ fn after(request: Request) -> Cluster {
 }
 
 #[track_caller]
-fn assert_refused_for(cluster: &Cluster, image: Image, cause: &str, edit: fn(&mut Catalogue)) {
+fn assert_refused_for(cluster: &Cluster, image: Image, cause: &str, edit: Edit) {
     let error = start_under(cluster, image, edit).err();
     assert!(matches!(&error, Some(StartError::Refused(message)) if message.contains(cause)), "{error:?}");
 }
@@ -66,13 +73,86 @@ fn a_catalogue_that_is_too_short_for_a_mayday_or_an_enrolment_is_no_damage() {
 }
 
 #[test]
-#[should_panic(expected = "bug 222")]
-fn open_a_disk_that_never_linked_under_a_misspelt_catalogue_starts_under_the_right_one() {
+fn a_disk_that_never_linked_under_a_misspelt_catalogue_starts_under_the_right_one() {
     let cluster = after(emit(reading("wind_kph", 80.0)));
     let mut of_older_release = cluster.disk("ic");
     of_older_release.remove(&b"L"[..]).unwrap();
     let mut misspelt =
         start_under(&cluster, of_older_release, |catalogue| catalogue.readings[0].name.push('x')).unwrap();
     misspelt.drain();
-    assert!(start_under(&cluster, misspelt.image(), |_| ()).is_ok(), "bug 222");
+    start_under(&cluster, misspelt.image(), |_| ()).unwrap();
+}
+
+fn call(solo: &mut Solo, request: Request) -> Reply {
+    solo.node.handle_request(0, 0, request);
+    let reply = |output| if let Output::Reply(_, reply) = output { Some(reply.unwrap()) } else { None };
+    solo.drain().into_iter().find_map(reply).unwrap()
+}
+
+/// The disk of a radio that has saved these readings in a mayday and in telemetry, with no link.
+fn saved_under(cluster: &Cluster, image: Image, edit: Edit, readings: &[(&str, f64)]) -> Image {
+    let mut radio = start_node_under(cluster, DEVICE, image, edit).unwrap();
+    let readings = readings.iter().map(|&(name, value)| (name.to_owned(), value)).collect();
+    let mayday = NewEvent { readings, ..NewEvent::mayday("trapped".to_owned(), None) };
+    call(&mut radio, emit(NewEvent { class: EventClass::Telemetry, kind: None, ..mayday.clone() }));
+    call(&mut radio, emit(mayday));
+    radio.image()
+}
+
+#[track_caller]
+fn assert_shows(radio: &mut Solo, readings: &[(&str, f64)]) {
+    let Reply::Events(page) = call(radio, Request::Events(EventsQuery::default())) else { panic!() };
+    let saved = page.events.iter().filter(|event| event.text.as_deref() == Some("trapped"));
+    let shown = saved.map(|event| Vec::from_iter(event.readings.iter().map(|(name, &value)| (name.as_str(), value))));
+    assert_eq!(Vec::from_iter(shown), [readings, readings]);
+}
+
+#[test]
+fn a_radio_that_could_not_link_keeps_its_values_by_name_under_the_right_catalogue() {
+    let cluster = Cluster::ready("1x1x1x1", 1);
+    let mistakes: [(Edit, &str); 5] = [
+        (|catalogue| catalogue.readings[4].name = "wind_khp".into(), "wind_khp"),
+        (|catalogue| catalogue.readings[4].name = "wnid_kph".into(), "wnid_kph"),
+        (|catalogue| catalogue.readings[4].resolution = 2.0, "wind_kph"),
+        (|catalogue| catalogue.readings.reverse(), "wind_kph"),
+        (|catalogue| _ = catalogue.readings.remove(1), "wind_kph"),
+    ];
+    // One disk is new, and one has linked before the mistake.
+    for image in [Image::new(), cluster.disk(DEVICE)] {
+        for (mistake, wind) in mistakes {
+            let image = saved_under(&cluster, image.clone(), mistake, &[("humidity_pct", 9.0), (wind, 80.0)]);
+            let mut mended = start_node_under(&cluster, DEVICE, image, |_| ()).unwrap();
+            assert_shows(&mut mended, &[("humidity_pct", 9.0), ("wind_kph", 80.0)]);
+        }
+    }
+}
+
+#[test]
+fn a_value_whose_name_is_gone_is_not_relabelled_and_returns_with_its_name() {
+    let (cluster, readings) = (Cluster::ready("1x1x1x1", 1), [("humidity_pct", 9.0), ("wind_kph", 80.0)]);
+    let mistakes: [Edit; 2] =
+        [|catalogue| catalogue.readings[4].name = "wind_mph".into(), |catalogue| catalogue.readings.truncate(4)];
+    for mistake in mistakes {
+        let image = saved_under(&cluster, Image::new(), |_| (), &readings);
+        let mut wrong = start_node_under(&cluster, DEVICE, image, mistake).unwrap();
+        assert_shows(&mut wrong, &readings[..1]);
+        assert_shows(&mut start_node_under(&cluster, DEVICE, wrong.image(), |_| ()).unwrap(), &readings);
+    }
+}
+
+#[test]
+fn a_mayday_and_capabilities_that_were_saved_under_a_wrong_catalogue_reach_ic() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    let mistake: Edit = |catalogue| {
+        catalogue.capabilities.reverse();
+        catalogue.readings.insert(0, ReadingKind::new("smoke"));
+    };
+    let image = saved_under(&cluster, Image::new(), mistake, &[("smoke", 3.0), ("wind_kph", 80.0)]);
+    let mut radio = start_node_under(&cluster, DEVICE, image, mistake).unwrap();
+    call(&mut radio, Request::SetCapabilities([("medic".to_owned(), 1)].into()));
+    cluster.kill(DEVICE);
+    let mut mended = Guest::start(&cluster, DEVICE, cluster.id(DEVICE), radio.image(), 0).unwrap();
+    mended.run_for(&mut cluster, MINUTE);
+    assert_eq!(cluster.at("ic").criticals()[0].readings, reading("wind_kph", 80.0).readings);
+    assert_eq!(cluster.at("ic").member(DEVICE).capabilities, [("medic".to_owned(), 1)].into());
 }
