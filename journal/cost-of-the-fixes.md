@@ -17,11 +17,8 @@ The simulator has no real disk, so the second sync of 203 is not in these figure
 
 ## Leads and weak tests that second readers left
 
-- The store's torn-log test deletes `last-commit`, where a real torn commit has the witness of the commit before it.
-- The second `ready_at` in the recovery test of an empty disk no longer shows that help makes it ready before 45 s.
 - No law covers the padded row of receipts. Only examples pin its bytes.
 - `Handset.expect` accepts a match just past its deadline, and `only_a_list_that_would_have_a_mayday_rules_it_out` lost the checks that an ended mayday reopens and of the board's order.
-- A salvage of the log can bring back the row of a mayday that was dropped because its caller left.
 - An order that expired and was swept while a gateway was down may go out as standing on a cut-off node.
 - The console's `savedAlready` ignores an order's expiry, and it sends no answer if `localStorage` throws.
 - A mayday with `-nan(ind)` or `1.#QNAN` gets 400, and `echelon mayday "-10 C"` takes its text for an option.

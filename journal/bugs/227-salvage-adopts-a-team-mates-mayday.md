@@ -3,7 +3,7 @@ Status: fixed
 # 227: A salvage made a team-mate's mayday an event of the node's own
 
 ## Found by
-A model that followed a second reader's lead, in virtual time. It was not run on real processes.
+A model testing from outside, on real processes, and one that followed a second reader's lead in virtual time.
 
 ## How it showed
 After any salvage, a radio's feed of events had the open mayday of a caller in another crew, and its disk had a track for that caller. The same would hold on a crew.
