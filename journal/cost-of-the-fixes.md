@@ -20,6 +20,4 @@ The simulator has no real disk, so the second sync of 203 is not in these figure
 - No law covers the padded row of receipts. Only examples pin its bytes.
 - `Handset.expect` accepts a match just past its deadline, and `only_a_list_that_would_have_a_mayday_rules_it_out` lost the checks that an ended mayday reopens and of the board's order.
 - An order that expired and was swept while a gateway was down may go out as standing on a cut-off node.
-- The console's `savedAlready` ignores an order's expiry, and it sends no answer if `localStorage` throws.
-- A mayday with `-nan(ind)` or `1.#QNAN` gets 400, and `echelon mayday "-10 C"` takes its text for an option.
 - The `memory` tests use up to 9.8 of their 10%. The peaks are passing allocations, and are not traced.

@@ -52,6 +52,8 @@ pub struct Tally {
     pub command: Command,
     /// Since it was issued; null if this node can't know.
     pub age_ms: Option<u64>,
+    /// As it was issued with; null if it stands until it is cancelled.
+    pub expires_s: Option<u32>,
     /// If it is a notice that clears a mayday, that mayday's id.
     pub clears: Option<String>,
     pub applied: u64,

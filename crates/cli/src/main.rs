@@ -223,7 +223,8 @@ fn completions(shell: clap_complete::Shell) -> Result<()> {
 }
 
 fn main() -> ExitCode {
-    Cli::parse().command.run().unwrap_or_else(|error| {
+    let arguments = parse::marking_texts(Cli::command, std::env::args_os().collect());
+    Cli::parse_from(arguments).command.run().unwrap_or_else(|error| {
         // A reader such as `head` that has seen enough needs no message.
         if error.downcast_ref::<io::Error>().is_none_or(|error| error.kind() != io::ErrorKind::BrokenPipe) {
             let message = format!("{error:#}");

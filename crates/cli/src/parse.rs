@@ -1,11 +1,42 @@
 //! Parsers for arguments.
 
+use std::ffi::OsString;
 use std::fmt::Display;
 use std::str::FromStr;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use echelon_api::Position;
 use serde::de::DeserializeOwned;
+
+/// The id of the argument that takes a person's own words.
+pub const TEXT_ID: &str = "words";
+/// Goes before a word that clap must not take for an option. No argument of a program can have it.
+pub const NO_OPTION: &str = "\0";
+
+/// Marks a text such as `-10 C`, if the verb takes one. With clap's own setting, the options after it would be text too.
+pub fn marking_texts(cli: fn() -> clap::Command, arguments: Vec<OsString>) -> Vec<OsString> {
+    let is_text = |word: &str| {
+        let name = word.strip_prefix('-').and_then(|rest| rest.split('=').next()).unwrap_or_default();
+        name.contains(char::is_whitespace) || name.starts_with(|first: char| first != '-' && !first.is_alphabetic())
+    };
+    let takes_text = || {
+        arguments.get(1).and_then(|verb| cli().find_subcommand(verb).cloned()).is_some_and(|mut verb| {
+            verb.build();
+            verb.get_arguments().any(|argument| argument.get_id() == TEXT_ID)
+        })
+    };
+    let mark = |word: &OsString| match word.to_str().filter(|word| is_text(word) && takes_text()) {
+        Some(text) => format!("{NO_OPTION}{text}").into(),
+        None => word.clone(),
+    };
+    arguments.iter().map(mark).collect()
+}
+
+/// HTTP can't tell a blank key from none.
+pub fn key(text: &str) -> Result<String, String> {
+    let refusal = "a blank key would not make this safe to repeat; give one, or leave the option out";
+    if text.trim().is_empty() { Err(refusal.to_owned()) } else { Ok(text.to_owned()) }
+}
 
 /// One of `words`, as the API spells the variants of `T`.
 pub fn one_of<T>(words: &[&'static str]) -> impl TypedValueParser<Value = T> + use<T>

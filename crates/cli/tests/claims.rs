@@ -255,10 +255,15 @@ fn nothing_in_its_position_or_readings_stops_a_mayday() {
 }
 
 #[test]
-#[should_panic(expected = "bug 509")]
-fn open_a_direction_with_an_unusual_name_has_no_mean() {
-    let readings = json!({"vane": {"count": 2, "sum": 360, "min": 10, "max": 350}});
-    let ran = run("summary", &[("GET /v1/summary", summary(json!({"readings": readings})))]);
-    check(&ran, 0, &["vane"], &[]);
-    assert!(!ran.out.contains("180"), "bug 509");
+fn a_direction_with_an_unusual_name_has_no_mean() {
+    let show = |name: &str, min: f64, max: f64| {
+        let readings = json!({name: {"count": 2, "sum": min + max, "min": min, "max": max}});
+        run("summary", &[("GET /v1/summary", summary(json!({"readings": readings})))])
+    };
+    check(&show("vane", 10.0, 350.0), 0, &["vane", "may be a direction"], &["180"]);
+    for (min, max, mean) in [(-170.0, 170.0, "0.00"), (0.2, 6.2, "3.20"), (100.0, 6300.0, "3200")] {
+        check(&show("vane", min, max), 0, &["vane"], &[mean]);
+    }
+    check(&show("vane", 10.0, 90.0), 0, &["50.00"], &["direction"]);
+    check(&show("water_l", 10.0, 350.0), 0, &["180.00"], &["direction"]);
 }

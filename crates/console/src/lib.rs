@@ -34,6 +34,7 @@ const FILES: &[(&str, &str)] = files![
     "main.js",
     "maydays.js",
     "sign-in.js",
+    "storage.js",
     "taps.js",
     "unit/camera.js",
     "unit/compose.js",

@@ -62,12 +62,16 @@ test("no one is said to be in contact now, and what was heard grows old", async 
 
 test("a direction has no mean, and the silent may have a mayday", async () => {
   const north = { count: 2, sum: 360, min: 10, max: 350 };
-  const readings = { wind_deg: north, drone_heading: north, wind_kph: { count: 2, sum: 44, min: 14, max: 30 } };
+  const [wind_kph, water_l] = [
+    { count: 2, sum: 44, min: 14, max: 30 },
+    { count: 2, sum: 340, min: 10, max: 330 },
+  ];
+  const readings = { wind_deg: north, drone_heading: north, vane: north, wind_kph, water_l };
   const ic = await open("ic", {
     "/v1/summaries": ({ summaries }) => ({ summaries: [{ ...summaries[0], readings, present: 1 }] }),
     "/v1/maydays": { partial: { absent: 2 } },
   });
-  await ic.getByRole("cell", { name: "22" }).waitFor();
+  for (const name of ["22", "170"]) await ic.getByRole("cell", { name }).waitFor();
   assert.equal(await ic.getByRole("cell", { name: "180" }).count(), 0);
   await see(ic, "2 devices out of contact may have one");
 });

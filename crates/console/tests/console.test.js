@@ -148,7 +148,8 @@ test("a mayday stays up through a reload until its device, or a commander, clear
       await button(ortiz, "Clear my mayday").tap();
       await button(ortiz, "I no longer need help").tap();
     }
-    await see(ic, "No open maydays");
+    await mayday.waitFor({ state: "detached" });
+    await see(ic, "There may be maydays that are not known here. This node has no path to <i>Ridge");
     await ortiz.getByText("Your mayday is up").waitFor({ state: "detached" });
   }
   await see(ortiz, "A mayday of yours was cleared");

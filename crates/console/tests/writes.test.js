@@ -136,6 +136,40 @@ test("an order is not doubled by a node that has it back but has lost its key", 
   assert.deepEqual(ordersLike("Restored"), ["Restored"]);
 });
 
+test("an earlier try with another expiry does not pass for the order", async () => {
+  const ic = await open("ic");
+  await button(ic, "Other order").click();
+  for (const index of [0, 1]) {
+    await ic.getByLabel("It ends").selectOption({ index });
+    const held = await holdNext(ic, "**/v1/commands");
+    await sendNotice(ic, "Expiring");
+    const route = await held.route;
+    if (index === 1) await route.fetch();
+    await route.abort();
+    await see(ic, "may not have been saved");
+  }
+  await ic.getByLabel("It ends").selectOption({ index: 0 });
+  await button(ic, "Send notice").click();
+  await until(async () => (await ic.getByText(/Saving…|may not have been saved/).count()) === 0);
+  assert.equal(await ic.getByText("Your earlier try was saved after all").count(), 1);
+});
+
+test("a browser whose storage is full signs in, and sends an answer", async () => {
+  const { id } = json("order", "evacuate", "Ortiz", "Storage.", "--wait");
+  const ortiz = await rig.open("about:blank");
+  await ortiz.addInitScript(() => {
+    Storage.prototype.setItem = () => {
+      throw new DOMException("It is full", "QuotaExceededError");
+    };
+  });
+  await ortiz.goto(rig.run("console", "--node", "Ortiz"));
+  assert.deepEqual(rig.mishaps, []);
+  const unable = button(ortiz.locator("article", { hasText: "Storage." }), "Unable");
+  await unable.click({ trial: true });
+  await unable.press("Enter");
+  await until(() => json("orders", id, "--node", "Ortiz").unable.length === 1);
+});
+
 test("a mayday's new words go at one press, though its first try was saved", async () => {
   const ortiz = await open("Ortiz");
   await ortiz.route("**/v1/events", (route) => route.fetch().then(() => route.abort()), { times: 1 });

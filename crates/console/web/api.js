@@ -1,5 +1,7 @@
 // Calls to the server that this page came from, and the token that they need.
 
+import { keep, recall } from "./storage.js";
+
 const TOKEN = "echelon token";
 const PATIENCE_MS = 10_000;
 
@@ -25,12 +27,12 @@ export function takeTokenFromLink() {
  * Drops what no token has, such as a line break that was copied with it.
  * @param {string} token
  */
-export const keepToken = (token) => localStorage.setItem(TOKEN, token.replace(/[^!-~]/g, ""));
+export const keepToken = (token) => keep(TOKEN, token.replace(/[^!-~]/g, ""));
 
-export const hasToken = () => localStorage.getItem(TOKEN) !== null;
+export const hasToken = () => recall(TOKEN) !== null;
 
 export function signOut() {
-  localStorage.removeItem(TOKEN);
+  keep(TOKEN, null);
   location.reload();
 }
 
@@ -40,7 +42,7 @@ export function signOut() {
  * @param {Record<string, string>} headers
  */
 async function call(path, request, headers = {}) {
-  const authorization = `Bearer ${localStorage.getItem(TOKEN)}`;
+  const authorization = `Bearer ${recall(TOKEN)}`;
   const signal = AbortSignal.timeout(PATIENCE_MS);
   const response = await fetch(path, { ...request, signal, headers: { ...headers, authorization } });
   const body = await response.json();

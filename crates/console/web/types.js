@@ -69,7 +69,7 @@
  * @property {number} applied
  * @property {number} accepted
  *
- * @typedef {Command & {age_ms: number | null, clears: string | null, unable: number, pending: number, left: number, partial?: Sight}} Tally
+ * @typedef {Command & {age_ms: number | null, expires_s: number | null, clears: string | null, unable: number, pending: number, left: number, partial?: Sight}} Tally
  * @typedef {{tallies: Tally[], total: number, standing: number} & Doubt} Tallies
  *
  * @typedef {object} Names

@@ -59,13 +59,6 @@ export function heard({ elapsed }) {
   return `heard in the last ${minutes > 1 ? `${minutes} min` : "minute"}`;
 }
 
-/**
- * A sum says nothing of directions: that of 350° and 10° gives a mean of 180°. Only a reading's name tells that it is one.
- * @param {string} reading
- */
-export const isDirection = (reading) =>
-  /(?<!\p{L})(deg|degrees|dir|direction|heading|bearing|azimuth|course|aspect)(?!\p{L})/iu.test(reading);
-
 /** @type {Record<string, string>} */
 const TIERS = { ic: "Incident command", division: "Division", strike: "Strike team", crew: "Crew", device: "Device" };
 
@@ -90,3 +83,18 @@ export function label(name) {
   const hasUnit = others.length > 0 && Object.hasOwn(UNITS, last);
   return hasUnit ? `${others.reverse().join(" ")} (${UNITS[last]})` : name.replaceAll("_", " ");
 }
+
+/** In radians, degrees and mils. */
+const TURNS = [6.3, 360, 6400];
+
+/**
+ * A sum says nothing of directions: that of 350° and 10° gives a mean of 180°. If a reading's name doesn't tell, it may be one
+ * whenever its values fit on a circle and span over half of it.
+ * @param {string} name
+ * @param {number} min
+ * @param {number} max
+ */
+export const mayBeDirection = (name, min, max) =>
+  /(?<!\p{L})(deg|degrees|dir|direction|heading|bearing|azimuth|course|aspect)(?!\p{L})/iu.test(name) ||
+  (!Object.keys(UNITS).some((unit) => name.toLowerCase().endsWith(`_${unit}`)) &&
+    TURNS.some((turn) => min >= -turn / 2 && max <= turn && max - min > turn / 2));

@@ -4,13 +4,14 @@ use anyhow::Result;
 use clap::error::ErrorKind;
 use echelon_api::{Event, EventClass, Events, EventsQuery, NewEvent, Request, is_mayday_kind};
 
-use super::KeyArg;
 use super::caveats::warn_if_rewound;
+use super::{KeyArg, may_be_blank};
 use crate::output::{Feed, age, line, pairs, place, word};
 use crate::parse;
 use crate::session::{HOLD_S, Session, SessionArgs, call};
 
 #[derive(clap::Args)]
+#[command(mut_arg("key", may_be_blank))]
 pub struct EmitArgs {
     /// Make it a critical event, which is never coarsened or dropped. Otherwise it is telemetry
     #[arg(long)]
@@ -25,7 +26,7 @@ pub struct EmitArgs {
     #[arg(long)]
     kind: Option<String>,
     /// Up to 1,000 bytes
-    #[arg(long)]
+    #[arg(long, allow_hyphen_values = true)]
     text: Option<String>,
     #[command(flatten)]
     key: KeyArg,
@@ -43,6 +44,7 @@ pub fn emit(args: EmitArgs) -> Result<()> {
     let is_critical = args.critical || args.kind.as_deref().is_some_and(is_mayday_kind);
     let position = args.position.map(|text| or_usage("--position", parse::position(&text, is_critical)));
     let readings = args.readings.iter().map(|text| or_usage("--reading", parse::reading(text, is_critical))).collect();
+    let key = args.key.key.map(|key| if is_critical { key } else { or_usage("--key", parse::key(&key)) });
     let session = args.session.open()?;
     let event = NewEvent {
         class: if is_critical { EventClass::Critical } else { EventClass::Telemetry },
@@ -51,7 +53,7 @@ pub fn emit(args: EmitArgs) -> Result<()> {
         kind: args.kind,
         text: args.text,
     };
-    let emitted = call!(session, Request::Emit { event, key: args.key.key } => Emitted)?;
+    let emitted = call!(session, Request::Emit { event, key } => Emitted)?;
     session.show(&emitted, |emitted| {
         line(format_args!("Saved {}", emitted.id))?;
         emitted.ignored.iter().try_for_each(|reason| line(format_args!("Left out: {reason}")))

@@ -6,11 +6,12 @@ use anyhow::Result;
 use echelon_api::{ClearedMayday, Clearing, Mayday, Maydays, MaydaysQuery, NewEvent, Request};
 
 use super::caveats::{warn_if_isolated, warn_if_partial, warn_if_stale};
-use super::{KeyArg, TextArg, remarked};
+use super::{KeyArg, TextArg, may_be_blank, remarked};
 use crate::output::{age, line, place, table};
 use crate::session::{Session, SessionArgs, call};
 
 #[derive(clap::Args)]
+#[command(mut_arg("key", may_be_blank))]
 pub struct MaydayArgs {
     #[command(flatten)]
     text: TextArg,

@@ -9,24 +9,31 @@ pub mod orders;
 pub mod picture;
 mod roll_call;
 
+use crate::parse;
+
 #[derive(clap::Args)]
 struct KeyArg {
     /// An idempotency key: repeating the command with the same key returns the first result
-    #[arg(long)]
+    #[arg(long, value_parser = parse::key)]
     key: Option<String>,
+}
+
+/// For the verbs that send critical events, as a second copy of one does less harm than none.
+fn may_be_blank(key: clap::Arg) -> clap::Arg {
+    key.value_parser(clap::value_parser!(String))
 }
 
 #[derive(clap::Args)]
 struct TextArg {
     /// Up to 1,000 bytes; shorter texts arrive sooner
-    #[arg(value_name = "TEXT", allow_negative_numbers = true)]
+    #[arg(id = parse::TEXT_ID, value_name = "TEXT")]
     words: Vec<String>,
 }
 
 impl TextArg {
     /// Someone in a hurry leaves out the quotes.
     fn text(&self) -> String {
-        self.words.join(" ")
+        self.words.join(" ").replace(parse::NO_OPTION, "")
     }
 }
 

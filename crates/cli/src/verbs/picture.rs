@@ -1,7 +1,7 @@
 //! `status`, `console`, `roster`, `summary` and `positions`
 
 use anyhow::Result;
-use echelon_api::{Feature, LinkStatus, Request, UnitQuery, body_of};
+use echelon_api::{Feature, LinkStatus, ReadingSummary, Request, UnitQuery, body_of};
 
 use super::StaleArg;
 use super::caveats::{ask_holder, warn_if_isolated, warn_if_stale, warn_of_clashes, warn_of_stranger};
@@ -99,20 +99,34 @@ pub fn summary(args: UnitArgs) -> Result<()> {
         output::columns(facts.map(|(name, value)| [name.to_owned(), value]))?;
         line("")?;
         let rows = summary.readings.iter().map(|(name, reading)| {
-            let mean =
-                if is_direction(name) { "-".to_owned() } else { format!("{:.2}", reading.sum / reading.count as f64) };
+            let mean = if may_be_direction(name, reading) {
+                "-".to_owned()
+            } else {
+                format!("{:.2}", reading.sum / reading.count as f64)
+            };
             [name.clone(), reading.count.to_string(), reading.min.to_string(), mean, reading.max.to_string()]
         });
         table(["READING", "DEVICES", "MIN", "MEAN", "MAX"], rows)?;
+        if summary.readings.iter().any(|(name, reading)| may_be_direction(name, reading)) {
+            line("A reading that may be a direction has no mean.")?;
+        }
         warn_if_stale(summary.stale, &summary.unheard)
     })
 }
 
-/// A sum says nothing of directions: that of 350° and 10° gives a mean of 180°. Only a reading's name tells that it is one.
-fn is_direction(reading: &str) -> bool {
+/// A sum says nothing of directions: that of 350° and 10° gives a mean of 180°. If a reading's name doesn't tell, it may be one
+/// whenever its values fit on a circle and span over half of it. Within a half, the plain mean lies between them either way.
+fn may_be_direction(name: &str, &ReadingSummary { min, max, .. }: &ReadingSummary) -> bool {
     const WORDS: [&str; 9] =
         ["deg", "degrees", "dir", "direction", "heading", "bearing", "azimuth", "course", "aspect"];
-    reading.split(|c: char| !c.is_alphabetic()).any(|word| WORDS.contains(&&*word.to_lowercase()))
+    const OTHER_UNITS: [&str; 7] = ["pct", "c", "kph", "l", "lpm", "m", "ppm"];
+    /// In radians, degrees and mils.
+    const TURNS: [f64; 3] = [6.3, 360.0, 6400.0];
+    let name = name.to_lowercase();
+    let has_other_unit = name.rsplit_once('_').is_some_and(|(_, unit)| OTHER_UNITS.contains(&unit));
+    let wraps = |turn: f64| min >= -turn / 2.0 && max <= turn && max - min > turn / 2.0;
+    name.split(|c: char| !c.is_alphabetic()).any(|word| WORDS.contains(&word))
+        || (!has_other_unit && TURNS.into_iter().any(wraps))
 }
 
 pub fn positions(args: UnitArgs) -> Result<()> {

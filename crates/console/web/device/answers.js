@@ -1,6 +1,7 @@
 // Saves a person's answers to orders, so that the last one given is the one that stands.
 
 import { commandPath, explain, isConflict, newKey, post } from "../api.js";
+import { keep, recall } from "../storage.js";
 
 /**
  * An answer that the node never confirmed may still be on its way, even after a reload, and would undo a later one.
@@ -11,13 +12,13 @@ import { commandPath, explain, isConflict, newKey, post } from "../api.js";
 async function save(id, reply) {
   const path = `${commandPath(id)}/reply`;
   const slot = `echelon unconfirmed ${path}`;
-  const unconfirmed = localStorage.getItem(slot);
+  const unconfirmed = recall(slot);
   if (unconfirmed)
     await post(path, { reply }, unconfirmed).catch((error) => isConflict(error) || Promise.reject(error));
   const key = newKey();
-  localStorage.setItem(slot, key);
+  keep(slot, key);
   await post(path, { reply }, key);
-  if (localStorage.getItem(slot) === key) localStorage.removeItem(slot);
+  if (recall(slot) === key) keep(slot, null);
 }
 
 export class Answers {

@@ -8,7 +8,7 @@ import { Moment } from "../feed.js";
 import { age, count, heard, number, whom } from "../words.js";
 
 /** @import { Desk } from "./desk.js" */
-/** @import { Command, Kind, Tallies } from "../types.js" */
+/** @import { Kind, Tallies, Tally } from "../types.js" */
 
 export const MOVES_NO_ONE_BACK = "Cancelling a reassignment moves no one back.";
 /** An age that came back from a neighbour is rounded up on the way. */
@@ -62,18 +62,17 @@ function choice(label, options, props) {
 /**
  * A node that loses its disk forgets its idempotency keys, but gets its orders back from its neighbours.
  * @param {Desk} desk
- * @param {Pick<Command, "kind" | "target" | "text" | "to">} order
+ * @param {Pick<Tally, "kind" | "target" | "text" | "to" | "expires_s">} order
  * @param {{at: Moment, older: Set<string>}} first When it was first tried, and the orders that were known then.
  */
-async function savedAlready(desk, { kind, target, text, to }, first) {
+async function savedAlready(desk, order, first) {
   /** @type {Tallies | undefined} A read that fails must not hold back an order. */
   const list = await get("/v1/tallies", { stale: "ok" }).catch(() => undefined);
   const since = list?.tallies.filter(
     ({ id, age_ms }) => !first.older.has(id) && (age_ms ?? 0) <= first.at.elapsed + AGE_SLACK_MS,
   );
-  return since?.find(
-    (it) => it.issuer === desk.me && it.kind === kind && it.target === target && it.text === text && it.to === to,
-  );
+  const fields = /** @type {(keyof typeof order)[]} */ (Object.keys(order));
+  return since?.find((it) => it.issuer === desk.me && fields.every((name) => it[name] === order[name]));
 }
 
 /**

@@ -7,7 +7,7 @@ use serde_json::{Map, Value};
 /// becomes NaN, which the node leaves out and reports. Telemetry is excused only for what programs write for NaN and
 /// infinity, as anything else is its client's mistake.
 pub fn event(body: &[u8]) -> Option<NewEvent> {
-    let mut fields: Map<String, Value> = serde_json::from_slice(&with_nulls(body)).ok()?;
+    let mut fields: Map<String, Value> = serde_json::from_slice(&without_bare_words(body)).ok()?;
     let [position, readings] = ["position", "readings"].map(|name| fields.remove(name).unwrap_or_default());
     let event: NewEvent = serde_json::from_value(fields.into()).ok()?;
     let is_critical = event.class == EventClass::Critical || event.kind.as_deref().is_some_and(is_mayday_kind);
@@ -30,14 +30,24 @@ fn entries(value: &Value) -> impl Iterator<Item = (&String, &Value)> {
     value.as_object().into_iter().flatten()
 }
 
-/// Puts `null` for each number that is not finite, such as Python's `NaN`, C's `-nan` and `1e999`. Strings stay as they are.
-fn with_nulls(json: &[u8]) -> Vec<u8> {
-    let is_in_word = |byte: &u8| byte.is_ascii_alphanumeric() || b"+-.".contains(byte);
+/// Such as Python's `NaN`, `1e999`, and C's `-nan`, `-nan(ind)` and `1.#QNAN`.
+fn is_not_finite(word: &str) -> bool {
+    let number = word.split('(').next().and_then(|name| name.parse::<f64>().ok());
+    number.is_some_and(|number| !number.is_finite()) || word.trim_start_matches(['+', '-']).starts_with("1.#")
+}
+
+/// Puts `null` for each number that is not finite, and `[]`, which no field takes, for any other word that is not JSON.
+/// Strings stay as they are.
+fn without_bare_words(json: &[u8]) -> Vec<u8> {
+    let is_in_word = |byte: &u8| !byte.is_ascii_whitespace() && !br#"{}[],:"\"#.contains(byte);
     let (mut out, mut is_in_string, mut is_escaped) = (Vec::new(), false, false);
     for token in json.chunk_by(|one, next| is_in_word(one) && is_in_word(next)) {
-        let number = str::from_utf8(token).ok().and_then(|word| word.parse::<f64>().ok());
-        let is_wild = !is_in_string && number.is_some_and(|number| !number.is_finite());
-        out.extend_from_slice(if is_wild { b"null" } else { token });
+        let is_bare = !is_in_string && is_in_word(&token[0]) && serde_json::from_slice::<Value>(token).is_err();
+        out.extend_from_slice(match is_bare {
+            true if str::from_utf8(token).is_ok_and(is_not_finite) => b"null",
+            true => b"[]",
+            false => token,
+        });
         is_in_string ^= token == b"\"" && !is_escaped;
         is_escaped = token == b"\\" && !is_escaped;
     }
@@ -51,7 +61,19 @@ mod tests {
     #[test]
     fn a_number_that_is_not_finite_costs_only_itself_and_text_stays_as_it_is() {
         for class in ["critical", "telemetry"] {
-            for wild in ["NaN", "-nan", "Infinity", "-inf", "1e999", "null"] {
+            for wild in [
+                "NaN",
+                "-nan",
+                "Infinity",
+                "-inf",
+                "1e999",
+                "null",
+                "-nan(ind)",
+                "nan(0x7f_f)",
+                "1.#QNAN",
+                "-1.#IND00",
+                "+Inf",
+            ] {
                 let body = format!(
                     r#"{{"class": "{class}", "text": "a \" NaN \\", "position": {{"lat": {wild}, "lon": 2}},
                         "readings": {{"wind_kph":{wild},"battery_pct":7e0}}}}"#
@@ -65,10 +87,15 @@ mod tests {
 
     #[test]
     fn a_mistake_refuses_telemetry_and_is_reported_of_a_mayday() {
-        for (fields, name) in [(r#""readings": [1]"#, "readings"), (r#""position": {"x": 1}"#, "position.x")] {
+        for (fields, name) in [
+            (r#""readings": [1]"#, "readings"),
+            (r#""position": {"x": 1}"#, "position.x"),
+            (r#""readings": {"wind_kph": n/a}"#, "wind_kph"),
+        ] {
             let of = |class| event(format!(r#"{{"class": "{class}", {fields}}}"#).as_bytes());
             assert_eq!(of("telemetry"), None);
             assert!(of("critical").unwrap().readings.contains_key(name));
         }
+        assert_eq!(event(br#"{"class": "critical", "kind": mayday}"#), None);
     }
 }

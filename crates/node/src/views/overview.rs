@@ -128,6 +128,7 @@ impl View<'_> {
             Tally {
                 command: self.describe(id, entry, body),
                 age_ms: self.age_ms(entry.issued.known()),
+                expires_s: entry.header.expires_s,
                 clears: cleared_by(entry).map(|(mayday, _)| self.mayday_name(mayday)),
                 applied: roll.applied.len(),
                 accepted: roll.accepted.len(),
