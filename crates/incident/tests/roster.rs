@@ -211,3 +211,20 @@ fn each_of_40000_devices_is_found_by_its_name_in_a_small_directory() {
     assert!(tree.nodes().step_by(7).all(|node| tree.find(&tree.name(node)) == Some(node)));
     assert!(postcard::to_stdvec(tree.listings().unwrap()).unwrap().len() < 256 << 10);
 }
+
+#[test]
+fn no_list_above_the_header_is_taken_for_a_title_nor_a_header_for_a_device() {
+    let (radio, alpha, echo) = ("Division,Strike Team,Crew,Radio", "Alpha,S,C,A1", "Echo,T,D,E1");
+    for (lines, expected) in [
+        (vec!["Title", alpha, HEADER, echo], "row 2: this looks like a part of the roster"),
+        (vec![radio, alpha, HEADER, echo], "row 1: this looks like a part of the roster"),
+        (vec![HEADER, alpha, radio, echo], "row 3: this header names other columns"),
+        (vec![HEADER, alpha, "Division,Team,Crew,Radio", echo], "row 3: this header names other columns"),
+        (vec![&HEADER.replace(',', ";"), "Alpha;S;C;A1", HEADER, echo], "row 1: this looks like a part of the roster"),
+    ] {
+        let problem = read(lines.join("\n")).unwrap_err();
+        assert!(problem.contains(expected), "{lines:?}: {problem}");
+    }
+    let form = ["Incident:,Ridge Fire,Date:,August 1", "Division:,Echo,Crew:,all", HEADER, echo];
+    assert!(read(form.join("\n")).unwrap().tree.find("E1").is_some());
+}

@@ -46,6 +46,12 @@ pub fn tier_positions(row: &Row) -> Option<Vec<usize>> {
     (0..TIERS.len()).map(|tier| tier_position(row, tier)).collect()
 }
 
+/// Whether a row is the header of some list, though it may call a tier or two by titles that we don't know.
+pub fn is_any_header(row: &Row) -> bool {
+    let named = (0..TIERS.len()).filter_map(|tier| tier_position(row, tier)).count();
+    named > TIERS.len() / 2 || (named == TIERS.len() / 2 && row.cells.len() >= TIERS.len())
+}
+
 /// Whether a later header has each column where the first has it, however it is spelled.
 pub fn repeats(header: &Row, row: &Row) -> bool {
     let tiers = tier_positions(header).unwrap_or_default();

@@ -8,6 +8,7 @@ use crate::{SettingError, name};
 
 /// A row added after the last. If it does not come out as one, a quotation mark has swallowed the rest of the file.
 const END: &str = "\u{3}";
+const DELIMITERS: [u8; 3] = [b',', b';', b'\t'];
 /// How far down the header may be.
 const TITLE_ROWS_MAX: usize = 100;
 
@@ -35,7 +36,7 @@ pub struct Sheet {
 impl Sheet {
     pub fn read(bytes: &[u8]) -> Result<Self, SettingError> {
         let text = decode(bytes)?;
-        let candidates = [b',', b';', b'\t'].into_iter().flat_map(|delimiter| {
+        let candidates = DELIMITERS.into_iter().flat_map(|delimiter| {
             let top = rows(&text, delimiter).take(TITLE_ROWS_MAX);
             top.map(move |row| (columns::missing_tiers(&row), row.number, delimiter))
         });
@@ -57,14 +58,28 @@ impl Sheet {
             return Err(SettingError(format!("row {number}: a lone quotation mark joins several cells; {advice}")));
         }
         let header = rows.remove(0);
+        if let Some(Row { number, .. }) = find_list_above(&text, delimiter, &header) {
+            let advice = format!("put the header of row {} above every device, or remove this row", header.number);
+            return Err(SettingError(format!("row {number}: this looks like a part of the roster; {advice}")));
+        }
         rows.retain(|row| !columns::repeats(&header, row) && row.cells.iter().any(|cell| !cell.is_empty()));
-        if let Some(Row { number, .. }) = rows.iter().find(|row| columns::tier_positions(row).is_some()) {
+        if let Some(Row { number, .. }) = rows.iter().find(|row| columns::is_any_header(row)) {
             let advice = format!("give every list the columns of row {}", header.number);
             return Err(SettingError(format!("row {number}: this header names other columns; {advice}")));
         }
         ditto::fill_in(&mut rows);
         Ok(Self { header, rows })
     }
+}
+
+/// A title may be passed over, but not a row that could be a device's, nor another list's header. A form's labels have colons.
+fn find_list_above(text: &str, delimiter: u8, header: &Row) -> Option<Row> {
+    let tiers = columns::tier_positions(header).expect("the header has every tier");
+    let above = |delimiter| rows(text, delimiter).take_while(|row| row.number < header.number);
+    let is_device =
+        |row: &Row| tiers.iter().map(|&index| row.cell(index)).all(|cell| !cell.is_empty() && !cell.ends_with(':'));
+    let is_header = |row: &Row| columns::is_any_header(row) && !row.cells.iter().any(|cell| cell.ends_with(':'));
+    DELIMITERS.into_iter().flat_map(above).find(is_header).or_else(|| above(delimiter).find(is_device))
 }
 
 /// Two stray marks make one cell of all between them. A note may have several lines too, but those don't read as rows of
