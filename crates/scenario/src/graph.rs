@@ -25,6 +25,8 @@ pub struct LinkGraph {
     silent: BTreeSet<HostId>,
     /// Single links that are cut, each by its lower end and its upper.
     severed: BTreeSet<(NodeId, NodeId)>,
+    /// Links that no ridge cuts, from a device to a crew of any team.
+    added: BTreeSet<(NodeId, NodeId)>,
     neighbours: bool,
     conditions: LinkConditions,
     /// For each node, in the order in which they began.
@@ -44,8 +46,8 @@ impl LinkGraph {
         let (faults, given) = (vec![Vec::new(); nodes], vec![Vec::new(); nodes]);
         let whereabouts = Whereabouts::new(tree);
         let planned = (!share.is_whole()).then(|| whereabouts.clone());
-        let (silent, severed) = Default::default();
-        Self { share, whereabouts, planned, silent, severed, neighbours, conditions, faults, given }
+        let (silent, severed, added) = Default::default();
+        Self { share, whereabouts, planned, silent, severed, added, neighbours, conditions, faults, given }
     }
 
     pub(crate) fn share(&self) -> &Share {
@@ -82,6 +84,11 @@ impl LinkGraph {
             self.share.nodes().flat_map(|lower| self.uppers(lower).into_iter().map(move |upper| (lower, upper)));
         let cut: Vec<_> = links.filter(|&(lower, upper)| is_cut(lower, upper)).collect();
         self.severed.extend(cut);
+    }
+
+    /// From now on the device also hears this crew, wherever it stands and whatever ridge lies between them.
+    pub fn bring_in_range(&mut self, device: NodeId, crew: NodeId) {
+        self.added.insert((device, crew));
     }
 
     pub fn whereabouts(&self) -> &Whereabouts {
@@ -135,14 +142,16 @@ impl LinkGraph {
         let tree = self.whereabouts.tree();
         let Some(parent) = self.whereabouts.parent(lower) else { return Vec::new() };
         if tree.is_device(lower) {
-            return tree.children(tree.parent(parent).expect("a crew has a strike team")).collect();
+            let team = tree.parent(parent).expect("a crew has a strike team");
+            let added = self.added.iter().filter(|&&(device, crew)| device == lower && tree.parent(crew) != Some(team));
+            return tree.children(team).chain(added.map(|&(_, crew)| crew)).collect();
         }
         let spare = tree.spare_neighbours(lower).filter(|_| self.neighbours);
         std::iter::once(parent).chain(spare).collect()
     }
 
     fn state(&self, lower: NodeId, upper: NodeId) -> LinkState {
-        let cut = self.is_ridge_between(&self.whereabouts, lower, upper)
+        let cut = (self.is_ridge_between(&self.whereabouts, lower, upper) && !self.added.contains(&(lower, upper)))
             || self.silent.contains(&self.share.owner(upper))
             || self.severed.contains(&(lower, upper));
         let mut state = LinkState { conditions: self.conditions, cut_up: cut, cut_down: cut };

@@ -182,6 +182,12 @@ impl Cluster {
         self.change_links(changes);
     }
 
+    /// The device also hears this crew, wherever it stands and whatever ridge lies between them.
+    pub fn bring_in_range(&mut self, device: &str, crew: &str) {
+        self.graph.bring_in_range(self.id(device), self.id(crew));
+        self.refresh_links();
+    }
+
     /// A batch that is not yet synced is kept or lost at random.
     pub fn kill(&mut self, node: &str) {
         self.apply(Action::Kill { node: self.id(node) });

@@ -15,7 +15,7 @@ use crate::peer::Peer;
 
 /// How long a device goes without its own team before it dials the crews that it has left, or names a host to its holder.
 const LOST_AFTER: Time = 10 * SECOND;
-/// And how long before it dials all the others.
+/// And how long before it dials all the others, until one leads to `ic`.
 const SEARCH_AFTER: Time = 20 * SECOND;
 /// A beckon may have been altered or forged, so none shuts out the next. The oldest gives way.
 const BECKONS_MAX: usize = 8;
@@ -108,10 +108,19 @@ impl Routing<'_> {
         let at_home_at = if own.is_empty() { self.route.hosts.at_home_at.max(self.started_at) } else { self.now };
         let is_lost = self.now - at_home_at >= LOST_AFTER;
 
+        // The search keeps a crew that has answered only if it leads somewhere new.
+        let is_sought = |crew: &NodeId| self.route.hosts.sought.contains(crew);
+        let reached: Vec<_> = strange.iter().filter(|(crew, _)| !is_sought(crew)).map(|(_, peer)| root(peer)).collect();
+        let is_found = |crew: &NodeId| {
+            let leads_further =
+                |peer: &Peer| peer.is_upstream || root(peer).is_some_and(|top| !reached.contains(&Some(top)));
+            self.endpoint.session(*crew).is_some()
+                && (reached.is_empty() || self.peers.get(crew).is_some_and(leads_further))
+        };
         let mut dialled = self.route.hosts.dialled.clone();
-        let has_session = |crew: &NodeId| self.endpoint.session(*crew).is_some();
-        self.route.hosts.sought.iter().filter(|crew| !has_session(crew)).for_each(|crew| _ = dialled.remove(crew));
-        let is_searching = strange.is_empty() && self.now - at_home_at >= SEARCH_AFTER;
+        dialled.retain(|crew| !is_sought(crew) || is_found(crew));
+        let reaches_ic = strange.iter().any(|(_, peer)| root(peer) == Some(tree.precedence(tree.command())));
+        let is_searching = !reaches_ic && self.now - at_home_at >= SEARCH_AFTER;
         if let Some(best) = own.iter().filter_map(|(_, peer)| root(peer)).min() {
             // A host that has yet to answer again is given as long as the new team was.
             let leads_higher = |crew: &NodeId| {
@@ -120,8 +129,9 @@ impl Routing<'_> {
             };
             dialled.retain(leads_higher);
         } else if is_lost {
-            dialled.extend(strange.iter().flat_map(|&(crew, _)| self.crews_beside(crew)));
-            dialled.extend(self.earlier_crews().into_iter().filter(|_| strange.is_empty()));
+            let hosts = strange.iter().filter(|(crew, _)| !is_sought(crew) || is_found(crew));
+            dialled.extend(hosts.flat_map(|&(crew, _)| self.crews_beside(crew)));
+            dialled.extend(self.earlier_crews().into_iter().filter(|_| !reaches_ic));
         }
         let has_answered = |crew: NodeId| {
             self.endpoint.session(crew).is_some_and(|session| session.confirmed_at() >= at_home_at + LOST_AFTER)

@@ -1,5 +1,5 @@
 //! A radio may be switched on beside a strike team that its card does not name, and whose crews have never heard it. So one
-//! that has long heard no one dials every other team in turn, a few at a time.
+//! that has long lost its team dials every other team in turn, a few at a time, until one leads to `ic`.
 
 use echelon_crdt::{SECOND, Time};
 use echelon_incident::{NodeId, Tier, Topology};

@@ -208,6 +208,28 @@ fn a_visitor_on_an_empty_disk_finds_the_one_crew_in_range_although_that_has_rest
 }
 
 #[test]
+fn a_lost_radio_searches_on_past_a_crew_that_is_cut_off() {
+    let mut cluster = Cluster::ready("3x4x1x1", 11);
+    cluster.cut("d1-s2");
+    cluster.walk(DEVICE, OTHER_TEAM);
+    cluster.bring_in_range(DEVICE, "d3-s4-c1");
+    call_mayday(&mut cluster, DEVICE, "trapped");
+    cluster.expect("the mayday", |cluster| maydays_on(cluster, "ic") == ["trapped"]);
+    cluster.expect_service(DEVICE);
+}
+
+#[test]
+fn a_lost_radio_that_hears_every_team_while_ic_is_dead_keeps_few_of_them() {
+    let mut cluster = Cluster::ready("1x20x1x1", 12);
+    cluster.kill("ic");
+    cluster.walk(DEVICE, OTHER_TEAM);
+    (3..=20).for_each(|team| cluster.bring_in_range(DEVICE, &format!("d1-s{team}-c1")));
+    cluster.run_for(5 * MINUTE);
+    let status = cluster.at(DEVICE).status();
+    assert!(status.stranger.is_some() && status.links.len() <= 9, "{:?}", status.links);
+}
+
+#[test]
 #[should_panic(expected = "bug 124")]
 fn open_a_lost_radio_finds_the_last_of_many_teams_within_a_minute() {
     let mut cluster = Cluster::ready("10x12x1x1", 10);
