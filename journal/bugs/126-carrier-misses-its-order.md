@@ -1,6 +1,6 @@
-Status: open
+Status: partly fixed
 
-# 126: A radio that carries an order to a cut-off crew does not show it
+# 126: A radio that carried an order to a cut-off crew did not show it
 
 ## Found by
 A model that tested the fix of [116](116-own-copy-vouches-for-itself.md) from outside. That fix caused it.
@@ -10,17 +10,22 @@ A model that tested the fix of [116](116-own-copy-vouches-for-itself.md) from ou
 showed the order, from that very copy. The carrier listed it as standing, and its inbox stayed empty while the ridge lasted.
 
 ## Cause
-A radio shows its own copy from before a start only once a unit has a copy from elsewhere. Promise 13 asks for that, and promise 5 asks that no one miss an evacuation.
+A radio showed its own copy from before a start only once a unit had a copy from elsewhere. Promise 13 asks for that, and promise 5 asks that no one miss an evacuation.
 
 ## Fix
-None yet.
+When no one in reach can say whether the order stands, the crew looks at its receipts. If another radio that it hears has the order in its inbox, it tells the carrier that it stands.
+So no one is left behind by a crew that is acting on it. That is a guess, and the safe one: the order may have been cancelled, for the carrier as for its mates.
+
+A carrier that is the crew's only live target still shows nothing until the crew reaches a better copy. No rule can be right there. In one history the order stands, and in the other it was cancelled while the radio was off.
+The radio's disk, the crew's disk and every packet between them are the same in both. Promise 13 chooses not to show it.
 
 ## What failed
-Undoing 116 brings back an evacuation that was cancelled while the radio was off. To the radio and its crew the two histories are the same, so no rule gets both right.
-What is left to try is a repeat with a reason of its own, which tells the holder that the order may have been cancelled.
+Undoing 116 brings back an evacuation that was cancelled while the radio was off. A repeat with a reason of its own was rejected on paper. A repeat must be obeyed whatever its reason, so that is the same
+as undoing 116, and it would break clients that know three reasons.
 
 ## Cost
-None.
+The carrier shows the order up to 2 s after its mate's receipt has reached the crew.
 
 ## Test
-The expected failure `ended_orders::open_a_radio_shows_the_standing_order_that_it_has_carried_to_a_cut_off_crew`.
+`ended_orders::old_copies::a_radio_shows_the_order_that_it_has_carried_to_a_cut_off_crew_once_that_crew_s_radios_do` failed without the fix.
+`ended_orders::open_a_lone_radio_shows_the_standing_order_that_it_has_carried_to_a_cut_off_crew` shows what is left. It has the same history as the cancelled half of `a_radio_shows_its_own_copy_of_an_order_only_once_a_unit_has_another`.

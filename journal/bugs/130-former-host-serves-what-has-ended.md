@@ -1,6 +1,6 @@
-Status: open
+Status: fixed
 
-# 130: A former host gives a new guest a cancelled evacuation and a cleared mayday
+# 130: A former host gave a new guest a cancelled evacuation and a cleared mayday
 
 ## Found by
 A model that tested a fix from outside, on real processes.
@@ -10,11 +10,22 @@ A guest left its team's evacuation and mayday with a crew of another division, a
 In 4 runs of 8 its inbox got a `repeat`, and `cancelled` 1 to 2 s later. The mayday showed for up to 2.6 s, marked stale.
 
 ## Cause
-When a host widens what it holds for a guest, it does not hold back its old copies until it has compared them again. That comes from reading. It came with the fixes of 106 and 124,
-which stay: without them such a radio gets no orders at all.
+Once the guest had gone, no comparison covered the host's copies, and no end was sent there. It gave them to the next guest before it had compared them again.
+That came with the fixes of 106 and 124, without which such a radio gets no orders at all.
 
 ## Fix
-None has been tried yet. A host should treat what it kept from an earlier guest as unvouched, like a copy from an old disk.
+- Every 5 s a unit marks as hearsay the standing commands that its side no longer needs. The rule of [127](127-cancelled-reassignment-from-old-disk.md) does the rest. That also covers what is left from a detour, from a mover, or from standing by for another unit.
+- A clearing goes down every link that its mayday has crossed in that session. A unit offers its stray maydays in each new session, so the trail outlasts a restart.
+
+A host that is cut off from the end still passes its copy on, as any cut-off unit does.
+
+## What failed
+Holding back a guest's comparison until the host had compared was rejected on paper. Each unit above the host has old copies too, and would have to say when it had compared.
+With two divisions the mayday's test passed without the fix, as the division that stands by gets the clearing's notice.
+
+## Cost
+A clearing crosses each link that its mayday did. A new guest's first order from an old copy waits for a round trip to the nearest unit that needs it all the time.
 
 ## Test
-It has none yet.
+In `ended_orders::old_copies`, `a_former_host_gives_a_new_guest_no_order_that_has_ended` and `a_former_host_gives_a_new_guest_no_mayday_that_has_been_cleared` failed without the fix.
+`a_former_host_gives_a_new_guest_what_still_stands` guards the other side.

@@ -34,10 +34,8 @@ pub enum Change {
     // From the replicator, of commands.
     /// Any part of one is new here, or it has expired.
     Command,
-    /// A unit has sent this command's body, and so knows of no cancellation.
-    Vouched(CommandId),
-    /// This command's body has come as hearsay.
-    Rumoured(CommandId),
+    /// Some command is no longer hearsay.
+    Vouched,
     /// More devices stand on this rung of some command's receipts.
     Receipts { rung: u8 },
     /// More of a stream's numbers are known to be for others.

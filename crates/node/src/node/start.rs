@@ -47,7 +47,7 @@ pub fn read_back(
     let mut replica = read_replica(&*disk, incident, me, meta.clock)?;
     credentials.enrolment.iter().for_each(|enrolment| _ = replica.join_amendment(enrolment));
 
-    let mut own = Own::new(&replica, meta.clock);
+    let mut own = Own::new(meta.clock);
     Table::Inbox.each(
         &*disk,
         |line| sound::inbox_line(&incident.tree, line),

@@ -13,7 +13,7 @@ pub use outbox::Outbox;
 pub use pieces::Pieces;
 use std::collections::{BTreeMap, VecDeque};
 
-use echelon_crdt::{CommandId, EventId, IdSet, Incarnation, MILLISECOND, SECOND, Time};
+use echelon_crdt::{CommandId, EventId, IdSet, Incarnation, MILLISECOND, Numbers, SECOND, Time};
 use echelon_incident::NodeId;
 
 use crate::net::Scheduler;
@@ -70,6 +70,8 @@ pub struct Exchange {
     pub gaps: GapsOwed,
     /// Until when the peer counts as waiting for commands that it has asked for.
     pub asked_until: Time,
+    /// The hearsay that the peer has asked about, and that we can't yet vouch for either.
+    pub doubted: Numbers,
     pub presence: PresenceOnLink,
     pub preludes: PreludesOnLink,
     pub telemetry: Sender,

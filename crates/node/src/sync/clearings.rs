@@ -127,9 +127,12 @@ impl Replicating<'_> {
         self.replica.maydays.add_clearing(id, clearing);
         self.guard(Key::Clearing(id), source);
         self.each_onward(source, |replica, _, way, exchange| {
+            // It may have crossed for a guest or a detour, of which no card tells.
+            let may_hold =
+                || exchange.outbox.has_held_mayday(id) || may_hold_stray(replica, &exchange.interest, id.device());
             let class = match way {
                 Way::Up => Class::Urgent,
-                Way::Down if was_open && may_hold_stray(replica, &exchange.interest, id.device()) => Class::Roster,
+                Way::Down if was_open && may_hold() => Class::Roster,
                 Way::Down if exchange.interest.wants_maydays_of(replica, id.device()) => Class::Roster,
                 _ => return false,
             };

@@ -1,48 +1,73 @@
-//! A device's own copy of a command may be any amount out of date, and handing it to a unit makes it no truer. Such a copy
-//! is *hearsay*, wherever it spreads, until its issuer has it or a unit sends one that is not.
+//! A copy of a command is *hearsay* if its end may not have reached it: it is from a disk, or no comparison has covered it
+//! for a while, or it has come from a device or as hearsay. It is passed on all the same, marked so.
 //!
-//! A device does not show its own copy meanwhile. It asks, and the question travels towards the issuer.
-//!
-//! A unit may answer comparisons before it has caught up, so a higher unit's reassignment on its disk is hearsay too, until
-//! it is cut off. A device that has just started holds back a reassignment that comes as hearsay.
+//! Each node asks about its hearsay, and the question travels towards the issuer until a unit has a better copy or knows of the
+//! end. A device shows no hearsay meanwhile. If no one in reach can say, a unit speaks for what it has kept itself, and a device
+//! shows what a neighbour has told it.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
-use echelon_crdt::{CommandId, IdSet, Numbers, SECOND, StreamId, Time};
+use echelon_crdt::{CommandId, IdSet, Join, Numbers, Receipts, SECOND, StreamId, Time};
 use echelon_incident::NodeId;
 
 use super::probe::ANSWERS_MAX;
 use super::shared::signed_part;
+use super::spread::FRESH_FOR;
 use super::{Replicating, Replicator};
 use crate::change::Change;
 use crate::peer::{Class, Key, Part};
-use crate::wire::{Message, Signed};
+use crate::replica::Replica;
+use crate::wire::{Item, Message, Section, Signed};
 
-/// Each answer comes back by one link for each question.
-const ASK_PERIOD: Time = 2 * SECOND;
-/// The first are asked about first.
-const ASKED_MAX: usize = 64;
-/// How long after its start a unit that has no upstream speaks for its own disk.
-const ALONE_AFTER: Time = 15 * SECOND;
+/// A question or its answer can die with any relay, so one that an inbox waits for is asked again after this.
+const ASK_AGAIN_AFTER: Time = 2 * SECOND;
+/// How often a unit looks for copies that no comparison covers. An end that it misses in between is no later than on a bad link.
+const STRAYS_PERIOD: Time = 5 * SECOND;
+/// The most questions that wait on a link, so that they hold up no comparison.
+const QUESTIONS_MAX: usize = 32;
+/// The most ends that one question brings. A comparison brings the rest.
+const ENDS_MAX: usize = 64;
 
-#[derive(Default)]
+struct Doubt {
+    /// Whether it is this node's own old copy. If not, a neighbour has told of it.
+    is_kept: bool,
+    /// Whether an inbox or a neighbour waits for the answer.
+    is_awaited: bool,
+    asked_at: Option<Time>,
+}
+
+impl Doubt {
+    fn new(is_kept: bool) -> Self {
+        Self { is_kept, is_awaited: false, asked_at: None }
+    }
+}
+
 pub struct Hearsay {
-    held: BTreeSet<CommandId>,
-    /// On a device, those that its inbox waits for. On a unit, those that neighbours have asked about since it last did.
-    wanted: BTreeSet<CommandId>,
-    ask_at: Time,
-    /// On a unit, when it first looked at its disk's reassignments, and those that it does not yet speak for.
-    from_disk: Option<(Time, Vec<CommandId>)>,
+    doubts: BTreeMap<CommandId, Doubt>,
+    strays_at: Time,
 }
 
 impl Hearsay {
-    pub fn has(&self, id: CommandId) -> bool {
-        self.held.contains(&id)
+    pub fn of_disk(replica: &Replica, now: Time) -> Self {
+        let doubts = replica.standing().map(|id| (id, Doubt::new(true))).collect();
+        Self { doubts, strays_at: now + STRAYS_PERIOD }
     }
 
-    /// An upstream has turned out to lack what this device holds.
-    pub(super) fn add(&mut self, id: CommandId) {
-        self.held.insert(id);
+    pub fn has(&self, id: CommandId) -> bool {
+        self.doubts.contains_key(&id)
+    }
+
+    pub fn is_own_old_copy(&self, id: CommandId) -> bool {
+        self.doubts.get(&id).is_some_and(|doubt| doubt.is_kept)
+    }
+
+    fn keep(&mut self, ids: impl Iterator<Item = CommandId>) {
+        ids.for_each(|id| _ = self.doubts.entry(id).or_insert(Doubt::new(true)));
+    }
+
+    fn among(&self, stream: StreamId, numbers: &IdSet, that: impl Fn(&Doubt) -> bool) -> IdSet {
+        let doubts = self.doubts.range(stream.commands());
+        doubts.filter(|(id, doubt)| numbers.contains(id.number) && that(doubt)).map(|(id, _)| id.number).collect()
     }
 }
 
@@ -51,9 +76,9 @@ impl Replicator {
         &self.hearsay
     }
 
-    /// The commands that this device would show, were they not hearsay.
-    pub fn set_doubted(&mut self, doubted: Vec<CommandId>) {
-        self.hearsay.wanted = doubted.into_iter().take(ASKED_MAX).collect();
+    /// Says which hearsay this device's inbox waits for.
+    pub fn await_hearsay(&mut self, is_due: impl Fn(CommandId) -> bool) {
+        self.hearsay.doubts.iter_mut().for_each(|(&id, doubt)| doubt.is_awaited = is_due(id));
     }
 }
 
@@ -63,71 +88,192 @@ impl Replicating<'_> {
         let is_new = self.replica.commands().get(&id).is_none_or(|entry| entry.body.is_none());
         match signed {
             // A unit sends this only if it knows of no cancellation.
-            Signed::Body(_) if self.incident.tree.is_unit(from) => {
-                self.state.hearsay.held.remove(&id);
-                self.changes.push_back(Change::Vouched(id));
-            }
+            Signed::Body(_) if self.incident.tree.is_unit(from) => self.vouch(id.stream, &IdSet::of(id.number)),
             Signed::Body(_) | Signed::Hearsay(_) if is_new && id.issuer() != self.me => {
-                self.state.hearsay.add(id);
-                self.changes.push_back(Change::Rumoured(id));
+                self.state.hearsay.doubts.insert(id, Doubt::new(false));
             }
             _ => {}
         }
     }
 
-    fn weigh_own_disk(&mut self) {
-        let (Hearsay { held, from_disk, .. }, replica) = (&mut self.state.hearsay, &self.replica);
-        let (since, ids) = from_disk.get_or_insert_with(|| {
-            let is_from_above =
-                |id: &CommandId| id.issuer() != self.me && replica.units_above().any(|unit| unit == id.issuer());
-            let moves = replica.standing().filter(|id| replica.commands()[id].is_reassignment());
-            let ids: Vec<CommandId> = moves.filter(is_from_above).collect();
-            held.extend(&ids);
-            (self.now, ids)
-        });
-        if self.now - *since > ALONE_AFTER && self.peers.live_upstreams().next().is_none() {
-            ids.drain(..).for_each(|id| _ = held.remove(&id));
-        }
+    /// This device has joined another team. It may not have heard of the ends of those that did not bind it.
+    pub(super) fn doubt_after_move(&mut self, bound_before: &[CommandId]) {
+        self.state.hearsay.keep(self.replica.standing().filter(|id| !bound_before.contains(id)));
+    }
+
+    /// A copy that stands by for a dead unit is on its way still.
+    fn doubt_strays(&mut self) {
+        let (replica, interest, now) = (&self.replica, &self.route.interest, self.now);
+        let is_stray = |&id: &CommandId| {
+            let entry = &replica.commands()[&id];
+            entry.issued.known().is_none_or(|at| now - at > FRESH_FOR) && !interest.wants_body(replica, id, entry)
+        };
+        self.state
+            .hearsay
+            .keep(replica.standing().filter(|id| !interest.has_over(replica.tree(), id.issuer())).filter(is_stray));
     }
 
     /// At every tick.
+    pub(super) fn review_hearsay(&mut self) {
+        if !self.is_device && self.now >= self.state.hearsay.strays_at {
+            self.state.hearsay.strays_at = self.now + STRAYS_PERIOD;
+            self.doubt_strays();
+        }
+        let (doubts, commands) = (&mut self.state.hearsay.doubts, self.replica.commands());
+        doubts.retain(|id, _| commands.get(id).is_some_and(|entry| entry.standing().is_some()));
+        if doubts.is_empty() {
+            // An emptied map keeps its last node.
+            doubts.clear();
+        }
+        for exchange in self.peers.exchanges_mut().filter(|exchange| !exchange.doubted.is_empty()) {
+            exchange.doubted.retain(|stream, _| doubts.range(stream.commands()).next().is_some());
+        }
+        self.ask_about_hearsay();
+    }
+
+    /// The way up is new, or has just been given what it lacked.
+    pub(super) fn ask_about_hearsay_afresh(&mut self) {
+        self.state.hearsay.doubts.values_mut().for_each(|doubt| doubt.asked_at = None);
+        self.ask_about_hearsay();
+    }
+
+    /// Once about all that this side needs, and again and again about what is awaited, which goes first.
     pub(super) fn ask_about_hearsay(&mut self) {
-        if !self.is_device {
-            self.weigh_own_disk();
+        let (replica, interest) = (&self.replica, &self.route.interest);
+        let (mut awaited, mut needed, mut own) = (Numbers::new(), Numbers::new(), Numbers::new());
+        for (&id, doubt) in &self.state.hearsay.doubts {
+            let is_needed = || replica.commands().get(&id).is_some_and(|entry| interest.wants_body(replica, id, entry));
+            let list = match doubt.asked_at {
+                // Its issuer has no better copy, and a unit above may have cancelled it, which the first comparison tells.
+                _ if doubt.is_kept && !self.is_device && replica.tree().contains(self.me, id.issuer()) => &mut own,
+                at if doubt.is_awaited && at.is_none_or(|at| self.now - at >= ASK_AGAIN_AFTER) => &mut awaited,
+                None if is_needed() => &mut needed,
+                _ => continue,
+            };
+            list.entry(id.stream).or_default().insert(id.number);
         }
-        let (hearsay, commands) = (&mut self.state.hearsay, self.replica.commands());
-        if self.now < hearsay.ask_at || hearsay.held.is_empty() {
-            return;
+        if self.progress.readiness.can_answer(Section::Orders) {
+            own.iter().for_each(|(&stream, numbers)| self.vouch(stream, numbers));
         }
-        hearsay.held.retain(|id| commands.get(id).is_some_and(|entry| entry.standing().is_some()));
-        let mut wanted = Numbers::new();
-        for id in hearsay.wanted.intersection(&hearsay.held) {
-            wanted.entry(id.stream).or_default().insert(id.number);
-        }
-        hearsay.ask_at = self.now + ASK_PERIOD;
-        if !self.is_device {
-            hearsay.wanted.clear();
-        }
-        for (stream, numbers) in wanted {
-            let Some(peer) = self.way_to(stream.issuer).and_then(|way| self.peers.get_mut(&way)) else { continue };
-            peer.wake();
-            if let Some(exchange) = peer.exchange.as_mut().filter(|to| to.outbox.message_count() < ANSWERS_MAX) {
-                exchange.outbox.post(self.now, Class::Roster, Message::Doubted(stream, numbers));
+        for (stream, numbers) in awaited.into_iter().chain(needed) {
+            let numbers: IdSet = numbers.runs().take(Item::RUNS_MAX).collect();
+            match self.way_to(stream.issuer) {
+                Some(way) if self.post_question(way, stream, &numbers) => {}
+                None if !self.may_find_a_way(stream.issuer) => self.go_without_answer(stream, &numbers),
+                _ => continue,
+            }
+            let asked = self.state.hearsay.doubts.range_mut(stream.commands());
+            for (_, doubt) in asked.filter(|(id, _)| numbers.contains(id.number)) {
+                // A unit's neighbours ask again, and a device's inbox does not.
+                (doubt.asked_at, doubt.is_awaited) = (Some(self.now), doubt.is_awaited && self.is_device);
             }
         }
     }
 
+    /// Returns whether there was room.
+    fn post_question(&mut self, to: NodeId, stream: StreamId, numbers: &IdSet) -> bool {
+        let Some(peer) = self.peers.get_mut(&to) else { return false };
+        peer.wake();
+        let is_question = |message: &Message| matches!(message, Message::Doubted(..));
+        let exchange = peer.exchange.as_mut().filter(|to| to.outbox.count_messages(is_question) < QUESTIONS_MAX);
+        exchange.map(|to| to.outbox.post(self.now, Class::Roster, Message::Doubted(stream, numbers.clone()))).is_some()
+    }
+
+    /// A command that is not here comes with the asker's comparison, after which it asks again.
     pub(super) fn receive_doubted(&mut self, from: NodeId, stream: StreamId, numbers: &IdSet) {
-        for id in numbers.iter().take(ASKED_MAX).map(|number| stream.command(number)) {
-            if self.is_device || self.refuses_as_swept(id, Some(from)) {
-                continue;
+        if self.is_device {
+            return;
+        }
+        let (mut standing, mut ends) = (IdSet::default(), Vec::new());
+        let mut unknown = numbers.clone();
+        for (&id, entry) in self.replica.commands().range(stream.commands()) {
+            match signed_part(entry).or(entry.expired.then_some(Part::Header)) {
+                _ if !numbers.contains(id.number) => {}
+                Some(Part::Body) => _ = standing.insert(id.number),
+                end => ends.extend(end.map(|part| Key::Command(id, part))),
             }
-            let Some(entry) = self.replica.commands().get(&id) else { continue };
-            if entry.standing().is_some() && self.state.hearsay.has(id) {
-                self.state.hearsay.wanted.insert(id);
-            } else if let Some(part) = signed_part(entry).or(entry.expired.then_some(Part::Header)) {
-                self.repair(from, Key::Command(id, part));
-            }
+            unknown.remove(id.number);
+        }
+        if !unknown.is_empty() {
+            self.recall_sweep(stream);
+            let is_swept = self.replica.sweeps().get(&stream).is_some_and(|sweep| sweep.numbers.meets(&unknown));
+            is_swept.then(|| self.answer_source(Some(from), Key::Sweep(stream), true));
+        }
+        ends.into_iter().take(ENDS_MAX).for_each(|key| self.repair(from, key));
+
+        let doubted = self.state.hearsay.among(stream, &standing, |_| true);
+        self.post_answer(from, stream, standing.minus(&doubted), true);
+        let Some(exchange) = self.peers.exchange_mut(from).filter(|_| !doubted.is_empty()) else { return };
+        exchange.doubted.entry(stream).or_default().join(&doubted);
+        let doubts = self.state.hearsay.doubts.range_mut(stream.commands());
+        doubts.filter(|(id, _)| doubted.contains(id.number)).for_each(|(_, doubt)| doubt.is_awaited = true);
+        self.ask_about_hearsay();
+    }
+
+    pub(super) fn receive_standing(&mut self, from: NodeId, stream: StreamId, numbers: &IdSet, is_vouched: bool) {
+        if is_vouched {
+            self.vouch(stream, numbers);
+        } else if self.way_to(stream.issuer) == Some(from) {
+            self.go_without_answer(stream, numbers);
+        }
+    }
+
+    fn vouch(&mut self, stream: StreamId, numbers: &IdSet) {
+        let doubts = &mut self.state.hearsay.doubts;
+        let vouched = doubts.extract_if(stream.commands(), |id, _| numbers.contains(id.number));
+        let stands = |id: &CommandId| self.replica.commands().get(id).is_some_and(|entry| entry.standing().is_some());
+        let vouched: IdSet = vouched.map(|(id, _)| id).filter(stands).map(|id| id.number).collect();
+        if vouched.is_empty() {
+            return;
+        }
+        self.changes.push_back(Change::Vouched);
+        for (asker, numbers) in self.take_askers(stream, &vouched) {
+            self.post_answer(asker, stream, numbers, true);
+        }
+    }
+
+    /// No one in reach has a better copy. A device's own copy can't speak for itself, but the device is not left behind by
+    /// others that are acting on it.
+    fn go_without_answer(&mut self, stream: StreamId, numbers: &IdSet) {
+        let is_device = self.is_device;
+        self.vouch(stream, &self.state.hearsay.among(stream, numbers, |doubt| doubt.is_kept != is_device));
+        let stands = |id: CommandId| self.replica.commands().get(&id).is_some_and(|entry| entry.standing().is_some());
+        let mut left = self.state.hearsay.among(stream, numbers, |_| true);
+        left = left.iter().filter(|&number| stands(stream.command(number))).collect();
+        for (asker, numbers) in self.take_askers(stream, &left) {
+            let is_obeyed = |&number: &u32| {
+                let applied =
+                    self.replica.receipts.get(&stream.command(number)).and_then(|all| all.rung(Receipts::APPLIED));
+                let mut devices = applied.into_iter().flat_map(IdSet::iter).map(NodeId);
+                devices.any(|device| device != asker && self.peers.get(&device).is_some_and(|peer| peer.is_alive))
+            };
+            let obeyed: IdSet =
+                numbers.iter().filter(|_| self.incident.tree.is_device(asker)).filter(is_obeyed).collect();
+            self.post_answer(asker, stream, numbers.minus(&obeyed), false);
+            self.post_answer(asker, stream, obeyed, true);
+        }
+    }
+
+    /// The neighbours that wait to hear of any of these, each with which.
+    fn take_askers(&mut self, stream: StreamId, numbers: &IdSet) -> Vec<(NodeId, IdSet)> {
+        let mut askers = Vec::new();
+        for (&id, peer) in self.peers.iter_mut() {
+            let Some(all) = peer.exchange.as_mut().map(|exchange| &mut exchange.doubted) else { continue };
+            let Some(asked) = all.remove(&stream) else { continue };
+            let left = asked.minus(numbers);
+            all.extend((!left.is_empty()).then_some((stream, left)));
+            askers.push((id, asked.intersection(numbers)));
+        }
+        askers
+    }
+
+    fn post_answer(&mut self, to: NodeId, stream: StreamId, numbers: IdSet, is_vouched: bool) {
+        let Some(peer) = self.peers.get_mut(&to).filter(|_| !numbers.is_empty()) else { return };
+        peer.wake();
+        let is_answer = |message: &Message| matches!(message, Message::Standing { .. });
+        if let Some(exchange) = peer.exchange.as_mut().filter(|to| to.outbox.count_messages(is_answer) < ANSWERS_MAX) {
+            let numbers = numbers.runs().take(Item::RUNS_MAX).collect();
+            exchange.outbox.post(self.now, Class::Roster, Message::Standing { stream, numbers, is_vouched });
         }
     }
 }

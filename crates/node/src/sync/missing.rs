@@ -155,7 +155,7 @@ impl Replicating<'_> {
         !tree.contains(unit, self.me) || paths.any(|path| path.first().is_some_and(is_higher) && !path.contains(&unit))
     }
 
-    fn may_find_a_way(&self, issuer: NodeId) -> bool {
+    pub(super) fn may_find_a_way(&self, issuer: NodeId) -> bool {
         let is_starting = !self.progress.readiness.can_answer(Section::Orders);
         let may_regain_own =
             !self.progress.gathered || (!self.progress.ready && self.peers.live_upstreams().next().is_some());

@@ -33,6 +33,7 @@ impl Replicating<'_> {
         exchange.strays.has_offered_criticals = false;
         self.introduce_maydays(id);
         self.hand_over_custody(id);
+        self.ask_about_hearsay_afresh();
     }
 
     /// The keys that a comparison's record stands for.
@@ -87,9 +88,6 @@ impl Replicating<'_> {
         peer.wake();
         let Some(exchange) = &mut peer.exchange else { return };
         self.counters.resync_records += 1;
-        if let (true, Key::Command(id, Part::Body)) = (is_device, key) {
-            self.state.hearsay.add(id);
-        }
         match key {
             Key::Command(id, Part::Header)
                 if peer.is_upstream && !self.route.interest.has_over(self.replica.tree(), id.issuer()) =>

@@ -75,7 +75,7 @@ impl Replicator {
             unfounded: UnfoundedReceipts::recount(replica),
             missing: Missing::default(),
             arrival: None,
-            hearsay: Hearsay::default(),
+            hearsay: Hearsay::of_disk(replica, now),
             outstanding: Outstanding::default(),
             dates_due_at: BTreeMap::new(),
             possible_targets: BTreeMap::new(),
@@ -162,7 +162,7 @@ impl Replicating<'_> {
         self.state.listed_clearings = None;
         self.expire_commands();
         self.ask_for_awaited();
-        self.ask_about_hearsay();
+        self.review_hearsay();
         self.review_dates();
         if self.progress.ready {
             self.mend_own_tracks();
@@ -192,11 +192,18 @@ impl Replicating<'_> {
     pub fn note(&mut self, change: &Change) {
         match *change {
             Change::Placed(device) => self.follow_move(device),
-            Change::OwnMove { from, .. } if self.replica.has_left_team_of(from) => self.arrive(from),
+            Change::OwnMove { from, ref bound_before } if self.replica.has_left_team_of(from) => {
+                self.arrive(from);
+                self.doubt_after_move(bound_before);
+            }
             Change::Upstream(id) => self.introduce_to(id),
             Change::Side(id) => self.introduce_gaps(id),
             Change::Twin(id) => self.raise_clash(id),
-            Change::Compared(Section::Orders, _) => self.state.arrival = None,
+            Change::Compared(Section::Orders, _) => {
+                self.state.arrival = None;
+                self.ask_about_hearsay_afresh();
+            }
+            Change::Readiness | Change::Link => self.ask_about_hearsay(),
             Change::Compared(Section::History, id) => self.survey_stray_criticals(id),
             Change::Swept(_, ref ended) => ended.iter().for_each(|(id, _)| _ = self.state.possible_targets.remove(id)),
             Change::Heard => self.list_heard_targets(),

@@ -163,9 +163,7 @@ impl Replicating<'_> {
             let stray = self.route.interest.stray_part(self.replica, id, entry);
             if let Some(part) = stray.filter(|&part| !held(part).contains(id.number)) {
                 exchange.queue_command(true, id, part);
-                if part == Part::Body && self.is_device {
-                    self.state.hearsay.add(id);
-                } else if part == Part::Cancel && entry.body.is_some() && !self.is_device {
+                if part == Part::Cancel && entry.body.is_some() && !self.is_device {
                     exchange.queue_command_in(Class::Archive, id, Part::Body);
                 }
             }

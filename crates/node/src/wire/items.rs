@@ -185,12 +185,18 @@ pub enum Message {
     Stock(StreamId, Stock),
     /// For a device with an open mayday: a card of its own that a team-mate has, and that team-mate's crew lacks.
     LostMove(NodeId, Box<Card>),
-    /// Asks for copies of these numbers of a stream that are not hearsay, or for word of their end.
+    /// Asks whether these numbers of a stream stand, which the sender has only as hearsay. An end is its own answer.
     Doubted(StreamId, IdSet),
     /// Asks each unit above a device since when it has been in its crew, which has this version.
     SinceWhen(NodeId, u64),
     /// For at least this long.
     Since(NodeId, u64, Age),
+    /// The answer to `Doubted`. Unless it is vouched, no one in reach has more than hearsay.
+    Standing {
+        stream: StreamId,
+        numbers: IdSet,
+        is_vouched: bool,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -198,7 +204,7 @@ pub enum Signed {
     Nothing,
     Body(#[serde(with = "packed_body")] Arc<Body>),
     Cancel(Arc<Cancel>),
-    /// A body of which the sender has had only a device's copy.
+    /// A body whose end may not have reached the sender.
     Hearsay(#[serde(with = "packed_body")] Arc<Body>),
     /// A cancelled command's body, for its roll call. It never goes alone, as it would stand.
     Ended(Arc<Cancel>, #[serde(with = "packed_body")] Arc<Body>),

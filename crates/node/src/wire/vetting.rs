@@ -30,7 +30,9 @@ impl Item {
             }
             Self::Message { message: Message::Missing(stream, _) | Message::OutOfReach(stream, ..), .. }
             | Self::Gap { stream, .. } => tree.is_unit(stream.issuer),
-            Self::Message { message: Message::Doubted(stream, _), .. } => tree.is_unit(stream.issuer),
+            Self::Message { message: Message::Doubted(stream, _) | Message::Standing { stream, .. }, .. } => {
+                tree.is_unit(stream.issuer)
+            }
             Self::Message { message: Message::LostMove(device, card), .. } => {
                 Self::Card { device: *device, card: Card::clone(card), stay: None }.is_well_formed(incident)
             }
@@ -113,6 +115,7 @@ impl Item {
                     && advert.attachment.as_ref().is_none_or(|attachment| attachment.below.is_empty())
             }
             Self::Message { message: Message::OutOfReach(..) | Message::Since(..), .. } | Self::Gap { .. } => false,
+            Self::Message { message: Message::Standing { .. }, .. } => false,
             Self::Message { message: Message::SinceWhen(device, _), .. } => *device == sender,
             // The telemetry receiver checks each entry of the readings.
             Self::Message { .. } | Self::Readings(_) => true,

@@ -47,15 +47,13 @@ impl Drafting<'_> {
         self.replicator.set_awaited(self.lookup.now, awaited);
     }
 
-    /// Has the replicator ask about the commands that are due, but that only this device's own copy speaks for.
+    /// Has the replicator ask about the hearsay that is due. A reassignment in the inbox may have yet to move the device.
     fn await_hearsay(&mut self) {
-        let is_due = |&id: &CommandId| {
-            let entry = self.replica.commands().get(&id).filter(|entry| entry.standing().is_some());
-            !self.own.inbox.has(id) && entry.is_some_and(|entry| self.replica.binds(id, entry, self.me))
-        };
-        let hearsay = self.own.unconfirmed.iter().copied().filter(|&id| self.replicator.hearsay().has(id));
-        let doubted = hearsay.filter(is_due).collect();
-        self.replicator.set_doubted(doubted);
+        let (replica, inbox, me) = (self.lookup.replica, &self.own.inbox, self.me);
+        self.replicator.await_hearsay(|id| {
+            let is_due = |entry: &Entry| (entry.is_reassignment() || !inbox.has(id)) && replica.binds(id, entry, me);
+            replica.commands().get(&id).is_some_and(is_due)
+        });
     }
 
     /// Of the commands that `count`.
@@ -93,7 +91,7 @@ impl Drafting<'_> {
         // The last radio's card, which comes with the roster, may show a move that came after its reassignment.
         // Being ready is not enough, as an empty disk gets there alone.
         let lacks_card = !(self.progress.ready && self.saver.meta.filled) && self.replica.is_inherited(entry, self.me);
-        (self.progress.may_apply || surely_binds) && !lacks_card && !self.own.unconfirmed.contains(&id)
+        (self.progress.may_apply || surely_binds) && !lacks_card && !self.replicator.hearsay().has(id)
     }
 
     fn draft_delivery(&self, draft: &mut Draft, id: CommandId, doubt: Option<Doubt>) {

@@ -90,28 +90,18 @@ impl Writing<'_> {
     pub fn note(&mut self, change: &Change) {
         match *change {
             Change::Command
+            | Change::Vouched
+            | Change::OwnMove { .. }
             | Change::Gap
             | Change::DateWaitEnded
             | Change::Receipts { rung: Receipts::LISTED }
             | Change::DiskRefused { .. } => {}
-            Change::Vouched(id) if self.own.unconfirmed.remove(&id) => {}
-            // A cancellation takes back any other order, but not a move.
-            Change::Rumoured(id) if self.sync.is_device && !self.own.has_compared => {
-                let moves = self.sync.replica.commands().get(&id).is_some_and(|entry| entry.is_reassignment());
-                self.own.unconfirmed.extend(Some(id).filter(|_| moves && self.sync.state.hearsay().has(id)));
-            }
             Change::OutOfReach { stream, ref numbers, is_lost } => self.own.inbox.give_up(stream, numbers, is_lost),
             Change::Swept(ref sweep, ref ended) => {
                 ended.iter().for_each(|(id, entry)| self.own.command_was_swept(*id, entry.clone(), &sweep.numbers));
             }
-            Change::OwnMove { from, ref bound_before, .. } => {
-                // It may not have heard of the cancellations of those that did not bind it.
-                let standing = self.sync.replica.standing().filter(|_| self.sync.replica.has_left_team_of(from));
-                self.own.unconfirmed.extend(standing.filter(|id| !bound_before.contains(id)));
-            }
             Change::Compared(Section::Orders, _) if self.sync.is_device => {
                 self.own.has_compared = true;
-                self.own.unconfirmed.retain(|&id| self.sync.state.hearsay().has(id));
                 self.settle_own_card();
                 self.sync.stand_by_first_answers();
             }

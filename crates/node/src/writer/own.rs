@@ -14,7 +14,6 @@ use crate::disk::{InboxLine, LineKind};
 
 use super::Writing;
 use crate::RequestId;
-use crate::replica::Replica;
 
 const REQUESTS_MAX: usize = 1_024;
 
@@ -31,9 +30,6 @@ pub struct Own {
     pub(super) ended_unseen: BTreeMap<CommandId, Arc<Body>>,
     /// Whether anything has changed that could let another command in.
     pub(super) inbox_may_grow: bool,
-    /// The commands that a device held before its start or its last move. None is shown until a neighbour has said that it
-    /// stands, by sending it or in a comparison. One that the neighbour has only from this device stays here.
-    pub(super) unconfirmed: BTreeSet<CommandId>,
     /// It has compared commands with a unit in this start.
     pub(super) has_compared: bool,
 
@@ -45,9 +41,8 @@ pub struct Own {
 }
 
 impl Own {
-    pub fn new(replica: &Replica, started_at: Time) -> Self {
-        let unconfirmed = replica.standing().filter(|_| replica.is_of_device()).collect();
-        Self { inbox: Inbox::new(started_at), card: OwnCard::new(started_at), unconfirmed, ..Self::default() }
+    pub fn new(started_at: Time) -> Self {
+        Self { inbox: Inbox::new(started_at), card: OwnCard::new(started_at), ..Self::default() }
     }
 
     pub fn queue(&mut self, id: RequestId, request: Request) -> Outcome<()> {

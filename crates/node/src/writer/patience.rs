@@ -76,6 +76,7 @@ impl Drafting<'_> {
     /// The device's own disk is then taken to say which crew it is in. But a unit must have said that the command stands, and
     /// a reassignment can't be taken back.
     fn may_show_overdue(&self, id: CommandId) -> bool {
-        self.may_show(id) || !(self.own.unconfirmed.contains(&id) || self.replica.commands()[&id].is_reassignment())
+        let is_own_old_copy = self.replicator.hearsay().is_own_old_copy(id);
+        self.may_show(id) || !(is_own_old_copy || self.replica.commands()[&id].is_reassignment())
     }
 }

@@ -1,5 +1,7 @@
 //! An order that has ended comes back from no old copy, and its roll call can be read wherever it could have been before.
 
+mod old_copies;
+
 use echelon_api::{CommandState, EntryType, NewCommand, Request, RollCallQuery};
 use echelon_incident::Settings;
 use echelon_sim::{Cluster, SECOND, StartDisk};
@@ -97,18 +99,17 @@ fn a_radio_shows_the_last_copy_of_an_order_once_its_issuer_has_it_back() {
 }
 
 #[test]
-#[should_panic(expected = "bug 116")]
-fn open_a_second_start_does_not_make_a_radio_s_copy_true() {
+fn a_second_start_does_not_make_a_radio_s_copy_true() {
     let (mut cluster, id) = join_with_an_old_copy(true);
     cluster.restart(DEVICE, StartDisk::Kept);
     cluster.run_for(MINUTE);
-    assert_eq!(cluster.at(DEVICE).entries_for(&id), [], "bug 116");
+    assert_eq!(cluster.at(DEVICE).entries_for(&id), []);
 }
 
 /// To the radio and its crew, this history looks like the one in which the order has been cancelled.
 #[test]
 #[should_panic(expected = "bug 126")]
-fn open_a_radio_shows_the_standing_order_that_it_has_carried_to_a_cut_off_crew() {
+fn open_a_lone_radio_shows_the_standing_order_that_it_has_carried_to_a_cut_off_crew() {
     let (mut cluster, id) = join_with_an_old_copy(false);
     cluster.run_for(MINUTE);
     assert_eq!(cluster.at(DEVICE).entries_for(&id), [EntryType::Repeat], "bug 126");

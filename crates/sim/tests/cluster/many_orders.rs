@@ -4,7 +4,7 @@ use crate::support::*;
 use echelon_api::RepeatReason;
 use echelon_crdt::{Action, Gap, Header, IdSet, StreamId};
 use echelon_incident::{NodeId, Settings, Tree};
-use echelon_node::wire::{Advert, Attachment, Item, Message, Signed};
+use echelon_node::wire::{Advert, Attachment, Item, Message};
 use echelon_radio::LinkConditions;
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
@@ -63,8 +63,7 @@ fn a_side_that_keeps_asking_past_a_gap_is_sent_the_commands_themselves() {
     let stream_of = |(_, item): &(_, Item)| if let Item::Gap { stream, .. } = item { Some(*stream) } else { None };
     let stream = device.heard.iter().find_map(stream_of).expect("it has been sent a gap");
 
-    let is_sent =
-        |(_, item): &(_, Item)| matches!(item, Item::Command { id, signed: Signed::Body(_), .. } if id.number == 7);
+    let is_sent = |(_, item): &(_, Item)| matches!(item, Item::Command { id, signed, .. } if id.number == 7 && signed.body().is_some() && signed.cancel().is_none());
     for serial in 0..13 {
         assert!(serial > 1 || !device.heard.iter().any(is_sent), "a gap is tried first");
         device.say(&mut cluster, CREW, &[Item::Message { serial, message: Message::Missing(stream, IdSet::of(7)) }]);
