@@ -83,9 +83,8 @@ impl Replicator {
 }
 
 impl Replicating<'_> {
-    /// Before a command's part is merged.
-    pub(super) fn weigh_copy(&mut self, id: CommandId, signed: &Signed, from: NodeId) {
-        let is_new = self.replica.commands().get(&id).is_none_or(|entry| entry.body.is_none());
+    /// Once a command's part has been merged. `is_new` is whether its body was lacking.
+    pub(super) fn weigh_copy(&mut self, id: CommandId, signed: &Signed, from: NodeId, is_new: bool) {
         match signed {
             // A unit sends this only if it knows of no cancellation.
             Signed::Body(_) if self.incident.tree.is_unit(from) => self.vouch(id.stream, &IdSet::of(id.number)),

@@ -172,8 +172,8 @@ impl Replicating<'_> {
             Entry { body: signed.body().cloned(), cancel: signed.cancel().cloned(), ..Entry::new(header, issued) };
         if signing::is_genuine(self.incident, id, &entry, self.replica.commands().get(&id)) {
             let is_new = self.replica.commands().get(&id).is_none_or(|known| known.body.is_none());
-            self.weigh_copy(id, &signed, origin.peer);
             self.merge_entry(id, &entry, Some(origin.peer));
+            self.weigh_copy(id, &signed, origin.peer, is_new);
             if is_new && entry.body.is_some() {
                 self.spread_ended(id, origin.peer);
             }
