@@ -67,9 +67,9 @@ class Handset:
         deadline = datetime.now(UTC) + timedelta(seconds=PATIENCE_S)
         while True:
             event = self.expect_any()
+            assert datetime.now(UTC) < deadline, f"no such {kind} came in time; chats: {self.chats()}"
             if event.get("type") == kind and holds(event):
                 return event
-            assert datetime.now(UTC) < deadline, f"no such {kind} came; chats: {self.chats()}"
 
     def expect_any(self) -> ET.Element:
         while END not in self.unread:

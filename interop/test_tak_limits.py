@@ -135,10 +135,36 @@ class TroubledDevice(StandIn):
         self.respond(status, {"error": {"code": code, "message": f"because of {code}"}})
 
 
+class ForgetfulDevice(TroubledDevice):
+    """It has caught up, is cut off from command, and forgets an order as soon as that has ended."""
+
+    def do_GET(self):
+        if self.path.startswith("/v1/commands/"):
+            self.respond(404, {"error": {"code": "not_found", "message": "no such command"}})
+        else:
+            super().do_GET()
+
+    def reply(self, path, commands):
+        match path:
+            case "status":
+                chain = [{"unit": "ic", "in_reach": False}]
+                return super().reply(path, commands) | {"unheard": [], "chain": chain}
+            case "revisions":
+                return super().reply(path, commands) | {"boot": self.server.boot}
+            case "inbox":
+                entries = [order | {"type": "applied"} for order in commands if "after=1" not in self.path]
+                return {"entries": entries, "next": "1" if commands or "after=1" in self.path else "0"}
+            case "commands":
+                self.server.has_listed.set()
+                return {"commands": commands}
+        return super().reply(path, commands)
+
+
 class StandInTest(IncidentTest):
     def stand_in(self, handler):
         node = self.enterContext(ThreadingHTTPServer(("127.0.0.1", 17000), handler))
         node.commands, node.writes, node.keys = [], [], set()
+        node.boot, node.has_listed = "first", threading.Event()
         threading.Thread(target=node.serve_forever).start()
         self.addCleanup(node.shutdown)
         self.start("tak", "tak")
@@ -168,6 +194,27 @@ class StandInTest(IncidentTest):
         self.assertEqual(str(node.writes).count("first"), 1)
         [key] = {key for write, key in node.keys if "third" in write}
         self.assertTrue(key, "a try that a stalled disk saves late must not be saved again")
+
+    def test_an_order_that_a_cut_off_node_has_forgotten_never_goes_out_as_plainly_standing(self):
+        node = self.stand_in(ForgetfulDevice)
+        node.refusal = (403, "forbidden")
+
+        def told():
+            handset = Handset()
+            self.addCleanup(handset.socket.close)
+            handset.send(handset.position(at=(0, 0)))
+            return remarks(handset.expect("b-t-f", lambda chat: "from ic" in remarks(chat)))
+
+        node.has_listed.wait()  # The order must arrive after the gateway's first read.
+        node.commands = [ORDER]
+        self.assertRegex(told(), r"^EVACUATE: Go\n[^\n]*$")
+        memory = self.home / "incident/nodes/ic/tak/memory-8087.json"
+        eventually(lambda: memory.exists() and "Go" in memory.read_text())
+        for boot, words in [("second", "may have ended"), ("first", "ENDED")]:
+            self.stop("tak")
+            node.commands, node.boot = [], boot
+            self.start("tak", "tak")
+            self.assertIn(words, told())
 
     def test_an_order_overtakes_the_markers_of_a_slow_handset_and_none_is_lost(self):
         node = self.stand_in(StandIn)

@@ -11,7 +11,7 @@ from datetime import timedelta
 from pytak.client_functions import get_ssl_ctx, read_pref_package  # type: ignore[import-untyped]
 
 from interop.gateway import GatewayCase
-from interop.handset import RIDGE, Handset
+from interop.handset import RIDGE, Handset, remarks
 from interop.rig import DEVICE, eventually
 
 NORTH = (39.5, -120.9)
@@ -36,6 +36,55 @@ class PositionTest(GatewayCase):
             return 39.1 in self.latitudes()
 
         eventually(report)
+
+    def report(self, handset: Handset, at: tuple[float, float], how: str = "m-g") -> str:
+        """Returns what the chat then says of its position."""
+        handset.send(handset.position(at, how=how))
+        return remarks(handset.expect("b-t-f", lambda chat: "position" in remarks(chat).lower()))
+
+    def follows(self, handset: Handset, lat: float) -> None:
+        handset.send(handset.position((lat, -120.9)))
+        handset.settle()
+        handset.settle()
+        self.assertNotIn("Another handset", str(handset.chats()))
+        eventually(lambda: (self.maydays()[0]["last_position"] or {}).get("lat") == lat)
+
+    def test_an_idle_point_placed_by_hand_takes_over_from_no_one(self) -> None:
+        phone, tablet = self.alone(), self.handset("TABLET")
+        phone.send(phone.position())
+        eventually(self.latitudes)
+        self.assertIn("Another handset", self.report(tablet, NORTH, "h-e"))
+        self.assertIn("no fix", self.report(phone, (0, 0)))
+        self.assertIn("Place yourself again", self.report(tablet, NORTH, "h-e"))
+        self.assertIn("being sent now", self.report(phone, (39.2, -120.9)))
+        self.assertIn("no fix", self.report(phone, (0, 0)))
+        self.assertIn("being sent now", self.report(tablet, (39.3, -120.9), "h-e"))
+        self.assertEqual(self.latitudes(), [39.1, 39.2, 39.3])
+
+    def test_a_caller_with_no_fix_has_the_position_once_its_fix_returns(self) -> None:
+        engine, caller = self.alone(), self.handset("SAW")
+        engine.send(engine.position())
+        eventually(self.latitudes)
+        caller.send(caller.alert(at=(0, 0)))
+        caller.expect_chat("MAYDAY saved")
+        self.follows(caller, 39.5)
+        self.assertIn("Another handset", self.report(engine, RIDGE))
+
+    def test_a_caller_that_names_itself_late_is_known_on_any_later_connection(self) -> None:
+        engine, caller = self.alone(), self.nameless("SAW")
+        caller.send(caller.event("b-a-o-tbl", "alert-7"))
+        caller.expect_chat("MAYDAY saved")
+        self.assertIn("Another handset", self.report(self.handset("NEWCOMER"), NORTH))
+        caller.socket.close()
+        self.assertIn("Another handset", self.report(engine, NORTH))
+        self.follows(self.handset("SAW"), 39.2)
+
+        caller = self.nameless("SAW")
+        caller.send(caller.event("b-a-o-tbl", "alert-8"), caller.position())
+        caller.expect_chat("MAYDAY saved")
+        self.gateway()
+        self.assertIn("Another handset", self.report(self.handset("STRANGER"), NORTH))
+        self.follows(self.handset("SAW"), 39.3)
 
     def test_open_each_of_two_callers_on_one_radio_is_drawn_where_they_are(self) -> None:
         first, second = self.alone(), self.handset("ENGINE")

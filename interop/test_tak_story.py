@@ -7,6 +7,7 @@ import threading
 import xml.etree.ElementTree as ET
 from collections.abc import Callable
 from configparser import ConfigParser
+from pathlib import Path
 
 import pytak  # type: ignore[import-untyped]
 
@@ -136,6 +137,26 @@ class StoryTest(GatewayCase):
         self.resume(*UNITS)
         self.check()
 
+        # A call that never leaves the radio, and a gateway that goes back to before a cancel and an order's end.
+        self.issue("Echo")
+        self.check()
+        memory = Path(self.memory, "memory-8087.json")
+        backup = memory.read_bytes()
+        saw.cancel()
+        self.call_off("Echo")
+        self.check()
+        self.stop(f"tak-{DEVICE}")
+        memory.write_bytes(backup)
+        self.reboot_gateway()
+        self.check()
+        for unit in UNITS:
+            self.stop(unit)
+        engine.call()
+        self.lose_disk()
+        for node in [DEVICE, *UNITS]:
+            self.start(node)
+        self.check()
+
     def reboot_gateway(self) -> None:
         self.gateway()
         for app in self.apps:
@@ -156,6 +177,8 @@ class StoryTest(GatewayCase):
             lambda: sorted(re.findall("<.*?>", " ".join(self.saved("mayday", "ic")))), sorted(calls)
         )
         for app in self.apps:
+            cleared = " ".join(chat for chat in app.chats() if "is cleared" in chat)
+            self.assertEqual([call for call in live if call in cleared], [], "these are open")
             self.converges(lambda: self.orders_shown(app), list(self.standing))  # noqa: B023
             self.converges(lambda: self.alerts_shown(app, live), live)  # noqa: B023
 
@@ -185,4 +208,5 @@ class StoryTest(GatewayCase):
                 [shown[event.get("uid")]] = re.findall("<.*?>", remarks(event))
             elif event.get("type") == "b-a-o-can":
                 self.assertNotIn(shown.pop(event.get("uid"), None), live, "an open mayday was called off")
-        return sorted(shown.values())
+        # A call that was lost and raised again has two alerts.
+        return sorted(set(shown.values()))

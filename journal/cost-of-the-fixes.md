@@ -18,6 +18,4 @@ The simulator has no real disk, so the second sync of 203 is not in these figure
 ## Leads and weak tests that second readers left
 
 - No law covers the padded row of receipts. Only examples pin its bytes.
-- `Handset.expect` accepts a match just past its deadline, and `only_a_list_that_would_have_a_mayday_rules_it_out` lost the checks that an ended mayday reopens and of the board's order.
-- An order that expired and was swept while a gateway was down may go out as standing on a cut-off node.
 - The `memory` tests use up to 9.8 of their 10%. The peaks are passing allocations, and are not traced.

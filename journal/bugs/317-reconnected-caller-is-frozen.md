@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 317: A caller who reconnects is stuck at the old position
 
@@ -10,10 +10,19 @@ A lone handset's alert had no `link` and came before its first report, which is 
 `5f514d1` is right, so it came with the fix of 303.
 
 ## Cause
-`handset/listen.rs` does not know the new connection for the caller. That comes from reading.
+The caller was filed under a name guessed from its alert, and only that connection knew better.
 
 ## Fix
-None has been tried yet.
+One rule now covers 315, 317 and 320: the position is the caller's while a call is open, and otherwise it changes hands only with a new fix.
+`uplink/callers.rs` keeps on disk who made each alert, and corrects it when the connection names itself. If that ends with no name, the caller may be any handset but those that were
+connected when it called.
+
+## What failed
+Two histories look the same: a nameless caller that returns with a name, and a nameless caller that is followed by a newcomer. Call signs don't tell them apart, as an alert's is free text.
+Barring every handset would freeze a lone one for as long as its mayday is open.
+
+## Cost
+A handset that first connects after a nameless caller has gone is taken for it.
 
 ## Test
-It has none yet.
+`test_a_caller_that_names_itself_late_is_known_on_any_later_connection` in `interop/test_tak_places.py`.

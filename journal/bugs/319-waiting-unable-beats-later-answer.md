@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 319: An UNABLE that waited on the gateway's disk overrides a later answer
 
@@ -10,10 +10,17 @@ An UNABLE waited in the gateway's file. The holder then accepted at the node. Wh
 `5f514d1` is right, so it came with the fix of 307.
 
 ## Cause
-`uplink/answers.rs` guards only a waiting ACCEPT. That comes from reading.
+Only an ACCEPT from the disk was checked against the answer that stands.
 
 ## Fix
-None has been tried yet.
+No answer from the disk replaces a different one at the node. The handset is told which stands, and to answer again. Of several that wait, only the last is tried.
+An UNABLE does not wait for a stale node to hear everyone, so a crew that is cut off still gets it.
+
+## What failed
+Remembering the answer that stood when the UNABLE came was rejected. The holder may have accepted once more since, or the file may be a backup, and nothing dates the node's answer.
+
+## Cost
+An UNABLE that was to replace an ACCEPT, and waited through a restart of the gateway, must be given again. It had never been confirmed.
 
 ## Test
-It has none yet.
+`test_an_unable_that_waited_overrides_no_answer_at_the_node` and `test_the_last_of_two_answers_that_waited_is_saved` in `interop/test_tak_memory.py`.

@@ -54,7 +54,7 @@ pub fn serve(TakArgs { listen, tls, unit, gateway, log }: TakArgs) -> Result<()>
     let _log = log.start();
     let listen = listen.unwrap_or((Ipv4Addr::LOCALHOST, if tls { TLS_PORT } else { TCP_PORT }).into());
     let certificates = (tls || !echelon_tak::is_local(listen)).then(|| gateway.certificates()).transpose()?;
-    let (folder, find_node) = (gateway.folder().ok(), Box::new(move || gateway.target.client()));
+    let (folder, find_node) = (gateway.folder().ok(), Box::new(move || gateway.target.access()));
     echelon_tak::run(Options { listen, certificates, folder, unit, find_node })
 }
 

@@ -13,5 +13,6 @@ mod monitor;
 mod run;
 mod writer;
 
+pub use clock::now as uptime_micros;
 pub use http::client::{CallError, Client};
 pub use run::{Overrides, RunError, run};

@@ -7,8 +7,10 @@
 mod cot;
 mod feeds;
 mod files;
+mod handover;
 mod handset;
 mod memory;
+mod moment;
 mod node;
 mod places;
 mod server;

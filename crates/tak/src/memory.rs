@@ -1,5 +1,6 @@
 //! Keeps on disk what the gateway owes to handsets and to the node. A disk that fails or stalls stops nothing.
 
+use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
@@ -12,10 +13,11 @@ use tracing::{info, warn};
 
 use crate::feeds::{Board, Book};
 use crate::files;
-use crate::handset::{Addressees, Marks};
+use crate::handover::Owner;
+use crate::handset::{Addressees, Marks, Receptions};
 use crate::node::RETRY;
 use crate::server::Gateway;
-use crate::uplink::{Call, Queue, SavedReport};
+use crate::uplink::{Call, Claim, Queue, SavedReport};
 
 const FORMAT: u32 = 1;
 /// The longest that anything waits for the gateway's disk.
@@ -24,17 +26,24 @@ const PATIENCE: Duration = Duration::from_millis(500);
 #[derive(Default, Serialize, Deserialize)]
 pub struct Kept {
     format: u32,
+    owner: Option<Owner>,
     pub errands: Queue,
     pub calls: Vec<Call>,
+    #[serde(default)]
+    pub callers: VecDeque<Claim>,
     pub reports: Vec<SavedReport>,
     pub orders: Book,
     pub maydays: Board,
     pub addressees: Addressees,
     pub marks: Marks,
+    #[serde(default)]
+    pub receptions: Receptions,
 }
 
 pub struct Memory {
     file: Option<PathBuf>,
+    /// The node that it is of, once one has answered.
+    pub owner: Sender<Option<Owner>>,
     /// How often a write has been asked for, and how many of those have been tried.
     asked: Sender<u64>,
     tried: Sender<u64>,
@@ -56,7 +65,7 @@ impl Memory {
                 Kept::default()
             }
         };
-        (Self { file, asked: Sender::new(0), tried: Sender::new(0) }, kept)
+        (Self { file, owner: Sender::new(kept.owner.clone()), asked: Sender::new(0), tried: Sender::new(0) }, kept)
     }
 
     /// Ends once the present state is on disk, or the disk has failed or is slow.
@@ -74,10 +83,15 @@ impl Memory {
         let (mut errands, mut calls) = (uplink.errands.0.subscribe(), uplink.calls.0.subscribe());
         let (mut orders, mut maydays) = (feeds.orders.subscribe(), feeds.maydays.subscribe());
         let (mut reports, mut addressees) = (uplink.reports.0.subscribe(), gateway.post.0.subscribe());
+        let (mut owner, mut callers) = (self.owner.subscribe(), uplink.callers.0.subscribe());
+        let mut receptions = gateway.histories.receptions.subscribe();
         let (mut asked, mut written, mut is_failing) = (self.asked.subscribe(), None, false);
         loop {
             tokio::select! {
                 _ = asked.changed() => {}
+                _ = receptions.changed() => {}
+                _ = owner.changed() => {}
+                _ = callers.changed() => {}
                 _ = errands.changed() => {}
                 _ = calls.changed() => {}
                 _ = reports.changed() => {}
@@ -89,12 +103,15 @@ impl Memory {
             let serial = *asked.borrow_and_update();
             let kept = Kept {
                 format: FORMAT,
+                owner: owner.borrow_and_update().clone(),
+                callers: callers.borrow_and_update().clone(),
                 errands: errands.borrow_and_update().clone(),
                 calls: calls.borrow_and_update().clone(),
                 reports: reports.borrow_and_update().clone(),
                 orders: orders.borrow_and_update().clone(),
                 maydays: maydays.borrow_and_update().lasting(),
                 addressees: addressees.borrow_and_update().clone(),
+                receptions: receptions.borrow_and_update().clone(),
                 // They change only with the errands.
                 marks: gateway.marks.borrow().clone(),
             };

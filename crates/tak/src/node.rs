@@ -1,5 +1,6 @@
 //! Calls the node, wherever it is listening now.
 
+use std::net::SocketAddr;
 use std::sync::Mutex;
 use std::time::Duration;
 
@@ -14,11 +15,12 @@ const PATIENCE: Duration = Duration::from_secs(HOLD_S as u64 + 5);
 pub const RETRY: Duration = Duration::from_secs(1);
 
 /// Looks up the node's address and token.
-pub type Finder = Box<dyn Fn() -> Result<Client> + Send + Sync>;
+pub type Finder = Box<dyn Fn() -> Result<(SocketAddr, String)> + Send + Sync>;
 
 pub struct Node {
     find: Finder,
-    client: Mutex<Client>,
+    /// With the fingerprint of its token.
+    client: Mutex<(Client, String)>,
 }
 
 /// Makes a call and unwraps the variant of `Reply` that goes with it.
@@ -31,21 +33,29 @@ pub(crate) use ask;
 
 impl Node {
     pub fn new(find: Finder) -> Result<Self> {
-        Ok(Self { client: Mutex::new(find()?), find })
+        Ok(Self { client: Mutex::new(connect(&find)?), find })
+    }
+
+    pub fn token_fingerprint(&self) -> String {
+        self.client.lock().expect("no holder panics").1.clone()
     }
 
     pub async fn call(&self, request: Request) -> Result<Reply, CallError> {
-        let client = self.client.lock().expect("no holder panics").clone();
+        let client = self.client.lock().expect("no holder panics").0.clone();
         let result = client.call_within(PATIENCE, request).await;
         // A node that has started again may be on another port, and another node on its old one.
         if let Err(error) = &result
             && code(error).is_none_or(|code| code == ErrorCode::Unauthorized)
-            && let Ok(client) = (self.find)()
+            && let Ok(client) = connect(&self.find)
         {
             *self.client.lock().expect("no holder panics") = client;
         }
         result
     }
+}
+
+fn connect(find: &Finder) -> Result<(Client, String)> {
+    find().map(|(api, token)| (Client::new(api, &token), crate::fingerprint(&token)))
 }
 
 pub fn code(error: &CallError) -> Option<ErrorCode> {

@@ -47,6 +47,12 @@ impl Places {
         *taken = held.iter().chain([&place]).map(Arc::downgrade).collect();
         place
     }
+
+    /// Of the holders that have named themselves.
+    pub fn uids(&self) -> Vec<String> {
+        let taken = self.taken.lock().expect("no holder panics");
+        taken.iter().filter_map(|place| place.upgrade()?.holder().uid.clone()).collect()
+    }
 }
 
 /// Of the source with the most places, and its handset with the most, the oldest: that one has been replaced. Where
@@ -73,6 +79,11 @@ impl Place {
 
     pub fn heard(&self, uid: Option<String>) {
         *self.holder() = Holder { uid, heard_at: Instant::now() };
+    }
+
+    /// Its holder has hung up.
+    pub fn vacate(&self) {
+        self.holder().uid = None;
     }
 
     pub fn heard_at(&self) -> Instant {

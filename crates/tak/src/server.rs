@@ -16,6 +16,7 @@ use tracing::{Instrument, info, info_span, warn};
 
 use crate::cot::write::Contact;
 use crate::feeds::{Feeds, Reach};
+use crate::handover::{self, Owner};
 use crate::handset::{Histories, Marks, Post};
 use crate::memory::{Kept, Memory};
 use crate::node::{Finder, Node, RETRY, ask};
@@ -63,7 +64,7 @@ pub(crate) struct Gateway {
     /// How many there have been.
     pub connections: AtomicU64,
     certificates: Option<Certificates>,
-    handsets: Places,
+    pub handsets: Places,
     handshakes: Places,
 }
 
@@ -91,14 +92,14 @@ async fn serve(Options { listen, certificates, folder, unit, find_node }: Option
     let name = attempt.as_ref().ok().map(|status| status.node.as_str());
     info!(node = name, listen = %listener.local_addr()?, tls = certificates.is_some(), "running");
 
-    let (memory, Kept { errands, calls, reports, orders, maydays, addressees, marks, .. }) =
+    let (memory, Kept { errands, calls, callers, reports, orders, maydays, addressees, marks, receptions, .. }) =
         Memory::open(folder.as_deref(), listen.port());
     let gateway = Arc::new(Gateway {
         node,
         role: watch::Sender::new(None),
         feeds: Feeds { orders: watch::Sender::new(orders), maydays: watch::Sender::new(maydays), ..Feeds::default() },
-        uplink: Uplink::new(errands, calls, reports),
-        histories: Histories::default(),
+        uplink: Uplink::new(errands, calls, callers, reports),
+        histories: Histories::new(receptions),
         marks: watch::Sender::new(marks),
         post: Post(watch::Sender::new(addressees)),
         memory,
@@ -187,6 +188,7 @@ impl Gateway {
             }
             attempt = first_status(&self.node, &unit).await?;
         };
+        handover::adopt(self, Owner { name: status.node.clone(), token: self.node.token_fingerprint() });
         self.role.send_replace(Some(Role { name: status.node.clone(), is_device: status.tier == "device" }));
         self.feeds.follow(self, &status, unit).await;
         Ok(())

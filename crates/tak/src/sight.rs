@@ -1,6 +1,6 @@
 //! The one judgment of whether a list is whole and current, and so of what it proves by lacking something.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use echelon_api::{Commands, CursorQuery, Maydays, MaydaysQuery, Request};
 use echelon_daemon::CallError;
@@ -15,6 +15,7 @@ pub struct Sight {
     pub is_stale: bool,
     /// Whether it is stale for want of units that the node has not heard, as opposed to a failing disk.
     pub lacks_units: bool,
+    pub reaches_any: bool,
     pub reaches_command: bool,
     /// A unit on the way to command may be out of reach, with orders and clearings of its own.
     pub reaches_all_above: bool,
@@ -26,10 +27,9 @@ impl Sight {
         let status = ask!(node, Request::Status => Status)?;
         let reaches_command = !status.revoked && status.chain.last().is_none_or(|command| command.in_reach);
         let reaches_all_above = reaches_command && status.chain.iter().all(|above| above.in_reach);
-        if self::boot(node).await? != boot {
-            return Err(CallError::Unreachable("it has just started again".into()));
-        }
-        Ok(Self { boot, is_stale, lacks_units: !unheard.is_empty(), reaches_command, reaches_all_above })
+        let reaches_any = status.chain.iter().any(|above| above.in_reach);
+        require_boot(node, &boot).await?;
+        Ok(Self { boot, is_stale, lacks_units: !unheard.is_empty(), reaches_any, reaches_command, reaches_all_above })
     }
 
     /// Whether the list has all that the units above have done, but for what is on its way.
@@ -52,11 +52,24 @@ pub async fn boot(node: &Node) -> Result<String, CallError> {
     Ok(ask!(node, Request::Revisions(CursorQuery::default()) => Revisions)?.boot)
 }
 
+async fn require_boot(node: &Node, expected: &str) -> Result<(), CallError> {
+    let is_same = boot(node).await? == expected;
+    is_same.then_some(()).ok_or_else(|| CallError::Unreachable("it has just started again".into()))
+}
+
 pub async fn commands(node: &Node, request: Request) -> Result<(Commands, Sight), CallError> {
     let boot = boot(node).await?;
     let list = ask!(node, request => Commands)?;
     let sight = Sight::of(node, boot, list.stale, &list.unheard).await?;
     Ok((list, sight))
+}
+
+/// What has become of a mayday that a list lacks.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Fate {
+    Cleared,
+    /// The node has neither it nor its clearing.
+    Missing,
 }
 
 /// A list of open maydays, with all its pages.
@@ -89,12 +102,35 @@ impl Listing {
         self.list.maydays.iter().any(|mayday| mayday.id == id)
     }
 
-    /// Whether a mayday that was open in the start `seen_in` is over, provided that its device is still in the unit.
+    /// Of those that it lacks, and that the node can answer for. Only a clearing ends a mayday.
+    pub async fn fates(
+        &self,
+        node: &Node,
+        ids: impl IntoIterator<Item = &String>,
+    ) -> Result<HashMap<String, Fate>, CallError> {
+        let mut fates = HashMap::new();
+        let listed: HashSet<_> = self.list.maydays.iter().map(|mayday| &mayday.id).collect();
+        for id in ids.into_iter().filter(|id| !listed.contains(id)) {
+            let query = MaydaysQuery { id: Some(id.clone()), ..MaydaysQuery::default() };
+            let fate = match ask!(node, Request::Maydays(query) => Maydays) {
+                Ok(Maydays { is_cleared: Some(true), .. }) => Fate::Cleared,
+                Ok(Maydays { is_cleared: Some(false), total: 0, .. }) => Fate::Missing,
+                Ok(_) | Err(CallError::Refused(_)) => continue,
+                Err(error) => return Err(error),
+            };
+            fates.insert(id.clone(), fate);
+        }
+        if !fates.is_empty() {
+            require_boot(node, &self.sight.boot).await?;
+        }
+        Ok(fates)
+    }
+
+    /// Whether a mayday that was open in the start `seen_in` is gone from this node's view, and not just on its way back.
     pub fn rules_out(&self, id: &str, seen_in: &str) -> bool {
         // A disk that fails to give some makes the list short, and stale.
         let is_whole = !self.sight.is_stale || self.list.total <= self.list.maydays.len() as u64;
-        self.list.cleared.iter().any(|cleared| cleared.id == id)
-            || (is_whole && self.sight.would_hold(seen_in) && !self.has(id))
+        is_whole && self.sight.would_hold(seen_in) && !self.has(id)
     }
 }
 

@@ -27,6 +27,9 @@ pub fn order(order: &Order, all: &Book, can_answer: bool) -> String {
         order.repeat.map(repeat),
         all.is_unchecked(order)
             .then_some("The radio has been out of contact since it started, so it would not know of a cancellation."),
+        order.is_unheld.then_some(
+            "The radio no longer holds this order, so it may have ended. It is out of contact, and can't check.",
+        ),
     ];
     let doubts: String = doubts.into_iter().flatten().flat_map(|doubt| ["\n", doubt]).collect();
     let (is_missing, order) = (order.is_missing, &order.command);
@@ -92,8 +95,12 @@ pub fn answer<'a>(text: &str, orders: &'a Book) -> Result<(&'a Command, Answer),
 /// `has_another` is whether this radio has a mayday that is still open.
 pub fn mayday_end(Mayday { device, text, .. }: &Mayday, end: End, is_own: bool, has_another: bool) -> Option<String> {
     match end {
+        End::OutOfView if is_own => Some(format!(
+            "This radio has LOST a mayday with its disk, and command may never have had it: {text}\n{}",
+            if has_another { "Another is open." } else { "Unless this chat says that it is saved again, call again." }
+        )),
         End::OutOfView => Some(format!(
-            "{device} is no longer in this radio's view, so its mayday is not followed here. It may still be open: {text}"
+            "The mayday of {device} is no longer in this radio's view, so it is not followed here. It may still be open: {text}"
         )),
         End::Cleared if !is_own => None,
         End::Cleared if has_another => {

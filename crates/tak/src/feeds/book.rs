@@ -15,13 +15,16 @@ pub struct Order {
     pub repeat: Option<RepeatReason>,
     /// The start of the node in which it was seen to arrive. Any other start has it from its disk.
     pub arrived_in: Option<String>,
-    /// Whether it counts as ended only because a node that is in contact no longer holds it.
+    /// Whether it counts as ended only because a node that would hold it lacks it.
     pub is_missing: bool,
+    /// Whether the node lacks it, and can't tell whether it has ended or was lost with a disk.
+    #[serde(skip)]
+    pub is_unheld: bool,
 }
 
 impl From<Command> for Order {
     fn from(command: Command) -> Self {
-        Self { command, repeat: None, arrived_in: None, is_missing: false }
+        Self { command, repeat: None, arrived_in: None, is_missing: false, is_unheld: false }
     }
 }
 
@@ -79,6 +82,10 @@ impl Book {
             order.command.text.clear();
         }
         self.orders.push(order);
+    }
+
+    pub fn set_unheld(&mut self, id: &str, is_unheld: bool) {
+        self.orders.iter_mut().filter(|order| order.command.id == id).for_each(|order| order.is_unheld = is_unheld);
     }
 
     pub fn trim(&mut self, owed: &HashSet<String>) {

@@ -3,19 +3,19 @@
 use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
-use echelon_api::{Mayday, MaydaysQuery, Position, Request, Stale, UnitQuery};
+use echelon_api::{Mayday, MaydaysQuery, Position};
 use echelon_daemon::CallError;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use super::or_pause;
-use crate::node::{HOLD_S, Node, ask, may_pass};
+use crate::node::{HOLD_S, may_pass};
 use crate::server::Gateway;
-use crate::sight::Listing;
+use crate::sight::{Fate, Listing};
 use crate::uplink;
 
-/// Twice the callers that the node lists on one page. Those that a handset has yet to hear the end of come on top.
-const KEPT_MAX: usize = 2_000;
+/// Of the maydays that have ended. Those that a handset has yet to hear the end of come on top.
+const ENDED_KEPT: usize = 2_000;
 /// A held read does not end for a new fix at the same point, so this is how often an alert's age is renewed.
 const FOLLOW_S: f64 = 2.0;
 /// The list changes with each caller's every move, so it is not read more often than this.
@@ -42,7 +42,7 @@ impl Open {
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum End {
     Cleared,
-    /// Its caller is no longer in the unit, so this node will not learn what becomes of it.
+    /// The node has neither it nor a clearing: its caller is no longer in the unit, or it was lost with a disk.
     OutOfView,
 }
 
@@ -88,9 +88,19 @@ impl Board {
         let before = std::mem::replace(&mut self.open, listed.map(open).collect());
         let listed: HashSet<_> = self.open.iter().map(|open| open.mayday.id.clone()).collect();
         self.open.extend(before.into_iter().filter(|open| !listed.contains(&open.mayday.id)));
-        self.open.truncate(KEPT_MAX);
         self.ended.retain(|(mayday, _)| !listed.contains(&mayday.id));
         self.is_loaded = true;
+    }
+
+    /// `before` were open before the list was read.
+    fn end_by(&mut self, listing: &Listing, before: &[Open], fates: &HashMap<String, Fate>) {
+        for Open { mayday: Mayday { id, .. }, boot, .. } in before.iter().rev() {
+            match fates.get(id) {
+                Some(Fate::Cleared) => self.end(id, End::Cleared),
+                Some(Fate::Missing) if listing.rules_out(id, boot) => self.end(id, End::OutOfView),
+                _ => {}
+            }
+        }
     }
 }
 
@@ -114,74 +124,78 @@ async fn read(gateway: &Gateway, after: Option<String>) -> Result<String, CallEr
     if out.borrow().is_loaded {
         out.send_modify(take);
     }
-    let mut inquiry = Inquiry { gateway, listing: &listing, crews: HashMap::new(), members: None };
-    let mut ends = Vec::new();
-    for open in before.iter().filter(|open| !listing.has(&open.mayday.id)) {
-        ends.extend(inquiry.end_of(open).await.ok().flatten().map(|end| (&open.mayday.id, end)));
-    }
+    let fates = listing.fates(&gateway.node, before.iter().map(|open| &open.mayday.id)).await?;
     let owed = gateway.post.owed_to_any();
     out.send_modify(|board| {
         take(board);
-        ends.into_iter().rev().for_each(|(id, end)| board.end(id, end));
-        let kept = board.ended.len().min(KEPT_MAX);
+        board.end_by(&listing, &before, &fates);
+        // Its alert would otherwise stay on the map beside those that stand for it.
+        let unfollowed = board.ended.iter_mut().filter(|(_, end)| *end == End::OutOfView);
+        unfollowed
+            .filter(|(mayday, _)| gateway.uplink.calls.is_outlived(&mayday.id))
+            .for_each(|(_, end)| *end = End::Cleared);
+        let kept = board.ended.len().min(ENDED_KEPT);
         board.ended.extract_if(kept.., |(mayday, _)| !owed.contains(&mayday.id)).for_each(drop);
     });
     // The node has lost that clearing with its disk.
     for Mayday { id, .. } in listing.list.maydays.iter().filter(|mayday| gateway.uplink.calls.is_cancelled(&mayday.id))
     {
-        unless_refused(uplink::clear(&gateway.node, id).await)?;
+        match uplink::clear(&gateway.node, id).await {
+            Err(error) if may_pass(&error) => return Err(error),
+            _ => {}
+        }
     }
     Ok(listing.list.next)
 }
 
-/// Finds out what has become of the maydays that a list lacks.
-struct Inquiry<'a> {
-    gateway: &'a Gateway,
-    listing: &'a Listing,
-    /// A crew's list may be whole and current while the node's is not.
-    crews: HashMap<String, Option<Listing>>,
-    members: Option<HashSet<String>>,
-}
+#[cfg(test)]
+mod tests {
+    use echelon_api::Maydays;
 
-impl Inquiry<'_> {
-    async fn end_of(&mut self, Open { mayday, boot, .. }: &Open) -> Result<Option<End>, CallError> {
-        let (node, Mayday { id, device, crew, .. }) = (&self.gateway.node, mayday);
-        let is_own = *device == self.gateway.node_name();
-        if self.listing.rules_out(id, boot) {
-            let is_in_view = is_own || mayday.revoked || self.is_in_view(device).await?;
-            return Ok(Some(if is_in_view { End::Cleared } else { End::OutOfView }));
-        }
-        let unit = if is_own { device } else { crew };
-        if !self.crews.contains_key(unit) {
-            self.crews.insert(unit.clone(), unless_refused(Listing::of_unit(node, unit).await)?);
-        }
-        let is_lacking = self.crews[unit].as_ref().is_some_and(|listing| listing.rules_out(id, boot));
-        Ok((is_lacking && (is_own || members(node, crew).await?.contains(device))).then_some(End::Cleared))
+    use super::*;
+    use crate::sight::Sight;
+
+    #[test]
+    fn no_number_of_open_maydays_hides_one_or_its_clearing() {
+        let listing = |count| {
+            let maydays = (0..count).map(|id: u32| Mayday { id: id.to_string(), ..Mayday::default() }).collect();
+            Listing { list: Maydays { maydays, ..Maydays::default() }, sight: Sight::default() }
+        };
+        let mut board = Board::default();
+        board.take(&listing(3_001), |_| false);
+        let before = board.open.clone();
+        board.take(&listing(3_000), |_| false);
+        board.end_by(&listing(3_000), &before, &[("3000".to_owned(), Fate::Cleared)].into());
+        assert_eq!((board.open.len(), board.ended.len()), (3_000, 1));
     }
 
-    async fn is_in_view(&mut self, device: &str) -> Result<bool, CallError> {
-        let node = &self.gateway.node;
-        if self.members.is_none() {
-            let status = ask!(node, Request::Status => Status)?;
-            let unit = match status.chain.get(1).filter(|_| self.gateway.is_device()) {
-                Some(strike_team) => &strike_team.unit,
-                None if status.chain.is_empty() => return Ok(true),
-                None => &status.node,
-            };
-            self.members = Some(members(node, unit).await?);
+    #[test]
+    fn only_a_clearing_clears_a_mayday_and_one_that_is_listed_again_is_open_again() {
+        let mut board = Board::default();
+        // In `ended`, a capital is one that is not known to be cleared.
+        for (listed, is_stale, boot, cleared, open, ended) in [
+            ("a", false, "1", "", "a", ""),
+            ("", true, "2", "", "a", ""),
+            ("", true, "2", "", "a", ""),
+            ("b", true, "2", "", "ba", ""),
+            ("b", false, "2", "a", "b", "a"),
+            ("a", true, "2", "b", "a", "b"),
+            ("dc", true, "3", "a", "dc", "ab"),
+            ("", false, "3", "c", "", "Dcab"),
+            ("d", false, "3", "", "d", "cab"),
+        ] {
+            let maydays = listed.chars().map(|id| Mayday { id: id.into(), ..Mayday::default() }).collect();
+            let sight = Sight { boot: boot.into(), is_stale, lacks_units: is_stale, ..Sight::default() };
+            let listing = Listing { list: Maydays { maydays, ..Maydays::default() }, sight };
+            let before = board.open.clone();
+            let lacked = before.iter().map(|open| &open.mayday.id).filter(|id| !listing.has(id));
+            let fates = lacked.map(|id| (id.clone(), if id == cleared { Fate::Cleared } else { Fate::Missing }));
+            board.take(&listing, |_| false);
+            board.end_by(&listing, &before, &fates.collect());
+            let shown =
+                |(Mayday { id, .. }, end): &(_, End)| if *end == End::Cleared { id.clone() } else { id.to_uppercase() };
+            assert_eq!(board.open.iter().map(|open| open.mayday.id.as_str()).collect::<String>(), open);
+            assert_eq!(board.ended.iter().map(shown).collect::<String>(), ended);
         }
-        Ok(self.members.as_ref().is_some_and(|members| members.contains(device)))
-    }
-}
-
-async fn members(node: &Node, unit: &str) -> Result<HashSet<String>, CallError> {
-    let query = UnitQuery { unit: Some(unit.to_owned()), stale: Some(Stale::Ok) };
-    Ok(ask!(node, Request::Roster(query) => Roster)?.members.into_iter().map(|member| member.device).collect())
-}
-
-fn unless_refused<T>(result: Result<T, CallError>) -> Result<Option<T>, CallError> {
-    match result {
-        Err(error) if !may_pass(&error) => Ok(None),
-        result => result.map(Some),
     }
 }

@@ -60,11 +60,16 @@ impl<'a> States<'a> {
     /// Ends those of the book's orders that have ended, and publishes it. No trouble with one holds up the others.
     async fn settle(&self, mut book: Book, gateway: &Gateway) -> Result<(), CallError> {
         let mut result = Ok(());
-        for command in book.standing().cloned().collect::<Vec<_>>() {
+        for Order { command, arrived_in, .. } in
+            Vec::from_iter(book.orders.iter().filter(|order| order.stands()).cloned())
+        {
+            // The start that took it has lost no disk since.
+            let would_hold = self.sight.rules_out_lost_orders() || arrived_in.as_ref() == Some(&self.sight.boot);
+            book.set_unheld(&command.id, false);
             match self.look_up(&command.id).await {
                 Ok(Some(command)) => book.take(command.into()),
-                Ok(None) if self.sight.rules_out_lost_orders() => book.take(Order::missing(command)),
-                Ok(None) => {}
+                Ok(None) if would_hold => book.take(Order::missing(command)),
+                Ok(None) => book.set_unheld(&command.id, true),
                 Err(error) => result = Err(error),
             }
         }

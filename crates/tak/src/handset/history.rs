@@ -1,12 +1,14 @@
 //! Tells a handset's new fixes from old and lost ones, by what it has sent before. The node dates a position from when
 //! it is saved, so only a new one may go to it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Mutex;
 use std::time::Duration;
 
 use echelon_api::Position;
 use jiff::{SignedDuration, Timestamp};
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch::Sender;
 
 use super::clock::Clock;
 use crate::cot::{NoPosition, Report, Source};
@@ -17,19 +19,43 @@ const AGE_MAX: SignedDuration = SignedDuration::from_secs(10);
 const BACKLOG_MAX: Duration = Duration::from_secs(30);
 const HANDSETS_KEPT: usize = 1024;
 
-/// By uid, so that connecting again makes nothing new. The most recently heard is last.
-#[derive(Default)]
-pub struct Histories(Mutex<VecDeque<(String, History)>>);
+/// What tells a lost fix from a new one. It seldom changes, so it is kept on disk.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum Reception {
+    Good,
+    LostAt(Position),
+}
+
+pub type Receptions = BTreeMap<String, Reception>;
+
+pub struct Histories {
+    /// By uid, so that connecting again makes nothing new. The most recently heard is last.
+    all: Mutex<VecDeque<(String, History)>>,
+    pub receptions: Sender<Receptions>,
+}
 
 impl Histories {
+    pub fn new(receptions: Receptions) -> Self {
+        let all = receptions
+            .iter()
+            .map(|(uid, &each)| (uid.clone(), History { reception: Some(each), ..History::default() }));
+        Self { all: Mutex::new(all.collect()), receptions: Sender::new(receptions) }
+    }
+
     pub fn with<T>(&self, uid: &str, action: impl FnOnce(&mut History) -> T) -> T {
-        let mut all = self.0.lock().expect("no holder panics");
+        let mut all = self.all.lock().expect("no holder panics");
         let known = all.iter().rposition(|(other, _)| other == uid).and_then(|index| all.remove(index));
         let (uid, mut history) = known.unwrap_or_else(|| (uid.to_owned(), History::default()));
+        let before = history.reception;
         let result = action(&mut history);
+        let has_changed = history.reception != before;
         all.push_back((uid, history));
         if all.len() > HANDSETS_KEPT {
             all.pop_front();
+        }
+        if has_changed {
+            self.receptions
+                .send_replace(all.iter().filter_map(|(uid, each)| Some((uid.clone(), each.reception?))).collect());
         }
         result
     }
@@ -51,13 +77,14 @@ pub struct History {
     newest: Option<Timestamp>,
     /// Whether the late events since then may have been held up on their way.
     may_be_backlog: bool,
-    /// The point and source of the last report that had one.
-    last: Option<(Position, Source)>,
+    /// The point of the last report that had one.
+    last: Option<Position>,
     /// Of the last fix that counted.
     start: Option<Timestamp>,
-    has_had_fix: bool,
-    /// Whether its receiver has lost the fix, and the point has not moved since.
-    is_frozen: bool,
+    /// Its point.
+    counted: Option<Position>,
+    /// A fix stays lost until the point moves.
+    reception: Option<Reception>,
     is_in_trouble: bool,
 }
 
@@ -97,11 +124,14 @@ impl History {
             NoPosition::NoFix => Trouble::NoFix,
             NoPosition::Unreadable => Trouble::Unreadable,
         })?;
-        let last = self.last.replace((position, report.source));
-        let has_moved = last.is_none_or(|(before, _)| before != position);
-        self.is_frozen = report.source == Source::ReceiverEstimate
-            && (last.is_some_and(|(_, source)| source == Source::Receiver) || (self.is_frozen && !has_moved));
-        if self.is_frozen || report.source == Source::Nowhere {
+        self.last = Some(position);
+        let lost = Some(Reception::LostAt(position));
+        self.reception = match report.source {
+            Source::Receiver => Some(Reception::Good),
+            Source::ReceiverEstimate if [Some(Reception::Good), lost].contains(&self.reception) => lost,
+            _ => None,
+        };
+        if self.reception == lost || report.source == Source::Nowhere {
             return Err(Trouble::NoFix);
         }
 
@@ -115,15 +145,17 @@ impl History {
             return Err(Trouble::Old);
         }
         let is_measured_again = report.source != Source::Hand && start != self.start;
-        (self.start, self.has_had_fix) = (start, true);
-        Ok((has_moved || is_measured_again).then_some(position))
+        self.start = start;
+        let is_elsewhere = self.counted.replace(position) != Some(position);
+        Ok((is_elsewhere || is_measured_again).then_some(position))
     }
 
     /// Whether an alert's point is old: an alert carries whatever point the app has. If it only seems late, which a wrong
     /// clock would explain, and the handset has given no fix, it is kept. The caller would otherwise be on no map.
     pub fn doubts(&mut self, point: Position, time: Option<Timestamp>) -> bool {
-        let is_lost = self.is_in_trouble && self.last.is_some_and(|(last, _)| last == point);
-        if self.hear(time) { self.has_had_fix } else { is_lost }
+        let is_lost =
+            (self.is_in_trouble && self.last == Some(point)) || self.reception == Some(Reception::LostAt(point));
+        if self.hear(time) { self.counted.is_some() } else { is_lost }
     }
 }
 
@@ -200,9 +232,8 @@ mod tests {
         for (has_had_fix, is_in_trouble, time, is_doubted) in
             [(true, false, now, false), (true, false, late, true), (false, true, now, true), (false, true, late, false)]
         {
-            let clock = Clock::reading(now);
-            let mut history =
-                History { clock, last: Some((point, Receiver)), has_had_fix, is_in_trouble, ..History::default() };
+            let (clock, counted) = (Clock::reading(now), has_had_fix.then_some(point));
+            let mut history = History { clock, last: Some(point), counted, is_in_trouble, ..History::default() };
             assert_eq!(history.doubts(point, Some(time)), is_doubted);
         }
     }

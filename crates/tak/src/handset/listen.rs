@@ -12,10 +12,10 @@ use tracing::info;
 
 use super::Handset;
 use super::history::Trouble;
-use super::sequence::Mark;
+use super::sequence::{Line, Mark};
 use crate::cot::{self, Alert, Evidence, Frame, Framer, Incoming, Item, ItemClass, Message, Report, Sender, Source};
 use crate::server::Gateway;
-use crate::uplink::{Emergency, Errand, Fix, Sample};
+use crate::uplink::{Caller, Emergency, Errand, Fix, Refusal, Sample};
 use crate::words;
 
 /// How long the end of an event, or of a comment with events in it, is waited for.
@@ -28,10 +28,9 @@ pub struct Listener<'a> {
     framer: Framer,
     /// Its place among the gateway's connections.
     number: u64,
+    line: Line,
     /// The last frame and its alert's uid, if it was an alert that had not ended.
     first_part: Option<(String, String)>,
-    /// The name under which it last called, which it may have done before it named itself.
-    called_as: Option<String>,
     has_refused_remarks: bool,
 }
 
@@ -40,6 +39,8 @@ impl Drop for Listener<'_> {
     fn drop(&mut self) {
         self.flush();
         self.gateway.uplink.positions.leave(&self.handset.notes);
+        self.gateway.uplink.callers.leave(self.number);
+        self.handset.place.vacate();
     }
 }
 
@@ -51,8 +52,8 @@ impl<'a> Listener<'a> {
             handset,
             framer: Framer::default(),
             number,
+            line: Line::new(number),
             first_part: None,
-            called_as: None,
             has_refused_remarks: false,
         }
     }
@@ -107,14 +108,16 @@ impl<'a> Listener<'a> {
         }
         let first_part = self.first_part.take().filter(|(xml, _)| frame.xml.starts_with(xml)).map(|(_, uid)| uid);
         // As it was before this event, which may be late.
-        let (mark, now) = (Mark::new(self.number, time), self.handset.now());
+        let (mark, now) = (self.line.mark(time), self.handset.now());
         let is_own = sender.as_ref().map(|sender| self.meet(sender));
         self.handset.place.heard(self.handset.uid());
+        self.handset.uid().inspect(|uid| self.gateway.uplink.callers.name(uid, self.number));
         // A marker may have been made long before it is sent.
         let is_marker = sender.is_some_and(|sender| sender.evidence == Evidence::Maker);
         let is_live = is_own == Some(true) && !is_marker;
         if let Some(time) = time.filter(|_| is_live || messages == [Message::Ping]) {
             self.handset.clock.send_modify(|clock| clock.follow(time));
+            self.line.hear(time);
         }
 
         let is_emergency = matches!(messages.first(), Some(Message::Alert(_) | Message::Cancel(_)));
@@ -151,8 +154,7 @@ impl<'a> Listener<'a> {
                     self.first_part = (!frame.is_whole).then(|| (frame.xml.clone(), alert.uid.clone()));
                     // It is raised even if a cancel has overtaken it.
                     self.gateway.marks.send_modify(|marks| marks.note(&alert.uid, mark, now));
-                    let caller = if is_own { self.caller(&alert, time) } else { None };
-                    self.called_as = caller.clone().or(self.called_as.take());
+                    let caller = if is_own { self.claim(&alert, time) } else { None };
                     self.send(Errand::Raise(Emergency { alert, caller, first_part: first_part.clone() }));
                 }
                 Message::Cancel(uids) if uids.iter().any(|uid| self.is_overtaken(uid, mark, now)) => self.post(
@@ -222,30 +224,36 @@ impl<'a> Listener<'a> {
             (None, _) => Fix::Repeated,
         });
         let (uplink, sample) = (&self.gateway.uplink, Sample { fix, battery_pct: report.battery_pct });
-        let caller = uplink.caller();
-        let caller = if caller.is_some() && caller == self.called_as { Some(&*report.uid) } else { caller.as_deref() };
-        let is_carrier = uplink.positions.report(&report.uid, sample, caller, notes);
-        notes.position(Err(match outcome {
-            _ if !is_carrier => "Another handset gives this radio's position. Your emergencies are still sent.",
-            Err(Trouble::NoFix) => "your handset has no fix. If it can't get one, place yourself on the map.",
-            Err(Trouble::Unreadable) => "its latitude or longitude can't be read.",
-            Err(Trouble::Old) => "that fix is not a new one, by its date.",
+        let refusal = uplink.positions.report(&report.uid, sample, uplink.right_of(&report.uid), notes).err();
+        notes.position(Err(match (refusal, outcome) {
+            (Some(Refusal::Taken), _) => {
+                "Another handset gives this radio's position. Your emergencies are still sent."
+            }
+            (Some(Refusal::Outdated), _) => {
+                "Another handset gave this radio's position last. Place yourself again to give it."
+            }
+            (_, Err(Trouble::NoFix)) => "your handset has no fix. If it can't get one, place yourself on the map.",
+            (_, Err(Trouble::Unreadable)) => "its latitude or longitude can't be read.",
+            (_, Err(Trouble::Old)) => "that fix is not a new one, by its date.",
             // The uplink says how saving it went.
-            Ok(_) => return,
+            (_, Ok(_)) => return,
         }
         .into()));
     }
 
-    /// The handset's uid, if its alert's point is where it is now. Command follows the device's position, so that
-    /// becomes this handset's.
-    fn caller(&self, alert: &Alert, time: Option<Timestamp>) -> Option<String> {
-        let uid = self.handset.uid().unwrap_or_else(|| alert.uid.trim_end_matches("-9-1-1").to_owned());
-        let point = alert.position?;
-        if self.gateway.histories.with(&uid, |past| past.doubts(point, time)) {
-            return None;
-        }
-        self.gateway.uplink.positions.hand_to(&uid, &self.handset.notes);
-        Some(uid)
+    /// Command follows the device's position, so that becomes this handset's, with or without a fix. Returns the handset's
+    /// uid, if its alert's point is where it is now.
+    fn claim(&self, alert: &Alert, time: Option<Timestamp>) -> Option<String> {
+        let (gateway, name) = (self.gateway, self.handset.uid());
+        let uid = name.clone().unwrap_or_else(|| alert.uid.trim_end_matches("-9-1-1").to_owned());
+        let caller = match name {
+            Some(name) => Caller::Named(name),
+            None => Caller::Unnamed { likely: uid.clone(), others: gateway.handsets.uids() },
+        };
+        gateway.uplink.callers.claim(&alert.uid, caller, self.number);
+        gateway.uplink.positions.hand_to(&uid, &self.handset.notes);
+        let is_at = |point| !gateway.histories.with(&uid, |past| past.doubts(point, time));
+        alert.position.is_some_and(is_at).then_some(uid)
     }
 
     fn item(&self, item: Item) {

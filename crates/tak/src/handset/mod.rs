@@ -19,7 +19,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
 use clock::Clock;
-pub use history::Histories;
+pub use history::{Histories, Receptions};
 pub use notes::Notes;
 pub use post::{Addressees, Post};
 pub use sequence::Marks;
@@ -71,8 +71,9 @@ pub async fn converse(gateway: &Gateway, place: Arc<Place>, stream: impl AsyncRe
         let _ = timeout(LINGER, output.shutdown()).await;
         result
     };
-    let (mut listener, mut telling) = (listen::Listener::new(gateway, &handset), pin!(telling));
-    let mut listening = pin!(listener.listen(input));
+    // The listener goes as soon as its input ends, and gives up what the connection held.
+    let listening = async { listen::Listener::new(gateway, &handset).listen(input).await };
+    let (mut listening, mut telling) = (pin!(listening), pin!(telling));
     tokio::select! {
         result = &mut listening => (result, timeout(LINGER, telling).await).0,
         result = &mut telling => (result, timeout(LINGER, listening).await).0,

@@ -52,6 +52,15 @@ impl Post {
         });
     }
 
+    /// Each handset that is owed an end gets this letter instead.
+    pub fn write_off_ends(&self, text: &str) {
+        let owed = self.0.borrow().clone();
+        for (uid, _) in owed.iter().filter(|(_, owed)| !owed.ends.is_empty()) {
+            self.send(uid, text.to_owned(), &Notes::default());
+            self.change(uid, |owed| owed.ends.clear());
+        }
+    }
+
     /// The handset has had these ends and letters.
     pub fn settle(&self, uid: &str, ids: &HashSet<String>) {
         self.change(uid, |owed| {

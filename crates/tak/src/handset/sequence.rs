@@ -1,10 +1,13 @@
 //! Keeps a handset's own order of events across its connections. One that has stalled can deliver after a newer one.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
+use super::clock::Clock;
 use crate::fingerprint;
 
 const SUBJECTS_KEPT: usize = 1024;
@@ -17,18 +20,52 @@ pub struct Mark {
     connection: u64,
     /// By the handset's clock.
     time_ms: Option<i64>,
+    #[serde(skip, default = "Instant::now")]
+    arrived_at: Instant,
+    /// How long it was held up at least, if earlier events on its connection show that.
+    #[serde(skip)]
+    delay: Option<Duration>,
+}
+
+/// One connection.
+pub struct Line {
+    connection: u64,
+    /// By its promptest event. A backlog does not set it back.
+    clock: Option<Clock>,
+}
+
+impl Line {
+    pub fn new(connection: u64) -> Self {
+        Self { connection, clock: None }
+    }
+
+    pub fn hear(&mut self, time: Timestamp) {
+        self.clock = self.clock.filter(|clock| clock.now() > time).or(Some(Clock::reading(time)));
+    }
+
+    pub fn mark(&self, time: Option<Timestamp>) -> Mark {
+        let delay =
+            self.clock.zip(time).map(|(clock, time)| clock.now().duration_since(time).try_into().unwrap_or_default());
+        Mark {
+            connection: self.connection,
+            time_ms: time.map(Timestamp::as_millisecond),
+            arrived_at: Instant::now(),
+            delay,
+        }
+    }
 }
 
 impl Mark {
-    pub fn new(connection: u64, time: Option<Timestamp>) -> Self {
-        Self { connection, time_ms: time.map(Timestamp::as_millisecond) }
-    }
-
     /// Whether it was made before `other`, which arrived first. `now` is by the handset's clock.
     fn precedes(self, other: Self, now: Timestamp) -> bool {
         match self.time_ms.zip(other.time_ms) {
             _ if self.connection == other.connection => false,
-            Some((own, other_ms)) if self.connection < other.connection => own <= other_ms,
+            // The clock may have been set back between the two, so a later date alone proves nothing.
+            Some((own, other_ms)) if self.connection < other.connection => {
+                let gap = self.arrived_at - other.arrived_at;
+                let is_in_the_future = || Duration::from_millis(own.abs_diff(other_ms)) > gap;
+                own <= other_ms || self.delay.map_or_else(is_in_the_future, |delay| delay > gap)
+            }
             // Dates say nothing if the clock has been set back since.
             Some((own, other_ms)) => own < other_ms && other_ms <= now.as_millisecond(),
             None => self.connection < other.connection,
@@ -60,11 +97,28 @@ impl Marks {
 mod tests {
     use super::*;
 
-    #[test]
-    fn an_event_is_overtaken_by_date_or_else_by_connection_but_not_by_a_clock_that_was_set_back() {
+    #[tokio::test(start_paused = true)]
+    async fn an_event_that_stalled_is_overtaken_though_the_clock_was_set_back_meanwhile() {
+        let at = |second| Timestamp::from_second(second).unwrap();
+        let pass = |seconds| tokio::time::advance(Duration::from_secs(seconds));
+        for (set_back, has_spoken) in [(120, false), (120, true), (15, true)] {
+            let (mut marks, mut old) = (Marks::default(), Line::new(1));
+            has_spoken.then(|| old.hear(at(1_000)));
+            pass(10).await;
+            marks.note("alert", Line::new(2).mark(Some(at(1_010 - set_back))), at(0));
+            pass(60).await;
+            // A report had stalled ahead of it.
+            has_spoken.then(|| old.hear(at(1_001)));
+            assert!(marks.is_overtaken("alert", old.mark(Some(at(1_002))), at(1_001)), "{set_back} {has_spoken}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_event_is_overtaken_by_date_or_else_by_connection_but_not_by_a_clock_that_was_set_back() {
         let at = |second| Timestamp::from_second(second).unwrap();
         let mut marks = Marks::default();
-        marks.note("alert", Mark::new(2, Some(at(100))), at(100));
+        marks.note("alert", Line::new(2).mark(Some(at(100))), at(100));
+        tokio::time::advance(Duration::from_secs(10)).await;
         for (connection, second, now, is_overtaken) in [
             (1, Some(70), 70, true),
             (1, None, 110, true),
@@ -74,7 +128,7 @@ mod tests {
             (3, Some(70), 70, false),
             (3, None, 110, false),
         ] {
-            let mark = Mark::new(connection, second.map(at));
+            let mark = Line::new(connection).mark(second.map(at));
             assert_eq!(marks.is_overtaken("alert", mark, at(now)), is_overtaken, "{mark:?} at {now}");
             assert!(!marks.is_overtaken("another", mark, at(now)));
         }

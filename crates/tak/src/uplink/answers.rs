@@ -9,16 +9,25 @@ use crate::words;
 
 pub async fn save(order: &Command, reply: Answer, attempt: &Attempt<'_>) -> Result<(), CallError> {
     let (node, id, number) = (&attempt.gateway.node, order.id.clone(), words::number(order));
-    // The gateway's disk may be a backup, and its ACCEPT older than an UNABLE that the node has or will get back.
-    if attempt.waiting.is_from_disk && reply == Answer::Accepted {
-        let roll_call = ask!(node, Request::RollCall { id: id.clone(), query: RollCallQuery::default() } => RollCall)?;
-        if roll_call.unable.contains(&attempt.device) {
+    // Nothing dates the node's answer. It may have been given while the gateway was down, or after a backup of the gateway's disk.
+    if attempt.waiting.is_from_disk {
+        if attempt.gateway.uplink.errands.is_followed(attempt.waiting) {
+            return Ok(());
+        }
+        let query = RollCallQuery { names: Some(true), ..RollCallQuery::default() };
+        let roll_call = ask!(node, Request::RollCall { id: id.clone(), query } => RollCall)?;
+        let (own, other, those_who_differ) = match reply {
+            Answer::Accepted => ("ACCEPT", "UNABLE", roll_call.unable),
+            Answer::Unable => ("UNABLE", "ACCEPTED", roll_call.accepted_names.unwrap_or_default()),
+        };
+        if those_who_differ.contains(&attempt.device) {
             attempt.say(format!(
-                "NOT SENT: your ACCEPT for order {number} waited through a restart, and UNABLE stands. Answer again."
+                "NOT SENT: your {own} for order {number} waited through a restart, and {other} stands. Answer again."
             ));
             return Ok(());
         }
-        if roll_call.stale {
+        // A radio that is cut off may stay stale, and those in reach must hear an UNABLE.
+        if roll_call.stale && reply == Answer::Accepted {
             return Err(CallError::Refused(ApiError::new(ErrorCode::CatchingUp, "the radio has yet to catch up")));
         }
     }

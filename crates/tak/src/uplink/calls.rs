@@ -1,7 +1,8 @@
 //! The maydays that the gateway has raised, and the repeats of them that it has not.
 //!
 //! A radio learns late that a unit has cleared its mayday, so an alert that seems a repeat may be a new call. It is held
-//! until that can be ruled out, and raised after all if the clearing turns out to be the older of the two.
+//! until that can be ruled out, and raised after all if the clearing turns out to be the older of the two. A mayday that the
+//! radio has lost with its disk is raised again too.
 
 use std::time::Duration;
 
@@ -12,16 +13,20 @@ use tokio::sync::watch::Sender;
 use tokio::time::{Instant, sleep};
 
 use super::{Emergency, Errand};
+use crate::feeds::End;
 use crate::handset::Notes;
+use crate::moment::Moment;
 use crate::node::{RETRY, ask};
 use crate::server::Gateway;
-use crate::sight::Listing;
+use crate::sight::{Fate, Listing, Sight};
 
 const OVER_KEPT: usize = 256;
 /// Twice the time in which a clearing reaches a radio that is in contact.
 const HELD_FOR: Duration = Duration::from_secs(120);
 /// How long the notice that dates a clearing is waited for.
 const NOTICE_WAIT: Duration = Duration::from_secs(5);
+/// How long a radio that is in contact, but can't hear everyone, is given to get a mayday back from its neighbours.
+const RETURN_WAIT: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum State {
@@ -29,6 +34,8 @@ pub enum State {
     /// By its handset.
     Cancelled,
     Cleared,
+    /// With the radio's disk. A later call stands for it.
+    Lost,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -40,8 +47,11 @@ pub struct Call {
     /// Of the last errand that it stands for.
     pub serial: u64,
     pub point: Option<Position>,
-    /// The handset whose position it follows.
+    /// Only an older memory has it. `Callers` takes it over.
+    #[serde(skip_serializing)]
     pub caller: Option<String>,
+    /// The alert that raised it, while it is open.
+    pub first: Option<Heard>,
     /// The last start of the node that is known to hold it as open.
     pub boot: String,
     /// Whether command may have had it, and so may have cleared it.
@@ -50,15 +60,27 @@ pub struct Call {
     pub repeat: Option<Repeat>,
 }
 
+impl Call {
+    pub fn end(&mut self, state: State) {
+        (self.state, self.first) = (state, None);
+    }
+}
+
+/// An alert that may have to be raised later.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Heard {
+    pub emergency: Emergency,
+    pub handset: Option<String>,
+    #[serde(skip)]
+    pub notes: Notes,
+    #[serde(default)]
+    pub heard_at: Moment,
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Repeat {
-    emergency: Emergency,
-    handset: Option<String>,
-    #[serde(skip)]
-    notes: Notes,
-    /// After a restart this is too late, which errs towards raising it.
-    #[serde(skip, default = "Instant::now")]
-    heard_at: Instant,
+    #[serde(flatten)]
+    alert: Heard,
     /// Since when its mayday has been in a current list, or out of any.
     #[serde(skip)]
     listed_since: Option<Instant>,
@@ -67,8 +89,21 @@ pub struct Repeat {
 }
 
 impl Repeat {
-    pub fn new(emergency: Emergency, handset: Option<String>, notes: Notes, heard_at: Instant) -> Self {
-        Self { emergency, handset, notes, heard_at, listed_since: None, unlisted_since: None }
+    pub fn new(alert: Heard) -> Self {
+        Self { alert, listed_since: None, unlisted_since: None }
+    }
+}
+
+/// Since when one start of the node has had a unit in reach.
+#[derive(Default)]
+struct Contact(Option<(String, Instant)>);
+
+impl Contact {
+    /// Whether a mayday that the node lacks would have come back by now, had it ever left.
+    fn has_lasted(&mut self, sight: &Sight) -> bool {
+        self.0.take_if(|(boot, _)| *boot != sight.boot || !sight.reaches_any);
+        let since = sight.reaches_any.then(|| self.0.get_or_insert_with(|| (sight.boot.clone(), Instant::now())).1);
+        !sight.is_stale || since.is_some_and(|since| since.elapsed() > RETURN_WAIT)
     }
 }
 
@@ -88,9 +123,18 @@ impl Calls {
         self.0.borrow().iter().any(|call| call.id == id && call.state == State::Cancelled)
     }
 
-    /// The handset that called last, of those whose maydays are open.
-    pub fn caller(&self) -> Option<String> {
-        self.0.borrow().iter().rev().filter(|call| call.state == State::Open).find_map(|call| call.caller.clone())
+    /// Whether it was lost, and the calls that stand for it have ended.
+    pub fn is_outlived(&self, id: &str) -> bool {
+        let Some(call) = self.find(id) else { return false };
+        let later = self.of_alert(&call.uid).into_iter().filter(|other| other.serial > call.serial);
+        let states: Vec<_> = later.map(|other| other.state).filter(|&state| state != State::Lost).collect();
+        call.state == State::Cancelled
+            || (call.state == State::Lost && !states.is_empty() && !states.contains(&State::Open))
+    }
+
+    /// The uids of the alerts whose maydays are open.
+    pub fn open_alerts(&self) -> Vec<String> {
+        self.0.borrow().iter().filter(|call| call.state == State::Open).map(|call| call.uid.clone()).collect()
     }
 
     pub fn put(&self, call: Call) {
@@ -109,18 +153,21 @@ impl Calls {
 
     pub async fn watch(&self, gateway: &Gateway) {
         let is_live = |call: &Call| call.state == State::Open || call.repeat.is_some();
+        let mut contact = Contact::default();
         while self.0.subscribe().wait_for(|calls| calls.iter().any(is_live)).await.is_ok() {
             sleep(RETRY).await;
             let calls: Vec<_> = self.0.borrow().iter().filter(|call| is_live(call)).cloned().collect();
-            if gateway.role.borrow().is_none() || self.review(gateway, calls).await.is_err() {
+            if gateway.role.borrow().is_none() || self.review(gateway, calls, &mut contact).await.is_err() {
                 self.change(|_| true, |call| call.repeat.iter_mut().for_each(|repeat| repeat.listed_since = None));
             }
         }
     }
 
-    async fn review(&self, gateway: &Gateway, calls: Vec<Call>) -> Result<(), CallError> {
+    async fn review(&self, gateway: &Gateway, calls: Vec<Call>, contact: &mut Contact) -> Result<(), CallError> {
         let device = gateway.node_name();
         let own = Listing::of_unit(&gateway.node, &device).await?;
+        let fates = own.fates(&gateway.node, calls.iter().map(|call| &call.id)).await?;
+        let has_caught_up = contact.has_lasted(&own.sight);
         let is_in_question = |call: &Call| call.repeat.is_some() && !own.has(&call.id);
         let notices = match calls.iter().any(is_in_question) {
             true => {
@@ -145,25 +192,31 @@ impl Calls {
                 });
                 return;
             }
-            let is_over = own.rules_out(&call.id, &call.boot);
-            if is_over && call.state == State::Open {
-                call.state = State::Cleared;
+            let (fate, is_open) = (fates.get(&call.id), call.state == State::Open);
+            let is_over = fate == Some(&Fate::Cleared);
+            let is_called_off = gateway.uplink.errands.last_cancel(&call.uid, u64::MAX) > Some(call.serial);
+            if is_open && is_over {
+                call.end(State::Cleared);
+            } else if is_open && fate == Some(&Fate::Missing) && has_caught_up && !is_called_off {
+                let (repeat, first) = (call.repeat.take().map(|repeat| repeat.alert), call.first.take());
+                due.extend(repeat.or(first));
+                call.end(State::Lost);
+                gateway.feeds.maydays.send_modify(|board| board.end(&call.id, End::OutOfView));
             }
             let Some(repeat) = &mut call.repeat else { return };
             let notice = notices.iter().find(|notice| notice.clears.as_ref() == Some(&call.id));
             let is_by_unit = notice.is_some() || own.list.cleared.iter().any(|cleared| cleared.id == call.id);
             let is_new_call = match notice.and_then(|notice| notice.age_ms) {
-                Some(age_ms) => Duration::from_millis(age_ms) > repeat.heard_at.elapsed(),
+                Some(age_ms) => Duration::from_millis(age_ms) > repeat.alert.heard_at.least_age(),
                 // The radio's own clearings take no time to reach it.
                 None if is_over && !is_by_unit && call.boot == own.sight.boot => false,
                 None if repeat.unlisted_since.get_or_insert_with(Instant::now).elapsed() < NOTICE_WAIT => return,
                 None => true,
             };
-            let is_called_off = gateway.uplink.errands.last_cancel(&call.uid, u64::MAX) > Some(call.serial);
-            due.extend(call.repeat.take().filter(|_| is_new_call && !is_called_off));
+            due.extend(call.repeat.take().filter(|_| is_new_call && !is_called_off).map(|repeat| repeat.alert));
         });
-        for Repeat { emergency, handset, notes, heard_at, .. } in due {
-            gateway.uplink.errands.add_late(gateway, Errand::Raise(emergency), handset, notes, heard_at);
+        for Heard { emergency, handset, notes, heard_at } in due {
+            gateway.uplink.errands.add_late(gateway, Errand::Raise(emergency), handset, notes, Some(heard_at));
         }
         Ok(())
     }

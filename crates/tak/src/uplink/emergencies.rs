@@ -7,7 +7,7 @@ use echelon_daemon::CallError;
 use serde::{Deserialize, Serialize};
 use tracing::info;
 
-use super::calls::{Call, Repeat, State};
+use super::calls::{Call, Heard, Repeat, State};
 use super::errands::Attempt;
 use super::{coordinates, fitted};
 use crate::cot::Alert;
@@ -55,7 +55,7 @@ impl Emergency {
     }
 
     fn is_here(&self, attempt: &Attempt) -> bool {
-        self.caller.is_some() && !attempt.waiting.is_from_disk && attempt.waiting.heard_at.elapsed() <= LATE
+        self.caller.is_some() && !attempt.waiting.is_from_disk && attempt.waiting.heard_at.is_surely_within(LATE)
     }
 
     pub async fn raise(&self, attempt: &Attempt<'_>) -> Result<(), CallError> {
@@ -88,8 +88,12 @@ impl Emergency {
             gateway.uplink.positions.offer(point, &waiting.notes);
         }
         let point = self.alert.position.filter(|_| is_here).or(call.point);
-        let caller = self.caller.clone().or(call.caller.clone());
-        calls.put(Call { serial: waiting.serial, point, caller, repeat: Some(self.held(attempt)), ..call.clone() });
+        calls.put(Call {
+            serial: waiting.serial,
+            point,
+            repeat: Some(Repeat::new(self.heard(attempt))),
+            ..call.clone()
+        });
         if same.is_none() {
             let why = "your emergency's new words or place, as they have changed too often. Your mayday is open.";
             waiting.notes.refuse(&tag, why);
@@ -103,11 +107,15 @@ impl Emergency {
     fn open_calls<'a>(&self, attempt: &Attempt, own: &'a Listing) -> Vec<(&'a Mayday, Call)> {
         let (uplink, waiting, sight) = (&attempt.gateway.uplink, attempt.waiting, &own.sight);
         let (tag, cancel) = (tag(&self.alert.uid), uplink.errands.last_cancel(&self.alert.uid, waiting.serial));
-        let open = own.list.maydays.iter().filter(|mayday| mayday.text.ends_with(&tag)).filter_map(|mayday| {
+        // One of the radio that this one replaces would not follow its caller.
+        let tagged = own.list.maydays.iter().filter(|mayday| mayday.text.ends_with(&tag) && !mayday.revoked);
+        let open = tagged.filter_map(|mayday| {
             let call = match uplink.calls.find(&mayday.id) {
                 Some(call) => call,
                 // After a failed try it may be this errand's own, which its key will show.
-                None if sight.is_current() && !waiting.has_waited() => self.call(&mayday.id, 0, mayday.position, own),
+                None if sight.is_current() && !waiting.has_waited() => {
+                    self.call(attempt, &mayday.id, 0, mayday.position, own)
+                }
                 None => return None,
             };
             let is_called_off = call.state != State::Open || cancel.is_some_and(|cancel| cancel > call.serial);
@@ -129,10 +137,17 @@ impl Emergency {
         info!(id, "saved a mayday");
 
         let calls = &gateway.uplink.calls;
-        calls.change(|call| call.uid == self.alert.uid && call.serial < waiting.serial, |call| call.repeat = None);
+        calls.change(
+            |call| call.uid == self.alert.uid && call.serial < waiting.serial,
+            |call| {
+                // This one stands for them, should they turn out to be lost.
+                call.first.take_if(|first| first.emergency.words().0 == words);
+                call.repeat = None;
+            },
+        );
         // An earlier try may have saved it, and it may have been cleared before the alert was last heard.
-        let repeat = (waiting.has_waited() && waiting.is_repeated).then(|| self.held(attempt));
-        calls.put(Call { repeat, ..self.call(&id, waiting.serial, self.alert.position, own) });
+        let repeat = (waiting.has_waited() && waiting.is_repeated).then(|| Repeat::new(self.heard(attempt)));
+        calls.put(Call { repeat, ..self.call(attempt, &id, waiting.serial, self.alert.position, own) });
         waiting.handset.iter().for_each(|uid| gateway.post.owe_ends(uid, [id.clone()]));
         let mayday =
             Mayday { id, device: attempt.device.clone(), text, position, age_ms: Some(0), ..Mayday::default() };
@@ -174,13 +189,21 @@ impl Emergency {
         }
     }
 
-    fn call(&self, id: &str, serial: u64, point: Option<Position>, Listing { sight, .. }: &Listing) -> Call {
+    fn call(
+        &self,
+        attempt: &Attempt,
+        id: &str,
+        serial: u64,
+        point: Option<Position>,
+        Listing { sight, .. }: &Listing,
+    ) -> Call {
         Call {
             id: id.to_owned(),
             uid: self.alert.uid.clone(),
             serial,
             point,
-            caller: self.caller.clone(),
+            caller: None,
+            first: Some(self.heard(attempt)),
             boot: sight.boot.clone(),
             has_had_contact: sight.reaches_command,
             state: State::Open,
@@ -188,8 +211,13 @@ impl Emergency {
         }
     }
 
-    fn held(&self, Attempt { waiting, .. }: &Attempt) -> Repeat {
-        Repeat::new(self.clone(), waiting.handset.clone(), waiting.notes.clone(), waiting.heard_at)
+    fn heard(&self, Attempt { waiting, .. }: &Attempt) -> Heard {
+        Heard {
+            emergency: self.clone(),
+            handset: waiting.handset.clone(),
+            notes: waiting.notes.clone(),
+            heard_at: waiting.heard_at,
+        }
     }
 }
 
@@ -211,8 +239,9 @@ pub async fn cancel(uids: &[String], attempt: &Attempt<'_>) -> Result<(), CallEr
     if let Some(uid) = uids.iter().find(|uid| !calls.of_alert(uid).is_empty() || tagged(uid).next().is_some()) {
         let is_earlier = |call: &Call| call.uid == *uid && call.serial < waiting.serial;
         calls.change(is_earlier, |call| call.repeat = None);
-        let may_be_open =
-            |call: &Call| own.has(&call.id) || (call.state == State::Open && !own.rules_out(&call.id, &call.boot));
+        // One that was lost is cleared if it ever comes back.
+        calls.change(|call| is_earlier(call) && call.state == State::Lost, |call| call.end(State::Cancelled));
+        let may_be_open = |call: &Call| own.has(&call.id) || call.state == State::Open;
         ids.extend(calls.of_alert(uid).into_iter().filter(is_earlier).filter(may_be_open).map(|call| call.id));
         // A cancel from the gateway's disk may be from a backup, and older than a mayday that the gateway has no record of.
         ids.extend(tagged(uid).filter(|id| !waiting.is_from_disk && calls.find(id).is_none()));
@@ -220,11 +249,12 @@ pub async fn cancel(uids: &[String], attempt: &Attempt<'_>) -> Result<(), CallEr
     let mut is_behind = false;
     for id in &ids {
         match clear(&gateway.node, id).await {
-            Err(error) if code(&error) == Some(ErrorCode::NotFound) => is_behind |= own.sight.is_stale,
-            result => {
-                result?;
+            Err(error) if code(&error) != Some(ErrorCode::NotFound) => return Err(error),
+            Err(_) if own.sight.is_stale => is_behind = true,
+            // One that a current radio lacks is lost, and must not be raised again.
+            _ => {
                 info!(id, "cleared a mayday");
-                calls.change(|call| call.id == *id, |call| call.state = State::Cancelled);
+                calls.change(|call| call.id == *id, |call| call.end(State::Cancelled));
                 gateway.feeds.maydays.send_modify(|board| board.end(id, End::Cleared));
             }
         }

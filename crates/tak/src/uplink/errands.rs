@@ -13,6 +13,7 @@ use super::emergencies::{self, Emergency};
 use super::{answers, reports};
 use crate::cot::{Item, ItemClass};
 use crate::handset::Notes;
+use crate::moment::Moment;
 use crate::node::{RETRY, code, may_pass};
 use crate::server::Gateway;
 use crate::words;
@@ -87,9 +88,12 @@ pub struct Waiting {
     pub has_moved: bool,
     #[serde(skip)]
     pub notes: Notes,
-    #[serde(skip, default = "Instant::now")]
-    pub heard_at: Instant,
-    /// Whether it came before the gateway started, so that `heard_at` is too late.
+    #[serde(default)]
+    pub heard_at: Moment,
+    /// Whether the gateway raises it by itself, for an alert that came earlier.
+    #[serde(skip)]
+    is_late: bool,
+    /// Whether it came before the gateway started.
     #[serde(skip, default = "yes")]
     pub is_from_disk: bool,
     /// Set once it has failed.
@@ -128,7 +132,11 @@ pub struct Attempt<'a> {
 impl Attempt<'_> {
     /// Tells the handset how it has ended.
     pub fn say(&self, text: String) {
-        if self.waiting.has_waited() { self.waiting.post(self.gateway, text) } else { self.waiting.notes.say(text) }
+        if self.waiting.has_waited() || self.waiting.is_late {
+            self.waiting.post(self.gateway, text)
+        } else {
+            self.waiting.notes.say(text)
+        }
     }
 }
 
@@ -139,28 +147,39 @@ pub struct Queue {
     count: u64,
 }
 
+impl Queue {
+    pub fn emergencies(&self) -> impl Iterator<Item = &Emergency> {
+        self.waiting.iter().filter_map(|waiting| match &waiting.errand {
+            Errand::Raise(emergency) => Some(emergency),
+            _ => None,
+        })
+    }
+}
+
 pub struct Errands(pub Sender<Queue>);
 
 impl Errands {
     pub fn add(&self, gateway: &Gateway, errand: Errand, handset: Option<String>, notes: Notes) {
-        self.add_late(gateway, errand, handset, notes, Instant::now());
+        self.add_late(gateway, errand, handset, notes, None);
     }
 
+    /// `earlier` is when it was heard, if that is not now.
     pub fn add_late(
         &self,
         gateway: &Gateway,
         errand: Errand,
         handset: Option<String>,
         notes: Notes,
-        heard_at: Instant,
+        earlier: Option<Moment>,
     ) {
+        let heard_at = earlier.unwrap_or_else(Moment::now);
         self.0.send_modify(|Queue { waiting: queue, count }| {
             if matches!(errand, Errand::Answer(..)) {
                 // One from the disk may wait for the radio to catch up, and this one replaces it.
                 queue.retain(|earlier| !(earlier.is_from_disk && earlier.errand.is_related(&errand)));
             }
             match queue.iter_mut().rfind(|earlier| earlier.errand.is_related(&errand)) {
-                Some(last) if last.errand.repeats(&errand) && last.notes.is_same(&notes) => {
+                Some(last) if earlier.is_none() && last.errand.repeats(&errand) && last.notes.is_same(&notes) => {
                     if let (Errand::Raise(before), Errand::Raise(Emergency { alert, .. })) = (&last.errand, &errand) {
                         last.has_moved |=
                             alert.position.is_some_and(|at| emergencies::is_far(at, before.alert.position));
@@ -183,6 +202,7 @@ impl Errands {
                         has_moved: false,
                         notes,
                         heard_at,
+                        is_late: earlier.is_some(),
                         is_from_disk: false,
                         retry_at: None,
                     });
@@ -207,12 +227,17 @@ impl Errands {
         cancels.map(|waiting| waiting.serial).max()
     }
 
-    /// The handset that called last, of those whose emergencies wait.
-    pub fn caller(&self) -> Option<String> {
-        self.0.borrow().waiting.iter().rev().find_map(|waiting| match &waiting.errand {
-            Errand::Raise(emergency) => emergency.caller.clone(),
-            _ => None,
-        })
+    /// Whether a related one has come after it.
+    pub fn is_followed(&self, Waiting { serial, errand, .. }: &Waiting) -> bool {
+        self.0.borrow().waiting.iter().any(|other| other.serial > *serial && other.errand.is_related(errand))
+    }
+
+    pub fn drop_answers(&self, gateway: &Gateway, why: &str) {
+        self.0.send_modify(|queue| {
+            for dropped in queue.waiting.extract_if(.., |waiting| matches!(waiting.errand, Errand::Answer(..))) {
+                dropped.post(gateway, format!("NOT SENT: {}. {why}", dropped.errand.name()));
+            }
+        });
     }
 
     pub async fn carry(&self, gateway: &Gateway) {

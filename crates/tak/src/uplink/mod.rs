@@ -1,19 +1,23 @@
 //! Saves what handsets send on the node, and tells each how that went.
 
 mod answers;
+mod callers;
 mod calls;
 mod emergencies;
 mod errands;
 mod positions;
 mod reports;
 
+use std::collections::VecDeque;
+
 use echelon_api::{Position, TEXT_BYTES_MAX};
 use tokio::sync::watch::Sender;
 
+pub use callers::{Caller, Claim, Right};
 pub use calls::Call;
 pub use emergencies::{Emergency, clear};
 pub use errands::{Errand, Queue};
-pub use positions::{Fix, Sample};
+pub use positions::{Fix, Refusal, Sample};
 pub use reports::SavedReport;
 
 use crate::server::Gateway;
@@ -22,12 +26,22 @@ pub struct Uplink {
     pub positions: positions::Positions,
     pub errands: errands::Errands,
     pub calls: calls::Calls,
+    pub callers: callers::Callers,
     pub reports: reports::Reports,
 }
 
 impl Uplink {
-    pub fn new(errands: Queue, calls: Vec<Call>, reports: Vec<SavedReport>) -> Self {
+    pub fn new(errands: Queue, calls: Vec<Call>, claims: VecDeque<Claim>, reports: Vec<SavedReport>) -> Self {
+        let callers = callers::Callers(Sender::new(claims));
+        // A memory from before there were claims names the callers in its calls and errands.
+        let named = calls.iter().map(|call| (&call.uid, &call.caller));
+        for (alert, caller) in named.chain(errands.emergencies().map(|each| (&each.alert.uid, &each.caller))) {
+            if let Some(caller) = caller.as_ref().filter(|_| !callers.has(alert)) {
+                callers.claim(alert, Caller::Named(caller.clone()), 0);
+            }
+        }
         Self {
+            callers,
             positions: positions::Positions::default(),
             errands: errands::Errands(Sender::new(errands)),
             calls: calls::Calls(Sender::new(calls)),
@@ -39,9 +53,11 @@ impl Uplink {
         tokio::join!(self.positions.carry(&gateway.node), self.errands.carry(gateway), self.calls.watch(gateway));
     }
 
-    /// Command draws a mayday at its device, so while one is open no handset but this may move the device.
-    pub fn caller(&self) -> Option<String> {
-        self.errands.caller().or_else(|| self.calls.caller())
+    /// The right is with whoever called last, of those whose emergencies wait or whose maydays are open.
+    pub fn right_of(&self, handset: &String) -> Right {
+        let waiting = self.errands.0.borrow().emergencies().map(|each| each.alert.uid.clone()).collect();
+        let alerts = [self.calls.open_alerts(), waiting].concat();
+        alerts.iter().rev().find_map(|alert| self.callers.right_of(handset, alert)).unwrap_or(Right::Equal)
     }
 }
 

@@ -7,6 +7,7 @@ use tokio::sync::watch::Sender;
 use tokio::time::{Instant, sleep};
 use tracing::{debug, warn};
 
+use super::Right;
 use crate::handset::Notes;
 use crate::node::{Node, code};
 use crate::places::SILENCE_MAX;
@@ -19,7 +20,7 @@ const WAIT_MAX: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy)]
 pub enum Fix {
     New(Position),
-    /// Placed by hand, and reported before. It is saved only if the device is not there yet.
+    /// Placed by hand, and reported before. It is saved only for the handset that speaks for the device, if that is not there yet.
     Standing(Position),
     /// Measured, and reported before.
     Repeated,
@@ -30,11 +31,19 @@ pub struct Sample {
     pub battery_pct: Option<f64>,
 }
 
-/// A device is in one place, so one handset speaks for it until that loses its fix, leaves or falls silent.
+pub enum Refusal {
+    /// Another handset speaks for the device.
+    Taken,
+    /// Another has given a position since this one was placed by hand.
+    Outdated,
+}
+
+/// A device is in one place, so one handset speaks for it. Once that has lost its fix, left or fallen silent, another takes
+/// over with a new fix.
 struct Carrier {
     uid: String,
     notes: Notes,
-    /// When it sent its last report, if that had a fix.
+    /// When it sent its last report, if that had a fix and was not a standing point.
     fixed_at: Option<Instant>,
 }
 
@@ -56,25 +65,33 @@ pub struct Positions {
 }
 
 impl Positions {
-    /// Returns whether this handset speaks for the device. A `caller` does, even with no fix or no connection.
-    pub fn report(&self, uid: &str, Sample { fix, battery_pct }: Sample, caller: Option<&str>, notes: &Notes) -> bool {
-        let is_taken = match caller {
-            Some(caller) => caller != uid,
-            None => self.carrier.borrow().as_ref().is_some_and(|carrier| {
+    pub fn report(
+        &self,
+        uid: &str,
+        Sample { fix, battery_pct }: Sample,
+        right: Right,
+        notes: &Notes,
+    ) -> Result<(), Refusal> {
+        let is_held =
+            self.carrier.borrow().as_ref().is_some_and(|carrier| {
                 carrier.uid != uid && carrier.fixed_at.is_some_and(|at| at.elapsed() < SILENCE_MAX)
-            }),
-        };
-        if !is_taken {
-            self.set_carrier(uid, notes, fix.is_some());
-            self.unsaved.send_modify(|unsaved| {
-                if let Some(Fix::New(at) | Fix::Standing(at)) = fix {
-                    unsaved.position = Some((at, Instant::now(), notes.clone()));
-                    unsaved.is_new |= matches!(fix, Some(Fix::New(_)));
-                }
-                unsaved.battery_pct = battery_pct;
             });
+        if right == Right::None || (right == Right::Equal && is_held) {
+            return Err(Refusal::Taken);
         }
-        !is_taken
+        if right == Right::Sole || self.is_carrier(uid) || matches!(fix, Some(Fix::New(_))) {
+            self.set_carrier(uid, notes, matches!(fix, Some(Fix::New(_) | Fix::Repeated)));
+        } else if matches!(fix, Some(Fix::Standing(_))) {
+            return Err(Refusal::Outdated);
+        }
+        self.unsaved.send_modify(|unsaved| {
+            if let Some(Fix::New(at) | Fix::Standing(at)) = fix {
+                unsaved.position = Some((at, Instant::now(), notes.clone()));
+                unsaved.is_new |= matches!(fix, Some(Fix::New(_)));
+            }
+            unsaved.battery_pct = battery_pct;
+        });
+        Ok(())
     }
 
     /// For the new point of an alert whose mayday is open.
@@ -84,12 +101,13 @@ impl Positions {
         });
     }
 
+    /// For a handset that calls. What another has given and is not yet saved must not follow the mayday.
     pub fn hand_to(&self, uid: &str, notes: &Notes) {
         if !self.is_carrier(uid) {
             self.unsaved.send_replace(Unsaved::default());
             self.saved.send_replace(None);
         }
-        self.set_carrier(uid, notes, true);
+        self.set_carrier(uid, notes, false);
     }
 
     fn set_carrier(&self, uid: &str, notes: &Notes, has_fix: bool) {
@@ -103,7 +121,12 @@ impl Positions {
 
     /// The connection with these notes has ended.
     pub fn leave(&self, notes: &Notes) {
-        self.carrier.send_modify(|carrier| _ = carrier.take_if(|carrier| carrier.notes.is_same(notes)));
+        self.carrier.send_modify(|carrier| {
+            carrier
+                .iter_mut()
+                .filter(|carrier| carrier.notes.is_same(notes))
+                .for_each(|carrier| carrier.fixed_at = None)
+        });
     }
 
     pub async fn carry(&self, node: &Node) {

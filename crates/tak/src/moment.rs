@@ -1,0 +1,54 @@
+//! A time that outlasts a restart of the gateway. It is by the machine's uptime, as a radio's wall clock may jump.
+
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// The first moment that this process asked for.
+static FIRST: LazyLock<Moment> = LazyLock::new(|| {
+    let boot_id = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap_or_default();
+    let boot =
+        u128::from_str_radix(&boot_id.trim().replace('-', ""), 16).map_or_else(|_| rand::random(), |id| id as u64);
+    Moment { boot, uptime: uptime() }
+});
+
+/// The default is one of an unknown boot.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct Moment {
+    boot: u64,
+    uptime: Duration,
+}
+
+fn uptime() -> Duration {
+    Duration::from_micros(echelon_daemon::uptime_micros())
+}
+
+impl Moment {
+    pub fn now() -> Self {
+        Self { boot: FIRST.boot, uptime: uptime() }
+    }
+
+    /// It is exact unless the machine has booted since.
+    pub fn least_age(self) -> Duration {
+        let since = if self.boot == FIRST.boot { self } else { *FIRST };
+        uptime().saturating_sub(since.uptime)
+    }
+
+    pub fn is_surely_within(self, span: Duration) -> bool {
+        self.boot == FIRST.boot && self.least_age() <= span
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_moment_of_another_boot_is_neither_recent_nor_known_to_be_old() {
+        let (now, day) = (Moment::now(), Duration::from_secs(86_400));
+        let [of_this, of_another] = [now.boot, !now.boot].map(|boot| Moment { boot, uptime: Duration::ZERO });
+        assert!(now.is_surely_within(day) && !of_another.is_surely_within(Duration::MAX));
+        assert!(of_this.least_age() >= now.uptime && of_another.least_age() < now.uptime);
+    }
+}
