@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 ## Found by
 
@@ -16,17 +16,19 @@ The page's size cut the list, which was in the order of arrival. The device's ow
 ## Fix
 
 The first page has each caller's last, and `rest` leads to pages in the order of the ids, which the verb reads to their end. Maydays of
-known age are sorted by it. `cleared` is still lost at a restart.
+known age are sorted by it. `cleared` is filled up to eight from the clearings that the disk already has, in the order in which their maydays
+were raised, so it also comes back after a lost disk. Their `learned_ms` is null, and the phone leaves them to the unit's notice.
 
 ## What failed
 
-A cursor in the first page's own order would skip a mayday whenever another was cleared between two reads. The clearings on disk have no
-time and no order, so `cleared` and its `learned_ms` can't be rebuilt from them. That needs a new row, which was not attempted.
+A cursor in the first page's own order would skip a mayday whenever another was cleared between two reads. A new row for the time of a clearing
+was ruled out on paper, as no node knows how long it was off.
 
 ## Cost
 
 The first page can be over its size: about 1.3 KB for each caller with the longest plain text, up to 1,000 callers.
+After a restart, a read on a device that has had maydays cleared takes up to eight rows from the disk, and scans its clearings if it has over 64.
 
 ## Test
 
-`api_long_lists.rs`. `open_a_device_still_says_who_cleared_its_mayday_after_a_restart` is expected to fail.
+`api_long_lists.rs`. `a_device_still_says_who_cleared_its_mayday_after_a_restart`, whose first form failed before the fix.

@@ -16,19 +16,26 @@ is full too.
 
 ## Fix
 
-A page says that it is `rewound`, and the stream then sends `resync`. An id can count entries into a page of the inbox. The stalled reader
-is still open, and a page of telemetry can still run over 100 entries.
+A page says that it is `rewound`, and the stream then sends `resync`. An id can count entries into a page of the inbox. A stream now waits
+until the kernel has sent each page, by `TCP_NOTSENT_LOWAT`, before it reads the next. So a stall shows as soon as the reader's window shuts, and what
+follows has a true age. In the case that first showed it, the mayday came with an age of 30,006 ms and a `resync`. A page of telemetry can still run over 100 entries.
+
+## What can't be fixed
+
+While the reader's own kernel has room, it takes and acknowledges every byte. A program that reads them at once and one that reads them a minute
+later then send the node the same packets, and a stream has no way back for anything else. So such a stall gives no `resync`. A stream's ages are
+as of when they were sent. A client that may stall must keep its own clock, or use `GET /v1/events`.
 
 ## What failed
 
-Refusing such a cursor would have broken clients that rely on going on from the last shared entry. The stall needs the count of unsent bytes
-in the socket, which was not attempted.
+Refusing such a cursor would have broken clients that rely on going on from the last shared entry.
 
 ## Cost
 
-Not measured.
+Two system calls for each page of a stream. Time was not measured.
 
 ## Test
 
 `a_cursor_of_a_lost_disk_is_said_to_be_rewound` and `a_long_inbox_has_an_id_in_every_hundred_entries_and_a_rewound_one_a_resync`.
-`open_a_reader_that_stalls_with_little_to_read_is_told_to_resync` is expected to fail.
+`a_reader_that_stalls_with_little_to_read_is_told_to_resync` failed before the fix, as an open test.
+`open_a_reader_whose_own_machine_takes_all_is_told_to_resync` is expected to fail.

@@ -68,8 +68,8 @@ pub struct ClearedMayday {
     pub by: String,
     /// Why it is over.
     pub text: String,
-    /// Since this device learned of it.
-    pub learned_ms: u64,
+    /// Since this device learned of it. Null if it can't know, as after a restart.
+    pub learned_ms: Option<u64>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
@@ -84,7 +84,7 @@ pub struct Maydays {
     /// The units that this node has not heard from since it started. What lies behind them may be missing or old.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unheard: Vec<String>,
-    /// On a device, the last few of its own maydays that units have cleared since it started, newest first.
+    /// On a device, the last few of its own maydays that units have cleared, newest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub cleared: Vec<ClearedMayday>,
     /// With `id`, whether this node holds a clearing of that mayday. One can also leave the list because its caller has left the

@@ -13,6 +13,7 @@ use super::backlog::{Account, Backlog};
 use super::event_pages::EventPages;
 use super::extract::{LastEventId, Query};
 use super::reply::{self, ErrorBody, JSON};
+use super::socket::Socket;
 use super::stream::StreamQuery;
 use super::{metrics, openapi, routes, stream};
 use crate::handle::Handle;
@@ -39,6 +40,7 @@ impl Api {
 pub struct Caller {
     pub api: Arc<Api>,
     pub account: Account,
+    pub socket: Socket,
 }
 
 impl Caller {
@@ -55,14 +57,15 @@ impl Caller {
 }
 
 pub async fn stream(
-    Extension(Caller { api, account }): Extension<Caller>,
+    Extension(Caller { api, account, socket }): Extension<Caller>,
     Query(query): Query<StreamQuery>,
     LastEventId(last_id): LastEventId,
 ) -> Response {
-    reply::new(StatusCode::OK, "text/event-stream", Body::new(stream::open(api.node.clone(), query, last_id, account)))
+    let body = stream::open(api.node.clone(), query, last_id, account, Some(socket));
+    reply::new(StatusCode::OK, "text/event-stream", Body::new(body))
 }
 
-pub async fn metrics(Extension(Caller { api, account }): Extension<Caller>) -> Result<Response, ErrorBody> {
+pub async fn metrics(Extension(Caller { api, account, .. }): Extension<Caller>) -> Result<Response, ErrorBody> {
     let page = metrics::scrape(&api.node).await?;
     Ok(reply::new(StatusCode::OK, metrics::CONTENT_TYPE, account.hold(page.into())))
 }

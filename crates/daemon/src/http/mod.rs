@@ -11,6 +11,7 @@ mod openapi;
 mod reply;
 mod routes;
 pub mod server;
+mod socket;
 mod stream;
 
 #[cfg(test)]

@@ -29,6 +29,7 @@ use super::extract::Given;
 use super::handlers::{Api, Caller};
 use super::reply::ErrorBody;
 use super::routes;
+use super::socket::Socket;
 use crate::folder::metrics_token;
 use crate::handle::Handle;
 
@@ -82,7 +83,8 @@ impl Server {
         socket.set_nodelay(true)?;
         // Hyper times no write, so a client that had vanished or stopped reading would keep its place for ever.
         rustix::net::sockopt::set_tcp_user_timeout(&socket, IDLE_MAX.as_millis() as u32)?;
-        let caller = &Caller { api: self.api.clone(), account: self.backlog.admit() };
+        let (socket, io) = Socket::share(socket);
+        let caller = &Caller { api: self.api.clone(), account: self.backlog.admit(), socket };
         let service = service_fn(|request| async move {
             let result = if admitted { self.answer(request, caller).await } else { Err(self.turn_away()) };
             Ok::<_, Infallible>(result.map_err(ErrorBody::from).into_response())
@@ -94,7 +96,7 @@ impl Server {
             // A radio's clock may be wrong, and hyper panics at a date before 1970.
             .auto_date_header(false)
             .max_buf_size(HEAD_BYTES_MAX)
-            .serve_connection(TokioIo::new(socket), service);
+            .serve_connection(TokioIo::new(io), service);
         tokio::select! {
             result = connection => Ok(result?),
             () = caller.account.evicted() => Err("its client was too slow to take a reply, and others needed the memory".into()),

@@ -15,6 +15,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
 use super::backlog::Account;
+use super::socket::Socket;
 use crate::handle::Handle;
 
 /// The least time between two rounds of notices.
@@ -65,9 +66,16 @@ impl hyper::body::Body for Body {
     }
 }
 
-pub fn open(node: Handle, query: StreamQuery, last_id: Option<String>, account: Account) -> Body {
+pub fn open(
+    node: Handle,
+    query: StreamQuery,
+    last_id: Option<String>,
+    account: Account,
+    socket: Option<Socket>,
+) -> Body {
     let (out, chunks) = mpsc::channel(1);
-    let mut stream = Stream { node, class: query.class, cursors: Cursors::default(), out: out.clone(), account };
+    let mut stream =
+        Stream { node, class: query.class, cursors: Cursors::default(), out: out.clone(), account, socket };
     tokio::spawn(async move {
         tokio::select! {
             Err(error) = stream.run(last_id, query.after) => stream.send(message("error", &error, None)).await,
@@ -83,6 +91,7 @@ struct Stream {
     cursors: Cursors,
     out: mpsc::Sender<Bytes>,
     account: Account,
+    socket: Option<Socket>,
 }
 
 impl Stream {
@@ -198,6 +207,12 @@ impl Stream {
     async fn send(&self, text: String) {
         let start = Instant::now();
         let _ = self.out.send(self.account.hold(text.into())).await;
+        // What is read next is fresh only if nothing waits ahead of it.
+        if let Some(socket) = &self.socket
+            && self.out.reserve().await.is_ok()
+        {
+            let _ = socket.drained().await;
+        }
         if start.elapsed() >= STALL {
             let _ = self.out.send(resync("slow_reader").into()).await;
         }

@@ -251,6 +251,7 @@ fn open_stream(node: &Handle, last_id: Option<&str>) -> stream::Body {
         from_value(json!({})).unwrap(),
         last_id.map(str::to_owned),
         Backlog::new(Tier::Division).admit(),
+        None,
     )
 }
 
@@ -374,18 +375,32 @@ async fn a_page_of_events_that_is_empty_and_rewound_does_not_wait() {
     assert!(raw(listen(front).await, "GET /v1/events?after=lost&wait=5", "").await.contains(r#""rewound":true"#));
 }
 
-#[tokio::test]
-#[should_panic(expected = "bug 506")]
-async fn open_a_reader_that_stalls_with_little_to_read_is_told_to_resync() {
+/// What a reader with a buffer of that size gets of a hundred events, if it takes nothing at first.
+async fn read_after_a_stall(buffer_bytes: u32, stall_s: u64) -> String {
     let socket = tokio::net::TcpSocket::new_v4().unwrap();
-    socket.set_recv_buffer_size(4096).unwrap();
+    socket.set_recv_buffer_size(buffer_bytes).unwrap();
     let mut socket = socket.connect(listen(unit(100)).await).await.unwrap();
     let request = format!("GET /v1/stream HTTP/1.0\r\nAuthorization: Bearer {TOKEN}\r\n\r\n");
     socket.write_all(request.as_bytes()).await.unwrap();
-    tokio::time::sleep(Duration::from_secs(6)).await;
-    let mut late = Vec::new();
-    let _ =
-        tokio::time::timeout(Duration::from_secs(1), async { while socket.read_buf(&mut late).await.unwrap() > 0 {} })
-            .await;
-    assert!(String::from_utf8_lossy(&late).contains("slow_reader"), "bug 506");
+    tokio::time::sleep(Duration::from_secs(stall_s)).await;
+    let mut late = String::new();
+    while !late.split_once("\"e99\"").is_some_and(|(_, rest)| rest.contains("changed")) {
+        let mut bytes = Vec::new();
+        assert!(socket.read_buf(&mut bytes).await.unwrap() > 0);
+        late += str::from_utf8(&bytes).unwrap();
+    }
+    late
+}
+
+#[tokio::test]
+async fn a_reader_that_stalls_with_little_to_read_is_told_to_resync() {
+    assert!(!read_after_a_stall(4096, 0).await.contains("slow_reader"));
+    let late = read_after_a_stall(4096, 7).await;
+    assert_eq!((late.matches("slow_reader").count(), late.matches("event: event\n").count()), (1, 100));
+}
+
+#[tokio::test]
+#[should_panic(expected = "bug 506")]
+async fn open_a_reader_whose_own_machine_takes_all_is_told_to_resync() {
+    assert!(read_after_a_stall(128 << 10, 7).await.contains("slow_reader"), "bug 506");
 }

@@ -55,7 +55,7 @@ impl HeldReply {
         match &mut reply {
             Reply::Maydays(list) => {
                 let ages = list.maydays.iter_mut().flat_map(|each| [&mut each.age_ms, &mut each.last_position_age_ms]);
-                ages.flatten().chain(list.cleared.iter_mut().map(|each| &mut each.learned_ms)).for_each(add);
+                ages.chain(list.cleared.iter_mut().map(|each| &mut each.learned_ms)).flatten().for_each(add);
             }
             Reply::Tallies(list) => list.tallies.iter_mut().flat_map(|each| &mut each.age_ms).for_each(add),
             Reply::RollCall(call) => {

@@ -12,6 +12,7 @@ use crate::client::{Outcome, bad_request, digest, position};
 use crate::sync::cleared_by_old_notices;
 
 const LISTED_MAX: usize = 1_000;
+const CLEARED_MAX: usize = 8;
 
 impl View<'_> {
     /// The node whose devices a query is about.
@@ -157,12 +158,25 @@ impl View<'_> {
         })
     }
 
+    /// Those that this start has seen end come first.
     fn own_cleared_maydays(&self) -> Vec<ClearedMayday> {
-        let describe = |(at, id, clearing): &(_, EventId, Clearing)| {
+        let ended = self.replicator.mayday_watch().ended().map(|(at, id, clearing)| (Some(*at), *id, clearing.clone()));
+        let mut last = Vec::from_iter(ended);
+        if self.is_device && last.len() < CLEARED_MAX {
+            let maydays = &self.replica.maydays;
+            let mut earlier = self.saver.cleared_of(maydays, self.me).unwrap_or_default();
+            earlier.retain(|id| last.iter().all(|(_, seen, _)| seen != id));
+            // A clearing is saved with no time, so the others go by when they were raised.
+            let rank = |id: &EventId| self.replica.tracks().get(&id.track).map(|track| track.rank);
+            earlier.sort_unstable_by_key(|id| Reverse((rank(id), *id)));
+            earlier.dedup();
+            let read = |id| Some((None, id, self.saver.clearing(maydays, id).ok()??));
+            last.extend(earlier.into_iter().take(CLEARED_MAX - last.len()).map_while(read));
+        }
+        let describe = |(at, id, clearing)| {
             let Clearing::ByUnit { unit, text, .. } = clearing else { return None };
-            let learned_ms = self.age_ms(Some(*at))?;
-            Some(ClearedMayday { id: self.mayday_name(*id), by: self.name(*unit), text: text.clone(), learned_ms })
+            Some(ClearedMayday { id: self.mayday_name(id), by: self.name(unit), text, learned_ms: self.age_ms(at) })
         };
-        self.replicator.mayday_watch().ended().filter_map(describe).collect()
+        last.into_iter().filter_map(describe).collect()
     }
 }

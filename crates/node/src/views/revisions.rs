@@ -57,8 +57,13 @@ impl Revising {
         let replica = sources.replica;
         let reach = fingerprint(replica.reach());
         let points = replica.maydays.callers().map(|caller| replica.location(caller).map(|at| at.fix.point));
-        let callers =
-            fingerprint(&(Vec::from_iter(points), replica.maydays.undecided.len(), sources.presence.vouched()));
+        let own_cleared = replica.maydays.cleared().get(&sources.me).map(|cleared| cleared.digest);
+        let callers = fingerprint(&(
+            Vec::from_iter(points),
+            replica.maydays.undecided.len(),
+            sources.presence.vouched(),
+            own_cleared,
+        ));
         let has_new_reach = std::mem::replace(&mut self.reach, reach) != reach;
         let has_moved = std::mem::replace(&mut self.callers, callers) != callers;
         self.counts.commands += u64::from(has_new_reach);

@@ -157,15 +157,23 @@ fn a_device_that_has_heard_no_one_gives_a_stale_summary_if_asked_to() {
 }
 
 #[test]
-#[should_panic(expected = "bug 504")]
-fn open_a_device_still_says_who_cleared_its_mayday_after_a_restart() {
-    let mut cluster = Cluster::ready("1x1x1x1", 1);
-    let id = cluster.at(DEVICE).emit(critical("mayday", "trapped"));
-    cluster.expect("ic has it", |cluster| list(cluster, "ic").total == 1);
-    clear(&mut cluster, "ic", &id);
-    cluster.expect("the device is told", |cluster| list(cluster, DEVICE).cleared.len() == 1);
-    cluster.run_for(MINUTE);
-    cluster.restart(DEVICE, StartDisk::Kept);
-    cluster.run_for(MINUTE);
-    assert_eq!(list(&mut cluster, DEVICE).cleared.len(), 1, "bug 504");
+fn a_device_still_says_who_cleared_its_mayday_after_a_restart() {
+    let (mut cluster, mut ids) = (Cluster::ready("1x1x1x1", 1), Vec::new());
+    let cleared = |cluster: &mut Cluster| Vec::from_iter(list(cluster, DEVICE).cleared.into_iter().map(|it| it.id));
+    for disk in [StartDisk::Kept, StartDisk::Kept, StartDisk::Kept, StartDisk::Empty] {
+        for _ in 0..3 {
+            let id = cluster.at(DEVICE).emit(critical("mayday", "trapped"));
+            cluster.expect("ic has it", |cluster| list(cluster, "ic").total == 1);
+            clear(&mut cluster, "ic", &id);
+            ids.insert(0, id);
+            ids.truncate(8);
+            cluster.expect("the device is told", |cluster| cleared(cluster) == ids);
+        }
+        assert!(list(&mut cluster, DEVICE).cleared[0].learned_ms.is_some());
+        cluster.run_for(MINUTE);
+        cluster.restart(DEVICE, disk);
+        cluster.run_for(MINUTE);
+        assert_eq!(cleared(&mut cluster), ids);
+        assert!(list(&mut cluster, DEVICE).cleared.iter().all(|it| it.by == "ic" && it.learned_ms.is_none()));
+    }
 }
