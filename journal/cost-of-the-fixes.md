@@ -17,5 +17,4 @@ The simulator has no real disk, so the second sync of 203 is not in these figure
 
 ## Leads and weak tests that second readers left
 
-- No law covers the padded row of receipts. Only examples pin its bytes.
 - The `memory` tests use up to 9.8 of their 10%. The peaks are passing allocations, and are not traced.

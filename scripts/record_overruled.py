@@ -31,24 +31,30 @@ def play(incident: Incident) -> None:
     assert incident.until(f"status --node {FIRST}")["parent"] == "d1-s1-c3"
 
 
+def init(binary: Path, home: Path) -> Incident:
+    incident = Incident(binary, home)
+    (home / "roster.csv").write_text(ROSTER)
+    incident.run("init --roster roster.csv --no-neighbours --kbps 1000 --base-port 17300").check_returncode()
+    return incident
+
+
+def archive(home: Path, target: Path) -> None:
+    (home / "answers.json").write_text("{}")
+    for note in list(home.rglob("bound.toml")):
+        note.unlink()
+    with tarfile.open(target, "w:gz") as file:
+        for entry in sorted(home.iterdir()):
+            file.add(entry, entry.name)
+
+
 def main() -> None:
     with tempfile.TemporaryDirectory() as folder:
-        home = Path(folder)
-        incident = Incident(Path(sys.argv[1]).resolve(), home)
-        (home / "roster.csv").write_text(ROSTER)
-        incident.run(
-            "init --roster roster.csv --no-neighbours --kbps 1000 --base-port 17300"
-        ).check_returncode()
+        incident = init(Path(sys.argv[1]).resolve(), Path(folder))
         try:
             play(incident)
         finally:
             incident.kill(*incident.running)
-        (home / "answers.json").write_text("{}")
-        for note in list(home.rglob("bound.toml")):
-            note.unlink()
-        with tarfile.open(sys.argv[2], "w:gz") as archive:
-            for entry in sorted(home.iterdir()):
-                archive.add(entry, entry.name)
+        archive(incident.home, Path(sys.argv[2]))
 
 
 if __name__ == "__main__":

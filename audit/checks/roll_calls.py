@@ -45,6 +45,24 @@ def never_false(facts: Facts, verdict: Verdict) -> None:
                 verdict.expect(word in said, call, "falsely names", device, "as", word)
 
 
+def _may_have_stayed(facts: Facts, command: Command, device: str) -> bool:
+    """Whether it has had a reassignment, which another of its moves may have overruled."""
+    if not command.reassigns:
+        return False
+    radios = facts.tree.radios_of(device)
+    entries = {entry.id for radio in radios for entry in facts.inboxes[radio].ever}
+    rivals = (other for other in facts.commands.values() if other.reassigns and other is not command)
+    has_rival = any(other.id in entries for other in rivals) or any(
+        facts.writes.saved(radio, "placement") for radio in radios
+    )
+    return command.id in entries and (has_rival or len(radios) > 1)
+
+
+def _is_in_doubt(facts: Facts, command: Command, device: str) -> bool:
+    asks = (call for call in facts.final_reads("status") if call.reply.get("maybe_crew"))
+    return _may_have_stayed(facts, command, device) and any(sign(call.node) == device for call in asks)
+
+
 def complete_at_end(facts: Facts, verdict: Verdict) -> None:
     for command in filter(facts.must_stand, facts.commands.values()):
         call = facts.final[command.issuer, f"/v1/commands/{command.id}?names=true"]
@@ -52,12 +70,14 @@ def complete_at_end(facts: Facts, verdict: Verdict) -> None:
         if not verdict.expect(call.ok, call, "has no roll call, though it was on the kept disks of", kept):
             continue
         roll = call.reply
-        verdict.expect(not roll["pending"], command, "is still pending for", roll["pending"])
+        pending = [device for device in roll["pending"] if not _is_in_doubt(facts, command, device)]
+        verdict.expect(not pending, command, "is still pending for", pending)
         for device in facts.tree.devices:
             if any(entry.id == command.id for entry in facts.inboxes[device].last):
-                verdict.expect(
-                    device in roll["applied_names"], command, "does not name", device, "as applied"
-                )
+                is_elsewhere = command.issue.body.get("to") not in facts.final_chain(device)
+                has_stayed = is_elsewhere and _may_have_stayed(facts, command, device)
+                names = roll["applied_names"] + (roll["left"] + roll["pending"]) * has_stayed
+                verdict.expect(device in names, command, "does not name", device, "as applied")
             elif device in facts.members(command.target) and (
                 not command.reassigns or facts.moves.listed(command, device)
             ):
@@ -89,6 +109,7 @@ def everyone_is_listed(facts: Facts, verdict: Verdict) -> None:
         roll, command = call.reply, facts.commands[call.reply["id"]]
         if roll["state"] == "standing":
             unlisted = stayed_targets(facts, command, call.end) - {*roll["applied_names"], *roll["pending"]}
+            unlisted -= {device for device in roll["left"] if _may_have_stayed(facts, command, device)}
             verdict.expect(not unlisted, call, "has neither as applied nor as pending", sorted(unlisted))
         for device in roll["pending"] + roll["left"]:
             radios = facts.tree.radios_of(device)

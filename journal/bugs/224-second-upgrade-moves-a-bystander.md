@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 224: An upgrade from 0.2.0 by way of `5f514d1` moves a radio that joined in between
 
@@ -9,11 +9,18 @@ A model that tested a fix from outside, on real processes.
 A reassignment of a crew under 0.2.0 still stood. Under `5f514d1` a radio joined that crew, and stayed. After the next upgrade it was moved, with a `repeat`.
 
 ## Cause
-The fix of 204 takes a card with no mark of its last move for one of 0.2.0, and `5f514d1` left no such mark either. That comes from reading. The fix stays, as without it
-every upgrade from 0.2.0 loses its standing reassignments.
+The fix of 204 takes a card with no mark of its last move for one of 0.2.0, and `5f514d1` left no such mark either.
 
 ## Fix
-None has been tried yet. A move under `5f514d1` has a `tag`, which those of 0.2.0 lack.
+Only a card with no `tag` counts as one that 0.2.0 left where it is. Every move since has a tag. So that this stays true, a write of capabilities no longer tags a card whose crew it leaves alone.
+
+`5f514d1` did tag such a card. That device is taken for a newcomer, and stays where it is, as it did under `5f514d1`.
+
+## What failed
+Going by the version was rejected on paper. A reassignment under `5f514d1` gives the same small numbers as a move under 0.2.0.
+
+## Cost
+None in traffic or formats.
 
 ## Test
-It has none yet, as it needs disks that both releases have written in turn.
+`upgrade::a_radio_that_joined_a_reassigned_crew_between_two_upgrades_stays_there`, on real processes and folders that `scripts/record_second_upgrade.py` recorded from both builds in turn.

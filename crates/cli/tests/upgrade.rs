@@ -9,6 +9,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 const UNITS: [&str; 5] = ["ic", "d1", "d1-s1", "d1-s1-c1", "d1-s1-c2"];
+const THIRD_CREW: &str = "d1-s1-c3";
 /// The release never ran it.
 const NEWCOMER: &str = "d1-s1-c2-u2";
 /// These follow the clock or the links, last for one start, or are opaque.
@@ -188,14 +189,71 @@ fn assert_carries_on(archive: &[u8]) {
     }
 }
 
+/// Starts a device, and gives it time to obey whatever it would.
+fn settle(incident: &mut Incident, device: &str) -> Value {
+    incident.start(device);
+    incident.until(&format!("status --node {device}"), |status| status["state"] == "ready");
+    let notice = incident.until(&format!("order notice {device} upgraded"), |_| true);
+    incident.until(&format!("orders {}", notice["id"].as_str().unwrap()), |roll_call| roll_call["applied"] == 1);
+    incident.json(&format!("status --node {device}"))
+}
+
 /// The team's later order had moved the device. `ic`'s two, of which one has a higher version, still stand.
+fn overruled() -> Incident {
+    let (mut incident, _) = released(include_bytes!("releases/5f514d1-overruled.tar.gz"));
+    UNITS.into_iter().chain([THIRD_CREW]).for_each(|name| incident.start(name));
+    incident
+}
+
 #[test]
 fn a_reassignment_that_had_lost_moves_no_one_after_the_upgrade() {
-    let (mut incident, _) = released(include_bytes!("releases/5f514d1-overruled.tar.gz"));
-    UNITS.into_iter().chain([DEVICE]).for_each(|name| incident.start(name));
-    incident.until(&format!("status --node {DEVICE}"), |status| status["state"] == "ready");
-    let notice = incident.until(&format!("order notice {DEVICE} upgraded"), |_| true);
-    incident.until(&format!("orders {}", notice["id"].as_str().unwrap()), |roll_call| roll_call["applied"] == 1);
-    let status = incident.json(&format!("status --node {DEVICE}"));
-    assert_eq!((&status["parent"], &status["maybe_crew"]), (&json!("d1-s1-c3"), &Value::Null));
+    let mut incident = overruled();
+    // The second start goes by what the first has recorded.
+    for _ in 0..2 {
+        let status = settle(&mut incident, DEVICE);
+        assert_eq!((&status["parent"], &status["maybe_crew"]), (&json!(THIRD_CREW), &Value::Null));
+        incident.stop(DEVICE, Signal::KILL);
+    }
+}
+
+#[test]
+fn a_reassignment_that_had_lost_moves_no_radio_that_lost_its_disk_at_the_upgrade() {
+    let mut incident = overruled();
+    fs::remove_dir_all(incident.folder(DEVICE).data()).unwrap();
+    assert_eq!(settle(&mut incident, DEVICE)["parent"], THIRD_CREW);
+}
+
+/// Release 0.2.0 has reassigned the third crew, and `resident` has obeyed and gone home. `DEVICE` has joined that crew under
+/// `5f514d1`. Gives the order's id too.
+fn upgraded_twice() -> (Incident, String) {
+    let (mut incident, _) = released(include_bytes!("releases/ffcb3ca-then-5f514d1.tar.gz"));
+    UNITS.into_iter().chain([THIRD_CREW]).for_each(|name| incident.start(name));
+    let orders = incident.until("orders", |orders| orders["stale"] != true);
+    (incident, orders["commands"][0]["id"].as_str().unwrap().to_owned())
+}
+
+#[test]
+fn a_radio_that_joined_a_reassigned_crew_between_two_upgrades_stays_there() {
+    let (mut incident, id) = upgraded_twice();
+    assert_eq!(settle(&mut incident, DEVICE)["parent"], THIRD_CREW);
+    assert_eq!(texts(&incident.json(&format!("inbox --node {DEVICE}"))["entries"]), ["upgraded"]);
+    assert_eq!(incident.json(&format!("orders {id}"))["pending"], json!([]));
+}
+
+#[test]
+fn a_replacement_neither_awaits_nor_repeats_an_old_reassignment_that_the_last_radio_obeyed() {
+    // The one has gone home under the old release, and the other goes under this.
+    for (device, moves) in [("resident", false), ("bystander", true)] {
+        let (mut incident, id) = upgraded_twice();
+        if moves {
+            settle(&mut incident, device);
+            incident.ok(&format!("move {THIRD_CREW} --node {device}"));
+            incident.until(&format!("roster {THIRD_CREW}"), |roster| roster["members"].as_array().unwrap().len() == 3);
+            incident.stop(device, Signal::KILL);
+        }
+        incident.until(&format!("enrol {device} --replace"), |_| true);
+        let status = settle(&mut incident, device);
+        assert_eq!((&status["parent"], &status["maybe_crew"]), (&json!(THIRD_CREW), &Value::Null), "{device}");
+        incident.until(&format!("orders {id}"), |roll_call| roll_call["pending"] == json!([]));
+    }
 }

@@ -211,6 +211,10 @@ impl Entry {
         if let Action::Reassign { movers, .. } = &self.body.as_ref()?.action { Some(movers) } else { None }
     }
 
+    pub fn asks_outcome(&self) -> bool {
+        self.movers().is_some_and(|movers| movers.asks_outcome)
+    }
+
     pub fn expires_at(&self) -> Option<Time> {
         Some(self.issued.time() + Time::from(self.header.expires_s?) * SECOND)
     }

@@ -18,12 +18,14 @@ impl<F> Decode<F> for Values {
 }
 
 /// A list of versions, each with its devices. If it ends with version 0, which no move gives, a list of the moves that came
-/// before follows. So a reassignment that names none has the bytes that were signed before any did.
+/// before follows, and that version's set is not empty if the order asks for its outcome. So a reassignment of an earlier
+/// release has the bytes that were signed.
 impl<F> Encode<F> for Movers {
     fn encode(&self, out: &mut Vec<u8>) {
-        let (no_one, names_moves) = (IdSet::default(), !self.after.is_empty());
+        let flag: IdSet = self.asks_outcome.then_some(0).into_iter().collect();
+        let names_moves = self.asks_outcome || !self.after.is_empty();
         let versions = self.by_version.iter().map(|(&version, devices)| (store_version(version), devices));
-        let versions = versions.chain(names_moves.then_some((0, &no_one)));
+        let versions = versions.chain(names_moves.then_some((0, &flag)));
         encode_list::<F>(self.by_version.len() + usize::from(names_moves), versions, out);
         if names_moves {
             encode_list::<F>(self.after.len(), self.after.iter(), out);
@@ -34,11 +36,12 @@ impl<F> Encode<F> for Movers {
 impl<F> Decode<F> for Movers {
     fn decode(bytes: &mut &[u8]) -> Result<Self> {
         let mut versions: Vec<(u64, IdSet)> = decode_list::<F, _, _>(bytes)?;
-        let names_moves = versions.pop_if(|(version, devices)| *version == 0 && devices.is_empty()).is_some();
-        let after = if names_moves { decode_list::<F, Mark, _>(bytes)? } else { Default::default() };
+        let flag = versions.pop_if(|(version, _)| *version == 0);
+        let after = if flag.is_some() { decode_list::<F, Mark, _>(bytes)? } else { Default::default() };
         Ok(Self {
             by_version: versions.into_iter().map(|(stored, devices)| (load_version(stored), devices)).collect(),
             after,
+            asks_outcome: flag.is_some_and(|(_, flag)| !flag.is_empty()),
         })
     }
 }

@@ -55,6 +55,8 @@ pub struct Movers {
     pub by_version: BTreeMap<u64, IdSet>,
     /// The last moves of those devices that its issuer had heard of.
     pub after: BTreeSet<Mark>,
+    /// Whether each is to say that it has moved. A reassignment of an earlier release asks only who has had it.
+    pub asks_outcome: bool,
 }
 
 impl FromIterator<(NodeId, u64)> for Movers {

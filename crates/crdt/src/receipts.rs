@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::{IdSet, Join, Said};
 
 /// Each set is a rung. Rung 0 is "applied", and the next two are first answers. Earlier releases went on up a ladder, whose odd
-/// rungs are "accepted" and even ones "unable". A device's highest counts, unless it has [`Said`] more. Three rungs follow the ladder.
+/// rungs are "accepted" and even ones "unable". A device's highest counts, unless it has [`Said`] more. The other rungs follow the ladder.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Receipts(Vec<(u8, IdSet)>, Vec<(NodeId, Said)>);
 
@@ -36,9 +36,13 @@ impl Receipts {
     pub const LISTED: u8 = 32;
     /// Those who have saved the command's cancellation.
     pub const ENDED: u8 = 33;
-    /// Those who have found a reassignment to be earlier than what decided their crew, though its version is not lower.
+    /// Those who have found a reassignment to be earlier than what decided their crew.
     pub const OVERRULED: u8 = 34;
-    pub const RUNGS: u8 = 35;
+    /// Those who have obeyed a reassignment, or have been in its crew with it in their inbox.
+    pub const MOVED: u8 = 35;
+    pub const RUNGS: u8 = 36;
+    /// What became of a reassignment. That is a matter of the call sign, so a new radio inherits it.
+    pub const OUTCOMES: [u8; 2] = [Self::OVERRULED, Self::MOVED];
 
     pub fn rung(&self, rung: u8) -> Option<&IdSet> {
         self.rungs().find_map(|(other, devices)| (other == rung).then_some(devices))

@@ -2,10 +2,11 @@
 
 use echelon_api::EntryType::{self, Applied, Repeat};
 use echelon_api::{CommandKind, Enrolled, InboxEntry, NewDevice, Reply, Request};
-use echelon_checker::Promise::{Delivered, OnceInOrder, Saved};
+use echelon_checker::Promise::{Converged, Delivered, OnceInOrder, Saved};
 use echelon_checker::history::{Disk, Entry, Micros, Outcome};
 
 use crate::model::{CHECK, MOVER, WITNESS, entry, inbox_page, s, write};
+use crate::roll_calls::roll_call;
 use crate::{EVERY_NODE, History, alter};
 
 const HERE: &str = "d2-s2-c1";
@@ -200,4 +201,19 @@ fn a_reassignment_may_have_moved_a_device_whose_inbox_went_unread_with_its_disk(
         !history.report().promises[&OnceInOrder].examples.iter().any(|example| example.contains("nothing had put it"))
     };
     assert!(may_be_there(true) && !may_be_there(false));
+}
+
+#[test]
+fn a_roll_call_awaits_a_device_that_still_asks_whether_to_obey() {
+    let complains = |lists: [&[&str]; 3]| {
+        let mut history = reassigned(&[]);
+        let entry = reassign(Repeat, "r0", THERE);
+        let command = history.issue(s(69), &entry, MOVER, 3600);
+        history.deliver(MOVER, s(71), entry);
+        alter!(history, MOVER, CHECK.., Status(status) => status.maybe_crew = Some(THERE.into()));
+        history.add([roll_call(CHECK + s(1), "d2", &command, lists)]);
+        history.report().promises[&Converged].examples.iter().any(|example| example.contains("as pending"))
+    };
+    assert!(!complains([&[], &[MOVER], &[]]));
+    assert!(complains([&[MOVER], &[], &[]]) && complains([&[], &[], &[MOVER]]));
 }

@@ -12,7 +12,7 @@ use crate::{EVERY_NODE, History, alter, with_inbox};
 const TEAM: [&str; 3] = [WITNESS, "d2-s1-c2-u1", "d2-s1-c2-u2"];
 const JUST_BEFORE_THE_MOVE: Micros = s(70) - 100_000;
 
-fn roll_call(at: Micros, node: &str, command: &Command, [applied, pending, left]: [&[&str]; 3]) -> Record {
+pub fn roll_call(at: Micros, node: &str, command: &Command, [applied, pending, left]: [&[&str]; 3]) -> Record {
     let names = |names: &[&str]| names.iter().map(|&name| name.to_owned()).collect::<Vec<_>>();
     let only_pending = pending.iter().filter(|name| !applied.contains(name)).count();
     let roll = RollCall {

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use echelon_api::{CommandState, LastSeen, Request, RollCall, RollCallQuery, Stale, Status};
+use echelon_api::{CommandKind, CommandState, LastSeen, Request, RollCall, RollCallQuery, Stale, Status};
 
 use super::caveats::{warn_if_isolated, warn_if_stale, why_stale};
 use crate::output::{last_position, line, lines, table, word, yes_or_no};
@@ -134,9 +134,12 @@ impl Progress {
 /// The lists that name anyone, in the order of `last_seen`.
 fn sought(roll_call: &RollCall) -> impl Iterator<Item = (&str, &Vec<String>)> {
     let is_cancelled = roll_call.command.state == CommandState::Cancelled;
-    let pending = if is_cancelled { "MISSING the cancellation, so they may still obey the order" } else { "MISSING" };
-    let lists =
-        [("Unable", &roll_call.unable), ("Left before it came", &roll_call.left), (pending, &roll_call.pending)];
+    let (left, pending) = match roll_call.command.kind {
+        CommandKind::Reassign => ("Not moved by it, as another move holds", "MISSING, or asking whether to move"),
+        _ => ("Left before it came", "MISSING"),
+    };
+    let pending = if is_cancelled { "MISSING the cancellation, so they may still obey the order" } else { pending };
+    let lists = [("Unable", &roll_call.unable), (left, &roll_call.left), (pending, &roll_call.pending)];
     lists.into_iter().filter(|(_, names)| !names.is_empty())
 }
 
@@ -144,12 +147,13 @@ pub fn report(roll_call: &RollCall, status: &Status) -> Result<()> {
     let RollCall { applied, targets, accepted, command, pending, .. } = roll_call;
     let known = if roll_call.stale || roll_call.partial.is_some() { " that this node knows of" } else { "" };
     let have = if command.state == CommandState::Standing { "have" } else { "had" };
+    let deed = if command.kind == CommandKind::Reassign { "obeyed " } else { "" };
     if *targets == 0 && !known.is_empty() {
         line("This node knows of no device that the order is for, but there may be some.")?;
     } else if *targets == 0 {
         line("NO ONE has the order: it is for no device.")?;
     } else {
-        line(format_args!("{applied} of {targets} devices{known} {have} the order; {accepted} accepted."))?;
+        line(format_args!("{applied} of {targets} devices{known} {have} {deed}the order; {accepted} accepted."))?;
     }
     match command.state {
         CommandState::Standing => {}

@@ -27,11 +27,21 @@ const PARTS = {
 /** Once an order is cancelled, those pending are those who have not confirmed its end. */
 const UNAWARE = { title: "Missing the cancellation", none: "✓ No one is missing the cancellation." };
 
+/** A device can have a reassignment and stay, while it asks its holder or because another move holds. */
+const UNMOVED = {
+  ...PARTS,
+  pending: { title: "Yet to move", none: "✓ No one has yet to move." },
+  left: { title: "Overruled", none: "No other move has overruled it." },
+};
+
 /**
  * @param {Command} order
  * @param {Part} part
  */
-const wordsFor = ({ state }, part) => (state === "cancelled" && part === "pending" ? UNAWARE : PARTS[part]);
+function wordsFor({ kind, state }, part) {
+  if (state === "cancelled" && part === "pending") return UNAWARE;
+  return (kind === "reassign" ? UNMOVED : PARTS)[part];
+}
 
 /**
  * Whether someone may be acting on it.
@@ -98,13 +108,15 @@ export function orderList(desk) {
   const card = (/** @type {Tally} */ order) => {
     const { id, text, issuer, applied, pending, unable, left, state, note } = order;
     const all = applied + pending + left;
+    const [done, gone, awaited] =
+      order.kind === "reassign" ? ["have moved", "overruled", "yet to move"] : ["have it", "moved away", "missing it"];
     const progress = h(
       "span.progress",
       {},
-      h("span", {}, `${number(applied)} of ${number(all)} have it`, order.partial && " here"),
-      left > 0 && h("b.bad", {}, `${number(left)} moved away`),
+      h("span", {}, `${number(applied)} of ${number(all)} ${done}`, order.partial && " here"),
+      left > 0 && h("b.bad", {}, `${number(left)} ${gone}`),
       unable > 0 && h("b.bad", {}, `${number(unable)} unable`),
-      pending > 0 && h("b.bad", {}, `✕ ${number(pending)} missing it`),
+      pending > 0 && h("b.bad", {}, `✕ ${number(pending)} ${awaited}`),
     );
     const label = [
       h("span", {}, title(order)),
@@ -160,7 +172,7 @@ export function rollCall(desk, picture) {
   const sizes = {
     pending: pending.length,
     unable: unable.length,
-    silent: applied - accepted - unable.length,
+    silent: silent(call)?.length ?? Math.max(0, applied - accepted - unable.length),
     left: left.length,
   };
   const parts = /** @type {Part[]} */ (Object.keys(PARTS)).map((part) =>
@@ -177,6 +189,7 @@ export function rollCall(desk, picture) {
   let none = isCertain ? words.none : "This node knows of no one.";
   if (isCertain && words === PARTS.pending && left.length > 0)
     none = "No one else, but those who moved away never got it.";
+  if (isCertain && words === UNMOVED.pending && left.length > 0) none = "No one else, but some have not moved.";
   const cancel = () => askToCancel(call, Boolean(tally?.clears));
   return [
     h(
@@ -220,10 +233,11 @@ function figure(call) {
   if (targets === 0 && !isWhole(call)) return [h("p.figure", {}, "This node knows of no device in its target.")];
   if (targets === 0)
     return [h("p.figure.bad", {}, h("b", {}, "No one"), " has it: no device is known to be in its target.")];
+  const had = state === "standing" ? "have it" : "had it";
   const [amount, done, words] =
     state === "cancelled"
       ? [pending.length, targets - pending.length, "may still obey it"]
-      : [applied, applied, state === "standing" ? "have it" : "had it"];
+      : [applied, applied, call.kind === "reassign" ? "have moved" : had];
   return [
     h("p.figure", {}, h("b", {}, number(amount)), ` of ${count(targets, "device")} ${words}`, call.partial && " here"),
     meter(done, targets),

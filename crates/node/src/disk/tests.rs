@@ -7,6 +7,8 @@ use echelon_crdt::*;
 use echelon_incident::layout::{Decode, Encode};
 use echelon_incident::{Amendment, Change, Newcomer, NodeId};
 use ed25519_dalek::Signature;
+use proptest::collection::vec;
+use proptest::prelude::{any, prop_assert, prop_assert_eq};
 
 use super::layouts::Stored;
 use super::schema::decode;
@@ -225,6 +227,40 @@ fn a_reassignment_that_names_earlier_moves_keeps_its_bytes() {
     assert_eq!(decode::<Action>(&bytes).unwrap(), action);
     let key = Row::Command(COMMAND).key();
     assert_eq!(put(key.clone(), &action), Write::Put { key, value: bytes });
+}
+
+#[test]
+fn a_reassignment_that_asks_for_its_outcome_keeps_its_bytes() {
+    let movers = Movers { asks_outcome: true, ..[(TRACK.device, 1)].into_iter().collect() };
+    let action = Action::Reassign { to: NodeId(7), movers: Arc::new(movers) };
+    let bytes = hex::decode(concat!("0307", "02", "0101900301", "00010001", "00")).unwrap();
+    assert_eq!(decode::<Action>(&bytes).unwrap(), action);
+    let key = Row::Command(COMMAND).key();
+    assert_eq!(put(key.clone(), &action), Write::Put { key, value: bytes });
+}
+
+proptest::proptest! {
+    /// A row without answers is the list that releases stored, and one with answers is that list padded. Both read back whole.
+    #[test]
+    fn a_row_of_receipts_is_padded_only_for_answers_and_loses_nothing(
+        places in vec((0..Receipts::RUNGS, 0..300u32), 0..12),
+        answers in vec((0..300u32, any::<u32>(), any::<bool>(), any::<u32>(), vec(any::<Incarnation>(), 0..5)), 0..4),
+    ) {
+        let mut receipts = Receipts::default();
+        places.into_iter().for_each(|(rung, device)| _ = receipts.add(rung, &IdSet::of(device)));
+        for (device, version, is_unable, forgotten, starts) in answers {
+            receipts.add(Receipts::APPLIED, &IdSet::of(device));
+            receipts.record(NodeId(device), Said { version, is_unable, by: Lineage { forgotten, starts } });
+        }
+        let Write::Put { value, .. } = put_receipts(COMMAND, &receipts) else { panic!("a deletion") };
+        let mut sets = Vec::<IdSet>::from(receipts.clone());
+        if !receipts.all_said().is_empty() {
+            prop_assert!(sets.len() < 40, "a rung would pass for padding");
+            sets.resize(40, IdSet::default());
+        }
+        prop_assert_eq!(decode::<(CommandId, Option<Vec<IdSet>>)>(&value).unwrap(), (COMMAND, Some(sets)));
+        prop_assert_eq!(decode(&value).ok(), Some((COMMAND, Some(receipts), None::<IdSet>)));
+    }
 }
 
 #[test]

@@ -8,7 +8,7 @@ use echelon_incident::{Heritage, NodeId};
 
 use super::{LastMove, Replica};
 
-/// An enrolment names the latest of them. For any others the new radio needs proof, and stays where it is without.
+/// An enrolment names the latest of them. The new radio inherits the outcomes of the others in their receipts.
 const OVERRULED_MAX: usize = 32;
 
 impl Replica {
@@ -126,8 +126,8 @@ impl Replica {
         };
         let is_over = |&id: &CommandId| {
             let entry = &self.commands[&id];
-            self.listing_in(id, entry, last).is_some()
-                && self.move_for(id, entry, last).is_none_or(|order| is_overruled(id, order))
+            let has_lost = || self.move_for(id, entry, last).is_none_or(|order| is_overruled(id, order));
+            self.is_old_and_done(id, radios) || (self.listing_in(id, entry, last).is_some() && has_lost())
         };
         let mut overruled: Vec<CommandId> = self.standing().filter(is_over).collect();
         overruled.sort_by_key(|id| std::cmp::Reverse((self.commands[id].issued.time(), *id)));

@@ -130,13 +130,25 @@ impl Replicating<'_> {
         if earlier.len() < 2 {
             return;
         }
-        let was_listed = |&(id, receipts): &(&CommandId, &Receipts)| {
-            (id.issuer() == self.me || self.incident.tree.is_command(self.me))
-                && receipts.rung(Receipts::LISTED).is_some_and(|listed| listed.meets(&earlier))
-        };
-        for id in self.replica.receipts.iter().filter(was_listed).map(|(&id, _)| id).collect::<Vec<_>>() {
-            self.merge_receipts(id, Receipts::LISTED, &IdSet::of(device.0), None);
+        for rung in [Receipts::LISTED].into_iter().chain(Receipts::OUTCOMES) {
+            let was_there = |&(&id, receipts): &(&CommandId, &Receipts)| {
+                self.speaks_for_heirs(id) && receipts.rung(rung).is_some_and(|radios| radios.meets(&earlier))
+            };
+            for id in self.replica.receipts.iter().filter(was_there).map(|(&id, _)| id).collect::<Vec<_>>() {
+                self.merge_receipts(id, rung, &IdSet::of(device.0), None);
+            }
         }
+    }
+
+    /// These radios are new on a rung, and some may have been replaced already.
+    pub(super) fn pass_outcome_to_heirs(&mut self, id: CommandId, rung: u8, radios: &IdSet) {
+        if Receipts::OUTCOMES.contains(&rung) && self.speaks_for_heirs(id) {
+            self.merge_receipts(id, rung, &self.replica.amendments.successors_of(radios), None);
+        }
+    }
+
+    fn speaks_for_heirs(&self, id: CommandId) -> bool {
+        id.issuer() == self.me || self.incident.tree.is_command(self.me)
     }
 
     /// Receipts that came ahead of their command could not be sent to its target, which was not known.

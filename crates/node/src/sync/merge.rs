@@ -230,6 +230,7 @@ impl Replicating<'_> {
         self.changes.push_back(Change::Receipts { rung });
         self.saver.mark(self.now, Row::Receipts(id));
         self.spread_receipts(id, rung, &new, source);
+        self.pass_outcome_to_heirs(id, rung, &new);
         new.minus(&self.replica.on_roster(&new)).iter().for_each(|device| self.ask_name(NodeId(device), source));
         if source.is_some() && rung < Receipts::LADDER && new.contains(self.me.0) {
             self.changes.push_back(Change::DiskWasOld(Forgotten::Receipt(id)));

@@ -132,11 +132,16 @@ impl View<'_> {
             named = named.minus(&replica.amendments.successors_of(&confirmed).minus(&bound));
         }
         roll.targets = IdSet::union([&bound, &named, &roll.applied]);
+        // To have a reassignment is not to have moved. A device that can't tell whether it should is still awaited.
+        let unmoved = if entry.asks_outcome() { roll.applied.minus(&rung(Receipts::MOVED)) } else { IdSet::default() };
+        let undecided = unmoved.minus(&rung(Receipts::OVERRULED));
         if entry.cancel.is_some() {
             roll.pending = roll.targets.minus(&rung(Receipts::ENDED));
         } else {
-            (roll.pending, roll.left) = (bound.minus(&roll.applied), named.minus(&bound).minus(&roll.applied));
+            roll.pending = IdSet::union([&bound.minus(&roll.applied), &undecided]);
+            roll.left = IdSet::union([named.minus(&bound).minus(&roll.applied), unmoved.minus(&undecided)]);
         }
+        roll.applied = roll.applied.minus(&unmoved);
         if !self.replica.own_interest().holds_roll_call(replica, id) {
             let own = replica.members(self.me);
             for devices in [

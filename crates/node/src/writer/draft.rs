@@ -7,7 +7,7 @@ use echelon_crdt::{Card, CommandId, Receipts, Track, fingerprint};
 
 use super::Drafting;
 use super::enrol::without_secret;
-use super::own_card::tag_of;
+use super::own_card::retag;
 use crate::Write;
 use crate::client::Outcome;
 use crate::client::Replies;
@@ -62,6 +62,7 @@ impl Drafting<'_> {
                 samples: Vec::new(),
             }));
             draft.track = Some(track);
+            self.record_old_verdicts(&mut draft);
         }
         if std::mem::take(&mut self.own.inbox_may_grow) && self.is_device {
             self.draft_inbox(&mut draft);
@@ -92,7 +93,7 @@ impl Drafting<'_> {
         }
         if let Some(mut card) = draft.card.take() {
             self.note_departure(&mut card);
-            card.tag = tag_of(&card.crew, self.signing_key);
+            retag(&mut card, &self.replica.card(self.me), self.signing_key);
             draft.own.writes.push(put(Row::Card(self.me).key(), &(self.me, &card)));
             draft.own.effects.push(Effect::Card(card, draft.own.card_written));
         }

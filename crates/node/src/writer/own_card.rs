@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use echelon_crdt::{
-    Card, CommandId, Entry, Incarnation, LOST_WRITES_MAX, Lineage, Register, Ruling, SECOND, Span, Time, Values,
-    fingerprint, store_version,
+    Card, CommandId, Incarnation, LOST_WRITES_MAX, Lineage, Register, Ruling, SECOND, Span, Time, Values, fingerprint,
+    store_version,
 };
 use echelon_incident::NodeId;
 use ed25519_dalek::SigningKey;
@@ -29,8 +29,6 @@ pub struct OwnCard {
     was_old: bool,
     /// The reassignments in the inbox that it has neither obeyed nor found to be overtaken.
     pub(super) undecided: BTreeSet<CommandId>,
-    /// Those in the inbox of a disk whose last move was under release 0.2, which weighed each as it came and kept no verdict.
-    pub(super) weighed_unrecorded: BTreeSet<CommandId>,
     /// Where a reassignment leads that may be later than the present crew, or earlier.
     pub(super) rival: Option<NodeId>,
     /// When it may next ask the units above it how old its last move is.
@@ -66,14 +64,7 @@ impl OwnCard {
         if line.kind == LineKind::Cancelled || line.action.destination().is_none() {
             return;
         }
-        let card = replica.card(me);
-        if card.crew.version > 0
-            && card.last_move().is_none()
-            && replica.commands().get(&line.id).is_some_and(Entry::is_reassignment)
-        {
-            self.weighed_unrecorded.insert(line.id);
-        }
-        match card.past.order {
+        match replica.card(me).past.order {
             Some(mark) if mark == line.id.mark() => self.undecided.clear(),
             Some(_) if replica.commands().contains_key(&line.id) => _ = self.undecided.insert(line.id),
             _ => {}
@@ -117,6 +108,14 @@ pub(super) fn tag_of(crew: &Register<NodeId>, key: &SigningKey) -> Option<[u8; 4
     hash.as_bytes().first_chunk().copied().filter(|_| crew.version > 0)
 }
 
+/// For a card that the device writes in place of `held`. Only a move changes the tag, so a card with none has not moved since
+/// release 0.2.
+pub(super) fn retag(card: &mut Card, held: &Card, key: &SigningKey) {
+    if card.crew != held.crew {
+        card.tag = tag_of(&card.crew, key);
+    }
+}
+
 impl Writing<'_> {
     pub(super) fn own_card_was_saved(&mut self, card: &Card, written: CardParts) {
         let (own, now) = (&mut self.own.card, self.sync.now);
@@ -143,7 +142,7 @@ impl Writing<'_> {
     }
 
     fn rewrite_own_card(&mut self, mut card: Card, moved: LastMove) {
-        card.tag = tag_of(&card.crew, self.sync.signing_key);
+        retag(&mut card, &self.sync.replica.card(self.sync.me), self.sync.signing_key);
         self.sync.merge_card(self.sync.me, &card, moved, None);
         self.sync.saver.save_soon(self.sync.now);
     }

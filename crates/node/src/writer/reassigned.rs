@@ -1,15 +1,17 @@
 //! Whether a reassignment moves this device. It does only if it is proved to be later than whatever decided the crew.
 
-use echelon_crdt::{Card, CommandId, OWN_MOVE, Precedence, Receipts, Register, SECOND, Time};
+use echelon_crdt::{Card, CommandId, IdSet, OWN_MOVE, Precedence, Receipts, Register, SECOND, Time};
 use echelon_incident::NodeId;
 
 use super::{Draft, Drafting};
-use crate::disk::Effect;
+use crate::disk::{Effect, Table, put_receipts};
 
 /// An order that has come sooner than this has not been held up.
 const FRESH_FOR: Time = 3 * SECOND;
 /// Time for the next few orders to cross a link, though some frames are lost.
 const BACKLOG_WAIT: Time = 3 * SECOND;
+/// The first format of records in which a device keeps its verdicts.
+const FORMAT_WITH_VERDICTS: u32 = 3;
 
 /// The wait for what follows a reassignment that was held up.
 #[derive(Default)]
@@ -82,7 +84,7 @@ impl Drafting<'_> {
 
     fn weigh_reassignments(&mut self, draft: &mut Draft, entering: Option<CommandId>) {
         let (replica, card) = (self.lookup.replica, self.replica.card_in_contest(self.me));
-        let shown = replica.standing().filter(|&id| self.own.inbox.has(id) && self.may_show(id)).chain(entering);
+        let shown = self.reassignments_shown(entering);
         let orders = shown.filter_map(|id| Some((id, replica.move_for(id, &replica.commands()[&id], self.me)?)));
         let mut open: Vec<_> = orders.filter(|(id, order)| self.is_open(*id, &card, order)).collect();
         open.sort_by_key(|(id, order)| (replica.span_of(*id, self.now).earliest, order.version));
@@ -92,6 +94,67 @@ impl Drafting<'_> {
             self.decide(draft, id, card.clone(), &order);
         }
         self.own.card.rival = self.own.card.rival.or(replica.unheard_crew_of_predecessor(self.me));
+        if draft.card.is_none() {
+            self.tell_outcomes(draft, &card, entering);
+        }
+    }
+
+    /// Once nothing is left to obey. An order that is in doubt has no outcome yet, so its roll call still awaits this device.
+    fn tell_outcomes(&self, draft: &mut Draft, card: &Card, entering: Option<CommandId>) {
+        let replica = self.lookup.replica;
+        for id in self.reassignments_shown(entering) {
+            let entry = &replica.commands()[&id];
+            if entry.standing().and_then(|body| body.action.destination()) == Some(card.crew.value) {
+                self.tell_outcome(draft, id, Receipts::MOVED);
+            } else if replica.move_for(id, entry, self.me).is_none_or(|order| !self.is_open(id, card, &order)) {
+                self.tell_outcome(draft, id, Receipts::OVERRULED);
+            }
+        }
+        // A stop may have lost the receipt of the last move, whose order may have ended since.
+        if let Some(id) = replica.card(self.me).cause_in(replica.commands()) {
+            self.tell_outcome(draft, id, Receipts::MOVED);
+        }
+    }
+
+    fn tell_outcome(&self, draft: &mut Draft, id: CommandId, rung: u8) {
+        let is_told = [rung, Receipts::MOVED].iter().any(|&rung| self.replica.has_receipt(id, rung, self.me));
+        if self.replica.commands()[&id].asks_outcome() && !is_told {
+            draft.own.effects.push(Effect::Receipt(id, rung));
+            draft.own.needs_meta = true;
+        }
+    }
+
+    fn reassignments_shown(&self, entering: Option<CommandId>) -> impl Iterator<Item = CommandId> {
+        let is_shown = |&id: &CommandId| {
+            self.replica.commands()[&id].is_reassignment() && self.own.inbox.has(id) && self.may_show(id)
+        };
+        self.replica.standing().filter(is_shown).chain(entering)
+    }
+
+    /// In the batch that gives a disk the present format. Earlier releases weighed each reassignment as it came, and kept no verdict.
+    pub(super) fn record_old_verdicts(&self, draft: &mut Draft) {
+        let (replica, card) = (self.lookup.replica, self.replica.card(self.me));
+        let format = self.saver.get::<u32>(&Table::Format.key(&[])).ok().flatten();
+        if card.crew.version == 0 || format.is_none_or(|format| format >= FORMAT_WITH_VERDICTS) {
+            return;
+        }
+        for id in replica.standing().filter(|&id| self.own.inbox.has(id)) {
+            let order = replica.move_for(id, &replica.commands()[&id], self.me);
+            if order.is_some_and(|order| self.is_open(id, &card, &order)) {
+                let mut receipts = replica.receipts.get(&id).cloned().unwrap_or_default();
+                receipts.add(Receipts::OVERRULED, &IdSet::of(self.me.0));
+                draft.own.writes.push(put_receipts(id, &receipts));
+                draft.own.effects.push(Effect::Receipt(id, Receipts::OVERRULED));
+            }
+        }
+    }
+
+    /// Whether an earlier release may have weighed it, on a disk whose verdicts were never recorded.
+    fn may_have_lost_unrecorded(&self, id: CommandId, card: &Card) -> bool {
+        card.crew.version > 0
+            && card.last_move().is_none()
+            && !self.replica.commands()[&id].asks_outcome()
+            && !self.own.card.undecided.contains(&id)
     }
 
     /// Obeying one takes the card to its version or past it. So one that is below that is done with, unless it is undecided.
@@ -105,6 +168,7 @@ impl Drafting<'_> {
         match self.precedence(id, &card, order) {
             Precedence::Later => {
                 card.obey(id, order);
+                self.tell_outcome(draft, id, Receipts::MOVED);
                 draft.own.effects.push(Effect::Reassigned(id, self.replica.span_of(id, self.now)));
                 (draft.card, draft.own.needs_meta) = (Some(card), true);
             }
@@ -125,7 +189,7 @@ impl Drafting<'_> {
         // Its issuer had heard of a move that this disk has not. That came before any move of this start.
         let mover = card.past.moved_by.last().filter(|_| order.version / OWN_MOVE > card.crew.version / OWN_MOVE);
         match mover {
-            _ if self.own.card.weighed_unrecorded.contains(&id) => Precedence::Earlier,
+            _ if self.may_have_lost_unrecorded(id, card) => Precedence::Unknown,
             Some(start) if start == self.incarnation => Precedence::Earlier,
             Some(start) if self.saver.has_run(start) => Precedence::Unknown,
             _ => card.precedence(

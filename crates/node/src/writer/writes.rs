@@ -217,7 +217,7 @@ impl Drafting<'_> {
             return Err(ApiError::new(ErrorCode::TooLarge, message));
         }
         let movers = members.iter().map(NodeId).map(next_version).collect();
-        Ok(Movers { after: after.into_iter().take(NAMED_MAX).collect(), ..movers })
+        Ok(Movers { after: after.into_iter().take(NAMED_MAX).collect(), asks_outcome: true, ..movers })
     }
 
     fn draft_cancel(&self, draft: &mut Draft, name: &str) -> Outcome<Reply> {

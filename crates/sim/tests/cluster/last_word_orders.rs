@@ -1,6 +1,7 @@
 //! The later of two reassignments wins, wherever the earlier leads and whatever their versions.
 
 use crate::support::*;
+use echelon_api::Answer;
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
 const OTHER_TEAM: &str = "d1-s2-c1";
@@ -89,9 +90,7 @@ fn a_thousand_reassignments_do_not_pass_for_a_move_of_its_own() {
 }
 
 /// `ic`'s order is the later, but no node can prove that, so the device stays and asks its holder.
-#[test]
-#[should_panic(expected = "bug 405")]
-fn open_a_reassignment_that_is_in_doubt_is_not_reported_as_applied() {
+fn in_doubt() -> (Cluster, String) {
     let mut cluster = Cluster::ready("1x1x3x1", 5);
     cluster.cut("d1");
     cluster.at(STRIKE).issue(reassignment(DEVICE, "d1-s1-c2"));
@@ -101,5 +100,63 @@ fn open_a_reassignment_that_is_in_doubt_is_not_reported_as_applied() {
     cluster.heal();
     cluster.run_for(2 * MINUTE);
     assert_eq!(cluster.at(DEVICE).status().maybe_crew.as_deref(), Some(LAST));
-    assert_eq!(cluster.at("ic").roll_call(&id).applied, 0, "bug 405");
+    (cluster, id)
+}
+
+/// The applied, the pending and those who have left, which must be the same on the units below `ic`.
+#[track_caller]
+fn places(cluster: &mut Cluster, id: &str) -> [usize; 3] {
+    let all = ["ic", "d1", STRIKE].map(|node| {
+        let roll = cluster.at(node).roll_call(id);
+        assert_eq!(roll.targets, 1);
+        [roll.applied as usize, roll.pending.len(), roll.left.len()]
+    });
+    assert_eq!(all, [all[0]; 3]);
+    all[0]
+}
+
+#[test]
+fn a_reassignment_that_is_in_doubt_is_pending_until_the_holder_has_decided() {
+    for (crew, outcome) in [(LAST, [1, 0, 0]), ("d1-s1-c2", [0, 0, 1])] {
+        let (mut cluster, id) = in_doubt();
+        assert_eq!(places(&mut cluster, &id), [0, 1, 0]);
+        cluster.at(DEVICE).call(answer(&id, Answer::Unable)).unwrap();
+        cluster.restart(DEVICE, StartDisk::Kept);
+        cluster.run_for(MINUTE);
+        assert_eq!(places(&mut cluster, &id), [0, 1, 0]);
+        assert_eq!(cluster.at("ic").roll_call(&id).unable, [DEVICE]);
+        cluster.at(DEVICE).call(place(crew)).unwrap();
+        cluster.run_for(MINUTE);
+        assert_eq!(places(&mut cluster, &id), outcome);
+    }
+}
+
+#[test]
+fn a_reassignment_that_has_lost_is_at_no_moment_reported_as_applied() {
+    for seed in 1..=8 {
+        let mut cluster = Cluster::ready("1x1x3x1", seed);
+        cluster.cut(STRIKE);
+        cluster.at(DEVICE).call(place("d1-s1-c2")).unwrap();
+        cluster.run_for(30 * SECOND);
+        let id = cluster.at("ic").issue(reassignment(DEVICE, LAST));
+        cluster.heal();
+        assert!(!cluster.run_until(MINUTE, |cluster| cluster.at("ic").roll_call(&id).applied > 0));
+        assert_eq!(places(&mut cluster, &id), [0, 0, 1]);
+    }
+}
+
+#[test]
+fn a_move_that_was_made_stays_applied_on_any_later_disk_or_radio() {
+    let mut cluster = Cluster::ready("1x1x3x1", 6);
+    let id = cluster.at("ic").issue(reassignment(DEVICE, LAST));
+    assert_obeys(&mut cluster, "ic", &id, LAST);
+    cluster.at(DEVICE).call(place(CREW)).unwrap();
+    cluster.run_for(MINUTE);
+    cluster.restart(DEVICE, StartDisk::Empty);
+    cluster.run_for(MINUTE);
+    assert_eq!(places(&mut cluster, &id), [1, 0, 0]);
+    cluster.kill(DEVICE);
+    let credentials = enrol(&mut cluster, replacement(DEVICE));
+    switch_on(&cluster, credentials).run_for(&mut cluster, MINUTE);
+    assert_eq!(places(&mut cluster, &id), [1, 0, 0]);
 }

@@ -1,6 +1,7 @@
 //! That roll calls tell the truth, and leave no one out.
 
 mod cancelled;
+mod reassigned;
 mod standing;
 
 use std::collections::{BTreeMap, HashMap, HashSet};

@@ -19,9 +19,10 @@ impl Replay<'_> {
         let is_target = truth.tree.is_unit(order.target) || device == order.target;
         let stayed = truth.placements.surely_in(device, reach).covers(0, at);
         let places @ [.., left] = self.places(device);
+        let has_left = left > 0 && !self.may_be_overruled(device);
         let is_right = match places.iter().sum() {
             0 => !(self.is_complete && is_target && stayed),
-            1 => is_target && truth.placements.maybe_in(device, reach).touches(0, at) && !(stayed && left > 0),
+            1 => is_target && truth.placements.maybe_in(device, reach).touches(0, at) && !(stayed && has_left),
             _ => false,
         };
         let what = || {
@@ -93,8 +94,9 @@ impl Replay<'_> {
                 ("anything", true)
             }
             Some(entry) if inside || (entry.lost == NEVER && self.remembers_receipt(device, entry.seen)) => {
-                ("applied", applied)
+                self.outcome_of_taking(device)
             }
+            _ if inside && self.may_be_overruled(device) => ("applied, pending or left", applied || pending || left),
             _ if inside => ("applied or pending", applied || pending),
             _ if self.was_listed(device) => ("applied or left", applied || left),
             _ => ("anything but pending", !pending),

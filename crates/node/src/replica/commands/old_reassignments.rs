@@ -1,6 +1,6 @@
 //! Release 0.2's reassignments of units. They name no devices, and were for whoever was in the unit.
 //!
-//! So one is for those whom that release left there, and who have yet to get it. Every later move leaves a mark on the
+//! So one is for those whom that release left there, and who have yet to get it. Every later move leaves a tag on the
 //! card, which tells a device that has come since from one that was there.
 
 use echelon_crdt::{Action, CommandId, Entry, IdSet, Receipts};
@@ -20,21 +20,32 @@ impl Replica {
         if card.past.order == Some(id.mark()) {
             return Some(card.crew.version);
         }
-        if self.has_receipt(id, Receipts::APPLIED, radio) {
+        // A new radio does not get the receipts of those that it replaces, and every node must come to the answer that it does.
+        let present = self.amendments.current_radio(radio);
+        if self.has_receipt(id, Receipts::APPLIED, present) {
             // It can still move a device that has had it only if a lost disk has put that back at home.
-            return (!tree.is_spare(radio) && tree.contains(unit, radio)).then_some(1);
+            return (radio == present && !tree.is_spare(radio) && tree.contains(unit, radio)).then_some(1);
         }
         let is_earlier = |earlier: CommandId| {
             let place = |id: CommandId| (id.stream.epoch, id.number);
             earlier.issuer() == id.issuer() && place(earlier) < place(id) && self.names_no_one(&self.commands[&earlier])
         };
         let was_there = || match card.last_move() {
-            // A radio that has never moved may have been enrolled since.
-            None if tree.is_spare(radio) && card.crew.version == 0 => self.has_receipt(id, Receipts::LISTED, radio),
-            None => true,
+            // A radio that has never moved may have been enrolled since. One that has a heritage was, and is listed as an heir.
+            None if tree.is_spare(radio) && card.crew.version == 0 => {
+                self.amendments.heritage(radio).is_none() && self.has_receipt(id, Receipts::LISTED, radio)
+            }
+            None => card.tag.is_none(),
             Some(_) => card.cause_in(&self.commands).is_some_and(is_earlier),
         };
         (tree.contains(unit, card.crew.value) && was_there()).then(|| card.crew.version.saturating_add(1))
+    }
+
+    /// Whether one of these radios has had it, and has moved. Only an enrolment can tell the next radio so.
+    pub(in crate::replica) fn is_old_and_done(&self, id: CommandId, radios: &[NodeId]) -> bool {
+        let is_done =
+            |&radio: &NodeId| self.has_receipt(id, Receipts::APPLIED, radio) && self.card(radio).crew.version > 0;
+        self.names_no_one(&self.commands[&id]) && radios.iter().any(is_done)
     }
 
     /// At the first start on a disk of that release, lists the targets of this node's own. Returns those commands.
