@@ -186,6 +186,38 @@ class DoorTest(GatewayCase):
         self.assertLess(time.monotonic() - began, 9, "a call to the node is given up after 10 s")
         self.handset()
 
+    def revoke_and_restore(self, *names: str) -> None:
+        """Leaves the node stopped, and these of its folders as they were before `lost` was revoked."""
+        folder = self.home / "incident/nodes" / DEVICE
+        self.make_certificates("lost", "spare")
+        self.stop(DEVICE)
+        shutil.copytree(folder, self.home / "backup")
+        self.start(DEVICE)
+        self.assertEqual(self.run_verb("tak-cert", "lost", "--revoke", "--node", DEVICE), "Revoked lost.\n")
+        if "data" in names:
+            eventually(lambda: self.saved("tak_revocation", "ic"))
+        self.stop(DEVICE)
+        for name in names:
+            shutil.rmtree(folder / name)
+            shutil.copytree(self.home / "backup" / name, folder / name)
+
+    def test_the_radio_keeps_a_revocation_that_a_restored_folder_lacks(self) -> None:
+        self.start(DEVICE)
+        self.revoke_and_restore("tak")
+        self.start(DEVICE)
+        self.serve()
+        self.assertRaises((ssl.SSLError, ConnectionError), self.secure, "lost")
+        self.secure("spare")
+
+    def test_a_restored_radio_gets_a_revocation_back_from_its_crew(self) -> None:
+        self.start_all()
+        self.revoke_and_restore("tak", "data")
+        self.serve()
+        lost = self.secure("lost")
+        self.start(DEVICE)
+        self.assertRaises((ssl.SSLError, ConnectionError), lost.expect, "nothing")
+        self.secure("spare")
+
     def test_open_a_restored_folder_keeps_a_revoked_handset_out(self) -> None:
         self.make_certificates("lost")
         folder = self.home / "incident/nodes" / DEVICE / "tak"

@@ -16,11 +16,16 @@ Any report with no new fix, or a closed connection, gave up the right to set the
 The caller keeps that right while its emergency waits or its mayday is open, across connections and restarts.
 
 Still open: if two handsets of one radio both call, both maydays follow the later caller. Each keeps the point that it was raised
-at in `position`.
+at in `position`. A caller with no fix is drawn at the radio's last position, which may be another handset's. 315, 317 and 320 were
+the gaps in this fix that the gateway could close.
 
 ## What failed
 For two callers, leaving the position with the first only moves the error to the second. A node has one position for a device, so
 a fix needs a position for each mayday on the wire.
+
+No fix in the gateway alone is possible. One handset that calls, moves and calls again gives the node the same events as two handsets that call, and there both maydays
+must follow the move. Raising the second call with its point in the text draws it at the first caller. Clearing and raising again would tell command of a clearing
+that no one meant. The mark that a mayday does not follow its radio would change the event on the wire, on disk and in the checker, and that has not been attempted.
 
 ## Cost
 The other handsets' positions are not carried while the mayday is open, even if the caller's certificate is revoked. They are

@@ -1,4 +1,4 @@
-Status: open
+Status: partly fixed
 
 # T4: A restored folder lets a revoked handset in again
 
@@ -9,17 +9,22 @@ A model testing from outside, as a lead from reading the code.
 A certificate was revoked, the gateway's folder was put back from a backup, and the handset connected.
 
 ## Cause
-A revocation is the removal of a file in that folder, and nothing else knows of it.
+A revocation was the removal of a file in that folder, and nothing else knew of it.
 
 ## Fix
-None. The docs say to repeat revocations after a restore.
+On a device, a revocation is also a critical event, which `tak-cert` or else the gateway saves (`revocations.rs`). The gateway reads those before it listens and then every second,
+and revokes what they name. So the radio's store mends a restored folder, and a restored radio gets the event back from its crew.
+
+Still open: the handset gets in while the node is down, or is itself restored and has heard no one. It also does if the node never ran between the revocation and the restore, and `tak-cert`
+then says to repeat it. A unit saves no events, so its gateway has no such record.
 
 ## What failed
-Any record beside it is restored with it, as the node's own store is. A fix needs revocations that the incident replicates and the
-gateway waits for, and a gateway that waits keeps 911s out while it is cut off.
+Any record beside the folder is restored with it. Until the radio hears someone, it is byte for byte what it would be had nothing been revoked, and then the handset's 911 must get in.
+So that part has no fix. For a unit, a notice would carry the record, but it would go to every device's inbox. A new kind of replicated record was not attempted.
 
 ## Cost
-None.
+One critical event for each revocation, which command sees as a report. A gateway with TLS makes two more local reads a second.
 
 ## Test
-`test_open_a_restored_folder_keeps_a_revoked_handset_out` in `interop/test_tak_places.py`.
+`test_the_radio_keeps_a_revocation_that_a_restored_folder_lacks` and `test_a_restored_radio_gets_a_revocation_back_from_its_crew`, and for what is open
+`test_open_a_restored_folder_keeps_a_revoked_handset_out`, in `interop/test_tak_places.py`.

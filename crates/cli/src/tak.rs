@@ -82,7 +82,10 @@ pub fn cert(CertArgs { name, host, port, out, gateway, .. }: CertArgs) -> Result
     let certificates = gateway.certificates()?;
     let Some(host) = host else {
         certificates.revoke(&name)?;
-        return output::line(format_args!("Revoked {name}."));
+        let is_saved = echelon_tak::save_revocations(&certificates, Box::new(move || gateway.target.access()))?;
+        let caveat =
+            if is_saved { "" } else { " The node has no record of it, so repeat this if you restore the folder." };
+        return output::line(format_args!("Revoked {name}.{caveat}"));
     };
     let out = out.unwrap_or_else(|| format!("{name}.zip").into());
     certificates.issue(&name, &host, port, &out)?;

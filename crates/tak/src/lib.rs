@@ -13,12 +13,14 @@ mod memory;
 mod moment;
 mod node;
 mod places;
+mod revocations;
 mod server;
 mod sight;
 mod tls;
 mod uplink;
 mod words;
 
+pub use revocations::save_revocations;
 pub use server::{Options, is_local, run};
 pub use tls::Certificates;
 

@@ -21,6 +21,7 @@ use crate::handset::{Histories, Marks, Post};
 use crate::memory::{Kept, Memory};
 use crate::node::{Finder, Node, RETRY, ask};
 use crate::places::Places;
+use crate::revocations::Revocations;
 use crate::uplink::Uplink;
 use crate::{Certificates, fingerprint, handset};
 
@@ -86,6 +87,12 @@ async fn serve(Options { listen, certificates, folder, unit, find_node }: Option
     let node = Node::new(find_node)?;
     let attempt = timeout(FIRST_ANSWER_WAIT, first_status(&node, &unit)).await;
     let attempt = attempt.unwrap_or_else(|_| Ok(Err(CallError::Unreachable("it has not answered yet".into()))))?;
+    let mut revocations = Revocations::default();
+    if let Some(certificates) =
+        certificates.as_ref().filter(|_| attempt.as_ref().is_ok_and(|status| status.tier == "device"))
+    {
+        _ = timeout(FIRST_ANSWER_WAIT, revocations.exchange(&node, certificates)).await;
+    }
     // Even if the node is down: ATAK sends an emergency only once, and only if it is connected.
     let listener =
         bind(listen).with_context(|| format!("can't listen on {listen}; give another address with --listen"))?;
@@ -110,7 +117,7 @@ async fn serve(Options { listen, certificates, folder, unit, find_node }: Option
     });
     tokio::select! {
         biased;
-        result = gateway.follow_node(attempt, unit) => result,
+        result = gateway.follow_node(attempt, unit, revocations) => result,
         _ = async { tokio::join!(gateway.uplink.carry(&gateway), gateway.memory.keep(&gateway), accept(&gateway, listener)) } => Ok(()),
     }
 }
@@ -176,7 +183,12 @@ impl Gateway {
         Contact { uid: format!("Echelon-{}", fingerprint(&name)), callsign: format!("Echelon {name}") }
     }
 
-    async fn follow_node(&self, mut attempt: Result<Status, CallError>, unit: Option<String>) -> Result<()> {
+    async fn follow_node(
+        &self,
+        mut attempt: Result<Status, CallError>,
+        unit: Option<String>,
+        mut revocations: Revocations,
+    ) -> Result<()> {
         if let Err(error) = &attempt {
             warn!(%error, "waiting for the node");
             self.feeds.reach.send_replace(Reach::NoNode);
@@ -190,7 +202,12 @@ impl Gateway {
         };
         handover::adopt(self, Owner { name: status.node.clone(), token: self.node.token_fingerprint() });
         self.role.send_replace(Some(Role { name: status.node.clone(), is_device: status.tier == "device" }));
-        self.feeds.follow(self, &status, unit).await;
+        let exchange = async {
+            if let Some(certificates) = self.certificates.as_ref().filter(|_| self.is_device()) {
+                revocations.follow(&self.node, certificates).await;
+            }
+        };
+        tokio::join!(self.feeds.follow(self, &status, unit), exchange);
         Ok(())
     }
 

@@ -2,7 +2,7 @@
 
 mod package;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -30,6 +30,8 @@ const GATEWAY: &str = "gateway.pem";
 const HOSTS: &str = "hosts.txt";
 /// `NAME.pem` for each handset. A certificate is good while its file is here.
 const HANDSETS: &str = "handsets";
+/// The certificates that were revoked, each under its fingerprint.
+const REVOKED: &str = "revoked";
 const REVOCATIONS_EVERY: Duration = Duration::from_secs(2);
 
 pub struct Certificates(PathBuf);
@@ -67,9 +69,35 @@ impl Certificates {
     /// A running gateway drops the handset within seconds.
     pub fn revoke(&self, name: &str) -> Result<()> {
         let (listing, folder) = (self.listing(name)?, self.0.join(HANDSETS));
-        fs::remove_file(listing)
-            .with_context(|| format!("can't revoke {name}; {} has a file for each name", folder.display()))?;
-        Ok(fs::File::open(folder)?.sync_all()?)
+        self.strike(&listing)
+            .with_context(|| format!("can't revoke {name}; {} has a file for each name", folder.display()))
+    }
+
+    pub(crate) fn revoke_all(&self, fingerprints: &HashSet<String>) -> Result<()> {
+        let is_meant = |listing: &PathBuf| fingerprint_of(listing).is_some_and(|own| fingerprints.contains(&own));
+        self.files(HANDSETS)
+            .filter(|_| !fingerprints.is_empty())
+            .filter(is_meant)
+            .try_for_each(|listing| self.strike(&listing))
+    }
+
+    /// The fingerprints of those that were revoked.
+    pub(crate) fn revocations(&self) -> HashSet<String> {
+        self.files(REVOKED).filter_map(|path| Some(path.file_name()?.to_str()?.to_owned())).collect()
+    }
+
+    /// A disk with no room for the record still shuts the handset out.
+    fn strike(&self, listing: &Path) -> Result<()> {
+        let folder = self.0.join(REVOKED);
+        let record = fingerprint_of(listing).filter(|_| make_folder(&folder).is_ok()).map(|name| folder.join(name));
+        if record.is_none_or(|record| fs::rename(listing, record).is_err()) {
+            fs::remove_file(listing)?;
+        }
+        Ok(fs::File::open(self.0.join(HANDSETS))?.sync_all()?)
+    }
+
+    fn files(&self, folder: &str) -> impl Iterator<Item = PathBuf> {
+        fs::read_dir(self.0.join(folder)).into_iter().flatten().flatten().map(|file| file.path())
     }
 
     fn listing(&self, name: &str) -> Result<PathBuf> {
@@ -127,8 +155,7 @@ impl Certificates {
     /// Ends once the certificate is not listed: on its first poll, if that is so already.
     pub(crate) async fn revoked(&self, certificate: &CertificateDer<'_>) {
         let lists = |path: &Path| CertificateDer::from_pem_file(path).is_ok_and(|listed| listed == *certificate);
-        let files = fs::read_dir(self.0.join(HANDSETS)).into_iter().flatten().flatten();
-        let listing = files.map(|file| file.path()).find(|path| lists(path));
+        let listing = self.files(HANDSETS).find(|path| lists(path));
         while listing.as_deref().is_some_and(lists) {
             tokio::time::sleep(REVOCATIONS_EVERY).await;
         }
@@ -150,6 +177,10 @@ fn leaf(name: &str, hosts: Vec<String>, purpose: ExtendedKeyUsagePurpose) -> Res
     params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
     params.extended_key_usages = vec![purpose];
     Ok(params)
+}
+
+fn fingerprint_of(listing: &Path) -> Option<String> {
+    Some(blake3::hash(&CertificateDer::from_pem_file(listing).ok()?).to_hex()[..32].to_owned())
 }
 
 fn read_pem<T: PemObject>(path: &Path) -> Result<T> {
