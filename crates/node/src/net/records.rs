@@ -6,7 +6,7 @@ use echelon_incident::NodeId;
 use crate::DiskError;
 use crate::disk::Saver;
 use crate::peer::Exchange;
-use crate::peer::{Key, Part};
+use crate::peer::{Class, Key, Part};
 use crate::replica::{Call, LastMove, Replica};
 use crate::sync::{Custody, Hearsay, Preludes, bare, dates_item, mayday_ages_item};
 use crate::telemetry::{Recent, encode_samples};
@@ -127,6 +127,11 @@ impl Records<'_> {
     fn command(&self, exchange: &Exchange, id: CommandId, part: Part) -> Option<Item> {
         let entry = self.replica.commands().get(&id)?;
         let may_lead_to_issuer = self.is_upstream || exchange.interest.has_over(self.replica.tree(), id.issuer());
+        // Among orders it would hold up those that stand, so a unit gets it with the next comparison.
+        let is_for_roll_call = || {
+            may_lead_to_issuer
+                || !(exchange.interest.is_device() || exchange.outbox.is_queued(Class::Orders, Key::Command(id, part)))
+        };
         let signed = match part {
             Part::Header => Signed::Nothing,
             // A unit needs the body for the roll call, and a device's may be the last copy.
@@ -137,7 +142,7 @@ impl Records<'_> {
                 Signed::Ended(cancel.clone(), body.clone())
             }
             // In a dead command's place goes its header, so that later ones don't wait for it.
-            Part::Body if entry.cancel.is_some() || (entry.expired && !may_lead_to_issuer) => Signed::Nothing,
+            Part::Body if entry.cancel.is_some() || (entry.expired && !is_for_roll_call()) => Signed::Nothing,
             Part::Body if self.hearsay.has(id) => Signed::Hearsay(entry.body.clone()?),
             Part::Body => Signed::Body(entry.body.clone()?),
             Part::Cancel => Signed::Cancel(entry.cancel.clone()?),

@@ -98,7 +98,7 @@ impl Replicating<'_> {
                     exchange.outbox.mark(Class::Backfill, Key::Command(id, Part::Body));
                 }
             }
-            Key::Command(id, Part::Body) if self.replica.cancelled_at(id).is_some() => {
+            Key::Command(id, Part::Body) if self.replica.commands()[&id].is_dead() => {
                 exchange.queue_command_in(Class::Roster, id, Part::Body);
             }
             Key::Command(id, part) => exchange.queue_command(peer.is_upstream, id, part),

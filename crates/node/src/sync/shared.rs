@@ -29,7 +29,7 @@ const MAYDAYS: u64 = 1 << 62;
 /// From a mayday's place to that of its age. The ages lie together, as a restart changes them all.
 const UNDATED_MAYDAYS: u64 = 1 << 62;
 /// Past every amendment.
-const CANCELLED_BODIES: u64 = 1 << 61;
+const ENDED_BODIES: u64 = 1 << 61;
 /// Past every command.
 const UNDATED: u64 = 1 << 62;
 const OWN_RECORDS: u64 = 1 << 63;
@@ -64,9 +64,9 @@ impl Interest {
         }
     }
 
-    /// Whether it is cancelled, we hold its body, and a unit on that side needs that to list it and give its roll call.
-    pub fn wants_cancelled_body(&self, replica: &Replica, id: CommandId) -> bool {
-        let entry = replica.commands().get(&id).filter(|entry| entry.cancel.is_some() && entry.body.is_some());
+    /// Whether it is cancelled or expired, we hold its body, and a unit on that side needs that to list it and give its roll call.
+    pub fn wants_ended_body(&self, replica: &Replica, id: CommandId) -> bool {
+        let entry = replica.commands().get(&id).filter(|entry| entry.is_dead() && entry.body.is_some());
         !self.is_device() && entry.is_some_and(|entry| self.wants_body(replica, id, entry))
     }
 
@@ -98,7 +98,7 @@ pub fn shared(replica: &Replica, interest: &Interest, section: Section, places: 
             listing.maydays();
         }
         Section::History => {
-            listing.cancelled_bodies();
+            listing.ended_bodies();
             listing.tracks(true);
         }
         Section::Tracks => listing.tracks(false),
@@ -145,11 +145,11 @@ impl Listing<'_> {
     }
 
     /// They come last, as no order waits for them.
-    fn cancelled_bodies(&mut self) {
+    fn ended_bodies(&mut self) {
         let Self { replica, interest, .. } = *self;
-        for id in replica.cancelled() {
-            self.add(CANCELLED_BODIES + command_place(id, 0), Key::Command(id, Part::Body), || {
-                interest.wants_cancelled_body(replica, id).then(|| fingerprint(&id))
+        for (&id, _) in replica.commands().iter().filter(|(_, entry)| entry.is_dead()) {
+            self.add(ENDED_BODIES + command_place(id, 0), Key::Command(id, Part::Body), || {
+                interest.wants_ended_body(replica, id).then(|| fingerprint(&id))
             });
         }
     }

@@ -49,10 +49,10 @@ impl Replicating<'_> {
         }
     }
 
-    /// A body has come that is new here. If its command is cancelled, the units below need it only for the roll call.
+    /// A body has come that is new here. If its command has ended, the units below need it only for the roll call.
     pub(super) fn spread_ended(&mut self, id: CommandId, from: NodeId) {
         self.each_onward(Some(from), |replica, _, way, exchange| {
-            let goes = way == Way::Down && exchange.interest.wants_cancelled_body(replica, id);
+            let goes = way == Way::Down && exchange.interest.wants_ended_body(replica, id);
             if goes {
                 exchange.queue_command_in(Class::Archive, id, Part::Body);
             }

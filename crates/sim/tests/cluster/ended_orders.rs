@@ -2,7 +2,7 @@
 
 mod old_copies;
 
-use echelon_api::{CommandState, EntryType, NewCommand, Request, RollCallQuery};
+use echelon_api::{Answer, CommandState, EntryType, NewCommand, Reply, Request, RollCallQuery};
 use echelon_incident::Settings;
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
@@ -55,6 +55,28 @@ fn units_that_lose_their_disks_get_a_cancelled_order_back() {
         lost.iter().for_each(|unit| cluster.kill(unit));
         lost.iter().for_each(|unit| cluster.start(unit, StartDisk::Empty));
         expect_cancelled(&mut cluster, lost, &id, DEVICE);
+    }
+}
+
+#[test]
+fn units_get_an_order_that_expired_before_it_had_crossed_with_its_answers() {
+    for (issuer, away) in [(CREW, STRIKE), ("ic", "d1-s1-c2")] {
+        let mut cluster = ready_with("1x1x2x1", Settings { neighbours: false, ..Settings::default() });
+        cluster.kill(away);
+        let id = cluster.at(issuer).issue(NewCommand { expires_s: Some(30), ..evacuation(CREW) });
+        cluster.expect_delivery(DEVICE, &id);
+        cluster.at(DEVICE).call(answer(&id, Answer::Unable)).unwrap();
+        cluster.run_for(45 * SECOND);
+        cluster.start(away, StartDisk::Kept);
+        (issuer == "ic").then(|| cluster.restart(CREW, StartDisk::Empty));
+        let read = || Request::RollCall { id: id.clone(), query: RollCallQuery::default() };
+        for node in ["ic", "d1", STRIKE, CREW] {
+            cluster.expect(&format!("{node} has the roll call of {issuer}'s order"), |cluster| {
+                matches!(cluster.call(node, read()), Ok(Reply::RollCall(roll))
+                    if roll.command.state == CommandState::Expired && roll.unable == [DEVICE])
+            });
+        }
+        assert_eq!(cluster.at(DEVICE).entries_for(&id), [EntryType::Applied]);
     }
 }
 
