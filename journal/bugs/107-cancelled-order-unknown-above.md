@@ -17,7 +17,7 @@ a cancellation displaces a body, and passed on by each unit to which it is new. 
 
 ## What failed
 Comparing the bodies with the commands or the roster was ruled out on paper, as orders and catching up would wait for texts that bind no one. So a unit that has just become ready
-may answer 404 for some seconds more. Expired commands were left as they are: an emptied `ic` would fetch a whole hour's bodies.
+may answer 404 for some seconds more. Expired commands followed in [131](131-expired-order-unknown-above.md).
 
 ## Cost
 A cancelled command that a unit had missed crosses the link twice, once as a cancellation and once whole. Wire 4 has a new form of `Command`. Devices are sent nothing more.

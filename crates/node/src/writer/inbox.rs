@@ -43,6 +43,10 @@ impl Drafting<'_> {
                 }
             }
         }
+        // A move that waited for a reassignment which could not enter is saved with the entries that call for it.
+        if draft.card.is_none() && drafted.iter().any(|id| self.replica.commands()[id].is_reassignment()) {
+            self.draft_late_move(draft);
+        }
         drafted.into_iter().for_each(|id| self.own.inbox.take_back(id));
         self.replicator.set_awaited(self.lookup.now, awaited);
     }
