@@ -9,7 +9,7 @@ Seed 94 of the swarm, once the fix of 127 had changed its timing.
 Two reassignments entered a radio's inbox as `applied`, and its status a millisecond later gave the crew from before them.
 
 ## Cause
-A move waits while another reassignment that the radio holds has yet to enter. If that one could not enter, the move was made all the same, but in the next batch. A stop in between was mended at the next start.
+A move waits while another reassignment that the radio holds has yet to enter. If that one could not enter, the move was made all the same, but in the next batch.
 
 ## Fix
 A batch that enters a reassignment weighs the moves once more at its end, so the entries and the move share a sync.
