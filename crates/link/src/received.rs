@@ -92,12 +92,11 @@ impl Received {
         }
     }
 
-    /// Treats the frame that has just come as lost after all. Returns whether a later one had come before it.
-    pub fn disown(&mut self, number: u64) -> bool {
+    /// Treats the frame that has just come as lost after all.
+    pub fn disown(&mut self, number: u64) {
         self.accepted &= !self.bit(number);
         self.untold.retain(|&(other, _)| other != number);
         self.owned = self.owned_before;
-        number + 1 < self.expected
     }
 
     /// For our frame with this number.

@@ -151,9 +151,9 @@ impl<T> Session<T> {
         Ok(Frame { number, built_at, sharp, payload: payload.to_vec() })
     }
 
-    /// Treats the frame that has just come as lost after all. Returns whether a later one had come before it.
-    pub fn disown(&mut self, number: u64) -> bool {
-        self.received.disown(number)
+    /// Treats the frame that has just come as lost after all.
+    pub fn disown(&mut self, number: u64) {
+        self.received.disown(number);
     }
 
     pub fn poll_fate(&mut self, now: Time) -> Option<Fate<T>> {

@@ -2,14 +2,12 @@
 
 use std::sync::Arc;
 
-use curve25519_dalek::{EdwardsPoint, Scalar};
 use echelon_crdt::{
     Action, Clearing, CommandId, Entry, EventId, Header, IdSet, Movers, Note, Point, Sample, StreamId, TrackId, Values,
 };
 use echelon_incident::layout::{self, Encode, layouts};
 use echelon_incident::{Incident, NodeId};
 use ed25519_dalek::{Signature, Signer, SigningKey};
-use sha2::{Digest, Sha512};
 
 /// The format of what is signed. Disks keep signatures, so these bytes can never change. A new statement takes a new number.
 enum Signed {}
@@ -45,25 +43,6 @@ pub enum Statement<'a> {
     ClearedOwn(EventId),
 }
 
-/// The half of an Ed25519 signature that doesn't depend on what is signed (RFC 8032's `r` and `R`), made in advance.
-///
-/// Two signatures with one nonce would give the key away. So it can't be copied or saved, and signing uses it up. Many
-/// open at once would allow forgeries, so a node has one at most.
-pub struct Nonce {
-    secret: Scalar,
-    pub public: [u8; 32],
-}
-
-impl Nonce {
-    /// No two calls may ever be given the same `unique`.
-    pub fn new(key: &SigningKey, unique: &[u8]) -> Self {
-        let secret = Scalar::from_hash(
-            Sha512::new().chain_update("echelon 2 nonce").chain_update(key.as_bytes()).chain_update(unique),
-        );
-        Self { secret, public: EdwardsPoint::mul_base(&secret).compress().to_bytes() }
-    }
-}
-
 impl Statement<'_> {
     fn bytes(&self) -> Vec<u8> {
         fn numbered(number: u8, fields: impl Encode<Signed>) -> Vec<u8> {
@@ -80,15 +59,9 @@ impl Statement<'_> {
         }
     }
 
+    /// The nonce follows from the key and the statement, so memory that is resumed twice can't give the key away.
     pub fn sign(&self, key: &SigningKey) -> Signature {
         key.sign(&self.bytes())
-    }
-
-    /// An ordinary signature to whoever checks it.
-    pub fn sign_with(&self, key: &SigningKey, nonce: Nonce) -> Signature {
-        let hash =
-            Sha512::new().chain_update(nonce.public).chain_update(key.verifying_key()).chain_update(self.bytes());
-        Signature::from_components(nonce.public, (nonce.secret + Scalar::from_hash(hash) * key.to_scalar()).to_bytes())
     }
 
     pub fn is_by(&self, incident: &Incident, unit: NodeId, signature: &Signature) -> bool {
@@ -119,19 +92,6 @@ pub fn sign_clearing(key: &SigningKey, unit: NodeId, id: EventId, reason: &str) 
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_signature_with_a_nonce_made_in_advance_is_an_ordinary_one() {
-        let key = SigningKey::from_bytes(&[7; 32]);
-        let track = TrackId { device: NodeId(9), incarnation: [1; 4] };
-        let [signed, other] = [1, 2].map(|number| Statement::ClearedOwn(track.event(number)));
-        let nonce = Nonce::new(&key, b"once");
-        assert_ne!(nonce.public, Nonce::new(&key, b"twice").public);
-        let (public, signature) = (nonce.public, signed.sign_with(&key, nonce));
-        assert_eq!(*signature.r_bytes(), public);
-        assert!(key.verify_strict(&signed.bytes(), &signature).is_ok());
-        assert!(key.verify_strict(&other.bytes(), &signature).is_err());
-    }
 
     /// Disks hold signatures over these bytes, so a failure here means that saved commands would count as forged.
     #[test]

@@ -365,7 +365,6 @@ impl<'a> Composer<'a> {
                 return false;
             }
         };
-        let item = self.records.preludes.shorten(self.exchange, item, self.capacity);
         let placed = self.place_for(class, Some(key), &item);
         let outbox = &mut self.exchange.outbox;
         match (placed, item) {

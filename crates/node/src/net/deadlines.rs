@@ -55,7 +55,7 @@ pub struct Deadlines {
 fn has_deadline(class: Class, key: Key) -> bool {
     match key {
         Key::Command(..) => class == Class::Orders,
-        Key::Receipts(..) | Key::Prelude(_) | Key::MaydayFix(_) => false,
+        Key::Receipts(..) | Key::MaydayFix(_) => false,
         _ => class <= Class::Repair && !key.is_periodic(),
     }
 }

@@ -44,7 +44,6 @@ impl Framing<'_> {
                 _ => item,
             };
             *last_item = LastItem::of(&item);
-            let Some(item) = self.expand(*origin, item) else { continue };
             if !item.is_well_formed(self.incident) {
                 self.counters.items_malformed += 1;
             } else if !item.is_authorised(self.incident, origin.peer) {
@@ -90,15 +89,5 @@ impl Framing<'_> {
             self.disown(origin);
         }
         Ok(Some(received))
-    }
-
-    /// A brief that can't be read is not acknowledged, so it comes again in full.
-    fn expand(&mut self, origin: Origin, item: Item) -> Option<Item> {
-        let (Item::Brief(brief), Some(frame)) = (&item, origin.frame) else { return Some(item) };
-        let expanded = self.peers.get(&origin.peer)?.exchange.as_ref()?.preludes.expand(frame, brief.clone());
-        if expanded.is_none() && !self.endpoint.session_mut(origin.peer)?.disown(frame) {
-            self.counters.items_malformed += 1;
-        }
-        expanded
     }
 }

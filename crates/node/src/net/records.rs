@@ -8,7 +8,7 @@ use crate::disk::Saver;
 use crate::peer::Exchange;
 use crate::peer::{Class, Key, Part};
 use crate::replica::{Call, LastMove, Replica};
-use crate::sync::{Custody, Hearsay, Preludes, bare, dates_item, mayday_ages_item};
+use crate::sync::{Custody, Hearsay, bare, dates_item, mayday_ages_item};
 use crate::telemetry::{Recent, encode_samples};
 use crate::wire::{Age, Dating, Item, Signed, Stay, Whereabouts};
 
@@ -21,7 +21,6 @@ pub struct Records<'a> {
     pub recent: &'a Recent,
     pub custody: &'a Custody,
     pub saver: &'a Saver,
-    pub preludes: &'a Preludes,
     pub hearsay: &'a Hearsay,
     pub now: Time,
     /// Whether that neighbour is our upstream.
@@ -80,7 +79,6 @@ impl Records<'_> {
         Some(match key {
             Key::Advert => Item::Advert { version: exchange.ours.0, advert: exchange.ours.1.clone() },
             Key::Message(serial) => Item::Message { serial, message: exchange.outbox.message(now, serial)? },
-            Key::Prelude(slot) => Item::Prelude(self.preludes.get(slot)?),
             Key::Command(id, part) => self.command(exchange, id, part)?,
             Key::Receipts(id, rung) => Item::Receipts { id, rung, devices: self.receipts(exchange, id, rung)? },
             Key::Answer(id, device) => {

@@ -140,15 +140,13 @@ impl Framing<'_> {
         let audience = if leads_up { Audience::Above } else { Audience::Below };
         let report =
             turn.has_presence.then(|| self.presence.report(self.replica, now, exchange, audience, turn.is_lossy));
-        let (replica, recent, saver, preludes) =
-            (self.replica, self.replicator.recent(), self.saver, self.replicator.preludes());
+        let (replica, recent, saver) = (self.replica, self.replicator.recent(), self.saver);
         let room_bytes = usize::from(self.incident.settings.radio.mtu) - session.overhead_bytes();
         let records = Records {
             replica,
             recent,
             custody: self.replicator.custody(),
             saver,
-            preludes,
             hearsay: self.replicator.hearsay(),
             now,
             is_upstream: role.is_upstream,

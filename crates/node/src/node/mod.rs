@@ -91,7 +91,7 @@ impl Node {
             tick_at: started_at + random.random_range(0..TICK),
             views: Views::new(started_at),
             own: found.own,
-            replicator: Replicator::new(&found.replica, found.recent, &seed, &mut random, started_at),
+            replicator: Replicator::new(&found.replica, found.recent, &mut random, started_at),
             presence: Presence::default(),
             progress: Progress::new(&incident.tree, me),
             route: Route::default(),

@@ -18,8 +18,6 @@ pub enum Part {
 pub enum Key {
     Advert,
     Message(u32),
-    /// The prelude in this slot.
-    Prelude(u8),
     /// That `ic` has this mayday.
     Confirmation(EventId),
     Summary(NodeId),

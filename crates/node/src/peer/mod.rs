@@ -21,7 +21,7 @@ use crate::net::Sent;
 use crate::presence::PresenceOnLink;
 use crate::recovery::Fence;
 use crate::replica::Interest;
-use crate::sync::{GapsOwed, OwedStarts, PreludesOnLink, Resync, Strays};
+use crate::sync::{GapsOwed, OwedStarts, Resync, Strays};
 use crate::telemetry::{Receiver, Sender};
 use crate::wire::Advert;
 use echelon_link::Endpoint;
@@ -73,7 +73,6 @@ pub struct Exchange {
     /// The hearsay that the peer has asked about, and that we can't yet vouch for either.
     pub doubted: Numbers,
     pub presence: PresenceOnLink,
-    pub preludes: PreludesOnLink,
     pub telemetry: Sender,
     pub readings: Receiver,
     /// The devices of a readings item that went in pieces.

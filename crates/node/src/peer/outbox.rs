@@ -113,11 +113,9 @@ impl Outbox {
         self.cut.iter().map(|&(class, key, _)| (class, key)).chain(self.unread.iter().copied())
     }
 
-    /// Drops every record. Adverts, messages and preludes belong to the session, and stay.
+    /// Drops every record. Adverts and messages belong to the session, and stay.
     pub fn drop_records(&mut self) {
-        for ((class, _), _) in
-            self.keys.extract_if(.., |(_, key), _| !matches!(key, Key::Advert | Key::Message(_) | Key::Prelude(_)))
-        {
+        for ((class, _), _) in self.keys.extract_if(.., |(_, key), _| !matches!(key, Key::Advert | Key::Message(_))) {
             self.counts[class as usize] -= 1;
         }
         self.receipts.clear();

@@ -51,7 +51,6 @@ impl Replicating<'_> {
                 let Stay { length, is_exact } = stay.unwrap_or_default();
                 self.merge_card(device, &card, LastMove { by: built_by - length.span(), is_exact }, source);
             }
-            Item::Prelude(prelude) => self.receive_prelude(peer, origin.frame.ok_or(Malformed)?, prelude),
 
             Item::Amendment(amendment) => self.receive_amendment(&amendment, peer),
             Item::Holdings { track, criticals, is_answer } => self.receive_holdings(peer, track, &criticals, is_answer),
@@ -114,12 +113,7 @@ impl Replicating<'_> {
                 }
             }
             // These are for other parts, or should have been expanded.
-            Item::Advert { .. }
-            | Item::Presence(_)
-            | Item::Readings(_)
-            | Item::Brief(_)
-            | Item::NextCard(_)
-            | Item::NextItem(_) => {
+            Item::Advert { .. } | Item::Presence(_) | Item::Readings(_) | Item::NextCard(_) | Item::NextItem(_) => {
                 return Err(Malformed);
             }
         }

@@ -11,6 +11,7 @@ use rand_chacha::ChaCha8Rng;
 use super::allowance::UnfoundedReceipts;
 use super::arrival::Arrival;
 use super::clashes::Clashes;
+use super::compact;
 use super::custody::Custody;
 use super::floods::Floods;
 use super::hearsay::Hearsay;
@@ -20,7 +21,6 @@ use super::outstanding::Outstanding;
 use super::parked::Parked;
 use super::reopening::RecentCommands;
 use super::starts::Crowded;
-use super::{Preludes, compact};
 use crate::change::{Change, Changes};
 use crate::counters::Counters;
 use crate::disk::Saver;
@@ -36,7 +36,6 @@ use echelon_crdt::TrackId;
 
 pub struct Replicator {
     // Commands.
-    pub(super) preludes: Preludes,
     pub(super) recent_commands: RecentCommands,
     pub(super) unfounded: UnfoundedReceipts,
     pub(super) missing: Missing,
@@ -68,9 +67,8 @@ pub struct Replicator {
 }
 
 impl Replicator {
-    pub fn new(replica: &Replica, recent: Recent, seed: &[u8; 32], random: &mut ChaCha8Rng, now: Time) -> Self {
+    pub fn new(replica: &Replica, recent: Recent, random: &mut ChaCha8Rng, now: Time) -> Self {
         Self {
-            preludes: Preludes::new(blake3::derive_key("echelon 2 preludes", seed)),
             recent_commands: RecentCommands::default(),
             unfounded: UnfoundedReceipts::recount(replica),
             missing: Missing::default(),
@@ -100,10 +98,6 @@ impl Replicator {
 
     pub fn possible_targets(&self, id: CommandId) -> Option<&IdSet> {
         self.possible_targets.get(&id)
-    }
-
-    pub fn preludes(&self) -> &Preludes {
-        &self.preludes
     }
 
     pub fn recent(&self) -> &Recent {
@@ -168,7 +162,6 @@ impl Replicating<'_> {
             self.mend_own_tracks();
         }
         self.publish_summaries();
-        self.review_preludes();
         self.review_names();
         self.review_criticals();
         self.review_maydays();

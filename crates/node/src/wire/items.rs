@@ -10,7 +10,7 @@ use echelon_incident::{Amendment, NodeId};
 use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
 
-use super::{Brief, NextCard, NextItem, Prelude, Report, Word};
+use super::{NextCard, NextItem, Report, Word};
 use crate::replica::Guests;
 
 /// A span of time in eighths of a second.
@@ -267,9 +267,6 @@ pub enum Item {
         stay: Option<Stay>,
     },
     Presence(Report),
-    Prelude(Prelude),
-    /// It is checked once it has been made a `Command` again.
-    Brief(Brief),
     /// With `Item::RUNS_MAX` runs, it says nothing of the events after them.
     Holdings {
         track: TrackId,
@@ -308,7 +305,7 @@ pub enum Item {
         least_ages: Vec<(u32, Age)>,
         is_question: bool,
     },
-    /// Like a brief, it is checked as a `Command`.
+    /// It is checked once it has been made whole again.
     NextItem(NextItem),
     Gap {
         stream: StreamId,

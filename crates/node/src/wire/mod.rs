@@ -2,14 +2,12 @@
 
 mod items;
 mod next_item;
-mod prelude;
 mod presence;
 mod vetting;
 mod word;
 
 pub use items::*;
 pub use next_item::{LastItem, NextCard, NextItem};
-pub use prelude::{Brief, Prelude};
 pub use presence::{Ago, Report};
 pub use word::{Challenge, Word};
 

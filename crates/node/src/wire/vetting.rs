@@ -74,8 +74,7 @@ impl Item {
             Self::Card { device, card, .. } => {
                 tree.is_device(*device) && card.fits(tree) && card.capabilities.value.fits(catalogue.capabilities.len())
             }
-            Self::Prelude(prelude) => prelude.slot(tree).is_some(),
-            Self::Brief(_) | Self::NextCard(_) | Self::NextItem(_) => true,
+            Self::NextCard(_) | Self::NextItem(_) => true,
             Self::Presence(report) => report.sets().all(are_devices),
             Self::Watermark { units, .. } => are_units(units),
             Self::Summary { unit, totals, .. } => {
@@ -128,8 +127,6 @@ impl Item {
                 *device == sender
             }
             Self::Presence(_)
-            | Self::Prelude(_)
-            | Self::Brief(_)
             | Self::NextCard(_)
             | Self::NextItem(_)
             | Self::Summary { .. }

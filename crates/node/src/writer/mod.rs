@@ -30,7 +30,7 @@ use crate::wire::Section;
 /// All that a draft is made from. It can change neither the replica nor the disk.
 pub struct Drafting<'a> {
     pub own: &'a mut Own,
-    /// It is told which commands the inbox waits for, and gives up a prelude's nonce for each order signed with it.
+    /// It is told which commands the inbox waits for.
     pub replicator: &'a mut Replicator,
     pub lookup: Lookup<'a>,
     pub credentials: &'a Credentials,

@@ -28,8 +28,6 @@ use ed25519_dalek::Signature;
 const MOVERS_MAX: u64 = 2_500;
 /// How many earlier moves a reassignment names. Only their ages put it after any others.
 const NAMED_MAX: usize = 128;
-/// Each prelude costs a device about 350 B of air.
-const BYSTANDERS_MAX: u64 = 250;
 
 impl Drafting<'_> {
     pub(super) fn draft_write(&self, draft: &mut Draft, request: &Request) -> Outcome<Reply> {
@@ -169,7 +167,7 @@ impl Drafting<'_> {
             .map_or_else(|| self.replicator.issuing(self.replica, self.me, self.incarnation).next(), follow);
         draft.last_issued = Some(id);
         let header = Header { target, expires_s: command.expires_s, after };
-        let signature = self.sign_command(id, &header, &action, &command.text);
+        let signature = Statement::Command(id, &header, &action, &command.text).sign(self.signing_key);
         let body = Some(Arc::new(Body { action, text: command.text.clone(), signature }));
         let entry = Entry { body, ..Entry::new(header, IssuedAt::Known(self.now)) };
         let mut receipts = Receipts::default();
@@ -256,18 +254,6 @@ impl Drafting<'_> {
         draft.own.writes.push(put_receipts(id, receipts));
         draft.own.effects.push(Effect::Receipt(id, rung));
         Ok(Answered { id: self.command_name(id), reply })
-    }
-
-    /// The next prelude goes to everyone under us, so an order that leaves out many of them is not worth it.
-    fn sign_command(&self, id: CommandId, header: &Header, action: &Action, text: &str) -> Signature {
-        let statement = Statement::Command(id, header, action, text);
-        let size = |node| self.replica.members(node).len();
-        let (reached, all) = (size(header.target), size(self.me));
-        let is_worth_it = *action == Action::Evacuate && all - reached.min(all) <= reached.max(BYSTANDERS_MAX);
-        match is_worth_it.then(|| self.replicator.preludes().take_nonce(self.now)).flatten() {
-            Some(nonce) => statement.sign_with(self.signing_key, nonce),
-            None => statement.sign(self.signing_key),
-        }
     }
 
     /// For a command that is being issued. A disk that has never caught up has everyone at home, which is worth nothing.

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use crate::support::*;
-use echelon_api::RepeatReason;
+use echelon_api::{NewCommand, RepeatReason};
 use echelon_crdt::{CommandId, Header, StreamId};
 use echelon_incident::NodeId;
 use echelon_node::wire::{Advert, Age, Attachment, Dating, Item, Message, Signed};
@@ -132,4 +132,28 @@ fn it_cannot_say_that_an_issuer_above_has_lost_a_command() {
         }
         assert_eq!(cluster.at(ELSEWHERE_IN_THE_TREE).doubt_of(&later), Some(RepeatReason::OrderUnknown), "seed {seed}");
     }
+}
+
+/// The nonce's half of the signature on an evacuation, as a crew hears it. Every call resumes the same memory, as the
+/// same seed brings `ic` to the same state.
+fn nonce_after_resuming(text: &str) -> [u8; 32] {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    let mut relay = Captured::take(&mut cluster, CREW);
+    relay.link(&mut cluster, STRIKE);
+    relay.run_for(&mut cluster, 30 * SECOND);
+    cluster.at("ic").issue(NewCommand { text: text.to_owned(), ..evacuation("ic") });
+    let nonce = |relay: &Captured| {
+        relay.heard.iter().find_map(|(_, item)| match item {
+            Item::Command { signed: Signed::Body(body), .. } => Some(*body.signature.r_bytes()),
+            _ => None,
+        })
+    };
+    relay.expect(&mut cluster, "it hears the order", |relay, _| nonce(relay).is_some());
+    nonce(&relay).unwrap()
+}
+
+/// Two signatures with one nonce give away the key.
+#[test]
+fn memory_that_is_resumed_twice_signs_no_two_orders_with_one_nonce() {
+    assert_ne!(nonce_after_resuming("go north"), nonce_after_resuming("go south"));
 }

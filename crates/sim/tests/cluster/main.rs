@@ -7,7 +7,6 @@ mod api_sight;
 mod api_waking;
 mod api_writes;
 mod authentic;
-mod authentic_brief;
 mod authentic_relay;
 mod authentic_roster;
 mod bad_links;

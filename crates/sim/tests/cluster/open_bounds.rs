@@ -1,10 +1,9 @@
 //! Bounds that are missing, and what a stranger or a captured node can still do. Each test is expected to fail.
 
-use echelon_api::NewCommand;
 use echelon_crdt::{Clearing, IdSet, Receipts};
 use echelon_incident::NodeId;
-use echelon_node::wire::{Advert, Attachment, Item, Signed};
-use echelon_sim::{Cluster, SECOND, StartDisk};
+use echelon_node::wire::{Advert, Attachment, Item};
+use echelon_sim::{Cluster, StartDisk};
 
 use crate::maydays::{critical, expect_open, list};
 use crate::support::*;
@@ -117,35 +116,4 @@ fn open_an_emptied_crew_passes_on_nothing_from_a_radio_that_was_revoked() {
     cluster.heal();
     cluster.run_for(2 * MINUTE);
     assert!(!cluster.at("ic").has_critical(&event), "bug K37");
-}
-
-/// The nonce's half of the signature on an evacuation, as a crew hears it. Every call resumes the same memory, as the
-/// same seed brings `ic` to the same state.
-fn nonce_after_resuming(text: &str) -> [u8; 32] {
-    let mut cluster = Cluster::ready("1x1x1x1", 1);
-    let mut relay = Captured::take(&mut cluster, CREW);
-    relay.link(&mut cluster, STRIKE);
-    relay.run_for(&mut cluster, 30 * SECOND);
-    cluster.at("ic").issue(NewCommand { text: text.to_owned(), ..evacuation("ic") });
-    let nonce = |relay: &Captured| {
-        let mut sent_ahead = None;
-        relay.heard.iter().find_map(|(_, item)| match item {
-            Item::Prelude(prelude) if prelude.issuer == NodeId::IC => {
-                sent_ahead = Some(prelude.nonce);
-                None
-            }
-            Item::Brief(_) => sent_ahead,
-            Item::Command { signed: Signed::Body(body), .. } => Some(*body.signature.r_bytes()),
-            _ => None,
-        })
-    };
-    relay.expect(&mut cluster, "it hears the order", |relay, _| nonce(relay).is_some());
-    nonce(&relay).unwrap()
-}
-
-/// Two signatures with one nonce give away the key.
-#[test]
-#[should_panic(expected = "bug K38")]
-fn open_memory_that_is_resumed_twice_signs_no_two_orders_with_one_nonce() {
-    assert_ne!(nonce_after_resuming("go north"), nonce_after_resuming("go south"), "bug K38");
 }

@@ -1,9 +1,9 @@
-//! What is urgent does not wait for routes to be found again, and is kept short.
+//! What is urgent does not wait for routes to be found again.
 
 mod detours;
 
 use crate::support::*;
-use echelon_api::{EntryType, NewCommand, NodeState};
+use echelon_api::{EntryType, NodeState};
 use echelon_sim::{Cluster, SECOND, StartDisk};
 use rand::SeedableRng;
 use rand::distr::{Alphanumeric, SampleString};
@@ -43,45 +43,6 @@ fn so_does_an_order_that_follows_many_for_the_units_around_it() {
                 cluster.run_for(4 * SECOND);
             }
         }
-    }
-}
-
-/// The size of the first packet that `ic` sends once the order is issued, among those that can hold one.
-fn order_bytes(cluster: &mut Cluster, command: NewCommand) -> usize {
-    let mut order = String::new();
-    let sent = cluster.capture(|cluster| {
-        order = cluster.at("ic").issue(command);
-        assert!(cluster.run_until(MINUTE, |cluster| !cluster.at(DEVICE).entries_for(&order).is_empty()));
-    });
-    let ends = (cluster.id("ic"), cluster.id("d1"));
-    let mut sizes = sent.iter().filter(|sent| (sent.from, sent.to) == ends).map(|sent| sent.bytes.len());
-    sizes.find(|&size| size > 40).expect("the order left ic")
-}
-
-#[test]
-fn an_evacuation_is_shorter_for_its_prelude_and_arrives_without_one_too() {
-    let mut cluster = Cluster::ready("1x1x2x2", 1);
-    cluster.run_for(MINUTE);
-    let brief = order_bytes(&mut cluster, evacuation("ic"));
-    // The next prelude has not been made yet.
-    let full = order_bytes(&mut cluster, evacuation("ic"));
-    assert!(cluster.at(DEVICE).inbox().iter().all(|entry| entry.entry_type == EntryType::Applied));
-    assert!(brief + 32 <= full, "{brief} B and {full} B");
-
-    // A prelude from before a restart is of no use, and does no harm.
-    let old = cluster.snapshot("ic");
-    cluster.run_for(10 * SECOND);
-    // After a lost disk, the next header may name a command that has come back since.
-    for (disk, naming) in [(StartDisk::Kept, 0), (old, 14)] {
-        cluster.restart("ic", disk);
-        order_bytes(&mut cluster, evacuation("ic"));
-        cluster.run_for(MINUTE);
-        assert!(order_bytes(&mut cluster, evacuation("ic")) + 32 <= full + naming);
-    }
-    cluster.run_for(5 * SECOND);
-    assert!(order_bytes(&mut cluster, evacuation("ic")) + 32 <= full);
-    for node in ["d1", STRIKE, CREW, DEVICE] {
-        assert_eq!(cluster.at(node).counter("signatures_refused"), 0, "{node}");
     }
 }
 
