@@ -13,7 +13,7 @@ use crate::link::{Dialling, Link};
 use crate::marks::{Mark, Marks, mark_of};
 use crate::offers::Offer;
 use crate::packet::{Digest, Packet, ShortNumber, digest, header_bytes};
-use crate::retry::HandshakeRetries;
+use crate::retry::{Asking, HandshakeRetries};
 use crate::session::{Frame, Session, Unreadable};
 use crate::terms::{Cause, Mismatch, Terms};
 use crate::{SECOND, Time};
@@ -233,9 +233,14 @@ impl<T> Endpoint<T> {
         }
         // A welcome that is being repeated must go on.
         if !offer.is_some_and(|offer| offer.session.is_opening(now)) {
-            self.retries.begin(now, from, (number.expand(0) as u8, 0), &reset);
+            let (is_proved, number) = (self.has_heard_at(from), number.expand(0) as u8);
+            self.retries.begin(now, Asking { from, is_proved, bytes: sealed.len(), number, first_gap: 0 }, &reset);
         }
         Some(reset)
+    }
+
+    fn has_heard_at(&self, address: SocketAddr) -> bool {
+        self.links.values().any(|link| link.address == Some(address))
     }
 
     fn count_unheeded(&mut self, from: SocketAddr) -> u32 {
@@ -257,7 +262,7 @@ impl<T> Endpoint<T> {
             let may_quote = |marks: &Marks| marks.has(mark) || (marks.have_overflowed() && link.address == Some(from));
             link.session.as_ref().is_some_and(|session| may_quote(&session.marks))
         };
-        let is_from_peer = self.links.values().any(|link| link.address == Some(from));
+        let is_from_peer = self.has_heard_at(from);
         match self.links.iter_mut().find(|(_, link)| is_meant(link)) {
             Some((&peer, link)) => {
                 if link.doubt(now) {
@@ -281,7 +286,9 @@ impl<T> Endpoint<T> {
             return Incoming::Refused(Refusal::Stranger, self.hint(from, Packet::Terms(&self.terms.to_bytes()), hello));
         };
         let answer = Transmit { peer, heard_at: Some(from), bytes: Packet::Welcome(&welcome).to_bytes() };
-        self.retries.begin(now, from, (copies, copies), &answer);
+        let asking =
+            Asking { from, is_proved: self.has_heard_at(from), bytes: hello.len(), number: copies, first_gap: copies };
+        self.retries.begin(now, asking, &answer);
         Incoming::Answer(answer)
     }
 

@@ -1,6 +1,9 @@
 //! An answer to a packet outside any session is sent again unasked for a while. On a link that passes one packet in
 //! twenty, waiting to be asked again would take four hundred tries. On a slow link, that many would fill the queue. The
 //! gaps in the numbers of the packets that ask tell which it is.
+//!
+//! Anyone can send such a packet in another's name. So an address at which no neighbour has been heard gets only a few
+//! times the bytes that have come from it.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -24,6 +27,20 @@ const LOSSY_PERIOD: Time = 80 * MILLISECOND;
 /// A lossy link may be slow too, and its queue then keeps the peer asking. So only this much of one answer goes so fast.
 const HURRIED_BYTES: usize = 8_000;
 
+/// As in QUIC (RFC 9000, section 8.1).
+const AMPLIFICATION_MAX: usize = 3;
+
+/// A packet that has been answered.
+pub struct Asking {
+    pub from: SocketAddr,
+    /// Whether a neighbour's frame last came from there.
+    pub is_proved: bool,
+    pub bytes: usize,
+    pub number: u8,
+    /// How many are taken to have been lost, if it is the first to come.
+    pub first_gap: u8,
+}
+
 struct Retry {
     answer: Transmit,
     /// When it was last asked for, and the low seven bits of that packet's number.
@@ -31,6 +48,14 @@ struct Retry {
     period: Time,
     next_at: Time,
     sent_bytes: usize,
+    /// What an unproved address may still be sent.
+    credit_bytes: Option<usize>,
+}
+
+impl Retry {
+    fn is_covered(&self) -> bool {
+        self.credit_bytes.is_none_or(|credit| credit >= self.answer.bytes.len())
+    }
 }
 
 fn air_bytes(answer: &Transmit, to: SocketAddr) -> usize {
@@ -45,9 +70,9 @@ fn gentle_period(air_bytes: usize) -> Time {
 pub struct HandshakeRetries(BTreeMap<SocketAddr, Retry>);
 
 impl HandshakeRetries {
-    /// The caller has just sent `answer`, to a packet with this number. If it is the first to come, `first_gap` are
-    /// taken to have been lost.
-    pub fn begin(&mut self, now: Time, to: SocketAddr, (number, first_gap): (u8, u8), answer: &Transmit) {
+    /// The caller has just sent `answer`.
+    pub fn begin(&mut self, now: Time, asking: Asking, answer: &Transmit) {
+        let Asking { from: to, is_proved, bytes, number, first_gap } = asking;
         let gentle = gentle_period(air_bytes(answer, to));
         let running = self.0.get(&to).filter(|retry| Packet::are_alike(&retry.answer.bytes, &answer.bytes));
         let gap = running.map_or(first_gap, |retry| number.wrapping_sub(retry.asked.1) & 0x7f);
@@ -58,8 +83,11 @@ impl HandshakeRetries {
         };
         let next_at = now + if running.is_some() { period } else { period.min(FIRST_AFTER) };
         let sent_bytes = running.map_or(0, |retry| retry.sent_bytes);
+        let earned = running.and_then(|retry| retry.credit_bytes).unwrap_or(0) + AMPLIFICATION_MAX * bytes;
+        let credit_bytes = (!is_proved).then(|| earned.saturating_sub(answer.bytes.len()));
+        let retry = Retry { answer: answer.clone(), asked: (now, number), period, next_at, sent_bytes, credit_bytes };
         if self.0.len() < ADDRESSES_MAX || self.0.contains_key(&to) {
-            self.0.insert(to, Retry { answer: answer.clone(), asked: (now, number), period, next_at, sent_bytes });
+            self.0.insert(to, retry);
         }
     }
 
@@ -76,12 +104,13 @@ impl HandshakeRetries {
     }
 
     pub fn due(&self) -> Option<Time> {
-        self.0.values().map(|retry| retry.next_at).min()
+        self.0.values().filter(|retry| retry.is_covered()).map(|retry| retry.next_at).min()
     }
 
     pub fn poll(&mut self, now: Time) -> Option<Transmit> {
         self.0.retain(|_, retry| now - retry.asked.0 < LASTS);
-        let (&to, retry) = self.0.iter_mut().find(|(_, retry)| retry.next_at <= now)?;
+        let (&to, retry) = self.0.iter_mut().find(|(_, retry)| retry.is_covered() && retry.next_at <= now)?;
+        retry.credit_bytes.iter_mut().for_each(|credit| *credit -= retry.answer.bytes.len());
         let air_bytes = air_bytes(&retry.answer, to);
         retry.sent_bytes += air_bytes;
         let least = if retry.sent_bytes < HURRIED_BYTES { 0 } else { gentle_period(air_bytes) };

@@ -185,7 +185,10 @@ fn a_reset_is_repeated_unasked_only_as_often_as_the_loss_calls_for() {
         pair.run_for(20 * SECOND);
         let mut restarted = endpoint(NODES[CREW], 9);
         for number in [1, 1 + gap] {
-            restarted.receive(0, address(DEVICE), &pair.sides[DEVICE].sent[number].packet);
+            // Full frames, so that the loss sets the number of repeats, and not the bytes that they have earned.
+            let mut packet = pair.sides[DEVICE].sent[number].packet.clone();
+            packet.resize(240, 0);
+            restarted.receive(0, address(DEVICE), &packet);
         }
         (0..1_000).filter_map(|step| restarted.poll_retry(step * 10 * MILLISECOND)).count()
     };

@@ -121,7 +121,8 @@ impl<'a> Composer<'a> {
     }
 
     /// For a silent link: the first of what is urgent, so that the first frame across is of use by itself.
-    pub fn probe(&mut self) {
+    /// A link that is still alive may have faded only towards us, so failing that it takes the head of the roster class.
+    pub fn probe(&mut self, is_alive: bool) {
         let outbox = &mut self.exchange.outbox;
         let orders: Vec<_> = outbox.queued(Class::Orders).take(KEYS_MAX).map(|key| (Class::Orders, key)).collect();
         // Only one, as shorter probes go more often.
@@ -129,7 +130,10 @@ impl<'a> Composer<'a> {
             let queued = outbox.queued(class).next();
             Some((class, queued.or_else(|| outbox.next_waiting(class))?))
         });
-        self.add_until_cut(orders.into_iter().chain(urgent));
+        if self.add_until_cut(orders.into_iter().chain(urgent)).is_none() && is_alive {
+            let roster: Vec<_> = self.exchange.outbox.queued(Class::Roster).take(KEYS_MAX).collect();
+            self.add_until_cut(roster.into_iter().map(|key| (Class::Roster, key)));
+        }
     }
 
     /// For a lossy link: the keys that are due first. An evacuation takes its issuer's earlier commands with it.

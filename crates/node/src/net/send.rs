@@ -157,7 +157,7 @@ impl Framing<'_> {
         match turn.carries {
             Carries::Nothing => {}
             Carries::Deadlines => composer.add_by_deadline(),
-            Carries::Probe => composer.probe(),
+            Carries::Probe => composer.probe(role.is_alive),
             Carries::Records(lead) => composer.fill(lead, turn.repeats_criticals, turn.is_lossy),
         }
         let (payload, ask, token) = composer.finish(turn.is_bulk);

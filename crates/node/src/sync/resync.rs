@@ -60,10 +60,12 @@ impl Round {
         self.unasked.insert((Section::Orders, EVERYTHING.start, EVERYTHING.end, true));
     }
 
+    fn has_taken_all(&self) -> bool {
+        Section::PICTURE.iter().all(|section| self.finished.contains(section)) && !self.awaits_cards
+    }
+
     fn is_level(&self) -> bool {
-        Section::PICTURE.iter().all(|section| self.finished.contains(section))
-            && self.pushed.is_empty()
-            && !self.awaits_cards
+        self.has_taken_all() && self.pushed.is_empty()
     }
 
     /// The verdict on an empty range waits for the cards that the upstream has queued.
@@ -106,6 +108,11 @@ pub struct Resync {
 }
 
 impl Resync {
+    /// Whether we have the upstream's commands and roster, though it may not yet have ours.
+    pub fn has_taken_all(&self) -> bool {
+        self.is_level || self.round.as_ref().is_some_and(Round::has_taken_all)
+    }
+
     /// Another round, once any that is under way has ended.
     pub fn again(&mut self) {
         self.urgent = true;

@@ -25,7 +25,7 @@ const ASKED_MAX: usize = 48;
 pub struct Strays {
     unasked: BTreeSet<StreamId>,
     asked: BTreeSet<StreamId>,
-    /// Whether we have looked for them since the link became level. Until then, more may appear.
+    /// Whether we have looked for them since we have had the upstream's commands and roster. Until then, more may appear.
     is_surveyed: bool,
     /// The side for which we last looked before that.
     previewed_for: Vec<NodeId>,
@@ -88,18 +88,18 @@ impl Replicating<'_> {
         }
         let (replica, interest) = (&self.replica, &self.route.interest);
         let Some(Peer { is_upstream, exchange: Some(exchange), .. }) = self.peers.get_mut(&id) else { return };
-        let (strays, is_level) = (&mut exchange.strays, exchange.resync.is_level);
+        let (strays, has_taken_all) = (&mut exchange.strays, exchange.resync.has_taken_all());
         let found = || {
             let held = replica.commands().iter();
             held.filter(|&(&id, entry)| interest.stray_part(replica, id, entry).is_some()).map(|(id, _)| id.stream)
         };
-        if !std::mem::replace(&mut strays.is_surveyed, is_level) && is_level {
+        if !std::mem::replace(&mut strays.is_surveyed, has_taken_all) && has_taken_all {
             strays.unasked.extend(found());
             self.changes.push_back(Change::Level);
         }
         // The way up is mostly idle until then. It takes only those of issuers beside the upstream, which may be about to
         // get the others, or their cancellations, from where they belong.
-        if *is_upstream && !is_level && !self.is_device && strays.previewed_for != interest.tops() {
+        if *is_upstream && !has_taken_all && !self.is_device && strays.previewed_for != interest.tops() {
             strays.previewed_for = interest.tops().to_vec();
             let tree = replica.tree();
             let is_foreign = |issuer| !tree.contains(issuer, id) && !tree.contains(id, issuer);

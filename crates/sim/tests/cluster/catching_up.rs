@@ -1,7 +1,7 @@
 //! A node that has lost its disk is not ready until it has what its neighbours hold, whatever interrupts it.
 
 use crate::support::*;
-use echelon_api::{EntryType, NewCommand};
+use echelon_api::{EntryType, NewCommand, Request};
 use echelon_radio::LinkOverride;
 use echelon_scenario::CutDirection;
 use echelon_sim::{Cluster, MILLISECOND, Micros, SECOND, StartDisk};
@@ -185,4 +185,19 @@ fn a_unit_does_not_wait_for_a_neighbour_that_turns_to_it_long_after_its_start() 
     cluster.cut_uplink("d2", CutDirection::Both);
     let is_ready = cluster.run_until(5 * MINUTE, |cluster| cluster.at("d1").is_ready());
     assert!(is_ready && cluster.at("d1").counter("held_commands") < 550, "it waited for all of the other's commands");
+}
+
+#[test]
+fn a_card_goes_up_though_the_link_has_faded_the_other_way() {
+    for seed in 1..=4 {
+        let mut cluster = Cluster::ready("1x1x1x1", seed);
+        cluster.run_for(MINUTE);
+        cluster.cut_uplink(DEVICE, CutDirection::Down);
+        // The first is never acknowledged, so the link counts as silent before the second.
+        for medic in [1, 2] {
+            cluster.at(DEVICE).call(Request::SetCapabilities([("medic".to_owned(), medic)].into())).unwrap();
+            cluster.run_for(4 * SECOND);
+        }
+        assert_eq!(cluster.at(CREW).member(DEVICE).capabilities["medic"], 2, "seed {seed}");
+    }
 }

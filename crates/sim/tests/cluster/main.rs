@@ -58,6 +58,7 @@ mod season;
 mod slow_disks;
 mod spare_paths;
 mod stale;
+mod strangers;
 mod strays;
 #[path = "../support/mod.rs"]
 mod support;

@@ -88,20 +88,6 @@ fn open_a_captured_relay_cannot_clear_a_mayday_in_its_caller_s_name() {
 }
 
 #[test]
-#[should_panic(expected = "bug K36")]
-fn open_a_stranger_s_packet_draws_at_most_three_times_its_bytes() {
-    let mut cluster = Cluster::ready("1x1x1x1", 1);
-    // It looks like a frame of a session that the crew does not have.
-    let packet = vec![0x40; 24];
-    let sent = cluster.capture(|cluster| {
-        cluster.inject(ELSEWHERE, cluster.id(CREW), packet.clone());
-        cluster.run_for(MINUTE);
-    });
-    let drawn: usize = sent.iter().filter(|it| it.to == ELSEWHERE).map(|it| it.bytes.len()).sum();
-    assert!(drawn <= 3 * packet.len(), "bug K36: {} B drew {drawn} B", packet.len());
-}
-
-#[test]
 #[should_panic(expected = "bug K37")]
 fn open_an_emptied_crew_passes_on_nothing_from_a_radio_that_was_revoked() {
     let mut cluster = Cluster::ready("1x1x1x1", 1);
