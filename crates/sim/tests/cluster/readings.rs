@@ -202,9 +202,12 @@ fn worst_of_an_outage(cluster: &mut Cluster, relay: &str, winds: [f64; 5]) -> Ve
 
 #[test]
 fn a_range_has_the_worst_of_its_own_events() {
-    for (seed, relay) in (1..).zip([CREW, STRIKE, "d1", "ic"]) {
-        let mut cluster = Cluster::ready("1x1x1x1", seed);
-        assert_eq!(worst_of_an_outage(&mut cluster, relay, [10.0, 30.0, 10.0, 20.0, 10.0]), [30.0], "{relay}");
+    for relay in [CREW, STRIKE, "d1", "ic"] {
+        let run =
+            |seed| worst_of_an_outage(&mut Cluster::ready("1x1x1x1", seed), relay, [10.0, 30.0, 10.0, 20.0, 10.0]);
+        // In some runs the reports all come whole, and leave no range.
+        let runs: Vec<Vec<f64>> = (1..=8).map(run).filter(|worst| !worst.is_empty()).collect();
+        assert!(!runs.is_empty() && runs.iter().all(|worst| *worst == [30.0]), "{relay}: {runs:?}");
     }
 }
 
