@@ -16,7 +16,7 @@ back, so the only lever left was the size of the frame, 172 B.
 | half the signature sent ahead | 125 | a second flood after each evacuation, 60 B/s a device at one order in 5 s |
 | text predicted from a page of radio traffic | 103 | about 150 us to pack or unpack; the last result is kept |
 
-**The prelude.** An Ed25519 signature is a nonce's public point and a response. The point doesn't depend on the message, so the
+**The prelude,** which [was taken out again](bugs/K38-resumed-memory-repeats-nonces.md). An Ed25519 signature is a nonce's public point and a response. The point doesn't depend on the message, so the
 issuer can publish it early. What a device checks is an ordinary signature, so disks and older commands are untouched. It is
 purely a dictionary of one link: a sender shortens an order only if that peer has acknowledged the same prelude.
 

@@ -50,6 +50,27 @@ The last column was measured with the first two rows of the next section still i
 - Returning from the detour as soon as it was level. The word of whom the upstream has heard comes just afterwards, and 33312 gained nothing.
 - Asking about every leaf at once, judged on paper: 45 probes take as long as the round trip that they save.
 
+## Fades
+
+Scenario 7604 was late again after an unrelated change, and in 1 of 20 other draws. Its links fade for a second at a time, each way by itself. In the trace, a division
+heard nothing from `ic` for 10 s. Eleven of its own probes crossed meanwhile, but none had the advert that `ic` was waiting for. There are two more changes:
+
+- While a silent link is alive, a probe with nothing urgent to carry takes the head of the roster class.
+- Strays are looked for as soon as the upstream's records have come, and not once it has acknowledged ours.
+
+The table has the time from the start of `ic` until its summary had reached every node, in 24 draws. The standard error of a mean is about 1.2 s.
+
+| change | mean, s | draws over 55 s |
+| --- | ---: | ---: |
+| none | 49.8 | 5 |
+| probes carry the roster class | 47.9 | 1 |
+| **and strays are looked for sooner** | **46.2** | **2** |
+| and a new session inherits the copies of commands | 45.5 | 2 |
+| and no link counts as silent for 5 s | 47.5 | 2 |
+
+The last two gained nothing that we could tell from chance, and are out. About a dozen round trips still follow one another, so a draw can still be late.
+`catching_up::a_card_goes_up_though_the_link_has_faded_the_other_way` tests the first change, and the second has no test of its own.
+
 ## What is left
 A unit whose uplink keeps failing can stay stale for over 60 s on half-duplex links that lose 40%, as each change of upstream starts a comparison
 of about 10 s. Each tier still waits for the one above.

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # K38: Memory that is resumed twice gives away a key
 
@@ -14,14 +14,20 @@ same nonce, from which anyone who holds them can work out the key.
 numbered from memory too, so their nonces would repeat as well.
 
 ## Fix
-None yet. Plain Ed25519 signatures would keep the key safe, and make an evacuation at least 32 B longer at each hop. Frames would need a cipher that
-survives a repeated nonce.
+Every order has a plain Ed25519 signature, whose nonce follows from the key and the text. The two items that carried half of one ahead are gone from the wire.
+
+Frames still repeat their nonces. CCM then shows a listener how two frames differ, but gives away no key.
 
 ## What failed
-No fix was tried.
+A nonce that is published ahead can't depend on the text, so no form of that saving is safe. For frames, the misuse-resistant ciphers in Rust's
+libraries have tags of 16 B, which would add 8 B to every acknowledgment. That was not built.
+
+The change drew every simulated loss afresh, and pinned seed 7604 was then late. [K25](K25-slow-catching-up.md) has what we did about that.
 
 ## Cost
-None, as nothing has changed.
+An evacuation is 36 B longer on each hop, and devices no longer pay about 350 B for each renewal. When the saving was built, leaving it out took an
+order's p99 from 350 to 449 ms. [The cost of the fixes](../cost-of-the-fixes.md) has today's figures.
 
 ## Test
-`open_bounds::open_memory_that_is_resumed_twice_signs_no_two_orders_with_one_nonce` is expected to fail. It covers signatures, and not frames.
+`authentic_relay::memory_that_is_resumed_twice_signs_no_two_orders_with_one_nonce`, which was an expected failure before. The two tests of the short form went
+with it. `a_captured_relay_cannot_forge_alter_or_cancel_a_command_from_above` tries the same lies on the full form.
