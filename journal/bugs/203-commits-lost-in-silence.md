@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # Damage to the end of the log, or an empty main file, lost confirmed writes with no warning
 
@@ -22,22 +22,22 @@ commit. And nothing inside a log can tell a spoilt or missing end from a commit 
 - The pages that a damaged commit replaced are salvaged too, as it may have moved their rows to the page that is lost.
 - An open mayday's row has its event, so a lost critical event is made again from it.
 
-The witness is synced with every batch but those of telemetry alone. So a power cut together with damage to the log can still lose, without a
-warning, the telemetry that the kernel had not written back.
+The witness is synced with every batch, before its reply.
 
 ## What failed
 - A second, empty commit to vouch for the first. A log that is cut or zeroed loses both.
 - Salvaging whenever the witness is ahead. A backup of the two SQLite files, put back beside a newer witness, is sound.
 - Keeping every older version of every page after a bad frame. That brings back rows that were deleted long after the damage.
-- A second sync for telemetry. It would add a block of 4 KiB to an event's 12, which is all of a device's budget for wear.
+- Sparing telemetry the second sync, to save wear. A power cut together with damage to the log could then lose half a minute of it with no warning.
+- A witness that is written ahead, and says that more commits may follow. It was ruled out on paper, as every power cut would then warn of a loss.
 
 ## Cost
-Two syncs in place of one for a batch with a mayday, an order, an inbox entry or a change to the roster. Each commit also asks SQLite for the log's
+Two syncs in place of one for each batch. A radio that saved 200 positions wrote 12.2 KiB of flash for each, against 8.2 KiB before, in one run each on ext4. The goal is 16 KiB, which the heaviest load that was measured before (12.8 KiB) may now exceed. Each commit also asks SQLite for the log's
 length, reads its header and writes 40 bytes. Time was not measured. The table `seal` gains a row, and the file's version stays 1.
 
 ## Test
 `crates/store/tests/damage.rs`, whose last test cuts, zeroes and flips every 257th byte of both files, and requires that a loss is told just if there is one.
 `crates/daemon/src/boot/tests.rs` starts a whole device after the same damage, at seeded places in each page and frame.
 
-Three tests of the store changed. One counted a single sync for any commit, and now counts two for a vital one and one for telemetry. One cut a log
-to stand for a power cut, and now removes the witness too, as a torn commit has none. One spared the last three frames, and no longer does.
+Three tests of the store changed. One counted a single sync for any commit, and now counts two, of which the witness's is the last. One cut a log
+to stand for a power cut, and now tears each commit beside the witness of the one before. One spared the last three frames, and no longer does.

@@ -25,6 +25,8 @@ pub enum ErrorCode {
     Busy,
     /// The disk refused. A write was not saved.
     Storage,
+    /// The disk failed, and a write may or may not have been saved.
+    OutcomeUnknown,
 }
 
 impl ErrorCode {
@@ -37,6 +39,7 @@ impl ErrorCode {
             Self::MethodNotAllowed => 405,
             Self::WrongTier | Self::Conflict => 409,
             Self::TooLarge => 413,
+            Self::OutcomeUnknown => 500,
             Self::CatchingUp | Self::Busy => 503,
             Self::Storage => 507,
         }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Answer, Capabilities, Cleared, CommandKind, Enrolled, EventClass, Maydays, Partial, Placement, Position, Readings,
-    Revocation, Summaries, Tallies, Whereabouts,
+    Revoked, Summaries, Tallies, Whereabouts,
 };
 
 /// The answer to a [`Request`](crate::Request). Over HTTP, the body is the value inside.
@@ -35,7 +35,7 @@ pub enum Reply {
     Whereabouts(Whereabouts),
     Tallies(Tallies),
     Enrolled(Enrolled),
-    Revoked(Revocation),
+    Revoked(Revoked),
 }
 
 fn is_false(flag: &bool) -> bool {

@@ -93,6 +93,24 @@ fn a_catalogue_that_has_lost_one_of_the_rosters_capabilities_is_refused() {
 }
 
 #[test]
+fn an_edit_that_would_relabel_the_roster_is_refused_before_any_node_has_run() {
+    let mut incident = Incident::empty();
+    fs::write(incident.path("roster.csv"), ROSTER).unwrap();
+    incident.ok("init --roster roster.csv");
+    let path = incident.path("incident/settings.toml");
+    let right = fs::read_to_string(&path).unwrap();
+    fs::write(&path, right.replace("[\"medic\"", "[\"canoe\", \"medic\"")).unwrap();
+    // It must end by itself.
+    let mut node =
+        Running(incident.command("node incident/nodes/ic --listen 127.0.0.1:0 --api 127.0.0.1:0").spawn().unwrap());
+    let has_started = || incident.folder("ic").bound().map(|_| true);
+    assert!(!common::eventually(|| node.0.try_wait().unwrap().map(|_| false).or_else(has_started)));
+    incident.refused("node incident/nodes/ic --listen 127.0.0.1:0 --api 127.0.0.1:0", "to start with medic, sawyer");
+    fs::write(&path, right.replace("\"dozer\"", "\"dozer\", \"canoe\"")).unwrap();
+    incident.start("ic");
+}
+
+#[test]
 fn radios_are_added_replaced_and_revoked_while_the_incident_runs() {
     let mut incident = Incident::whole();
     let order = incident.json("order evacuate ic south --wait")["id"].as_str().unwrap().to_owned();

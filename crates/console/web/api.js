@@ -46,7 +46,8 @@ async function call(path, request, headers = {}) {
   const signal = AbortSignal.timeout(PATIENCE_MS);
   const response = await fetch(path, { ...request, signal, headers: { ...headers, authorization } });
   const body = await response.json();
-  if (!response.ok) throw new Refusal(body.error);
+  if (!response.ok)
+    throw body.error.code === "outcome_unknown" ? new Error(body.error.message) : new Refusal(body.error);
   return body;
 }
 

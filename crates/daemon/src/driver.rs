@@ -96,7 +96,10 @@ impl Driver {
                         return Ok(damage);
                     }
                     self.count_commit(&result);
-                    node.handle_persisted(now(), result.map_err(|error| DiskError(error.to_string())));
+                    match result {
+                        Err(error @ StoreError::Unsure(_)) => node.handle_unsure(now(), DiskError(error.to_string())),
+                        result => node.handle_persisted(now(), result.map_err(|error| DiskError(error.to_string()))),
+                    }
                 }
                 fired = self.timer.sleep_until(timeout) => fired?,
             }

@@ -3,11 +3,11 @@
 //! An id has one key for good. A replacement is a new id that takes over the name, so nothing that the lost radio
 //! said can pass for the new one's word, and amendments form a set that only grows: no later one revives a key.
 
-use ed25519_dalek::{Signature, Signer};
+use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
 
 use crate::layout::{self, layouts};
-use crate::{Amounts, Credentials, Incident, Listing, NodeId, name};
+use crate::{Amounts, Credentials, Incident, Listing, NodeId, name, sign_marked};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Newcomer {
@@ -27,7 +27,7 @@ pub struct Newcomer {
 pub struct Heritage {
     /// The move that put the call sign in the new radio's crew, which may be this enrolment.
     pub decided_by: Option<[u8; 4]>,
-    /// Standing reassignments that came before that move.
+    /// Standing reassignments that came before that move, and the tags of the revocations that came before this enrolment.
     pub overruled: Vec<[u8; 4]>,
 }
 
@@ -79,7 +79,16 @@ impl Change {
 
 impl Amendment {
     pub fn sign(change: Change, ic: &Credentials) -> Self {
-        Self { signature: ic.signing_key().sign(&change.signed_bytes()), change }
+        Self::sign_marked(change, ic, &[])
+    }
+
+    /// One change makes a record of its own under each [mark](sign_marked).
+    pub fn sign_marked(change: Change, ic: &Credentials, mark: &[u8]) -> Self {
+        Self { signature: sign_marked(&ic.signing_key(), mark, &change.signed_bytes()), change }
+    }
+
+    pub fn has_mark(&self, ic: &Credentials, mark: &[u8]) -> bool {
+        sign_marked(&ic.signing_key(), mark, &self.change.signed_bytes()) == self.signature
     }
 
     pub fn id(&self) -> AmendmentId {

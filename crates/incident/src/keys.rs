@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
+use ed25519_dalek::{Sha512, Signature, Signer, SigningKey, VerifyingKey, hazmat};
 use serde::{Deserialize, Serialize};
 
 use crate::Topology;
@@ -115,6 +115,17 @@ impl Credentials {
     pub fn link_secret(&self) -> [u8; 32] {
         self.signing_key().to_scalar_bytes()
     }
+}
+
+/// An ordinary signature, which only its signer can tell to have been made under `mark`, by making it again. An empty mark gives the usual one.
+///
+/// Ed25519 takes its nonce from a secret prefix and the message. Here the prefix also depends on the mark, so no nonce serves two messages.
+pub fn sign_marked(key: &SigningKey, mark: &[u8], message: &[u8]) -> Signature {
+    let mut secret = hazmat::ExpandedSecretKey::from(key.as_bytes());
+    if !mark.is_empty() {
+        secret.hash_prefix = blake3::keyed_hash(&secret.hash_prefix, mark).into();
+    }
+    hazmat::raw_sign::<Sha512>(&secret, message, &key.verifying_key())
 }
 
 /// The authority's key and every unit's. Devices prove theirs with a certificate instead.

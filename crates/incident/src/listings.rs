@@ -87,7 +87,12 @@ impl Listings {
     }
 
     pub fn fit(&self, catalogue: &Catalogue) -> bool {
-        self.last_capability.is_none_or(|place| usize::from(place) < catalogue.capabilities.len())
+        self.places_used() <= catalogue.capabilities.len()
+    }
+
+    /// How many of the catalogue's first capabilities they depend on.
+    pub fn places_used(&self) -> usize {
+        self.last_capability.map_or(0, |place| usize::from(place) + 1)
     }
 
     pub(crate) fn get(&self, node: NodeId) -> Option<Listing<'_>> {

@@ -97,6 +97,40 @@ fn telemetry_whose_track_is_lost_still_leaves_the_device() {
 }
 
 #[test]
+fn a_track_that_is_made_again_never_beats_the_true_one() {
+    let valued =
+        |class, lat, battery| NewEvent { class, position: fix(lat).position, ..reading("battery_pct", battery) };
+    let (old, new) = (valued(EventClass::Telemetry, 39.60001, 90.0), valued(EventClass::Critical, 39.30001, 5.0));
+    let (bare, newer) = (|class| event(class, Some("more")), NewEvent { class: EventClass::Telemetry, ..new.clone() });
+    let histories = [
+        [old.clone(), new.clone(), bare(EventClass::Critical)],
+        [old.clone(), new, bare(EventClass::Telemetry)],
+        [old, newer, bare(EventClass::Telemetry)],
+    ];
+    for (events, name) in histories.iter().flat_map(|events| [DEVICE, CREW, "ic"].map(|name| (events, name))) {
+        let mut cluster = Cluster::ready("1x1x1x1", 1);
+        for event in events {
+            cluster.at(DEVICE).emit(event.clone());
+            cluster.run_for(20 * SECOND);
+        }
+        let truth = cluster.at("ic").summary("ic");
+        cluster.kill(name);
+        let (mut image, is_history) = (cluster.disk(name), |key: &&Vec<u8>| key[0] == b'h');
+        // With three of telemetry, the one in the middle is lost too.
+        let chunks = Vec::from_iter(image.keys().filter(is_history).cloned());
+        image.retain(|key, _| key[0] != b'T' && (chunks.len() < 3 || *key != chunks[1]));
+        let mut node = Guest::start(&cluster, name, cluster.id(name), mended(&cluster, name, image), 0).unwrap();
+        node.run_for(&mut cluster, 2 * MINUTE);
+        let mut seen = vec![(node.latitude(DEVICE), node.summary(CREW))];
+        seen.push((cluster.at("d1").latitude(DEVICE), cluster.at("d1").summary(CREW)));
+        for (latitude, summary) in seen {
+            let expected = (Some(39.30001), &truth.readings, 3);
+            assert_eq!((latitude, &summary.readings, summary.events), expected, "{name}: {events:?}");
+        }
+    }
+}
+
+#[test]
 fn a_cancellation_follows_an_order_whose_own_row_is_lost() {
     let mut cluster = Cluster::ready("1x1x1x1", 1);
     let order = cluster.at("ic").evacuate("ic");

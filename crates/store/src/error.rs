@@ -19,6 +19,9 @@ pub enum StoreError {
     /// Nothing changed, and the same call may succeed later.
     #[error("{0}; check that the disk has room and can be written")]
     Disk(String),
+    /// No read or restart will find the batch. But the disk may have it, and a power cut before the next commit would bring it back.
+    #[error("{0}; check the disk")]
+    Unsure(String),
 }
 
 impl From<std::io::Error> for StoreError {

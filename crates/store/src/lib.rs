@@ -172,8 +172,7 @@ impl Store {
         self.witness = self.witness.take().or_else(open);
     }
 
-    /// The commit stands even if this fails. Telemetry is not worth a second sync's wear, so for that the witness
-    /// outlives a crash at once, and a power cut once the kernel has written it back.
+    /// The commit stands even if this fails.
     fn witness_commit(&mut self, is_vital: bool) {
         self.open_witness();
         if self.witness.is_none() && is_vital && self.give_room(BLOCK_BYTES) {
@@ -184,7 +183,7 @@ impl Store {
         self.is_untidy = frames >= format::CHECKPOINT_PAGES;
         let end = self.log.as_ref().and_then(|log| End::of(log, frames)).unwrap_or_default();
         if let Some(witness) = &self.witness {
-            let _ = witness.note(LastCommit { seal: self.seal, end }, is_vital);
+            let _ = witness.note(LastCommit { seal: self.seal, end });
         }
     }
 
@@ -192,12 +191,16 @@ impl Store {
         self.seal = rows::commit(&mut self.db, self.seal, batch).map_err(|error| {
             let is_full =
                 error.sqlite_error_code() == Some(ErrorCode::SystemIoFailure) && lacks_room(&self.last_os_error());
-            if error.sqlite_error().is_some_and(|error| error.extended_code.get() == ffi::SQLITE_IOERR_FSYNC) {
-                // The whole batch is in the log, where a restart would find it. The next commit goes to the same
-                // place, so one that changes nothing wipes it out, even if its own sync fails too.
-                let _ = format::stamp(&self.db);
+            let is_unsynced =
+                error.sqlite_error().is_some_and(|error| error.extended_code.get() == ffi::SQLITE_IOERR_FSYNC);
+            // The whole batch is then in the log, where a restart would find it. The next commit goes to the same
+            // place, so one that changes nothing wipes it out. If its own sync fails too, that may not reach the disk.
+            let may_be_kept = is_unsynced && format::stamp(&self.db).is_err();
+            match (is_full, may_be_kept) {
+                (true, _) => StoreError::Full,
+                (_, true) => StoreError::Unsure(error.to_string()),
+                _ => error.into(),
             }
-            if is_full { StoreError::Full } else { error.into() }
         })?;
         Ok(())
     }

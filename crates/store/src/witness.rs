@@ -53,12 +53,12 @@ impl Witness {
         Ok(Self(file))
     }
 
-    pub fn note(&self, LastCommit { seal, end }: LastCommit, must_sync: bool) -> io::Result<()> {
+    pub fn note(&self, LastCommit { seal, end }: LastCommit) -> io::Result<()> {
         let salt = u64::from(end.salt[0]) << 32 | u64::from(end.salt[1]);
         let numbers = [seal.total.cast_unsigned(), seal.commits.cast_unsigned(), salt, end.frames];
         let mut bytes = numbers.map(u64::to_be_bytes).concat();
         bytes.extend(xxh3_64(&bytes).to_be_bytes());
         self.0.write_all_at(&bytes, 0)?;
-        if must_sync { self.0.sync_data() } else { Ok(()) }
+        self.0.sync_data()
     }
 }

@@ -44,7 +44,7 @@ fn telemetry(number: u16) -> Write {
 fn a_failed_write_or_sync_leaves_nothing_and_later_commits_work() {
     signal_hook::flag::register(signal_hook::consts::SIGXFSZ, Default::default()).unwrap();
     let faults: [fn(bool); 2] = [fail_writes, |fail| SYNCS_FAIL.store(fail, SeqCst)];
-    for fault in faults {
+    for (fault, is_of_syncs) in faults.into_iter().zip([false, true]) {
         let data = TempDir::new().unwrap();
         let (mut store, reader) = open(data.path());
         for row in 0..2 {
@@ -57,7 +57,11 @@ fn a_failed_write_or_sync_leaves_nothing_and_later_commits_work() {
         fault(true);
         let (refused, read) = (store.commit(&[put(2), put(3)]), all(&reader));
         fault(false);
-        assert!(matches!(refused, Err(StoreError::Disk(_))), "{refused:?}");
+        let verdict = (&refused, is_of_syncs);
+        assert!(
+            matches!(verdict, (Err(StoreError::Disk(_)), false) | (Err(StoreError::Unsure(_)), true)),
+            "{verdict:?}"
+        );
         assert_eq!(read, saved);
 
         let killed = snapshot(data.path());
@@ -75,12 +79,14 @@ fn a_failed_write_or_sync_leaves_nothing_and_later_commits_work() {
         store.commit(&[put(4)]).unwrap();
         assert_eq!(all(&open(snapshot(data.path()).path()).1).len(), 3);
 
-        // With lulls to tidy in, no commit of telemetry takes more than its one sync, and a failure to tidy loses nothing.
+        // With lulls to tidy in, no commit of telemetry takes more than its two syncs, and a failure to tidy loses nothing.
         let mut tidied = 0;
         for row in 5..1000 {
             let before = SYNCS.load(SeqCst);
             store.commit(&[telemetry(row)]).unwrap();
-            assert_eq!(SYNCS.load(SeqCst), before + 1);
+            assert_eq!(SYNCS.load(SeqCst), before + 2);
+            let witness = rustix::fs::stat(data.path().join("store/last-commit")).unwrap();
+            assert_eq!(LAST_SYNCED_INODE.load(SeqCst), witness.st_ino, "a power cut can't take the witness back");
             if store.is_untidy() {
                 fault(true);
                 store.tidy();

@@ -8,6 +8,7 @@ use std::path::PathBuf;
 use std::sync::Mutex;
 
 use common::*;
+use echelon_store::StoreError;
 use tempfile::TempDir;
 
 /// While it is set, every sync fails.
@@ -29,15 +30,14 @@ extern "C" fn fdatasync(fd: c_int) -> c_int {
 }
 
 #[test]
-#[should_panic(expected = "bug 216")]
-fn open_a_write_that_was_refused_at_its_sync_never_comes_back_after_a_power_cut() {
+fn a_write_that_a_power_cut_could_bring_back_is_not_said_to_be_refused() {
     let data = TempDir::new().unwrap();
     let (mut store, _reader) = open(data.path());
     store.commit(&[put(0)]).unwrap();
     *FAILING.lock().unwrap() = Some(data.path().into());
-    assert!(store.commit(&[put(1)]).is_err());
+    let outcome = store.commit(&[put(1)]);
     let copy = AFTER_POWER_CUT.lock().unwrap().take().unwrap();
     *FAILING.lock().unwrap() = None;
-    let rows = all(&open(copy.path()).1).len();
-    assert_eq!(rows, 1, "bug 216");
+    assert_eq!(all(&open(copy.path()).1).len(), 2, "the disk has it");
+    assert!(matches!(outcome, Err(StoreError::Unsure(_))), "{outcome:?}");
 }

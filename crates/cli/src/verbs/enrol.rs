@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use echelon_api::{NewDevice, Request, Revocation};
+use echelon_api::{NewDevice, Request, Revocation, Revoked};
 use echelon_daemon::folder::SpareFolder;
 use echelon_incident::name;
 
@@ -80,10 +80,10 @@ pub struct RevokeArgs {
 pub fn revoke(args: RevokeArgs) -> Result<()> {
     let session = args.session.open()?;
     let request = Request::Revoke { revocation: Revocation { device: args.device }, key: args.key.key };
-    session.show(&call!(session, request => Revoked)?, |Revocation { device }| {
+    session.show(&call!(session, request => Revoked)?, |Revoked { device, only_here }| {
         line(format_args!("Revoked {device}. It is off the roster, and is shut out wherever the news reaches."))?;
-        if !session.status()?.links.iter().any(|link| link.up) {
-            line("CUT OFF: no division is in reach, so only this node's disk has it. If that disk is lost first, revoke again.")?;
+        if *only_here {
+            line("CUT OFF: no division has confirmed it, so it may be on this node's disk alone. If that disk is lost first, revoke again.")?;
         }
         Ok(())
     })

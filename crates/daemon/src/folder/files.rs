@@ -136,25 +136,38 @@ pub fn read_key(path: &Path) -> Result<Credentials, FolderError> {
     }
 }
 
-pub fn write_directory(folder: &Path, Incident { founding, keys, .. }: &Incident) -> Result<(), FolderError> {
+pub fn write_directory(folder: &Path, Incident { founding, keys, settings, .. }: &Incident) -> Result<(), FolderError> {
     let (path, tree) = (folder.join(DIRECTORY), &**founding);
     match tree.listings() {
-        Some(listings) => write_binary(&path, PUBLIC, LISTED, &(tree, keys, listings)),
+        Some(listings) => {
+            let names = &settings.catalogue.capabilities[..listings.places_used()];
+            write_binary(&path, PUBLIC, LISTED, &(tree, keys, listings, names))
+        }
         None => write_binary(&path, PUBLIC, PLAIN, &(tree, keys)),
     }
 }
 
 /// Reads the shared files, from an incident's directory or a node's folder alike.
 pub fn read_incident(folder: &Path) -> Result<Incident, FolderError> {
-    let (tree, keys) = read_versioned(&folder.join(DIRECTORY), |version, body| {
+    let (tree, keys, names): (_, _, Vec<String>) = read_versioned(&folder.join(DIRECTORY), |version, body| {
         let ((tree, keys), rest): ((Tree, _), _) = postcard::take_from_bytes(body)?;
-        Ok((if version == LISTED { tree.with_listings(postcard::from_bytes(rest)?) } else { tree }, keys))
+        if version != LISTED {
+            return Ok((tree, keys, Vec::new()));
+        }
+        // The listings have capabilities by their place. Earlier releases did not add what those places stood for.
+        let (listings, rest) = postcard::take_from_bytes(rest)?;
+        Ok((tree.with_listings(listings), keys, if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest)? }))
     })?;
     let path = folder.join(SETTINGS);
     let settings: Settings = read_toml(&path)?;
     settings.validate().at(&path)?;
     if tree.listings().is_some_and(|listings| !listings.fit(&settings.catalogue)) {
         return Err("the roster has capabilities that this catalogue lacks; put them back, in their order").at(&path);
+    }
+    if !settings.catalogue.capabilities.starts_with(&names) {
+        let names = names.join(", ");
+        return Err(format!("the roster needs the capabilities to start with {names}; add others only after those"))
+            .at(&path);
     }
     Ok(Incident::from_parts(tree, settings, keys))
 }

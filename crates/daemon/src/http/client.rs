@@ -119,9 +119,11 @@ impl Client {
         let succeeded = response.status().is_success();
         let body = response.into_body().collect().await.map_err(outcome_unknown)?.to_bytes();
         if succeeded {
-            Ok(body)
-        } else {
-            Err(CallError::Refused(serde_json::from_slice::<ErrorBody>(&body).map_err(outcome_unknown)?.error))
+            return Ok(body);
+        }
+        match serde_json::from_slice::<ErrorBody>(&body).map_err(outcome_unknown)?.error {
+            error if error.code == ErrorCode::OutcomeUnknown => Err(outcome_unknown(error)),
+            error => Err(CallError::Refused(error)),
         }
     }
 

@@ -5,8 +5,10 @@ mod catalogue;
 mod conversion;
 mod layouts;
 mod maydays;
+mod open_revocation;
 mod overtaken;
 mod priority;
+mod rebuilding;
 mod salvage;
 mod saver;
 mod saving;
@@ -23,6 +25,7 @@ pub use catalogue::check_catalogue;
 pub use conversion::{Conversion, convert_catalogue};
 use maydays::write_mayday;
 pub use maydays::{put_clearing, put_mayday, read_maydays};
+pub use open_revocation::OpenRevocation;
 pub use saver::Saver;
 pub use saving::Saving;
 pub use schema::{

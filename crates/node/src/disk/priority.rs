@@ -19,6 +19,10 @@ impl Write {
     /// any batch.
     pub fn is_vital(&self) -> bool {
         use Table::*;
+        if let Self::Delete { key } = self {
+            // No one is enrolled until it is gone.
+            return key.first() == Some(&(OpenRevocations as u8));
+        }
         self.puts_in([History, Tracks, Summaries, Format, Meta, Catalogue, Starts, ReplyOrder]) == Some(false)
             && !self.reply().is_some_and(|reply| is_of_telemetry(&reply))
     }

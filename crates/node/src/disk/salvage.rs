@@ -15,6 +15,7 @@ use echelon_incident::{Amendment, Credentials, Incident, NodeId, Topology};
 use super::catalogue::{Entries, check_catalogue};
 use super::layouts::Stored;
 use super::maydays::{OpenRow, is_sound_mayday};
+use super::rebuilding::Later;
 use super::schema::{
     CardParts, FORMAT_VERSION, InboxLine, Ledger, Logged, Meta, Row, Table, critical_key, decode, get, put,
 };
@@ -156,7 +157,7 @@ impl Mending<'_> {
             saved.extend(is_sound.then_some(row));
             is_sound
         })?;
-        let mut tracks = saved.clone();
+        let (mut tracks, mut later) = (saved.clone(), BTreeMap::<TrackId, Vec<Logged>>::new());
         let (catalogue, mut own_rank) = (&incident.settings.catalogue, 0);
         self.keep(Table::History, |_, (_, chunk): (Incarnation, Vec<Logged>)| {
             let fits = |entry: &Logged| entry.sample.readings.fits(catalogue.readings.len());
@@ -166,14 +167,14 @@ impl Mending<'_> {
                 let rank = if is_own { u32::saturating_add(own_rank, 1) } else { 0 };
                 let track = tracks.entry(entry.track).or_insert_with(|| Track { rank, ..Track::default() });
                 own_rank = if is_own { own_rank.max(track.rank) } else { own_rank };
-                if entry.last > track.snapshot.telemetry {
-                    track.snapshot.telemetry = entry.last;
-                    track.snapshot.observe(&entry.sample);
-                }
                 if let Some((_, worst)) = &entry.folded {
                     track.worst.join(worst);
                 } else if track.whole.insert(entry.last) {
                     track.worst.join(&badness(catalogue, &entry.sample.readings));
+                }
+                let known = later.get(&entry.track).and_then(|later| later.last());
+                if entry.last > known.map_or(track.snapshot.telemetry, |known| known.last) {
+                    later.entry(entry.track).or_default().push(entry);
                 }
             }
             true
@@ -181,13 +182,12 @@ impl Mending<'_> {
         held.keys().for_each(|&id| _ = tracks.entry(id).or_default());
         for (id, track) in &mut tracks {
             track.criticals = held.remove(id).unwrap_or_default();
-            let counted = saved.get(id).map_or(0, |saved| saved.snapshot.telemetry);
-            if let Some(last) = track.uncounted_critical().filter(|_| track.snapshot.telemetry > counted) {
-                track.snapshot.criticals = last;
-                let event = get::<(Incarnation, Sample)>(self.disk, &critical_key(id.event(last))).ok().flatten();
-                if let Some((_, event)) = event.filter(|(_, event)| event.at > track.snapshot.at) {
-                    track.snapshot.observe(&event);
-                }
+            let telemetry = &later.remove(id).unwrap_or_default();
+            if !telemetry.is_empty() || !saved.contains_key(id) {
+                let read = |number| get::<(Incarnation, Sample)>(self.disk, &critical_key(id.event(number))).ok()?;
+                let numbers = track.criticals.iter().filter(|&number| number > track.snapshot.criticals);
+                let criticals = &Vec::from_iter(numbers.filter_map(|number| Some((number, read(number)?.1))));
+                track.snapshot = Later { telemetry, criticals }.rebuild(&track.snapshot, id.device == me);
             }
             if saved.get(id) != Some(track) {
                 self.writes.push(put(Row::Track(*id).key(), &(id, &*track)));

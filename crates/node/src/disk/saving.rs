@@ -3,7 +3,7 @@
 //! A node's own writes take effect only once they are saved. Until then no neighbour or client knows of them, so a
 //! refused write leaves no trace, and no receipt comes before its fsync.
 
-use echelon_api::{ApiError, ErrorCode};
+use echelon_api::ApiError;
 use echelon_crdt::{SECOND, Time};
 
 use super::catalogue::put_catalogue;
@@ -15,7 +15,7 @@ use crate::disk::{
     Batch, Effect, FORMAT_VERSION, Ledger, Logged, OwnWrites, Row, Table, put, put_clearing, put_receipts, write_mayday,
 };
 use crate::replica::Replica;
-use crate::{DiskError, Output, Write};
+use crate::{Output, Write};
 use echelon_crdt::Incarnation;
 use echelon_incident::{Incident, NodeId};
 use std::collections::VecDeque;
@@ -25,7 +25,7 @@ const CLOCK_PERIOD: Time = 60 * SECOND;
 const RETRY_AFTER: Time = SECOND;
 const CHUNK_ENTRIES_MAX: usize = 256;
 const CHUNK_TEXT_BYTES_MAX: usize = 16 << 10;
-/// How many chunks a batch drops, unless the cap calls for more. A device has one for each event.
+/// How many chunks a batch drops, unless it adds much itself. A device has one for each event.
 const TRIMMED_CHUNKS: usize = 32;
 /// Room in a batch for the meta record and the like.
 const OTHER_WRITES: usize = 4;
@@ -120,7 +120,11 @@ impl Saving<'_> {
             self.counters.history_trims += 1;
             batch.history.extend(self.replica.tracks().iter().filter_map(|(&id, track)| Logged::all_of(id, track)));
         }
-        let mut writes = self.trim_history(&mut draft.ledger, history_cap);
+        // Deleting takes room too, and what is left of a full disk is for the vital rows.
+        let cap = if saver.has_held_back { u64::MAX } else { history_cap };
+        let added =
+            draft.ledger.counts.chunks - saver.meta.ledger.counts.chunks + chunks_of(&batch.history).count() as u64;
+        let mut writes = self.trim_history(&mut draft.ledger, cap, added as usize);
         let events = batch.history.len().div_ceil(CHUNK_ENTRIES_MAX) + 2 * self.saver.criticals.len();
         writes.reserve_exact(batch.rows.len() + events + draft.writes.len() + OTHER_WRITES);
         writes.extend(batch.rows.iter().map(|&row| self.write_row(row)));
@@ -152,8 +156,9 @@ impl Saving<'_> {
         write.unwrap_or_else(|| Write::Delete { key: row.key() })
     }
 
-    /// Drops the oldest history, somewhat past the cap so that it is not done at every batch.
-    fn trim_history(&mut self, ledger: &mut Ledger, cap: u64) -> Vec<Write> {
+    /// Drops the oldest history, somewhat past the cap so that it is not done at every batch. It goes by what the batch adds,
+    /// so that a cap which has been lowered is reached over many batches, and makes none too large to save.
+    fn trim_history(&mut self, ledger: &mut Ledger, cap: u64, added: usize) -> Vec<Write> {
         let mut writes = Vec::new();
         if ledger.history_bytes <= cap {
             return writes;
@@ -166,25 +171,25 @@ impl Saving<'_> {
             ledger.first_chunk += 1;
             ledger.history_bytes = ledger.history_bytes.saturating_sub(bytes as u64);
             let enough = if writes.len() < TRIMMED_CHUNKS { target } else { cap };
-            ledger.history_bytes > enough && ledger.first_chunk < saved
+            ledger.history_bytes > enough && ledger.first_chunk < saved && writes.len() < TRIMMED_CHUNKS + added
         });
+        if ledger.history_bytes > cap && writes.len() >= TRIMMED_CHUNKS {
+            self.saver.save_soon(self.now);
+        }
         self.counters.disk_errors += u64::from(trimmed.is_err());
         writes
     }
 
     /// Returns what the writes that are now saved are to do.
-    pub fn finish_batch(&mut self, result: Result<(), DiskError>) -> Vec<Effect> {
+    pub fn finish_batch(&mut self, result: Result<(), ApiError>) -> Vec<Effect> {
         let mut batch = self.saver.out.take().expect("a batch is out");
         self.outputs.extend(batch.replies.drain(..).map(|held| held.release(self.now)));
         self.saver.is_failing = result.is_err();
         self.saver.has_refused_vital = result.is_err() && batch.is_vital;
-        if let Err(error) = result {
+        if let Err(refusal) = result {
             let has_criticals = self.saver.criticals.show_first(batch.criticals);
             self.changes.push_back(Change::DiskRefused { has_criticals });
             self.counters.disk_errors += 1;
-            let message =
-                format!("this node's disk refused the write ({error}); nothing was saved. Make room and try again");
-            let refusal = ApiError::new(ErrorCode::Storage, message);
             self.outputs
                 .extend(batch.acknowledgments.into_iter().map(|(id, _)| Output::Reply(id, Err(refusal.clone()))));
             let saver = &mut self.saver;

@@ -2,13 +2,14 @@
 
 mod datagrams;
 mod parts;
+mod revocations;
 mod start;
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use echelon_api::{ErrorCode, Request};
+use echelon_api::{ApiError, ErrorCode, Request};
 use echelon_crdt::{Incarnation, SECOND, Time};
 use echelon_incident::{Credentials, Incident, NodeId};
 use echelon_link::Endpoint;
@@ -62,6 +63,7 @@ pub struct Node {
     changes: Changes,
     counters: Counters,
     outputs: VecDeque<Output>,
+    revocations: Vec<revocations::HeldRevocation>,
 }
 
 impl Node {
@@ -102,6 +104,7 @@ impl Node {
             changes: Changes::new(),
             counters: Counters::default(),
             outputs: VecDeque::new(),
+            revocations: Vec::new(),
             random,
             credentials,
             incident,
@@ -136,10 +139,28 @@ impl Node {
     pub fn forget_request(&mut self, id: RequestId) {
         self.views.forget(id);
         self.saver.forget(id);
+        self.forget_revocation(id);
     }
 
     /// An error means that nothing of the batch was written.
     pub fn handle_persisted(&mut self, now: Micros, result: Result<(), DiskError>) {
+        let refusal = |error| {
+            let message =
+                format!("this node's disk refused the write ({error}); nothing was saved. Make room and try again");
+            ApiError::new(ErrorCode::Storage, message)
+        };
+        self.finish_batch(now, result.map_err(refusal));
+    }
+
+    /// For a batch that failed and can't be read now, but that the disk may yet prove to hold after a power cut.
+    pub fn handle_unsure(&mut self, now: Micros, error: DiskError) {
+        let message = format!(
+            "this node's disk failed ({error}). The write has no effect now, but may have after a power cut. Repeat it with the same Idempotency-Key"
+        );
+        self.finish_batch(now, Err(ApiError::new(ErrorCode::OutcomeUnknown, message)));
+    }
+
+    fn finish_batch(&mut self, now: Micros, result: Result<(), ApiError>) {
         self.advance(now);
         for effect in self.saver().finish_batch(result) {
             self.writer().apply(effect);
@@ -151,6 +172,7 @@ impl Node {
 
     pub fn poll_output(&mut self, now: Micros) -> Option<Output> {
         self.advance(now);
+        self.hold_revocations();
         if self.outputs.is_empty() {
             if self.replicator.custody().due().is_some_and(|due| due <= self.now) {
                 self.replicator().review_custody();
@@ -163,7 +185,8 @@ impl Node {
             let replies = views.poll(sources);
             self.reply(replies);
         }
-        self.outputs.pop_front()
+        self.hold_revocations();
+        self.outputs.pop_front().or_else(|| self.release_revocation())
     }
 
     /// When `poll_output` next has work, if nothing else happens first.

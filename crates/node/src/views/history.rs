@@ -7,6 +7,7 @@ use echelon_crdt::{IdSet, Incarnation, TrackId};
 use echelon_incident::NodeId;
 
 use super::View;
+use super::given::Given;
 use super::page::Page;
 use crate::client::position;
 use crate::client::{Outcome, bad_request};
@@ -103,10 +104,11 @@ impl View<'_> {
         if origin.is_some_and(|origin| !self.incident.tree.is_device(origin)) {
             return Err(bad_request("origin must name a device, not a unit"));
         }
-        let (after, mut tracks_from) = split_cursor(query.after.as_deref());
+        let (after, given) = Given::split_from(query.after.as_deref());
+        let (after, mut tracks_from) = split_cursor(after);
         let ([mut critical, mut chunk], rewound) =
             self.parse_cursor(after, |counts| [counts.criticals, counts.chunks])?;
-        let mut search = Search { view: self, origin, page: self.page(limit as usize), looked_at: 0 };
+        let mut search = Search { view: self, origin, given, page: self.page(limit as usize), looked_at: 0 };
         let mut more = query.class != Some(EventClass::Telemetry) && search.add_criticals(&mut critical)?;
         if query.class != Some(EventClass::Critical) && !more {
             let first_chunk = self.saver.meta.ledger.first_chunk;
@@ -116,13 +118,14 @@ impl View<'_> {
             tracks_from = tracks_from.map(|from| search.add_tracks(from)).transpose()?.flatten();
             more = tracks_from.is_some() || chunk < first_chunk || search.add_telemetry(&mut chunk)?;
         }
+        let (critical, given) = search.name_unsaved(critical)?;
         // No other start may take it for a place among the events that this one has shown unsaved.
         let ledger = &self.saver.meta.ledger;
         let start = if critical > ledger.counts.criticals { self.incarnation } else { ledger.incarnation };
         let rest = tracks_from.map(|id| format!("-{}-{}", id.device.0, hex(id.incarnation))).unwrap_or_default();
         Ok(Events {
             events: search.page.into_entries(),
-            next: cursor(start, &[critical, chunk]) + &rest,
+            next: cursor(start, &[critical, chunk]) + &rest + &given,
             more,
             rewound,
         })
@@ -148,6 +151,7 @@ fn split_cursor(cursor: Option<&str>) -> (Option<&str>, Option<TrackId>) {
 struct Search<'a> {
     view: &'a View<'a>,
     origin: Option<NodeId>,
+    given: Given,
     page: Page<Event>,
     looked_at: usize,
 }
@@ -184,6 +188,9 @@ impl Search<'_> {
                     return Ok(false);
                 } else if !self.has_room() {
                     break;
+                } else if self.given.has(id) {
+                    // Its place speaks for it from here on.
+                    self.given.remove(id);
                 } else if self.is_wanted(id.track)
                     && let Some(sample) = view.saver.critical(id)?
                 {
@@ -193,6 +200,22 @@ impl Search<'_> {
             }
         }
         Ok(*place < view.saver.criticals_shown())
+    }
+
+    /// The place and the suffix of the next cursor. It is a place beyond what is saved only if too many lie there to name.
+    fn name_unsaved(&self, place: u64) -> Outcome<(u64, String)> {
+        let (saver, mut given) = (self.view.saver, self.given.clone());
+        let saved = saver.meta.ledger.counts.criticals;
+        let mut unsaved = saved..place;
+        if !unsaved.is_empty() {
+            saver.scan_criticals(saved, |id| {
+                given.insert(id);
+                unsaved.next();
+                !unsaved.is_empty()
+            })?;
+        }
+        let named = given.suffix().map(|suffix| (place.min(saved), suffix));
+        Ok(named.unwrap_or_else(|| (place, self.given.suffix().unwrap_or_default())))
     }
 
     /// One range for all of each track. Returns the first track that there was no room for.

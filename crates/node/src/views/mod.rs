@@ -1,5 +1,6 @@
 //! Clients' reads, and those that wait for news. No read changes what the node knows.
 
+mod given;
 mod held;
 mod history;
 mod link_rates;

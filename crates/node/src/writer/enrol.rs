@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use echelon_api::{ApiError, Enrolled, ErrorCode, NewDevice, Reply, Revocation};
+use echelon_api::{ApiError, Enrolled, ErrorCode, NewDevice, Reply, Revocation, Revoked};
 use echelon_crdt::fingerprint;
 use echelon_incident::{Amendment, AmendmentId, Change, Heritage, Newcomer, NodeId, name};
 
 use super::Draft;
 use super::Drafting;
 use crate::client::{Outcome, bad_request};
-use crate::disk::{Effect, Row, Table, put};
+use crate::disk::{Effect, OpenRevocation, Row, Table, put};
 use crate::{DiskError, Write};
 
 fn conflict(message: String) -> ApiError {
@@ -118,7 +118,11 @@ impl Drafting<'_> {
             None => last.map(|last| self.replica.capabilities(last)).unwrap_or_default(),
         };
         let radio = self.free_id(crew)?;
-        let (moves, heritage) = self.replica.bequeath(&replaces, radio, new.crew.is_some(), self.now);
+        let (moves, mut heritage) = self.replica.bequeath(&replaces, radio, new.crew.is_some(), self.now);
+        // A backup may bring one of these back as open, and it must then spare this radio.
+        let earlier = replaces.iter().flat_map(|&radio| self.replica.amendments.of(radio));
+        let opened = earlier.filter(|each| each.newcomer().is_none() && !each.has_mark(self.credentials, &[]));
+        heritage.overruled.extend(opened.map(|revocation| revocation.id().tag.to_be_bytes()));
         let newcomer = Newcomer {
             device: radio,
             name: last.map_or(name, |last| self.name(last)),
@@ -132,7 +136,7 @@ impl Drafting<'_> {
             true => Change::Enrol(Box::new(newcomer)),
             false => Change::Replace(Box::new(newcomer), Box::new(heritage)),
         };
-        let enrolment = self.draft_amendment(draft, change);
+        let enrolment = self.draft_amendment(draft, change, &[]);
         let key = self.credentials.for_newcomer(enrolment).to_text();
         Ok(Enrolled { device, crew: self.name(crew), replaced: last.is_some(), key })
     }
@@ -150,28 +154,30 @@ impl Drafting<'_> {
         })
     }
 
-    /// Revoking a name again signs the same record, and so changes nothing.
-    pub(super) fn draft_revocation(
-        &self,
-        draft: &mut Draft,
-        Revocation { device }: &Revocation,
-    ) -> Outcome<Revocation> {
+    /// Revoking a name again signs the same record, and so changes nothing. One that stays open is a record of this start's own.
+    pub(super) fn draft_revocation(&self, draft: &mut Draft, Revocation { device }: &Revocation) -> Outcome<Revoked> {
         let radios = self.radios_named(device)?;
         if radios.is_empty() {
             self.require_current_roster()?;
         }
         let last = *radios.last().ok_or_else(|| self.unknown_name(device))?;
-        for radio in radios.into_iter().filter(|&radio| radio == last || self.replica.is_on_roster(radio)) {
-            self.draft_amendment(draft, Change::Revoke(radio));
+        for radio in radios.into_iter().filter(|&radio| radio != last && self.replica.is_on_roster(radio)) {
+            self.draft_amendment(draft, Change::Revoke(radio), &[]);
         }
         // A stolen radio can't wait for every unit to be heard, as its own silence may be what keeps one unheard.
-        if !self.unheard(self.me).is_empty() {
-            draft.own.writes.push(put(open_revocation(last), &last));
+        let is_open = !self.unheard(self.me).is_empty();
+        let revocation =
+            self.draft_amendment(draft, Change::Revoke(last), if is_open { &self.incarnation } else { &[] });
+        if is_open {
+            draft.own.writes.push(put(
+                open_revocation(last),
+                &OpenRevocation { radio: last, tag: Some(revocation.id().tag.to_be_bytes()) },
+            ));
         }
-        Ok(Revocation { device: self.name(last) })
+        Ok(Revoked { device: self.name(last), only_here: false })
     }
 
-    fn open_revocations(&self) -> Result<Vec<NodeId>, DiskError> {
+    fn open_revocations(&self) -> Result<Vec<OpenRevocation>, DiskError> {
         let mut radios = Vec::new();
         self.saver.scan(Table::OpenRevocations, 0, u64::MAX, |radio| {
             radios.push(radio);
@@ -180,15 +186,20 @@ impl Drafting<'_> {
         Ok(radios)
     }
 
-    /// No radio is enrolled while a revocation is open. So any that turns up under its name is from a lost disk, and was meant.
+    /// No radio is enrolled while a revocation is open. So any that turns up under its name is from a lost disk, and was meant,
+    /// unless its enrolment names this very revocation. Then it was closed, and this disk is an old copy.
     pub(super) fn review_open_revocations(&mut self, draft: &mut Draft) {
         let Ok(open) = self.open_revocations() else { return };
         self.own.has_no_open_revocation = open.is_empty();
         let is_current = self.progress.ready && self.unheard(self.me).is_empty();
-        for radio in open {
-            let heirs = self.replica.namesakes(&self.name(radio)).into_iter();
+        for OpenRevocation { radio, tag } in open {
+            let came_later = |heir| {
+                let mut heritages = self.replica.amendments.of(heir).filter_map(|enrolment| enrolment.heritage());
+                heritages.any(|heritage| tag.is_some_and(|tag| heritage.overruled.contains(&tag)))
+            };
+            let heirs = self.replica.namesakes(&self.name(radio)).into_iter().filter(|&heir| !came_later(heir));
             for heir in heirs.filter(|&heir| self.incident.tree.is_device(heir) && self.replica.is_on_roster(heir)) {
-                self.draft_amendment(draft, Change::Revoke(heir));
+                self.draft_amendment(draft, Change::Revoke(heir), &[]);
             }
             draft.own.writes.extend(is_current.then(|| Write::Delete { key: open_revocation(radio) }));
         }
@@ -196,8 +207,8 @@ impl Drafting<'_> {
         draft.amends = false;
     }
 
-    fn draft_amendment(&self, draft: &mut Draft, change: Change) -> Arc<Amendment> {
-        let amendment = Arc::new(Amendment::sign(change, self.credentials));
+    fn draft_amendment(&self, draft: &mut Draft, change: Change, mark: &[u8]) -> Arc<Amendment> {
+        let amendment = Arc::new(Amendment::sign_marked(change, self.credentials, mark));
         draft.own.writes.push(put(Row::Amendment(amendment.id()).key(), &amendment));
         draft.own.effects.push(Effect::Amendment(amendment.clone()));
         draft.amends = true;

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crate::support::*;
-use echelon_api::{Clearing, ErrorCode, EventClass, MaydaysQuery, NewDevice, NewEvent, Reply, Request};
+use echelon_api::{
+    Clearing, ErrorCode, EventClass, MaydaysQuery, NewDevice, NewEvent, Reply, Request, Revocation, Revoked,
+};
 use echelon_incident::{Amendment, Change, NodeId};
 use echelon_link::Endpoint;
 use echelon_node::wire::Item;
@@ -291,15 +293,72 @@ fn a_repeated_enrolment_gives_out_no_key_that_has_died_since() {
     assert_eq!(cluster.call("ic", request("friday")).unwrap(), latest);
 }
 
-/// The only copy is destroyed, so no later node can tell this history from one in which nothing was revoked.
 #[test]
-#[should_panic(expected = "bug K11")]
-fn open_a_revocation_outlives_the_disk_of_an_ic_that_is_cut_off() {
+fn a_revocation_outlives_the_disk_of_ic_unless_its_reply_says_that_it_is_only_there() {
+    for cut_for in [None, Some(0), Some(MINUTE)] {
+        let mut cluster = cluster();
+        if let Some(span) = cut_for {
+            ["d1", "d2"].into_iter().for_each(|division| _ = cluster.cut(division));
+            cluster.run_for(span);
+        }
+        let request =
+            Request::Revoke { revocation: Revocation { device: DEVICE.to_owned() }, key: Some("k".to_owned()) };
+        let reply = |only_here| Ok(Reply::Revoked(Revoked { device: DEVICE.to_owned(), only_here }));
+        assert_eq!(cluster.call("ic", request.clone()), reply(cut_for.is_some()));
+        if cut_for.is_some() {
+            cluster.restart("ic", StartDisk::Kept);
+            assert_eq!(cluster.call("ic", request.clone()), reply(true));
+            cluster.heal();
+            cluster.run_for(10 * SECOND);
+            assert_eq!(cluster.call("ic", request), reply(false));
+        }
+        cluster.restart("ic", StartDisk::Empty);
+        cluster.expect("the radio is shut out", |cluster| cluster.at(DEVICE).status().revoked);
+    }
+}
+
+/// `ic` has revoked the device while a division was unheard, and that division is back in reach.
+fn with_open_revocation(prepare: impl Fn(&mut Cluster)) -> (Cluster, StartDisk) {
     let mut cluster = cluster();
-    ["d1", "d2"].into_iter().for_each(|division| _ = cluster.cut(division));
+    cluster.cut("d2");
+    cluster.restart("ic", StartDisk::Kept);
+    cluster.expect("ic is ready", |cluster| cluster.at("ic").is_ready());
     revoke(&mut cluster, DEVICE);
-    cluster.restart("ic", StartDisk::Empty);
+    let backup = cluster.snapshot("ic");
+    prepare(&mut cluster);
+    cluster.heal();
+    cluster.run_for(MINUTE);
+    (cluster, backup)
+}
+
+#[test]
+fn a_backup_with_an_open_revocation_spares_the_radios_that_came_after_it() {
+    for radios in 1..=2 {
+        let (mut cluster, backup) = with_open_revocation(|_| ());
+        (0..radios).for_each(|_| _ = enrol(&mut cluster, replacement(DEVICE)));
+        cluster.run_for(MINUTE);
+        cluster.restart("ic", backup);
+        cluster.run_for(2 * MINUTE);
+        assert!(cluster.at("ic").roster("ic").members.iter().any(|member| member.device == DEVICE));
+    }
+}
+
+#[test]
+fn a_second_revocation_on_an_old_disk_shuts_out_the_radio_that_followed_the_first() {
+    let (mut cluster, backup) = with_open_revocation(|_| ());
+    enrol(&mut cluster, replacement(DEVICE));
+    cluster.run_for(MINUTE);
+    ["d1", "d2"].into_iter().for_each(|division| _ = cluster.cut(division));
+    cluster.restart("ic", backup);
+    cluster.expect("ic is ready", |cluster| cluster.at("ic").is_ready());
+    revoke(&mut cluster, DEVICE);
     cluster.heal();
     cluster.run_for(2 * MINUTE);
-    assert!(cluster.at(DEVICE).status().revoked, "bug K11");
+    assert!(cluster.at("ic").roster("ic").members.iter().all(|member| member.device != DEVICE));
+}
+
+#[test]
+fn an_open_revocation_closes_on_a_disk_that_has_only_its_reserve() {
+    let (mut cluster, _) = with_open_revocation(|cluster| cluster.set_disk_only_reserve("ic", true));
+    enrol(&mut cluster, replacement(DEVICE));
 }

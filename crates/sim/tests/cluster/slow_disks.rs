@@ -1,6 +1,7 @@
 //! What a node shows while its disk has only its reserve, or has stalled.
 
 use echelon_api::*;
+use echelon_node::{DiskError, Output};
 use echelon_scenario::Outcome;
 use echelon_sim::{Cluster, MILLISECOND, SECOND, StartDisk};
 
@@ -130,7 +131,7 @@ fn a_reply_that_waits_for_the_disk_is_dropped_when_its_client_goes() {
     }
     solo.node.forget_request(1);
     let replies = solo.drain().into_iter().filter_map(|output| match output {
-        echelon_node::Output::Reply(id, _) => Some(id),
+        Output::Reply(id, _) => Some(id),
         _ => None,
     });
     assert_eq!(replies.collect::<Vec<_>>(), [2]);
@@ -154,16 +155,66 @@ fn open_an_entry_that_was_taken_back_stays_away_if_the_device_stops_before_it_is
 }
 
 #[test]
+fn a_cursor_repeats_and_skips_no_event_that_was_shown_unsaved_before_a_restart() {
+    for (restarts, limit) in [(true, 1), (true, 1_000), (false, 1)] {
+        let mut cluster = Cluster::ready("1x1x1x2", 1);
+        let mut sent = vec![cluster.at(DEVICE).emit_critical("saved")];
+        cluster.run_for(10 * SECOND);
+        cluster.set_disk_full(CREW, true);
+        let (mut read, mut after) = (Vec::new(), None);
+        for round in 0..4 {
+            sent.extend([raise(&mut cluster), cluster.at(MATE).emit_critical("unsaved")]);
+            cluster.expect("all are shown", |cluster| cluster.at(CREW).criticals().len() == sent.len());
+            // The reader is one event behind at each restart.
+            while read.len() + usize::from(limit == 1 && round < 3) < sent.len() {
+                let query =
+                    EventsQuery { class: Some(EventClass::Critical), after, limit: Some(limit), ..Default::default() };
+                let Ok(Reply::Events(page)) = cluster.call(CREW, Request::Events(query)) else { panic!() };
+                assert!(!page.events.is_empty());
+                read.extend(page.events.into_iter().map(|event| event.id));
+                after = Some(page.next);
+            }
+            if restarts && round < 3 {
+                cluster.restart(CREW, StartDisk::Kept);
+            }
+            cluster.set_disk_full(CREW, round == 0);
+        }
+        let last = cluster.at(CREW).page(EventClass::Critical, after);
+        assert!(last.events.is_empty() && !last.next.contains('_'), "{last:?}");
+        read.sort();
+        sent.sort();
+        assert_eq!(read, sent);
+    }
+}
+
+/// The disk is the same whether or not the mayday came.
+#[test]
 #[should_panic(expected = "bug 214")]
-fn open_a_cursor_repeats_no_event_that_was_shown_unsaved_before_a_restart() {
+fn open_a_copy_of_a_disk_that_takes_no_write_has_what_its_node_has_shown() {
     let mut cluster = Cluster::ready("1x1x1x1", 1);
     cluster.set_disk_full(CREW, true);
     let mayday = raise(&mut cluster);
     cluster.expect("it is shown", |cluster| cluster.at(CREW).has_critical(&mayday));
-    let cursor = cluster.at(CREW).page(EventClass::Critical, None).next;
-    cluster.kill(CREW);
-    cluster.set_disk_full(CREW, false);
-    cluster.start(CREW, StartDisk::Kept);
-    cluster.expect("it is back", |cluster| cluster.at(CREW).has_critical(&mayday));
-    assert_eq!(cluster.at(CREW).page(EventClass::Critical, Some(cursor)).events, [], "bug 214");
+    let mut copy = Guest::start(&cluster, CREW, cluster.id(CREW), cluster.disk(CREW), 0).unwrap();
+    assert!(copy.has_critical(&mayday), "bug 214");
+}
+
+#[test]
+fn a_cap_that_is_lowered_makes_no_batch_large() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    (0..2_000).for_each(|_| _ = cluster.at(DEVICE).emit(fix(34.0)));
+    let mut incident = echelon_incident::Incident::clone(cluster.incident());
+    incident.settings.telemetry_cap_kib = 16;
+    let credentials = cluster.authority().credentials(cluster.id(DEVICE));
+    let mut radio = echelon_sim::Solo::start(incident.into(), credentials, cluster.disk(DEVICE), [1; 32], 0).unwrap();
+    radio.node.handle_request(0, 0, emit(NewEvent::mayday("trapped".to_owned(), None)));
+    let outputs = std::iter::from_fn(|| radio.node.poll_output(0));
+    let sizes = outputs.filter_map(|output| if let Output::Persist(batch) = output { Some(batch.len()) } else { None });
+    assert!(matches!(Vec::from_iter(sizes)[..], [..=50]));
+
+    radio.node.handle_persisted(0, Err(DiskError("full".to_owned())));
+    radio.now = 2 * SECOND;
+    radio.drain();
+    let history = radio.image().into_iter().filter(|(key, _)| key[0] == b'h');
+    assert!(history.map(|(_, chunk)| chunk.len()).sum::<usize>() <= 16 << 10);
 }
