@@ -131,6 +131,60 @@ fn a_track_that_is_made_again_never_beats_the_true_one() {
 }
 
 #[test]
+fn a_start_whose_track_is_lost_keeps_its_place_among_the_others() {
+    let mayday = || NewEvent::mayday("trapped".to_owned(), fix(39.3).position);
+    // The first start reports from 39.0 and the second from 39.3, out of range.
+    for (disk, second, lost, restarts) in [
+        (StartDisk::Kept, mayday(), 1, 0),
+        (StartDisk::Kept, mayday(), 1, 2),
+        (StartDisk::Kept, fix(39.3), 0, 0),
+        (StartDisk::Empty, fix(39.3), 0, 0),
+    ] {
+        let mut cluster = Cluster::ready("1x1x1x1", 1);
+        let first = cluster.at(DEVICE).emit(fix(39.0));
+        cluster.run_for(MINUTE);
+        cluster.cut(DEVICE);
+        cluster.restart(DEVICE, disk);
+        let start = [first, cluster.at(DEVICE).emit(second)][lost].split('.').nth(1).unwrap().to_owned();
+        for _ in 0..restarts {
+            cluster.restart(DEVICE, StartDisk::Kept);
+            cluster.run_for(SECOND);
+        }
+        if disk == StartDisk::Empty {
+            cluster.heal();
+            cluster.run_for(2 * MINUTE);
+        }
+        cluster.kill(DEVICE);
+        cluster.heal();
+        let (mut image, start) = (cluster.disk(DEVICE), u32::from_str_radix(&start, 16).unwrap().to_be_bytes());
+        let row = image.keys().find(|key| key[0] == b'T' && key.ends_with(&start)).unwrap().clone();
+        image.remove(&row);
+        let mut device =
+            Guest::start(&cluster, DEVICE, cluster.id(DEVICE), mended(&cluster, DEVICE, image), 0).unwrap();
+        device.run_for(&mut cluster, 2 * MINUTE);
+        let seen = [device.latitude(DEVICE), cluster.at("ic").latitude(DEVICE)];
+        assert_eq!(seen, [Some(39.3); 2], "{disk:?}, {lost}, {restarts}");
+    }
+}
+
+#[test]
+fn an_order_whose_own_row_is_lost_is_confirmed_and_can_be_answered() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    cluster.run_for(15 * SECOND);
+    cluster.sever(|from, _| from == DEVICE);
+    let order = cluster.at("ic").evacuate("ic");
+    cluster.expect("it has the order", |cluster| !cluster.at(DEVICE).inbox().is_empty());
+    cluster.kill(DEVICE);
+    assert_eq!(cluster.at("ic").roll_call(&order).pending, [DEVICE]);
+    cluster.sever(|_, _| false);
+    let mut image = cluster.disk(DEVICE);
+    image.retain(|key, _| !b"OR".contains(&key[0]));
+    let mut device = Guest::start(&cluster, DEVICE, cluster.id(DEVICE), mended(&cluster, DEVICE, image), 0).unwrap();
+    device.expect(&mut cluster, "it confirms", |_, cluster| cluster.at("ic").roll_call(&order).pending.is_empty());
+    device.call(answer(&order, echelon_api::Answer::Unable)).unwrap();
+}
+
+#[test]
 fn a_cancellation_follows_an_order_whose_own_row_is_lost() {
     let mut cluster = Cluster::ready("1x1x1x1", 1);
     let order = cluster.at("ic").evacuate("ic");

@@ -1,11 +1,36 @@
-//! Makes a track's snapshot again from the events that a salvage has kept.
+//! Makes a track again from the events that a salvage has kept.
 //!
 //! Two snapshots with the same counts are taken to be the same, and the greater wins if they are not. So a value that can't be
 //! proved the newest is left out. What lacks a value is the lesser, and gives way to any true copy.
 
-use echelon_crdt::{Sample, Snapshot, Values};
+use std::collections::BTreeMap;
 
-use super::schema::Logged;
+use echelon_crdt::{Sample, Snapshot, Track, TrackId, Values};
+use echelon_incident::NodeId;
+
+use super::schema::{Counts, Logged, Meta, Table, get};
+use crate::Disk;
+
+/// Ranks only rise, so a start whose rank is lost gets the least that it must have had. The last to run on this disk was above
+/// all that the disk has, and any other was above those that had run before it. A start that came from a neighbour is left to them.
+pub fn rank_own_starts(disk: &dyn Disk, me: NodeId, tracks: &mut BTreeMap<TrackId, Track>) {
+    let last = get::<Meta>(disk, &Table::Meta.key(&[])).ok().flatten().map(|meta| meta.ledger.incarnation);
+    let events_left = |id: &TrackId| match get::<Counts>(disk, &Table::Starts.key(&id.incarnation)) {
+        _ if last == Some(id.incarnation) => Some(u64::MAX),
+        left => left.ok().flatten().map(|left| left.chunks.saturating_add(left.criticals)),
+    };
+    let mut own: Vec<_> = tracks.range_mut(TrackId::all_of(me)).map(|(id, track)| (events_left(id), track)).collect();
+    // Of two that left as many events, the one that has some of its own is the earlier, and only such a one is made again.
+    own.sort_by_key(|(left, track)| (*left, track.rank));
+    let (mut of_all, mut of_this_disk) = (0, 0);
+    for (left, track) in own {
+        if track.rank == 0 && left.is_some() {
+            track.rank = u32::saturating_add(if left == Some(u64::MAX) { of_all } else { of_this_disk }, 1);
+        }
+        of_all = of_all.max(track.rank);
+        of_this_disk = of_this_disk.max(left.map_or(0, |_| track.rank));
+    }
+}
 
 /// The events that follow a snapshot, with each class in the order of its numbers.
 pub struct Later<'a> {

@@ -15,7 +15,7 @@ use echelon_incident::{Amendment, Credentials, Incident, NodeId, Topology};
 use super::catalogue::{Entries, check_catalogue};
 use super::layouts::Stored;
 use super::maydays::{OpenRow, is_sound_mayday};
-use super::rebuilding::Later;
+use super::rebuilding::{Later, rank_own_starts};
 use super::schema::{
     CardParts, FORMAT_VERSION, InboxLine, Ledger, Logged, Meta, Row, Table, critical_key, decode, get, put,
 };
@@ -158,15 +158,11 @@ impl Mending<'_> {
             is_sound
         })?;
         let (mut tracks, mut later) = (saved.clone(), BTreeMap::<TrackId, Vec<Logged>>::new());
-        let (catalogue, mut own_rank) = (&incident.settings.catalogue, 0);
+        let catalogue = &incident.settings.catalogue;
         self.keep(Table::History, |_, (_, chunk): (Incarnation, Vec<Logged>)| {
             let fits = |entry: &Logged| entry.sample.readings.fits(catalogue.readings.len());
             for entry in chunk.into_iter().filter(|entry| sound::logged(&incident.tree, entry) && fits(entry)) {
-                // A device's own history has its starts in order.
-                let is_own = entry.track.device == me;
-                let rank = if is_own { u32::saturating_add(own_rank, 1) } else { 0 };
-                let track = tracks.entry(entry.track).or_insert_with(|| Track { rank, ..Track::default() });
-                own_rank = if is_own { own_rank.max(track.rank) } else { own_rank };
+                let track = tracks.entry(entry.track).or_default();
                 if let Some((_, worst)) = &entry.folded {
                     track.worst.join(worst);
                 } else if track.whole.insert(entry.last) {
@@ -180,6 +176,7 @@ impl Mending<'_> {
             true
         })?;
         held.keys().for_each(|&id| _ = tracks.entry(id).or_default());
+        rank_own_starts(self.disk, me, &mut tracks);
         for (id, track) in &mut tracks {
             track.criticals = held.remove(id).unwrap_or_default();
             let telemetry = &later.remove(id).unwrap_or_default();

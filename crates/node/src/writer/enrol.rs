@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use echelon_api::{ApiError, Enrolled, ErrorCode, NewDevice, Reply, Revocation, Revoked};
 use echelon_crdt::fingerprint;
-use echelon_incident::{Amendment, AmendmentId, Change, Heritage, Newcomer, NodeId, name};
+use echelon_incident::{Amendment, AmendmentId, Change, Credentials, Heritage, Newcomer, NodeId, name};
 
 use super::Draft;
 use super::Drafting;
@@ -47,9 +47,16 @@ impl Drafting<'_> {
                 .records()
                 .get(&AmendmentId { device: NodeId(device.parse().ok()?), tag: tag.parse().ok()? })
         };
-        if let Reply::Enrolled(Enrolled { device, key, .. }) = &mut reply
-            && let Some(enrolment) = find(key)
-        {
+        if let Reply::Enrolled(Enrolled { device, key, .. }) = &mut reply {
+            // An old disk may not know that the radio has been replaced since.
+            self.require_current_roster()?;
+            let Some(enrolment) = find(key) else {
+                // An earlier release kept the key itself.
+                let lost = format!(
+                    "{device:?} was enrolled by this request, but that record is lost; enrol it under a new key"
+                );
+                return if key.starts_with(Credentials::TEXT_PREFIX) { Ok(reply) } else { Err(conflict(lost)) };
+            };
             // Whoever repeats the request would put a dead key in the place of the live one.
             if self.replica.amendments.retired().contains(enrolment.id().device.0) {
                 let fate = "but that radio has been replaced or revoked since; nothing was changed";

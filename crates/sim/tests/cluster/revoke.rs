@@ -288,9 +288,16 @@ fn a_repeated_enrolment_gives_out_no_key_that_has_died_since() {
     let mut cluster = cluster();
     let request = |key: &str| Request::Enrol { device: replacement(DEVICE), key: Some(key.to_owned()) };
     cluster.call("ic", request("monday")).unwrap();
+    let backup = cluster.snapshot("ic");
     let latest = cluster.call("ic", request("friday")).unwrap();
     assert_eq!(cluster.at("ic").refusal(request("monday")), ErrorCode::Conflict);
     assert_eq!(cluster.call("ic", request("friday")).unwrap(), latest);
+
+    cluster.run_for(MINUTE);
+    cluster.restart("ic", backup);
+    assert_eq!(cluster.at("ic").refusal(request("monday")), ErrorCode::CatchingUp);
+    cluster.run_for(MINUTE);
+    assert_eq!(cluster.at("ic").refusal(request("monday")), ErrorCode::Conflict);
 }
 
 #[test]
