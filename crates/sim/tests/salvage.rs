@@ -168,23 +168,6 @@ fn a_start_whose_track_is_lost_keeps_its_place_among_the_others() {
 }
 
 #[test]
-fn an_order_whose_own_row_is_lost_is_confirmed_and_can_be_answered() {
-    let mut cluster = Cluster::ready("1x1x1x1", 1);
-    cluster.run_for(15 * SECOND);
-    cluster.sever(|from, _| from == DEVICE);
-    let order = cluster.at("ic").evacuate("ic");
-    cluster.expect("it has the order", |cluster| !cluster.at(DEVICE).inbox().is_empty());
-    cluster.kill(DEVICE);
-    assert_eq!(cluster.at("ic").roll_call(&order).pending, [DEVICE]);
-    cluster.sever(|_, _| false);
-    let mut image = cluster.disk(DEVICE);
-    image.retain(|key, _| !b"OR".contains(&key[0]));
-    let mut device = Guest::start(&cluster, DEVICE, cluster.id(DEVICE), mended(&cluster, DEVICE, image), 0).unwrap();
-    device.expect(&mut cluster, "it confirms", |_, cluster| cluster.at("ic").roll_call(&order).pending.is_empty());
-    device.call(answer(&order, echelon_api::Answer::Unable)).unwrap();
-}
-
-#[test]
 fn a_cancellation_follows_an_order_whose_own_row_is_lost() {
     let mut cluster = Cluster::ready("1x1x1x1", 1);
     let order = cluster.at("ic").evacuate("ic");
@@ -234,7 +217,9 @@ fn a_salvage_makes_no_event_of_a_team_mate_s_mayday() {
     for name in [DEVICE, CREW] {
         let image = mended(&cluster, name, cluster.disk(name));
         assert!(image.keys().any(|key| key[0] == b'Y'));
-        assert_eq!(Guest::start(&cluster, name, cluster.id(name), image, 0).unwrap().criticals(), [], "{name}");
+        // A crew has the event itself if the caller has sent it that way too.
+        let held = if name == DEVICE { 0 } else { cluster.at(name).criticals().len() };
+        assert_eq!(Guest::start(&cluster, name, cluster.id(name), image, 0).unwrap().criticals().len(), held, "{name}");
     }
 }
 

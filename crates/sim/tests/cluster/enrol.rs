@@ -183,6 +183,9 @@ fn a_retry_gets_the_same_key_even_after_a_restart() {
     let request = Request::Enrol { device: replacement(DEVICE), key: Some("once".to_owned()) };
     let first = cluster.call("ic", request.clone()).unwrap();
     cluster.restart("ic", StartDisk::Kept);
+    // This disk may be an old one, and that key may be dead.
+    assert_eq!(cluster.at("ic").refusal(request.clone()), ErrorCode::CatchingUp);
+    cluster.expect("ic has heard all", |cluster| cluster.at("ic").status().unheard.is_empty());
     assert_eq!(cluster.call("ic", request).unwrap(), first);
     assert_eq!(cluster.at("ic").counter("held_amendments"), 1);
 }
