@@ -139,6 +139,19 @@ class RestartTest(GatewayCase):
         self.assertIn("ACCEPTED stands", self.outcome())
         self.assertEqual(self.read("orders", order, "--node", DEVICE)["unable"], [])
 
+    def test_an_answer_is_taken_while_a_restarted_gateway_waits_for_its_node(self) -> None:
+        handset = self.in_contact()
+        order = self.order("evacuate", "ic", "South road")
+        chat = handset.expect_chat("South road")
+        self.stop(DEVICE)
+        for word in ["accept", "unable"]:
+            self.gateway()
+            handset = self.handset()
+            handset.send(handset.answer(chat, f"{word} {number(chat)}"))
+            self.assertIn("NOT SENT YET", remarks(handset.expect_chat("NOT ")))
+        self.start(DEVICE)
+        eventually(lambda: self.read("orders", order)["unable"])
+
     def test_the_last_of_two_answers_that_waited_is_saved(self) -> None:
         order = self.answer_and_restart("accept", "unable")
         self.assertIn("Saved on the radio: UNABLE", self.outcome())

@@ -173,8 +173,9 @@ impl Gateway {
         self.role.borrow().as_ref().is_none_or(|role| role.is_device)
     }
 
+    /// Until the node has answered, it is the name in the gateway's memory, whose chats the handsets still have.
     pub fn node_name(&self) -> String {
-        self.role.borrow().as_ref().map_or_else(|| "radio".into(), |role| role.name.clone())
+        self.memory.owner.borrow().as_ref().map_or_else(|| "radio".into(), |owner| owner.name.clone())
     }
 
     /// Who chats come from.
