@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # A new radio could not clear the mayday of the one that it replaced
 
@@ -14,13 +14,15 @@ The list, the write and the crew's check of a device's clearing all compared rad
 ## Fix
 Each now takes a radio for those that it replaces. The event that tells of the clearing names only a start, so it is matched against those radios' maydays too.
 
+A side also needs the maydays of the radios that its devices replace, and is sent them when a replacement is enrolled or moves (`sync/callers.rs`). The new radio lists them. Its new team does not, as the call came from the old one.
+
 ## What failed
-A model that tested the fix from outside found that it holds only within the old radio's strike team. The mayday stays with that team, so a replacement
-in another one gets 404. A unit can still clear it. No fix for that has been tried yet.
+A model that tested the fix from outside found that it holds only within the old radio's strike team. The mayday stayed with that team, so a replacement
+in another one got 404. Letting it clear an id that it does not hold was rejected on paper, as its holder could not list that id.
 
 ## Cost
-None was measured.
+Such a mayday also crosses the links down to the new radio. No format changed.
 
 ## Test
 `forgetting.rs`: `a_new_radio_clears_the_mayday_of_the_one_that_it_replaces_and_no_other` failed without the fix.
-`open_a_new_radio_in_another_team_clears_the_mayday_of_the_one_that_it_replaces` is expected to fail.
+So did `a_new_radio_in_another_team_clears_the_mayday_of_the_one_that_it_replaces`.

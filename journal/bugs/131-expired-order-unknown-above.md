@@ -23,4 +23,4 @@ The fix of 107 had left these out, so that an emptied `ic` would not fetch an ho
 A unit that has missed expired commands fetches each whole, until their sweep. No format changed.
 
 ## Test
-`ended_orders::units_get_an_order_that_expired_before_it_had_crossed_with_its_answers`.
+`ended_orders::units_get_an_order_that_expired_before_it_had_crossed_with_its_answers` failed without the fix.

@@ -16,18 +16,25 @@ The issuer swept a command an hour after its cancellation, whoever had confirmed
 The issuer does not sweep while a target that may have the command has not confirmed (`sync/outstanding.rs`), and the hour counts from the last time that this was so.
 A target may have it if it has a receipt, was heard within two minutes of the issue or since, or is cut off with a team of which that is true. After the issuer's restart, any may.
 
-Promise 12 forces a bound, as a lost radio never confirms: 64 commands for each issuer. Unexpired ones come first, then evacuations, then those with a receipt, then the newest.
-Past that the order still vanishes from the lists, and only the inbox gets its cancellation.
+A lost radio never confirms, and promise 12 asks for a bound. At first that was 64 commands for each issuer. But a radio can hold only the commands that stood when it or its team was last heard, and their number
+does not grow with the outage. So there is no limit for a command with a receipt, or one issued by two minutes after that time.
+
+The limit of 64 is left for guesses: after the issuer's restart, which loses those times, and while a target or its team is present and does not confirm. Unexpired commands come first, then evacuations, then the newest.
+Past that the order still vanishes from the lists, and only the inbox gets its cancellation. To a restarted issuer, a radio that was lost a minute before an order looks like one that was lost a month before.
+It must forget some, or keep every order that is cancelled until that radio is revoked. Saving those times with each cancellation would narrow this, and has not been built.
 
 ## What failed
 These were ruled out on paper. Waiting for every pending target keeps every order that is cancelled during an outage, so memory would follow its length. Waiting only for those with
 receipts misses a radio whose receipt was cut off. Keeping the roll call on disk would need no bound, but relays refuse receipts for a swept command, so it could never fill.
 
 ## Cost
-Every holder keeps up to 64 more commands of each issuer. In the memory test's outage of twelve hours, a device outside the ridge peaked at 50,959 B with the wait and 49,566 B without.
+Every holder keeps the commands that a lost radio may have until it returns or is revoked, and up to 64 more of each issuer. In the memory test's outage of twelve hours, a device outside the ridge peaked at 50,959 B with the wait and 49,566 B without.
 
 ## Test
 `sweeps.rs`: `an_order_stays_until_an_hour_after_those_who_have_it_confirm_its_cancellation` and `an_order_stays_for_a_radio_that_got_it_from_a_team_that_was_cut_off_since`, which both
-failed without the fix. `open_an_issuer_names_a_lost_radio_in_any_number_of_roll_calls` shows the bound.
+failed without the fix. `an_issuer_names_a_lost_radio_in_the_roll_call_of_every_order_that_it_may_have_and_keeps_no_others` failed under the first bound.
+`open_a_restarted_issuer_names_a_radio_with_no_receipt_in_any_number_of_roll_calls` shows what is left.
+
+One test required a lost radio that had applied 641 orders to keep only 64 in memory. It now requires that of a radio with no receipts and a restarted issuer.
 
 `compaction.rs`'s first test required the sweep of an order that a dead radio had applied. Its radio now confirms before it dies, and returns on a disk from before the cancellation.

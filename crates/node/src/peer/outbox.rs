@@ -149,7 +149,18 @@ impl Outbox {
 
     /// A long record that keeps changing is cut again only once its last pieces have crossed, or it would fill the link.
     pub fn waiting(&self, class: Class) -> impl Iterator<Item = Key> + '_ {
-        self.of_class(class).filter_map(|(key, carried)| (carried.is_none() && !self.is_in_pieces(key)).then_some(key))
+        let may_go = |key| !self.is_in_pieces(key) && !self.follows_clearings(key);
+        self.of_class(class).filter_map(move |(key, carried)| (carried.is_none() && may_go(key)).then_some(key))
+    }
+
+    /// A card can put its device's old maydays back on a list, so it waits until their clearings have crossed.
+    fn follows_clearings(&self, key: Key) -> bool {
+        let Key::Card(device) = key else { return false };
+        let (first, last) = EventId::all_of(device).into_inner();
+        let is_owed = |&class: &Class| {
+            self.keys.range((class, Key::Clearing(first))..=(class, Key::Clearing(last))).next().is_some()
+        };
+        Key::Clearing(first).classes().iter().any(is_owed)
     }
 
     /// The keys that are on their way, the longest gone first.

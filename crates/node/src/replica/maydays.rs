@@ -269,9 +269,11 @@ impl Replica {
 }
 
 impl Interest {
-    /// A device's maydays are held above it, and throughout its strike team.
+    /// A device's maydays are held above it, throughout its strike team, and on the way to a radio that replaces it.
     pub fn wants_maydays_of(&self, replica: &Replica, device: NodeId) -> bool {
-        self.serves(device) || self.holds_commands_of(replica.tree(), replica.crew_of(device))
+        self.serves(device)
+            || self.holds_commands_of(replica.tree(), replica.crew_of(device))
+            || self.serves(replica.amendments.current_radio(device))
     }
 }
 

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use echelon_crdt::{CommandId, IdSet, Join, Numbers, Receipts, SECOND, StreamId, Time};
+use echelon_crdt::{CommandId, Entry, IdSet, Join, Numbers, Receipts, SECOND, StreamId, Time};
 use echelon_incident::NodeId;
 
 use super::probe::ANSWERS_MAX;
@@ -16,7 +16,7 @@ use super::spread::FRESH_FOR;
 use super::{Replicating, Replicator};
 use crate::change::Change;
 use crate::peer::{Class, Key, Part};
-use crate::replica::Replica;
+use crate::replica::{Interest, Replica};
 use crate::wire::{Item, Message, Section, Signed};
 
 /// A question or its answer can die with any relay, so one that an inbox waits for is asked again after this.
@@ -68,6 +68,17 @@ impl Hearsay {
     fn among(&self, stream: StreamId, numbers: &IdSet, that: impl Fn(&Doubt) -> bool) -> IdSet {
         let doubts = self.doubts.range(stream.commands());
         doubts.filter(|(id, doubt)| numbers.contains(id.number) && that(doubt)).map(|(id, _)| id.number).collect()
+    }
+}
+
+impl Interest {
+    /// Units keep a higher one's standing command to a device that has left, as all other copies may be lost. Nothing sends them its
+    /// end, so they ask after each comparison.
+    pub fn keeps_for_visitor(&self, replica: &Replica, id: CommandId) -> bool {
+        let is_to_device = |entry: &Entry| entry.standing().is_some() && replica.tree().is_device(entry.header.target);
+        !self.is_device()
+            && self.is_under(replica.tree(), id.issuer())
+            && replica.commands().get(&id).is_some_and(is_to_device)
     }
 }
 
@@ -124,15 +135,36 @@ impl Replicating<'_> {
             // An emptied map keeps its last node.
             doubts.clear();
         }
-        for exchange in self.peers.exchanges_mut().filter(|exchange| !exchange.doubted.is_empty()) {
-            exchange.doubted.retain(|stream, _| doubts.range(stream.commands()).next().is_some());
-        }
+        self.pass_on_ends();
         self.ask_about_hearsay();
+    }
+
+    /// An end goes only where its command is needed, which may not be where the question came from.
+    fn pass_on_ends(&mut self) {
+        let mut ended = Vec::new();
+        for (&id, peer) in self.peers.iter_mut() {
+            let Some(exchange) = &mut peer.exchange else { continue };
+            exchange.doubted.retain(|&stream, asked| {
+                let left = self.state.hearsay.among(stream, asked, |_| true);
+                let is_left_out = |&number: &u32| {
+                    let held = self.replica.commands().get_key_value(&stream.command(number));
+                    held.is_some_and(|(&id, entry)| !exchange.interest.wants_body(self.replica, id, entry))
+                };
+                let numbers: IdSet = asked.minus(&left).iter().filter(is_left_out).collect();
+                ended.extend((!numbers.is_empty()).then_some((id, stream, numbers)));
+                *asked = left;
+                !asked.is_empty()
+            });
+        }
+        ended.into_iter().for_each(|(id, stream, numbers)| self.receive_doubted(id, stream, &numbers));
     }
 
     /// The way up is new, or has just been given what it lacked.
     pub(super) fn ask_about_hearsay_afresh(&mut self) {
-        self.state.hearsay.doubts.values_mut().for_each(|doubt| doubt.asked_at = None);
+        for (&id, doubt) in &mut self.state.hearsay.doubts {
+            doubt.asked_at = None;
+            doubt.is_awaited |= self.route.interest.keeps_for_visitor(self.replica, id);
+        }
         self.ask_about_hearsay();
     }
 

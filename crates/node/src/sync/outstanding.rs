@@ -9,9 +9,9 @@ use echelon_incident::NodeId;
 
 use super::Replicating;
 
-/// A radio that is lost never confirms, so an issuer waits with no more commands than these. The sweep of any other still puts
-/// its cancellation in the inbox of a radio that returns.
-const OUTSTANDING_MAX: usize = 64;
+/// A radio that is lost never confirms. It can hold only the commands that stood when it was last heard, but where that is unknown
+/// an issuer waits with no more than these. The sweep of any other still puts its cancellation in the inbox of a radio that returns.
+const GUESSED_MAX: usize = 64;
 /// A device can get a command for this long after the last time that it is known to have been heard.
 const UNSEEN_CONTACT: Time = 120 * SECOND;
 
@@ -27,7 +27,9 @@ impl Outstanding {
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Evidence {
-    /// The command may have reached a device whose receipt has not come back.
+    /// Nothing says when the device could last be reached, so this may go on for any number of commands.
+    Guess,
+    /// The command may have reached a device, or its team, shortly before they fell silent.
     InReach,
     Receipt,
 }
@@ -41,8 +43,11 @@ impl Replicating<'_> {
         };
         let cancelled = self.replica.own_commands().filter(|(_, entry)| entry.cancel.is_some());
         let ranked: BTreeSet<_> = cancelled.filter_map(rank).collect();
+        let (shown, guessed): (Vec<_>, Vec<_>) =
+            ranked.into_iter().partition(|Reverse((.., evidence, _))| *evidence != Evidence::Guess);
         let all = &mut self.state.outstanding.0;
-        all.extend(ranked.into_iter().take(OUTSTANDING_MAX).map(|Reverse((.., id))| (id, self.now)));
+        let kept = shown.into_iter().chain(guessed.into_iter().take(GUESSED_MAX));
+        all.extend(kept.map(|Reverse((.., id))| (id, self.now)));
         all.retain(|id, _| self.replica.commands().contains_key(id));
     }
 
@@ -57,12 +62,15 @@ impl Replicating<'_> {
         }
         // Any command from before the start may have gone anywhere.
         let since = entry.issued.earliest().filter(|&at| at >= self.started_at).map(|at| at - UNSEEN_CONTACT);
-        let was_in_reach = |device| replica.is_present(NodeId(device)) || replica.heard_at(NodeId(device)) >= since;
+        let evidence = |device: NodeId| match since {
+            Some(_) if !replica.is_present(device) => (replica.heard_at(device) >= since).then_some(Evidence::InReach),
+            _ => Some(Evidence::Guess),
+        };
         // A team that got it may have passed it on after it was cut off.
         let crews = pending.iter().map(|device| replica.crew_of(NodeId(device)));
         let cut_off = crews.filter(|crew| !replica.reach().contains(crew.0));
         let teams: BTreeSet<NodeId> = cut_off.map(|crew| tree.team_of(crew)).collect();
         let mates = teams.into_iter().map(|team| replica.placed_in(team));
-        IdSet::union(mates.chain([pending])).iter().any(was_in_reach).then_some(Evidence::InReach)
+        IdSet::union(mates.chain([pending])).iter().map(NodeId).filter_map(evidence).max()
     }
 }

@@ -179,17 +179,25 @@ impl Replicating<'_> {
 
     /// `last` is the exchange of the session that this one replaces.
     pub fn begin_session(&mut self, id: NodeId, last: Option<&Exchange>) {
-        if self.peers[&id].is_upstream { self.introduce_to(id) } else { self.pass_on_recent_commands(id, last) }
+        if self.peers[&id].is_upstream { self.turn_to(id) } else { self.pass_on_recent_commands(id, last) }
+    }
+
+    fn turn_to(&mut self, upstream: NodeId) {
+        self.bring_own_clearings(upstream);
+        self.introduce_to(upstream);
     }
 
     pub fn note(&mut self, change: &Change) {
         match *change {
-            Change::Placed(device) => self.follow_move(device),
+            Change::Placed(device) => {
+                self.follow_move(device);
+                self.send_inherited_maydays(device);
+            }
             Change::OwnMove { from, ref bound_before } if self.replica.has_left_team_of(from) => {
                 self.arrive(from);
                 self.doubt_after_move(bound_before);
             }
-            Change::Upstream(id) => self.introduce_to(id),
+            Change::Upstream(id) => self.turn_to(id),
             Change::Side(id) => self.introduce_gaps(id),
             Change::Twin(id) => self.raise_clash(id),
             Change::Compared(Section::Orders, _) => {

@@ -43,7 +43,9 @@ impl View<'_> {
         // The caller's enrolment may have yet to come.
         let is_in_scope = |device| {
             let mut crews = self.replica.dropped_crew(device).into_iter().chain([self.replica.crew_of(device)]);
-            [device, self.replica.amendments.current_radio(device)].contains(&scope)
+            let heir = self.replica.amendments.current_radio(device);
+            [device, heir].contains(&scope)
+                || (heir == self.me && self.incident.tree.contains(scope, self.replica.crew_of(heir)))
                 || crews.any(|crew| self.incident.tree.contains(scope, crew))
         };
         let open = open.filter(|(id, _)| is_in_scope(id.device()) && !noticed.contains(id));

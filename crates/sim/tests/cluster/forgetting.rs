@@ -125,9 +125,8 @@ fn a_team_does_not_list_a_mayday_that_was_cleared_while_its_caller_was_away() {
 }
 
 #[test]
-#[should_panic(expected = "bug 115")]
-fn open_nor_does_a_team_that_has_been_cut_off_since() {
-    assert!(!is_listed_again(CREW, 0, true), "bug 115");
+fn nor_does_a_team_that_has_been_cut_off_since() {
+    (0..20).for_each(|seed| assert!(!is_listed_again(CREW, seed, true), "seed {seed}"));
 }
 
 #[test]
@@ -149,19 +148,26 @@ fn a_new_radio_clears_the_mayday_of_the_one_that_it_replaces_and_no_other() {
 }
 
 #[test]
-#[should_panic(expected = "bug 123")]
-fn open_a_new_radio_in_another_team_clears_the_mayday_of_the_one_that_it_replaces() {
-    let mut cluster = Cluster::ready("1x2x1x2", 1);
-    let id = cluster.at(DEVICE).emit(critical("mayday", "trapped"));
-    cluster.run_for(10 * SECOND);
-    cluster.kill(DEVICE);
-    let mut elsewhere = replacement(DEVICE);
-    elsewhere.crew = Some(ELSEWHERE.to_owned());
-    let credentials = enrol(&mut cluster, elsewhere);
-    let mut radio = switch_on(&cluster, credentials);
-    radio.run_for(&mut cluster, MINUTE);
-    expect_open(&mut cluster, &["ic"], &[&id]);
-    assert!(radio.call(clearing(&id)).is_ok(), "bug 123");
+fn a_new_radio_in_another_team_clears_the_mayday_of_the_one_that_it_replaces() {
+    for crew in [ELSEWHERE, "d3-s1-c1"] {
+        let mut cluster = Cluster::ready("3x2x1x2", 1);
+        let id = cluster.at(DEVICE).emit(critical("mayday", "trapped"));
+        cluster.run_for(10 * SECOND);
+        cluster.kill(DEVICE);
+        let mut elsewhere = replacement(DEVICE);
+        elsewhere.crew = Some(crew.to_owned());
+        let credentials = enrol(&mut cluster, elsewhere);
+        let mut radio = switch_on(&cluster, credentials);
+        radio.run_for(&mut cluster, MINUTE);
+        expect_open(&mut cluster, &["ic"], &[&id]);
+        expect_open(&mut cluster, &[crew], &[]);
+
+        let own = Request::Maydays(MaydaysQuery { unit: Some(DEVICE.to_owned()), ..MaydaysQuery::default() });
+        assert!(matches!(radio.call(own), Ok(Reply::Maydays(list)) if list.total == 1 && list.maydays[0].id == id));
+        radio.call(clearing(&id)).unwrap();
+        radio.run_for(&mut cluster, MINUTE);
+        expect_open(&mut cluster, &["ic", CREW, MATE], &[]);
+    }
 }
 
 /// A notice stands for good, `ic` restarts, and the first order of its new stream expires.

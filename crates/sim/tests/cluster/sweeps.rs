@@ -100,24 +100,36 @@ fn no_order_stays_for_a_radio_that_has_been_off_since_before_it() {
     assert!(is_gone(&mut cluster, "ic", &ids[0]));
 }
 
+/// The radio has an evacuation and then so many notices, and is lost before `ic` has had a receipt. `ic` cancels them all, and restarts.
+fn lost_with_unconfirmed_orders(notices: usize) -> (Cluster, Vec<String>) {
+    let mut cluster = Cluster::ready("1x1x1x1", 5);
+    cluster.kill(DEVICE);
+    let mut ids = vec![cluster.at("ic").evacuate("ic")];
+    ids.extend((0..notices).map(|_| cluster.at("ic").issue(notice("ic"))));
+    cluster.run_for(3 * MINUTE);
+    cluster.cut("d1");
+    cluster.start(DEVICE, StartDisk::Kept);
+    assert!(cluster.run_until(5 * MINUTE, |cluster| cluster.at(DEVICE).counter("held_inbox_ids") == ids.len() as u64));
+    cancel_all(&mut cluster, "ic", &ids);
+    cluster.restart("ic", StartDisk::Kept);
+    cluster.run_for(2 * HOUR);
+    (cluster, ids)
+}
+
 #[test]
-fn a_lost_radio_keeps_few_orders_in_memory_and_gets_every_cancellation_if_it_returns() {
+fn a_radio_that_may_have_had_any_order_keeps_few_in_memory_and_gets_every_cancellation_if_it_returns() {
     for notices in [64, 640] {
-        let mut cluster = Cluster::ready("1x1x1x1", 5);
-        let mut ids = deliver(&mut cluster, "ic", [evacuation("ic")]);
-        for _ in 0..notices / 64 {
-            ids.extend(deliver(&mut cluster, "ic", (0..64).map(|_| notice("ic"))));
-        }
-        let ridge = cluster.cut(DEVICE);
-        cancel_all(&mut cluster, "ic", &ids);
-        cluster.run_for(2 * HOUR);
-        assert_eq!(cluster.at(CREW).counter("held_commands"), 64);
+        let (mut cluster, ids) = lost_with_unconfirmed_orders(notices);
+        assert_eq!(cluster.at("ic").counter("held_commands"), 64);
         assert_eq!(cluster.at("ic").roll_call(&ids[0]).pending, [DEVICE], "an evacuation goes last");
 
-        let before = cluster.at(DEVICE).inbox_after(None).next;
-        cluster.mend(ridge);
+        let mut read = cluster.at(DEVICE).inbox_after(None);
+        while !read.entries.is_empty() {
+            read = cluster.at(DEVICE).inbox_after(Some(read.next));
+        }
+        cluster.heal();
         cluster.run_for(60 * SECOND);
-        let entries = cluster.at(DEVICE).inbox_after(Some(before)).entries;
+        let entries = cluster.at(DEVICE).inbox_after(Some(read.next)).entries;
         assert!(entries.iter().all(|entry| entry.entry_type == EntryType::Cancelled));
         assert_eq!(entries.len(), ids.len());
     }
@@ -125,11 +137,22 @@ fn a_lost_radio_keeps_few_orders_in_memory_and_gets_every_cancellation_if_it_ret
 
 #[test]
 #[should_panic(expected = "bug 604")]
-fn open_an_issuer_names_a_lost_radio_in_any_number_of_roll_calls() {
-    let mut cluster = Cluster::ready("1x1x1x1", 6);
-    let ids = deliver(&mut cluster, "ic", (0..65).map(|_| evacuation("ic")));
-    cluster.cut(DEVICE);
-    cancel_all(&mut cluster, "ic", &ids);
-    cluster.run_for(2 * HOUR);
+fn open_a_restarted_issuer_names_a_radio_with_no_receipt_in_any_number_of_roll_calls() {
+    let (mut cluster, ids) = lost_with_unconfirmed_orders(64);
     assert!(!ids.iter().any(|id| is_gone(&mut cluster, "ic", id)), "bug 604");
+}
+
+#[test]
+fn an_issuer_names_a_lost_radio_in_the_roll_call_of_every_order_that_it_may_have_and_keeps_no_others() {
+    let mut cluster = Cluster::ready("1x1x1x1", 6);
+    let mut ids = deliver(&mut cluster, "ic", (0..65).map(|_| evacuation("ic")));
+    cluster.cut(DEVICE);
+    // These have no receipt, but come within moments of the last that was heard of it.
+    ids.extend((0..65).map(|_| cluster.at("ic").evacuate("ic")));
+    cluster.run_for(5 * MINUTE);
+    let later: Vec<String> = (0..640).map(|_| cluster.at("ic").issue(notice("ic"))).collect();
+    [&ids, &later].into_iter().for_each(|ids| cancel_all(&mut cluster, "ic", ids));
+    cluster.run_for(2 * HOUR);
+    assert!(!ids.iter().any(|id| is_gone(&mut cluster, "ic", id)));
+    assert_eq!(cluster.at(CREW).counter("held_commands"), ids.len() as u64);
 }
