@@ -24,4 +24,4 @@ and only for a device. A notice of those exact words that `5f514d1` issued can't
 One more variant in wire 4 and records 3. Other notices keep their bytes.
 
 ## Test
-`old_clearings::a_new_notice_clears_nothing_whatever_it_says`.
+`old_clearings::a_new_notice_clears_nothing_whatever_it_says`, and "a notice in the words of a clearing clears nothing" in `writes.test.js`.

@@ -29,4 +29,4 @@ Past 200 commands, a read works out the roll call of each cancelled one. Time wa
 
 ## Test
 
-`no_flood_of_one_kind_of_order_hides_another_from_the_tallies`.
+`no_flood_of_one_kind_of_order_hides_another_from_the_tallies`, and "past 200 orders the newest of each kind stay listed" in `lists.test.js`.

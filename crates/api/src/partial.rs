@@ -13,6 +13,9 @@ pub struct Partial {
     /// The units that could add to the reply, and to which this node has no path. Each stands for those behind it too.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub out_of_reach: Vec<String>,
+    /// The nearest such units that are in reach, but from which more may yet come that an outage held back.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub behind: Vec<String>,
     /// How many of the devices that could add to it are out of contact. One whose link has just failed may still be `present`.
     pub absent: u64,
 }

@@ -160,6 +160,8 @@ fn an_empty_list_is_no_all_clear_for_those_out_of_reach() {
     check(&run("maydays", &[none.clone(), in_reach]), 0, &["No mayday is open.\n"], &["contact"]);
     let partial = |partial| (none.0, with(none.1.clone(), json!({"partial": partial})));
     check(&run("maydays", &[partial(json!({"absent": 1}))]), 0, &["among those in contact", "here: 1."], &[]);
+    let behind = partial(json!({"behind": ["Valley"]}));
+    check(&run("maydays", &[behind]), 0, &["there may be one", "catching up with Valley"], &["No mayday is open"]);
     let lost = partial(json!({"out_of_reach": ["Valley"]}));
     check(&run("maydays", &[lost, cut_off.clone()]), 0, &["there may be one", "CUT OFF"], &["No mayday is open"]);
     for (partial, said) in [(json!({"whole_on": "ic"}), "ask ic"), (json!({"out_of_reach": ["Ridge"]}), "reach Ridge")]
@@ -224,6 +226,18 @@ fn a_listing_that_could_not_go_on_from_its_cursor_says_so() {
         let page = |rewound| (&*call, json!({list: [], "next": "n", "more": false, "rewound": rewound}));
         check(&run(&format!("{verb} --after c"), &[page(true), page(false)]), 0, &["REWOUND"], &[]);
         check(&run(&format!("{verb} --after c"), &[page(false)]), 0, &[], &["REWOUND"]);
+    }
+}
+
+#[test]
+fn an_empty_log_says_that_its_node_has_yet_to_catch_up() {
+    for (verb, list) in [("inbox", "entries"), ("events", "events")] {
+        let call = format!("GET /v1/{verb}");
+        let page = (&*call, json!({list: [], "next": "n", "more": false}));
+        let read = |changes| run(verb, &[page.clone(), ("GET /v1/status", with(device(true), changes))]);
+        check(&read(json!({})), 0, &[], &["STALE", "CUT OFF"]);
+        check(&read(json!({"state": "catching_up"})), 0, &["STALE: this node is still catching up"], &[]);
+        check(&read(json!({"unheard": ["Ridge"]})), 0, &["STALE: this node has not heard from Ridge"], &[]);
     }
 }
 

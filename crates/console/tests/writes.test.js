@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { randomUUID } from "node:crypto";
 import { test } from "node:test";
-import { json, open, rig, until, useIncident } from "./incident.js";
+import { find, json, open, rig, until, useIncident } from "./incident.js";
 import { button, see } from "./rig.js";
 
 /** @import { Page, Request, Route } from "playwright-core" */
@@ -136,6 +136,24 @@ test("an order is not doubled by a node that has it back but has lost its key", 
   assert.deepEqual(ordersLike("Restored"), ["Restored"]);
 });
 
+test("an old order of unknown age that the page had no room for does not pass for a retry", async () => {
+  rig.run("order", "notice", "ic", "Undated");
+  /** @type {import("./incident.js").Changes} */
+  const changes = { "/v1/tallies": { tallies: [], total: 300 } };
+  const ic = await open("ic", changes);
+  await see(ic, "300 orders not shown");
+  await ic.route("**/v1/commands", (route) => route.abort(), { times: 1 });
+  await button(ic, "Other order").click();
+  await sendNotice(ic, "Undated");
+  await see(ic, "may not have been saved");
+  changes["/v1/tallies"] = ({ tallies }) => ({
+    tallies: tallies.map((/** @type {object} */ it) => ({ ...it, age_ms: null })),
+  });
+  await button(ic, "Send notice").click();
+  await ic.getByRole("dialog").waitFor({ state: "detached" });
+  assert.deepEqual(ordersLike("Undated"), ["Undated", "Undated"]);
+});
+
 test("an earlier try with another expiry does not pass for the order", async () => {
   const ic = await open("ic");
   await button(ic, "Other order").click();
@@ -168,6 +186,19 @@ test("a browser whose storage is full signs in, and sends an answer", async () =
   await unable.click({ trial: true });
   await unable.press("Enter");
   await until(() => json("orders", id, "--node", "Ortiz").unable.length === 1);
+});
+
+test("a notice in the words of a clearing clears nothing", async () => {
+  const { id } = json("mayday", "Still trapped", "--node", "Baker");
+  const [, start, , number] = id.split(".");
+  const ic = await open("ic");
+  await find(ic, "Baker");
+  await button(ic, "Other order").click();
+  await sendNotice(ic, `Mayday ${start}.${number} is cleared. Is that right?`);
+  await until(() => rig.run("inbox", "--node", "Baker").includes("Is that right?"));
+  await ic.reload();
+  await see(ic.getByRole("article", { name: "Mayday from Baker" }), "Still trapped");
+  assert.equal(json("maydays", "Baker", "--node", "Baker").total, 1);
 });
 
 test("a mayday's new words go at one press, though its first try was saved", async () => {

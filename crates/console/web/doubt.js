@@ -26,9 +26,10 @@ export const whyStale = ({ unheard }) =>
 export const isWhole = ({ stale, partial }) => !stale && !partial;
 
 /** @param {Sight} sight */
-const whyPartial = ({ whole_on, out_of_reach = [], absent }) => [
+const whyPartial = ({ whole_on, out_of_reach = [], behind = [], absent }) => [
   ...(whole_on ? [" This node holds only a part, and ", quoted(whole_on), " holds it all."] : []),
   ...(out_of_reach.length > 0 ? [" This node has no path to ", ...names(out_of_reach), "."] : []),
+  ...(behind.length > 0 ? [" This node is still catching up with ", ...names(behind), "."] : []),
   absent > 0 && ` ${count(absent, "device")} out of contact.`,
 ];
 

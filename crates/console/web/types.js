@@ -3,7 +3,7 @@
 /**
  * @typedef {{lat: number, lon: number}} Position
  * @typedef {"evacuate" | "reassign" | "notice"} Kind
- * @typedef {{whole_on?: string, out_of_reach?: string[], absent: number}} Sight
+ * @typedef {{whole_on?: string, out_of_reach?: string[], behind?: string[], absent: number}} Sight
  * @typedef {{stale?: boolean, unheard?: string[], partial?: Sight}} Doubt
  * @typedef {"before_start" | "order_unknown" | "age_unknown"} RepeatReason
  * @typedef {{entries: {id: string, type: string, reason?: RepeatReason}[], next: string}} Inbox

@@ -1,7 +1,7 @@
 //! What a reader must know before trusting what a node has said.
 
 use anyhow::Result;
-use echelon_api::{Partial, Status};
+use echelon_api::{NodeState, Partial, Status};
 
 use crate::output::{command, line};
 
@@ -14,9 +14,14 @@ pub fn warn_if_stale(stale: bool, unheard: &[String]) -> Result<()> {
     Ok(())
 }
 
+/// For the logs, whose pages don't say so themselves.
+pub fn warn_if_node_is_stale(status: &Status) -> Result<()> {
+    warn_if_stale(status.state == NodeState::CatchingUp, &status.unheard)
+}
+
 /// Says what a list of `things` may lack. `status` has named the units above that are out of reach.
 pub fn warn_if_partial(partial: Option<&Partial>, things: &str, status: Option<&Status>) -> Result<()> {
-    let Some(Partial { whole_on, out_of_reach, absent }) = partial else { return Ok(()) };
+    let Some(Partial { whole_on, out_of_reach, behind, absent }) = partial else { return Ok(()) };
     if let Some(unit) = whole_on {
         line(format_args!("PARTIAL: this node holds only some of these {things}; ask {unit}."))?;
     }
@@ -26,6 +31,12 @@ pub fn warn_if_partial(partial: Option<&Partial>, things: &str, status: Option<&
         line(format_args!(
             "PARTIAL: this node can't reach {}, whose newest {things} would not be here.",
             units.join(", ")
+        ))?;
+    }
+    if !behind.is_empty() {
+        line(format_args!(
+            "PARTIAL: this node is still catching up with {}, so more {things} may come.",
+            behind.join(", ")
         ))?;
     }
     if *absent > 0 {

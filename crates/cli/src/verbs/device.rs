@@ -5,7 +5,7 @@ use echelon_api::{
     Answer, CommandKind, CursorQuery, EntryType, Inbox, InboxEntry, NewAnswer, Placement, RepeatReason, Request,
 };
 
-use super::caveats::{ORDERS_MAY_BE_MISSING, warn_if_isolated, warn_if_rewound};
+use super::caveats::{ORDERS_MAY_BE_MISSING, warn_if_isolated, warn_if_node_is_stale, warn_if_rewound};
 use super::{KeyArg, order_text};
 use crate::output::{Feed, line, pairs, word};
 use crate::parse;
@@ -42,7 +42,9 @@ pub fn inbox(args: InboxArgs) -> Result<()> {
     };
     session.show(&inbox, |inbox| {
         print(inbox)?;
-        warn_if_isolated(&session.status()?, ORDERS_MAY_BE_MISSING)
+        let status = session.status()?;
+        warn_if_isolated(&status, ORDERS_MAY_BE_MISSING)?;
+        warn_if_node_is_stale(&status)
     })?;
     if !args.follow {
         return Ok(());

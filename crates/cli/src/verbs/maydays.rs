@@ -51,7 +51,7 @@ pub fn maydays(args: MaydaysArgs) -> Result<()> {
                 table(["ID", "DEVICE", "CREW", "AGE", "POSITION", "ITS AGE", "TEXT"], list.maydays.iter().map(row))?;
             }
             None if !list.stale => line("No mayday is open.")?,
-            Some(partial) if !list.stale && partial.out_of_reach.is_empty() => {
+            Some(partial) if !list.stale && partial.out_of_reach.is_empty() && partial.behind.is_empty() => {
                 line("No mayday is open among those in contact.")?;
             }
             _ => line("This node knows of no open mayday, but there may be one.")?,

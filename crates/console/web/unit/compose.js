@@ -59,17 +59,24 @@ function choice(label, options, props) {
   return h("label", { key: label }, label, h("select", props, all));
 }
 
+/** @typedef {{at: Moment, known: Desk["orders"]["value"]}} Try When an order was first tried, and the list as it was then. */
+
 /**
- * A node that loses its disk forgets its idempotency keys, but gets its orders back from its neighbours.
+ * A node that loses its disk forgets its idempotency keys, but gets its orders back from its neighbours. One counts only
+ * if it is sure to be new, as an order that is sent twice does less harm than one that is never sent.
  * @param {Desk} desk
  * @param {Pick<Tally, "kind" | "target" | "text" | "to" | "expires_s">} order
- * @param {{at: Moment, older: Set<string>}} first When it was first tried, and the orders that were known then.
+ * @param {Try} first
  */
 async function savedAlready(desk, order, first) {
   /** @type {Tallies | undefined} A read that fails must not hold back an order. */
   const list = await get("/v1/tallies", { stale: "ok" }).catch(() => undefined);
+  const { at, known } = first;
+  const knewAll = known && !known.stale && known.unit === desk.me && known.total === known.tallies.length;
   const since = list?.tallies.filter(
-    ({ id, age_ms }) => !first.older.has(id) && (age_ms ?? 0) <= first.at.elapsed + AGE_SLACK_MS,
+    ({ id, age_ms }) =>
+      !known?.tallies.some((older) => older.id === id) &&
+      (age_ms === null ? knewAll : age_ms <= at.elapsed + AGE_SLACK_MS),
   );
   const fields = /** @type {(keyof typeof order)[]} */ (Object.keys(order));
   return since?.find((it) => it.issuer === desk.me && fields.every((name) => it[name] === order[name]));
@@ -82,7 +89,7 @@ async function savedAlready(desk, order, first) {
  */
 export function compose(desk, target, first) {
   let kind = first;
-  /** @type {Map<string, {at: Moment, older: Set<string>}>} Each form of the order that has been tried. */
+  /** @type {Map<string, Try>} Each form of the order that has been tried. */
   const tried = new Map();
   const onchange = (/** @type {Event} */ event) => {
     kind = /** @type {Kind} */ (/** @type {HTMLSelectElement} */ (event.target).value);
@@ -128,8 +135,7 @@ export function compose(desk, target, first) {
       };
       const form = JSON.stringify(order);
       const before = tried.get(form);
-      if (!before)
-        tried.set(form, { at: new Moment(), older: new Set(desk.orders.value?.tallies.map(({ id }) => id)) });
+      if (!before) tried.set(form, { at: new Moment(), known: desk.orders.value });
       /** @type {{id: string}} */
       const { id } =
         (before && (await savedAlready(desk, order, before))) ?? (await writer.post("/v1/commands", order));

@@ -53,7 +53,7 @@ function none({ maydays, me, contact }) {
   const line = (/** @type {import("../dom.js").Child[]} */ ...words) => h("p.no-maydays", { key: "none" }, words);
   const list = maydays.value;
   if (!list) return line("Looking for maydays…");
-  if (list.stale || list.partial?.whole_on || list.partial?.out_of_reach) {
+  if (list.stale || list.partial?.whole_on || list.partial?.out_of_reach || list.partial?.behind) {
     return doubtNote(list, "There may be maydays that are not known here.");
   }
   if (maydays.error || contact.isLost) return line("The list of maydays is not updating.");

@@ -2,17 +2,43 @@
 
 use echelon_crdt::Time;
 
-use crate::wire::Word;
+use super::caught_up::Returns;
+use crate::wire::{CaughtUp, Word};
 
 use crate::peer::Exchange;
 use crate::peer::{Class, Key};
 
 #[derive(Default)]
 pub struct Fence {
-    said: Word,
-    /// What may be said once these have been acknowledged.
-    next: Option<(Word, Vec<Key>)>,
+    word: Held<Word>,
+    /// This changes at every return, and must not hold up the rest.
+    caught_up: Held<CaughtUp>,
     pub(super) challenged: Option<Received>,
+    pub(super) returns: Returns,
+}
+
+#[derive(Default)]
+struct Held<T> {
+    said: T,
+    /// What may be said once these have been acknowledged.
+    next: Option<(T, Vec<Key>)>,
+}
+
+impl<T: PartialEq> Held<T> {
+    /// What is no longer so is taken back at once. `owed` gives `None` while nothing new can be vouched for.
+    fn offer(&mut self, new: T, common: impl Fn(&T, &T) -> T, owed: impl Fn() -> Option<Vec<Key>>) {
+        for held in [&mut self.said].into_iter().chain(self.next.as_mut().map(|(next, _)| next)) {
+            *held = common(held, &new);
+        }
+        if self.next.is_none() && self.said != new {
+            self.next = owed().map(|owed| (new, owed));
+        }
+    }
+
+    fn advance(&mut self, link: &Exchange) -> bool {
+        self.next.iter_mut().for_each(|(_, owed)| link.drop_delivered(owed));
+        self.next.take_if(|(_, owed)| owed.is_empty()).map(|(next, _)| self.said = next).is_some()
+    }
 }
 
 fn is_of_picture(key: &Key) -> bool {
@@ -29,32 +55,31 @@ impl Exchange {
 
     /// As much of the word as may be said now.
     pub fn vouch(&mut self, mut word: Word) -> Word {
-        let challenge = word.challenge.take();
-        let fence = &mut self.fence;
-        for held in [&mut fence.said].into_iter().chain(fence.next.as_mut().map(|(next, _)| next)) {
-            *held = held.intersection(&word);
-        }
-        // No comparison covers strays.
-        if fence.next.is_none() && fence.said != word && self.strays.are_offered(self.resync.is_level) {
+        let (challenge, caught_up) = (word.challenge.take(), std::mem::take(&mut word.caught_up));
+        let owed = || {
             let classes = Class::ALL.into_iter().filter(|&class| ![Class::Maydays, Class::Backfill].contains(&class));
             let owed = classes.flat_map(|class| self.outbox.queued(class)).chain(self.outbox.owed(Class::Maydays));
-            fence.next = Some((word, owed.chain(self.outbox.in_pieces()).filter(is_of_picture).collect()));
-            self.advance_fence();
-        }
-        Word { challenge, ..self.fence.said.clone() }
+            // No comparison covers strays.
+            let are_all_queued = self.strays.are_offered(self.resync.is_level);
+            are_all_queued.then(|| owed.chain(self.outbox.in_pieces()).filter(is_of_picture).collect())
+        };
+        let common = |held: &CaughtUp, new: &CaughtUp| CaughtUp { units: held.units.intersection(&new.units), ..*held };
+        self.fence.word.offer(word, Word::intersection, owed);
+        self.fence.caught_up.offer(caught_up, common, owed);
+        self.advance_fence();
+        let Fence { word, caught_up, returns, .. } = &self.fence;
+        Word { challenge, caught_up: caught_up.said.clone(), returns: returns.count, ..word.said.clone() }
     }
 
     /// Returns whether there is more to say.
     pub fn advance_fence(&mut self) -> bool {
-        let Some((word, mut owed)) = self.fence.next.take() else { return false };
-        self.drop_delivered(&mut owed);
-        let has_crossed = owed.is_empty();
-        if has_crossed {
-            self.fence.said = word
-        } else {
-            self.fence.next = Some((word, owed))
+        if self.fence.word.next.is_none() && self.fence.caught_up.next.is_none() {
+            return false;
         }
-        has_crossed
+        let mut fence = std::mem::take(&mut self.fence);
+        let has_more = fence.word.advance(self) | fence.caught_up.advance(self);
+        self.fence = fence;
+        has_more
     }
 }
 

@@ -1,5 +1,6 @@
 //! Catching up. Any start may be from an old or empty disk, so every start goes through it.
 
+mod caught_up;
 mod fence;
 mod heard;
 #[cfg(test)]
@@ -35,7 +36,7 @@ const EMPTY_GRACE: Time = 45 * SECOND;
 /// Progress is reviewed every second, so a longer gap means that the node itself was not running.
 const PAUSE_MIN: Time = 3 * SECOND;
 
-/// Each step, once reached, holds until the next start, but for `gathered`.
+/// Each step, once reached, holds until the next start, but for `gathered` and `caught_up`.
 pub struct Progress {
     /// Which comparisons it can answer for those below. That comes before `ready`, and clients never see it.
     pub readiness: Readiness,
@@ -44,6 +45,8 @@ pub struct Progress {
     /// It has caught up, and answers clients' reads.
     pub ready: bool,
     pub heard: Heard,
+    /// The units from which all has come that an outage held back.
+    pub caught_up: IdSet,
     /// On a device: it has compared commands with a neighbour, and so knows its own crew.
     pub may_apply: bool,
     watch: Watch,
@@ -85,6 +88,7 @@ impl Progress {
         Self {
             readiness: Readiness { informed: [tree.is_command(me); 2] },
             heard: Heard::new(me),
+            caught_up: IdSet::of(me.0),
             gathered: false,
             ready: false,
             may_apply: false,

@@ -21,7 +21,7 @@ fn proved_by(id: NodeId, advert: &Advert) -> IdSet {
 
 impl Peer {
     /// Its advert, if the link is level for our own unit.
-    fn own_level_advert(&self) -> Option<&Advert> {
+    pub(super) fn own_level_advert(&self) -> Option<&Advert> {
         let is_level = self.has_given_all() || (self.is_upstream && self.exchange.as_ref()?.resync.is_level);
         self.advert().filter(|_| self.is_alive && is_level)
     }
@@ -96,10 +96,10 @@ impl Recovering<'_> {
     fn word_for(&self, id: NodeId, peer: &Peer) -> Word {
         match &peer.exchange {
             Some(with) if peer.is_attached() && self.may_vouch_for(&with.interest) => {
-                self.word_down(id, peer, &with.interest)
+                self.with_caught_up(id, peer, self.word_down(id, peer, &with.interest))
             }
             Some(with) if peer.is_upstream && with.resync.is_level && self.progress.gathered => {
-                self.word_up(id, with.resync.is_current)
+                self.with_caught_up(id, peer, self.word_up(id, with.resync.is_current))
             }
             _ => Word::default(),
         }
@@ -151,6 +151,7 @@ impl Recovering<'_> {
 
     /// Takes the word of each neighbour that we are level with.
     pub fn hear_neighbours(&mut self) {
+        self.review_caught_up();
         let now = self.now;
         self.peers.exchanges_mut().for_each(|exchange| exchange.note_challenge(now));
         let level = self.peers.iter().filter_map(|(&id, peer)| Some((id, peer.is_upstream, peer.own_level_advert()?)));

@@ -2,9 +2,11 @@
 
 use echelon_api::Revisions;
 use echelon_crdt::{SECOND, Time, fingerprint};
+use echelon_incident::NodeId;
 
 use super::Sources;
 use crate::change::Change;
+use crate::peer::Peer;
 
 #[derive(Default)]
 pub(super) struct Revising {
@@ -12,6 +14,8 @@ pub(super) struct Revising {
     /// Digests, as of the last review, of the units in reach and of what is known of those who have called mayday or could.
     reach: u64,
     callers: u64,
+    /// Of the links and their roles. A spare one goes down with time alone.
+    links: u64,
     review_at: Time,
 }
 
@@ -55,7 +59,7 @@ impl Revising {
     /// Looks for what no change names. Readings change all the time, but seldom a caller's position.
     pub fn review(&mut self, sources: &Sources) {
         let replica = sources.replica;
-        let reach = fingerprint(replica.reach());
+        let reach = fingerprint(&(replica.reach(), &sources.progress.caught_up));
         let points = replica.maydays.callers().map(|caller| replica.location(caller).map(|at| at.fix.point));
         let own_cleared = replica.maydays.cleared().get(&sources.me).map(|cleared| cleared.digest);
         let callers = fingerprint(&(
@@ -66,6 +70,11 @@ impl Revising {
         ));
         let has_new_reach = std::mem::replace(&mut self.reach, reach) != reach;
         let has_moved = std::mem::replace(&mut self.callers, callers) != callers;
+        let confirmed_at = |id| sources.endpoint.session(id).filter(|it| it.has_heard()).map(|it| it.confirmed_at());
+        let link =
+            |(&id, peer): (&NodeId, &Peer)| (id, replica.parent_of(id), peer.is_up(sources.now, confirmed_at(id)));
+        let links = fingerprint(&Vec::from_iter(sources.peers.iter().map(link)));
+        self.counts.status += u64::from(std::mem::replace(&mut self.links, links) != links);
         self.counts.commands += u64::from(has_new_reach);
         self.counts.maydays += u64::from(has_new_reach || has_moved);
     }

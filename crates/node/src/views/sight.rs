@@ -1,7 +1,7 @@
 //! How far a reply sees: what this node does not hold, and whom it can't hear now.
 
 use echelon_api::Partial;
-use echelon_crdt::{CommandId, Entry};
+use echelon_crdt::{CommandId, Entry, IdSet};
 use echelon_incident::NodeId;
 
 use super::View;
@@ -20,16 +20,34 @@ impl View<'_> {
         tree.units_in(unit).minus(self.replica.reach()).iter().map(NodeId).filter(is_nearest).collect()
     }
 
+    /// Of `units`, the nearest that are in reach and have more on its way.
+    fn behind(&self, units: &IdSet) -> Vec<String> {
+        let tree = &self.incident.tree;
+        let all = units.intersection(self.replica.reach()).minus(&self.progress.caught_up);
+        let own = self.replica.unit_of(self.me);
+        let is_nearest =
+            |&unit: &NodeId| tree.contains(unit, own) || tree.parent(unit).is_none_or(|parent| !all.contains(parent.0));
+        all.iter().map(NodeId).filter(is_nearest).map(|unit| self.name(unit)).collect()
+    }
+
     /// Any unit above `unit` or in it may have given an order. A device's own orders come only from above it.
     pub(super) fn sight_of_commands(&self, node: NodeId) -> Option<Partial> {
         let (tree, unit) = (&self.incident.tree, self.replica.unit_of(node));
         let is_held = tree.contains(tree.team_of(self.replica.unit_of(self.me)), unit);
         let mut lost: Vec<NodeId> = tree.lineage(unit).filter(|&above| self.is_out_of_reach(above)).collect();
+        let mut issuers: IdSet = tree.lineage(unit).map(|above| above.0).collect();
         if is_held {
+            issuers.insert_all(&tree.units_in(unit));
             lost.extend(self.lost_within(unit));
         }
         let out_of_reach = lost.into_iter().map(|unit| self.name(unit)).collect();
-        Partial { whole_on: (!is_held).then(|| self.name(unit)), out_of_reach, absent: 0 }.if_any()
+        Partial {
+            whole_on: (!is_held).then(|| self.name(unit)),
+            out_of_reach,
+            behind: self.behind(&issuers),
+            absent: 0,
+        }
+        .if_any()
     }
 
     /// The maydays of other crews come through `scope` and the units in it. A device stays present for a minute after it
@@ -46,7 +64,13 @@ impl View<'_> {
             absent.insert_all(&self.replica.members(unit).minus(self.presence.vouched()));
         }
         let out_of_reach = lost.into_iter().map(|unit| self.name(unit)).collect();
-        Partial { whole_on: None, out_of_reach, absent: absent.len() }.if_any()
+        Partial {
+            whole_on: None,
+            out_of_reach,
+            behind: self.behind(&self.incident.tree.units_in(scope)),
+            absent: absent.len(),
+        }
+        .if_any()
     }
 
     /// A node that does not hold a roll call counts its own devices, which is everyone only if the order is for one of them.

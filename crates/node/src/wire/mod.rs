@@ -9,7 +9,7 @@ mod word;
 pub use items::*;
 pub use next_item::{LastItem, NextCard, NextItem};
 pub use presence::{Ago, Report};
-pub use word::{Challenge, Word};
+pub use word::{CaughtUp, Challenge, Word};
 
 pub use crate::signing::Statement;
 pub use crate::telemetry::encode_samples;

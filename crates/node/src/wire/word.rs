@@ -17,6 +17,17 @@ pub struct Word {
     /// Of those that the receiver says are in touch, the ones that should prove it.
     pub challenge: Option<Challenge>,
     pub response: Option<Challenge>,
+    pub caught_up: CaughtUp,
+    /// How often the sender has seen this link come back to life.
+    pub returns: u8,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CaughtUp {
+    /// Those in reach from which all has come that an outage held back.
+    pub units: IdSet,
+    /// The receiver's `returns`, as of which that holds.
+    pub as_of: u8,
 }
 
 impl Word {
@@ -25,9 +36,9 @@ impl Word {
         Self {
             heard: self.heard.intersection(&other.heard),
             in_touch: self.in_touch.intersection(&other.in_touch),
-            challenge: None,
             response: responses
                 .map(|(a, b)| Challenge { since: a.since.min(b.since), nodes: a.nodes.intersection(&b.nodes) }),
+            ..Self::default()
         }
     }
 
@@ -37,20 +48,25 @@ impl Word {
         response.map(|response| response.nodes.clone()).unwrap_or_default()
     }
 
-    /// Its sets that may name devices.
+    /// Its sets of nodes, but for `heard`.
     pub fn nodes(&self) -> impl Iterator<Item = &IdSet> {
-        self.challenge.iter().chain(&self.response).map(|challenge| &challenge.nodes).chain([&self.in_touch])
+        self.challenge
+            .iter()
+            .chain(&self.response)
+            .map(|challenge| &challenge.nodes)
+            .chain([&self.in_touch, &self.caught_up.units])
     }
 
     /// A device speaks only for itself.
     pub fn is_of_device(&self, device: NodeId) -> bool {
         let is_own = |response: &Challenge| response.nodes.iter().all(|id| id == device.0);
-        self.heard.is_empty() && self.in_touch.is_empty() && self.response.as_ref().is_none_or(is_own)
+        [&self.heard, &self.in_touch, &self.caught_up.units].iter().all(|units| units.is_empty())
+            && self.response.as_ref().is_none_or(is_own)
     }
 
     /// A device says no more than this.
     pub fn of_device(self) -> Self {
-        Self { challenge: self.challenge, response: self.response, ..Self::default() }
+        Self { challenge: self.challenge, response: self.response, returns: self.returns, ..Self::default() }
     }
 }
 

@@ -3,6 +3,7 @@
 use crate::maydays::{clear, critical, list};
 use crate::support::*;
 use echelon_api::*;
+use echelon_crdt::fingerprint;
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
 const OTHER_CREW: &str = "d1-s1-c2";
@@ -36,7 +37,10 @@ fn both_sides_of_a_ridge_say_whom_they_can_t_hear() {
     cluster.run_for(2 * MINUTE);
     let team = MaydaysQuery { unit: Some(STRIKE.to_owned()), ..MaydaysQuery::default() };
     let Ok(Reply::Maydays(of_team)) = cluster.call(CREW, Request::Maydays(team)) else { panic!("no list") };
-    assert_eq!(of_team.partial, Some(Partial { whole_on: None, out_of_reach: vec![STRIKE.to_owned()], absent: 2 }));
+    assert_eq!(
+        of_team.partial,
+        Some(Partial { out_of_reach: vec![STRIKE.to_owned()], absent: 2, ..Partial::default() })
+    );
     assert_eq!(list(&mut cluster, CREW).partial, None);
     assert_eq!(list(&mut cluster, "ic").partial.unwrap().absent, 2);
     assert_eq!(commands(&mut cluster, CREW, None).partial.unwrap().out_of_reach, [STRIKE, "d1", "ic"]);
@@ -70,6 +74,109 @@ fn no_unit_gives_an_all_clear_once_its_status_shows_a_link_below_it_down() {
         cluster.expect("ic sees all", |cluster| list(cluster, "ic").partial.is_none());
         assert_eq!(list(&mut cluster, "ic").total, 1, "{lost}");
     }
+}
+
+/// Checks each reply that is neither stale nor partial, and counts them. `orders` are for everyone, and `maydays` are `DEVICE`'s.
+fn check_whole_replies(cluster: &mut Cluster, orders: &[String], maydays: u64, story: &str) -> usize {
+    let mut count = 0;
+    for node in ["ic", "d1", "d2", STRIKE, CREW, OTHER_CREW, DEVICE, MATE, "d1-s1-c2-u1"] {
+        let mut reads = vec![Request::Maydays(MaydaysQuery::default()), Request::Commands(CommandsQuery::default())];
+        reads.push(Request::Tallies(CommandsQuery::default()));
+        reads.extend(orders.iter().map(|id| Request::RollCall { id: id.clone(), query: RollCallQuery::default() }));
+        for reply in Vec::from_iter(reads.into_iter().filter_map(|read| cluster.call(node, read).ok())) {
+            let is_true = match &reply {
+                Reply::Maydays(list @ Maydays { stale: false, partial: None, .. }) => {
+                    list.total == if ["d2", OTHER_CREW].contains(&node) { 0 } else { maydays }
+                }
+                Reply::Commands(Commands { stale: false, partial: None, commands, .. }) => {
+                    commands.len() == orders.len()
+                }
+                Reply::Tallies(Tallies { stale: false, partial: None, total, .. }) => *total == orders.len() as u64,
+                Reply::RollCall(RollCall { stale: false, partial: None, targets, .. }) => *targets == 8,
+                _ => continue,
+            };
+            assert!(is_true, "{story}, on {node}: {reply:?}");
+            count += 1;
+        }
+    }
+    count
+}
+
+#[test]
+fn no_reply_passes_for_whole_on_a_node_that_is_cut_off_stale_restored_or_beside_the_issuer() {
+    for lost in ["ic", "d1", STRIKE, CREW, MATE] {
+        for fault in ["cut off", "restarted", "restored", "emptied"] {
+            let (mut cluster, story) = (Cluster::ready("2x1x2x2", 1), format!("{lost} is {fault}"));
+            let backup = cluster.snapshot(lost);
+            let mut orders = vec![cluster.at("ic").evacuate("ic")];
+            cluster.at(DEVICE).emit(critical("mayday", "first"));
+            cluster.run_for(MINUTE);
+            let sides = if lost == "ic" { vec!["d1", "d2"] } else { vec![lost] };
+            sides.into_iter().for_each(|side| _ = cluster.cut(side));
+            match fault {
+                "restarted" => cluster.restart(lost, StartDisk::Kept),
+                "restored" => cluster.restart(lost, backup),
+                "emptied" => cluster.restart(lost, StartDisk::Empty),
+                _ => {}
+            }
+            for _ in 0..15 {
+                check_whole_replies(&mut cluster, &orders, 1, &story);
+                cluster.run_for(5 * SECOND);
+            }
+            orders.push(cluster.at("ic").evacuate("ic"));
+            cluster.at(DEVICE).emit(critical("mayday", "second"));
+            cluster.run_for(MINUTE);
+            check_whole_replies(&mut cluster, &orders, 2, &story);
+            cluster.heal();
+            cluster.run_for(2 * MINUTE);
+            // Three lists on each of nine nodes, and two roll calls on `ic`.
+            assert_eq!(check_whole_replies(&mut cluster, &orders, 2, &story), 29, "{story}");
+        }
+    }
+}
+
+#[test]
+fn no_list_passes_for_whole_until_what_an_outage_held_back_has_come() {
+    for (seed, lost) in (0..8).zip(["d1", STRIKE, CREW, MATE].into_iter().cycle()) {
+        let mut cluster = Cluster::ready("2x1x2x2", seed);
+        let long = |n| (0..60).map(|part| format!("{:016x}", fingerprint(&(n, part)))).collect();
+        cluster.cut(lost);
+        let mut orders = Vec::from_iter((0..20).map(|n| NewCommand { text: long(n), ..notice("ic") }));
+        orders.push(evacuation("ic"));
+        let orders = Vec::from_iter(orders.into_iter().map(|order| cluster.at("ic").issue(order)));
+        (0..4).for_each(|n| _ = cluster.at(DEVICE).emit(critical("mayday", &long(n))));
+        cluster.run_for(90 * SECOND);
+        // Half of the returns are in a new session.
+        if seed >= 4 {
+            cluster.restart(if lost == MATE { CREW } else { lost }, StartDisk::Kept);
+            cluster.run_for(MINUTE);
+        }
+        cluster.heal();
+        let story = format!("{lost} returns, in seed {seed}");
+        let is_over = cluster.run_until(3 * MINUTE, |cluster| check_whole_replies(cluster, &orders, 4, &story) == 48);
+        assert!(is_over, "{story}");
+    }
+}
+
+#[test]
+fn lists_are_whole_again_on_a_detour_and_after_a_move() {
+    let mut cluster = Cluster::ready("2x2x2x2", 1);
+    let is_whole = |cluster: &mut Cluster| {
+        cluster
+            .names()
+            .iter()
+            .all(|node| [commands(cluster, node, None).partial, list(cluster, node).partial] == [None, None])
+    };
+    for unit in [CREW, STRIKE, "d1"] {
+        let fault = cluster.cut_uplink(unit, Default::default());
+        cluster.run_for(MINUTE);
+        cluster.expect(unit, is_whole);
+        cluster.mend(fault);
+    }
+    cluster.walk(DEVICE, "d2-s1-c1");
+    cluster.call(DEVICE, place("d2-s1-c1")).unwrap();
+    cluster.run_for(MINUTE);
+    cluster.expect("the move has settled", is_whole);
 }
 
 #[test]

@@ -11,11 +11,12 @@ const CREWS: [&str; 2] = [CREW, "d1-s1-c2"];
 const DEVICES: [&str; 3] = [DEVICE, MATE, "d1-s1-c2-u1"];
 const READERS: [&str; 3] = [DEVICE, "d1-s1-c2", "ic"];
 
-/// Ages change with time alone, and `next` is judged by the held read.
+/// Ages, counters and the figures of links change with time alone, and `next` is judged by the held read.
 fn timeless(mut value: Value) -> Value {
     match &mut value {
         Value::Object(fields) => {
-            fields.retain(|name, _| !name.ends_with("_ms") && name != "next");
+            let is_figure = |name: &str| ["_ms", "_bytes", "_in", "_out"].iter().any(|end| name.ends_with(end));
+            fields.retain(|name, _| !is_figure(name) && name != "counters" && name != "next");
             fields.values_mut().for_each(|field| *field = timeless(field.take()));
         }
         Value::Array(items) => items.iter_mut().for_each(|item| *item = timeless(item.take())),
@@ -24,21 +25,35 @@ fn timeless(mut value: Value) -> Value {
     value
 }
 
-/// The maydays, commands, roster and positions, between two readings of their revisions.
-fn look(cluster: &mut Cluster, node: &str) -> ([u64; 4], [Value; 4], [u64; 4]) {
-    let revisions = |cluster: &mut Cluster| match cluster.call(node, Request::Revisions(CursorQuery::default())) {
-        Ok(Reply::Revisions(all)) => [all.maydays, all.commands, all.roster, all.readings],
-        other => panic!("{other:?}"),
-    };
-    let reads = [
-        Request::Maydays(MaydaysQuery::default()),
-        Request::Commands(CommandsQuery::default()),
-        Request::Roster(UnitQuery::default()),
-        Request::Positions(UnitQuery::default()),
+/// Each read, with the sum of the revisions that cover it. The list of maydays is first.
+fn reads(all: &Revisions, orders: &[String]) -> Vec<(Request, u64)> {
+    let (unit, every) = (UnitQuery::default, || CommandsQuery { state: Some(StateFilter::All), ..Default::default() });
+    let roll_call = |id: &String| Request::RollCall { id: id.clone(), query: RollCallQuery::default() };
+    let mut reads = vec![
+        (Request::Maydays(MaydaysQuery::default()), all.maydays),
+        (Request::Status, all.status),
+        (Request::Commands(every()), all.commands),
+        (Request::Tallies(every()), all.commands + all.roll_calls),
+        (Request::Roster(unit()), all.roster),
+        (Request::Positions(unit()), all.readings),
+        (Request::Whereabouts(unit()), all.roster + all.readings),
+        (Request::Summary(unit()), all.readings + all.roster + all.commands),
+        (Request::Events(EventsQuery::default()), all.events),
+        (Request::Inbox(CursorQuery::default()), all.inbox),
     ];
-    let before = revisions(cluster);
-    let replies = reads.map(|read| timeless(to_value(cluster.call(node, read).unwrap()).unwrap()));
-    (before, replies, revisions(cluster))
+    reads.extend(orders.iter().map(|id| (roll_call(id), all.roll_calls)));
+    reads
+}
+
+/// Each reply or refusal, between two readings of its revision.
+fn look(cluster: &mut Cluster, node: &str, orders: &[String]) -> (Vec<u64>, Vec<Value>, Vec<u64>) {
+    let now = |cluster: &mut Cluster| -> (Vec<Request>, Vec<u64>) {
+        let all = cluster.call(node, Request::Revisions(CursorQuery::default())).map(body_of!(Revisions));
+        reads(&all.unwrap(), orders).into_iter().unzip()
+    };
+    let (requests, before) = now(cluster);
+    let replies = requests.into_iter().map(|read| timeless(to_value(cluster.call(node, read).ok()).unwrap())).collect();
+    (before, replies, now(cluster).1)
 }
 
 fn act(cluster: &mut Cluster, draw: u64) {
@@ -57,13 +72,29 @@ fn act(cluster: &mut Cluster, draw: u64) {
     }
 }
 
+/// It draws on its own, beside `act`.
+fn answer_or_cancel(cluster: &mut Cluster, draw: u64, orders: &[String]) {
+    let (device, order) = (DEVICES[(draw >> 8) as usize % 3], &orders[(draw >> 16) as usize % orders.len()]);
+    _ = match draw % 16 {
+        0 | 1 => cluster.call(device, answer(order, Answer::Accepted)),
+        2 | 3 => cluster.call(device, answer(order, Answer::Unable)),
+        4 => cluster.call("ic", cancel(order)),
+        5 => cluster.call(device, emit(reading("wind_kph", f64::from((draw >> 24) as u8)))),
+        6 => cluster.call(device, Request::SetCapabilities([("medic".to_owned(), (draw >> 24) as i64 % 3)].into())),
+        _ => return,
+    };
+}
+
 #[test]
 fn whatever_changes_a_reply_wakes_those_who_wait_for_it() {
     for seed in 0..6_u64 {
         let (mut cluster, mut ridge) = (Cluster::ready("1x1x2x2", seed), None);
         cluster.at(MATE).emit(critical("mayday", ""));
+        let expiring = cluster.call("ic", issue(NewCommand { expires_s: Some(60), ..notice("ic") }));
+        let mut orders = vec![expiring.map(body_of!(Issued)).unwrap().id];
+        orders.extend([("ic", "ic"), (STRIKE, CREW)].map(|(issuer, target)| cluster.at(issuer).evacuate(target)));
         for step in 0..40_u64 {
-            let before = READERS.map(|node| look(&mut cluster, node));
+            let before = READERS.map(|node| look(&mut cluster, node, &orders));
             let held = READERS.map(|node| {
                 let mut first = list(&mut cluster, node);
                 let after = Some(std::mem::take(&mut first.next));
@@ -79,12 +110,13 @@ fn whatever_changes_a_reply_wakes_those_who_wait_for_it() {
                 }
                 _ => act(&mut cluster, fingerprint(&(seed, step))),
             }
+            answer_or_cancel(&mut cluster, fingerprint(&(step, seed, 1)), &orders);
             cluster.run_for(6 * SECOND);
-            let after = READERS.map(|node| look(&mut cluster, node));
+            let after = READERS.map(|node| look(&mut cluster, node, &orders));
             cluster.run_for(2 * SECOND);
             for (at, node) in READERS.iter().enumerate() {
                 let ((old_revisions, old, _), (_, new, new_revisions)) = (&before[at], &after[at]);
-                for part in (0..4).filter(|&part| old[part] != new[part]) {
+                for part in (0..old.len()).filter(|&part| old[part] != new[part]) {
                     let change = format!("seed {seed}, step {step}, {node}: {} became {}", old[part], new[part]);
                     assert!(new_revisions[part] > old_revisions[part], "{change}");
                 }
