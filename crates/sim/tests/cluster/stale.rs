@@ -123,6 +123,8 @@ fn an_enrolment_that_may_be_asked_for_again_leaves_no_key_on_the_disk() {
     let has_key = |value: &Vec<u8>| value.windows(first.key.len()).any(|bytes| bytes == first.key.as_bytes());
     assert!(!cluster.disk("ic").values().any(has_key));
     cluster.restart("ic", StartDisk::Kept);
+    assert_eq!(cluster.at("ic").refusal(request.clone()), echelon_api::ErrorCode::CatchingUp);
+    cluster.expect("ic has heard all", |cluster| cluster.at("ic").status().unheard.is_empty());
     assert_eq!(cluster.call("ic", request), Ok(Reply::Enrolled(first)));
 }
 
