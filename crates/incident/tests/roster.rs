@@ -218,6 +218,10 @@ fn no_list_above_the_header_is_taken_for_a_title_nor_a_header_for_a_device() {
     for (lines, expected) in [
         (vec!["Title", alpha, HEADER, echo], "row 2: this looks like a part of the roster"),
         (vec![radio, alpha, HEADER, echo], "row 1: this looks like a part of the roster"),
+        (vec![",S,C,A1", HEADER, echo], "row 1: this looks like a part of the roster"),
+        (vec!["Alpha;S;C;A1", HEADER, echo], "row 1: this looks like a part of the roster"),
+        (vec!["Alpha, S, C, A1", "Alpha, S, C, A2", HEADER, echo], "row 1: this looks like a part of the roster"),
+        (vec![HEADER, alpha, "Branch,Team,Engine,Device", echo], "row 3: this header names other columns"),
         (vec![HEADER, alpha, radio, echo], "row 3: this header names other columns"),
         (vec![HEADER, alpha, "Division,Team,Crew,Radio", echo], "row 3: this header names other columns"),
         (vec![&HEADER.replace(',', ";"), "Alpha;S;C;A1", HEADER, echo], "row 1: this looks like a part of the roster"),
@@ -226,5 +230,9 @@ fn no_list_above_the_header_is_taken_for_a_title_nor_a_header_for_a_device() {
         assert!(problem.contains(expected), "{lines:?}: {problem}");
     }
     let form = ["Incident:,Ridge Fire,Date:,August 1", "Division:,Echo,Crew:,all", HEADER, echo];
-    assert!(read(form.join("\n")).unwrap().tree.find("E1").is_some());
+    let sentence = ["Ridge Fire, Placer County, August 1, 2026", HEADER, echo];
+    let titled_cells = ["division,strike_team,crew,device,kind", "Echo,Task Force,D,E1,crew"];
+    for lines in [&form[..], &sentence, &titled_cells] {
+        assert!(read(lines.join("\n")).unwrap().tree.find("E1").is_some(), "{lines:?}");
+    }
 }

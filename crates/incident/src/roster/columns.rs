@@ -46,10 +46,11 @@ pub fn tier_positions(row: &Row) -> Option<Vec<usize>> {
     (0..TIERS.len()).map(|tier| tier_position(row, tier)).collect()
 }
 
-/// Whether a row is the header of some list, though it may call a tier or two by titles that we don't know.
-pub fn is_any_header(row: &Row) -> bool {
-    let named = (0..TIERS.len()).filter_map(|tier| tier_position(row, tier)).count();
-    named > TIERS.len() / 2 || (named == TIERS.len() / 2 && row.cells.len() >= TIERS.len())
+/// Whether a row is the header of some list, though it may call its tiers by titles that we don't know. `tiers` are the
+/// places of this list's.
+pub fn is_any_header(row: &Row, tiers: &[usize]) -> bool {
+    let in_place: Vec<usize> = (0..TIERS.len()).filter(|&tier| tier_position(row, tier) == Some(tiers[tier])).collect();
+    missing_tiers(row).len() <= 1 || in_place.len() > 1 || in_place == [TIERS.len() - 1]
 }
 
 /// Whether a later header has each column where the first has it, however it is spelled.

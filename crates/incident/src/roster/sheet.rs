@@ -17,6 +17,8 @@ pub struct Row {
     pub cells: Vec<String>,
     /// Whether a quotation mark that was meant as a ditto has opened a cell, or one that was meant to open a cell has not.
     has_stray_mark: bool,
+    /// Whether each delimiter has a space after it.
+    is_spaced: bool,
     /// If it has several lines, each as the row that it would be without quotation marks.
     lines: Vec<Vec<String>>,
 }
@@ -58,12 +60,13 @@ impl Sheet {
             return Err(SettingError(format!("row {number}: a lone quotation mark joins several cells; {advice}")));
         }
         let header = rows.remove(0);
-        if let Some(Row { number, .. }) = find_list_above(&text, delimiter, &header) {
+        let tiers = columns::tier_positions(&header).expect("the header has every tier");
+        if let Some(number) = find_list_above(&text, &header) {
             let advice = format!("put the header of row {} above every device, or remove this row", header.number);
             return Err(SettingError(format!("row {number}: this looks like a part of the roster; {advice}")));
         }
         rows.retain(|row| !columns::repeats(&header, row) && row.cells.iter().any(|cell| !cell.is_empty()));
-        if let Some(Row { number, .. }) = rows.iter().find(|row| columns::is_any_header(row)) {
+        if let Some(Row { number, .. }) = rows.iter().find(|row| columns::is_any_header(row, &tiers)) {
             let advice = format!("give every list the columns of row {}", header.number);
             return Err(SettingError(format!("row {number}: this header names other columns; {advice}")));
         }
@@ -72,14 +75,21 @@ impl Sheet {
     }
 }
 
-/// A title may be passed over, but not a row that could be a device's, nor another list's header. A form's labels have colons.
-fn find_list_above(text: &str, delimiter: u8, header: &Row) -> Option<Row> {
-    let tiers = columns::tier_positions(header).expect("the header has every tier");
-    let above = |delimiter| rows(text, delimiter).take_while(|row| row.number < header.number);
-    let is_device =
-        |row: &Row| tiers.iter().map(|&index| row.cell(index)).all(|cell| !cell.is_empty() && !cell.ends_with(':'));
-    let is_header = |row: &Row| columns::is_any_header(row) && !row.cells.iter().any(|cell| cell.ends_with(':'));
-    DELIMITERS.into_iter().flat_map(above).find(is_header).or_else(|| above(delimiter).find(is_device))
+/// A title may be passed over, but not a row with enough cells to be a device's, by any delimiter.
+fn find_list_above(text: &str, header: &Row) -> Option<usize> {
+    DELIMITERS.into_iter().find_map(|delimiter| {
+        // A form's labels have colons, and a sentence has a space after each comma.
+        let is_title =
+            |row: &Row| row.cells.iter().any(|cell| cell.ends_with(':')) || (row.is_spaced && !header.is_spaced);
+        let is_wide = |row: &Row| row.cells.iter().filter(|cell| !cell.is_empty()).count() >= TIERS.len() - 1;
+        let above: Vec<Row> =
+            rows(text, delimiter).take_while(|row| row.number < header.number).filter(is_wide).collect();
+        let shares_a_unit = |row: &Row| {
+            let mut others = above.iter().filter(|next| next.number > row.number);
+            others.any(|next| row.cells.iter().zip(&next.cells).any(|(one, two)| !one.is_empty() && one == two))
+        };
+        above.iter().find(|row| shares_a_unit(row) || !is_title(row)).map(|row| row.number)
+    })
 }
 
 /// Two stray marks make one cell of all between them. A note may have several lines too, but those don't read as rows of
@@ -139,6 +149,7 @@ fn rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
             number,
             cells: record.iter().map(tidy).collect(),
             has_stray_mark: record.iter().any(has_stray_mark),
+            is_spaced: record.iter().skip(1).all(|cell| cell.starts_with(' ')),
             lines: lines.map(|line| line.split(border).map(tidy).collect()).collect(),
         }
     })
