@@ -1,4 +1,4 @@
-Status: open
+Status: partly fixed
 
 # K40: The checker and the audit excuse too much
 
@@ -16,19 +16,20 @@ A missed deadline is wrong only if the order still stands at the check. A device
 scenarios move its range with its move. So no run can show [bug 101](101-reassigned-out-of-range.md).
 
 ## Fix
-None yet. An order that had a steady path for well over its deadline and never came could be wrong. Scenarios need a step that moves a radio's range
-by itself.
+An order that has ended, had a steady path for 120 s while it stood, and never came, is now wrong. One older test had such an order as late, and now requires it to be wrong.
+
+The second history is still excused. Scenarios need a step that moves a radio's range by itself.
 
 Three more excuses were reported: a radio's code for a target or an origin, `unheard` after a move, and repeats on a resumed stream. A
 [review](../test-review.md#the-reviewers-own-changes) has narrowed them, and we did not test what is left. A code may still stand for a name until the
 check.
 
 ## What failed
-No fix was tried.
+No fix was tried for the second.
 
 ## Cost
-None, as nothing has changed.
+None in the node.
 
 ## Test
-`open_an_order_that_never_arrives_is_wrong_though_it_has_expired` and `open_a_mover_is_owed_an_order_through_the_crew_that_it_still_hears`, in the
-checker's `verdicts`, are expected to fail.
+In the checker's `verdicts`, `an_order_that_never_arrives_is_wrong_though_it_has_expired` was an expected failure before.
+`open_a_mover_is_owed_an_order_through_the_crew_that_it_still_hears` still is.

@@ -13,7 +13,7 @@ use crate::findings::{Breach, Findings};
 use crate::history::Micros;
 use crate::report::{Direction, OrderSpreads, Promise, Report};
 use crate::spans::{NEVER, Spans};
-use crate::time::{SETTLING, Secs};
+use crate::time::{GRACE, SETTLING, Secs};
 use crate::truth::Truth;
 use crate::truth::orders::{End, Order};
 use crate::waits::Waits;
@@ -108,7 +108,13 @@ impl Errand<'_> {
         let Some(deadline) = self.deadline(order.issuer, &held).or(at_the_check) else { return };
         // It may have applied it and lost its disk before any client looked.
         let unwitnessed = truth.facts.faults.of(device).lost_disk_within(order.sent, NEVER) && self.confirmed.is_some();
-        let breach = Breach::unsettled_if(seen == NEVER && bound_finally);
+        // One that has ended can't come any more, so no longer run could show that it was only late.
+        let had_every_chance = || {
+            let steady = truth.steady(device, order.issuer).and(&self.bound).and(&held).within(0, truth.facts.now);
+            steady.iter().any(|(start, end)| end - start >= 2 * GRACE)
+        };
+        let is_lost = seen == NEVER && !bound_finally && order.stands_until() < truth.facts.now && had_every_chance();
+        let breach = if is_lost { Breach::Wrong } else { Breach::unsettled_if(seen == NEVER && bound_finally) };
         findings.check_as(breach, Promise::Delivered, seen <= deadline || (seen == NEVER && unwitnessed), || {
             let (what, name) = (truth.orders.describe(order), truth.name(device));
             format!("{what} was due in the inbox of {name} by {}, and came {}", Secs(deadline), when(seen))

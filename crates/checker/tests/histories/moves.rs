@@ -124,7 +124,7 @@ fn a_reassignment_of_a_unit_binds_those_listed_and_no_newcomer() {
         history
     };
     reaching(&["d2-s2-c1-u1", "d2-s2-c1-u2"]).passes();
-    reaching(&["d2-s2-c1-u1"]).is_late(Delivered, "inbox of d2-s2-c1-u2");
+    reaching(&["d2-s2-c1-u1"]).breaks(&[Delivered], "inbox of d2-s2-c1-u2");
     reaching(&["d2-s2-c1-u1", "d2-s2-c1-u2", MOVER]).breaks(&[OnceInOrder], "did not bind it");
 }
 

@@ -40,14 +40,13 @@ fn a_second_radio_may_have_obeyed_unread_the_reassignment_that_the_first_had_sho
 
 /// It had a path for the whole three minutes that it stood, and is lost for good.
 #[test]
-#[should_panic(expected = "bug K40")]
-fn open_an_order_that_never_arrives_is_wrong_though_it_has_expired() {
+fn an_order_that_never_arrives_is_wrong_though_it_has_expired() {
     let mut history = History::new();
     history.issue(s(60) + 1, &entry(Applied, "x"), WITNESS, 180);
     let report = history.report();
     let verdict = &report.promises[&Delivered];
     assert!(verdict.examples.iter().any(|example| example.contains("came never")), "{report}");
-    assert!(verdict.late < verdict.violations, "bug K40");
+    assert!(verdict.late < verdict.violations, "{report}");
 }
 
 /// `MOVER` can't hear its new team, and no record says that it has left the range of its old one.
