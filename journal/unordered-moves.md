@@ -96,3 +96,10 @@ have left every other crew open too.
 
 A reader who had not written the change agreed that the node was right, and that the test fails without the change. But the checker now let a device go back to an *earlier*
 move, if it had first named that crew in `maybe_crew`. The question now stays open only for a reassignment that may have been issued after every move to the device's present crew, and a second test holds that.
+
+## A name that dropped as its device came back
+
+In one draw of seed 3590 a stale roll call named a device that had left 86 s before the issue. The first current one dropped it, 0.4 s after the device had placed itself back from another team.
+No news of that could have come, so the node was right. The checker now counts a return only once the issuer must have heard of it.
+
+The limits of four starts and eight stays above, and the question that a restart ended, are mended in bugs 406 and 407.

@@ -16,6 +16,13 @@ def _most_targets(facts: Facts, command: Command, call: Call) -> int:
     return 1 if tier(command.target) == "device" else len(inside)
 
 
+def _speakers(facts: Facts, device: str, call: Call) -> list[str]:
+    """An earlier radio speaks for its call sign only if the command may not be for the new one."""
+    command = facts.commands[call.reply["id"]]
+    is_awaited = call.reply["state"] != "expired" and device in stayed_targets(facts, command, call.end)
+    return facts.radios.counted(device, call) if is_awaited else facts.tree.radios_of(device)
+
+
 def never_false(facts: Facts, verdict: Verdict) -> None:
     for call in facts.reads("roll_call"):
         roll, command = call.reply, call.reply["id"]
@@ -34,13 +41,13 @@ def never_false(facts: Facts, verdict: Verdict) -> None:
         adds_up &= len(names) <= roll["targets"] <= most
         verdict.expect(adds_up and len(set(names)) == len(names), call, "does not add up:", roll)
         for device in applied:
-            taken = [e for r in facts.radios.counted(device, call) for e in facts.inboxes[r].taken(command)]
+            taken = [e for r in _speakers(facts, device, call) for e in facts.inboxes[r].taken(command)]
             verdict.expect(
                 any(entry.after < call.end for entry in taken), call, "falsely names", device, "as applied"
             )
         for word, devices in (("accepted", roll["accepted_names"]), ("unable", roll["unable"])):
             for device in devices:
-                answers = (a for r in facts.radios.counted(device, call) for a in _answers(facts, r, command))
+                answers = (a for r in _speakers(facts, device, call) for a in _answers(facts, r, command))
                 said = [a.body["reply"] for a in answers if a.start < call.end]
                 verdict.expect(word in said, call, "falsely names", device, "as", word)
 

@@ -15,8 +15,13 @@ Answers were rungs on a ladder of 32, and the highest won. A restored disk climb
 A first answer is still a place in a set. Any later one is a register with a version and a lineage, ordered by the rule for a card's: a write that knew of another beats it, and otherwise the one on the surviving disk does.
 The device keeps on disk which start gave its first answer.
 
+A lineage used to forget all but its last four starts, so a backup's `unable` beat five later starts' `accepted`. It now keeps the name of every start that has said `unable`, as bug 406 tells.
+
 **What can't be known.** Disk A answers unheard and is set aside, disk B answers, and A is put back. Every node is in the state that it would be in had B come first and been lost. Only in that second history does a promise hold, so A's answer stands.
 Where a lineage has forgotten the starts that would tell, or two versions tie, `unable` stands.
+
+**Still open.** A first answer names its start only on the device's disk. If that disk is lost, a later answer takes the last three starts for it. A backup of the lost disk whose start is not among those
+looks just like an older backup on which someone has said `unable` since. That is the safe answer, so it stands.
 
 ## What failed
 | option | why not |
@@ -27,7 +32,7 @@ Where a lineage has forgotten the starts that would tell, or two versions tie, `
 | `unable` wins every fork | the restored radio's `accepted` is the only answer that a surviving disk has confirmed |
 
 ## Cost
-First answers cost what they did on the air. A later one is an item of its own, with 4 B for each start that has answered, up to four. A row of receipts with any is padded to 40 sets.
+First answers cost what they did on the air. A later one is an item of its own, with 4 B for each of the last four starts that have answered, and each that has said `unable`. A row of receipts with any is padded to 40 sets.
 Released ladders are read as before.
 
 ## Test
@@ -35,4 +40,5 @@ Released ladders are read as before.
 and an earlier start's that loses to an `unable` whose lineage has forgotten a start. That second excuse is read from the lineage, and does not check that a disk was lost.
 The model checks that each recorded answer is the person's word, and finds two more planted bugs. The law on stored receipts now goes through the list of sets, as the serde form is no longer that list.
 
-`last_word_answers::open_a_backup_s_unable_undoes_no_answer_of_five_later_starts` shows what is left: a backup's `unable` beats a later `accepted`.
+`last_word_answers::a_backup_s_unable_undoes_no_answer_of_five_later_starts` was an expected failure until lineages kept names.
+`open_a_backup_s_first_unable_undoes_no_answer_given_many_starts_after_a_lost_disk` shows what is left.

@@ -14,14 +14,27 @@ The higher version won, or for capabilities whatever a flag on the disk called u
 ## Fix
 Each register of a card names the last four starts that wrote it. The device takes a card that followed its disk's last write, and writes again above any other. Where that is a guess it asks its holder.
 
+Four were too few for a season. A disk that can't tell gives way, unless it made its write before it had met a neighbour. So only the names of such writes matter for longer, and a lineage now keeps those for good.
+It has room for 255, which is more than one for each day of a season. Past that the oldest go, and the old rule holds for them.
+
+The question is saved with the card's version, so it outlives a restart, and any write to that register ends it.
+
+**Still open.** Setting the same capabilities again names no start, as most programs do that at every one. A copy that is taken between such a write and the first contact looks like an old disk with a new write.
+It undoes later capabilities, and the holder is asked.
+
 ## What failed
-[unordered-moves.md](../unordered-moves.md) has the options, and the two histories that no node can tell apart.
+[unordered-moves.md](../unordered-moves.md) has the first options, and the two histories that no node can tell apart. These were rejected on paper:
+
+| option | why not |
+| --- | --- |
+| keep every start's name | every card would grow with each day's moves, throughout its division |
+| a hash of the history, or a filter | no few bytes can say of any one of many random names whether it is among them |
+| name the same capabilities again | a copy could be from any start, so each start of each device would add 4 B for good |
 
 ## Cost
-4 B on a card for each start that it names. Not measured on the air.
+By count, 4 B on a card for each start that it names, and 1 B for each lineage. A lineage that keeps no name has its old bytes on disk. Not measured on the air.
 
 ## Test
-`two_disks`, and the model's `a_device_moves_on_several_disks`.
+`two_disks`, the law `a_lineage_names_its_last_four_starts_and_all_that_it_keeps`, and the model's `a_device_moves_on_several_disks`, whose moves keep no names.
 
-Two tests in `two_disks` show what is left. In `open_a_copy_with_an_unheard_move_undoes_none_of_five_later_starts` an earlier move wins, and in
-`open_an_unanswered_question_about_two_disks_outlives_a_restart` the question is lost.
+`two_disks::open_a_copy_that_had_set_the_same_capabilities_again_unheard_undoes_no_later_ones` shows what is left.

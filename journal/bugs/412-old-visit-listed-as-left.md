@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # A radio that had gone home before an evacuation was listed as having left it
 
@@ -14,7 +14,7 @@ An issuer takes a stay that is new to it for one that its list has missed. Compa
 ## Fix
 For a visitor that it has compacted away, an issuer lists a stay only if the times prove it. Otherwise the name is under `maybe_left`.
 
-**Still open.** Which visitors it has dropped is in memory, so from a restart until its next compaction the issuer lists such a stay as before.
+Which visitors those are was in memory alone. A start now finds them on its disk, which has their tracks and no card.
 
 ## What failed
 Doubting every visitor's stay. A test in `roll_calls` rightly failed, as a stay that was truly new then went unlisted. Keeping visitors' cards would let memory grow with the season.
@@ -23,4 +23,4 @@ Doubting every visitor's stay. A test in `roll_calls` rightly failed, as a stay 
 None.
 
 ## Test
-`last_word_roll_calls::a_visit_that_the_issuer_has_forgotten_does_not_make_a_leaver`. What is open: `open_a_forgotten_visit_makes_no_leaver_just_after_the_issuer_has_restarted`.
+`last_word_roll_calls::a_visit_that_the_issuer_has_forgotten_does_not_make_a_leaver` and `a_forgotten_visit_makes_no_leaver_just_after_the_issuer_has_restarted`.

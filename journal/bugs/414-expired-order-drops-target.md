@@ -12,13 +12,13 @@ A radio joined a crew while out of range. `ic` evacuated that crew with an expir
 The fix of 413 went by the issuer's list once an order had expired. That list lacks a move that the issuer hears of after the expiry.
 
 ## Fix
-The fix of 413 is undone, so 413 is open again. A false `pending` is safer than a missing one.
+That fix of 413 is undone. A false `pending` is safer than a missing one.
 
 ## What failed
-Nothing else was tried. Leaving out only those whose move is proved to follow the expiry should fix both.
+Nothing else was tried. Bug 413 now leaves out only those whose move is proved to follow the expiry.
 
 ## Cost
-Bug 413.
+What is left of bug 413.
 
 ## Test
 `last_word_roll_calls::an_expired_order_names_a_target_whose_move_was_heard_of_late`.

@@ -12,7 +12,7 @@ A radio confirmed its crew's order, moved on, and was replaced. The roll call th
 The fix of 410 lists the successor of every listed radio, even of one that had confirmed, and a replaced radio's receipt no longer counts.
 
 ## Fix
-A roll call leaves out a successor that the order does not bind, if an earlier radio had confirmed it. A cancellation still follows the successor.
+A successor that the order does not bind has not left, if an earlier radio had confirmed it. At first it was left out, which was bug 419. A cancellation still follows the successor.
 
 ## What failed
 Listing fewer successors was rejected, as the old radio's receipt can arrive after the list is made.

@@ -36,7 +36,15 @@ impl Said {
 
     pub fn above(&self, theirs: &Self, start: Incarnation) -> Self {
         let version = self.version.max(theirs.version).saturating_add(1);
-        Self { version, is_unable: self.is_unable, by: self.by.after(&theirs.by, start) }
+        let mut again = Self { version, is_unable: self.is_unable, by: self.by.after(&theirs.by, start) };
+        again.keep_unable();
+        again
+    }
+
+    fn keep_unable(&mut self) {
+        if self.is_unable {
+            self.by.keep_last();
+        }
     }
 }
 
@@ -61,6 +69,7 @@ impl Receipts {
             None => Said { version: 0, is_unable, by: Lineage::default() },
         };
         said.by.sign(start);
+        said.keep_unable();
         if !said.is_first() || self.has_rival(device, &said) {
             said.version = said.version.saturating_add(1);
         }

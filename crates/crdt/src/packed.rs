@@ -18,14 +18,14 @@ const BLOCK_IDS: u32 = 32;
 #[derive(Debug, Clone, Default)]
 struct Block {
     first: u32,
-    ends: [u16; BLOCK_IDS as usize],
+    ends: [u32; BLOCK_IDS as usize],
     bytes: Box<[u8]>,
 }
 
 impl Block {
     fn span(&self, id: u32) -> Range<usize> {
         let place = (id - self.first) as usize;
-        place.checked_sub(1).map_or(0, |before| self.ends[before].into())..self.ends[place].into()
+        place.checked_sub(1).map_or(0, |before| self.ends[before] as usize)..self.ends[place] as usize
     }
 
     fn get<T>(&self, id: u32) -> Option<Packed<'_, T>> {
@@ -36,14 +36,13 @@ impl Block {
     fn set(&mut self, id: u32, bytes: &[u8]) {
         let old = self.span(id);
         self.bytes = [&self.bytes[..old.start], bytes, &self.bytes[old.end..]].concat().into();
-        assert!(self.bytes.len() <= u16::MAX.into(), "records are small");
         for end in &mut self.ends[(id - self.first) as usize..] {
-            *end = *end - old.len() as u16 + bytes.len() as u16;
+            *end = *end - old.len() as u32 + bytes.len() as u32;
         }
     }
 }
 
-/// A record must serialise to between one byte and 2 KiB.
+/// A record must serialise to one byte at least.
 #[derive(Debug, Clone)]
 pub struct PackedMap<T> {
     /// In order, and none empty.

@@ -40,7 +40,9 @@ impl Receipts {
     pub const OVERRULED: u8 = 34;
     /// Those who have obeyed a reassignment, or have been in its crew with it in their inbox.
     pub const MOVED: u8 = 35;
-    pub const RUNGS: u8 = 36;
+    /// Those who are proved to have joined the target, or been enrolled, after the expiry. The issuer or `ic` adds to this.
+    pub const LATE: u8 = 36;
+    pub const RUNGS: u8 = 37;
     /// What became of a reassignment. That is a matter of the call sign, so a new radio inherits it.
     pub const OUTCOMES: [u8; 2] = [Self::OVERRULED, Self::MOVED];
 

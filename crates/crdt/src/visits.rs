@@ -29,7 +29,8 @@ impl Visit {
 pub struct Visits(pub Vec<Visit>);
 
 impl Visits {
-    pub const MAX: usize = 8;
+    /// More crews than anyone joins in a day. It keeps a card within one item, whatever a captured device sends.
+    pub const MAX: usize = 255;
     /// A card would otherwise grow with the season.
     const KEPT_S: u32 = 24 * 3_600;
 
@@ -39,6 +40,10 @@ impl Visits {
             visit.before_s = visit.before_s.saturating_add((elapsed.max(0) / SECOND) as u32);
             visit.is_exact &= is_exact;
         }
+    }
+
+    /// Only while the device is in touch, as the issuers have then had time to hear of them.
+    pub fn forget_old(&mut self) {
         self.0.retain(|visit| visit.before_s <= Self::KEPT_S);
     }
 

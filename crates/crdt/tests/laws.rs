@@ -136,7 +136,13 @@ fn register() -> impl Strategy<Value = Register<IdSet>> {
 
 fn card() -> impl Strategy<Value = Card> {
     let (crew, name) = (|| (3..6u32).prop_map(NodeId), || (0..2u8).prop_map(|byte| [byte; 4]));
-    let lineage = || (0..2u32, vec(name(), 0..2)).prop_map(|(forgotten, starts)| Lineage { forgotten, starts });
+    let lineage = || {
+        (0..2u32, vec(name(), 0..2), 0..4u8).prop_map(|(forgotten, starts, keeping)| Lineage {
+            forgotten,
+            starts,
+            keeping,
+        })
+    };
     let visit = crew().prop_map(|crew| Visit { crew, version: 1, before_s: 0, is_exact: true });
     let past = (lineage(), option::of(name()), vec(visit, 0..2).prop_map(Visits), lineage())
         .prop_map(|(moved_by, order, visits, set_by)| Provenance { moved_by, order, visits, set_by });
@@ -282,6 +288,27 @@ proptest! {
         let version = moves * OWN_MOVE + orders;
         prop_assert_eq!(load_version(store_version(version)), version);
         prop_assert_eq!(store_version(load_version(short.into())), u64::from(short));
+    }
+
+    #[test]
+    fn a_lineage_names_its_last_four_starts_and_all_that_it_keeps(writes in vec((any::<bool>(), any::<bool>()), 0..60)) {
+        let (mut lineage, mut kept, mut recent) = (Lineage::default(), Vec::new(), Vec::new());
+        for (start, (is_kept, is_same_again)) in (0u32..).map(u32::to_be_bytes).zip(writes) {
+            if is_same_again && !is_kept {
+                lineage.forget();
+                recent.clear();
+            } else {
+                lineage.sign(start);
+                recent.push(start);
+            }
+            if is_kept {
+                lineage.keep_last();
+                kept.push(start);
+            }
+            let named = std::collections::BTreeSet::from_iter(kept.iter().chain(recent.iter().rev().take(4)));
+            prop_assert!(lineage.starts.iter().eq(named));
+            prop_assert_eq!(lineage.last(), recent.last().copied());
+        }
     }
 
     #[test]

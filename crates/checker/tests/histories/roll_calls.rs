@@ -91,15 +91,17 @@ fn a_name_may_drop_out_only_if_it_was_stale_and_the_device_need_not_yet_have_bee
             roll.stale = stale;
         }
         history.add([naming]);
-        history.add([roll_call(at + s(1), "ic", command, [&TEAM, &[], &[]])]);
+        history.add([roll_call(at + s(65), "ic", command, [&TEAM, &[], &[]])]);
         let report = history.report();
         report.promises[&TrueAcknowledgments]
             .examples
             .iter()
-            .any(|example| example.starts_with("ic at 81.") && example.contains("having named it before"))
+            .any(|example| example.starts_with("ic at 145.") && example.contains("having named it before"))
     };
-    // It left just before the issue, and comes back before the first read or after the second.
-    for (returns_at, stale, is_wrong) in [(s(76), true, true), (s(90), true, false), (s(90), false, true)] {
+    // It left just before the issue, and comes back before the first read, too late for the second, or after it.
+    for (returns_at, stale, is_wrong) in
+        [(s(76), true, true), (s(144), true, false), (s(154), true, false), (s(154), false, true)]
+    {
         let (mut history, command) = evacuation(s(75), &[]);
         let placement = Placement { crew: "d2-s1-c1".into() };
         let reply = Outcome::Reply(Reply::Placed(placement.clone()));

@@ -37,7 +37,6 @@ layouts! { Stored:
 
     struct Register<Values> { version: u64, value: Values }
     struct Provenance { moved_by: Lineage, order: Option<[u8; 4]>, visits: Visits, set_by: Lineage }
-    struct Lineage { forgotten: u32, starts: Vec<[u8; 4]> }
     struct Visits { 0: Vec<Visit> }
     struct Visit { crew: NodeId, version: u64, before_s: u32, is_exact: bool }
     struct Stat { count: u32, sum: i64, min: i32, max: i32 }
@@ -91,6 +90,23 @@ impl Decode<Stored> for Register<NodeId> {
     fn decode(bytes: &mut &[u8]) -> Result<Self> {
         let (stored, value) = Decode::<Stored>::decode(bytes)?;
         Ok(Self { version: load_version(stored), value })
+    }
+}
+
+/// Its first number had 32 bits, and `keeping` lies above those.
+impl Encode<Stored> for Lineage {
+    fn encode(&self, out: &mut Vec<u8>) {
+        Encode::<Stored>::encode(
+            &(u64::from(self.keeping) << u32::BITS | u64::from(self.forgotten), &self.starts),
+            out,
+        );
+    }
+}
+
+impl Decode<Stored> for Lineage {
+    fn decode(bytes: &mut &[u8]) -> Result<Self> {
+        let (both, starts): (u64, _) = Decode::<Stored>::decode(bytes)?;
+        Ok(Self { forgotten: both as u32, starts, keeping: (both >> u32::BITS) as u8 })
     }
 }
 

@@ -31,6 +31,8 @@ pub enum Table {
     /// The radios that `ic` revoked before it had heard every unit. A lost disk may have replaced them.
     OpenRevocations = b'V',
     Cards = b'C',
+    /// One row, while a device asks its holder about another disk's crew or capabilities.
+    Questions = b'Q',
     Commands = b'O',
     Receipts = b'R',
     Summaries = b'S',

@@ -7,7 +7,7 @@ use crate::DiskError;
 use crate::disk::Saver;
 use crate::peer::Exchange;
 use crate::peer::{Class, Key, Part};
-use crate::replica::{Call, LastMove, Replica};
+use crate::replica::{Call, Replica};
 use crate::sync::{Custody, Hearsay, bare, dates_item, mayday_ages_item};
 use crate::telemetry::{Recent, encode_samples};
 use crate::wire::{Age, Dating, Item, Signed, Stay, Whereabouts};
@@ -117,8 +117,10 @@ impl Records<'_> {
     }
 
     fn card(&self, device: NodeId) -> Option<(Card, Option<Stay>)> {
-        let (card, LastMove { by, is_exact }) = (self.replica.cards().get(&device)?, self.replica.last_move(device));
-        let stay = (card.crew.version > 0).then_some(Stay { length: Age::at_most(self.now - by), is_exact });
+        let (card, moved) = (self.replica.cards().get(&device)?, self.replica.last_move(device));
+        let length = Age::at_most(self.now - moved.by);
+        let slack = moved.earliest().map(|earliest| Age::at_least(self.now - earliest - length.span()));
+        let stay = (card.crew.version > 0).then_some(Stay { length, slack });
         Some((card, stay))
     }
 

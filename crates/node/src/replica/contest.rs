@@ -98,7 +98,7 @@ impl Replica {
         let is_same = |&last: &NodeId| self.card_in_contest(last).past.order == Some(mark);
         let by = last.filter(is_same).map_or(now, |last| self.decided(last, &self.card_in_contest(last), now).latest);
         if self.card(device).crew.version == 0 {
-            self.note_move(device, LastMove { by, is_exact: false });
+            self.note_move(device, LastMove::by(by));
         }
     }
 

@@ -42,8 +42,20 @@ const PRESENCE_LAG: Time = 60 * SECOND;
 pub struct LastMove {
     /// It had joined that crew by then.
     pub by: Time,
-    /// Whether that is the time of the move, but for the delays of links.
+    /// Whether that is the time of the move, but for the delays of links. A restart on the way loses that.
     pub is_exact: bool,
+    /// The most that those delays can be, if so.
+    pub slack: Time,
+}
+
+impl LastMove {
+    pub fn by(by: Time) -> Self {
+        Self { by, is_exact: false, slack: 0 }
+    }
+
+    pub fn earliest(self) -> Option<Time> {
+        self.is_exact.then_some(self.by - self.slack)
+    }
 }
 
 pub struct Replica {
@@ -71,6 +83,8 @@ pub struct Replica {
     pub starts_heard: StartsHeard,
     /// The devices whose tracks are all on disk alone.
     dropped: IdSet,
+    /// The visitors whose cards an earlier start had dropped, until they come again.
+    pub past_visitors: IdSet,
     pub maydays: Maydays,
     pub watermarks: Watermarks,
     pub summaries: BTreeMap<NodeId, Published>,
@@ -114,6 +128,7 @@ impl Replica {
             pasts: BTreeMap::new(),
             starts_heard: StartsHeard::new(now),
             dropped: IdSet::default(),
+            past_visitors: IdSet::default(),
             sweeps: Sweeps::new(),
             commands: CommandLog::new(),
             receipts: BTreeMap::new(),
@@ -154,7 +169,7 @@ impl Replica {
     }
 
     pub fn last_move(&self, device: NodeId) -> LastMove {
-        self.last_moves.get(&device).copied().unwrap_or(LastMove { by: self.started_at, is_exact: false })
+        self.last_moves.get(&device).copied().unwrap_or(LastMove::by(self.started_at))
     }
 
     /// The crew that a device's last move took it from, if that and the time are known.

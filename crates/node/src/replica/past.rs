@@ -144,8 +144,11 @@ impl Replica {
         }
     }
 
-    /// Takes a track from the disk at a start.
+    /// Takes a track from the disk at a start, after the cards.
     pub fn load_track(&mut self, id: TrackId, track: Track) {
+        if !self.tree().contains(self.me, id.device) && self.cards.get(&id.device).is_none() {
+            self.past_visitors.insert(id.device.0);
+        }
         self.tracks.insert(id, track);
         self.replaced_tracks(id.device).into_iter().for_each(|id| self.fold_track(id));
         self.recount(id.device);

@@ -65,6 +65,9 @@ impl Replicating<'_> {
             },
             |outbox| outbox.mark(class, Key::Amendment(id)),
         );
+        if amendment.newcomer().is_some() && source.is_none() && self.incident.tree.is_command(self.me) {
+            self.note_late_enrolment(id.device);
+        }
         if amendment.newcomer().is_some() && id.device != self.me {
             // It becomes a member of its units, and its predecessors' commands follow it there.
             self.changes.push_back(Change::Placed(id.device));

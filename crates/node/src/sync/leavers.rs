@@ -32,7 +32,7 @@ impl Leavers<'_> {
     /// A unit drops the card of a visitor that has gone, and then can't tell which of its stays it had heard of.
     pub fn keeps_card_of(&self, device: NodeId) -> bool {
         let tree = self.replica.tree();
-        !self.replica.has_dropped(device)
+        !(self.replica.has_dropped(device) || self.replica.past_visitors.contains(device.0))
             || tree.is_command(self.me)
             || tree.contains(tree.division_of(self.me), device)
     }

@@ -1,6 +1,8 @@
 //! Who has been a command's target. Its issuer lists them, and the list is replicated like its receipts. So whoever has
 //! left is the same at every node, in whatever order it hears of commands and moves.
 
+mod latecomers;
+
 use echelon_crdt::{CommandId, Entry, IdSet, Receipts, Time, Visit};
 use echelon_incident::NodeId;
 
@@ -107,6 +109,9 @@ impl Replicating<'_> {
     /// A device has moved, or been enrolled.
     pub(super) fn follow_in_roll_calls(&mut self, device: NodeId) {
         let one = IdSet::of(device.0);
+        if self.incident.tree.contains(self.me, self.replica.crew_of(device)) {
+            self.replica.past_visitors.remove(device.0);
+        }
         // An old card, which a later one is about to replace, must not list anyone.
         let placed = if self.progress.heard.has(self.replica.crew_of(device)) { one.clone() } else { IdSet::default() };
         self.own_commands(|entry| !entry.expired).into_iter().for_each(|id| self.list_among(id, &placed));
@@ -174,7 +179,9 @@ impl Replicating<'_> {
     }
 
     fn list_among(&mut self, id: CommandId, among: &IdSet) {
-        let listed = to_list(self.replica, id, &self.replica.commands()[&id], among);
+        let late = self.replica.receipts.get(&id).and_then(|receipts| receipts.rung(Receipts::LATE));
+        let listed =
+            to_list(self.replica, id, &self.replica.commands()[&id], among).minus(late.unwrap_or(&IdSet::default()));
         let heirs = self.replica.receipts.get(&id).and_then(|receipts| receipts.rung(Receipts::LISTED));
         let heirs = heirs.map(|listed| self.replica.amendments.successors_of(listed)).unwrap_or_default();
         self.merge_receipts(id, Receipts::LISTED, &IdSet::union([listed, heirs]), None);

@@ -63,7 +63,7 @@ impl Replicating<'_> {
 
     /// For a move that has proved to be this device's own. The crew that brought it has not merged it.
     pub(crate) fn take_back_own_move(&mut self, card: &Card, from: NodeId) {
-        self.merge_card(self.me, card, LastMove { by: self.now, is_exact: false }, Some(from));
+        self.merge_card(self.me, card, LastMove::by(self.now), Some(from));
         self.answer_source(Some(from), Key::Card(self.me), true);
     }
 }

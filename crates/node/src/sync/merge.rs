@@ -48,6 +48,9 @@ impl Replicating<'_> {
         self.changes.push_back(Change::Card);
         self.saver.mark(self.now, Row::Card(device));
         self.list_visits(device, &visits);
+        if moves {
+            self.note_late_arrival(device, from, &visits);
+        }
         // The old crews' divisions must hear that the device has left, and its home division where it is.
         let left = visits.iter().map(|visit| visit.crew);
         let about: Vec<NodeId> = left.chain([self.replica.crew_of(device), from, device]).collect();

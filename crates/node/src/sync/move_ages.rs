@@ -36,7 +36,7 @@ impl Replicating<'_> {
         }
         let (by, last) = (origin.built_by - age.span(), self.replica.last_move(device));
         if self.knows_move(device, version) && by < last.by && !last.is_exact {
-            self.replica.note_move(device, LastMove { by, is_exact: false });
+            self.replica.note_move(device, LastMove::by(by));
             self.changes.push_back(Change::DateWaitEnded);
         }
         let answer = Message::Since(device, version, Age::at_most(self.now - by));

@@ -48,8 +48,9 @@ impl Replicating<'_> {
             // No version could correct this lie, so the device stays where it is, and gets that crew's orders.
             Item::Card { device, card, .. } if device == self.me && card.crew.version == u64::MAX => {}
             Item::Card { device, card, stay } => {
-                let Stay { length, is_exact } = stay.unwrap_or_default();
-                self.merge_card(device, &card, LastMove { by: built_by - length.span(), is_exact }, source);
+                let Stay { length, slack } = stay.unwrap_or_default();
+                let (is_exact, slack) = (slack.is_some(), built_by - built_at + slack.unwrap_or_default().span());
+                self.merge_card(device, &card, LastMove { by: built_by - length.span(), is_exact, slack }, source);
             }
 
             Item::Amendment(amendment) => self.receive_amendment(&amendment, peer),

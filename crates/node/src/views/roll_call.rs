@@ -24,6 +24,17 @@ pub(super) struct Roll {
     pub targets: IdSet,
 }
 
+impl Roll {
+    fn answered(&mut self, device: NodeId, is_unable: bool) {
+        let (now, before) = match is_unable {
+            true => (&mut self.unable, &mut self.accepted),
+            false => (&mut self.accepted, &mut self.unable),
+        };
+        now.insert(device.0);
+        before.remove(device.0);
+    }
+}
+
 /// How many of a roll call's lists, from the first, name devices that someone may have to find.
 const SOUGHT_LISTS: usize = 3;
 
@@ -104,13 +115,8 @@ impl View<'_> {
             }
         }
         for (device, said) in receipts.into_iter().flat_map(Receipts::later_answers) {
-            let (now, before) = match said.is_unable {
-                true => (&mut roll.unable, &mut roll.accepted),
-                false => (&mut roll.accepted, &mut roll.unable),
-            };
             if roll.applied.contains(device.0) {
-                now.insert(device.0);
-                before.remove(device.0);
+                roll.answered(device, said.is_unable);
             }
         }
         let rung = |rung| receipts.and_then(|all| all.rung(rung)).cloned().unwrap_or_default();
@@ -118,7 +124,7 @@ impl View<'_> {
         // A reassignment may follow a device out of its target, but only the nodes that hold that device's card can tell.
         let mut bound = replica.bound_by(id, entry).intersection(&replica.members(target));
         let listed = rung(Receipts::LISTED);
-        let mut named = match tree.is_device(target) {
+        let named = match tree.is_device(target) {
             true => replica.members(target),
             false => replica.on_roster(&IdSet::union([replica.amendments.successors_of(&listed), listed])),
         };
@@ -126,15 +132,29 @@ impl View<'_> {
         if let Some(possible) = self.replicator.possible_targets(id).filter(|_| self.staleness(target).0) {
             bound.join(&replica.on_roster(possible).minus(&named));
         }
-        // A call sign has not left without a command that an earlier radio of it had confirmed.
+        // An earlier radio's receipt and answer stand for its call sign, unless the new one can give its own.
+        let mut inherited = IdSet::default();
         if entry.cancel.is_none() {
             let confirmed = rung(Receipts::APPLIED).minus(&replica.amendments.contested());
-            named = named.minus(&replica.amendments.successors_of(&confirmed).minus(&bound));
+            let (heirs, late) = (replica.amendments.successors_of(&confirmed), rung(Receipts::LATE));
+            // One who came after the expiry is awaited only for an earlier stay, or for a radio before it that never confirmed.
+            if entry.expired && !late.is_empty() {
+                let replacing = replica.amendments.successors_of(&replica.placed_in(target).minus(&late));
+                bound = bound.minus(&late.minus(&IdSet::union([&named, &replacing]).minus(&heirs)));
+            }
+            let unawaited = replica.on_roster(&heirs).minus(&bound).minus(&roll.applied);
+            for (heir, receipts) in unawaited.iter().flat_map(|heir| Some(NodeId(heir)).zip(receipts)) {
+                let answer =
+                    replica.amendments.with_predecessors(heir).filter_map(|radio| receipts.answer(radio)).last();
+                answer.into_iter().for_each(|is_unable| roll.answered(heir, is_unable));
+            }
+            roll.applied.join(&unawaited);
+            inherited = unawaited;
         }
         roll.targets = IdSet::union([&bound, &named, &roll.applied]);
         // To have a reassignment is not to have moved. A device that can't tell whether it should is still awaited.
         let unmoved = if entry.asks_outcome() { roll.applied.minus(&rung(Receipts::MOVED)) } else { IdSet::default() };
-        let undecided = unmoved.minus(&rung(Receipts::OVERRULED));
+        let undecided = unmoved.minus(&rung(Receipts::OVERRULED)).minus(&inherited);
         if entry.cancel.is_some() {
             roll.pending = roll.targets.minus(&rung(Receipts::ENDED));
         } else {

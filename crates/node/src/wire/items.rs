@@ -45,8 +45,8 @@ impl Age {
 pub struct Stay {
     /// It has been there for at least this long.
     pub length: Age,
-    /// Whether it has been there for no longer, but for the delays of links. A restart on the way loses that.
-    pub is_exact: bool,
+    /// How much longer it can have been. A restart on the way loses that.
+    pub slack: Option<Age>,
 }
 
 /// Where a node stands, as told to one neighbour. It lasts only as long as the session.

@@ -10,6 +10,7 @@ mod inbox;
 mod own;
 mod own_card;
 mod patience;
+mod questions;
 mod reassigned;
 mod writes;
 
@@ -94,7 +95,7 @@ impl Writing<'_> {
             | Change::OwnMove { .. }
             | Change::Gap
             | Change::DateWaitEnded
-            | Change::Receipts { rung: Receipts::LISTED }
+            | Change::Receipts { rung: Receipts::LISTED | Receipts::OVERRULED }
             | Change::DiskRefused { .. } => {}
             Change::OutOfReach { stream, ref numbers, is_lost } => self.own.inbox.give_up(stream, numbers, is_lost),
             Change::Swept(ref sweep, ref ended) => {

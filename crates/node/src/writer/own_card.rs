@@ -37,8 +37,10 @@ pub struct OwnCard {
     /// A digest of what it has last seen of its call sign's earlier radios.
     evidence: u64,
     /// What it has set aside, of two disks' writes that can't be put in order.
-    other_crew: Option<NodeId>,
-    other_capabilities: Option<Values>,
+    pub(super) other_crew: Option<NodeId>,
+    pub(super) other_capabilities: Option<Values>,
+    /// Whether the disk may have a row for those two. `None` until it has been read.
+    pub(super) has_question_row: Option<bool>,
 }
 
 impl OwnCard {
@@ -80,6 +82,9 @@ impl OwnCard {
     /// by its version.
     pub(super) fn place(&self, card: &mut Card, crew: NodeId, start: Incarnation, has_compared: bool) {
         card.place(crew, start);
+        if !has_compared {
+            card.past.moved_by.keep_last();
+        }
         if !has_compared && !self.written.crew {
             card.crew.leap();
         }
@@ -91,6 +96,9 @@ impl OwnCard {
         let is_usual = card.capabilities.value == values || (has_compared && card.capabilities.version == 0);
         if !is_usual {
             card.past.set_by.sign(start);
+            if !has_compared {
+                card.past.set_by.keep_last();
+            }
         } else if card.past.set_by.last() != Some(start) {
             card.past.set_by.forget();
         }
@@ -108,10 +116,10 @@ pub(super) fn tag_of(crew: &Register<NodeId>, key: &SigningKey) -> Option<[u8; 4
     hash.as_bytes().first_chunk().copied().filter(|_| crew.version > 0)
 }
 
-/// For a card that the device writes in place of `held`. Only a move changes the tag, so a card with none has not moved since
+/// For a card that the device writes in place of `held`. Only a move gives it a tag, so a card with none has not moved since
 /// release 0.2.
 pub(super) fn retag(card: &mut Card, held: &Card, key: &SigningKey) {
-    if card.crew != held.crew {
+    if card.crew != held.crew || held.tag.is_some() {
         card.tag = tag_of(&card.crew, key);
     }
 }
@@ -124,7 +132,7 @@ impl Writing<'_> {
             (own.decided, own.rival, own.other_crew) = (Span { earliest: Some(now), latest: now }, None, None);
             self.own.inbox_may_grow = true;
         }
-        own.other_capabilities.take_if(|_| written.capabilities);
+        self.own.inbox_may_grow |= own.other_capabilities.take_if(|_| written.capabilities).is_some();
         self.sync.saver.meta.unsettled = self.sync.saver.meta.unsettled_after(written, self.sync.progress.may_apply);
         // A lost disk's card may have come during the fsync.
         let (mut card, held) = (card.clone(), self.sync.replica.card(self.sync.me));
@@ -133,7 +141,7 @@ impl Writing<'_> {
             capabilities: written.capabilities && held.capabilities_rank() > card.capabilities_rank(),
         };
         self.overrule(&mut card, &held, beaten);
-        let moved = LastMove { by: now, is_exact: true };
+        let moved = LastMove { by: now, is_exact: true, slack: 0 };
         if beaten.any() {
             self.rewrite_own_card(card, moved)
         } else {
@@ -145,6 +153,8 @@ impl Writing<'_> {
         retag(&mut card, &self.sync.replica.card(self.sync.me), self.sync.signing_key);
         self.sync.merge_card(self.sync.me, &card, moved, None);
         self.sync.saver.save_soon(self.sync.now);
+        // A question is saved with the version that it is about.
+        self.own.inbox_may_grow = true;
     }
 
     fn overrule(&self, card: &mut Card, theirs: &Card, parts: CardParts) {
@@ -212,6 +222,7 @@ impl Writing<'_> {
 
     /// At every tick. A reassignment may wait for the last radio's card, or for the age of this one's last move.
     pub(super) fn seek_proof(&mut self) {
+        self.recall_questions();
         let replica = &self.sync.replica;
         let earlier = replica.amendments.with_predecessors(self.sync.me).filter(|&radio| radio != self.sync.me);
         let evidence = earlier

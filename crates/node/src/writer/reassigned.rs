@@ -79,6 +79,7 @@ impl Drafting<'_> {
 
     /// An age or a lost card may have come since a reassignment entered the inbox.
     pub(super) fn draft_late_move(&mut self, draft: &mut Draft) {
+        self.draft_questions(draft);
         self.weigh_reassignments(draft, None);
     }
 
@@ -206,6 +207,9 @@ impl Drafting<'_> {
         let (held, last) = (self.replica.card(self.me).crew, self.replica.last_move(self.me));
         if card.crew != held {
             card.past.visits.age(self.now - last.by, last.is_exact);
+            if self.progress.ready && self.replica.reach().contains(self.incident.tree.command().0) {
+                card.past.visits.forget_old();
+            }
         }
         if card.crew.value != held.value {
             card.past.visits.leave(held.value, card.crew.version, self.progress.may_apply);

@@ -67,7 +67,7 @@ fn written_items(cluster: &Cluster, captured: &Captured, device: &str) -> Vec<It
     let movers = Arc::new([(track.device, 1)].into_iter().collect());
     let reassignment = captured.body(id, &header, Action::Reassign { to: cluster.id("d1-s1-c2"), movers }, "");
     let later = Header { after: [id].into(), expires_s: Some(5), ..header.clone() };
-    let lineage = Lineage { forgotten: 1, starts: vec![[2; 4]] };
+    let lineage = Lineage { forgotten: 1, starts: vec![[2; 4]], keeping: 3 };
     let visits = Visits(vec![Visit { crew: cluster.id(CREW), version: 1, before_s: 1, is_exact: true }]);
     let card = Card {
         tag: Some([1; 4]),
@@ -105,7 +105,11 @@ fn written_items(cluster: &Cluster, captured: &Captured, device: &str) -> Vec<It
         command_item(StreamId { epoch: 2, ..id.stream }.command(1), later, Signed::Nothing),
         captured.cancellation(id, &header, captured.id()),
         Item::Receipts { id, rung: 1, devices: IdSet::of(track.device.0) },
-        Item::Card { device: track.device, card, stay: Some(Stay { length: Age::at_most(0), is_exact: true }) },
+        Item::Card {
+            device: track.device,
+            card,
+            stay: Some(Stay { length: Age::at_most(0), slack: Some(Age::at_most(0)) }),
+        },
         Item::Presence(Report {
             version: 1,
             toggled: IdSet::of(track.device.0),

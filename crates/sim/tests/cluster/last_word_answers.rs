@@ -101,8 +101,7 @@ fn an_answer_can_be_changed_any_number_of_times_and_outlives_every_restart() {
 }
 
 #[test]
-#[should_panic(expected = "bug 403")]
-fn open_a_backup_s_unable_undoes_no_answer_of_five_later_starts() {
+fn a_backup_s_unable_undoes_no_answer_of_five_later_starts() {
     let (mut cluster, id) = with_an_order();
     say(&mut cluster, &id, Unable);
     let backup = cluster.snapshot(DEVICE);
@@ -110,6 +109,24 @@ fn open_a_backup_s_unable_undoes_no_answer_of_five_later_starts() {
         cluster.restart(DEVICE, StartDisk::Kept);
         say(&mut cluster, &id, Accepted);
     }
+    assert_stands(&mut cluster, &id, Accepted);
+    cluster.restart(DEVICE, backup);
+    cluster.run_for(MINUTE);
+    assert_eq!(shown(&mut cluster, "ic", &id), Some(Accepted));
+}
+
+/// Only its own disk knows which start gave a first answer.
+#[test]
+#[should_panic(expected = "bug 403")]
+fn open_a_backup_s_first_unable_undoes_no_answer_given_many_starts_after_a_lost_disk() {
+    let (mut cluster, id) = with_an_order();
+    say(&mut cluster, &id, Unable);
+    let backup = cluster.snapshot(DEVICE);
+    for disk in [StartDisk::Empty, StartDisk::Kept, StartDisk::Kept, StartDisk::Kept, StartDisk::Kept] {
+        cluster.restart(DEVICE, disk);
+        cluster.run_for(MINUTE);
+    }
+    say(&mut cluster, &id, Accepted);
     assert_stands(&mut cluster, &id, Accepted);
     cluster.restart(DEVICE, backup);
     cluster.run_for(MINUTE);

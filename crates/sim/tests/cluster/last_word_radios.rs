@@ -182,3 +182,26 @@ fn open_it_obeys_no_order_that_a_move_behind_a_ridge_has_overruled() {
     radio.run_for(&mut cluster, MINUTE);
     assert_ne!(radio.status().parent.as_deref(), Some(SECOND_CREW), "bug 402");
 }
+
+/// An enrolment has room for fewer than these.
+#[test]
+fn it_asks_about_none_of_any_number_of_orders_that_have_lost() {
+    let mut cluster = Cluster::ready("1x1x3x1", 10);
+    cluster.cut(STRIKE);
+    for _ in 0..40 {
+        cluster.at("ic").issue(reassignment(DEVICE, SECOND_CREW));
+    }
+    cluster.run_for(30 * SECOND);
+    reassign(&mut cluster, STRIKE, THIRD_CREW);
+    cluster.heal();
+    cluster.run_for(2 * MINUTE);
+    assert_eq!(cluster.at(DEVICE).status().maybe_crew, None);
+    cluster.kill(DEVICE);
+    // No node then knows an age.
+    let units = ["ic", "d1", STRIKE, CREW, SECOND_CREW, THIRD_CREW];
+    units.iter().for_each(|unit| cluster.kill(unit));
+    units.iter().for_each(|unit| cluster.start(unit, StartDisk::Kept));
+    cluster.run_for(MINUTE);
+    let credentials = replace(&mut cluster, None);
+    assert_ends_in(&mut cluster, credentials, THIRD_CREW, None);
+}

@@ -1,10 +1,11 @@
 //! A roll call names call signs, whatever becomes of their radios, and no one who was never a target.
 
 use crate::support::*;
-use echelon_api::NewCommand;
+use echelon_api::{Answer, NewCommand};
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
 const OTHER_TEAM: &str = "d1-s2-c1";
+const JOINER: &str = "d1-s1-c2-u1";
 
 fn move_to(cluster: &mut Cluster, device: &str, crew: &str) {
     cluster.at(device).call(place(crew)).unwrap();
@@ -90,9 +91,8 @@ fn a_visit_that_the_issuer_has_forgotten_does_not_make_a_leaver() {
 }
 
 #[test]
-#[should_panic(expected = "bug 412")]
-fn open_a_forgotten_visit_makes_no_leaver_just_after_the_issuer_has_restarted() {
-    assert_eq!(leavers_after_a_forgotten_visit(true), [""; 0], "bug 412");
+fn a_forgotten_visit_makes_no_leaver_just_after_the_issuer_has_restarted() {
+    assert_eq!(leavers_after_a_forgotten_visit(true), [""; 0]);
 }
 
 /// `MATE` has missed an order to its crew, which another device has joined since it expired.
@@ -107,27 +107,24 @@ fn joined_after_an_expiry() -> (Cluster, String) {
 }
 
 #[test]
-#[should_panic(expected = "bug 413")]
-fn open_an_expired_order_gains_no_target_when_its_issuer_restarts() {
+fn an_expired_order_gains_no_target_when_its_issuer_restarts() {
     let (mut cluster, id) = joined_after_an_expiry();
     cluster.restart("ic", StartDisk::Kept);
     cluster.run_for(MINUTE);
-    assert_eq!(cluster.at("ic").roll_call(&id).pending, [MATE], "bug 413");
+    assert_eq!(cluster.at("ic").roll_call(&id).pending, [MATE]);
 }
 
 #[test]
-#[should_panic(expected = "bug 413")]
-fn open_an_expired_order_gains_no_target() {
+fn an_expired_order_gains_no_target() {
     let (mut cluster, id) = joined_after_an_expiry();
     for node in [CREW, "ic"] {
         let roll = cluster.at(node).roll_call(&id);
-        assert_eq!((roll.targets, roll.pending), (2, vec![MATE.to_owned()]), "bug 413");
+        assert_eq!((roll.targets, roll.pending), (2, vec![MATE.to_owned()]));
     }
 }
 
 #[test]
 fn an_expired_order_names_a_target_whose_move_was_heard_of_late() {
-    const JOINER: &str = "d1-s1-c2-u1";
     let mut cluster = Cluster::ready("1x1x2x1", 6);
     cluster.cut(JOINER);
     cluster.at(JOINER).call(place(CREW)).unwrap();
@@ -159,14 +156,13 @@ fn a_replacement_has_not_left_without_an_order_that_the_last_radio_confirmed() {
 }
 
 #[test]
-#[should_panic(expected = "bug 418")]
-fn open_a_replacement_is_not_pending_for_an_order_that_was_confirmed_and_has_expired() {
+fn a_replacement_is_not_pending_for_an_order_that_was_confirmed_and_has_expired() {
     let mut cluster = Cluster::ready("1x1x1x2", 8);
     let id = cluster.at("ic").issue(NewCommand { expires_s: Some(15), ..evacuation(CREW) });
     cluster.run_for(40 * SECOND);
     assert_eq!(cluster.at("ic").roll_call(&id).applied, 2);
     replace_device(&mut cluster);
-    assert_eq!(cluster.at("ic").roll_call(&id).pending, [""; 0], "bug 418");
+    assert_eq!(cluster.at("ic").roll_call(&id).pending, [""; 0]);
 }
 
 #[test]
@@ -188,5 +184,87 @@ fn a_replacement_that_was_ready_alone_obeys_no_overruled_reassignment() {
         }
         radio.run_for(&mut cluster, MINUTE);
         assert_ne!(cluster.at("ic").member(DEVICE).crew, "d1-s1-c2", "seed {seed}");
+    }
+}
+
+#[test]
+fn an_expired_order_awaits_a_new_radio_only_for_a_call_sign_that_missed_it() {
+    for target in ["ic", CREW, DEVICE] {
+        let mut cluster = Cluster::ready("1x1x1x2", 9);
+        cluster.kill(DEVICE);
+        let id = cluster.at("ic").issue(NewCommand { expires_s: Some(15), ..evacuation(target) });
+        cluster.run_for(40 * SECOND);
+        for device in [replacement(DEVICE), replacement(MATE), newcomer("new", CREW), replacement("new")] {
+            enrol(&mut cluster, device);
+        }
+        enrol(&mut cluster, replacement(DEVICE));
+        cluster.run_for(MINUTE);
+        let roll = cluster.at("ic").roll_call(&id);
+        assert_eq!((roll.pending, roll.left), (vec![DEVICE.to_owned()], Vec::new()), "{target}");
+    }
+}
+
+/// `JOINER` is in the crew, out of reach, while an order stands. It goes through these crews after the expiry.
+fn pending_after_unheard_moves(crews: &[&str]) -> Vec<String> {
+    let mut cluster = Cluster::ready("1x1x2x1", 10);
+    cluster.cut(JOINER);
+    cluster.at(JOINER).call(place(CREW)).unwrap();
+    let id = cluster.at("ic").issue(NewCommand { expires_s: Some(20), ..evacuation(CREW) });
+    for crew in crews {
+        cluster.run_for(40 * SECOND);
+        cluster.at(JOINER).call(place(crew)).unwrap();
+    }
+    cluster.heal();
+    cluster.run_for(MINUTE);
+    cluster.at("ic").roll_call(&id).pending
+}
+
+#[test]
+fn a_target_that_joins_again_after_the_expiry_is_still_named() {
+    assert_eq!(pending_after_unheard_moves(&[CREW]), [JOINER]);
+    assert_eq!(pending_after_unheard_moves(&["d1-s1-c2", CREW]), [JOINER]);
+}
+
+#[test]
+fn a_move_that_waited_in_a_paused_relay_does_not_pass_for_one_after_the_expiry() {
+    let mut cluster = Cluster::ready("1x1x2x1", 11);
+    cluster.pause(STRIKE);
+    let id = cluster.at("ic").issue(NewCommand { expires_s: Some(5), ..evacuation(CREW) });
+    cluster.at(JOINER).call(place(CREW)).unwrap();
+    cluster.run_for(40 * SECOND);
+    cluster.resume(STRIKE);
+    cluster.run_for(MINUTE);
+    assert_eq!(cluster.at("ic").roll_call(&id).pending, [DEVICE, JOINER]);
+}
+
+/// To every node, this looks like a move from before the expiry.
+#[test]
+#[should_panic(expected = "bug 413")]
+fn open_an_expired_order_gains_no_target_whose_restart_has_lost_the_time_of_its_move() {
+    let mut cluster = Cluster::ready("1x1x2x1", 12);
+    cluster.cut(JOINER);
+    let id = cluster.at("ic").issue(NewCommand { expires_s: Some(15), ..evacuation(CREW) });
+    cluster.run_for(40 * SECOND);
+    cluster.at(JOINER).call(place(CREW)).unwrap();
+    cluster.restart(JOINER, StartDisk::Kept);
+    cluster.heal();
+    cluster.run_for(MINUTE);
+    assert_eq!(cluster.at("ic").roll_call(&id).pending, [""; 0], "bug 413");
+}
+
+#[test]
+fn a_call_sign_keeps_its_receipt_and_its_answer_when_its_radio_is_replaced_elsewhere() {
+    for (issuer, target) in [("ic", CREW), (STRIKE, DEVICE)] {
+        let mut cluster = Cluster::ready("1x2x1x1", 13);
+        let id = cluster.at(issuer).evacuate(target);
+        cluster.expect_delivery(DEVICE, &id);
+        cluster.at(DEVICE).call(answer(&id, Answer::Unable)).unwrap();
+        move_to(&mut cluster, DEVICE, OTHER_TEAM);
+        cluster.run_for(MINUTE);
+        replace_device(&mut cluster);
+        for node in [issuer, "d1"] {
+            let roll = cluster.at(node).roll_call(&id);
+            assert_eq!((roll.targets, roll.applied, roll.unable), (1, 1, vec![DEVICE.to_owned()]));
+        }
     }
 }

@@ -135,10 +135,18 @@ fn fault_in(steps: &[Step]) -> Option<String> {
     }
     story.run_for(BETWEEN_STEPS);
     let Status { parent, maybe_crew, .. } = story.end();
+    let orders = story.cluster.at("ic").standing();
     let (last, listed) = (Some(story.crew.clone()), Some(story.cluster.at("ic").member(DEVICE).crew));
     let is_right = listed == parent && (parent == last || (story.unheard_by_enrolment && maybe_crew == last));
-    (!is_right)
-        .then(|| format!("{steps:?}: in {parent:?}, listed in {listed:?}, asks of {maybe_crew:?}; want {last:?}"))
+    let is_misreported = |id: &String| {
+        let roll = story.cluster.at("ic").roll_call(id);
+        (roll.command.to == parent && roll.applied == 0) || (maybe_crew.is_none() && !roll.pending.is_empty())
+    };
+    let misreported: Vec<_> = orders.into_iter().filter(is_misreported).collect();
+    (!is_right || !misreported.is_empty()).then(|| {
+        let end = format!("in {parent:?}, listed in {listed:?}, asks of {maybe_crew:?}");
+        format!("{steps:?}: {end}; want {last:?}; wrong roll calls: {misreported:?}")
+    })
 }
 
 #[test]

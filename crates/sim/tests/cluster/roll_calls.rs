@@ -448,8 +448,35 @@ fn leavers_after_unheard_moves(others: usize) -> Vec<String> {
 }
 
 #[test]
-#[should_panic(expected = "bug 407")]
-fn open_a_stay_is_named_after_any_number_of_unheard_moves() {
+fn a_stay_is_named_after_any_number_of_unheard_moves() {
     assert_eq!(leavers_after_unheard_moves(7), [DEVICE]);
-    assert_eq!(leavers_after_unheard_moves(9), [DEVICE], "bug 407");
+    assert_eq!(leavers_after_unheard_moves(9), [DEVICE]);
+}
+
+/// `DEVICE` is in a crew when that is evacuated, leaves it, and moves again a day later. The issuer hears of none of that until then.
+fn leavers_after_a_day_behind_a_ridge(ridge: &str, issuer: &str) -> Vec<String> {
+    let mut cluster = Cluster::ready("1x2x2x1", 1);
+    cluster.cut(ridge);
+    cluster.at(DEVICE).call(place("d1-s2-c1")).unwrap();
+    cluster.run_for(10 * SECOND);
+    let id = cluster.at(issuer).evacuate("d1-s2-c1");
+    cluster.walk(DEVICE, CREW);
+    for (wait, crew) in [(SECOND, "d1-s1-c2"), (25 * HOUR, CREW)] {
+        cluster.run_for(wait);
+        cluster.at(DEVICE).call(place(crew)).unwrap();
+    }
+    cluster.heal();
+    cluster.run_for(MINUTE);
+    cluster.at(issuer).roll_call(&id).left
+}
+
+#[test]
+fn a_stay_is_named_however_long_its_device_is_out_of_reach() {
+    assert_eq!(leavers_after_a_day_behind_a_ridge(DEVICE, "ic"), [DEVICE]);
+}
+
+#[test]
+#[should_panic(expected = "bug 407")]
+fn open_a_stay_is_named_however_long_the_issuer_is_out_of_reach() {
+    assert_eq!(leavers_after_a_day_behind_a_ridge("d1-s2", "d1-s2"), [DEVICE], "bug 407");
 }

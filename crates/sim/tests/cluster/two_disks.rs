@@ -143,8 +143,7 @@ fn a_copy_that_is_older_than_the_card_remembers_gives_way_and_its_holder_is_aske
 }
 
 #[test]
-#[should_panic(expected = "bug 406")]
-fn open_a_copy_with_an_unheard_move_undoes_none_of_five_later_starts() {
+fn a_copy_with_an_unheard_move_undoes_none_of_five_later_starts() {
     let mut cluster = Cluster::ready("1x1x4x1", 5);
     Part::Crew.write_unheard(&mut cluster, StartDisk::Kept, 0);
     let copy = cluster.snapshot(DEVICE);
@@ -156,12 +155,11 @@ fn open_a_copy_with_an_unheard_move_undoes_none_of_five_later_starts() {
     }
     cluster.restart(DEVICE, copy);
     cluster.run_for(MINUTE);
-    assert_eq!(cluster.at("ic").member(DEVICE).crew, CREWS[1], "bug 406");
+    assert_eq!(cluster.at("ic").member(DEVICE).crew, CREWS[1]);
 }
 
 #[test]
-#[should_panic(expected = "bug 406")]
-fn open_an_unanswered_question_about_two_disks_outlives_a_restart() {
+fn an_unanswered_question_about_two_disks_outlives_a_restart() {
     let mut cluster = Cluster::ready("1x1x4x1", 2);
     Part::Crew.write_unheard(&mut cluster, StartDisk::Empty, 0);
     let earlier = cluster.snapshot(DEVICE);
@@ -172,5 +170,55 @@ fn open_an_unanswered_question_about_two_disks_outlives_a_restart() {
     Part::Crew.assert_settles(&mut cluster, 0, Some(1));
     cluster.restart(DEVICE, StartDisk::Kept);
     cluster.run_for(MINUTE);
-    assert_eq!(cluster.at(DEVICE).status().maybe_crew.as_deref(), Some(CREWS[1]), "bug 406");
+    assert_eq!(cluster.at(DEVICE).status().maybe_crew.as_deref(), Some(CREWS[1]));
+}
+
+#[test]
+fn a_copy_with_an_unheard_write_undoes_none_of_many_later_starts() {
+    for part in Part::BOTH {
+        let mut cluster = Cluster::ready("1x1x4x1", 6);
+        part.write_unheard(&mut cluster, StartDisk::Kept, 0);
+        let copy = cluster.snapshot(DEVICE);
+        for value in [1, 1, 2].repeat(12).into_iter().chain([1, 1]) {
+            part.write_unheard(&mut cluster, StartDisk::Kept, value);
+        }
+        part.assert_settles(&mut cluster, 1, None);
+        cluster.restart(DEVICE, copy);
+        part.assert_settles(&mut cluster, 1, None);
+    }
+}
+
+#[test]
+fn a_question_about_two_disks_lasts_until_it_is_answered_and_no_longer() {
+    for part in Part::BOTH {
+        let mut cluster = Cluster::ready("1x1x4x1", 7);
+        part.write_unheard(&mut cluster, StartDisk::Empty, 0);
+        let earlier = cluster.snapshot(DEVICE);
+        part.write_unheard(&mut cluster, StartDisk::Empty, 2);
+        part.write(&mut cluster, 1);
+        part.assert_settles(&mut cluster, 1, None);
+        for disk in [earlier, StartDisk::Kept, StartDisk::Kept] {
+            cluster.restart(DEVICE, disk);
+            part.assert_settles(&mut cluster, 0, Some(1));
+        }
+        part.write(&mut cluster, 0);
+        cluster.restart(DEVICE, StartDisk::Kept);
+        part.assert_settles(&mut cluster, 0, None);
+    }
+}
+
+/// A write of the same capabilities again names no start, so this looks like a new write on an old disk.
+#[test]
+#[should_panic(expected = "bug 406")]
+fn open_a_copy_that_had_set_the_same_capabilities_again_unheard_undoes_no_later_ones() {
+    let (part, mut cluster) = (Part::Capabilities, Cluster::ready("1x1x4x1", 8));
+    part.write(&mut cluster, 0);
+    part.write_unheard(&mut cluster, StartDisk::Kept, 0);
+    let copy = cluster.snapshot(DEVICE);
+    part.assert_settles(&mut cluster, 0, None);
+    part.write(&mut cluster, 1);
+    part.assert_settles(&mut cluster, 1, None);
+    cluster.restart(DEVICE, copy);
+    cluster.run_for(MINUTE);
+    assert_eq!(cluster.at("ic").member(DEVICE).capabilities, Part::amount(1), "bug 406");
 }

@@ -50,11 +50,12 @@ impl Replay<'_> {
     }
 
     /// Whether it was surely in reach after the issue. A stale read may name one that is no target, as it left before the
-    /// issuing call returned and is not back by `at`.
+    /// issuing call returned, and the issuer need not have heard by `at` that it is back.
     fn was_in_reach(&self, device: NodeId, at: Micros) -> bool {
         let (truth, order) = (self.truth, self.order);
+        let heard = truth.knew_since(device, order.issuer, at).max(order.done);
         let (from, until) =
-            if self.named_as_current.contains(&device) { (order.sent, NEVER) } else { (order.done, at) };
+            if self.named_as_current.contains(&device) { (order.sent, NEVER) } else { (order.done, heard) };
         truth.is_owed(order, device) && truth.placements.surely_in(device, truth.reach(order)).touches(from, until)
     }
 

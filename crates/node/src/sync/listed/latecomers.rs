@@ -1,0 +1,43 @@
+//! Who came into a command's target only after its expiry. That needs proof, as to name one too many is the lesser mistake.
+//! The times that give it are in memory alone, so it is recorded with the receipts.
+
+use echelon_crdt::{CommandId, Entry, IdSet, Receipts, SECOND, Time, Visit};
+use echelon_incident::NodeId;
+
+use crate::sync::Replicating;
+
+impl Replicating<'_> {
+    /// A card has moved the device from a crew, by way of these stays.
+    pub(in crate::sync) fn note_late_arrival(&mut self, device: NodeId, from: NodeId, visits: &[Visit]) {
+        let replica = &*self.replica;
+        // Otherwise the time is that of a later placement in the same crew.
+        let is_arrival = visits.first().is_some_and(|visit| visit.version == replica.card(device).crew.version);
+        let Some(earliest) = replica.last_move(device).earliest().filter(|_| is_arrival) else { return };
+        let is_late = |&(&id, entry): &(&CommandId, &Entry)| {
+            let mut crews = visits.iter().map(|visit| visit.crew).chain([from]);
+            entry.expired
+                && self.expired_by(id, entry).is_some_and(|by| by < earliest)
+                && replica.binds(id, entry, device)
+                && !crews.any(|crew| replica.binds_in(id, entry, device, crew))
+        };
+        let ids = replica.own_commands().filter(is_late).map(|(&id, _)| id).collect();
+        self.record_as_late(device, ids);
+    }
+
+    /// On `ic`, which has just saved the enrolment.
+    pub(in crate::sync) fn note_late_enrolment(&mut self, device: NodeId) {
+        let is_late = |&(&id, entry): &(&CommandId, &Entry)| entry.expired && self.replica.binds(id, entry, device);
+        let ids = self.replica.commands().iter().filter(is_late).map(|(&id, _)| id).collect();
+        self.record_as_late(device, ids);
+    }
+
+    fn expired_by(&self, id: CommandId, entry: &Entry) -> Option<Time> {
+        let by_its_age = self.replica.span_of(id, self.now).latest + Time::from(entry.header.expires_s?) * SECOND;
+        // A time of issue that is not known is the latest that it can be.
+        Some(entry.expires_at().filter(|_| entry.issued.known().is_none()).map_or(by_its_age, |at| at.min(by_its_age)))
+    }
+
+    fn record_as_late(&mut self, device: NodeId, ids: Vec<CommandId>) {
+        ids.into_iter().for_each(|id| self.merge_receipts(id, Receipts::LATE, &IdSet::of(device.0), None));
+    }
+}
