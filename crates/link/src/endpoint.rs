@@ -9,6 +9,7 @@ use echelon_incident::{Credentials, Incident, NodeId, Radio};
 use crate::channel::Channel;
 use crate::dismissal::{Piece, Pieces};
 use crate::handshake::Identity;
+use crate::knocks::Knocks;
 use crate::link::{Dialling, Link};
 use crate::marks::{Mark, Marks, mark_of};
 use crate::offers::Offer;
@@ -56,6 +57,10 @@ pub enum Incoming {
     Reset(NodeId),
     /// This unit asks to be dialled.
     Beckoned(NodeId),
+    /// Someone who reaches no higher than this node is looking for a crew. With the invitation to send, if we are of use.
+    Knocked(NodeId, Transmit),
+    /// This crew has answered a knock.
+    Invited(NodeId),
     /// So many packets have failed under this peer's key that its session has been ended. It takes a new handshake.
     WornOut(NodeId),
     /// Someone has sent this with [`Endpoint::dismiss`]. It may be anyone.
@@ -71,6 +76,7 @@ pub struct Endpoint<T> {
     radio: Radio,
     links: BTreeMap<NodeId, Link<T>>,
     retries: HandshakeRetries,
+    knocks: Knocks,
     terms: Terms,
     mismatch: Option<Mismatch>,
     /// How many resets each address has earned since its last hello.
@@ -87,6 +93,7 @@ impl<T> Endpoint<T> {
             radio,
             links: BTreeMap::new(),
             retries: HandshakeRetries::default(),
+            knocks: Knocks::default(),
             mismatch: None,
             unheeding: BTreeMap::new(),
             dismissals: Pieces::default(),
@@ -156,14 +163,19 @@ impl<T> Endpoint<T> {
         self.transmit(device, Packet::Beckon(self.identity.node).to_bytes())
     }
 
-    /// When [`Self::poll_retry`] next has something.
-    pub fn retry_due(&self) -> Option<Time> {
-        self.retries.due()
+    /// Asks these crews whether they lead higher than `root`, in place of any that have yet to be asked.
+    pub fn knock(&mut self, now: Time, crews: &[NodeId], root: NodeId) {
+        self.knocks = Knocks::new(now, crews, root);
     }
 
-    /// An earlier answer that may have been lost.
+    /// When [`Self::poll_retry`] next has something.
+    pub fn retry_due(&self) -> Option<Time> {
+        self.retries.due().into_iter().chain(self.knocks.due()).min()
+    }
+
+    /// An earlier answer that may have been lost, or a knock.
     pub fn poll_retry(&mut self, now: Time) -> Option<Transmit> {
-        self.retries.poll(now)
+        self.retries.poll(now).or_else(|| self.knocks.poll(now))
     }
 
     pub fn receive(&mut self, now: Time, from: SocketAddr, bytes: &[u8]) -> Incoming {
@@ -178,6 +190,11 @@ impl<T> Endpoint<T> {
                 Incoming::Refused(Refusal::Stranger, None)
             }
             Packet::Beckon(unit) => Incoming::Beckoned(unit),
+            Packet::Knock(root) => {
+                let invitation = self.hint(from, Packet::Invitation(self.identity.node), bytes);
+                invitation.map_or(Incoming::Ignored, |invitation| Incoming::Knocked(root, invitation))
+            }
+            Packet::Invitation(crew) => Incoming::Invited(crew),
             Packet::Terms(terms) => self.receive_terms(from, terms),
             Packet::Dismissal(sealed) => match self.identity.open(sealed).map(|plain| postcard::from_bytes(&plain)) {
                 Some(Ok(piece)) => self.dismissals.add(piece).map_or(Incoming::Ignored, Incoming::Dismissed),

@@ -9,6 +9,7 @@ mod dismissal;
 mod endpoint;
 mod estimate;
 mod handshake;
+mod knocks;
 mod link;
 mod marks;
 mod offers;

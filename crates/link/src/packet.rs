@@ -19,6 +19,8 @@ const WELCOME: u8 = 0xc1;
 const RESET: u8 = 0xc2;
 const BECKON: u8 = 0xc3;
 const DISMISSAL: u8 = 0xc4;
+const KNOCK: u8 = 0xc5;
+const INVITATION: u8 = 0xc6;
 
 /// What UDP and IP add to every packet to or from this address.
 pub fn header_bytes(address: SocketAddr) -> usize {
@@ -68,6 +70,10 @@ pub enum Packet<'a> {
     OldReset(NodeId),
     /// "I am this crew; dial me." For a device that has lost the disk that said where it was. Also only a hint.
     Beckon(NodeId),
+    /// "I reach no higher than this node. Do you?" From a device that is looking for a crew.
+    Knock(NodeId),
+    /// "I am this crew, and I do." Both are only hints.
+    Invitation(NodeId),
     Terms(&'a [u8]),
     Dismissal(&'a [u8]),
 }
@@ -92,6 +98,8 @@ impl<'a> Packet<'a> {
                 (&mark, welcome) => Self::Reset(mark, welcome.try_into().ok()?),
             },
             BECKON => Self::Beckon(node()?),
+            KNOCK => Self::Knock(node()?),
+            INVITATION => Self::Invitation(node()?),
             TERMS => Self::Terms(rest),
             DISMISSAL => Self::Dismissal(rest),
             _ => return None,
@@ -120,6 +128,8 @@ impl<'a> Packet<'a> {
             Self::Terms(terms) => join(&[TERMS], terms),
             Self::Dismissal(sealed) => join(&[DISMISSAL], sealed),
             Self::Beckon(node) => join(&[BECKON], &node.0.to_be_bytes()),
+            Self::Knock(node) => join(&[KNOCK], &node.0.to_be_bytes()),
+            Self::Invitation(node) => join(&[INVITATION], &node.0.to_be_bytes()),
         }
     }
 }

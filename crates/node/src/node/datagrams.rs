@@ -35,7 +35,12 @@ impl Node {
                 self.framer().seek_new_session(peer);
             }
             Incoming::Beckoned(crew) => self.router().follow_beckon(crew),
-            Incoming::Ignored => {}
+            Incoming::Knocked(root, invitation) if self.router().leads_higher_than(root) => {
+                // The next knock may be long in coming.
+                [invitation.clone(), invitation].into_iter().for_each(|copy| self.framer().transmit(copy));
+            }
+            Incoming::Invited(crew) => self.router().follow_invitation(crew),
+            Incoming::Knocked(..) | Incoming::Ignored => {}
             Incoming::Refused(refusal, hint) => {
                 *match refusal {
                     Refusal::Malformed => &mut self.counters.packets_malformed,

@@ -65,11 +65,13 @@ impl Presence {
         }
         let tree = replica.tree();
         // Below a division, a node knows little but its own division.
-        let view = IdSet::union(link.interest.tops().iter().map(|&top| match tree.tier(top) {
+        let of_tops = link.interest.tops().iter().map(|&top| match tree.tier(top) {
             Tier::Division => link.interest.members().clone(),
             Tier::Strike => replica.members(tree.division_of(top)),
             _ => tree.devices(),
-        }));
+        });
+        let visiting: IdSet = link.interest.guests().keys().map(|&crew| tree.division_of(crew).0).collect();
+        let view = IdSet::union(of_tops.chain(visiting.iter().map(|division| replica.members(NodeId(division)))));
         let view = view.minus(&link.presence.listener.list().intersection(link.interest.members()));
         let seen = self.all.filtered(|devices| devices.intersection(&view));
         Some(link.presence.teller.report(now, &seen, &self.vouched))

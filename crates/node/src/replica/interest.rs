@@ -7,8 +7,7 @@ use echelon_incident::{NodeId, Tier, Topology};
 
 use super::Replica;
 
-/// The devices that are served through a side that their crew is not on, by crew. One that has never left its strike team
-/// needs nothing that a crew there lacks, but for its own crew's summary, so only that crew is named.
+/// The devices that are served through a side that their crew is not on, by crew.
 pub type Guests = BTreeMap<NodeId, IdSet>;
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -17,7 +16,7 @@ pub struct Interest {
     tops: Vec<NodeId>,
     /// A device needs what binds its crew, but is no one's ancestor.
     device: Option<NodeId>,
-    /// The devices whose events and receipts belong on that side.
+    /// The devices whose crews are on that side.
     members: IdSet,
     guests: Guests,
 }
@@ -63,7 +62,7 @@ impl Interest {
         self.guests = guests;
     }
 
-    /// Whether the device is a member or a guest.
+    /// Whether the device is a member or a guest, so that its events and receipts belong on that side.
     pub fn serves(&self, device: NodeId) -> bool {
         self.served().any(|devices| devices.contains(device.0))
     }
@@ -74,7 +73,7 @@ impl Interest {
     }
 
     /// The tops and the guests' crews. That side needs whatever is above these, and the rest of their strike teams.
-    fn places(&self) -> impl Iterator<Item = NodeId> + '_ {
+    pub fn places(&self) -> impl Iterator<Item = NodeId> + '_ {
         self.tops.iter().chain(self.guests.keys()).copied()
     }
 

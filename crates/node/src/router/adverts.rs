@@ -29,9 +29,9 @@ impl Routing<'_> {
             let is_attached = peer.is_attached();
             let Some(exchange) = &mut peer.exchange else { continue };
             let mut view = IdSet::default();
-            for &top in exchange.interest.tops().iter().filter(|_| is_attached) {
+            for place in exchange.interest.places().filter(|_| is_attached) {
                 view.insert(tree.command().0);
-                view.insert_all(&tree.units_in(tree.division_of(top)));
+                view.insert_all(&tree.units_in(tree.division_of(place)));
             }
             // Its own word, echoed back, could outlast what it has seen since.
             if let Some(attachment) = exchange.advert().and_then(|advert| advert.attachment.as_ref()) {

@@ -1,4 +1,4 @@
-//! The crews of other strike teams that a device turns to while it hears none of its own.
+//! The crews of other strike teams that a device turns to while none of its own leads as high.
 //!
 //! Being told to join a crew does not bring a radio into its range. So a device keeps the crews that it has left until
 //! its own team serves it as well as they do, and dials them again whenever it has lost that team.
@@ -15,8 +15,6 @@ use crate::peer::Peer;
 
 /// How long a device goes without its own team before it dials the crews that it has left, or names a host to its holder.
 const LOST_AFTER: Time = 10 * SECOND;
-/// And how long before it dials all the others, until one leads to `ic`.
-const SEARCH_AFTER: Time = 20 * SECOND;
 /// A beckon may have been altered or forged, so none shuts out the next. The oldest gives way.
 const BECKONS_MAX: usize = 8;
 
@@ -28,8 +26,8 @@ pub struct Hosts {
     pub(super) familiar: Option<NodeId>,
     /// The latest last.
     beckons: VecDeque<NodeId>,
-    search: Search,
-    /// Those that it dials only because it is their turn in the search.
+    pub(super) search: Search,
+    /// Those that it dials only because they have answered its search.
     sought: Vec<NodeId>,
     /// When it last heard a crew of its own team, or else joined that team.
     at_home_at: Time,
@@ -62,7 +60,7 @@ impl Routing<'_> {
         }
         self.route.hosts.beckons.clear();
         self.route.hosts.sought.clear();
-        self.route.hosts.search = Search::default();
+        self.route.hosts.search.answered.clear();
         self.route.hosts.dialled = hosts;
         self.route.hosts.stranger = None;
         self.choose_neighbours();
@@ -120,7 +118,6 @@ impl Routing<'_> {
         let mut dialled = self.route.hosts.dialled.clone();
         dialled.retain(|crew| !is_sought(crew) || is_found(crew));
         let reaches_ic = strange.iter().any(|(_, peer)| root(peer) == Some(tree.precedence(tree.command())));
-        let is_searching = !reaches_ic && self.now - at_home_at >= SEARCH_AFTER;
         if let Some(best) = own.iter().filter_map(|(_, peer)| root(peer)).min() {
             // A host that has yet to answer again is given as long as the new team was.
             let leads_higher = |crew: &NodeId| {
@@ -141,13 +138,8 @@ impl Routing<'_> {
 
         let hosts = &mut self.route.hosts;
         hosts.at_home_at = at_home_at;
-        hosts.sought.clear();
-        if is_searching {
-            let turn = hosts.search.crews(tree, self.replica.crew_of(self.me), self.now);
-            hosts.sought.extend(turn.iter().filter(|&&crew| dialled.insert(crew)));
-        } else {
-            hosts.search = Search::default();
-        }
+        hosts.search.answered.retain(|&(crew, _)| dialled.insert(crew));
+        hosts.sought = hosts.search.answered.iter().map(|&(crew, _)| crew).collect();
         hosts.beckons.retain(|crew| dialled.contains(crew));
         if std::mem::replace(&mut hosts.stranger, stranger) != stranger {
             self.changes.push_back(Change::Link);

@@ -44,6 +44,7 @@ pub struct Routing<'a> {
 impl Routing<'_> {
     pub fn tick(&mut self) {
         self.review_peers();
+        self.review_search();
         self.review_hosts();
     }
 

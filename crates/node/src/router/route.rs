@@ -231,10 +231,7 @@ impl Routing<'_> {
         for (&id, peer) in self.peers.iter().filter(|(_, peer)| peer.is_alive && peer.is_attached()) {
             let Some(advert) = peer.advert() else { continue };
             if let Some(crew) = advert.crew.filter(|_| tree.is_device(id)) {
-                let is_at_home = tree.team_of(crew) == tree.team_of(self.me)
-                    && self.replica.card(id).crew.version == 0
-                    && !self.replica.amendments.enrolled().contains(id.0);
-                guests.entry(crew).or_default().join(&(!is_at_home).then_some(id.0).into_iter().collect());
+                guests.entry(crew).or_default().insert(id.0);
             }
             advert.guests.iter().for_each(|(&crew, devices)| _ = guests.entry(crew).or_default().join(devices));
         }
@@ -291,7 +288,7 @@ impl Routing<'_> {
         let carries_others = |id: NodeId, peer: &Peer| {
             tree.is_unit(id)
                 && peer.is_attached()
-                && peer.exchange.as_ref().is_some_and(|with| with.interest.tops() != [id])
+                && peer.exchange.as_ref().is_some_and(|with| !with.interest.places().eq([id]))
         };
         let carriers = self.peers.iter().filter(|&(&id, peer)| peer.is_upstream || carries_others(id, peer));
         self.route.carriers = carriers.map(|(&id, _)| id).collect();

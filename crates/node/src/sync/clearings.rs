@@ -154,7 +154,7 @@ impl Replicating<'_> {
         }
         // The ancestors that it has yet to reach still need the event.
         self.each_onward(None, |_, _, way, exchange| {
-            let needs_event = way == Way::Up || exchange.interest.members().contains(id.device().0);
+            let needs_event = way == Way::Up || exchange.interest.serves(id.device());
             let goes = exchange.outbox.withdraw_mayday(id) && needs_event;
             if goes {
                 exchange.outbox.owe_events(Class::Urgent, id.track, &IdSet::of(id.number));

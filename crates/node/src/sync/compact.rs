@@ -45,7 +45,7 @@ impl Replicating<'_> {
         let devices: BTreeSet<NodeId> = self.replica.tracks().keys().map(|id| id.device).collect();
         for device in devices {
             let mut tracks: Vec<TrackId> = self.replica.tracks_in_order(device).into_iter().map(|(id, _)| id).collect();
-            let is_foreign = may_drop && !self.route.interest.members().contains(device.0);
+            let is_foreign = may_drop && !self.route.interest.serves(device);
             let is_ours =
                 tracks.pop_if(|_| !is_foreign).is_none_or(|latest| device != self.me || latest == self.own_track);
             if is_ours && tracks.iter().all(|&id| self.is_at_rest(Row::Track(id), Key::Track(id))) {
@@ -102,7 +102,7 @@ impl Replicating<'_> {
 
     /// Both ends of a session keep a cursor for every device that has crossed it. A new one starts without them.
     fn renew_worn_sessions(&mut self) {
-        let cursors_max = 2 * self.route.interest.members().len() as usize + 16;
+        let cursors_max = 2 * IdSet::union(self.route.interest.served()).len() as usize + 16;
         for peer in self.peers.values_mut().filter(|peer| peer.is_dialled && peer.is_alive) {
             if peer.exchange.as_ref().is_some_and(|exchange| exchange.telemetry.cursor_count() > cursors_max) {
                 peer.hello = Some((self.now, 0));

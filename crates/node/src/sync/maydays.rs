@@ -110,7 +110,7 @@ impl Replicating<'_> {
             self.replica.maydays.undecided.insert(id, None);
         }
         location.into_iter().for_each(|location| _ = self.replica.maydays.locate(self.now, id.device(), location));
-        if !self.is_from_above(Some(from)) || self.route.interest.members().contains(id.device().0) {
+        if !self.is_from_above(Some(from)) || self.route.interest.serves(id.device()) {
             if has_spread {
                 self.keep_critical(id, event, Some(from));
             } else {
@@ -211,9 +211,9 @@ impl Replicating<'_> {
 
     /// The newest mayday of each of the last few callers on our side.
     pub(super) fn introduce_maydays(&mut self, upstream: NodeId) {
-        let (maydays, members) = (&self.replica.maydays, self.route.interest.members());
+        let (maydays, side) = (&self.replica.maydays, &self.route.interest);
         let newest = |device| maydays.newest_of(device);
-        let ids = self.newest_maydays(maydays.callers().filter(|device| members.contains(device.0)).filter_map(newest));
+        let ids = self.newest_maydays(maydays.callers().filter(|&device| side.serves(device)).filter_map(newest));
         if let Some(exchange) = self.peers.exchange_mut(upstream) {
             ids.into_iter().for_each(|id| exchange.outbox.owe_mayday(id));
         }

@@ -75,7 +75,7 @@ impl Replicating<'_> {
         if before.as_ref().is_some_and(|before| tally(before) > tally(&track.snapshot))
             && let Some(peer) = source.and_then(|id| self.peers.get_mut(&id))
             && let Some(exchange) =
-                peer.exchange.as_mut().filter(|to| peer.is_upstream || to.interest.members().contains(id.device.0))
+                peer.exchange.as_mut().filter(|to| peer.is_upstream || to.interest.serves(id.device))
         {
             exchange.telemetry.mark(self.now, id);
         }
@@ -178,7 +178,7 @@ impl Replicating<'_> {
         }
         self.spread(
             source,
-            |_, side| side.members().contains(id.device().0),
+            |_, side| side.serves(id.device()),
             |outbox| outbox.owe_events(class, id.track, &IdSet::of(id.number)),
         );
     }

@@ -15,7 +15,7 @@ const RETURNED_WITHIN: Time = 20 * SECOND;
 pub type Links = SmallVec<[NodeId; 2]>;
 
 impl Replicating<'_> {
-    /// Those towards its ancestors: the way up, and any link down with one of them on its side.
+    /// Those towards its ancestors: the way up, and any link down with one of them, or the device, on its side.
     pub(super) fn links_for_telemetry(&self, device: NodeId, source: Source) -> Links {
         let from_above = self.is_from_above(source);
         let goes = |id: &NodeId| match self.peers.get(id).filter(|_| Some(*id) != source) {
@@ -23,7 +23,7 @@ impl Replicating<'_> {
                 !from_above && (!exchange.telemetry.is_confined || self.has_ancestor_beyond(device))
             }
             Some(peer @ Peer { exchange: Some(exchange), .. }) => {
-                peer.is_attached() && exchange.interest.members().contains(device.0)
+                peer.is_attached() && exchange.interest.serves(device)
             }
             _ => false,
         };

@@ -258,11 +258,11 @@ impl Listing<'_> {
         }
     }
 
-    /// For each member, its latest track and the digest of its earlier ones; or with `is_holdings`, their critical events.
+    /// For each device served, its latest track and the digest of its earlier ones; or with `is_holdings`, their critical events.
     /// A new start moves the one into the other, maybe in the middle of a round, so they share a place and are never split.
     fn tracks(&mut self, is_holdings: bool) {
         let Self { replica, interest, .. } = *self;
-        for device in interest.members().iter().map(NodeId) {
+        for device in IdSet::union(interest.served()).iter().map(NodeId) {
             let place = OWN_RECORDS + 1 + u64::from(device.0);
             let past = || Some(replica.past(device).digests[usize::from(is_holdings)]).filter(|&digest| digest != 0);
             self.add(place, Key::Past(device, is_holdings), past);

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use echelon_crdt::{CommandId, Entry, IdSet, Join, StreamId, TrackId};
+use echelon_crdt::{CommandId, Entry, IdSet, Join, Receipts, StreamId, TrackId};
 use echelon_incident::NodeId;
 
 use super::Replicating;
@@ -76,6 +76,24 @@ impl Replicating<'_> {
             let tracks = self.replica.tracks().range(TrackId::all_of(device));
             for (&track, _) in tracks.filter(|(_, track)| !track.criticals.is_empty()) {
                 exchange.outbox.mark(Class::Roster, Key::Holdings(track, false));
+            }
+        }
+        if !self.is_device {
+            self.offer_stray_receipts(id);
+        }
+    }
+
+    /// And for their receipts and answers, as such a device may never be heard again.
+    fn offer_stray_receipts(&mut self, upstream: NodeId) {
+        let Some(exchange) = self.peers.exchange_mut(upstream) else { return };
+        let (replica, interest) = (&self.replica, &self.route.interest);
+        for (&id, receipts) in replica.receipts.iter().filter(|&(&id, _)| !interest.holds_roll_call(replica, id)) {
+            for (rung, devices) in receipts.rungs().filter(|&(rung, _)| rung != Receipts::LISTED) {
+                let strays = devices.minus(&interest.share_of_receipts(replica, id, rung, devices));
+                exchange.outbox.owe_receipts(Class::Archive, id, rung, &strays);
+            }
+            for (device, _) in receipts.later_answers().filter(|&(device, _)| !interest.serves(device)) {
+                exchange.outbox.mark(Class::Archive, Key::Answer(id, device));
             }
         }
     }

@@ -1,5 +1,8 @@
 //! A radio that has been given a crew that it can't hear, or that goes round its own, is owed all that a member is.
 
+mod records;
+mod search;
+
 use crate::maydays::{clear, list};
 use crate::support::*;
 use echelon_api::{CommandsQuery, EntryType, NewCommand, NewEvent, Reply, Request};
@@ -227,16 +230,4 @@ fn a_lost_radio_that_hears_every_team_while_ic_is_dead_keeps_few_of_them() {
     cluster.run_for(5 * MINUTE);
     let status = cluster.at(DEVICE).status();
     assert!(status.stranger.is_some() && status.links.len() <= 9, "{:?}", status.links);
-}
-
-#[test]
-#[should_panic(expected = "bug 124")]
-fn open_a_lost_radio_finds_the_last_of_many_teams_within_a_minute() {
-    let mut cluster = Cluster::ready("10x12x1x1", 10);
-    cluster.walk(DEVICE, "d10-s12-c1");
-    cluster.restart(DEVICE, StartDisk::Kept);
-    let began = cluster.now();
-    call_mayday(&mut cluster, DEVICE, "trapped");
-    assert!(cluster.run_until(5 * MINUTE, |cluster| maydays_on(cluster, "ic") == ["trapped"]));
-    assert!(cluster.now() - began < MINUTE, "bug 124: {} s", (cluster.now() - began) / SECOND);
 }

@@ -1,0 +1,75 @@
+//! A radio whose crews don't lead to `ic` looks for one that does.
+
+use super::{OTHER_TEAM, call_mayday, maydays_on};
+use crate::support::*;
+use echelon_incident::{Settings, Tree};
+use echelon_radio::LinkConditions;
+use echelon_sim::{Cluster, Micros, SECOND, StartDisk};
+
+#[test]
+fn a_radio_whose_team_is_cut_off_is_served_by_a_crew_that_is_not() {
+    let mut cluster = Cluster::ready("1x2x1x1", 1);
+    let ridge = cluster.cut(STRIKE);
+    cluster.bring_in_range(DEVICE, OTHER_TEAM);
+    let order = cluster.at("ic").evacuate("ic");
+    cluster.expect_delivery(DEVICE, &order);
+    call_mayday(&mut cluster, DEVICE, "trapped");
+    cluster.expect("the mayday", |cluster| ["ic", CREW].iter().all(|node| maydays_on(cluster, node) == ["trapped"]));
+    let own = cluster.at(STRIKE).evacuate(STRIKE);
+    cluster.expect_delivery(DEVICE, &own);
+    cluster.mend(ridge);
+    cluster.expect("it lets its host go", |cluster| cluster.at(DEVICE).status().links.len() == 1);
+}
+
+#[test]
+fn radios_that_each_hear_one_crew_of_another_team_all_find_it_within_a_minute() {
+    let mut cluster = Cluster::ready("1x14x5x1", 2);
+    let pairs: Vec<_> = (0..12)
+        .map(|n| (format!("d1-s{}-c{}-u1", 1 + n / 5, 1 + n % 5), format!("d1-s{}-c{}", 6 + n % 9, 1 + n % 5)))
+        .collect();
+    cluster.sever(|lower, _| pairs.iter().any(|(device, _)| device == lower));
+    for (device, crew) in &pairs {
+        cluster.bring_in_range(device, crew);
+        call_mayday(&mut cluster, device, "trapped");
+    }
+    cluster.expect("every mayday", |cluster| maydays_on(cluster, "ic").len() == pairs.len());
+}
+
+#[test]
+fn a_radio_that_hears_every_team_dials_none_because_ic_is_dead() {
+    let mut cluster = Cluster::ready("1x8x1x1", 3);
+    (2..=8).for_each(|team| cluster.bring_in_range(DEVICE, &format!("d1-s{team}-c1")));
+    let sessions = cluster.at(DEVICE).counter("sessions_opened");
+    cluster.kill("ic");
+    cluster.run_for(300 * SECOND);
+    assert_eq!(cluster.at(DEVICE).counter("sessions_opened"), sessions);
+}
+
+/// How long the mayday takes of a radio that restarts beside this crew. Only the units above the crew are running.
+fn time_to_find(shape: &str, crew: &str) -> Micros {
+    let tree = Tree::from_shape(shape.parse().unwrap());
+    let mut cluster = Cluster::new(tree, Settings::default(), LinkConditions::default(), 10);
+    let is_needed =
+        |name: &String| name == "ic" || name == DEVICE || format!("{crew}-").starts_with(&format!("{name}-"));
+    cluster.names().iter().filter(|name| !is_needed(name)).for_each(|name| cluster.kill(name));
+    cluster.run_for(2 * MINUTE);
+    cluster.walk(DEVICE, crew);
+    cluster.restart(DEVICE, StartDisk::Kept);
+    let began = cluster.now();
+    call_mayday(&mut cluster, DEVICE, "trapped");
+    assert!(cluster.run_until(20 * MINUTE, |cluster| !cluster.at("ic").criticals().is_empty()));
+    cluster.now() - began
+}
+
+#[test]
+fn a_lost_radio_finds_the_last_of_many_teams_within_a_minute() {
+    assert!(time_to_find("10x12x1x1", "d10-s12-c1") < MINUTE);
+    assert!(time_to_find("1x40x5x1", "d1-s40-c5") < MINUTE);
+}
+
+#[test]
+#[should_panic(expected = "bug 124")]
+fn open_a_lost_radio_finds_the_last_of_two_thousand_crews_within_a_minute() {
+    let took = time_to_find("10x40x5x1", "d10-s40-c5");
+    assert!(took < MINUTE, "bug 124: {} s", took / SECOND);
+}
