@@ -17,12 +17,13 @@ The page's size cut the list, which was in the order of arrival. The device's ow
 
 The first page has each caller's last, and `rest` leads to pages in the order of the ids, which the verb reads to their end. Maydays of
 known age are sorted by it. `cleared` is filled up to eight from the clearings that the disk already has, in the order in which their maydays
-were raised, so it also comes back after a lost disk. Their `learned_ms` is null, and the phone leaves them to the unit's notice.
+were raised, so it also comes back after a lost disk. Their `learned_ms` is 2^53 - 1, for unknown, and the phone leaves them to the unit's notice.
 
 ## What failed
 
 A cursor in the first page's own order would skip a mayday whenever another was cleared between two reads. A new row for the time of a clearing
-was ruled out on paper, as no node knows how long it was off.
+was ruled out on paper, as no node knows how long it was off. A `learned_ms` of null landed first. A model testing from outside found that the
+gateway of `5f514d1` could then read no list, and so sent no 911.
 
 ## Cost
 

@@ -28,7 +28,8 @@ as of when they were sent. A client that may stall must keep its own clock, or u
 
 ## What failed
 
-Refusing such a cursor would have broken clients that rely on going on from the last shared entry.
+Refusing such a cursor would have broken clients that rely on going on from the last shared entry. Timing the whole page landed first, and gave a steady reader
+of 15 KB/s six `resync`s in 47 s. Each 8 KiB is now timed, which `a_reader_that_is_slow_but_steady_is_not_told_to_resync` shows.
 
 ## Cost
 

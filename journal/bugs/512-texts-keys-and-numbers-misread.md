@@ -18,6 +18,8 @@ where a second copy does less harm than none. Any bare word in a critical event'
 
 ## What failed
 Clap's `allow_hyphen_values` would make the options after the text a part of it, so that a mayday could go to the wrong node.
+It landed for `emit --text`, where an empty variable then made `--kind=mayday` the text of plain telemetry. The first form of the marking also
+marked the values of options, so `mayday help --key -12` saved nothing. A model testing from outside found both, and the marking now follows the verb's options.
 
 ## The kind "May Day" at an upgrade
 A reader asked what becomes of a critical event of that kind, which became a mayday only with the fix of 508. On real processes, one that

@@ -68,8 +68,25 @@ pub struct ClearedMayday {
     pub by: String,
     /// Why it is over.
     pub text: String,
-    /// Since this device learned of it. Null if it can't know, as after a restart.
+    /// Since this device learned of it. If it can't know, as after a restart, the JSON has 2^53 - 1.
+    #[serde(with = "unknown_as_oldest")]
+    #[schemars(with = "u64")]
     pub learned_ms: Option<u64>,
+}
+
+/// For an age that clients of earlier releases take only as a number.
+mod unknown_as_oldest {
+    use serde::{Deserialize, Deserializer, Serializer};
+
+    const OLDEST: u64 = (1 << 53) - 1;
+
+    pub fn serialize<S: Serializer>(age: &Option<u64>, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_u64(age.unwrap_or(OLDEST))
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Option<u64>, D::Error> {
+        u64::deserialize(from).map(|age| (age < OLDEST).then_some(age))
+    }
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, JsonSchema)]

@@ -13,23 +13,44 @@ pub const TEXT_ID: &str = "words";
 /// Goes before a word that clap must not take for an option. No argument of a program can have it.
 pub const NO_OPTION: &str = "\0";
 
-/// Marks a text such as `-10 C`, if the verb takes one. With clap's own setting, the options after it would be text too.
+/// Whether it starts with a hyphen, but can't be an option of the verb, even a mistyped one.
+fn is_text(verb: &clap::Command, word: &str) -> bool {
+    let name = word.trim_start_matches('-').split(['=', ' ']).next().unwrap_or_default();
+    let is_named = name != "help" && verb.get_arguments().any(|option| option.get_long() == Some(name));
+    let is_option =
+        name.starts_with(char::is_alphabetic) && (word.starts_with("--") || word.chars().count() == 2 || is_named);
+    word.starts_with('-') && !["-", "--"].contains(&word) && !is_option
+}
+
+/// Keeps clap from taking a text such as `-10 C` for an option. With its own setting, it would take options for text.
 pub fn marking_texts(cli: fn() -> clap::Command, arguments: Vec<OsString>) -> Vec<OsString> {
-    let is_text = |word: &str| {
-        let name = word.strip_prefix('-').and_then(|rest| rest.split('=').next()).unwrap_or_default();
-        name.contains(char::is_whitespace) || name.starts_with(|first: char| first != '-' && !first.is_alphabetic())
+    let is_in_doubt = |word: &OsString| word.to_str().is_some_and(|word| is_text(&clap::Command::default(), word));
+    let verb = arguments.get(1).filter(|_| arguments.iter().any(is_in_doubt));
+    let Some(mut verb) = verb.and_then(|name| cli().find_subcommand(name).cloned()) else { return arguments };
+    verb.build();
+    let wants_value = |word: &OsString| {
+        let name = word.to_str().and_then(|word| word.strip_prefix("--"));
+        name.is_some() && verb.get_arguments().any(|it| it.get_long() == name && it.get_action().takes_values())
     };
-    let takes_text = || {
-        arguments.get(1).and_then(|verb| cli().find_subcommand(verb).cloned()).is_some_and(|mut verb| {
-            verb.build();
-            verb.get_arguments().any(|argument| argument.get_id() == TEXT_ID)
-        })
-    };
-    let mark = |word: &OsString| match word.to_str().filter(|word| is_text(word) && takes_text()) {
-        Some(text) => format!("{NO_OPTION}{text}").into(),
-        None => word.clone(),
-    };
-    arguments.iter().map(mark).collect()
+    let text_at = verb.get_positionals().position(|argument| argument.get_id() == TEXT_ID);
+    let (mut marked, mut rest, mut positionals) = (arguments[..2].to_vec(), arguments[2..].iter().peekable(), 0);
+    while let Some(word) = rest.next() {
+        let is_text = |word: &&OsString| word.to_str().is_some_and(|word| is_text(&verb, word));
+        let is_plain = |word: &&OsString| !word.as_encoded_bytes().starts_with(b"-");
+        if word == "--" {
+            marked.extend([word].into_iter().chain(rest.by_ref()).cloned());
+        } else if wants_value(word) {
+            let value = rest.next_if(|value| is_text(value) || is_plain(value));
+            marked
+                .push(value.map_or(word.clone(), |value| OsString::from_iter([word.as_os_str(), "=".as_ref(), value])));
+        } else if is_text(&word) && text_at.is_some_and(|at| positionals >= at) {
+            marked.push(OsString::from_iter([NO_OPTION.as_ref(), word.as_os_str()]));
+        } else {
+            positionals += usize::from(is_plain(&word));
+            marked.push(word.clone());
+        }
+    }
+    marked
 }
 
 /// HTTP can't tell a blank key from none.

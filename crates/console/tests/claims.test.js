@@ -14,6 +14,15 @@ const ROLL_CALL = "/v1/commands/[^/]+";
 
 useIncident();
 
+test("with everyone in contact, the last clearing gives a plain all-clear", async () => {
+  const { id } = json("mayday", "Brief", "--node", "Chen");
+  const ic = await open("ic");
+  await see(ic.getByRole("article", { name: "Mayday from Chen" }), "Brief");
+  await assertUnsaid(ic, /No open maydays/);
+  rig.run("clear", id, "--node", "Chen");
+  await see(ic, /^No open maydays$/);
+});
+
 test("empty lists are no all-clear while a unit is unheard", async () => {
   /** @type {Changes} */
   const changes = {

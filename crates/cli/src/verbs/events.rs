@@ -26,7 +26,7 @@ pub struct EmitArgs {
     #[arg(long)]
     kind: Option<String>,
     /// Up to 1,000 bytes
-    #[arg(long, allow_hyphen_values = true)]
+    #[arg(long)]
     text: Option<String>,
     #[command(flatten)]
     key: KeyArg,

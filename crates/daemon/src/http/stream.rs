@@ -24,6 +24,8 @@ const ROUND: Duration = Duration::from_millis(100);
 const QUIET_S: f64 = 15.0;
 /// A reader that takes nothing for this long is told that what it has just read is old.
 const STALL: Duration = Duration::from_secs(5);
+/// A reader that takes this much has not stalled, however long the whole page takes.
+const PIECE_BYTES: usize = 8 << 10;
 const PAGE_EVENTS: u32 = 100;
 
 #[derive(Deserialize, JsonSchema)]
@@ -205,15 +207,20 @@ impl Stream {
 
     /// Failures are left to `open`, which ends the stream once its reader has gone.
     async fn send(&self, text: String) {
-        let start = Instant::now();
-        let _ = self.out.send(self.account.hold(text.into())).await;
-        // What is read next is fresh only if nothing waits ahead of it.
-        if let Some(socket) = &self.socket
-            && self.out.reserve().await.is_ok()
-        {
-            let _ = socket.drained().await;
+        let (mut rest, mut has_stalled) = (self.account.hold(text.into()), false);
+        while !rest.is_empty() {
+            let start = Instant::now();
+            let length = if self.socket.is_some() { rest.len().min(PIECE_BYTES) } else { rest.len() };
+            let _ = self.out.send(rest.split_to(length)).await;
+            // What is read next is fresh only if nothing waits ahead of it.
+            if let Some(socket) = &self.socket
+                && self.out.reserve().await.is_ok()
+            {
+                let _ = socket.drained().await;
+            }
+            has_stalled |= start.elapsed() >= STALL;
         }
-        if start.elapsed() >= STALL {
+        if has_stalled {
             let _ = self.out.send(resync("slow_reader").into()).await;
         }
     }

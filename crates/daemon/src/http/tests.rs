@@ -375,32 +375,49 @@ async fn a_page_of_events_that_is_empty_and_rewound_does_not_wait() {
     assert!(raw(listen(front).await, "GET /v1/events?after=lost&wait=5", "").await.contains(r#""rewound":true"#));
 }
 
-/// What a reader with a buffer of that size gets of a hundred events, if it takes nothing at first.
-async fn read_after_a_stall(buffer_bytes: u32, stall_s: u64) -> String {
+/// What a reader with a buffer of that size gets of a hundred events. It stalls at first, and rests after each kilobyte.
+async fn read_slowly(node: Handle, buffer_bytes: u32, stall_s: u64, rest_ms: u64) -> String {
     let socket = tokio::net::TcpSocket::new_v4().unwrap();
     socket.set_recv_buffer_size(buffer_bytes).unwrap();
-    let mut socket = socket.connect(listen(unit(100)).await).await.unwrap();
+    let mut socket = socket.connect(listen(node).await).await.unwrap();
     let request = format!("GET /v1/stream HTTP/1.0\r\nAuthorization: Bearer {TOKEN}\r\n\r\n");
     socket.write_all(request.as_bytes()).await.unwrap();
     tokio::time::sleep(Duration::from_secs(stall_s)).await;
-    let mut late = String::new();
+    let (mut late, mut bytes) = (String::new(), [0; 1024]);
     while !late.split_once("\"e99\"").is_some_and(|(_, rest)| rest.contains("changed")) {
-        let mut bytes = Vec::new();
-        assert!(socket.read_buf(&mut bytes).await.unwrap() > 0);
-        late += str::from_utf8(&bytes).unwrap();
+        let read = tokio::time::timeout(Duration::from_secs(1), socket.read(&mut bytes)).await;
+        let length = read.expect("nothing more comes").unwrap();
+        assert!(length > 0);
+        late += str::from_utf8(&bytes[..length]).unwrap();
+        tokio::time::sleep(Duration::from_millis(rest_ms)).await;
     }
     late
 }
 
 #[tokio::test]
+async fn a_reader_that_is_slow_but_steady_is_not_told_to_resync() {
+    let ((front, mut calls), node) = (Handle::new(), unit(100));
+    tokio::spawn(async move {
+        while let Some(Message::Call(_, request, responder)) = calls.recv().await {
+            let mut reply = node.call(*request).await;
+            if let Ok(Reply::Events(page)) = &mut reply {
+                page.events.iter_mut().for_each(|event| event.text = Some("x".repeat(1000)));
+            }
+            let _ = responder.send(reply);
+        }
+    });
+    assert!(!read_slowly(front, 16 << 10, 0, 70).await.contains("slow_reader"));
+}
+
+#[tokio::test]
 async fn a_reader_that_stalls_with_little_to_read_is_told_to_resync() {
-    assert!(!read_after_a_stall(4096, 0).await.contains("slow_reader"));
-    let late = read_after_a_stall(4096, 7).await;
+    assert!(!read_slowly(unit(100), 4096, 0, 0).await.contains("slow_reader"));
+    let late = read_slowly(unit(100), 4096, 6, 0).await;
     assert_eq!((late.matches("slow_reader").count(), late.matches("event: event\n").count()), (1, 100));
 }
 
 #[tokio::test]
 #[should_panic(expected = "bug 506")]
 async fn open_a_reader_whose_own_machine_takes_all_is_told_to_resync() {
-    assert!(read_after_a_stall(128 << 10, 7).await.contains("slow_reader"), "bug 506");
+    assert!(read_slowly(unit(100), 128 << 10, 6, 0).await.contains("slow_reader"), "bug 506");
 }

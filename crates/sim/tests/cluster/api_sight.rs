@@ -282,5 +282,9 @@ fn a_device_still_says_who_cleared_its_mayday_after_a_restart() {
         cluster.run_for(MINUTE);
         assert_eq!(cleared(&mut cluster), ids);
         assert!(list(&mut cluster, DEVICE).cleared.iter().all(|it| it.by == "ic" && it.learned_ms.is_none()));
+        // Clients of earlier releases take only a number there.
+        let sent = serde_json::to_value(list(&mut cluster, DEVICE)).unwrap();
+        assert_eq!(sent["cleared"][0]["learned_ms"], 9_007_199_254_740_991_u64);
+        assert_eq!(serde_json::from_value::<Maydays>(sent).unwrap().cleared[0].learned_ms, None);
     }
 }
