@@ -29,6 +29,9 @@ there clears the mayday. And an enrolled radio that has never moved gets an old 
 Letting any unit above the issuer make the clearing final. The issuer's disk may hold a cancellation that never left it, and a mayday that is
 wrongly closed is worse than one that is wrongly listed.
 
+While the issuer is off, no answer is right in both of two histories: in one the clearing stands, and in the other the issuer cancelled it just before it stopped, with no link. Every other node is in the same state in both,
+so the caller's new units take the safe answer. Sending them the notice, to hide the mayday only while that stands, was ruled out on paper. They are outside the issuer's unit, so its cancellation would never come to them.
+
 ## Cost
 A fourth archive for the upgrade test. No format changed.
 

@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # After a slow sync, an order was applied long after its expiry or its cancellation
 
@@ -9,22 +9,20 @@ A model testing from outside, on real processes.
 A radio's disk stalled for 25 s as a reassignment came, which expired after 10 s or was cancelled after 5. When the disk returned the inbox had `applied`, and the radio changed crew.
 
 ## Cause
-Both were checked only as the batch was drafted.
+The entry was decided as the batch was drafted, and shown only when that was saved.
 
 ## Fix
-They are checked again when it is saved (`disk/overtaken.rs`). If an entry's order has ended, the batch's inbox entries, receipts and move are taken back before anyone has
-seen them. The next batch wipes them from the disk, and has the entries that still stand.
-
-Still open: a device that stops before that next batch is saved finds the entry at its next start. Nor is anything taken back from a batch whose move shares its card
-with a client's write, which is about to be confirmed.
+An entry no longer waits for the disk past the end of its order. It is shown 100 ms before the order expires, or in the moment that its cancellation comes, with the cancellation behind it (`disk/lines.rs`).
+With bug 225's fix it is shown after 5 s in any case. So it is never taken back, and the disk has nothing that the holder was not told in time. The move follows when the disk returns, as the entry has said.
 
 ## What failed
+- Taking the entry back if its order had ended by the time that it was saved, and wiping it out with the next batch. This was the first fix. A device that stopped before that batch found the entry at its
+  next start. No start can mend that, as the disk is the same as if the entry had been shown and confirmed. It also could not take back a move that shared its card with a client's write.
 - Making an entry count only once a second commit vouches for it. That commit can be slow in its turn.
 - Keeping clients' writes out of a batch that has a move. On a disk that refuses every batch, a mayday would never get its answer.
 
 ## Cost
-One more commit whenever it happens. No format changed.
+An order that ends during its sync is now in the inbox, where the first fix left it out. If the device stops within that sync, the entry that was shown may be gone. No format changed.
 
 ## Test
-`slow_disks::an_order_that_ends_while_its_entry_is_being_synced_is_not_applied`. Expected to fail:
-`slow_disks::open_an_entry_that_was_taken_back_stays_away_if_the_device_stops_before_it_is_wiped_out`.
+`slow_disks::no_entry_appears_after_its_order_has_ended_whatever_becomes_of_a_slow_sync`. It takes the place of a test that wanted the inbox empty after a stall, which bug 225 forbids, and of the expected failure for a stop.

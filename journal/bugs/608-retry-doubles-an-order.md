@@ -15,7 +15,8 @@ A changed body got a new idempotency key. A node that loses its disk loses its k
 Every try of one question has the same key. If the node answers `conflict`, the earlier form was saved: the page says so, and sends the new form only at another press.
 A mayday's new words go at once. Before it repeats an order, the page looks for it among those that the node has got back. It no longer says that trying again is safe.
 
-An order is still doubled if it is repeated before the emptied node has it back, or if it is changed as well. That needs bug 211's fix.
+Since bug 211's fix the node knows the key of an order that it has got back, so a changed one is answered with `conflict` too. An order is still doubled if it is repeated before the emptied node has it back.
+Bug 211 shows why that can't be helped.
 
 ## What failed
 Refusing to repeat an order while the node is stale was ruled out on paper: it would hold back an evacuation for as long as any unit is unheard.

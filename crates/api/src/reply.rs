@@ -77,6 +77,9 @@ pub struct Status {
     /// Whether this radio has been revoked or replaced. No one hears it, so it takes no writes.
     #[serde(default, skip_serializing_if = "is_false")]
     pub revoked: bool,
+    /// Whether the disk has stalled, or refuses even maydays. Orders are shown all the same, but none is confirmed.
+    #[serde(default, skip_serializing_if = "is_false")]
+    pub cannot_save: bool,
     /// On a device that hears no crew of its own strike team, the crew that it is served through.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stranger: Option<String>,

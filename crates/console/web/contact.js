@@ -63,6 +63,12 @@ export class Contact {
     }
     return [
       trouble instanceof Error && banner("grave", "Part of this page is not updating", trouble.message),
+      this.status.cannot_save &&
+        banner(
+          "grave",
+          "This node's disk is failing",
+          "You get orders, but they are not confirmed. What you send may be refused, even a mayday. Use voice too.",
+        ),
       this.isCutOff &&
         banner(
           "cut",
@@ -92,7 +98,7 @@ export class Contact {
   /** The quiet sign that all is well. */
   badge() {
     const { parent, links, revoked } = this.status;
-    if (this.isLost || this.isCutOff || this.isStale || revoked) return null;
+    if (this.isLost || this.isCutOff || this.isStale || revoked || this.status.cannot_save) return null;
     const silences = links.flatMap(({ role, silent_ms }) => (role === "child" ? [] : (silent_ms ?? [])));
     const last = parent && silences.length > 0 && ` · radio heard ${ago(this.#feed.at.aged(Math.min(...silences)))}`;
     return h("span.badge", {}, h("span", { role: "status" }, "✓ ", parent ? "Path to command" : "Live"), last);

@@ -30,6 +30,7 @@
  * @property {string[]} [unheard]
  * @property {string[]} [clashes]
  * @property {boolean} [revoked]
+ * @property {boolean} [cannot_save]
  * @property {string} [stranger]
  * @property {string} [maybe_crew]
  * @property {Record<string, number>} [maybe_capabilities]

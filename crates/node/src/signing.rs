@@ -64,6 +64,10 @@ impl Statement<'_> {
         key.sign(&self.bytes())
     }
 
+    pub fn sign_marked(&self, key: &SigningKey, mark: &[u8]) -> Signature {
+        echelon_incident::sign_marked(key, mark, &self.bytes())
+    }
+
     pub fn is_by(&self, incident: &Incident, unit: NodeId, signature: &Signature) -> bool {
         incident.keys.unit(unit).is_some_and(|key| key.verify_strict(&self.bytes(), signature).is_ok())
     }

@@ -59,6 +59,7 @@ impl StandIns {
             Request::Status => Reply::Status(Status {
                 maybe_crew: None,
                 maybe_capabilities: None,
+                cannot_save: false,
                 node: name,
                 tier: self.tree.tier(node).name().to_owned(),
                 parent: self.crews.get(&node).cloned().or(self.tree.parent(node).map(|home| self.tree.name(home))),

@@ -107,11 +107,16 @@ fn a_track_that_is_made_again_never_beats_the_true_one() {
         [old.clone(), new, bare(EventClass::Telemetry)],
         [old, newer, bare(EventClass::Telemetry)],
     ];
-    for (events, name) in histories.iter().flat_map(|events| [DEVICE, CREW, "ic"].map(|name| (events, name))) {
+    let places = [(DEVICE, false), (CREW, false), ("ic", false), (CREW, true), ("ic", true)];
+    for (events, (name, is_past)) in histories.iter().flat_map(|events| places.map(|place| (events, place))) {
         let mut cluster = Cluster::ready("1x1x1x1", 1);
         for event in events {
             cluster.at(DEVICE).emit(event.clone());
             cluster.run_for(20 * SECOND);
+        }
+        if is_past {
+            cluster.restart(DEVICE, StartDisk::Kept);
+            cluster.run_for(MINUTE);
         }
         let truth = cluster.at("ic").summary("ic");
         cluster.kill(name);
@@ -165,6 +170,23 @@ fn a_start_whose_track_is_lost_keeps_its_place_among_the_others() {
         let seen = [device.latitude(DEVICE), cluster.at("ic").latitude(DEVICE)];
         assert_eq!(seen, [Some(39.3); 2], "{disk:?}, {lost}, {restarts}");
     }
+}
+
+#[test]
+fn an_order_whose_own_row_is_lost_is_confirmed_and_can_be_answered() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    cluster.run_for(15 * SECOND);
+    cluster.cut_uplink(DEVICE, echelon_scenario::CutDirection::Up);
+    let order = cluster.at("ic").evacuate("ic");
+    cluster.expect("it has the order", |cluster| !cluster.at(DEVICE).inbox().is_empty());
+    cluster.kill(DEVICE);
+    assert_eq!(cluster.at("ic").roll_call(&order).pending, [DEVICE]);
+    cluster.heal();
+    let mut image = cluster.disk(DEVICE);
+    image.retain(|key, _| !b"OR".contains(&key[0]));
+    let mut device = Guest::start(&cluster, DEVICE, cluster.id(DEVICE), mended(&cluster, DEVICE, image), 0).unwrap();
+    device.expect(&mut cluster, "it confirms", |_, cluster| cluster.at("ic").roll_call(&order).pending.is_empty());
+    device.call(answer(&order, echelon_api::Answer::Unable)).unwrap();
 }
 
 #[test]

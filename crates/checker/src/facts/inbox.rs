@@ -3,7 +3,7 @@
 use echelon_api::{self as api, CursorQuery, EntryType, InboxEntry};
 
 use super::commands::{Commands, Id, Wording};
-use super::faults::{Faults, Loss};
+use super::faults::{Faults, Loss, NodeFaults};
 use super::{Read, Setup};
 use crate::findings::Findings;
 use crate::history::Micros;
@@ -13,6 +13,9 @@ use crate::time::{SECOND, Secs};
 
 /// A running node answers a waiting poll within this long of having something new, even on a busy machine.
 const POLL_LAG_MAX: Micros = 10 * SECOND;
+
+/// A disk that has refused a batch is tried again each second.
+const SAVE_LAG_MAX: Micros = 3 * SECOND;
 
 /// A page doesn't say whether more follows, but a node stops only after this many entries, or bytes of text.
 const FULL_PAGE_MIN: (usize, usize) = (500, 100_000);
@@ -44,8 +47,8 @@ pub struct Inbox {
     held: Vec<usize>,
     /// What each lost disk held, as an old copy may bring it back.
     lost_disks: Vec<(Loss, Vec<usize>)>,
-    /// The place in `held` from which entries may be missing, until a read has shown the new disk.
-    doubt: Option<(usize, Loss)>,
+    /// The place in `held` from which entries may be missing, and the start after which a read must show the disk.
+    doubt: Option<(usize, Micros)>,
     /// The place in `held` that the client has read to.
     cursor: usize,
     /// When the last read that was answered was sent: what it didn't show was written later.
@@ -56,8 +59,7 @@ pub struct Inbox {
 impl Inbox {
     pub fn lose_disk(&mut self, loss: Loss) {
         // No client has read the last disk, so all that is known of it is what its own copy was sure to hold.
-        let unread_from =
-            self.doubt.filter(|(_, last)| last.started <= loss.as_of).map_or(usize::MAX, |(from, _)| from);
+        let unread_from = self.doubt.filter(|&(_, started)| started <= loss.as_of).map_or(usize::MAX, |(from, _)| from);
         self.lost_disks.push((loss, self.held.clone()));
         self.held.iter().for_each(|&index| self.appearances[index].lost = loss.killed);
         let copied = self.lost_disks.iter().find(|(earlier, _)| earlier.started >= loss.as_of);
@@ -67,7 +69,24 @@ impl Inbox {
         self.held = copied.filter(|_| loss.as_of > 0).map(|(_, held)| held.clone()).unwrap_or_default();
         self.cursor = self.held.partition_point(|&index| self.appearances[index].seen < loss.as_of).min(unread_from);
         self.held[..self.cursor].iter().for_each(|&index| self.appearances[index].lost = NEVER);
-        self.doubt = Some((self.cursor, loss));
+        self.doubt = Some((self.cursor, loss.started));
+    }
+
+    /// A start on the same disk. An entry may be gone if the disk was full from before it was shown until the process ended.
+    pub fn restart(&mut self, faults: &NodeFaults, started: Micros) {
+        let killed = faults.dead.around(started.saturating_sub(1)).map_or(started, |span| span.0);
+        let since = faults.starts.iter().rev().nth(1).copied().unwrap_or(0);
+        let is_unsaved = |&index: &usize| {
+            let Appearance { earliest, seen, .. } = self.appearances[index];
+            let had_room = faults.running().minus(&faults.disk_full);
+            seen >= since
+                && faults.disk_full.touches(earliest, seen)
+                && had_room.within(seen, killed).iter().all(|(from, to)| to - from < SAVE_LAG_MAX)
+        };
+        if let Some(from) = self.held.iter().position(is_unsaved) {
+            let from = self.doubt.map_or(from, |(earlier, _)| earlier.min(from));
+            self.doubt = Some((from, started));
+        }
     }
 
     pub fn page(
@@ -111,7 +130,7 @@ impl Inbox {
         }
         self.drop_rest(setup, commands, read, findings);
         // A reply from before the loss says nothing of the new disk.
-        self.doubt = self.doubt.filter(|(_, loss)| read.sent < loss.started);
+        self.doubt = self.doubt.filter(|&(_, started)| read.sent < started);
         self.last_sent = read.sent;
     }
 

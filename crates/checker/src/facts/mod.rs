@@ -142,6 +142,8 @@ impl Facts {
                 self.shown.restart(node);
                 if let Some(loss) = self.faults.start(node, at, *disk) {
                     self.inboxes[node.0 as usize].lose_disk(loss);
+                } else {
+                    self.inboxes[node.0 as usize].restart(self.faults.of(node), at);
                 }
             }
             Entry::Paused { node: name } => self.faults.pause(node(name)?, at, true),

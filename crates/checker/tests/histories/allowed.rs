@@ -87,6 +87,32 @@ fn a_device_that_lost_its_disk_may_repeat_commands_and_lack_its_events() {
 }
 
 #[test]
+fn a_restart_may_lose_only_the_entries_that_a_full_disk_had_no_room_for() {
+    let full_until = |end| {
+        let mut history = History::new();
+        history.note(s(149), Entry::DiskFull { node: WITNESS.into(), full: true });
+        history.note(end, Entry::DiskFull { node: WITNESS.into(), full: false });
+        history.restart(WITNESS, s(251), s(252), Disk::Kept);
+        let mut entries: Vec<_> = history.inbox(WITNESS).into_iter().map(|(_, entry)| entry).collect();
+        entries.retain(|entry| entry.id != "o4");
+        // The writes that succeeded on the full disk break the same promise.
+        let mut whole = History(history.0.clone());
+        whole.add([inbox_page(
+            s(253),
+            WITNESS,
+            true,
+            history.inbox(WITNESS).into_iter().map(|(_, entry)| entry).collect(),
+        )]);
+        history.add([inbox_page(s(253), WITNESS, true, entries)]);
+        let [with_all, with_loss] =
+            [whole, history].map(|history| history.report().promises[&Promise::Saved].violations);
+        with_loss > with_all
+    };
+    assert!(!full_until(s(251)));
+    assert!(full_until(s(200)));
+}
+
+#[test]
 fn a_copy_of_a_restored_disk_that_no_one_read_lacks_what_that_disk_lacked() {
     let keeping = |count| {
         let mut history = History::new();

@@ -424,6 +424,7 @@ impl Model {
             stranger: None,
             maybe_crew: None,
             maybe_capabilities: None,
+            cannot_save: false,
         };
         self.records.push(read(at, &name, Request::Status, Reply::Status(status)));
         let commands = Commands { commands: self.standing.clone(), partial: None, stale: false, unheard: Vec::new() };

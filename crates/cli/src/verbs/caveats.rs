@@ -68,6 +68,9 @@ fn is_isolated(status: &Status) -> bool {
 
 /// `meaning` ends the sentence: what follows for the reader.
 pub fn warn_if_isolated(status: &Status, meaning: &str) -> Result<()> {
+    if status.cannot_save {
+        line("DISK FAILING: this node may refuse any write, even a mayday. It shows orders, but confirms none.")?;
+    }
     if status.revoked {
         line("REVOKED: this radio has been revoked or replaced. It can't send a mayday or get an order; use another.")
     } else if is_isolated(status) {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use echelon_api::Reply;
-use echelon_crdt::{Card, Clearing, CommandId, Entry, EventId, IdSet, Sample, Span};
+use echelon_crdt::{Card, Clearing, CommandId, Entry, EventId, IdSet, Sample, Span, Time};
 use echelon_incident::Amendment;
 
 use super::schema::{CardParts, InboxLine, Ledger, Logged, Row};
@@ -51,6 +51,9 @@ pub struct Batch {
     pub acknowledgments: Vec<(RequestId, Reply)>,
     /// How many of the unsaved critical events it has.
     pub criticals: usize,
+    /// How many of the inbox entries that are shown unsaved it has. Its others are among its effects.
+    pub lines: usize,
+    pub lines_due: Option<Time>,
     /// Taken from the saver, and given back if the batch fails.
     pub rows: BTreeSet<Row>,
     pub history: Vec<Logged>,

@@ -1,6 +1,6 @@
 //! What has yet to be saved, and reads of what has been.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 
 use echelon_crdt::{EventId, Incarnation, SECOND, Sample, Time, Track, TrackId};
 use echelon_incident::layout::Decode;
@@ -9,7 +9,7 @@ use echelon_incident::{NodeId, Tier};
 use super::batch::Batch;
 use super::catalogue::Accepted;
 use super::layouts::Stored;
-use super::schema::{Counts, Logged, Meta, Row, Table, critical_key, get};
+use super::schema::{Counts, InboxLine, Logged, Meta, Row, Table, critical_key, get};
 use super::shown::HeldReply;
 use super::unsaved::UnsavedCriticals;
 use crate::replica::Replica;
@@ -37,6 +37,8 @@ pub struct Saver {
     pub(super) has_hole: bool,
     /// Whether the last batch was refused, or the one that is out has stalled.
     pub is_failing: bool,
+    /// Whether the disk has stalled or has refused a vital batch, since it last took one.
+    pub cannot_save: bool,
     /// Whether the last batch was refused though it was vital.
     pub(super) has_refused_vital: bool,
     /// The rows of orders and maydays that the disk has refused as they now are, and that are shown all the same.
@@ -44,8 +46,8 @@ pub struct Saver {
     /// Whether the last batch of the replica left telemetry out.
     pub(super) has_held_back: bool,
     pub(super) criticals: UnsavedCriticals,
-    /// How many entries the disk has beyond the inbox's end.
-    pub(super) lines_taken_back: u64,
+    /// The entries of the inbox that follow those on the disk.
+    pub(super) lines: VecDeque<InboxLine>,
     /// Replies that show rows in `dirty`.
     pub(super) replies: Vec<HeldReply>,
     pub(super) out: Option<Batch>,
@@ -65,11 +67,12 @@ impl Saver {
             history: Vec::new(),
             has_hole: false,
             is_failing: false,
+            cannot_save: false,
             has_refused_vital: false,
             refused: BTreeSet::new(),
             has_held_back: false,
             criticals: UnsavedCriticals::default(),
-            lines_taken_back: 0,
+            lines: VecDeque::new(),
             replies: Vec::new(),
             out: None,
         }
@@ -230,7 +233,8 @@ impl Saver {
     pub fn shared_with(&self, incarnation: Incarnation) -> Result<Counts, DiskError> {
         if incarnation == self.incarnation {
             let counts = self.meta.ledger.counts;
-            return Ok(Counts { criticals: counts.criticals + self.criticals.len() as u64, ..counts });
+            let criticals = counts.criticals + self.criticals.len() as u64;
+            return Ok(Counts { inbox: self.lines_shown(), criticals, ..counts });
         }
         if incarnation == self.meta.ledger.incarnation {
             return Ok(self.meta.ledger.counts);

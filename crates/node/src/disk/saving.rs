@@ -17,7 +17,7 @@ use crate::disk::{
 use crate::replica::Replica;
 use crate::{Output, Write};
 use echelon_crdt::Incarnation;
-use echelon_incident::{Incident, NodeId};
+use echelon_incident::Incident;
 use std::collections::VecDeque;
 
 /// The clock is saved at least this often, so that a restart forgets little of how old its commands are.
@@ -52,7 +52,6 @@ pub struct Saving<'a> {
     pub outputs: &'a mut VecDeque<Output>,
     pub replica: &'a Replica,
     pub incident: &'a Incident,
-    pub me: NodeId,
     pub incarnation: Incarnation,
     pub now: Time,
 }
@@ -67,10 +66,11 @@ impl Saver {
         !self.is_this_start(self.meta.ledger.incarnation)
     }
 
-    /// Where the next batch's own writes go. The unsaved critical events have their places already.
+    /// Where the next batch's own writes go. The unsaved critical events and inbox entries have their places already.
     pub fn next_ledger(&self) -> Ledger {
         let mut ledger = self.meta.ledger;
         ledger.counts.criticals += self.criticals.len() as u64;
+        ledger.counts.inbox = self.lines_shown();
         ledger
     }
 }
@@ -84,10 +84,11 @@ impl Saving<'_> {
         let criticals = self.saver.criticals.len();
         // An event alone is written with as little else as can be: it is most of a device's flash wear.
         let cap = u64::from(self.incident.settings.telemetry_cap_kib) << 10;
-        draft.needs_meta |= self.saver.lines_taken_back > 0;
+        draft.needs_meta |= !self.saver.lines.is_empty();
         let is_full = is_due || is_first || criticals > 0 || draft.needs_meta || draft.ledger.history_bytes > cap;
         let mut batch = Batch { criticals, ..Batch::default() };
         let mut writes = if is_full { self.write_replica(&mut batch, &mut draft, cap) } else { Vec::new() };
+        writes.append(&mut self.write_lines(&mut batch));
         let OwnWrites { ledger, effects, acknowledgments, unsettled, .. } = &mut draft;
         if is_first {
             let Ledger { incarnation, counts, .. } = self.saver.meta.ledger;
@@ -103,7 +104,6 @@ impl Saving<'_> {
         }
         (batch.ledger, batch.effects, batch.acknowledgments) =
             (*ledger, std::mem::take(effects), std::mem::take(acknowledgments));
-        writes.extend(self.wipe_lines_taken_back());
         // The draft's rows are newer than the replica's, so they go last.
         writes.append(&mut draft.writes);
         batch.is_vital = writes.iter().any(Write::is_vital);
@@ -180,12 +180,17 @@ impl Saving<'_> {
         writes
     }
 
-    /// Returns what the writes that are now saved are to do.
+    /// Returns what the writes that are now saved are to do, or else the inbox entries that are shown unsaved.
     pub fn finish_batch(&mut self, result: Result<(), ApiError>) -> Vec<Effect> {
         let mut batch = self.saver.out.take().expect("a batch is out");
         self.outputs.extend(batch.replies.drain(..).map(|held| held.release(self.now)));
         self.saver.is_failing = result.is_err();
         self.saver.has_refused_vital = result.is_err() && batch.is_vital;
+        // What was left out of the entries that were shown from memory is drafted again.
+        if self.saver.shows_lines_unsaved() {
+            self.changes.push_back(Change::DiskRefused { has_criticals: false });
+        }
+        self.saver.cannot_save = result.is_err() && (self.saver.cannot_save || batch.is_vital);
         if let Err(refusal) = result {
             let has_criticals = self.saver.criticals.show_first(batch.criticals);
             self.changes.push_back(Change::DiskRefused { has_criticals });
@@ -199,13 +204,14 @@ impl Saving<'_> {
             saver.history.splice(..0, batch.history);
             saver.bound_history();
             (saver.due, saver.retry_at) = (self.now, self.now + RETRY_AFTER);
-            return Vec::new();
+            return self.show_lines(batch.effects);
         }
 
-        self.take_back_if_overtaken(&mut batch);
+        self.saver.lines.drain(..batch.lines);
+        self.saver.lines.shrink_to_fit();
         let (before, after) = (self.saver.meta.ledger.counts, batch.ledger.counts);
         let events = (after.criticals - before.criticals) + (after.chunks - before.chunks);
-        self.changes.push_back(Change::Saved { inbox: after.inbox - before.inbox, events });
+        self.changes.push_back(Change::Saved { inbox: after.inbox - before.inbox - batch.lines as u64, events });
         (self.saver.meta.ledger, self.saver.retry_at) = (batch.ledger, self.now);
         self.saver.refused.retain(|row| !batch.rows.contains(row));
         self.saver.criticals.drop_first(batch.criticals);

@@ -112,7 +112,7 @@ impl Saving<'_> {
             return;
         }
         self.counters.disk_errors += u64::from(batch.ticks_out == STALL_TICKS);
-        saver.is_failing = true;
+        (saver.is_failing, saver.cannot_save) = (true, true);
         self.outputs.extend(batch.replies.drain(..).chain(saver.replies.drain(..)).map(|held| held.release(self.now)));
         // The places in the log of those that came after a device's own depend on whether that is saved.
         let has_own = batch.ledger.counts.criticals > saver.meta.ledger.counts.criticals + batch.criticals as u64;

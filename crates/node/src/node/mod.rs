@@ -126,6 +126,7 @@ impl Node {
     pub fn handle_request(&mut self, now: Micros, id: RequestId, request: Request) {
         self.advance(now);
         self.reroute();
+        self.show_unsaved_lines();
         let replies = if Own::takes(&request) {
             self.own.queue(id, request).err().map(|busy| (id, Err(busy))).into_iter().collect()
         } else {
@@ -181,6 +182,7 @@ impl Node {
             // Frames first: a relay passes an order on before its own fsync.
             self.poll_links();
             self.start_batch();
+            self.show_unsaved_lines();
             let (views, sources) = self.views();
             let replies = views.poll(sources);
             self.reply(replies);
@@ -193,6 +195,7 @@ impl Node {
     pub fn poll_timeout(&self) -> Micros {
         let deadlines = [
             self.saver.due(),
+            self.saver.lines_due(),
             self.views.due(),
             self.endpoint.retry_due(),
             self.peers.due(),
@@ -266,9 +269,27 @@ impl Node {
         let may_retry = self.saver.may_retry(self.now);
         if self.saver.is_idle() && (self.saver.is_due(self.now) || self.own.has_work(may_retry)) {
             let (ledger, is_first, mut replies) = (self.saver.next_ledger(), self.saver.is_first(), Replies::new());
+            self.own.inbox_may_grow |= self.saver.shows_lines_unsaved();
             let draft = self.drafter().draft(ledger, is_first, &mut replies);
             self.reply(replies);
             self.saver().start_batch(draft);
+        }
+    }
+
+    /// No disk keeps an order from a device's holder.
+    fn show_unsaved_lines(&mut self) {
+        if !self.replica.is_of_device() {
+            return;
+        }
+        let mut lines = self.saver().show_lines_of_batch();
+        loop {
+            lines.into_iter().for_each(|line| self.writer().apply(line));
+            self.pass_on_changes();
+            let drafted = self.drafter().draft_unsaved_lines();
+            lines = self.saver().show_lines(drafted);
+            if lines.is_empty() {
+                return;
+            }
         }
     }
 

@@ -1,4 +1,4 @@
-//! Reads of the logs on disk: events, and a device's inbox. They show only what has been saved.
+//! Reads of the logs on disk: events, and a device's inbox. They show what is unsaved only while the disk fails.
 
 use echelon_api::{
     CursorQuery, Event, EventClass, Events, EventsQuery, Inbox, InboxEntry, PAGE_EVENTS_DEFAULT, PAGE_EVENTS_MAX,
@@ -12,7 +12,7 @@ use super::page::Page;
 use crate::client::position;
 use crate::client::{Outcome, bad_request};
 use crate::coding::{hex, parse_hex};
-use crate::disk::{Counts, InboxLine, Logged, Table};
+use crate::disk::{Counts, Logged, Table};
 use crate::telemetry::badness;
 
 const INBOX_PAGE_MAX: usize = 10_000;
@@ -31,7 +31,8 @@ impl View<'_> {
         places: impl Fn(Counts) -> [u64; N],
     ) -> Outcome<([u64; N], bool)> {
         let Some(cursor) = cursor else { return Ok(([0; N], false)) };
-        let present = places(Counts { criticals: self.saver.criticals_shown(), ..self.saver.meta.ledger.counts });
+        let (inbox, criticals) = (self.saver.lines_shown(), self.saver.criticals_shown());
+        let present = places(Counts { inbox, criticals, ..self.saver.meta.ledger.counts });
         if cursor == "now" {
             return Ok((present, false));
         }
@@ -58,18 +59,17 @@ impl View<'_> {
         self.require_device("has an inbox")?;
         let ([first], rewound) = self.parse_cursor(query.after.as_deref(), |counts| [counts.inbox])?;
         let mut entries = self.page(INBOX_PAGE_MAX);
-        let next = self.saver.scan(Table::Inbox, first, self.saver.meta.ledger.counts.inbox, |line: InboxLine| {
+        let next = self.saver.scan_inbox(first, |line| {
             let (kind, to) = self.describe_action(&line.action);
             let (id, issuer) = (self.command_name(line.id), self.name(line.id.issuer()));
             let (entry_type, reason) = line.kind.shown();
             entries.push(InboxEntry { entry_type, id, issuer, kind, text: line.text, to, reason });
             entries.has_room()
         })?;
-        Ok(Inbox {
-            entries: entries.into_entries(),
-            next: cursor(self.saver.meta.ledger.incarnation, &[next]),
-            rewound,
-        })
+        // No other start may take it for a place among the entries that this one has shown unsaved.
+        let ledger = &self.saver.meta.ledger;
+        let start = if next > ledger.counts.inbox { self.incarnation } else { ledger.incarnation };
+        Ok(Inbox { entries: entries.into_entries(), next: cursor(start, &[next]), rewound })
     }
 
     fn event(&self, class: EventClass, Logged { track, last, folded, sample }: Logged) -> Event {

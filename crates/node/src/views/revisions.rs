@@ -16,6 +16,7 @@ pub(super) struct Revising {
     callers: u64,
     /// Of the links and their roles. A spare one goes down with time alone.
     links: u64,
+    cannot_save: bool,
     review_at: Time,
 }
 
@@ -75,6 +76,8 @@ impl Revising {
             |(&id, peer): (&NodeId, &Peer)| (id, replica.parent_of(id), peer.is_up(sources.now, confirmed_at(id)));
         let links = fingerprint(&Vec::from_iter(sources.peers.iter().map(link)));
         self.counts.status += u64::from(std::mem::replace(&mut self.links, links) != links);
+        let cannot_save = sources.saver.cannot_save;
+        self.counts.status += u64::from(std::mem::replace(&mut self.cannot_save, cannot_save) != cannot_save);
         self.counts.commands += u64::from(has_new_reach);
         self.counts.maydays += u64::from(has_new_reach || has_moved);
     }

@@ -68,6 +68,7 @@ impl View<'_> {
                 .collect(),
             clashes: clashes.intersection(&members).iter().map(|id| self.name(NodeId(id))).collect(),
             revoked: self.is_revoked(),
+            cannot_save: self.saver.cannot_save,
             unheard: self.unheard(self.me),
             stranger: self.route.hosts.stranger.map(|crew| self.name(crew)),
             maybe_crew: self.own.card.maybe_crew().map(|crew| self.name(crew)),

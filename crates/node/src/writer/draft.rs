@@ -1,5 +1,7 @@
 //! A batch's own writes, worked out on copies so that nothing changes until they are saved.
 
+mod recall;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use echelon_api::{ApiError, ErrorCode, EventClass, Reply, Request, is_mayday_kind};
@@ -31,6 +33,8 @@ pub(super) struct Draft {
     pub(super) card: Option<Card>,
     pub(super) last_issued: Option<CommandId>,
     pub(super) receipts: BTreeMap<CommandId, Receipts>,
+    /// What the write that is being drafted is signed under. It is empty unless that has a key.
+    pub(super) mark: Vec<u8>,
     keys: BTreeSet<KeyHash>,
 }
 
@@ -45,6 +49,11 @@ fn key_of(request: &Request) -> Option<&str> {
         | Request::Answer { key, .. } => key.as_deref(),
         _ => None,
     }
+}
+
+fn reused_key() -> ApiError {
+    let message = "this Idempotency-Key was used for a different request; use a new key for each new request";
+    ApiError::new(ErrorCode::Conflict, message)
 }
 
 impl Drafting<'_> {
@@ -105,10 +114,13 @@ impl Drafting<'_> {
     fn first_reply(&self, request: &Request, key: Option<KeyHash>) -> Outcome<Option<Reply>> {
         let Some(key) = key else { return Ok(None) };
         check_length("the Idempotency-Key", key_of(request).unwrap_or_default(), KEY_BYTES_MAX)?;
-        let Some((first, reply)) = self.saver.get::<(u64, String)>(&Table::Replies.key(&key))? else { return Ok(None) };
-        let conflict = "this Idempotency-Key was used for a different request; use a new key for each new request";
-        let reply = serde_json::from_str(&reply).ok().filter(|_| first == fingerprint(request));
-        self.with_secret(reply.ok_or_else(|| ApiError::new(ErrorCode::Conflict, conflict))?).map(Some)
+        let reply = match self.saver.get::<(u64, String)>(&Table::Replies.key(&key))? {
+            Some((first, reply)) => Some(
+                serde_json::from_str(&reply).ok().filter(|_| first == fingerprint(request)).ok_or_else(reused_key)?,
+            ),
+            None => self.recall(request, key)?,
+        };
+        reply.map(|reply| self.with_secret(reply)).transpose()
     }
 
     fn draft_keyed(&self, draft: &mut Draft, request: &Request, key: Option<KeyHash>) -> Outcome<Reply> {
@@ -119,7 +131,10 @@ impl Drafting<'_> {
         let expired = count.checked_sub(KEYS_KEPT).filter(|_| is_telemetry).map(|index| Table::ReplyOrder.nth(index));
         let expired_key: Option<KeyHash> = expired.as_ref().map(|order| self.saver.get(order)).transpose()?.flatten();
 
-        let reply = self.draft_write(draft, request)?;
+        draft.mark = recall::mark_of(request, key);
+        let reply = self.draft_write(draft, request);
+        draft.mark.clear();
+        let reply = reply?;
         let json = serde_json::to_string(&without_secret(draft, &reply)).expect("a reply serialises");
         draft.own.writes.push(put(Table::Replies.key(&key), &(fingerprint(request), json)));
         if is_telemetry {

@@ -26,18 +26,28 @@ fn tidy(what: &str, text: &str) -> Outcome<String> {
     Ok(text)
 }
 
+fn stand_in(AmendmentId { device, tag }: AmendmentId) -> String {
+    format!("{} {tag}", device.0)
+}
+
 /// For the disk, which keeps the reply in case the request comes again. The amendment's id stands in for the key.
 pub(super) fn without_secret(draft: &Draft, reply: &Reply) -> Reply {
     match (reply.clone(), draft.own.effects.last()) {
         (Reply::Enrolled(enrolled), Some(Effect::Amendment(enrolment))) => {
-            let AmendmentId { device, tag } = enrolment.id();
-            Reply::Enrolled(Enrolled { key: format!("{} {tag}", device.0), ..enrolled })
+            Reply::Enrolled(Enrolled { key: stand_in(enrolment.id()), ..enrolled })
         }
         (reply, _) => reply,
     }
 }
 
 impl Drafting<'_> {
+    /// What an enrolment was answered with, [`without_secret`].
+    pub(super) fn reply_to(&self, enrolment: &Amendment) -> Option<Reply> {
+        let Newcomer { device, name, replaces, .. } = enrolment.newcomer()?;
+        let (crew, key) = (self.name(self.incident.tree.parent(*device)?), stand_in(enrolment.id()));
+        Some(Reply::Enrolled(Enrolled { device: name.clone(), crew, replaced: !replaces.is_empty(), key }))
+    }
+
     /// The reverse of [`without_secret`]. A key follows from `ic`'s own and the enrolment.
     pub(super) fn with_secret(&self, mut reply: Reply) -> Outcome<Reply> {
         let find = |text: &str| {
@@ -143,7 +153,7 @@ impl Drafting<'_> {
             true => Change::Enrol(Box::new(newcomer)),
             false => Change::Replace(Box::new(newcomer), Box::new(heritage)),
         };
-        let enrolment = self.draft_amendment(draft, change, &[]);
+        let enrolment = self.draft_amendment(draft, change, &draft.mark.clone());
         let key = self.credentials.for_newcomer(enrolment).to_text();
         Ok(Enrolled { device, crew: self.name(crew), replaced: last.is_some(), key })
     }
@@ -161,7 +171,7 @@ impl Drafting<'_> {
         })
     }
 
-    /// Revoking a name again signs the same record, and so changes nothing. One that stays open is a record of this start's own.
+    /// Revoking a name again signs the same record, and so changes nothing. One that has a key, or stays open, is a record of its own.
     pub(super) fn draft_revocation(&self, draft: &mut Draft, Revocation { device }: &Revocation) -> Outcome<Revoked> {
         let radios = self.radios_named(device)?;
         if radios.is_empty() {
@@ -173,8 +183,8 @@ impl Drafting<'_> {
         }
         // A stolen radio can't wait for every unit to be heard, as its own silence may be what keeps one unheard.
         let is_open = !self.unheard(self.me).is_empty();
-        let revocation =
-            self.draft_amendment(draft, Change::Revoke(last), if is_open { &self.incarnation } else { &[] });
+        let mark = if is_open && draft.mark.is_empty() { self.incarnation.into() } else { draft.mark.clone() };
+        let revocation = self.draft_amendment(draft, Change::Revoke(last), &mark);
         if is_open {
             draft.own.writes.push(put(
                 open_revocation(last),

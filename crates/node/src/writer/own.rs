@@ -29,7 +29,7 @@ pub struct Own {
     /// Commands in the inbox that were swept before their cancellation came.
     pub(super) ended_unseen: BTreeMap<CommandId, Arc<Body>>,
     /// Whether anything has changed that could let another command in.
-    pub(super) inbox_may_grow: bool,
+    pub inbox_may_grow: bool,
     /// It has compared commands with a unit in this start.
     pub(super) has_compared: bool,
 

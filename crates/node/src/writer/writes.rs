@@ -167,7 +167,8 @@ impl Drafting<'_> {
             .map_or_else(|| self.replicator.issuing(self.replica, self.me, self.incarnation).next(), follow);
         draft.last_issued = Some(id);
         let header = Header { target, expires_s: command.expires_s, after };
-        let signature = Statement::Command(id, &header, &action, &command.text).sign(self.signing_key);
+        let signature =
+            Statement::Command(id, &header, &action, &command.text).sign_marked(self.signing_key, &draft.mark);
         let body = Some(Arc::new(Body { action, text: command.text.clone(), signature }));
         let entry = Entry { body, ..Entry::new(header, IssuedAt::Known(self.now)) };
         let mut receipts = Receipts::default();
@@ -239,11 +240,14 @@ impl Drafting<'_> {
         self.require_device("answers commands")?;
         let id = self
             .parse_command_id(name)
-            .filter(|&id| self.own.inbox.has(id) && self.replica.has_receipt(id, Receipts::APPLIED, self.me));
+            .filter(|&id| self.own.inbox.has(id) && self.replica.commands().contains_key(&id));
         let id = id.ok_or_else(|| {
             ApiError::new(ErrorCode::NotFound, format!("this device's inbox has no command {name:?}"))
         })?;
-        let receipts = draft.receipts.entry(id).or_insert_with(|| self.replica.receipts[&id].clone());
+        let receipts =
+            draft.receipts.entry(id).or_insert_with(|| self.replica.receipts.get(&id).cloned().unwrap_or_default());
+        // An entry that was shown unsaved gets its receipt with this batch.
+        receipts.add(Receipts::APPLIED, &IdSet::of(self.me.0));
         let earlier = self.replica.earlier_starts(self.own_track);
         let said = receipts.say(self.me, reply == Answer::Unable, self.incarnation, &earlier);
         let rung = said.rung();

@@ -219,15 +219,63 @@ fn no_amount_of_telemetry_pushes_out_a_mayday_s_key() {
 }
 
 #[test]
-#[should_panic(expected = "bug 211")]
-fn open_a_retry_gets_the_first_result_on_a_restored_disk_that_has_its_order_back() {
+fn a_retry_gets_the_first_result_on_a_restored_disk_that_has_its_order_back() {
+    for order in [evacuation("ic"), notice(DEVICE), reassignment(DEVICE, "d1-s1-c2")] {
+        for is_emptied in [false, true] {
+            let mut cluster = Cluster::ready("1x1x2x1", 1);
+            let (backup, write) = (cluster.snapshot("ic"), keyed(issue(order.clone()), "a"));
+            let first = cluster.call("ic", write.clone()).unwrap();
+            cluster.expect("the device has it", |cluster| cluster.at(DEVICE).inbox().len() == 1);
+            cluster.restart("ic", if is_emptied { StartDisk::Empty } else { backup });
+            cluster
+                .expect("it is back", |cluster| cluster.at("ic").is_ready() && cluster.at("ic").standing().len() == 1);
+            assert_eq!(cluster.call("ic", write).unwrap(), first);
+
+            let changed = NewCommand { expires_s: Some(60), ..order.clone() };
+            assert_eq!(cluster.at("ic").refusal(keyed(issue(changed), "a")), ErrorCode::Conflict);
+            if is_emptied {
+                let reworded = NewCommand { text: "other words".to_owned(), ..order.clone() };
+                assert_eq!(cluster.at("ic").refusal(keyed(issue(reworded), "a")), ErrorCode::Conflict);
+            }
+            assert_ne!(cluster.call("ic", keyed(issue(order.clone()), "b")).unwrap(), first);
+        }
+    }
+}
+
+#[test]
+fn a_repeated_change_of_the_roster_does_nothing_twice_on_an_emptied_disk() {
     let mut cluster = Cluster::ready("1x1x1x1", 1);
-    let (backup, write) = (cluster.snapshot("ic"), keyed(issue(evacuation("ic")), "a"));
+    let revoke = Request::Revoke { revocation: Revocation { device: DEVICE.to_owned() }, key: Some("a".to_owned()) };
+    let writes = [revoke, Request::Enrol { device: replacement(DEVICE), key: Some("b".to_owned()) }];
+    let firsts = writes.clone().map(|write| cluster.call("ic", write).unwrap());
+    cluster.run_for(MINUTE);
+    cluster.restart("ic", StartDisk::Empty);
+    cluster.run_for(MINUTE);
+    assert_eq!(writes.map(|write| cluster.call("ic", write).unwrap()), firsts);
+    assert_eq!(cluster.at("ic").counter("held_amendments"), 2);
+}
+
+/// To this node, it is just like a new order.
+#[test]
+#[should_panic(expected = "bug 211")]
+fn open_a_retry_gets_the_first_result_before_an_emptied_disk_has_its_order_back() {
+    let (mut cluster, write) = (Cluster::ready("1x1x1x1", 1), keyed(issue(evacuation("ic")), "a"));
     let first = cluster.call("ic", write.clone()).unwrap();
     cluster.expect("the device has it", |cluster| cluster.at(DEVICE).inbox().len() == 1);
-    cluster.restart("ic", backup);
-    cluster.expect("ic has it back", |cluster| cluster.at("ic").is_ready() && cluster.at("ic").standing().len() == 1);
+    cluster.restart("ic", StartDisk::Empty);
     assert_eq!(cluster.call("ic", write).unwrap(), first, "bug 211");
+}
+
+#[test]
+#[should_panic(expected = "bug 211")]
+fn open_a_retry_raises_no_second_mayday_on_an_emptied_disk_that_has_the_first_back() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    let write = keyed(emit(NewEvent::mayday("trapped".to_owned(), None)), "a");
+    let first = cluster.call(DEVICE, write.clone()).unwrap();
+    cluster.run_for(10 * SECOND);
+    cluster.restart(DEVICE, StartDisk::Empty);
+    cluster.expect("it is back", |cluster| cluster.at(DEVICE).criticals().len() == 1);
+    assert_eq!(cluster.call(DEVICE, write).unwrap(), first, "bug 211");
 }
 
 #[test]

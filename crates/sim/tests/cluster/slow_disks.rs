@@ -83,38 +83,6 @@ fn a_stalled_disk_hides_no_mayday_or_order_and_makes_none_look_fresh() {
 }
 
 #[test]
-fn an_order_that_ends_while_its_entry_is_being_synced_is_not_applied() {
-    for (expires_s, to) in
-        [Some(10), None].into_iter().flat_map(|expires_s| [(expires_s, None), (expires_s, Some("d1-s1-c2"))])
-    {
-        let mut cluster = Cluster::ready("1x1x2x1", 1);
-        cluster.run_for(15 * SECOND);
-        cluster.call(DEVICE, Request::SetCapabilities([].into())).unwrap();
-        cluster.set_disk_stalled(DEVICE, true);
-        let order = to.map_or(evacuation(DEVICE), |to| reassignment(DEVICE, to));
-        let order = cluster.at("ic").issue(NewCommand { expires_s, ..order });
-        cluster.run_for(5 * SECOND);
-        if expires_s.is_none() {
-            cluster.call("ic", cancel(&order)).unwrap();
-        }
-        cluster.run_for(20 * SECOND);
-        cluster.set_disk_stalled(DEVICE, false);
-        for start in 0..2 {
-            cluster.run_for(30 * SECOND);
-            let case = format!("{expires_s:?}, {to:?}, start {start}");
-            assert_eq!(cluster.at(DEVICE).inbox(), [], "{case}");
-            assert_eq!(
-                (cluster.at("ic").member(DEVICE).crew.as_str(), cluster.at("ic").roll_call(&order).applied),
-                (CREW, 0),
-                "{case}"
-            );
-            cluster.restart(DEVICE, StartDisk::Kept);
-        }
-        cluster.expect_service(DEVICE);
-    }
-}
-
-#[test]
 fn a_reply_that_waits_for_the_disk_is_dropped_when_its_client_goes() {
     let cluster = Cluster::ready("1x1x1x1", 1);
     let credentials = cluster.authority().credentials(cluster.id(DEVICE));
@@ -137,21 +105,132 @@ fn a_reply_that_waits_for_the_disk_is_dropped_when_its_client_goes() {
     assert_eq!(replies.collect::<Vec<_>>(), [2]);
 }
 
-#[test]
-#[should_panic(expected = "bug 221")]
-fn open_an_entry_that_was_taken_back_stays_away_if_the_device_stops_before_it_is_wiped_out() {
-    let mut cluster = Cluster::ready("1x1x1x1", 1);
+type DiskFault = fn(&mut Cluster, &str, bool);
+const DISK_FAULTS: [DiskFault; 2] = [Cluster::set_disk_stalled, Cluster::set_disk_full];
+const OTHER_CREW: &str = "d1-s1-c2";
+
+fn settled() -> Cluster {
+    let mut cluster = Cluster::ready("1x1x2x1", 1);
     cluster.run_for(15 * SECOND);
     cluster.call(DEVICE, Request::SetCapabilities([].into())).unwrap();
-    cluster.set_disk_stalled(DEVICE, true);
-    cluster.at("ic").issue(NewCommand { expires_s: Some(10), ..evacuation(DEVICE) });
-    cluster.run_for(25 * SECOND);
-    cluster.set_disk_stalled(DEVICE, false);
+    cluster
+}
+
+fn entries(cluster: &mut Cluster) -> Vec<(EntryType, String)> {
+    cluster.at(DEVICE).inbox().into_iter().map(|entry| (entry.entry_type, entry.id)).collect()
+}
+
+#[test]
+fn a_radio_whose_disk_fails_shows_its_orders_and_confirms_them_once_they_are_saved() {
+    for fail in DISK_FAULTS {
+        let mut cluster = settled();
+        fail(&mut cluster, DEVICE, true);
+        let poll =
+            cluster.begin_call(DEVICE, Request::Inbox(CursorQuery { after: Some("now".into()), wait: Some(300.0) }));
+        let moved = cluster.at("ic").issue(reassignment(DEVICE, OTHER_CREW));
+        cluster.run_for(10 * SECOND);
+        assert!(
+            matches!(cluster.take_outcome(poll), Some((_, Outcome::Reply(Reply::Inbox(page)))) if page.entries.len() == 1)
+        );
+        let [first, second] = [(); 2].map(|()| cluster.at("ic").evacuate("ic"));
+        cluster.run_for(2 * SECOND);
+        cluster.call("ic", cancel(&first)).unwrap();
+        cluster.run_for(MINUTE);
+
+        let applied = [&moved, &first, &second].map(|id| (EntryType::Applied, id.clone()));
+        let expected = [&applied[..], &[(EntryType::Cancelled, first.clone())]].concat();
+        assert_eq!(entries(&mut cluster), expected);
+        let Ok(Reply::Tallies(page)) = cluster.call(DEVICE, Request::Tallies(Default::default())) else { panic!() };
+        assert_eq!((page.tallies[0].command.id.as_str(), page.standing), (second.as_str(), 2));
+        assert!(cluster.at(DEVICE).status().cannot_save);
+        for id in [&moved, &first, &second] {
+            assert_eq!(cluster.at("ic").roll_call(id).pending, [DEVICE], "nothing is confirmed unsaved");
+        }
+
+        fail(&mut cluster, DEVICE, false);
+        cluster.call(DEVICE, answer(&second, Answer::Accepted)).unwrap();
+        cluster.run_for(30 * SECOND);
+        assert!([&moved, &first, &second].iter().all(|id| cluster.at("ic").roll_call(id).pending.is_empty()));
+        assert_eq!(cluster.at("ic").roll_call(&second).accepted, 1);
+        assert_eq!(cluster.at("ic").member(DEVICE).crew, OTHER_CREW);
+        assert!(!cluster.at(DEVICE).status().cannot_save);
+        cluster.restart(DEVICE, StartDisk::Kept);
+        cluster.run_for(MINUTE);
+        assert_eq!(entries(&mut cluster), expected);
+    }
+}
+
+#[test]
+fn an_order_that_was_shown_unsaved_comes_as_a_repeat_after_a_restart() {
+    let mut cluster = settled();
     cluster.set_disk_full(DEVICE, true);
-    cluster.run_for(SECOND);
-    assert_eq!(cluster.at(DEVICE).inbox(), []);
-    cluster.restart(DEVICE, StartDisk::Kept);
-    assert_eq!(cluster.at(DEVICE).inbox(), [], "bug 221");
+    let [ended, order] = [(); 2].map(|()| cluster.at("ic").evacuate("ic"));
+    cluster.run_for(10 * SECOND);
+    let read =
+        |cluster: &mut Cluster, after| match cluster.call(DEVICE, Request::Inbox(CursorQuery { after, wait: None })) {
+            Ok(Reply::Inbox(page)) => page,
+            other => panic!("{other:?}"),
+        };
+    let page = read(&mut cluster, None);
+    assert_eq!(page.entries.len(), 2);
+    cluster.kill(DEVICE);
+    cluster.call("ic", cancel(&ended)).unwrap();
+    cluster.run_for(5 * SECOND);
+    cluster.start(DEVICE, StartDisk::Kept);
+    cluster.run_for(MINUTE);
+    let page = read(&mut cluster, Some(page.next));
+    assert!(page.rewound);
+    assert!(matches!(&page.entries[..], [entry] if (entry.entry_type, &entry.id) == (EntryType::Repeat, &order)));
+}
+
+#[test]
+fn no_entry_appears_after_its_order_has_ended_whatever_becomes_of_a_slow_sync() {
+    let orders = [evacuation(DEVICE), reassignment(DEVICE, OTHER_CREW)];
+    for (order, expires_s) in orders.iter().flat_map(|order| [Some(3), Some(10), None].map(|after| (order, after))) {
+        for stops_at_once in [false, true] {
+            let (mut cluster, case) = (settled(), format!("{order:?}, {expires_s:?}, {stops_at_once}"));
+            cluster.set_disk_stalled(DEVICE, true);
+            let id = cluster.at("ic").issue(NewCommand { expires_s, ..order.clone() });
+            cluster.run_for(u64::from(expires_s.unwrap_or(2)) * SECOND);
+            if expires_s.is_none() {
+                cluster.call("ic", cancel(&id)).unwrap();
+                cluster.run_for(SECOND);
+            }
+            let at_the_end = entries(&mut cluster);
+            assert_eq!(at_the_end.first(), Some(&(EntryType::Applied, id.clone())), "{case}");
+            assert_eq!(at_the_end.len(), if expires_s.is_none() { 2 } else { 1 }, "{case}");
+            cluster.run_for(20 * SECOND);
+            cluster.set_disk_stalled(DEVICE, false);
+            if stops_at_once {
+                cluster.set_disk_full(DEVICE, true);
+                cluster.run_for(SECOND);
+                cluster.restart(DEVICE, StartDisk::Kept);
+                cluster.set_disk_full(DEVICE, false);
+            }
+            for _ in 0..2 {
+                cluster.run_for(MINUTE);
+                assert_eq!(entries(&mut cluster), at_the_end, "{case}");
+                assert_eq!(cluster.at("ic").member(DEVICE).crew, order.to.as_deref().unwrap_or(CREW), "{case}");
+                cluster.restart(DEVICE, StartDisk::Kept);
+            }
+            cluster.expect_service(DEVICE);
+        }
+    }
+}
+
+#[test]
+fn a_reassignment_that_was_shown_unsaved_moves_the_device_though_it_has_expired_since() {
+    for fail in DISK_FAULTS {
+        let mut cluster = settled();
+        fail(&mut cluster, DEVICE, true);
+        cluster.at("ic").evacuate("ic");
+        cluster.run_for(10 * SECOND);
+        cluster.at("ic").issue(NewCommand { expires_s: Some(10), ..reassignment(DEVICE, OTHER_CREW) });
+        cluster.run_for(MINUTE);
+        assert_eq!(entries(&mut cluster).len(), 2);
+        fail(&mut cluster, DEVICE, false);
+        cluster.expect("it moves", |cluster| cluster.at("ic").member(DEVICE).crew == OTHER_CREW);
+    }
 }
 
 #[test]
