@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # K31: A caller tells other crews only of its newest maydays
 
@@ -15,16 +15,18 @@ A caller sends its newest 16 maydays over its spare links, and no comparison run
 in each round trip.
 
 ## Fix
-None yet for the maydays. The newest always arrives, so the caller is listed.
+A link already remembers which maydays its peer has acknowledged. Every 10 s a caller now also sends those that it has not, and the clearing of each that it
+has and that is no longer open.
 
 The starts had been mended already, by [plain items](../critical-events.md). With 300 starts and 600 ms of delay on every link, an emptied unit had
 them all in 28 to 39 s, in two runs for each tier. The device itself took 59 and 60 s, so more starts would take it over a minute.
 
 ## What failed
-No fix was tried.
+Sending only the maydays was rejected on paper. A caller told other crews of its last eight clearings, so the rest would have stayed listed there.
 
 ## Cost
-None, as nothing has changed.
+Each open mayday crosses each such link once in a session, which was not measured. A caller keeps the numbers whose clearings a link has not acknowledged, until its session ends.
 
 ## Test
-`open_deadlines::open_with_no_strike_team_and_no_ring_another_crew_gets_all_of_a_caller_s_maydays` is expected to fail. No test times the starts.
+`many_clearings::with_no_strike_team_and_no_ring_another_crew_gets_all_of_a_caller_s_maydays_and_their_clearings`, whose first half was an expected failure before.
+No test times the starts.

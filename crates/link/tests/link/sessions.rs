@@ -180,20 +180,22 @@ fn a_session_outlasts_twelve_hours_of_unanswered_probes() {
 
 #[test]
 fn a_reset_is_repeated_unasked_only_as_often_as_the_loss_calls_for() {
-    let repeats = |gap: usize| {
+    let repeats = |gap: usize, bytes: usize| {
         let mut pair = Pair::connected(0, clear());
         pair.run_for(20 * SECOND);
         let mut restarted = endpoint(NODES[CREW], 9);
         for number in [1, 1 + gap] {
-            // Full frames, so that the loss sets the number of repeats, and not the bytes that they have earned.
             let mut packet = pair.sides[DEVICE].sent[number].packet.clone();
-            packet.resize(240, 0);
+            packet.resize(bytes.max(packet.len()), 0);
             restarted.receive(0, address(DEVICE), &packet);
         }
         (0..1_000).filter_map(|step| restarted.poll_retry(step * 10 * MILLISECOND)).count()
     };
-    let (clear, lossy) = (repeats(1), repeats(20));
+    let (clear, lossy) = (repeats(1, 240), repeats(20, 240));
     assert!((1..10).contains(&clear) && lossy > 100, "{clear} and {lossy} in 10 s");
+    // Two bare frames earn a few repeats, and no more however bad the link.
+    let (clear, lossy) = (repeats(1, 0), repeats(20, 0));
+    assert!((1..10).contains(&clear) && (clear..10).contains(&lossy), "{clear} and {lossy} in 10 s");
 }
 
 #[test]

@@ -277,6 +277,8 @@ impl Outbox {
                 if let Key::Mayday(id) = key {
                     self.note_held_mayday(id);
                     self.known_callers.insert(id.device().0);
+                } else if let Key::Clearing(id) = key {
+                    self.held_maydays.entry(id.track).and_modify(|numbers| numbers.remove(id.number));
                 }
             }
             Some(&Some((_, latest))) if !delivered && latest == frame => self.mark(class, key),
@@ -369,6 +371,12 @@ impl Outbox {
     /// A unit keeps a mayday until it is cleared, so one that has crossed need not cross again when its caller moves.
     pub fn has_held_mayday(&self, id: EventId) -> bool {
         self.held_maydays.get(&id.track).is_some_and(|numbers| numbers.contains(id.number))
+    }
+
+    /// Those of one caller whose clearings the peer has not acknowledged.
+    pub fn held_maydays_of(&self, device: NodeId) -> impl Iterator<Item = EventId> {
+        let tracks = self.held_maydays.range(TrackId::all_of(device));
+        tracks.flat_map(|(track, numbers)| numbers.iter().map(|number| track.event(number)))
     }
 
     pub fn forget_held_maydays(&mut self, is_open: impl Fn(EventId) -> bool) {

@@ -27,6 +27,8 @@ const UNASKED_MAX: usize = 16;
 const STRAYS_PERIOD: Time = 600 * SECOND;
 /// A bound on one device's open maydays that wait for a failing disk.
 const UNSAVED_OPEN_MAX: usize = 256;
+/// More than a spare link carries in one round.
+const CLEARINGS_AT_ONCE: usize = 512;
 const ENDED_MAX: usize = 8;
 /// How long a device goes on telling the other crews of a clearing.
 const ENDED_TOLD_FOR: Time = 120 * SECOND;
@@ -227,24 +229,35 @@ impl Replicating<'_> {
     }
 
     /// With no strike team in reach, the other crews of its team may hear of a mayday only from the caller itself. So may
-    /// one that is cut off from all that the caller's upstreams reach.
+    /// one that is cut off from all that the caller's upstreams reach. No comparison runs on such a link, so each round brings
+    /// the newest again, and whatever the crew has yet to acknowledge.
     fn call_other_crews(&mut self) {
         let (tree, me, now) = (&self.incident.tree, self.me, self.now);
         let roots = self.peers.live_upstreams().filter_map(|(_, peer)| peer.exchange.as_ref()?.root());
         let roots: Vec<NodeId> = roots.filter(|&root| !tree.is_crew(root)).collect();
-        let open = self.newest_maydays(self.replica.maydays.open_of(me));
+        let newest = self.newest_maydays(self.replica.maydays.open_of(me));
         let ended = self.state.mayday_watch.ended().filter(|(at, ..)| now - at < ENDED_TOLD_FOR);
         let mut keys: Vec<Key> = ended.map(|&(_, id, _)| Key::Clearing(id)).collect();
-        keys.extend((!open.is_empty()).then_some(Key::MaydayFix(me)));
-        self.each_onward(None, |_, _, way, exchange| {
+        keys.extend((!newest.is_empty()).then_some(Key::MaydayFix(me)));
+        self.each_onward(None, |replica, _, way, exchange| {
             let is_apart = roots.is_empty() || exchange.root().is_some_and(|root| !roots.contains(&root));
-            let goes = way == Way::Spare && is_apart && !keys.is_empty();
-            if goes {
-                exchange.spare_until = Some(now + FRESH_FOR);
-                keys.iter().for_each(|&key| exchange.outbox.mark(Class::Roster, key));
-                open.iter().for_each(|&id| exchange.outbox.owe_mayday(id));
+            if way != Way::Spare || !is_apart {
+                return false;
             }
-            goes
+            let outbox = &mut exchange.outbox;
+            let cleared = outbox.held_maydays_of(me).filter(|id| !replica.maydays.open().contains_key(id));
+            let keys: Vec<Key> =
+                keys.iter().copied().chain(cleared.map(Key::Clearing).take(CLEARINGS_AT_ONCE)).collect();
+            keys.iter().for_each(|&key| outbox.mark(Class::Roster, key));
+            for id in replica.maydays.open_of(me) {
+                if newest.contains(&id) || !outbox.has_held_mayday(id) {
+                    outbox.owe_mayday(id);
+                }
+            }
+            if !keys.is_empty() {
+                exchange.spare_until = Some(now + FRESH_FOR);
+            }
+            !keys.is_empty()
         });
     }
 
@@ -316,8 +329,9 @@ impl Replicating<'_> {
             self.sign_old_clearings();
             self.clear_by_notices();
             self.review_stray_maydays();
-            let open = self.replica.maydays.open();
-            self.peers.exchanges_mut().for_each(|with| with.outbox.forget_held_maydays(|id| open.contains_key(&id)));
+            // A caller may still owe another crew the clearing.
+            let is_kept = |id: EventId| id.device() == self.me || self.replica.maydays.open().contains_key(&id);
+            self.peers.exchanges_mut().for_each(|with| with.outbox.forget_held_maydays(is_kept));
         }
     }
 }

@@ -3,6 +3,7 @@
 use crate::maydays::{clear, critical, list};
 use crate::support::*;
 use echelon_api::{MaydaysQuery, Reply, Request};
+use echelon_incident::Settings;
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
 fn is_current(cluster: &mut Cluster) -> bool {
@@ -33,4 +34,18 @@ fn a_team_mate_that_misses_one_of_a_device_s_many_clearings_catches_up_in_time()
         let bytes = cluster.air_bytes(MATE).iter().sum::<u64>() - before;
         assert!(count == 64 || bytes < 20_000, "{bytes} B after {count}");
     }
+}
+
+#[test]
+fn with_no_strike_team_and_no_ring_another_crew_gets_all_of_a_caller_s_maydays_and_their_clearings() {
+    const MAYDAYS: u64 = 100;
+    let mut cluster = ready_with("1x1x2x1", Settings { neighbours: false, ..Settings::default() });
+    cluster.kill(STRIKE);
+    cluster.run_for(MINUTE);
+    let ids: Vec<_> = (0..MAYDAYS).map(|_| cluster.at(DEVICE).emit(critical("mayday", "trapped"))).collect();
+    cluster.run_for(MINUTE);
+    assert_eq!([CREW, "d1-s1-c2-u1"].map(|node| list(&mut cluster, node).total), [MAYDAYS; 2]);
+    ids.iter().for_each(|id| _ = clear(&mut cluster, DEVICE, id));
+    cluster.run_for(MINUTE);
+    assert_eq!([CREW, "d1-s1-c2-u1"].map(|node| list(&mut cluster, node).total), [0; 2]);
 }

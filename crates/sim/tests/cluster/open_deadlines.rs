@@ -1,13 +1,11 @@
 //! Deadlines that are still missed. Each test is expected to fail, and none rests on one draw of the losses.
 
-use echelon_incident::Settings;
 use echelon_scenario::{CutDirection, Promise, Scenario};
 use echelon_sim::{Cluster, Options, SECOND, run};
 use rand::SeedableRng;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
-use crate::maydays::{critical, list};
 use crate::support::*;
 
 /// A fault that shows in one run of five gets past them all once in five billion times.
@@ -167,17 +165,4 @@ fn open_devices_on_a_long_detour_show_as_present_after_a_minute() {
             cluster.run_for(5 * SECOND);
         }
     }
-}
-
-#[test]
-#[should_panic(expected = "bug K31")]
-fn open_with_no_strike_team_and_no_ring_another_crew_gets_all_of_a_caller_s_maydays() {
-    const MAYDAYS: u64 = 100;
-    let mut cluster = ready_with("1x1x2x1", Settings { neighbours: false, ..Settings::default() });
-    cluster.kill(STRIKE);
-    cluster.run_for(MINUTE);
-    (0..MAYDAYS).for_each(|_| _ = cluster.at(DEVICE).emit(critical("mayday", "trapped")));
-    cluster.run_for(MINUTE);
-    assert_eq!(list(&mut cluster, CREW).total, MAYDAYS);
-    assert_eq!(list(&mut cluster, "d1-s1-c2-u1").total, MAYDAYS, "bug K31");
 }
