@@ -2,6 +2,7 @@
 
 import json
 import time
+import xml.etree.ElementTree as ET
 from pathlib import Path
 
 from interop.gateway import GatewayCase, number
@@ -41,6 +42,18 @@ class LostCallTest(GatewayCase):
         self.start(DEVICE)
         self.start(CREW)
         self.assertIn("Trapped", eventually(lambda: self.texts(CREW))[0])
+
+    def test_a_lost_mayday_keeps_the_words_that_its_repeat_lacks(self) -> None:
+        handset = self.alone()
+        handset.send(handset.alert("Trapped"))
+        handset.expect_chat("MAYDAY saved")
+        handset.send(handset.alert(at=(39.2, -120.9)))
+        handset.expect_chat("open already")
+        self.lose_disk()
+        self.start_all()
+        [mayday] = eventually(lambda: self.maydays("ic"))
+        self.assertIn("Trapped", mayday["text"])
+        self.assertIn("39.2", f"{mayday['position']} {mayday['text']}")
 
     def test_a_lost_mayday_that_is_cancelled_is_not_raised_again(self) -> None:
         handset = self.lose_call()
@@ -150,6 +163,42 @@ class RestartTest(GatewayCase):
             handset.send(handset.answer(chat, f"{word} {number(chat)}"))
             self.assertIn("NOT SENT YET", remarks(handset.expect_chat("NOT ")))
         self.start(DEVICE)
+        eventually(lambda: self.read("orders", order)["unable"])
+
+    def withdraw(self, handset: Handset, chat: ET.Element) -> None:
+        """An UNABLE waits for the node, and then the radio reboots."""
+        self.stop(DEVICE)
+        handset.send(handset.answer(chat, f"unable {number(chat)}"))
+        handset.expect_chat("NOT SENT YET")
+        self.stop(GATEWAY)
+        self.start(DEVICE)
+
+    def test_an_unable_that_waited_replaces_the_accept_before_it_but_only_once(self) -> None:
+        handset = self.in_contact()
+        order = self.order("evacuate", "ic", "South road")
+        chat = handset.expect_chat("South road")
+        handset.send(handset.answer(chat, f"accept {number(chat)}"))
+        handset.expect_chat("Saved on the radio")
+        self.withdraw(handset, chat)
+        memory = Path(self.memory, "memory-8087.json")
+        backup = memory.read_bytes()
+        self.assertIn("Saved on the radio: UNABLE", self.outcome())
+        eventually(lambda: self.read("orders", order)["unable"])
+
+        self.stop(GATEWAY)
+        self.run_verb("reply", order, "accepted", "--node", DEVICE)
+        memory.write_bytes(backup)
+        self.assertIn("ACCEPTED stands", self.outcome())
+        self.assertEqual(self.read("orders", order, "--node", DEVICE)["unable"], [])
+
+    def test_an_unable_that_waited_replaces_an_earlier_accept_from_another_interface(self) -> None:
+        handset = self.in_contact()
+        order = self.order("evacuate", "ic", "South road")
+        chat = handset.expect_chat("South road")
+        self.run_verb("reply", order, "accepted", "--node", DEVICE)
+        time.sleep(3)  # The gateway reads the answers up to five times a second.
+        self.withdraw(handset, chat)
+        self.assertIn("Saved on the radio: UNABLE", self.outcome())
         eventually(lambda: self.read("orders", order)["unable"])
 
     def test_the_last_of_two_answers_that_waited_is_saved(self) -> None:

@@ -61,6 +61,72 @@ class PositionTest(GatewayCase):
         self.assertIn("being sent now", self.report(tablet, (39.3, -120.9), "h-e"))
         self.assertEqual(self.latitudes(), [39.1, 39.2, 39.3])
 
+    def test_a_restart_of_the_gateway_makes_no_point_placed_by_hand_new(self) -> None:
+        phone, tablet = self.alone(), self.handset("TABLET")
+        phone.send(phone.position((39.2, -120.9), how="h-e"))
+        eventually(self.latitudes)
+        tablet.send(tablet.position(NORTH, how="h-e"))
+        tablet.settle()
+        phone.send(phone.position((39.123456, -120.9), how="h-e"))
+        eventually(lambda: 39.12346 in self.latitudes())
+        before = self.latitudes()
+        self.gateway()
+        phone, tablet = self.handset(), self.handset("TABLET")
+        count = len(self.telemetry())
+        tablet.send(tablet.position(NORTH, how="h-e"))
+        tablet.settle()
+        phone.send(phone.position((39.123456, -120.9), how="h-e"))
+        eventually(lambda: len(self.telemetry()) > count)  # Its battery is saved.
+        self.assertEqual(self.latitudes(), before)
+        phone.settle()
+        self.assertNotIn("POSITION NOT SENT", str(phone.chats()))
+
+    def test_a_point_placed_by_hand_is_saved_again_only_if_the_node_has_lost_it(self) -> None:
+        handset = self.alone()
+
+        def report() -> list[float]:
+            """Returns once a report has had its turn, as its battery shows."""
+            count = len(self.telemetry())
+            eventually(lambda: handset.send(handset.position(how="h-e")) or len(self.telemetry()) > count)
+            return self.latitudes()
+
+        self.assertEqual([report(), report()], [[39.1], [39.1]])
+        self.lose_disk()
+        self.start(DEVICE)
+        self.assertEqual([report(), report()], [[39.1], [39.1]])
+
+    def test_an_alert_that_is_passed_on_gives_the_position_to_no_earlier_caller(self) -> None:
+        gone = self.alone()
+        gone.send(gone.alert())
+        gone.expect_chat("MAYDAY saved")
+        gone.send(gone.cancel())
+        gone.expect_chat("is cancelled")
+        gone.socket.close()
+        engine = self.handset("ENGINE")
+        engine.send(gone.alert("Passed on", NORTH))
+        engine.expect_chat("MAYDAY saved")
+        self.follows(engine, 39.3)
+
+    def test_open_a_newcomer_is_not_taken_for_a_nameless_caller_that_has_left(self) -> None:
+        self.alone()
+        caller = self.nameless("SAW")
+        caller.send(caller.event("b-a-o-tbl", "alert-7"))
+        caller.expect_chat("MAYDAY saved")
+        self.gateway()
+        newcomer, count = self.handset("NEWCOMER"), len(self.telemetry())
+        newcomer.send(newcomer.position(NORTH))
+        eventually(
+            lambda: (
+                newcomer.settle()
+                or "Another handset" in str(newcomer.chats())
+                or len(self.telemetry()) > count
+            )
+        )
+        [mayday] = self.maydays()
+        # Expected to fail, and only here.
+        with self.assertRaisesRegex(AssertionError, "bug 317"):
+            self.assertEqual(mayday["last_position"]["lat"], 39.1, "bug 317")
+
     def test_a_caller_with_no_fix_has_the_position_once_its_fix_returns(self) -> None:
         engine, caller = self.alone(), self.handset("SAW")
         engine.send(engine.position())
@@ -217,6 +283,19 @@ class DoorTest(GatewayCase):
         self.start(DEVICE)
         self.assertRaises((ssl.SSLError, ConnectionError), lost.expect, "nothing")
         self.secure("spare")
+
+    def test_open_a_replacement_radio_keeps_a_revoked_handset_out_of_a_restored_folder(self) -> None:
+        self.start_all()
+        self.revoke_and_restore("tak", "data")
+        self.run_verb("enrol", DEVICE, "--replace")
+        shutil.copytree(self.home / "backup/tak", self.home / "incident/nodes" / DEVICE / "tak")
+        self.start(DEVICE)
+        self.await_contact()
+        self.serve()
+        # Expected to fail, and only here.
+        shut_out = self.assertRaises((ssl.SSLError, ConnectionError), msg="bug T4")
+        with self.assertRaisesRegex(AssertionError, "bug T4"), shut_out:
+            self.secure("lost")
 
     def test_open_a_restored_folder_keeps_a_revoked_handset_out(self) -> None:
         self.make_certificates("lost")

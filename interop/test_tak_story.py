@@ -96,6 +96,8 @@ class StoryTest(GatewayCase):
         saw, engine, tool = App("saw"), App("engine"), Pytak("pytak")
         self.apps = [saw, engine, tool]
         self.standing: dict[str, str] = {}
+        # A call that was lost and raised again has two alerts.
+        self.lost: list[str] = []
         self.reboot_gateway()
         self.issue("Alpha")
         self.issue("Bravo")
@@ -152,6 +154,8 @@ class StoryTest(GatewayCase):
         for unit in UNITS:
             self.stop(unit)
         engine.call()
+        self.lost.append(engine.calls[-1])
+        eventually(lambda: all(self.lost[0] in self.alerts_shown(app, []) for app in self.apps))
         self.lose_disk()
         for node in [DEVICE, *UNITS]:
             self.start(node)
@@ -180,7 +184,7 @@ class StoryTest(GatewayCase):
             cleared = " ".join(chat for chat in app.chats() if "is cleared" in chat)
             self.assertEqual([call for call in live if call in cleared], [], "these are open")
             self.converges(lambda: self.orders_shown(app), list(self.standing))  # noqa: B023
-            self.converges(lambda: self.alerts_shown(app, live), live)  # noqa: B023
+            self.converges(lambda: self.alerts_shown(app, live), sorted(live + self.lost))  # noqa: B023
 
     def converges(self, actual: Callable[[], list[str]], expected: list[str]) -> None:
         with contextlib.suppress(AssertionError):
@@ -208,5 +212,4 @@ class StoryTest(GatewayCase):
                 [shown[event.get("uid")]] = re.findall("<.*?>", remarks(event))
             elif event.get("type") == "b-a-o-can":
                 self.assertNotIn(shown.pop(event.get("uid"), None), live, "an open mayday was called off")
-        # A call that was lost and raised again has two alerts.
-        return sorted(set(shown.values()))
+        return sorted(shown.values())

@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # 317: A caller who reconnects is stuck at the old position
 
@@ -17,12 +17,16 @@ One rule now covers 315, 317 and 320: the position is the caller's while a call 
 `uplink/callers.rs` keeps on disk who made each alert, and corrects it when the connection names itself. If that ends with no name, the caller may be any handset but those that were
 connected when it called.
 
+Still open: a handset that first connects after a nameless caller has gone is taken for it, and moves its mayday. The reverse is a lead from reading the code: a nameless caller whose own
+older connection was still open counts as another handset, unless its alert has the form of uid that ATAK gives it.
+
 ## What failed
 Two histories look the same: a nameless caller that returns with a name, and a nameless caller that is followed by a newcomer. Call signs don't tell them apart, as an alert's is free text.
 Barring every handset would freeze a lone one for as long as its mayday is open.
 
 ## Cost
-A handset that first connects after a nameless caller has gone is taken for it.
+None was found beyond what is open.
 
 ## Test
-`test_a_caller_that_names_itself_late_is_known_on_any_later_connection` in `interop/test_tak_places.py`.
+`test_a_caller_that_names_itself_late_is_known_on_any_later_connection`, and for what is open
+`test_open_a_newcomer_is_not_taken_for_a_nameless_caller_that_has_left`, in `interop/test_tak_places.py`.

@@ -20,7 +20,7 @@ node's orders, maydays and waiting answers, and tells the handsets. Emergencies 
 A file for each node was rejected. The gateway must take a 911 before it knows its node, and one that waited for a dead radio would stay in that radio's file.
 
 ## Cost
-A changed token counts as another node. A memory that has no owner yet is taken to be of the first node that answers. A node that is swapped under a running gateway is not noticed until the gateway restarts.
+A changed token counts as another node. A memory that has no owner yet is taken to be of the first node that answers. A node that was swapped under a running gateway went unnoticed, which is 331.
 
 ## Test
 `test_only_an_emergency_goes_along_when_the_gateway_moves_to_another_radio` in `interop/test_tak_memory.py`.

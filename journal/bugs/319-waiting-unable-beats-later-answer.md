@@ -20,7 +20,7 @@ An UNABLE does not wait for a stale node to hear everyone, so a crew that is cut
 Remembering the answer that stood when the UNABLE came was rejected. The holder may have accepted once more since, or the file may be a backup, and nothing dates the node's answer.
 
 ## Cost
-An UNABLE that was to replace an ACCEPT, and waited through a restart of the gateway, must be given again. It had never been confirmed.
+An UNABLE that was to replace an ACCEPT, and waited through a restart of the gateway, had to be given again. That left a wrong answer at command, and is 330.
 
 ## Test
 `test_an_unable_that_waited_overrides_no_answer_at_the_node` and `test_the_last_of_two_answers_that_waited_is_saved` in `interop/test_tak_memory.py`.

@@ -18,7 +18,7 @@ Each connection's own clock shows how long an event was held up. One that was he
 Refusing everything from an older connection would keep a handset that has two from ever cancelling. The clock that dates chats is no use, as a backlog sets it back.
 
 ## Cost
-None was found.
+None was found. A report that stalled along with the cancel got past this fix, which is 335.
 
 ## Test
 `an_event_that_stalled_is_overtaken_though_the_clock_was_set_back_meanwhile` in `crates/tak`.

@@ -18,7 +18,7 @@ The memory has, for each handset, whether its receiver had a fix or where it los
 Keeping the whole history would write the file at every report.
 
 ## Cost
-A write when a handset loses or regains its fix. A point placed by hand still counts as new once after a restart.
+A write when a handset loses or regains its fix. A point placed by hand still counted as new once after a restart, which is 336.
 
 ## Test
 `test_a_lost_fix_stays_lost` in `interop/test_tak_memory.py`.

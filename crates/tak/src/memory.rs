@@ -1,6 +1,6 @@
 //! Keeps on disk what the gateway owes to handsets and to the node. A disk that fails or stalls stops nothing.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
@@ -13,9 +13,8 @@ use tracing::{info, warn};
 
 use crate::feeds::{Board, Book};
 use crate::files;
-use crate::handover::Owner;
 use crate::handset::{Addressees, Marks, Receptions};
-use crate::node::RETRY;
+use crate::node::{Owner, RETRY};
 use crate::server::Gateway;
 use crate::uplink::{Call, Claim, Queue, SavedReport};
 
@@ -38,6 +37,10 @@ pub struct Kept {
     pub marks: Marks,
     #[serde(default)]
     pub receptions: Receptions,
+    #[serde(default)]
+    pub carrier: Option<String>,
+    #[serde(default)]
+    pub accepted: BTreeSet<String>,
 }
 
 pub struct Memory {
@@ -85,11 +88,14 @@ impl Memory {
         let (mut reports, mut addressees) = (uplink.reports.0.subscribe(), gateway.post.0.subscribe());
         let (mut owner, mut callers) = (self.owner.subscribe(), uplink.callers.0.subscribe());
         let mut receptions = gateway.histories.receptions.subscribe();
+        let (mut carrier, mut accepted) = (uplink.positions.carrier.subscribe(), uplink.accepted.0.subscribe());
         let (mut asked, mut written, mut is_failing) = (self.asked.subscribe(), None, false);
         loop {
             tokio::select! {
                 _ = asked.changed() => {}
                 _ = receptions.changed() => {}
+                _ = carrier.changed() => {}
+                _ = accepted.changed() => {}
                 _ = owner.changed() => {}
                 _ = callers.changed() => {}
                 _ = errands.changed() => {}
@@ -112,6 +118,8 @@ impl Memory {
                 maydays: maydays.borrow_and_update().lasting(),
                 addressees: addressees.borrow_and_update().clone(),
                 receptions: receptions.borrow_and_update().clone(),
+                carrier: carrier.borrow_and_update().clone(),
+                accepted: accepted.borrow_and_update().clone(),
                 // They change only with the errands.
                 marks: gateway.marks.borrow().clone(),
             };

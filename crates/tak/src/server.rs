@@ -15,15 +15,14 @@ use tokio::time::{sleep, timeout};
 use tracing::{Instrument, info, info_span, warn};
 
 use crate::cot::write::Contact;
-use crate::feeds::{Feeds, Reach};
-use crate::handover::{self, Owner};
+use crate::feeds::{Feeds, Reach, publish};
 use crate::handset::{Histories, Marks, Post};
 use crate::memory::{Kept, Memory};
 use crate::node::{Finder, Node, RETRY, ask};
 use crate::places::Places;
 use crate::revocations::Revocations;
 use crate::uplink::Uplink;
-use crate::{Certificates, fingerprint, handset};
+use crate::{Certificates, fingerprint, handover, handset};
 
 const HANDSETS_MAX: usize = 128;
 /// Strangers wait in places of their own, so they can't take those of handsets.
@@ -46,7 +45,7 @@ pub struct Options {
 }
 
 /// What the node is.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub(crate) struct Role {
     pub name: String,
     pub is_device: bool,
@@ -99,13 +98,14 @@ async fn serve(Options { listen, certificates, folder, unit, find_node }: Option
     let name = attempt.as_ref().ok().map(|status| status.node.as_str());
     info!(node = name, listen = %listener.local_addr()?, tls = certificates.is_some(), "running");
 
-    let (memory, Kept { errands, calls, callers, reports, orders, maydays, addressees, marks, receptions, .. }) =
-        Memory::open(folder.as_deref(), listen.port());
+    let (memory, mut kept) = Memory::open(folder.as_deref(), listen.port());
+    let uplink = Uplink::new(&mut kept);
+    let Kept { orders, maydays, addressees, marks, receptions, .. } = kept;
     let gateway = Arc::new(Gateway {
         node,
         role: watch::Sender::new(None),
         feeds: Feeds { orders: watch::Sender::new(orders), maydays: watch::Sender::new(maydays), ..Feeds::default() },
-        uplink: Uplink::new(errands, calls, callers, reports),
+        uplink,
         histories: Histories::new(receptions),
         marks: watch::Sender::new(marks),
         post: Post(watch::Sender::new(addressees)),
@@ -117,8 +117,8 @@ async fn serve(Options { listen, certificates, folder, unit, find_node }: Option
     });
     tokio::select! {
         biased;
-        result = gateway.follow_node(attempt, unit, revocations) => result,
-        _ = async { tokio::join!(gateway.uplink.carry(&gateway), gateway.memory.keep(&gateway), accept(&gateway, listener)) } => Ok(()),
+        result = gateway.follow_nodes(attempt, unit, revocations) => result,
+        _ = async { tokio::join!(gateway.memory.keep(&gateway), accept(&gateway, listener)) } => Ok(()),
     }
 }
 
@@ -184,11 +184,28 @@ impl Gateway {
         Contact { uid: format!("Echelon-{}", fingerprint(&name)), callsign: format!("Echelon {name}") }
     }
 
-    async fn follow_node(
+    async fn follow_nodes(
         &self,
         mut attempt: Result<Status, CallError>,
         unit: Option<String>,
         mut revocations: Revocations,
+    ) -> Result<()> {
+        loop {
+            // Whatever was under way with one node ends before the next is called.
+            attempt = tokio::select! {
+                biased;
+                status = self.node.replaced() => Ok(status),
+                result = self.follow_node(attempt, &unit, &mut revocations) => return result,
+                () = self.uplink.carry(self) => return Ok(()),
+            };
+        }
+    }
+
+    async fn follow_node(
+        &self,
+        mut attempt: Result<Status, CallError>,
+        unit: &Option<String>,
+        revocations: &mut Revocations,
     ) -> Result<()> {
         if let Err(error) = &attempt {
             warn!(%error, "waiting for the node");
@@ -199,16 +216,16 @@ impl Gateway {
                 Ok(status) => break status,
                 Err(_) => sleep(RETRY).await,
             }
-            attempt = first_status(&self.node, &unit).await?;
+            attempt = first_status(&self.node, unit).await?;
         };
-        handover::adopt(self, Owner { name: status.node.clone(), token: self.node.token_fingerprint() });
-        self.role.send_replace(Some(Role { name: status.node.clone(), is_device: status.tier == "device" }));
+        handover::adopt(self);
+        publish(&self.role, Some(Role { name: status.node.clone(), is_device: status.tier == "device" }));
         let exchange = async {
             if let Some(certificates) = self.certificates.as_ref().filter(|_| self.is_device()) {
                 revocations.follow(&self.node, certificates).await;
             }
         };
-        tokio::join!(self.feeds.follow(self, &status, unit), exchange);
+        tokio::join!(self.feeds.follow(self, &status, unit.clone()), exchange, self.uplink.accepted.follow(self));
         Ok(())
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use echelon_api::{Commands, CursorQuery, Maydays, MaydaysQuery, Request};
+use echelon_api::{Commands, CommandsQuery, CursorQuery, Maydays, MaydaysQuery, Request, Stale, StateFilter, Tally};
 use echelon_daemon::CallError;
 
 use crate::node::{Node, ask};
@@ -15,6 +15,7 @@ pub struct Sight {
     pub is_stale: bool,
     /// Whether it is stale for want of units that the node has not heard, as opposed to a failing disk.
     pub lacks_units: bool,
+    pub is_command: bool,
     pub reaches_any: bool,
     pub reaches_command: bool,
     /// A unit on the way to command may be out of reach, with orders and clearings of its own.
@@ -29,7 +30,8 @@ impl Sight {
         let reaches_all_above = reaches_command && status.chain.iter().all(|above| above.in_reach);
         let reaches_any = status.chain.iter().any(|above| above.in_reach);
         require_boot(node, &boot).await?;
-        Ok(Self { boot, is_stale, lacks_units: !unheard.is_empty(), reaches_any, reaches_command, reaches_all_above })
+        let (lacks_units, is_command) = (!unheard.is_empty(), status.tier == "ic");
+        Ok(Self { boot, is_stale, lacks_units, is_command, reaches_any, reaches_command, reaches_all_above })
     }
 
     /// Whether the list has all that the units above have done, but for what is on its way.
@@ -62,6 +64,12 @@ pub async fn commands(node: &Node, request: Request) -> Result<(Commands, Sight)
     let list = ask!(node, request => Commands)?;
     let sight = Sight::of(node, boot, list.stale, &list.unheard).await?;
     Ok((list, sight))
+}
+
+/// The newest orders of any state, among which are the notices that clear maydays.
+pub async fn notices(node: &Node) -> Result<Vec<Tally>, CallError> {
+    let query = CommandsQuery { unit: None, state: Some(StateFilter::All), stale: Some(Stale::Ok) };
+    Ok(ask!(node, Request::Tallies(query) => Tallies)?.tallies)
 }
 
 /// What has become of a mayday that a list lacks.
@@ -102,19 +110,25 @@ impl Listing {
         self.list.maydays.iter().any(|mayday| mayday.id == id)
     }
 
-    /// Of those that it lacks, and that the node can answer for. Only a clearing ends a mayday.
+    /// Of those that it lacks, and that the node can answer for. Only a clearing ends a mayday. Each comes as its id, its caller, and
+    /// the start of the node that last held it.
     pub async fn fates(
         &self,
         node: &Node,
-        ids: impl IntoIterator<Item = &String>,
+        maydays: impl IntoIterator<Item = (&String, &String, &String)>,
     ) -> Result<HashMap<String, Fate>, CallError> {
         let mut fates = HashMap::new();
         let listed: HashSet<_> = self.list.maydays.iter().map(|mayday| &mayday.id).collect();
-        for id in ids.into_iter().filter(|id| !listed.contains(id)) {
+        for (id, caller, seen_in) in maydays.into_iter().filter(|(id, ..)| !listed.contains(id)) {
             let query = MaydaysQuery { id: Some(id.clone()), ..MaydaysQuery::default() };
             let fate = match ask!(node, Request::Maydays(query) => Maydays) {
                 Ok(Maydays { is_cleared: Some(true), .. }) => Fate::Cleared,
                 Ok(Maydays { is_cleared: Some(false), total: 0, .. }) => Fate::Missing,
+                // A node of the release before `id`.
+                Err(CallError::Refused(refusal)) if refusal.message.contains("unknown field `id`") => {
+                    let Some(fate) = self.fate_by_signs(node, id, caller, seen_in).await? else { continue };
+                    fate
+                }
                 Ok(_) | Err(CallError::Refused(_)) => continue,
                 Err(error) => return Err(error),
             };
@@ -124,6 +138,27 @@ impl Listing {
             require_boot(node, &self.sight.boot).await?;
         }
         Ok(fates)
+    }
+
+    /// For a node that can't be asked for a clearing.
+    async fn fate_by_signs(
+        &self,
+        node: &Node,
+        id: &str,
+        caller: &str,
+        seen_in: &str,
+    ) -> Result<Option<Fate>, CallError> {
+        let is_whole = self.list.total <= self.list.maydays.len() as u64;
+        // No caller leaves the view of its own radio or of command, and one start loses no disk.
+        let stays_in_view = caller == node.owner().name || self.sight.is_command;
+        let is_noticed = async || {
+            let is_it = |notice: &Tally| notice.clears.as_deref() == Some(id);
+            notices(node).await.map(|notices| notices.iter().any(is_it))
+        };
+        let is_cleared = (is_whole && stays_in_view && seen_in == self.sight.boot)
+            || self.list.cleared.iter().any(|cleared| cleared.id == id)
+            || is_noticed().await?;
+        Ok(if is_cleared { Some(Fate::Cleared) } else { is_whole.then_some(Fate::Missing) })
     }
 
     /// Whether a mayday that was open in the start `seen_in` is gone from this node's view, and not just on its way back.

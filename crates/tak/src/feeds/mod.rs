@@ -78,14 +78,14 @@ async fn follow_reach(node: &Node, out: &Sender<Reach>) {
 }
 
 /// Wakes the connections only if there is something new.
-fn publish<T: PartialEq>(out: &Sender<T>, value: T) {
+pub fn publish<T: PartialEq>(out: &Sender<T>, value: T) {
     if *out.borrow() != value {
         out.send_replace(value);
     }
 }
 
 /// Waits a while if a read failed.
-async fn or_pause<T>(result: Result<T, CallError>) -> Option<T> {
+pub async fn or_pause<T>(result: Result<T, CallError>) -> Option<T> {
     if let Err(error) = &result {
         debug!(%error, "a read failed");
         sleep(RETRY).await;

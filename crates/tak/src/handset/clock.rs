@@ -8,7 +8,7 @@ use tokio::time::Instant;
 use crate::cot::write::later;
 
 /// Smaller differences are delays, and following them would make times go back and forth.
-const SLACK: SignedDuration = SignedDuration::from_secs(2);
+pub const SLACK: SignedDuration = SignedDuration::from_secs(2);
 /// Events that arrive closer together than this may be a backlog, and say nothing of how a clock runs.
 const TICK: Duration = Duration::from_millis(500);
 

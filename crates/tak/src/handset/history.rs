@@ -19,11 +19,13 @@ const AGE_MAX: SignedDuration = SignedDuration::from_secs(10);
 const BACKLOG_MAX: Duration = Duration::from_secs(30);
 const HANDSETS_KEPT: usize = 1024;
 
-/// What tells a lost fix from a new one. It seldom changes, so it is kept on disk.
+/// What tells a lost fix or a standing point from a new one. It seldom changes, so it is kept on disk.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Reception {
     Good,
     LostAt(Position),
+    /// The last point that counted was placed by hand.
+    PlacedAt(Position),
 }
 
 pub type Receptions = BTreeMap<String, Reception>;
@@ -36,9 +38,10 @@ pub struct Histories {
 
 impl Histories {
     pub fn new(receptions: Receptions) -> Self {
-        let all = receptions
-            .iter()
-            .map(|(uid, &each)| (uid.clone(), History { reception: Some(each), ..History::default() }));
+        let all = receptions.iter().map(|(uid, &each)| {
+            let counted = if let Reception::PlacedAt(point) = each { Some(point) } else { None };
+            (uid.clone(), History { reception: Some(each), counted, ..History::default() })
+        });
         Self { all: Mutex::new(all.collect()), receptions: Sender::new(receptions) }
     }
 
@@ -129,7 +132,7 @@ impl History {
         self.reception = match report.source {
             Source::Receiver => Some(Reception::Good),
             Source::ReceiverEstimate if [Some(Reception::Good), lost].contains(&self.reception) => lost,
-            _ => None,
+            _ => self.reception.filter(|was| matches!(was, Reception::PlacedAt(_))),
         };
         if self.reception == lost || report.source == Source::Nowhere {
             return Err(Trouble::NoFix);
@@ -146,6 +149,9 @@ impl History {
         }
         let is_measured_again = report.source != Source::Hand && start != self.start;
         self.start = start;
+        if report.source != Source::Receiver {
+            self.reception = (report.source == Source::Hand).then_some(Reception::PlacedAt(position));
+        }
         let is_elsewhere = self.counted.replace(position) != Some(position);
         Ok((is_elsewhere || is_measured_again).then_some(position))
     }

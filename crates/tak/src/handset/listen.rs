@@ -155,7 +155,8 @@ impl<'a> Listener<'a> {
                     // It is raised even if a cancel has overtaken it.
                     self.gateway.marks.send_modify(|marks| marks.note(&alert.uid, mark, now));
                     let caller = if is_own { self.claim(&alert, time) } else { None };
-                    self.send(Errand::Raise(Emergency { alert, caller, first_part: first_part.clone() }));
+                    let (first_part, is_passed_on) = (first_part.clone(), !is_own);
+                    self.send(Errand::Raise(Emergency { alert, caller, first_part, is_passed_on }));
                 }
                 Message::Cancel(uids) if uids.iter().any(|uid| self.is_overtaken(uid, mark, now)) => self.post(
                     "NOT CANCELLED: a cancel came late, after a newer emergency. If you need no help, cancel again."

@@ -7,7 +7,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::clock::Clock;
+use super::clock::{Clock, SLACK};
 use crate::fingerprint;
 
 const SUBJECTS_KEPT: usize = 1024;
@@ -22,16 +22,16 @@ pub struct Mark {
     time_ms: Option<i64>,
     #[serde(skip, default = "Instant::now")]
     arrived_at: Instant,
-    /// How long it was held up at least, if earlier events on its connection show that.
+    /// How long it was held up at least, if earlier events on its connection show that, and since when those have agreed.
     #[serde(skip)]
-    delay: Option<Duration>,
+    delay: Option<(Duration, Instant)>,
 }
 
 /// One connection.
 pub struct Line {
     connection: u64,
-    /// By its promptest event. A backlog does not set it back.
-    clock: Option<Clock>,
+    /// By its promptest event. A backlog does not set it back. With when it last leapt ahead, as it does while a backlog drains.
+    clock: Option<(Clock, Instant)>,
 }
 
 impl Line {
@@ -40,12 +40,18 @@ impl Line {
     }
 
     pub fn hear(&mut self, time: Timestamp) {
-        self.clock = self.clock.filter(|clock| clock.now() > time).or(Some(Clock::reading(time)));
+        self.clock = Some(match self.clock {
+            Some((clock, since)) if clock.now() > time => (clock, since),
+            Some((clock, since)) if clock.agrees(time) => (Clock::reading(time), since),
+            _ => (Clock::reading(time), Instant::now()),
+        });
     }
 
     pub fn mark(&self, time: Option<Timestamp>) -> Mark {
-        let delay =
-            self.clock.zip(time).map(|(clock, time)| clock.now().duration_since(time).try_into().unwrap_or_default());
+        let delay = self
+            .clock
+            .zip(time)
+            .map(|((clock, since), time)| (clock.now().duration_since(time).try_into().unwrap_or_default(), since));
         Mark {
             connection: self.connection,
             time_ms: time.map(Timestamp::as_millisecond),
@@ -63,8 +69,14 @@ impl Mark {
             // The clock may have been set back between the two, so a later date alone proves nothing.
             Some((own, other_ms)) if self.connection < other.connection => {
                 let gap = self.arrived_at - other.arrived_at;
-                let is_in_the_future = || Duration::from_millis(own.abs_diff(other_ms)) > gap;
-                own <= other_ms || self.delay.map_or_else(is_in_the_future, |delay| delay > gap)
+                let is_of_one_clock =
+                    Duration::from_millis(own.abs_diff(other_ms)).abs_diff(gap) <= SLACK.unsigned_abs();
+                own <= other_ms
+                    || match self.delay {
+                        Some((delay, since)) if since <= other.arrived_at || delay > gap => delay > gap,
+                        // What it is measured against may have stalled along with it.
+                        _ => !is_of_one_clock,
+                    }
             }
             // Dates say nothing if the clock has been set back since.
             Some((own, other_ms)) => own < other_ms && other_ms <= now.as_millisecond(),
@@ -110,6 +122,31 @@ mod tests {
             // A report had stalled ahead of it.
             has_spoken.then(|| old.hear(at(1_001)));
             assert!(marks.is_overtaken("alert", old.mark(Some(at(1_002))), at(1_001)), "{set_back} {has_spoken}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn events_that_stalled_together_do_not_vouch_for_each_other() {
+        let at = |second| Timestamp::from_second(second).unwrap();
+        let pass = |seconds| tokio::time::advance(Duration::from_secs(seconds));
+        // The old connection's report and cancel are dated 1,000 and 1,001. Only in the last row were they prompt.
+        for (earlier, alert, gap, is_overtaken) in [
+            (None, 890, 2, true),
+            (None, 890, 300, true),
+            (None, 995, 60, true),
+            (Some(900), 890, 10, true),
+            (None, 990, 11, false),
+        ] {
+            let (mut marks, mut old) = (Marks::default(), Line::new(1));
+            earlier.inspect(|&second| old.hear(at(second)));
+            marks.note("alert", Line::new(2).mark(Some(at(alert))), at(0));
+            pass(gap).await;
+            old.hear(at(1_000));
+            assert_eq!(
+                marks.is_overtaken("alert", old.mark(Some(at(1_001))), at(1_000)),
+                is_overtaken,
+                "{alert} {gap}"
+            );
         }
     }
 

@@ -1,38 +1,110 @@
 //! Saves a handset's answers to orders.
 
-use echelon_api::{Answer, ApiError, Command, ErrorCode, NewAnswer, Request, RollCallQuery};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use echelon_api::{
+    Answer, ApiError, Command, CommandsQuery, CursorQuery, ErrorCode, NewAnswer, Request, RollCallQuery, Stale, Tally,
+};
 use echelon_daemon::CallError;
+use tokio::sync::watch::Sender;
+use tokio::time::sleep;
 
 use super::errands::Attempt;
-use crate::node::ask;
+use crate::feeds::{or_pause, publish};
+use crate::node::{HOLD_S, ask};
+use crate::server::Gateway;
 use crate::words;
 
+/// The revisions change with every position, so they are not read more often than this.
+const PAUSE: Duration = Duration::from_millis(200);
+
+/// The orders that the device was last known to have accepted, through whichever interface. Nothing dates the node's answer, so
+/// only this shows that an UNABLE on the gateway's disk was given after it.
+pub struct Accepted(pub Sender<BTreeSet<String>>);
+
+impl Accepted {
+    pub async fn follow(&self, gateway: &Gateway) {
+        let (mut seen, mut after) = (None, None);
+        while gateway.is_device() {
+            let query = CursorQuery { after: after.take(), wait: Some(HOLD_S) };
+            let revisions = ask!(gateway.node, Request::Revisions(query) => Revisions);
+            let Some(revisions) = or_pause(revisions).await else { continue };
+            let revision = Some((revisions.boot, revisions.roll_calls));
+            if revision == seen || or_pause(self.read(gateway).await).await == Some(true) {
+                (seen, after) = (revision, Some(revisions.next));
+            }
+            sleep(PAUSE).await;
+        }
+    }
+
+    /// Returns false if the gateway saved an answer meanwhile, which the list may lack.
+    async fn read(&self, gateway: &Gateway) -> Result<bool, CallError> {
+        let changes = self.0.subscribe();
+        let query = CommandsQuery { unit: None, state: None, stale: Some(Stale::Ok) };
+        let tallies = ask!(gateway.node, Request::Tallies(query) => Tallies)?.tallies;
+        if changes.has_changed().unwrap_or(true) {
+            return Ok(false);
+        }
+        let mut known = self.0.borrow().clone();
+        known.retain(|id| gateway.feeds.orders.borrow().find(id).is_some());
+        for Tally { command, accepted, unable, .. } in tallies {
+            if accepted > 0 {
+                known.insert(command.id);
+            } else if unable > 0 {
+                known.remove(&command.id);
+            }
+        }
+        publish(&self.0, known);
+        Ok(true)
+    }
+}
+
 pub async fn save(order: &Command, reply: Answer, attempt: &Attempt<'_>) -> Result<(), CallError> {
-    let (node, id, number) = (&attempt.gateway.node, order.id.clone(), words::number(order));
-    // Nothing dates the node's answer. It may have been given while the gateway was down, or after a backup of the gateway's disk.
-    if attempt.waiting.is_from_disk {
-        if attempt.gateway.uplink.errands.is_followed(attempt.waiting) {
+    let (gateway, waiting, number) = (attempt.gateway, attempt.waiting, words::number(order));
+    let (own, other) = if reply == Answer::Accepted { ("ACCEPT", "UNABLE") } else { ("UNABLE", "ACCEPTED") };
+    let refuse = || {
+        attempt.say(format!(
+            "NOT SENT: your {own} for order {number} waited through a restart, and {other} stands. Answer again."
+        ));
+        Ok(())
+    };
+    // The node's answer may have been given while the gateway was down, or after a backup of the gateway's disk.
+    if waiting.is_from_disk {
+        if gateway.uplink.errands.is_followed(waiting) {
             return Ok(());
         }
-        let query = RollCallQuery { names: Some(true), ..RollCallQuery::default() };
-        let roll_call = ask!(node, Request::RollCall { id: id.clone(), query } => RollCall)?;
-        let (own, other, those_who_differ) = match reply {
-            Answer::Accepted => ("ACCEPT", "UNABLE", roll_call.unable),
-            Answer::Unable => ("UNABLE", "ACCEPTED", roll_call.accepted_names.unwrap_or_default()),
-        };
-        if those_who_differ.contains(&attempt.device) {
-            attempt.say(format!(
-                "NOT SENT: your {own} for order {number} waited through a restart, and {other} stands. Answer again."
-            ));
-            return Ok(());
+        let (differs, is_stale) = differs_at_node(order, reply, attempt).await?;
+        // That ACCEPT may have been given once more since, but command must not count on a crew that may be unable.
+        if differs && !(reply == Answer::Unable && waiting.follows_accept) {
+            return refuse();
         }
         // A radio that is cut off may stay stale, and those in reach must hear an UNABLE.
-        if roll_call.stale && reply == Answer::Accepted {
+        if is_stale && reply == Answer::Accepted {
             return Err(CallError::Refused(ApiError::new(ErrorCode::CatchingUp, "the radio has yet to catch up")));
         }
     }
-    node.call(Request::Answer { id, answer: NewAnswer { reply }, key: Some(attempt.waiting.key.clone()) }).await?;
+    let (id, key) = (order.id.clone(), Some(waiting.key.clone()));
+    gateway.node.call(Request::Answer { id, answer: NewAnswer { reply }, key }).await?;
+    // Its key saves nothing if it was saved before, and has been replaced.
+    if waiting.is_from_disk && differs_at_node(order, reply, attempt).await?.0 {
+        return refuse();
+    }
+    gateway.uplink.accepted.0.send_modify(|accepted| {
+        _ = if reply == Answer::Accepted { accepted.insert(order.id.clone()) } else { accepted.remove(&order.id) }
+    });
     let word = if reply == Answer::Accepted { "ACCEPTED" } else { "UNABLE" };
     attempt.say(format!("Saved on the radio: {word} for order {number}."));
     Ok(())
+}
+
+/// Whether the other answer stands, and whether that read is stale.
+async fn differs_at_node(order: &Command, reply: Answer, attempt: &Attempt<'_>) -> Result<(bool, bool), CallError> {
+    let query = RollCallQuery { names: Some(true), ..RollCallQuery::default() };
+    let roll_call = ask!(attempt.gateway.node, Request::RollCall { id: order.id.clone(), query } => RollCall)?;
+    let those_who_differ = match reply {
+        Answer::Accepted => roll_call.unable,
+        Answer::Unable => roll_call.accepted_names.unwrap_or_default(),
+    };
+    Ok((those_who_differ.contains(&attempt.device), roll_call.stale))
 }

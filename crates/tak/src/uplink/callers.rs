@@ -46,7 +46,7 @@ impl Callers {
         self.0.borrow().iter().any(|claim| claim.alert == alert)
     }
 
-    /// While the mayday of this alert is open. An alert that was only passed on, or is for a casualty, gives nothing.
+    /// For an alert that a handset has made itself, while that call is open. The claim outlasts the call.
     pub fn right_of(&self, handset: &String, alert: &str) -> Option<Right> {
         self.0.borrow().iter().find(|claim| claim.alert == alert).map(|claim| match &claim.caller {
             Caller::Named(uid) if uid == handset => Right::Sole,

@@ -6,19 +6,20 @@
 
 use std::time::Duration;
 
-use echelon_api::{CommandsQuery, Position, Request, Stale, StateFilter};
+use echelon_api::Position;
 use echelon_daemon::CallError;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch::Sender;
 use tokio::time::{Instant, sleep};
 
 use super::{Emergency, Errand};
+use crate::cot::Alert;
 use crate::feeds::End;
 use crate::handset::Notes;
 use crate::moment::Moment;
-use crate::node::{RETRY, ask};
+use crate::node::RETRY;
 use crate::server::Gateway;
-use crate::sight::{Fate, Listing, Sight};
+use crate::sight::{self, Fate, Listing, Sight};
 
 const OVER_KEPT: usize = 256;
 /// Twice the time in which a clearing reaches a radio that is in contact.
@@ -50,6 +51,9 @@ pub struct Call {
     /// Only an older memory has it. `Callers` takes it over.
     #[serde(skip_serializing)]
     pub caller: Option<String>,
+    /// Whether no handset of this device has made it itself.
+    #[serde(default)]
+    pub is_passed_on: bool,
     /// The alert that raised it, while it is open.
     pub first: Option<Heard>,
     /// The last start of the node that is known to hold it as open.
@@ -63,6 +67,20 @@ pub struct Call {
 impl Call {
     pub fn end(&mut self, state: State) {
         (self.state, self.first) = (state, None);
+    }
+
+    /// What raises it again: the words that were confirmed, at the newest point.
+    fn take_alert(&mut self) -> Option<Heard> {
+        let mut heard = match (self.first.take(), self.repeat.take().map(|repeat| repeat.alert)) {
+            (Some(first), Some(mut repeat)) if repeat.emergency.alert.position.is_some() => {
+                repeat.emergency.alert = Alert { position: repeat.emergency.alert.position, ..first.emergency.alert };
+                repeat
+            }
+            (Some(first), Some(Heard { handset, notes, .. })) => Heard { handset, notes, ..first },
+            (first, repeat) => first.or(repeat)?,
+        };
+        (heard.emergency.alert.uid, heard.emergency.is_passed_on) = (self.uid.clone(), self.is_passed_on);
+        Some(heard)
     }
 }
 
@@ -132,9 +150,14 @@ impl Calls {
             || (call.state == State::Lost && !states.is_empty() && !states.contains(&State::Open))
     }
 
-    /// The uids of the alerts whose maydays are open.
-    pub fn open_alerts(&self) -> Vec<String> {
-        self.0.borrow().iter().filter(|call| call.state == State::Open).map(|call| call.uid.clone()).collect()
+    /// The uids of the alerts whose maydays are open, but not those that were only passed on.
+    pub fn own_open_alerts(&self) -> Vec<String> {
+        self.0
+            .borrow()
+            .iter()
+            .filter(|call| call.state == State::Open && !call.is_passed_on)
+            .map(|call| call.uid.clone())
+            .collect()
     }
 
     pub fn put(&self, call: Call) {
@@ -166,14 +189,11 @@ impl Calls {
     async fn review(&self, gateway: &Gateway, calls: Vec<Call>, contact: &mut Contact) -> Result<(), CallError> {
         let device = gateway.node_name();
         let own = Listing::of_unit(&gateway.node, &device).await?;
-        let fates = own.fates(&gateway.node, calls.iter().map(|call| &call.id)).await?;
+        let fates = own.fates(&gateway.node, calls.iter().map(|call| (&call.id, &device, &call.boot))).await?;
         let has_caught_up = contact.has_lasted(&own.sight);
         let is_in_question = |call: &Call| call.repeat.is_some() && !own.has(&call.id);
         let notices = match calls.iter().any(is_in_question) {
-            true => {
-                let query = CommandsQuery { unit: None, state: Some(StateFilter::All), stale: Some(Stale::Ok) };
-                ask!(gateway.node, Request::Tallies(query) => Tallies).map(|all| all.tallies).unwrap_or_default()
-            }
+            true => sight::notices(&gateway.node).await.unwrap_or_default(),
             false => Vec::new(),
         };
         let mut due = Vec::new();
@@ -198,8 +218,7 @@ impl Calls {
             if is_open && is_over {
                 call.end(State::Cleared);
             } else if is_open && fate == Some(&Fate::Missing) && has_caught_up && !is_called_off {
-                let (repeat, first) = (call.repeat.take().map(|repeat| repeat.alert), call.first.take());
-                due.extend(repeat.or(first));
+                due.extend(call.take_alert());
                 call.end(State::Lost);
                 gateway.feeds.maydays.send_modify(|board| board.end(&call.id, End::OutOfView));
             }

@@ -34,6 +34,9 @@ pub struct Emergency {
     pub caller: Option<String>,
     /// The uid under which its first part was raised, if it stalled on its way.
     pub first_part: Option<String>,
+    /// Whether it is another handset's or a casualty's. It then gives no one the device's position.
+    #[serde(default)]
+    pub is_passed_on: bool,
 }
 
 impl Emergency {
@@ -91,6 +94,7 @@ impl Emergency {
         calls.put(Call {
             serial: waiting.serial,
             point,
+            is_passed_on: call.is_passed_on && self.is_passed_on,
             repeat: Some(Repeat::new(self.heard(attempt))),
             ..call.clone()
         });
@@ -203,6 +207,7 @@ impl Emergency {
             serial,
             point,
             caller: None,
+            is_passed_on: self.is_passed_on,
             first: Some(self.heard(attempt)),
             boot: sight.boot.clone(),
             has_had_contact: sight.reaches_command,

@@ -86,6 +86,9 @@ pub struct Waiting {
     /// Whether it has been sent again while it waited, and whether from another place.
     pub is_repeated: bool,
     pub has_moved: bool,
+    /// For an answer, whether an ACCEPT of its order stood when it came, or may have.
+    #[serde(default)]
+    pub follows_accept: bool,
     #[serde(skip)]
     pub notes: Notes,
     #[serde(default)]
@@ -174,7 +177,12 @@ impl Errands {
     ) {
         let heard_at = earlier.unwrap_or_else(Moment::now);
         self.0.send_modify(|Queue { waiting: queue, count }| {
-            if matches!(errand, Errand::Answer(..)) {
+            let mut follows_accept = false;
+            if let Errand::Answer(order, _) = &errand {
+                follows_accept = gateway.uplink.accepted.0.borrow().contains(&order.id)
+                    || queue.iter().filter(|earlier| earlier.errand.is_related(&errand)).any(|earlier| {
+                        earlier.follows_accept || matches!(earlier.errand, Errand::Answer(_, Answer::Accepted))
+                    });
                 // One from the disk may wait for the radio to catch up, and this one replaces it.
                 queue.retain(|earlier| !(earlier.is_from_disk && earlier.errand.is_related(&errand)));
             }
@@ -200,6 +208,7 @@ impl Errands {
                         handset,
                         is_repeated: false,
                         has_moved: false,
+                        follows_accept,
                         notes,
                         heard_at,
                         is_late: earlier.is_some(),

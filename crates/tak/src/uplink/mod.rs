@@ -8,7 +8,7 @@ mod errands;
 mod positions;
 mod reports;
 
-use std::collections::VecDeque;
+use std::mem::take;
 
 use echelon_api::{Position, TEXT_BYTES_MAX};
 use tokio::sync::watch::Sender;
@@ -20,6 +20,7 @@ pub use errands::{Errand, Queue};
 pub use positions::{Fix, Refusal, Sample};
 pub use reports::SavedReport;
 
+use crate::memory::Kept;
 use crate::server::Gateway;
 
 pub struct Uplink {
@@ -28,11 +29,14 @@ pub struct Uplink {
     pub calls: calls::Calls,
     pub callers: callers::Callers,
     pub reports: reports::Reports,
+    pub accepted: answers::Accepted,
 }
 
 impl Uplink {
-    pub fn new(errands: Queue, calls: Vec<Call>, claims: VecDeque<Claim>, reports: Vec<SavedReport>) -> Self {
-        let callers = callers::Callers(Sender::new(claims));
+    /// Takes its part of the memory.
+    pub fn new(kept: &mut Kept) -> Self {
+        let (errands, calls) = (take(&mut kept.errands), take(&mut kept.calls));
+        let callers = callers::Callers(Sender::new(take(&mut kept.callers)));
         // A memory from before there were claims names the callers in its calls and errands.
         let named = calls.iter().map(|call| (&call.uid, &call.caller));
         for (alert, caller) in named.chain(errands.emergencies().map(|each| (&each.alert.uid, &each.caller))) {
@@ -42,10 +46,11 @@ impl Uplink {
         }
         Self {
             callers,
-            positions: positions::Positions::default(),
+            positions: positions::Positions::new(kept.carrier.take()),
             errands: errands::Errands(Sender::new(errands)),
             calls: calls::Calls(Sender::new(calls)),
-            reports: reports::Reports(Sender::new(reports)),
+            reports: reports::Reports(Sender::new(take(&mut kept.reports))),
+            accepted: answers::Accepted(Sender::new(take(&mut kept.accepted))),
         }
     }
 
@@ -55,8 +60,9 @@ impl Uplink {
 
     /// The right is with whoever called last, of those whose emergencies wait or whose maydays are open.
     pub fn right_of(&self, handset: &String) -> Right {
-        let waiting = self.errands.0.borrow().emergencies().map(|each| each.alert.uid.clone()).collect();
-        let alerts = [self.calls.open_alerts(), waiting].concat();
+        let queue = self.errands.0.borrow();
+        let waiting = queue.emergencies().filter(|each| !each.is_passed_on).map(|each| each.alert.uid.clone());
+        let alerts = [self.calls.own_open_alerts(), waiting.collect()].concat();
         alerts.iter().rev().find_map(|alert| self.callers.right_of(handset, alert)).unwrap_or(Right::Equal)
     }
 }

@@ -2,20 +2,25 @@
 
 use std::time::Duration;
 
-use echelon_api::{ErrorCode, EventClass, NewEvent, Position, Request};
+use echelon_api::{ErrorCode, EventClass, NewEvent, Position, Request, Stale, UnitQuery};
+use echelon_daemon::CallError;
 use tokio::sync::watch::Sender;
 use tokio::time::{Instant, sleep};
 use tracing::{debug, warn};
 
 use super::Right;
+use crate::feeds::publish;
 use crate::handset::Notes;
-use crate::node::{Node, code};
+use crate::node::{Node, ask, code};
 use crate::places::SILENCE_MAX;
+use crate::sight;
 
 /// The radios are sized for one event a second from each device.
 const REPORT_GAP: Duration = Duration::from_secs(1);
 /// A position does not wait longer for the node: saved late, it would look fresher than it is.
 const WAIT_MAX: Duration = Duration::from_secs(2);
+/// The node rounds a position to this.
+const STEP_DEGREES: f64 = 1e-5;
 
 #[derive(Clone, Copy)]
 pub enum Fix {
@@ -38,15 +43,6 @@ pub enum Refusal {
     Outdated,
 }
 
-/// A device is in one place, so one handset speaks for it. Once that has lost its fix, left or fallen silent, another takes
-/// over with a new fix.
-struct Carrier {
-    uid: String,
-    notes: Notes,
-    /// When it sent its last report, if that had a fix and was not a standing point.
-    fixed_at: Option<Instant>,
-}
-
 /// Only the newest of each waits.
 #[derive(Default)]
 struct Unsaved {
@@ -58,13 +54,21 @@ struct Unsaved {
 
 #[derive(Default)]
 pub struct Positions {
-    carrier: Sender<Option<Carrier>>,
+    /// A device is in one place, so one handset speaks for it. Once that has lost its fix, left or fallen silent, another takes
+    /// over with a new fix.
+    pub carrier: Sender<Option<String>>,
+    /// The carrier's connection, and when it sent its last report, if that had a fix and was not a standing point.
+    fixed: Sender<Option<(Notes, Instant)>>,
     unsaved: Sender<Unsaved>,
-    /// The last position that the node confirmed.
-    saved: Sender<Option<Position>>,
+    /// The last position that the node confirmed, with the start of the node that did. The next may have lost it with its disk.
+    saved: Sender<Option<(Position, String)>>,
 }
 
 impl Positions {
+    pub fn new(carrier: Option<String>) -> Self {
+        Self { carrier: Sender::new(carrier), ..Self::default() }
+    }
+
     pub fn report(
         &self,
         uid: &str,
@@ -73,9 +77,7 @@ impl Positions {
         notes: &Notes,
     ) -> Result<(), Refusal> {
         let is_held =
-            self.carrier.borrow().as_ref().is_some_and(|carrier| {
-                carrier.uid != uid && carrier.fixed_at.is_some_and(|at| at.elapsed() < SILENCE_MAX)
-            });
+            !self.is_carrier(uid) && self.fixed.borrow().as_ref().is_some_and(|(_, at)| at.elapsed() < SILENCE_MAX);
         if right == Right::None || (right == Right::Equal && is_held) {
             return Err(Refusal::Taken);
         }
@@ -111,30 +113,47 @@ impl Positions {
     }
 
     fn set_carrier(&self, uid: &str, notes: &Notes, has_fix: bool) {
-        let fixed_at = has_fix.then(Instant::now);
-        self.carrier.send_replace(Some(Carrier { uid: uid.to_owned(), notes: notes.clone(), fixed_at }));
+        publish(&self.carrier, Some(uid.to_owned()));
+        self.fixed.send_replace(has_fix.then(|| (notes.clone(), Instant::now())));
     }
 
     pub fn is_carrier(&self, uid: &str) -> bool {
-        self.carrier.borrow().as_ref().is_some_and(|carrier| carrier.uid == uid)
+        self.carrier.borrow().as_deref() == Some(uid)
     }
 
     /// The connection with these notes has ended.
     pub fn leave(&self, notes: &Notes) {
-        self.carrier.send_modify(|carrier| {
-            carrier
-                .iter_mut()
-                .filter(|carrier| carrier.notes.is_same(notes))
-                .for_each(|carrier| carrier.fixed_at = None)
-        });
+        self.fixed.send_modify(|fixed| _ = fixed.take_if(|(carriers, _)| carriers.is_same(notes)));
+    }
+
+    /// Whether this start of the node has had the point. One that does not answer is taken to be as it was.
+    async fn is_saved(&self, node: &Node, point: Position) -> bool {
+        let saved_in = self.saved.borrow().clone().filter(|(at, _)| *at == point).map(|(_, boot)| boot);
+        let inquiry = async {
+            let boot = sight::boot(node).await?;
+            if saved_in.as_ref() != Some(&boot) {
+                let query = UnitQuery { unit: Some(node.owner().name), stale: Some(Stale::Ok) };
+                let mut held = ask!(node, Request::Positions(query) => Positions)?.features.into_iter();
+                let is_it = |[lon, lat]: [f64; 2]| (lat - point.lat).abs().max((lon - point.lon).abs()) < STEP_DEGREES;
+                if !held.any(|feature| is_it(feature.geometry.coordinates)) {
+                    return Ok(false);
+                }
+                self.saved.send_replace(Some((point, boot)));
+            }
+            Ok::<_, CallError>(true)
+        };
+        inquiry.await.unwrap_or(saved_in.is_some())
     }
 
     pub async fn carry(&self, node: &Node) {
         let (mut changes, mut takes_battery) = (self.unsaved.subscribe(), true);
         while changes.wait_for(|unsaved| unsaved.position.is_some() || unsaved.battery_pct.is_some()).await.is_ok() {
             let Unsaved { mut position, is_new, battery_pct } = self.unsaved.send_replace(Unsaved::default());
-            if let Some((.., notes)) = position.take_if(|(at, ..)| !is_new && *self.saved.borrow() == Some(*at)) {
+            if let Some((at, _, notes)) = position.as_ref().filter(|_| !is_new)
+                && self.is_saved(node, *at).await
+            {
                 notes.position(Ok(()));
+                position = None;
             }
             if let Some((.., notes)) = position.take_if(|(_, at, _)| at.elapsed() > WAIT_MAX) {
                 notes.position(Err("the radio was too slow to take it.".into()));
@@ -157,8 +176,9 @@ impl Positions {
                 takes_battery = saved.is_err();
             }
             let saved = saved.map(drop).inspect_err(|error| debug!(%error, "a position was not saved"));
-            if at.is_some() {
-                self.saved.send_replace(at.filter(|_| saved.is_ok()));
+            if let Some(at) = at {
+                let boot = if saved.is_ok() { sight::boot(node).await.ok() } else { None };
+                self.saved.send_replace(boot.map(|boot| (at, boot)));
             }
             position.inspect(|(.., notes)| notes.position(saved.map_err(|error| format!("{error}."))));
             sleep(REPORT_GAP).await;
