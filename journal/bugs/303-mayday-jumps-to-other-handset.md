@@ -27,6 +27,10 @@ No fix in the gateway alone is possible. One handset that calls, moves and calls
 must follow the move. Raising the second call with its point in the text draws it at the first caller. Clearing and raising again would tell command of a clearing
 that no one meant. The mark that a mayday does not follow its radio would change the event on the wire, on disk and in the checker, and that has not been attempted.
 
+A mark in the event's `kind` would need no new format, and was ruled out on paper. The node takes any event's point for the device's (`Snapshot::observe`), so the second call would still
+move the first mayday until its caller gave a new fix. The marked mayday would also stay where it was raised while its caller walks. A whole fix needs a location for each caller beside that of
+each device, in `replica/maydays.rs`, on the wire and on disk.
+
 ## Cost
 The other handsets' positions are not carried while the mayday is open, even if the caller's certificate is revoked. They are
 told.
