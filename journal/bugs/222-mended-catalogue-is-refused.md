@@ -13,25 +13,26 @@ So the mayday was on its disk, and could not leave. `5f514d1` starts.
 The fix of 208 saved the catalogue with the first batch, though no neighbour had accepted it, and refused any other from then on.
 
 ## Fix
-A link comes up only between equal catalogues, so the disk now records how many of its entries a link has vouched for. An edit of those is refused as before.
-Values under any other entry are the node's own and have never left it, so a start converts them by name, in one batch (`disk/conversion.rs`). That covers a wrong order, a missing
-or extra entry and a wrong resolution as well as a wrong name.
+A link comes up only between equal catalogues, so the disk now records how many of its entries it had while it reached `ic`. An edit of those is refused as before.
+Values under any other entry have been seen only by nodes with the same mistake, so a start converts them by name, in one batch (`disk/conversion.rs`). That covers a wrong order, a missing
+or extra entry and a wrong resolution.
 
-A name that is gone passes its values to the one new name that respells it. That is a guess, and it is logged. It allows two slips before the unit, or one
-letter added, dropped or swapped within it, so `wind_khp` becomes `wind_kph` and `wind_mph` does not. Any other value is left out of its event. Its row is kept
-as it was in the table `l`, since the new catalogue may be the wrong one, and the value returns if its name does before a link has come up.
+A value whose name is gone, as a misspelt one is, is left out of its event, and the start logs the name. The event itself leaves. Its row is kept as it was in the table `l`,
+since the new catalogue may be the wrong one, and the value returns if its name does before the node has reached `ic`.
 
-A disk of an older release takes no catalogue as its own until it has linked, since its values are under one that is not known. Until then it behaves as `5f514d1` did.
+A disk of an older release takes no catalogue as its own until it has reached `ic`, since its values are under one that is not known. Until then it behaves as `5f514d1` did.
 
 ## What failed
-These were judged on paper.
+A model that tested the first version from outside broke two of its rules. The rest were judged on paper.
 
+- Passing a name's values to a new name that looked like a respelling. It turned `co_ppm` into `co2_ppm`, and metres into kilometres. No rule can tell a slip from another quantity.
+- Taking any link as proof. A crew and its radio that shared a misspelt file vouched for each other, and were both locked out.
 - Saving the catalogue only once a link has come up. A radio that saved under a wrong order of entries would then have its values relabelled, which is bug 208.
 - Accepting a rename in place and nothing else. A wrong order or resolution would still lock a mayday in.
 - Refusing when a name is gone. A radio with one entry too many could then never start under the right file.
 
 ## Cost
-Three bytes in the row `L`, which is written once more at a disk's first link. A conversion reads all of the disk's events. The node depends on `strsim`, which the command line already used.
+Three bytes in the row `L`, which is written once more when a disk first reaches `ic`. A conversion reads all of the disk's events. A reading under a misspelt name never reaches anyone.
 
 ## Test
 The last four tests of `catalogues`, and `a_mayday_that_was_saved_under_a_misspelt_catalogue_leaves_once_that_is_mended` in `crates/cli/tests/radio.rs`, on real processes.

@@ -13,14 +13,18 @@ then showed the first place as current, also as the mayday's `last_position`.
 The fix of 213 made a lost track again with its true counts, but from only its telemetry and its last critical event. Of two snapshots with the same counts the greater wins, so the made-up one won about half the time.
 
 ## Fix
-All the events that are left are replayed (`disk/rebuilding.rs`), and a value is kept only if it is proved to be the newest. A gap in the numbers drops what came before it. A device puts its two classes of event
-in order by its own times, and any other node keeps a value only if both orders give it. A snapshot that lacks a value is the lesser, so any true copy replaces it.
+All the events that are left are replayed (`disk/rebuilding.rs`), and the snapshot is made again only if that proves its values. A device puts its two classes of event in order by its own times. Any other node
+trusts its times to 5 s within one of its starts, and the values must be the same in every order that those allow. No event may be missing. Otherwise the track counts nothing, and a neighbour's copy refills it.
+
+A device whose own history has a gap keeps the counts if a position came after the gap, as it may have the only copy of that. It then keeps no readings, and so gives way to a true copy with the same counts.
 
 ## What failed
-Claiming one event too few, so as to lose every tie, was ruled out on paper. If the radio has the only copy, its last event would never leave.
+- Keeping the counts and leaving out each value that was in doubt. This was the first fix. A model that tested it from outside gave a crew the only copy of a radio's last report. The empty snapshot then had
+  the most events, replaced every ancestor's, and erased the caller from the map.
+- Claiming one event too few, so as to lose every tie, was ruled out on paper. If the radio has the only copy, its last event would never leave.
 
 ## Cost
-If no true copy is left and events are missing too, the start has no readings, and no position unless one came after the gap. The salvage has then logged a loss.
+If the only copy of the last events can't be put in order or has a gap, the position stays the last that another node has, and their telemetry is not counted. The salvage has then logged a loss.
 
 ## Test
-`a_track_that_is_made_again_never_beats_the_true_one`, in `crates/sim/tests/salvage.rs`.
+`a_track_that_is_made_again_never_beats_the_true_one` and `a_track_that_is_made_again_from_the_only_copy_erases_no_position`, in `crates/sim/tests/salvage.rs`.

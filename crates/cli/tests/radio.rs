@@ -98,21 +98,33 @@ fn both_ends_log_that_their_catalogues_differ() {
 
 #[test]
 fn a_mayday_that_was_saved_under_a_misspelt_catalogue_leaves_once_that_is_mended() {
-    let incident = Incident::new();
-    let path = incident.folder(DEVICE).path().join("settings.toml");
-    let right = fs::read_to_string(&path).unwrap();
-    fs::remove_file(&path).and_then(|()| fs::write(&path, right.replace("wind_kph", "wind_khp"))).unwrap();
-    let nodes = Running::pair(&incident, ["127.0.0.1"; 2]);
-    incident.ok(&format!("emit --critical --reading wind_khp=80 --node {DEVICE}"));
-    raise_mayday(&incident);
-    drop(nodes);
-    [CREW, DEVICE].iter().for_each(|name| fs::remove_file(incident.folder(name).data().join("bound.toml")).unwrap());
+    for misspelt in [&[DEVICE][..], &[DEVICE, CREW]] {
+        let incident = Incident::new();
+        let right = fs::read_to_string(incident.path("incident/settings.toml")).unwrap();
+        let put = |settings: &str| {
+            for path in misspelt.iter().map(|name| incident.folder(name).path().join("settings.toml")) {
+                fs::remove_file(&path).and_then(|()| fs::write(&path, settings)).unwrap();
+            }
+        };
+        put(&right.replace("wind_kph", "wind_khp"));
+        let nodes = Running::pair(&incident, ["127.0.0.1"; 2]);
+        incident.ok(&format!("emit --kind mayday --reading wind_khp=80 --reading altitude_m=900 --node {DEVICE}"));
+        if misspelt.contains(&CREW) {
+            incident.until(&format!("maydays --node {CREW}"), |list| list["total"] == 1);
+        }
+        drop(nodes);
+        for name in [CREW, DEVICE] {
+            fs::remove_file(incident.folder(name).data().join("bound.toml")).unwrap();
+        }
 
-    fs::write(&path, right).unwrap();
-    let [_crew, device] = Running::pair(&incident, ["127.0.0.1"; 2]);
-    device.line_with("wind_khp is now wind_kph");
-    incident.until(&format!("maydays --node {CREW}"), |list| list["total"] == 1);
-    eventually(|| incident.ok(&format!("events --node {CREW}")).contains("wind_kph=80").then_some(()));
+        put(&right);
+        let [_crew, device] = Running::pair(&incident, ["127.0.0.1"; 2]);
+        assert!(device.line_with("converted by name").contains("wind_khp"));
+        incident.until(&format!("maydays --node {CREW}"), |list| list["total"] == 1);
+        let events =
+            eventually(|| Some(incident.ok(&format!("events --node {CREW}"))).filter(|all| all.contains("mayday")));
+        assert!(events.contains("altitude_m=900") && !events.contains("wind"), "{events}");
+    }
 }
 
 #[test]

@@ -106,10 +106,13 @@ impl Boot {
         commit: impl FnOnce(&[Write]) -> Result<(), StoreError>,
     ) -> Result<(), CopyError> {
         let conversion = echelon_node::convert_catalogue(&self.incident, &self.credentials, reader);
-        let Conversion { writes, notes } = conversion.map_err(StartError::from)?;
+        let Conversion { writes, set_aside } = conversion.map_err(StartError::from)?;
         if !writes.is_empty() {
             commit(&writes)?;
-            warn!(renamed = notes.join("; "), "the catalogue has changed; saved values have been converted by name");
+            warn!(
+                set_aside = Vec::from_iter(set_aside).join(", "),
+                "the catalogue has changed; saved values have been converted by name"
+            );
         }
         Ok(())
     }

@@ -136,6 +136,29 @@ fn a_track_that_is_made_again_never_beats_the_true_one() {
 }
 
 #[test]
+fn a_track_that_is_made_again_from_the_only_copy_erases_no_position() {
+    // Events that are far apart can be put in order. Otherwise the others keep what they have.
+    for (apart, latitude) in [(20 * SECOND, 39.3), (SECOND, 39.2)] {
+        let mut cluster = Cluster::ready("1x1x1x1", 1);
+        cluster.at(DEVICE).emit(NewEvent::mayday("trapped".to_owned(), fix(39.1).position));
+        cluster.at(DEVICE).emit(fix(39.2));
+        cluster.run_for(MINUTE);
+        cluster.cut(CREW);
+        cluster.at(DEVICE).emit(NewEvent { class: EventClass::Critical, ..fix(39.25) });
+        cluster.run_for(apart);
+        cluster.at(DEVICE).emit(fix(39.3));
+        cluster.run_for(20 * SECOND);
+        [DEVICE, CREW].into_iter().for_each(|name| cluster.kill(name));
+        cluster.heal();
+        let mut image = cluster.disk(CREW);
+        image.retain(|key, _| key[0] != b'T');
+        let mut crew = Guest::start(&cluster, CREW, cluster.id(CREW), mended(&cluster, CREW, image), 0).unwrap();
+        crew.run_for(&mut cluster, 2 * MINUTE);
+        assert_eq!([crew.latitude(DEVICE), cluster.at("ic").latitude(DEVICE)], [Some(latitude); 2], "{apart}");
+    }
+}
+
+#[test]
 fn a_start_whose_track_is_lost_keeps_its_place_among_the_others() {
     let mayday = || NewEvent::mayday("trapped".to_owned(), fix(39.3).position);
     // The first start reports from 39.0 and the second from 39.3, out of range.

@@ -137,3 +137,11 @@ fn a_salvage_without_room_keeps_the_idempotency_key_of_an_order() {
     assert_eq!(salvaged(data.path(), Keep::Everything).len(), 1);
     assert_eq!(salvaged(data.path(), Keep::Vital).len(), 1);
 }
+
+#[test]
+fn a_device_s_salvage_without_room_keeps_the_order_of_its_starts() {
+    let data = TempDir::new().unwrap();
+    // A track, a start and a chunk of history.
+    open(data.path()).0.commit(&[b"T", b"B", b"h"].map(|key| Write::Put { key: key.into(), value: vec![1] })).unwrap();
+    assert_eq!(Vec::from_iter(salvaged(data.path(), Keep::Vital).into_iter().map(|(key, _)| key)), [b"B", b"T"]);
+}

@@ -15,13 +15,13 @@ use crate::{Disk, DiskError, StartError, Write};
 /// Each entry as words, which have all that gives a value its meaning. The capabilities, and then the readings.
 pub(super) type Entries = (Vec<String>, Vec<String>);
 
-/// What neighbours have vouched for. A link comes up only between nodes that have the same catalogue.
+/// What is known to be the incident's own. A link comes up only between nodes that have the same catalogue, so a path to `ic` shows it.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Accepted {
     /// How many of the first entries.
     pub(super) capabilities: u32,
     pub(super) readings: u32,
-    /// Whether a link has come up under this very catalogue.
+    /// Whether `ic` has been reached under this very catalogue.
     pub(super) has_linked: bool,
 }
 
@@ -99,7 +99,7 @@ impl Saver {
         Ok(())
     }
 
-    /// A link has come up.
+    /// A frame has come, and `ic` is in reach.
     pub fn catalogue_was_accepted(&mut self, now: Time, catalogue: &Catalogue) {
         let all = Accepted::all_of(catalogue);
         if self.accepted.replace(all) != Some(all) {

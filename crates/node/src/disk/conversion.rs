@@ -1,9 +1,9 @@
-//! Carries a node's own values over to a mended catalogue.
+//! Carries a node's values over to a mended catalogue.
 //!
-//! A node whose catalogue is wrong can't link, but it takes events, and those must leave once it is put right. No other node
-//! has seen a value under an entry that no neighbour has accepted, so such values can be given new places by their names.
+//! A node whose catalogue is wrong can't reach `ic`, but it takes events, and those must leave once it is put right. Only nodes with
+//! the same mistake have seen those values, so each can give them new places by their names.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use echelon_crdt::{Card, Incarnation, Sample, Track, TrackId, Values};
 use echelon_incident::layout::{self, Decode, Encode};
@@ -23,11 +23,11 @@ type Original = (Entries, Vec<u8>, Vec<u8>);
 pub struct Conversion {
     /// The batch to write before the node starts.
     pub writes: Vec<Write>,
-    /// What became of each entry whose values have not kept their name, for the log.
-    pub notes: Vec<String>,
+    /// The entries that have values for which the new catalogue has no place.
+    pub set_aside: BTreeSet<String>,
 }
 
-/// It has no writes unless the catalogue has changed, and only in entries that no neighbour had accepted.
+/// It has no writes unless the catalogue has changed, and only in entries under which the node has never reached `ic`.
 pub fn convert_catalogue(
     incident: &Incident,
     credentials: &Credentials,
@@ -44,7 +44,7 @@ pub fn convert_catalogue(
     }
     let is_extended = present.0.starts_with(&saved.0) && present.1.starts_with(&saved.1);
     let mut converting = Converting { disk, saved, new, accepted, done: Conversion::default() };
-    if is_extended && (accepted.has_linked || converting.originals()?.is_empty()) {
+    if is_extended && (accepted.has_linked || converting.keys(Table::Originals)?.is_empty()) {
         return Ok(Conversion::default());
     }
     converting.convert()?;
@@ -61,9 +61,15 @@ struct Converting<'a> {
 
 impl Converting<'_> {
     fn convert(&mut self) -> Result<(), DiskError> {
-        self.done.writes = self.originals()?.into_iter().map(|key| Write::Delete { key }).collect();
+        // Summaries come again from the units that make them.
+        let dropped = [self.keys(Table::Originals)?, self.keys(Table::Summaries)?].concat();
+        self.done.writes = dropped.into_iter().map(|key| Write::Delete { key }).collect();
         self.table(Table::Criticals, |map, (_, event): &mut (Incarnation, Sample)| map.readings(&mut event.readings))?;
-        self.table(Table::Maydays, |map, (_, _, call, _): &mut OpenRow| map.readings(&mut call.event.readings))?;
+        self.table(Table::Maydays, |map, (_, _, call, _): &mut OpenRow| {
+            let signed = call.event.readings.clone();
+            map.readings(&mut call.event.readings);
+            call.witness.take_if(|_| call.event.readings != signed);
+        })?;
         self.table(Table::History, |map, (_, chunk): &mut (Incarnation, Vec<Logged>)| {
             for entry in chunk {
                 map.readings(&mut entry.sample.readings);
@@ -84,9 +90,9 @@ impl Converting<'_> {
         Ok(())
     }
 
-    fn originals(&self) -> Result<Vec<Vec<u8>>, DiskError> {
+    fn keys(&self, table: Table) -> Result<Vec<Vec<u8>>, DiskError> {
         let mut keys = Vec::new();
-        self.disk.scan(&Table::Originals.key(&[]), &[Table::Originals as u8 + 1], &mut |key, _| {
+        self.disk.scan(&table.key(&[]), &[table as u8 + 1], &mut |key, _| {
             keys.push(key.to_vec());
             true
         })?;
@@ -116,7 +122,7 @@ impl Converting<'_> {
             let Ok(mut row) = decode::<T>(source) else { return true };
             let (older, unconverted) = (original.map(|_| parse_entries(under)), layout::to_bytes::<Stored>(&row));
             let old = older.as_ref().unwrap_or(&saved);
-            let mut mapping = Mapping { old, new: self.new, notes: &mut self.done.notes, has_lost: false };
+            let mut mapping = Mapping { old, new: self.new, set_aside: &mut self.done.set_aside, has_lost: false };
             convert(&mut mapping, &mut row);
             let value = layout::to_bytes::<Stored>(&row);
             if mapping.has_lost {
@@ -133,45 +139,24 @@ impl Converting<'_> {
 struct Mapping<'a> {
     old: &'a Catalogue,
     new: &'a Catalogue,
-    notes: &'a mut Vec<String>,
+    set_aside: &'a mut BTreeSet<String>,
     has_lost: bool,
 }
 
-/// A name ends in its unit, and one letter for another there may be another unit, as `mph` is to `kph`.
-fn is_respelling(old: &str, new: &str) -> bool {
-    let (old, new) = (old.to_lowercase(), new.to_lowercase());
-    let [old_unit, new_unit] = [&old, &new].map(|name| name.rsplit_once('_').map_or("", |(_, unit)| unit));
-    let distance = strsim::osa_distance(&old, &new);
-    let replaces_a_letter = old.len() == new.len() && strsim::levenshtein(&old, &new) == 1;
-    if old_unit == new_unit { distance <= 2 } else { distance == 1 && !replaces_a_letter }
-}
-
 impl Mapping<'_> {
-    fn note(&mut self, note: String) {
-        if !self.notes.contains(&note) {
-            self.notes.push(note);
-        }
-    }
-
-    /// The entry of the same name, or else the one new entry that respells it.
+    /// Only the very same name will do, as `co_ppm` is not `co2_ppm`.
     fn place(&mut self, place: u8, names: fn(&Catalogue) -> Vec<&str>) -> Option<u8> {
-        let (old, new) = (names(self.old), names(self.new));
-        let name = *old.get(usize::from(place))?;
-        if let Some(same) = new.iter().position(|&other| other == name) {
-            return Some(same as u8);
+        let name = *names(self.old).get(usize::from(place))?;
+        let same = names(self.new).iter().position(|&other| other == name);
+        if same.is_none() {
+            self.set_aside(name);
         }
-        let is_heir = |&index: &usize| !old.contains(&new[index]) && is_respelling(name, new[index]);
-        if let [heir] = Vec::from_iter((0..new.len()).filter(is_heir))[..] {
-            self.note(format!("{name} is now {}", new[heir]));
-            return Some(heir as u8);
-        }
-        self.set_aside(name);
-        None
+        same.map(|place| place as u8)
     }
 
     fn set_aside(&mut self, name: &str) {
         self.has_lost = true;
-        self.note(format!("values of {name} are set aside, as the catalogue has no place for them"));
+        self.set_aside.insert(name.to_owned());
     }
 
     fn capabilities(&mut self, values: &mut Values) {

@@ -37,6 +37,11 @@ impl Write {
                 .is_some_and(|reply| matches!(reply, Reply::Emitted(_) | Reply::Cleared(_)) && !is_of_telemetry(&reply))
     }
 
+    /// Whether it is the tally of one start of a device, or the record of one start of this node.
+    pub fn is_of_a_start(&self) -> bool {
+        self.puts_in([Table::Tracks, Table::Starts]) == Some(true)
+    }
+
     /// What it keeps for an idempotency key.
     fn reply(&self) -> Option<Reply> {
         let Self::Put { key, value } = self else { return None };

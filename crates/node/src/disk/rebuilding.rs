@@ -1,11 +1,11 @@
 //! Makes a track again from the events that a salvage has kept.
 //!
-//! Two snapshots with the same counts are taken to be the same, and the greater wins if they are not. So a value that can't be
-//! proved the newest is left out. What lacks a value is the lesser, and gives way to any true copy.
+//! Two snapshots with the same counts are taken to be the same, and the greater wins if they are not. One with
+//! more events wins whatever it holds. So a snapshot is made again only if its values are proved, and is otherwise left to the neighbours.
 
 use std::collections::BTreeMap;
 
-use echelon_crdt::{Sample, Snapshot, Track, TrackId, Values};
+use echelon_crdt::{Incarnation, SECOND, Snapshot, Time, Track, TrackId, Values};
 use echelon_incident::NodeId;
 
 use super::schema::{Counts, Logged, Meta, Table, get};
@@ -32,56 +32,54 @@ pub fn rank_own_starts(disk: &dyn Disk, me: NodeId, tracks: &mut BTreeMap<TrackI
     }
 }
 
+/// How much the times of two events may be out against each other, if one start of a relay dated both.
+const TIME_ERROR: Time = 5 * SECOND;
+
+/// An event, with the start that saved it.
+type Saved = (Incarnation, Logged);
+
 /// The events that follow a snapshot, with each class in the order of its numbers.
 pub struct Later<'a> {
-    pub telemetry: &'a [Logged],
-    pub criticals: &'a [(u32, Sample)],
-}
-
-#[derive(Clone, Copy)]
-enum Step<'a> {
-    Telemetry(&'a Logged),
-    Critical(&'a (u32, Sample)),
+    pub telemetry: &'a [Saved],
+    pub criticals: &'a [Saved],
 }
 
 impl Later<'_> {
-    /// Only a device's own times tell the order of its two classes. Elsewhere a value must be the same in either order.
-    pub fn rebuild(&self, saved: &Snapshot, is_own: bool) -> Snapshot {
-        let (telemetry, criticals) =
-            (self.telemetry.iter().map(Step::Telemetry), self.criticals.iter().map(Step::Critical));
-        let at = |step: &Step| match step {
-            Step::Telemetry(entry) => entry.sample.at,
-            Step::Critical((_, event)) => event.at,
+    /// The two classes are put in order by their times, as far as those can be trusted. The values must be the same either way.
+    pub fn rebuild(&self, saved: &Snapshot, is_own: bool) -> Option<Snapshot> {
+        let error = if is_own { 0 } else { TIME_ERROR };
+        let is_critical_first = |(by, telemetry): &Saved, (critical_by, critical): &Saved| {
+            let lead = telemetry.sample.at?.checked_sub(critical.sample.at?).filter(|_| by == critical_by)?;
+            // A range may end long after its time.
+            (lead >= error || (lead <= -error && telemetry.folded.is_none())).then_some(lead > 0)
         };
-        let mut orders: [Vec<Step>; 2] =
-            [telemetry.clone().chain(criticals.clone()).collect(), criticals.chain(telemetry).collect()];
-        for steps in orders.iter_mut().filter(|steps| is_own && steps.iter().all(|step| at(step).is_some())) {
-            steps.sort_by_key(at);
+        let [(one, is_whole), (other, _)] = [false, true].map(|guess| {
+            self.replay(saved, |telemetry, critical| is_critical_first(telemetry, critical).unwrap_or(guess))
+        });
+        let point = |snapshot: &Snapshot| snapshot.fix.map(|fix| fix.point);
+        if (point(&one), &one.readings) != (point(&other), &other.readings) {
+            return None;
         }
-        let [mut one, other] = orders.map(|steps| replay(saved, &steps));
-        one.fix = one.fix.filter(|fix| Some(fix.point) == other.fix.map(|fix| fix.point));
-        if one.readings != other.readings {
-            one.readings = Values::default();
-        }
-        one
+        // A device may have the only copy of its newest position. Without readings, it is the lesser of two with its counts.
+        let is_placed = is_own && one.fix.is_some();
+        if is_whole { Some(one) } else { is_placed.then(|| Snapshot { readings: Values::default(), ..one }) }
     }
-}
 
-fn replay(saved: &Snapshot, steps: &[Step]) -> Snapshot {
-    let (mut snapshot, mut has_all_readings) = (saved.clone(), true);
-    for step in steps {
-        let (count, number, sample, is_range) = match step {
-            Step::Telemetry(entry) => (&mut snapshot.telemetry, entry.last, &entry.sample, entry.folded.is_some()),
-            Step::Critical((number, event)) => (&mut snapshot.criticals, *number, event, false),
-        };
-        let follows = count.checked_add(1) == Some(number);
-        *count = number.max(*count);
-        // A range has the newest of everything. After a gap, any value that came before may have been replaced.
-        if is_range || !follows {
-            (snapshot.fix, snapshot.readings, has_all_readings) = (None, Values::default(), is_range);
+    /// Also says whether no event was missing.
+    fn replay(&self, saved: &Snapshot, is_critical_next: impl Fn(&Saved, &Saved) -> bool) -> (Snapshot, bool) {
+        let (mut snapshot, mut is_whole) = (saved.clone(), true);
+        let [mut telemetry, mut criticals] = [self.telemetry, self.criticals].map(|events| events.iter().peekable());
+        loop {
+            let critical = criticals
+                .next_if(|critical| telemetry.peek().is_none_or(|telemetry| is_critical_next(telemetry, critical)));
+            let count = if critical.is_some() { &mut snapshot.criticals } else { &mut snapshot.telemetry };
+            let Some((_, entry)) = critical.or_else(|| telemetry.next()) else { return (snapshot, is_whole) };
+            let follows = std::mem::replace(count, entry.last).checked_add(1) == Some(entry.last);
+            // A range has the newest of everything. After a gap, any value that came before may have been replaced.
+            if entry.folded.is_some() || !follows {
+                (snapshot.fix, snapshot.readings, is_whole) = (None, Values::default(), entry.folded.is_some());
+            }
+            snapshot.observe(&entry.sample);
         }
-        snapshot.observe(sample);
     }
-    // Some of the readings may be greater than all of them.
-    Snapshot { readings: if has_all_readings { snapshot.readings } else { Values::default() }, ..snapshot }
 }

@@ -157,9 +157,9 @@ impl Mending<'_> {
             saved.extend(is_sound.then_some(row));
             is_sound
         })?;
-        let (mut tracks, mut later) = (saved.clone(), BTreeMap::<TrackId, Vec<Logged>>::new());
+        let (mut tracks, mut later) = (saved.clone(), BTreeMap::<TrackId, Vec<(Incarnation, Logged)>>::new());
         let catalogue = &incident.settings.catalogue;
-        self.keep(Table::History, |_, (_, chunk): (Incarnation, Vec<Logged>)| {
+        self.keep(Table::History, |_, (by, chunk): (Incarnation, Vec<Logged>)| {
             let fits = |entry: &Logged| entry.sample.readings.fits(catalogue.readings.len());
             for entry in chunk.into_iter().filter(|entry| sound::logged(&incident.tree, entry) && fits(entry)) {
                 let track = tracks.entry(entry.track).or_default();
@@ -169,8 +169,8 @@ impl Mending<'_> {
                     track.worst.join(&badness(catalogue, &entry.sample.readings));
                 }
                 let known = later.get(&entry.track).and_then(|later| later.last());
-                if entry.last > known.map_or(track.snapshot.telemetry, |known| known.last) {
-                    later.entry(entry.track).or_default().push(entry);
+                if entry.last > known.map_or(track.snapshot.telemetry, |(_, known)| known.last) {
+                    later.entry(entry.track).or_default().push((by, entry));
                 }
             }
             true
@@ -183,8 +183,11 @@ impl Mending<'_> {
             if !telemetry.is_empty() || !saved.contains_key(id) {
                 let read = |number| get::<(Incarnation, Sample)>(self.disk, &critical_key(id.event(number))).ok()?;
                 let numbers = track.criticals.iter().filter(|&number| number > track.snapshot.criticals);
-                let criticals = &Vec::from_iter(numbers.filter_map(|number| Some((number, read(number)?.1))));
-                track.snapshot = Later { telemetry, criticals }.rebuild(&track.snapshot, id.device == me);
+                let logged = |number| read(number).map(|(by, event)| (by, Logged::whole(*id, number, event)));
+                let criticals = &Vec::from_iter(numbers.filter_map(logged));
+                if let Some(snapshot) = (Later { telemetry, criticals }).rebuild(&track.snapshot, id.device == me) {
+                    track.snapshot = snapshot;
+                }
             }
             if saved.get(id) != Some(track) {
                 self.writes.push(put(Row::Track(*id).key(), &(id, &*track)));

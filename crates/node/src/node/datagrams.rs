@@ -22,7 +22,9 @@ impl Node {
                 }
                 // Only now is the link shown as up.
                 self.changes.extend(is_first.then_some(Change::Link));
-                self.saver.catalogue_was_accepted(self.now, &self.incident.settings.catalogue);
+                if self.replica.reach().contains(self.incident.tree.command().0) {
+                    self.saver.catalogue_was_accepted(self.now, &self.incident.settings.catalogue);
+                }
                 self.receive_frame(peer, frame);
             }
             Incoming::Opened(peer) => self.open_exchange(peer),

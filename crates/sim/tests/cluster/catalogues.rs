@@ -110,9 +110,7 @@ fn assert_shows(radio: &mut Solo, readings: &[(&str, f64)]) {
 #[test]
 fn a_radio_that_could_not_link_keeps_its_values_by_name_under_the_right_catalogue() {
     let cluster = Cluster::ready("1x1x1x1", 1);
-    let mistakes: [(Edit, &str); 5] = [
-        (|catalogue| catalogue.readings[4].name = "wind_khp".into(), "wind_khp"),
-        (|catalogue| catalogue.readings[4].name = "wnid_kph".into(), "wnid_kph"),
+    let mistakes: [(Edit, &str); 3] = [
         (|catalogue| catalogue.readings[4].resolution = 2.0, "wind_kph"),
         (|catalogue| catalogue.readings.reverse(), "wind_kph"),
         (|catalogue| _ = catalogue.readings.remove(1), "wind_kph"),
@@ -130,8 +128,11 @@ fn a_radio_that_could_not_link_keeps_its_values_by_name_under_the_right_catalogu
 #[test]
 fn a_value_whose_name_is_gone_is_not_relabelled_and_returns_with_its_name() {
     let (cluster, readings) = (Cluster::ready("1x1x1x1", 1), [("humidity_pct", 9.0), ("wind_kph", 80.0)]);
-    let mistakes: [Edit; 2] =
-        [|catalogue| catalogue.readings[4].name = "wind_mph".into(), |catalogue| catalogue.readings.truncate(4)];
+    let mistakes: [Edit; 3] = [
+        |catalogue| catalogue.readings[4].name = "wind2_kph".into(),
+        |catalogue| catalogue.readings[4].name = "wind_mph".into(),
+        |catalogue| catalogue.readings.truncate(4),
+    ];
     for mistake in mistakes {
         let image = saved_under(&cluster, Image::new(), |_| (), &readings);
         let mut wrong = start_node_under(&cluster, DEVICE, image, mistake).unwrap();

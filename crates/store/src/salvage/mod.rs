@@ -19,7 +19,7 @@ const BATCH_ROWS: usize = 1_024;
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Keep {
     Everything,
-    /// All but telemetry, and the other rows that are not [`Write::is_vital`].
+    /// All but telemetry, and the other rows that are not [`Write::is_vital`]. A device keeps its starts too.
     Vital,
     /// Only the rows that are [`Write::is_last_resort`].
     LastResort,
@@ -45,7 +45,9 @@ impl Salvage {
         let (mut store, reader) = Store::open_folder(&folder, load, None)?;
         let mut batch = Vec::new();
         pages.each_row(|row, is_current| {
-            let is_wanted = keep == Keep::Everything || (keep == Keep::Vital && row.is_vital());
+            // A device's starts are few, and no one else may have the order of the last.
+            let is_vital = || row.is_vital() || (matches!(load, Load::Device) && row.is_of_a_start());
+            let is_wanted = keep == Keep::Everything || (keep == Keep::Vital && is_vital());
             if row.is_last_resort() || (is_current && is_wanted) {
                 batch.push(row);
             }
