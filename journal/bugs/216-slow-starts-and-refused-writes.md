@@ -30,7 +30,7 @@ just written, on 32 shared cores:
 What is left is the reading of the tracks, which still grows with the season. With catching up on top, such a start can miss the 60 s. K21 is open.
 
 For K10, a write is refused only if the commit that wipes it out has been synced. Otherwise the answer is the new error `outcome_unknown`, which the clients treat like a lost reply.
-A sync that fails for want of room still counts as a refusal.
+That holds too for a file system that finds only at a sync that it is full. It replaces an expected failure which wanted the write gone, as no program can make a disk forget what it has written while every sync fails.
 
 ## What failed
 - K20: saving each device's folded past, so that a start reads one row for it, is the next step. It changes the records and the compaction, and was not built.

@@ -20,7 +20,7 @@ pub enum StoreError {
     #[error("{0}; check that the disk has room and can be written")]
     Disk(String),
     /// No read or restart will find the batch. But the disk may have it, and a power cut before the next commit would bring it back.
-    #[error("{0}; check the disk")]
+    #[error("{0}")]
     Unsure(String),
 }
 

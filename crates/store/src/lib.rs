@@ -52,6 +52,8 @@ pub struct Store {
     log: Option<File>,
     witness: Option<Witness>,
     is_untidy: bool,
+    /// Whether a try of the present commit has failed at its sync, and has not been wiped out for certain.
+    may_keep_batch: bool,
     reserve: Option<Reserve>,
     audit: Option<Audit>,
     is_suspect: Arc<AtomicBool>,
@@ -121,7 +123,22 @@ impl Store {
         let commits_lost = last.filter(is_behind).map_or(0, |last| last.seal.commits.abs_diff(seal.commits));
         let reader = Reader { db: format::connect(&path, load)?, is_suspect: is_suspect.clone() };
         let (log, witness, reserve) = (None, None, None);
-        Ok((Self { db, path, seal, commits_lost, log, witness, is_untidy: false, reserve, audit, is_suspect }, reader))
+        Ok((
+            Self {
+                db,
+                path,
+                seal,
+                commits_lost,
+                log,
+                witness,
+                is_untidy: false,
+                may_keep_batch: false,
+                reserve,
+                audit,
+                is_suspect,
+            },
+            reader,
+        ))
     }
 
     /// How many of its last commits the store was found to lack, with nothing of them left to salvage. What it has is
@@ -136,6 +153,16 @@ impl Store {
     /// On a full disk, a batch with a row that [is vital](Write::is_vital) takes room from the reserve. Others are refused
     /// until the reserve is whole again.
     pub fn commit(&mut self, batch: &[Write]) -> Result<(), StoreError> {
+        self.may_keep_batch = false;
+        self.try_commit(batch).map_err(|error| match error {
+            StoreError::Damaged(_) => error,
+            _ if self.may_keep_batch => StoreError::Unsure(error.to_string()),
+            _ => error,
+        })
+    }
+
+    /// Gives the cause of a failure, even if the disk may have kept the batch.
+    fn try_commit(&mut self, batch: &[Write]) -> Result<(), StoreError> {
         let is_vital = batch.iter().any(Write::is_vital);
         if !is_vital && !self.refill_reserve() {
             return Err(StoreError::Full);
@@ -195,12 +222,10 @@ impl Store {
                 error.sqlite_error().is_some_and(|error| error.extended_code.get() == ffi::SQLITE_IOERR_FSYNC);
             // The whole batch is then in the log, where a restart would find it. The next commit goes to the same
             // place, so one that changes nothing wipes it out. If its own sync fails too, that may not reach the disk.
-            let may_be_kept = is_unsynced && format::stamp(&self.db).is_err();
-            match (is_full, may_be_kept) {
-                (true, _) => StoreError::Full,
-                (_, true) => StoreError::Unsure(error.to_string()),
-                _ => error.into(),
+            if is_unsynced {
+                self.may_keep_batch = format::stamp(&self.db).is_err();
             }
+            if is_full { StoreError::Full } else { error.into() }
         })?;
         Ok(())
     }

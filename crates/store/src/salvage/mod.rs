@@ -51,9 +51,9 @@ impl Salvage {
             if row.is_last_resort() || (is_current && is_wanted) {
                 batch.push(row);
             }
-            if batch.len() == BATCH_ROWS { store.commit(&std::mem::take(&mut batch)) } else { Ok(()) }
+            if batch.len() == BATCH_ROWS { store.try_commit(&std::mem::take(&mut batch)) } else { Ok(()) }
         })?;
-        store.commit(&batch)?;
+        store.try_commit(&batch)?;
         let is_whole = last.is_some_and(|last| last.seal.total == store.seal.total);
         Ok((Self { data: data.to_owned(), store, is_whole }, reader))
     }
@@ -64,7 +64,7 @@ impl Salvage {
     }
 
     pub fn commit(&mut self, batch: &[Write]) -> Result<(), StoreError> {
-        self.store.commit(batch)
+        self.store.try_commit(batch)
     }
 
     /// Puts the new store in the place of the damaged one, and says where that went. Drop the reader first.
