@@ -63,6 +63,9 @@ pub struct Status {
     pub tier: String,
     pub parent: Option<String>,
     pub state: NodeState,
+    /// Covers the incident's keys, its tree and its catalogue. Only nodes that have the same one can link.
+    #[serde(default)]
+    pub fingerprint: String,
     /// The units above this node, from its parent to `ic`.
     #[serde(default)]
     pub chain: Vec<Superior>,

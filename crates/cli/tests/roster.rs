@@ -151,5 +151,21 @@ fn radios_are_added_replaced_and_revoked_while_the_incident_runs() {
     assert!(NodeFolder::open(&incident.path(&format!("incident/retired/1/{MATE}"))).is_ok());
     incident.start(MATE);
     incident.ok("revoke E-12");
+    incident.refused(enrol, "has been revoked since");
     assert!(incident.ok("order notice ic all-here --wait --timeout 120").contains("4 of 4"));
+}
+
+#[test]
+fn no_radio_is_replaced_by_one_whose_catalogue_would_keep_it_from_linking() {
+    let incident = Incident::whole();
+    let path = incident.path("incident/settings.toml");
+    let settings = fs::read_to_string(&path).unwrap();
+    // The nodes' own copies are links to this file.
+    fs::remove_file(&path).unwrap();
+    fs::write(&path, settings.replace("\"medic\"", "\"nurse\"")).unwrap();
+    let enrol = format!("enrol {DEVICE} --replace --out spare");
+    incident.refused(&enrol, "another catalogue");
+    assert!(incident.ok("order notice ic all-here --wait").contains("4 of 4"));
+    fs::write(&path, settings).unwrap();
+    incident.ok(&enrol);
 }

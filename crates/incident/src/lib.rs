@@ -63,6 +63,11 @@ impl Incident {
         self.keys.issued(&self.tree, credentials) && credentials.enrolment.as_deref().map_or(is_listed, is_enrolled)
     }
 
+    /// The start of [`Self::fingerprint`], for clients.
+    pub fn fingerprint_text(&self) -> String {
+        blake3::Hash::from(self.fingerprint()).to_hex()[..16].to_owned()
+    }
+
     /// Covers all that two nodes must agree on to understand each other's frames. It is worked out once, as it
     /// reads the whole tree and a simulator's nodes share one incident.
     pub fn fingerprint(&self) -> [u8; 32] {

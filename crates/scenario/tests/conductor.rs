@@ -57,6 +57,7 @@ impl StandIns {
         let mut outcomes = Vec::new();
         let reply = match request.clone() {
             Request::Status => Reply::Status(Status {
+                fingerprint: String::new(),
                 maybe_crew: None,
                 maybe_capabilities: None,
                 cannot_save: false,

@@ -415,6 +415,7 @@ impl Model {
             tier: tier.name().into(),
             parent: parent.map(|parent| self.tree.name(parent)),
             state: NodeState::Ready,
+            fingerprint: String::new(),
             chain: Vec::new(),
             links: Vec::new(),
             counters: BTreeMap::new(),

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use echelon_api::{NewDevice, Request, Revocation, Revoked};
+use echelon_api::{NewDevice, Request, Revocation, Revoked, UnitQuery};
 use echelon_daemon::folder::SpareFolder;
 use echelon_incident::name;
 
@@ -52,8 +52,23 @@ pub fn enrol(args: EnrolArgs) -> Result<()> {
     let spare = SpareFolder::prepare(&args.session.target.dir, &device, args.out.as_deref(), keyed)
         .with_context(|| format!("{device:?} was not enrolled, as its folder can't be made"))?;
     let enrolled = match spare.first_result() {
-        Some(enrolled) => enrolled,
-        None => call!(session, Request::Enrol { device: new, key: args.key.key } => Enrolled)?,
+        Some(enrolled) => {
+            let roster = call!(session, Request::Roster(UnitQuery::default()) => Roster)?;
+            anyhow::ensure!(
+                roster.stale || roster.members.iter().any(|member| member.device == enrolled.device),
+                "{device:?} was enrolled by this request, but has been revoked since; nothing was changed"
+            );
+            enrolled
+        }
+        None => {
+            anyhow::ensure!(
+                session.status()?.fingerprint == spare.fingerprint(),
+                "{device:?} was not enrolled, as it could not link: the node that was called has another catalogue than {}, \
+                 or is of another incident. Give that file the node's catalogue",
+                args.session.target.dir.join("settings.toml").display()
+            );
+            call!(session, Request::Enrol { device: new, key: args.key.key } => Enrolled)?
+        }
     };
     let folder = spare.fill(&enrolled, args.listen).context(
         "the device was enrolled, but has no folder; repeat this with the same --key, or enrol it again with --replace",

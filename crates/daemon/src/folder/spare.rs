@@ -48,6 +48,11 @@ impl SpareFolder {
         Ok(spare)
     }
 
+    /// That of a node which starts from this folder.
+    pub fn fingerprint(&self) -> String {
+        self.incident.fingerprint_text()
+    }
+
     /// If this very request has made the folder. `ic` must then not be asked: a restored one would take the request for a new
     /// one, and revoke that folder's radio.
     pub fn first_result(&self) -> Option<Enrolled> {

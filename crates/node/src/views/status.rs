@@ -58,6 +58,7 @@ impl View<'_> {
             tier: self.incident.tree.tier(self.me).name().to_owned(),
             parent: parent.map(|parent| self.name(parent)),
             state: if self.progress.ready { NodeState::Ready } else { NodeState::CatchingUp },
+            fingerprint: self.incident.fingerprint_text(),
             chain: self.replica.units_above().map(superior).collect(),
             links: self.peers.iter().map(link).collect(),
             counters: self
