@@ -21,21 +21,22 @@ first that is past its own count. Only that goes on to the next link.
 
 A range can still look worse than it was, though never milder:
 
-- on a link that is behind with 500 devices or more, such as a large division's uplink after a restart, which sends no peaks;
-- for events from before the sender's own restart;
+- for events from before the sender's own restart, as the peaks are not saved;
 - past eight peaks of one reading, where the two nearest in value become one.
 
 ## What failed
 
 - Leaving out a worst that is no new record would hide a second gust, which is the unsafe mistake.
-- On a crowded link we reckoned 20 B more for each device. For 2,000 that is over 20 s of the uplink, while the picture has 60 s to return. So it was left out.
+- On a crowded link we reckoned 20 B more for each device. For 2,000 that is over 20 s of the uplink, while the picture has 60 s to return. So it was left out at first. Measured, it was under 6 s, and crowded links now send them too.
 - Asking the peer for its counts first would add a round trip to catching up, and as many bytes.
 
 ## Cost
 
 Wire 4 adds a flag to a first entry, and the peaks if there are any. A node keeps up to 96 B for each reading with a bad direction, for each device. The bytes on the air were not measured.
+In one simulated run of 2,000 devices with `ic` off for 20 s, the last position was back after 39.0 s with peaks on the crowded uplink, and 33.4 s without. The median stayed at 18.7 s.
 
 ## Test
 
 `readings::a_range_has_the_worst_of_its_own_events` fails without the fix, and a property test in `peaks.rs` shows that no range looks milder.
-`readings::open_a_range_has_the_worst_of_its_own_events_on_a_crowded_link` shows what is left, and is expected to fail.
+`a_range_has_the_worst_of_its_own_events_on_a_crowded_link` failed while those sent no peaks.
+`open_a_range_has_the_worst_of_its_own_events_from_before_its_sender_s_restart` shows what is left. Saving the peaks with each track would mend it, at a longer row for every event. That has not been built.

@@ -26,3 +26,5 @@ Such a mayday also crosses the links down to the new radio. No format changed.
 ## Test
 `forgetting.rs`: `a_new_radio_clears_the_mayday_of_the_one_that_it_replaces_and_no_other` failed without the fix.
 So did `a_new_radio_in_another_team_clears_the_mayday_of_the_one_that_it_replaces`.
+
+On real processes a replacement in another division got 404 before the fix, and cleared the mayday after it.

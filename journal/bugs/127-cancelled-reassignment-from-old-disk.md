@@ -43,3 +43,5 @@ waits for the next tick and a round trip to the nearest better copy. Wire 4 has 
 ## Test
 In `ended_orders::old_copies`, `no_radio_shows_an_order_whose_cancellation_waits_in_its_division_s_backlog` failed without the fix for a radio that was off, one that had its own copy and one that ran all along.
 `an_order_that_stands_does_not_wait_for_that_backlog`, `a_crew_that_restarts_behind_a_ridge_speaks_for_its_own_disk` and `a_division_on_a_detour_speaks_for_a_reassignment_whose_issuer_is_away` guard the other side.
+
+On real processes the case showed the evacuation before the fix, and nothing after it. The standing reassignment entered in 3 s.

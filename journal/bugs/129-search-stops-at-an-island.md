@@ -24,3 +24,5 @@ A guest whose host does not reach `ic` sends the search's four hellos a second, 
 
 ## Test
 `guests::a_lost_radio_searches_on_past_a_crew_that_is_cut_off` failed without the fix. `a_lost_radio_that_hears_every_team_while_ic_is_dead_keeps_few_of_them` guards the bound.
+
+On real processes the mayday had not come in 60 s before the fix, and came in 33 s after it.

@@ -29,3 +29,5 @@ A clearing crosses each link that its mayday did. A new guest's first order from
 ## Test
 In `ended_orders::old_copies`, `a_former_host_gives_a_new_guest_no_order_that_has_ended` and `a_former_host_gives_a_new_guest_no_mayday_that_has_been_cleared` failed without the fix.
 `a_former_host_gives_a_new_guest_what_still_stands` guards the other side.
+
+On real processes both showed before the fix, and neither after it. A second tester had found that a cancelled reassignment moved a radio for good in the same way, and that case is right too.

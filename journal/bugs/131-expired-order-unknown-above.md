@@ -24,3 +24,5 @@ A unit that has missed expired commands fetches each whole, until their sweep. N
 
 ## Test
 `ended_orders::units_get_an_order_that_expired_before_it_had_crossed_with_its_answers` failed without the fix.
+
+The case on real processes is right too.

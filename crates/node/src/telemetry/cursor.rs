@@ -87,7 +87,7 @@ impl Cursor {
         track: &Track,
         run: &[Sample],
         may_round: bool,
-        peaks: impl FnOnce() -> Option<Peaks>,
+        peaks: impl FnOnce() -> Peaks,
     ) -> Coded<InFlight> {
         let step = match &self.base {
             None => Step::Start,
@@ -111,7 +111,7 @@ impl Cursor {
             let worst = if step == Step::Start { &track.worst } else { &self.worst };
             let worst = coder.leap(&mut state, track.rank, &to, worst)?;
             if step == Step::Start {
-                let peaks = peaks().filter(|peaks| !worst.is_empty() && *peaks != Peaks::of(track));
+                let peaks = Some(peaks()).filter(|peaks| !worst.is_empty() && *peaks != Peaks::of(track));
                 coder.has_peaks(peaks.is_some())?;
                 peaks.map(|peaks| peaks.code(&mut coder.channel, to.telemetry, &worst)).transpose()?;
             }

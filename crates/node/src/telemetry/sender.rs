@@ -266,8 +266,7 @@ impl Sender {
                 let run = cursor.whole_run(id, track, recent, most);
                 let written = |run: &[Sample]| {
                     let mut coder = coder.clone();
-                    // They would put off the picture of thousands of devices by half as long again.
-                    let peaks = || (!is_crowded).then(|| recent.peaks.get(id, track));
+                    let peaks = || recent.peaks.get(id, track);
                     cursor.write(&mut coder, id, track, run, may_round, peaks).ok().map(|flight| (coder, flight))
                 };
                 let fitting = written(&run).filter(|(coder, _)| fits(coder));

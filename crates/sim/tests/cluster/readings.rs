@@ -183,6 +183,11 @@ fn a_summary_is_no_fresher_than_the_earlier_starts_that_have_yet_to_cross() {
 
 /// The worst wind of each range that `ic` has for the five reports that an outage of the relay folds away.
 fn worst_of_an_outage(cluster: &mut Cluster, relay: &str, winds: [f64; 5]) -> Vec<f64> {
+    worst_after(cluster, relay, winds, |_| {})
+}
+
+/// `meanwhile` comes just before the relay's return.
+fn worst_after(cluster: &mut Cluster, relay: &str, winds: [f64; 5], meanwhile: impl Fn(&mut Cluster)) -> Vec<f64> {
     let report = |cluster: &mut Cluster, winds: &[f64]| {
         for &wind in winds {
             cluster.at(DEVICE).emit(reading("wind_kph", wind));
@@ -193,6 +198,7 @@ fn worst_of_an_outage(cluster: &mut Cluster, relay: &str, winds: [f64; 5]) -> Ve
     cluster.run_for(MINUTE);
     cluster.kill(relay);
     report(cluster, &winds);
+    meanwhile(cluster);
     cluster.start(relay, StartDisk::Kept);
     cluster.run_for(2 * MINUTE);
     let events = cluster.at("ic").page(EventClass::Telemetry, None).events;
@@ -212,10 +218,21 @@ fn a_range_has_the_worst_of_its_own_events() {
 }
 
 #[test]
-#[should_panic(expected = "bug 120")]
-fn open_a_range_has_the_worst_of_its_own_events_on_a_crowded_link() {
+fn a_range_has_the_worst_of_its_own_events_on_a_crowded_link() {
     let mut cluster = Cluster::ready("1x3x4x50", 1);
     let worst = worst_of_an_outage(&mut cluster, "ic", [10.0, 30.0, 10.0, 20.0, 10.0]);
+    assert_eq!(worst, [30.0]);
+}
+
+#[test]
+#[should_panic(expected = "bug 120")]
+fn open_a_range_has_the_worst_of_its_own_events_from_before_its_sender_s_restart() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    let worst = worst_after(&mut cluster, STRIKE, [10.0, 30.0, 10.0, 20.0, 10.0], |cluster| {
+        cluster.run_for(10 * SECOND);
+        cluster.kill(DEVICE);
+        cluster.restart(CREW, StartDisk::Kept);
+    });
     assert!(!worst.is_empty());
     assert!(worst == [30.0], "bug 120: {worst:?}");
 }
