@@ -19,11 +19,14 @@ A target may have it if it has a receipt, was heard within two minutes of the is
 A lost radio never confirms, and promise 12 asks for a bound. At first that was 64 commands for each issuer. But a radio can hold only the commands that stood when it or its team was last heard, and their number
 does not grow with the outage. So there is no limit for a command with a receipt, or one issued by two minutes after that time.
 
-The limit of 64 is left for guesses: after the issuer's restart, which loses those times, and while a target or its team is present and does not confirm. Unexpired commands come first, then evacuations, then the newest.
+The limit of 64 is left for guesses: after the issuer's restart, which loses those times, and when a target or its team is heard after the cancellation and it is not confirmed. Unexpired commands come first, then evacuations, then the newest.
 Past that the order still vanishes from the lists, and only the inbox gets its cancellation. To a restarted issuer, a radio that was lost a minute before an order looks like one that was lost a month before.
 It must forget some, or keep every order that is cancelled until that radio is revoked. Saving those times with each cancellation would narrow this, and has not been built.
 
 ## What failed
+The first lifting of the limit counted any team-mate that was absent just then. A model that read it saw that one which comes and goes would keep every order of a season, and
+`a_team_mate_that_comes_and_goes_keeps_few_orders_for_a_radio_that_was_lost_with_its_crew` failed until that was mended.
+
 These were ruled out on paper. Waiting for every pending target keeps every order that is cancelled during an outage, so memory would follow its length. Waiting only for those with
 receipts misses a radio whose receipt was cut off. Keeping the roll call on disk would need no bound, but relays refuse receipts for a swept command, so it could never fill.
 

@@ -75,6 +75,7 @@ impl Replicating<'_> {
         let is_foreign = |&id: &CommandId| {
             let is_kept = |entry| interest.wants_header(replica, id, entry) || interest.is_home_for(replica, id, entry);
             !replica.commands().get(&id).is_some_and(is_kept)
+                && !interest.keeps_for_visitor(replica, id)
                 && !has_share(id)
                 && !self.peers.values().flat_map(|peer| &peer.exchange).any(|link| link.strays.awaits(id.stream))
                 && [Part::Body, Part::Cancel]

@@ -62,9 +62,11 @@ impl Replicating<'_> {
         }
         // Any command from before the start may have gone anywhere.
         let since = entry.issued.earliest().filter(|&at| at >= self.started_at).map(|at| at - UNSEEN_CONTACT);
-        let evidence = |device: NodeId| match since {
-            Some(_) if !replica.is_present(device) => (replica.heard_at(device) >= since).then_some(Evidence::InReach),
-            _ => Some(Evidence::Guess),
+        // One that has been heard well after the cancellation may come and go all season.
+        let until = replica.cancelled_at(id).map(|at| at + UNSEEN_CONTACT);
+        let evidence = |device: NodeId| match replica.heard_at(device) {
+            heard if since.is_none() || replica.is_present(device) || heard > until => Some(Evidence::Guess),
+            heard => (heard >= since).then_some(Evidence::InReach),
         };
         // A team that got it may have passed it on after it was cut off.
         let crews = pending.iter().map(|device| replica.crew_of(NodeId(device)));

@@ -1,6 +1,6 @@
 //! What a node no longer needs may be the last copy, or all that keeps an ended order or mayday from coming back.
 
-use echelon_api::{EntryType, ErrorCode, MaydaysQuery, NewCommand, Reply, Request};
+use echelon_api::{CommandState, EntryType, ErrorCode, MaydaysQuery, NewCommand, Reply, Request};
 use echelon_incident::Settings;
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
@@ -73,9 +73,26 @@ fn a_radio_s_home_keeps_an_order_to_it_after_it_has_left() {
 }
 
 #[test]
-#[should_panic(expected = "bug 114")]
-fn open_a_division_keeps_an_order_to_a_visitor_after_it_has_left() {
-    assert!(outlives_all_but_the_old_division(&["d3-s1-c1", "d4-s1-c1"]), "bug 114");
+fn a_division_keeps_an_order_to_a_visitor_after_it_has_left() {
+    assert!(outlives_all_but_the_old_division(&["d3-s1-c1", "d4-s1-c1"]));
+}
+
+#[test]
+fn a_crew_learns_that_an_order_to_a_visitor_was_cancelled_after_it_left_and_then_lets_it_go() {
+    let mut cluster = Cluster::ready("5x1x1x1", 2);
+    cluster.at("ic").issue(notice("ic"));
+    let visited = "d3-s1-c1";
+    move_to(&mut cluster, visited);
+    cluster.run_for(MINUTE);
+    let id = cluster.at("ic").evacuate(DEVICE);
+    cluster.expect_delivery(DEVICE, &id);
+    move_to(&mut cluster, "d4-s1-c1");
+    cluster.run_for(COMPACTION);
+    assert_eq!(cluster.at(visited).roll_call(&id).command.state, CommandState::Standing);
+    cluster.at("ic").call(cancel(&id)).unwrap();
+    cluster.expect("the end", |cluster| cluster.at(visited).roll_call(&id).command.state == CommandState::Cancelled);
+    cluster.run_for(2 * HOUR);
+    assert_eq!(cluster.at(visited).counter("held_commands"), 1);
 }
 
 #[test]

@@ -202,8 +202,10 @@ fn worst_after(cluster: &mut Cluster, relay: &str, winds: [f64; 5], meanwhile: i
     cluster.start(relay, StartDisk::Kept);
     cluster.run_for(2 * MINUTE);
     let events = cluster.at("ic").page(EventClass::Telemetry, None).events;
-    let ranges = events.into_iter().filter(|event| event.origin == DEVICE && !event.whole && event.first > 6);
-    ranges.map(|event| event.worst["wind_kph"]).collect()
+    let (whole, ranges): (Vec<_>, Vec<_>) =
+        events.into_iter().filter(|event| event.origin == DEVICE && event.first > 6).partition(|event| event.whole);
+    assert!(!ranges.is_empty() || whole.len() == winds.len(), "{relay}: {whole:?}");
+    ranges.into_iter().map(|event| event.worst["wind_kph"]).collect()
 }
 
 #[test]

@@ -156,3 +156,34 @@ fn an_issuer_names_a_lost_radio_in_the_roll_call_of_every_order_that_it_may_have
     assert!(!ids.iter().any(|id| is_gone(&mut cluster, "ic", id)));
     assert_eq!(cluster.at(CREW).counter("held_commands"), ids.len() as u64);
 }
+
+#[test]
+fn a_lost_radio_gets_the_cancellations_of_hundreds_of_orders_that_it_had_confirmed() {
+    let mut cluster = Cluster::ready("1x1x1x1", 5);
+    let ids: Vec<String> = (0..10).flat_map(|_| deliver(&mut cluster, "ic", (0..64).map(|_| notice("ic")))).collect();
+    let ridge = cluster.cut(DEVICE);
+    cancel_all(&mut cluster, "ic", &ids);
+    cluster.run_for(2 * HOUR);
+    let before = cluster.at(DEVICE).inbox_after(None).next;
+    cluster.mend(ridge);
+    cluster.run_for(60 * SECOND);
+    let entries = cluster.at(DEVICE).inbox_after(Some(before)).entries;
+    assert!(entries.iter().all(|entry| entry.entry_type == EntryType::Cancelled));
+    assert_eq!(entries.len(), ids.len());
+}
+
+#[test]
+fn a_team_mate_that_comes_and_goes_keeps_few_orders_for_a_radio_that_was_lost_with_its_crew() {
+    let mut cluster = Cluster::ready("1x1x2x1", 7);
+    [DEVICE, CREW].into_iter().for_each(|node| cluster.kill(node));
+    cluster.run_for(10 * MINUTE);
+    let ids: Vec<String> = (0..200).map(|_| cluster.at("ic").issue(notice("ic"))).collect();
+    cancel_all(&mut cluster, "ic", &ids);
+    for _ in 0..5 {
+        cluster.run_for(5 * MINUTE);
+        let ridge = cluster.cut("d1-s1-c2-u1");
+        cluster.run_for(25 * MINUTE);
+        cluster.mend(ridge);
+    }
+    assert_eq!(cluster.at("ic").counter("held_commands"), 64);
+}
