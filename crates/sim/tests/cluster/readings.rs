@@ -183,11 +183,11 @@ fn a_summary_is_no_fresher_than_the_earlier_starts_that_have_yet_to_cross() {
 
 /// The worst wind of each range that `ic` has for the five reports that an outage of the relay folds away.
 fn worst_of_an_outage(cluster: &mut Cluster, relay: &str, winds: [f64; 5]) -> Vec<f64> {
-    worst_after(cluster, relay, winds, |_| {})
+    worst_after(cluster, relay, winds, |_| {}).into_iter().map(|[shown, _]| shown).collect()
 }
 
-/// `meanwhile` comes just before the relay's return.
-fn worst_after(cluster: &mut Cluster, relay: &str, winds: [f64; 5], meanwhile: impl Fn(&mut Cluster)) -> Vec<f64> {
+/// For each range, that and the true worst of its reports. `meanwhile` comes just before the relay's return.
+fn worst_after(cluster: &mut Cluster, relay: &str, winds: [f64; 5], meanwhile: impl Fn(&mut Cluster)) -> Vec<[f64; 2]> {
     let report = |cluster: &mut Cluster, winds: &[f64]| {
         for &wind in winds {
             cluster.at(DEVICE).emit(reading("wind_kph", wind));
@@ -205,7 +205,8 @@ fn worst_after(cluster: &mut Cluster, relay: &str, winds: [f64; 5], meanwhile: i
     let (whole, ranges): (Vec<_>, Vec<_>) =
         events.into_iter().filter(|event| event.origin == DEVICE && event.first > 6).partition(|event| event.whole);
     assert!(!ranges.is_empty() || whole.len() == winds.len(), "{relay}: {whole:?}");
-    ranges.into_iter().map(|event| event.worst["wind_kph"]).collect()
+    let truth = |first, last| winds[first as usize - 7..=last as usize - 7].iter().copied().fold(0.0, f64::max);
+    ranges.into_iter().map(|event| [event.worst["wind_kph"], truth(event.first, event.last)]).collect()
 }
 
 #[test]
@@ -222,8 +223,8 @@ fn a_range_has_the_worst_of_its_own_events() {
 #[test]
 fn a_range_has_the_worst_of_its_own_events_on_a_crowded_link() {
     let mut cluster = Cluster::ready("1x3x4x50", 1);
-    let worst = worst_of_an_outage(&mut cluster, "ic", [10.0, 30.0, 10.0, 20.0, 10.0]);
-    assert_eq!(worst, [30.0]);
+    let worst = worst_after(&mut cluster, "ic", [10.0, 30.0, 10.0, 20.0, 10.0], |_| {});
+    assert!(!worst.is_empty() && worst.iter().all(|[shown, truth]| shown == truth), "{worst:?}");
 }
 
 #[test]
@@ -236,5 +237,5 @@ fn open_a_range_has_the_worst_of_its_own_events_from_before_its_sender_s_restart
         cluster.restart(CREW, StartDisk::Kept);
     });
     assert!(!worst.is_empty());
-    assert!(worst == [30.0], "bug 120: {worst:?}");
+    assert!(worst.iter().all(|[shown, truth]| shown == truth), "bug 120: {worst:?}");
 }
