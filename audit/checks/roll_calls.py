@@ -6,6 +6,9 @@ from audit.model.writes import Command
 from audit.record import Call
 from audit.tree import sign, tier
 
+AGE_ERROR_S = 5
+"""`ic` may take another unit's command to have expired this much too early."""
+
 
 def _answers(facts: Facts, device: str, command: str) -> list[Call]:
     return [call for call in facts.writes.saved(device, "reply") if call.reply["id"] == command]
@@ -17,10 +20,16 @@ def _most_targets(facts: Facts, command: Command, call: Call) -> int:
 
 
 def _speakers(facts: Facts, device: str, call: Call) -> list[str]:
-    """An earlier radio speaks for its call sign only if the command may not be for the new one."""
-    command = facts.commands[call.reply["id"]]
-    is_awaited = call.reply["state"] != "expired" and device in stayed_targets(facts, command, call.end)
-    return facts.radios.counted(device, call) if is_awaited else facts.tree.radios_of(device)
+    """An earlier radio speaks for its call sign only if the node may hold that the command is not for the new one."""
+    command, enrolment = facts.commands[call.reply["id"]], facts.radios.enrolments.get(device)
+    if enrolment is None:
+        return facts.radios.counted(device, call)
+    has_expired = call.reply["state"] == "expired"
+    came_late = has_expired and enrolment.end > command.issue.start + command.lifetime_s - AGE_ERROR_S
+    is_bound = facts.bound(command, device, 0, call.end) or (
+        call.purpose == "final" and not has_expired and facts.binds_at_end(command, device)
+    )
+    return facts.radios.counted(device, call) if is_bound and not came_late else facts.tree.radios_of(device)
 
 
 def never_false(facts: Facts, verdict: Verdict) -> None:
@@ -45,6 +54,10 @@ def never_false(facts: Facts, verdict: Verdict) -> None:
             verdict.expect(
                 any(entry.after < call.end for entry in taken), call, "falsely names", device, "as applied"
             )
+            if (issued := facts.commands[command]).reassigns:
+                to, radios = issued.issue.body["to"], facts.tree.radios_of(device)
+                has_moved = any(facts.visited(radio, to, issued.issue.start, call.end) for radio in radios)
+                verdict.expect(has_moved, call, "names", device, "as applied, which never moved")
         for word, devices in (("accepted", roll["accepted_names"]), ("unable", roll["unable"])):
             for device in devices:
                 answers = (a for r in _speakers(facts, device, call) for a in _answers(facts, r, command))
@@ -54,20 +67,26 @@ def never_false(facts: Facts, verdict: Verdict) -> None:
 
 def _may_have_stayed(facts: Facts, command: Command, device: str) -> bool:
     """Whether it has had a reassignment, which another of its moves may have overruled."""
-    if not command.reassigns:
+    if not command.reassigns or facts.moves.surely_obeyed(command, device):
         return False
-    radios = facts.tree.radios_of(device)
+    radios, enrolment = facts.tree.radios_of(device), facts.radios.enrolments.get(device)
     entries = {entry.id for radio in radios for entry in facts.inboxes[radio].ever}
     rivals = (other for other in facts.commands.values() if other.reassigns and other is not command)
-    has_rival = any(other.id in entries for other in rivals) or any(
-        facts.writes.saved(radio, "placement") for radio in radios
+    has_rival = (
+        any(other.id in entries for other in rivals)
+        or any(facts.writes.saved(radio, "placement") for radio in radios)
+        or (enrolment is not None and "crew" in enrolment.body)
     )
-    return command.id in entries and (has_rival or len(radios) > 1)
+    return command.id in entries and has_rival and not facts.moves.was_finished(command, device)
 
 
 def _is_in_doubt(facts: Facts, command: Command, device: str) -> bool:
-    asks = (call for call in facts.final_reads("status") if call.reply.get("maybe_crew"))
-    return _may_have_stayed(facts, command, device) and any(sign(call.node) == device for call in asks)
+    """Of several orders that are in doubt, a device asks about one."""
+    asks_of = {call.reply.get("maybe_crew") for call in facts.final_reads("status") if call.node == device}
+    rolls = (call.reply for call in facts.final_reads("roll_call"))
+    awaited_by = (facts.commands[roll["id"]] for roll in rolls if device in roll["pending"])
+    awaited_in = {other.issue.body["to"] for other in awaited_by if other.reassigns}
+    return _may_have_stayed(facts, command, device) and bool(asks_of & awaited_in)
 
 
 def complete_at_end(facts: Facts, verdict: Verdict) -> None:

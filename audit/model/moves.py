@@ -35,6 +35,8 @@ class Moves:
             if call.route == "/v1/roster":
                 crews = {radios.in_row(row): row["crew"] for row in call.reply["members"]}
                 self._rosters[call.node].append((call, crews))
+        self._made: dict[tuple[str, str], Move] = {}
+        """By radio and command, the last move that a reassignment may have made."""
         self.own_view = {radio: self._find(radio, inbox, set()) for radio, inbox in inboxes.items()}
         """As the device may see them. On an old disk it goes back, until it is told better."""
         self.lasting = {
@@ -55,6 +57,13 @@ class Moves:
         if all(radio in radios for radios in inside):
             return True
         return None if any(sign(radio) in map(sign, radios) for radios in inside) else False
+
+    def surely_obeyed(self, command: Command, radio: str) -> bool:
+        """A radio goes straight to the last of the reassignments that enter its inbox together."""
+        move = self._made.get((radio, command.id))
+        if move is None or not move.sure:
+            return False
+        return sum(m.start <= move.end and move.start <= m.end for m in self.own_view[radio]) == 1
 
     def was_finished(self, command: Command, radio: str) -> bool:
         """Whether `ic` knew, as it enrolled a radio, that the call sign's old one had obeyed a command."""
@@ -125,6 +134,8 @@ class Moves:
             if move := self._reassignment(radio, entry, command, own, moves, obeyed):
                 move.sure &= self._disks.keeps(entry.seen) or move.start in shown
                 moves.append(move)
+                if not shown:
+                    self._made[radio, command.id] = move
                 obeyed.append((command, move))
         return moves
 

@@ -3,6 +3,7 @@
 from audit.checks.left import earlier_movers_are_not_named, leavers_are_named, left_converges
 from audit.checks.moves import cancelling_moves_no_one_back, moves_have_cause, moves_last
 from audit.checks.orders import commands_are_true
+from audit.checks.roll_calls import everyone_is_listed, never_false
 from audit.model.facts import Facts
 from audit.model.registers import possible
 from audit.tests.doctor import CREW, DEVICE, OTHER_CREW, Staged
@@ -40,6 +41,26 @@ class Reassignments(Staged):
         self.enter(self.reassign(DEVICE, OTHER_CREW, -28), -27, "repeat")
         self.enter(first, -20, "repeat")
         self.assertEqual(self.may_end_in(), {OTHER_CREW})
+
+    def test_one_who_never_moved_is_not_applied(self) -> None:
+        order = self.reassign(DEVICE, THIRD_CREW, -30)
+        self.move(OTHER_CREW, -29)
+        self.enter(order, -20)
+        self.roll_call("ic", order, -10, left=[DEVICE])
+        self.assert_holds(never_false)
+        self.assert_holds(everyone_is_listed)
+        self.roll_call("ic", order, -9, applied_names=[DEVICE])
+        self.assert_wrong(never_false)
+
+    def test_one_who_obeyed_and_moved_on_has_not_left(self) -> None:
+        order = self.reassign(DEVICE, THIRD_CREW, -30)
+        self.enter(order, -29)
+        self.move(OTHER_CREW, -20)
+        self.roll_call("ic", order, -10, applied_names=[DEVICE])
+        self.assert_holds(never_false)
+        self.assert_holds(everyone_is_listed)
+        self.roll_call("ic", order, -9, left=[DEVICE])
+        self.assert_wrong(everyone_is_listed)
 
     def test_a_move_after_the_issue_wins(self) -> None:
         order = self.reassign(DEVICE, THIRD_CREW, -30)

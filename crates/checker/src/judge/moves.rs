@@ -36,6 +36,24 @@ pub fn judge(truth: &Truth, findings: &mut Findings) {
     }
 }
 
+/// Whether a reassignment surely moved a device as it entered the inbox, or surely never did. `None` if that is open.
+pub fn was_obeyed(truth: &Truth, device: NodeId, order: &Order) -> Option<bool> {
+    let contest = Contest::new(truth, device);
+    if truth.facts.faults.of(device).lost_disk_within(0, NEVER) {
+        return None;
+    }
+    let moved = contest.moves.iter().find(|moved| moved.cause == Cause::Order(order.id))?;
+    if contest.took_effect(moved) {
+        return Some(true);
+    }
+    let to = moved.version.value;
+    let is_only_way_there = truth.tree.parent(device) != Some(to)
+        && contest.moves.iter().all(|other| other.cause == moved.cause || other.version.value != to);
+    let was_first = |other: &&&Move| other.version.done < moved.version.sent && contest.took_effect(other);
+    let has_lost = contest.moves.iter().filter(was_first).any(|other| contest.beats(other, moved));
+    (is_only_way_there && has_lost).then_some(false)
+}
+
 /// The moves of one device's present radio.
 struct Contest<'a> {
     truth: &'a Truth<'a>,

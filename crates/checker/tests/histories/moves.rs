@@ -217,3 +217,19 @@ fn a_roll_call_awaits_a_device_that_still_asks_whether_to_obey() {
     assert!(!complains([&[], &[MOVER], &[]]));
     assert!(complains([&[MOVER], &[], &[]]) && complains([&[], &[], &[MOVER]]));
 }
+
+#[test]
+fn a_roll_call_has_as_applied_a_device_that_obeyed_and_moved_on_and_none_that_never_moved() {
+    let complains = |issued, entered, lists: [&[&str]; 3]| {
+        let mut history = reassigned(&[]);
+        let entry = reassign(Repeat, "r0", THERE);
+        let command = history.issue(issued, &entry, MOVER, 3600);
+        history.deliver(MOVER, entered, entry);
+        history.cut_both_ways(&[MOVER], &["d2-s1-c1", "d2-s1-c2", HERE, THERE], s(65)..s(85));
+        history.add([roll_call(CHECK + s(1), "d2", &command, lists)]);
+        history.report().promises[&Converged].examples.iter().any(|example| example.contains("should name"))
+    };
+    let (applied, left): ([&[&str]; 3], [&[&str]; 3]) = ([&[MOVER], &[], &[]], [&[], &[], &[MOVER]]);
+    assert!(!complains(s(60), s(61), applied) && complains(s(60), s(61), left));
+    assert!(complains(s(80), s(86), applied) && !complains(s(80), s(86), left));
+}

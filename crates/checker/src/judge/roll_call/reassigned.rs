@@ -3,6 +3,7 @@
 use echelon_incident::NodeId;
 
 use super::Replay;
+use crate::judge::moves::was_obeyed;
 use crate::spans::NEVER;
 
 impl Replay<'_> {
@@ -13,6 +14,7 @@ impl Replay<'_> {
         order.is_reassign()
             && (has_lost_disk || self.deeds.taken.contains_key(&(order.id, device)))
             && truth.placements.of(device).moved_within(0, NEVER, order.id)
+            && was_obeyed(truth, device, order) != Some(true)
     }
 
     /// At the check, for a device that has had the command: what the roll call must name it as, and whether it does.
@@ -25,10 +27,16 @@ impl Replay<'_> {
         let asks_of = last.and_then(|status| status.maybe_crew);
         let has_lost_disk = truth.facts.faults.of(device).lost_disk_within(order.sent, NEVER);
         let is_only_way_there = placement.moves.iter().filter(|moved| Some(moved.version.value) == to).count() == 1;
-        if !self.may_be_overruled(device) || (Some(placement.crew) == to && !has_lost_disk) {
+        let entry = self.deeds.taken.get(&(order.id, device)).filter(|_| !has_lost_disk);
+        let has_been_there = to.zip(entry).is_some_and(|(to, entry)| {
+            placement.crew == to || truth.placements.surely_in(device, to).touches(entry.seen, NEVER)
+        });
+        if !self.may_be_overruled(device) || has_been_there {
             ("applied", applied)
         } else if asks_of == to && is_only_way_there && !has_lost_disk {
             ("pending", pending)
+        } else if was_obeyed(truth, device, order) == Some(false) {
+            ("left, unless it asks", left || (pending && asks_of.is_some()))
         } else if asks_of.is_some() {
             ("applied, pending or left", applied || pending || left)
         } else {
