@@ -81,7 +81,7 @@ with the fixes, or part of them. It gave none in 900 without them either, so it 
 and `roll_calls` set up.
 
 Seed 25068 once applied a reassignment twice. It passes at `5b1de7a` and at `1284daf`, and 260 other draws of its scenario at `1284daf` do not show
-that fault, so it has not been traced.
+that fault. It was the checker's, as [bug 409](bugs/409-reassignment-applied-twice.md) tells.
 
 ## What was left
 

@@ -14,10 +14,11 @@ The fix of 204 takes a card with no mark of its last move for one of 0.2.0, and 
 ## Fix
 Only a card with no `tag` counts as one that 0.2.0 left where it is. Every move since has a tag. So that this stays true, a write of capabilities no longer tags a card whose crew it leaves alone.
 
-`5f514d1` did tag such a card. That device is taken for a newcomer, and stays where it is, as it did under `5f514d1`.
+Builds in between did tag such a card, and a model testing this fix found that its device then never got the order, and was `left`. So a tagged card also counts if the issuer has listed it,
+and its version shows no move of its holder's. That has no test of its own, and was checked with the finder's script on real processes.
 
 ## What failed
-Going by the version was rejected on paper. A reassignment under `5f514d1` gives the same small numbers as a move under 0.2.0.
+Going by the version alone was rejected on paper. A reassignment under `5f514d1` gives the same small numbers as a move under 0.2.0.
 
 ## Cost
 None in traffic or formats.

@@ -43,8 +43,9 @@ impl Replica {
 
     /// Whether a node that has only a command's header can tell that it is for this device.
     pub fn plainly_binds(&self, id: CommandId, entry: &Entry, device: NodeId) -> bool {
-        let needs_list = self.names_no_one(entry) && self.tree().is_spare(device);
-        !needs_list && self.is_within(id, entry, device, self.crew_of(device)) && self.binds(id, entry, device)
+        !self.names_no_one(entry)
+            && self.is_within(id, entry, device, self.crew_of(device))
+            && self.binds(id, entry, device)
     }
 
     /// A reassignment binds only those whom its issuer listed. It follows those whom an earlier one has taken away.

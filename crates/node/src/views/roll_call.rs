@@ -140,7 +140,12 @@ impl View<'_> {
             // One who came after the expiry is awaited only for an earlier stay, or for a radio before it that never confirmed.
             if entry.expired && !late.is_empty() {
                 let replacing = replica.amendments.successors_of(&replica.placed_in(target).minus(&late));
-                bound = bound.minus(&late.minus(&IdSet::union([&named, &replacing]).minus(&heirs)));
+                let is_paid = |&heir: &u32| {
+                    let radios = replica.amendments.with_predecessors(NodeId(heir)).map(|radio| radio.0);
+                    radios.filter(|&radio| !late.contains(radio)).last().is_some_and(|radio| confirmed.contains(radio))
+                };
+                let paid: IdSet = heirs.intersection(&late).iter().filter(is_paid).collect();
+                bound = bound.minus(&late.minus(&IdSet::union([&named, &replacing]).minus(&paid)));
             }
             let unawaited = replica.on_roster(&heirs).minus(&bound).minus(&roll.applied);
             for (heir, receipts) in unawaited.iter().flat_map(|heir| Some(NodeId(heir)).zip(receipts)) {

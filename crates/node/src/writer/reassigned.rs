@@ -85,7 +85,7 @@ impl Drafting<'_> {
 
     fn weigh_reassignments(&mut self, draft: &mut Draft, entering: Option<CommandId>) {
         let (replica, card) = (self.lookup.replica, self.replica.card_in_contest(self.me));
-        let shown = self.reassignments_shown(entering);
+        let shown = self.reassignments_in_inbox().filter(|&id| self.may_show(id)).chain(entering);
         let orders = shown.filter_map(|id| Some((id, replica.move_for(id, &replica.commands()[&id], self.me)?)));
         let mut open: Vec<_> = orders.filter(|(id, order)| self.is_open(*id, &card, order)).collect();
         open.sort_by_key(|(id, order)| (replica.span_of(*id, self.now).earliest, order.version));
@@ -101,13 +101,16 @@ impl Drafting<'_> {
     }
 
     /// Once nothing is left to obey. An order that is in doubt has no outcome yet, so its roll call still awaits this device.
+    /// No one need vouch for an order to say what became of it.
     fn tell_outcomes(&self, draft: &mut Draft, card: &Card, entering: Option<CommandId>) {
         let replica = self.lookup.replica;
-        for id in self.reassignments_shown(entering) {
+        for id in self.reassignments_in_inbox().chain(entering) {
             let entry = &replica.commands()[&id];
+            let has_moved_since = |order: &Register<NodeId>| order.version / OWN_MOVE < card.crew.version / OWN_MOVE;
+            let is_over = |order| has_moved_since(&order) || !self.is_open(id, card, &order);
             if entry.standing().and_then(|body| body.action.destination()) == Some(card.crew.value) {
                 self.tell_outcome(draft, id, Receipts::MOVED);
-            } else if replica.move_for(id, entry, self.me).is_none_or(|order| !self.is_open(id, card, &order)) {
+            } else if replica.move_for(id, entry, self.me).is_none_or(is_over) {
                 self.tell_outcome(draft, id, Receipts::OVERRULED);
             }
         }
@@ -125,11 +128,8 @@ impl Drafting<'_> {
         }
     }
 
-    fn reassignments_shown(&self, entering: Option<CommandId>) -> impl Iterator<Item = CommandId> {
-        let is_shown = |&id: &CommandId| {
-            self.replica.commands()[&id].is_reassignment() && self.own.inbox.has(id) && self.may_show(id)
-        };
-        self.replica.standing().filter(is_shown).chain(entering)
+    fn reassignments_in_inbox(&self) -> impl Iterator<Item = CommandId> {
+        self.replica.standing().filter(|&id| self.replica.commands()[&id].is_reassignment() && self.own.inbox.has(id))
     }
 
     /// In the batch that gives a disk the present format. Earlier releases weighed each reassignment as it came, and kept no verdict.

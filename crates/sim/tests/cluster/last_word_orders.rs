@@ -160,3 +160,24 @@ fn a_move_that_was_made_stays_applied_on_any_later_disk_or_radio() {
     switch_on(&cluster, credentials).run_for(&mut cluster, MINUTE);
     assert_eq!(places(&mut cluster, &id), [1, 0, 0]);
 }
+
+#[test]
+fn a_holder_s_answer_reaches_the_roll_call_though_no_one_has_vouched_for_the_order_since_a_start() {
+    for (crew, outcome) in [(OTHER_TEAM, [1, 0, 0]), ("d1-s2-c2", [0, 0, 1])] {
+        let mut cluster = Cluster::ready("1x2x2x1", 7);
+        cluster.cut("d1");
+        cluster.at(STRIKE).issue(reassignment(DEVICE, "d1-s1-c2"));
+        cluster.run_for(30 * SECOND);
+        let id = cluster.at("ic").issue(reassignment(CREW, OTHER_TEAM));
+        cluster.restart("ic", StartDisk::Kept);
+        cluster.heal();
+        cluster.run_for(2 * MINUTE);
+        assert_eq!(cluster.at(DEVICE).status().maybe_crew.as_deref(), Some(OTHER_TEAM));
+        cluster.cut(DEVICE);
+        cluster.restart(DEVICE, StartDisk::Kept);
+        cluster.at(DEVICE).call(place(crew)).unwrap();
+        cluster.heal();
+        cluster.run_for(MINUTE);
+        assert_eq!(places(&mut cluster, &id), outcome);
+    }
+}

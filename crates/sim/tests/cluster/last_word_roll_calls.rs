@@ -268,3 +268,16 @@ fn a_call_sign_keeps_its_receipt_and_its_answer_when_its_radio_is_replaced_elsew
         }
     }
 }
+
+#[test]
+fn a_second_replacement_does_not_confirm_an_expired_order_that_the_first_had_missed() {
+    let mut cluster = Cluster::ready("1x1x1x1", 14);
+    let id = cluster.at("ic").issue(NewCommand { expires_s: Some(30), ..evacuation(CREW) });
+    cluster.expect("the receipt", |cluster| cluster.at("ic").roll_call(&id).applied == 1);
+    cluster.kill(DEVICE);
+    for _ in 0..3 {
+        enrol(&mut cluster, replacement(DEVICE));
+        cluster.run_for(MINUTE);
+        assert_eq!(cluster.at("ic").roll_call(&id).pending, [DEVICE]);
+    }
+}

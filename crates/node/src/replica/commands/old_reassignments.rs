@@ -3,7 +3,7 @@
 //! So one is for those whom that release left there, and who have yet to get it. Every later move leaves a tag on the
 //! card, which tells a device that has come since from one that was there.
 
-use echelon_crdt::{Action, CommandId, Entry, IdSet, Receipts};
+use echelon_crdt::{Action, CommandId, Entry, IdSet, OWN_MOVE, Receipts};
 use echelon_incident::NodeId;
 
 use crate::replica::Replica;
@@ -35,7 +35,9 @@ impl Replica {
             None if tree.is_spare(radio) && card.crew.version == 0 => {
                 self.amendments.heritage(radio).is_none() && self.has_receipt(id, Receipts::LISTED, radio)
             }
-            None => card.tag.is_none(),
+            // Some builds also tagged a card for its capabilities. Its holder's move would have raised its version.
+            None if card.tag.is_some() => card.crew.version < OWN_MOVE && self.has_receipt(id, Receipts::LISTED, radio),
+            None => true,
             Some(_) => card.cause_in(&self.commands).is_some_and(is_earlier),
         };
         (tree.contains(unit, card.crew.value) && was_there()).then(|| card.crew.version.saturating_add(1))
