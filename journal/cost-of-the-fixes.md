@@ -17,4 +17,5 @@ The simulator has no real disk, so the second sync of 203 is not in these figure
 
 ## Leads and weak tests that second readers left
 
-- The `memory` tests use up to 9.8 of their 10%. The peaks are passing allocations, and are not traced.
+- The `memory` tests can pass or fail with the draw of losses. A device's peak, of about 48 KB over 37 KB held, comes when a comparison lists its records
+  while an order's receipts are out, which twelve hours draw and half an hour does not. Sizing that list and boxing custody's entries took 3 KB off it.

@@ -17,8 +17,11 @@ An advert also names the units that its sender has caught up with. That set shri
 that were queued on the link have crossed, so it holds over any number of hops. A session outlasts an outage, and only one end may have noticed
 it. So each end counts the link's returns, and takes the other's set only with its own count repeated. A list names the rest in `partial.behind`.
 
+The first fix still gave a guest a whole list with 8 of its 30 orders, which a model testing from outside found. A unit now passes on nothing from above to a side
+with strangers until its own wider comparison has ended. `a_guest_s_list_is_not_whole_until_its_host_has_fetched_its_orders` failed before that.
+
 ## What is left
-A device is not in those sets. When one device returns, the units above can count it as present while its mayday is still crossing.
+A device is not in those sets. When one device returns, the units above can count it as present while its mayday is still crossing. That has no test.
 
 ## What failed
 - One fence for this and the rest of the word was built first. `a_start_catches_up_on_a_detour_though_its_parent_keeps_coming_and_going` then

@@ -13,7 +13,7 @@ spare, and the stream did not name `status`.
 Pages of the logs have no `stale`, and the verbs did not ask the status. A spare link goes down with time alone, which no change names.
 
 ## Fix
-Both verbs print `STALE` by the status. The review of revisions also looks at each link's role and state.
+Both verbs print `STALE` by the status, but for `events --follow`, whose readers take each line for an event. The review of revisions also looks at each link's role and state.
 
 ## Cost
 `events` makes one more call, unless it has `--json`.

@@ -94,7 +94,7 @@
  * @property {Position | null} last_position
  * @property {number | null} last_position_age_ms
  * @property {boolean} [revoked]
- * @typedef {{id: string, by: string, text: string, learned_ms: number | null}} Cleared
+ * @typedef {{id: string, by: string, text: string, learned_ms: number}} Cleared
  * @typedef {{maydays: Mayday[], total: number, next: string, rest?: string, cleared?: Cleared[]} & Doubt} Maydays
  *
  * @typedef {object} Report

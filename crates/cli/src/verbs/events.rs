@@ -94,8 +94,10 @@ pub fn events(args: EventsArgs) -> Result<()> {
     };
     session.show(&page, |page| {
         print(page)?;
-        // The list stands even if the node fails in between.
-        session.status().iter().try_for_each(warn_if_node_is_stale)?;
+        // A follower gets the rest as it comes. The list stands even if the node fails in between.
+        if !args.follow {
+            session.status().iter().try_for_each(warn_if_node_is_stale)?;
+        }
         if page.more && !args.follow { line(format_args!("There is more: add --after {}", page.next)) } else { Ok(()) }
     })?;
     if !args.follow {

@@ -46,7 +46,7 @@ export class TeamMaydays {
     const { value: list, at } = this.#feed;
     const own = list?.maydays.filter((call) => this.#isOwn(call)) ?? [];
     const others = list?.maydays.filter((call) => !this.#isOwn(call)) ?? [];
-    const cleared = list?.cleared?.find(({ id, learned_ms }) => (learned_ms ?? HOUR_MS) < HOUR_MS && !hasNotice(id));
+    const cleared = list?.cleared?.find(({ id, learned_ms }) => learned_ms < HOUR_MS && !hasNotice(id));
     return [
       others.length > 0 && this.#others(others),
       own.length > 0 && this.#own(own),

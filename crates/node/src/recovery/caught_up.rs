@@ -51,6 +51,12 @@ impl Recovering<'_> {
         let mut caught_up = self.caught_up_but_by(id);
         if !peer.is_upstream {
             let tops = side.tops().iter().chain(side.guests().keys());
+            // What a stranger needs from above comes by a wider comparison.
+            let mut above = self.peers.live_upstreams().flat_map(|(_, peer)| &peer.exchange);
+            let is_widening = above.any(|with| !with.resync.is_current);
+            if is_widening && !tops.clone().all(|&top| tree.contains(self.me, top)) {
+                caught_up = caught_up.intersection(&tree.units_in(self.me));
+            }
             let view =
                 |&top: &NodeId| [tree.units_in(tree.team_of(top)), tree.lineage(top).map(|unit| unit.0).collect()];
             caught_up = caught_up.intersection(&IdSet::union(tops.flat_map(view)));

@@ -30,7 +30,8 @@ const HELD_OF_DEVICE_MAX: usize = 16;
 
 #[derive(Default)]
 pub struct Custody {
-    held: BTreeMap<Key, Held>,
+    /// A map takes room for eleven at once, and there is mostly one.
+    held: BTreeMap<Key, Box<Held>>,
     review_at: Option<Time>,
 }
 
@@ -188,10 +189,11 @@ impl Replicating<'_> {
         self.release_passed_on();
         self.divert();
         let custody = &mut self.state.custody;
-        let is_new_mayday = |(key, held): (&Key, &Held)| {
+        let is_new_mayday = |key: &Key, held: &Held| {
             matches!(key, Key::Mayday(_)) && !held.is_diverted && now - held.since <= CONFIRMED_WITHIN
         };
-        custody.review_at = custody.held.iter().any(is_new_mayday).then_some(now + REVIEW_PERIOD);
+        custody.review_at =
+            custody.held.iter().any(|(key, held)| is_new_mayday(key, held)).then_some(now + REVIEW_PERIOD);
     }
 
     fn release_passed_on(&mut self) {

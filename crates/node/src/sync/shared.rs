@@ -21,6 +21,8 @@ pub struct Record {
     pub key: Key,
 }
 
+/// Room for a device's card, and for the ages that it lacks.
+const OTHER_RECORDS: usize = 4;
 const ISSUER_SHIFT: u32 = 42;
 /// Past every card.
 const AMENDMENTS: u64 = 1 << 32;
@@ -89,6 +91,13 @@ pub fn shared(replica: &Replica, interest: &Interest, section: Section, places: 
     let mut listing = Listing { replica, interest, places, records: Vec::new() };
     match section {
         Section::Orders => {
+            // A device or a crew shares nearly all that it holds, and a list that doubles as it grows would set its peak of memory.
+            if replica.own_interest().tops().iter().all(|&top| replica.tree().is_crew(top)) {
+                let rungs: usize = replica.receipts.values().map(|receipts| receipts.rungs().count()).sum();
+                listing
+                    .records
+                    .reserve_exact(replica.commands().len() + rungs + replica.sweeps().len() + OTHER_RECORDS);
+            }
             listing.commands();
             listing.undated();
             listing.own_card();

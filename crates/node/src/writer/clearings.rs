@@ -7,9 +7,9 @@ use echelon_crdt::{Clearing, Entry, EventId};
 use echelon_incident::NodeId;
 
 use super::{Draft, Drafting};
-use crate::client::{Outcome, check_length};
+use crate::client::{Outcome, bad_request, check_length};
 use crate::disk::{Effect, put_clearing};
-use crate::replica::{cleared_by, clearing_text};
+use crate::replica::{cleared_by, clearing_text, parse_clearing};
 use crate::signing::{Statement, sign_clearing};
 
 /// The notice that tells a device's holder of a clearing lasts a shift. The clearing itself is for good.
@@ -33,6 +33,21 @@ impl Drafting<'_> {
             return Err(ApiError::new(ErrorCode::NotFound, message));
         };
         Ok((id, known))
+    }
+
+    /// Every node takes a device's event of this kind and text for a clearing, so a client can't send one of an open mayday.
+    pub(super) fn refuse_false_clearing(&self, event: &NewEvent) -> Outcome<()> {
+        let is_of_kind = event.class == EventClass::Critical && event.kind.as_deref() == Some(CLEAR_KIND);
+        let Some(text) = event.text.as_deref().filter(|_| is_of_kind) else { return Ok(()) };
+        let is_open =
+            |radio| parse_clearing(radio, text).is_some_and(|(id, _)| self.replica.maydays.open().contains_key(&id));
+        if self.replica.amendments.with_predecessors(self.me).any(is_open) {
+            return Err(bad_request(
+                "an event of the kind `clear` with this text would clear a mayday; nothing was saved. \
+                 To clear it, use POST /v1/maydays/{id}/clear. Otherwise give another kind",
+            ));
+        }
+        Ok(())
     }
 
     /// A notice is about to be cancelled. If it is release 0.2's only record of a clearing, the mayday must not open again.

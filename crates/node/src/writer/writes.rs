@@ -33,7 +33,10 @@ impl Drafting<'_> {
     pub(super) fn draft_write(&self, draft: &mut Draft, request: &Request) -> Outcome<Reply> {
         self.require_on_roster()?;
         match request {
-            Request::Emit { event, .. } => self.draft_event(draft, event).map(Reply::Emitted),
+            Request::Emit { event, .. } => {
+                self.refuse_false_clearing(event)?;
+                self.draft_event(draft, event).map(Reply::Emitted)
+            }
             Request::SetCapabilities(capabilities) => {
                 self.require_device("has capabilities")?;
                 let values = self.parse_capabilities(capabilities)?;

@@ -159,6 +159,26 @@ fn no_list_passes_for_whole_until_what_an_outage_held_back_has_come() {
 }
 
 #[test]
+fn a_guest_s_list_is_not_whole_until_its_host_has_fetched_its_orders() {
+    for (seed, crew) in (1..).zip(["d1-s2-c1", "d2-s1-c1"]) {
+        let mut cluster = Cluster::ready("2x2x1x1", seed);
+        for n in 0..30 {
+            let text = (0..60).map(|part| format!("{:016x}", fingerprint(&(n, part)))).collect();
+            cluster.at("ic").issue(NewCommand { text, ..notice(crew) });
+        }
+        cluster.run_for(2 * MINUTE);
+        cluster.call(DEVICE, place(crew)).unwrap();
+        let is_whole = cluster.run_until(3 * MINUTE, |cluster| {
+            let list = commands(cluster, DEVICE, None);
+            let has_all = list.commands.len() == 30;
+            assert!(has_all || list.stale || list.partial.is_some(), "{crew}");
+            has_all && list.partial.is_none()
+        });
+        assert!(is_whole, "{crew}");
+    }
+}
+
+#[test]
 fn lists_are_whole_again_on_a_detour_and_after_a_move() {
     let mut cluster = Cluster::ready("2x2x2x2", 1);
     let is_whole = |cluster: &mut Cluster| {

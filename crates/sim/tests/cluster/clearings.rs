@@ -50,10 +50,13 @@ fn a_device_s_report_that_it_has_cleared_a_mayday_clears_it_wherever_that_goes()
     let id = cluster.at(DEVICE).emit(critical("mayday", "trapped"));
     expect_open(&mut cluster, &[MATE, "ic"], &[&id]);
     let start = id.split('.').nth(1).unwrap();
-    // The second names a mayday that has yet to be raised.
-    for number in [1, 4] {
-        cluster.at(DEVICE).emit(critical(CLEAR_KIND, &format!("Mayday {start}.{number} is cleared.")));
-    }
+    let report = |number| critical(CLEAR_KIND, &format!("Mayday {start}.{number} is cleared. Is that right?"));
+    assert_eq!(cluster.call(DEVICE, emit(report(1))).map_err(|error| error.code), Err(ErrorCode::BadRequest));
+    cluster.run_for(MINUTE);
+    expect_open(&mut cluster, &[DEVICE, MATE, "ic"], &[&id]);
+    clear(&mut cluster, DEVICE, &id);
+    // It names a mayday that has yet to be raised.
+    cluster.at(DEVICE).emit(report(4));
     let next = cluster.at(DEVICE).emit(critical("mayday", "injured"));
     assert!(next.ends_with(".4"));
     expect_open(&mut cluster, &[DEVICE, MATE, "ic"], &[&next]);
