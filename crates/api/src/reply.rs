@@ -301,7 +301,8 @@ pub struct Commands {
     pub partial: Option<Partial>,
 }
 
-/// `targets` is `applied` plus `pending` plus `left`. Those who answered count as applied too. Once the command is
+/// `targets` is `applied` plus `pending` plus `left`. Those who answered count as applied too, unless a `reassign` has
+/// not moved them: they are then pending while in doubt, and have left if another move holds. Once the command is
 /// cancelled, `pending` is every target that has yet to save the cancellation, and `left` is empty.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, JsonSchema)]
 pub struct RollCall {
