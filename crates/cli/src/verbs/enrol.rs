@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use echelon_api::{NewDevice, Request, Revocation, Revoked, UnitQuery};
+use echelon_api::{NewDevice, Request, Revocation, Revoked, Stale, UnitQuery};
 use echelon_daemon::folder::SpareFolder;
 use echelon_incident::name;
 
@@ -53,7 +53,7 @@ pub fn enrol(args: EnrolArgs) -> Result<()> {
         .with_context(|| format!("{device:?} was not enrolled, as its folder can't be made"))?;
     let enrolled = match spare.first_result() {
         Some(enrolled) => {
-            let roster = call!(session, Request::Roster(UnitQuery::default()) => Roster)?;
+            let roster = call!(session, Request::Roster(UnitQuery { unit: None, stale: Some(Stale::Ok) }) => Roster)?;
             anyhow::ensure!(
                 roster.stale || roster.members.iter().any(|member| member.device == enrolled.device),
                 "{device:?} was enrolled by this request, but has been revoked since; nothing was changed"
