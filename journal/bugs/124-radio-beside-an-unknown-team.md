@@ -35,7 +35,7 @@ and a link that loses 30% loses both once in eleven times. The cure is a broadca
 
 ## Cost
 
-Wire 4 has two more datagrams. A lost radio spends 1,320 B a second on knocks, where its hellos took 764 B. On a network where every address answers, a device whose team is dead becomes the guest of a distant crew.
+The wire has two more datagrams. A lost radio spends 1,320 B a second on knocks, where its hellos took 764 B. On a network where every address answers, a device whose team is dead becomes the guest of a distant crew.
 
 ## Test
 

@@ -90,6 +90,8 @@ pub enum Change {
     Heard,
     /// The node has caught up, and answers reads. It comes once in each start.
     Ready,
+    /// A guest of another division has had time for its own card to come.
+    OwnCardKnown,
 
     // From the saver.
     /// How many lines the inbox and the logs of events have gained.

@@ -3,6 +3,7 @@
 mod caught_up;
 mod fence;
 mod heard;
+mod own_card;
 #[cfg(test)]
 mod tests;
 mod word;
@@ -47,8 +48,10 @@ pub struct Progress {
     pub heard: Heard,
     /// The units from which all has come that an outage held back.
     pub caught_up: IdSet,
-    /// On a device: it has compared commands with a neighbour, and so knows its own crew.
+    /// On a device: it has compared commands with a neighbour that has its card, and so knows its own crew.
     pub may_apply: bool,
+    /// Since when it has compared them with any, and had a way to `ic`.
+    host_awaited_since: Option<Time>,
     watch: Watch,
 }
 
@@ -92,6 +95,7 @@ impl Progress {
             gathered: false,
             ready: false,
             may_apply: false,
+            host_awaited_since: None,
             watch: Watch::default(),
         }
     }
@@ -121,13 +125,15 @@ impl Recovering<'_> {
     }
 
     pub fn note(&mut self, change: &Change) {
-        if let Change::Compared(section, _) = *change {
+        if let Change::Compared(section, upstream) = *change {
             let mut readiness = self.progress.readiness;
             if let Some(informed) = readiness.informed.get_mut(section as usize) {
                 *informed = true;
             }
             self.set_readiness(readiness);
-            self.progress.may_apply |= section == Section::Orders && self.is_device;
+            if section == Section::Orders && self.is_device {
+                self.note_orders_compared(upstream);
+            }
             self.review_progress();
         }
     }
@@ -139,6 +145,7 @@ impl Recovering<'_> {
     }
 
     pub fn review_progress(&mut self) {
+        self.review_own_card();
         if self.progress.ready {
             return self.mark_if_filled();
         }

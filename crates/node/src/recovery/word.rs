@@ -121,21 +121,25 @@ impl Recovering<'_> {
     }
 
     /// Of those in touch, a side needs only its own that have turned elsewhere, and their mates if its crew is dead.
-    /// A unit on a detour takes no one's word for a dead crew of its division, so it needs that crew's devices too.
+    /// A unit on a detour, or a guest, takes no one's word for a dead crew of its division, so it needs that crew's devices too.
     fn word_down(&self, id: NodeId, peer: &Peer, side: &Interest) -> Word {
         let tree = &self.incident.tree;
-        let view = IdSet::union(side.tops().iter().map(|&top| view_of(tree, top)));
+        let view = IdSet::union(side.places().map(|place| view_of(tree, place)));
         let mut wanted =
             IdSet::union(side.tops().iter().map(|&top| tree.units_in(top)).chain([side.members().clone()]));
         let crew = peer.advert().and_then(|advert| advert.crew);
         if crew.map_or(tree.tier(self.me) == Tier::Strike, |crew| crew != self.me) {
             wanted.insert_all(&tree.devices());
         }
-        for &top in side.tops().iter().filter(|&&top| !side.is_device() && tree.parent(top) != Some(self.me)) {
-            wanted.insert_all(&self.replica.placed_in(tree.division_of(top)));
+        let detoured = side.places().filter(|&place| !side.is_device() && tree.parent(place) != Some(self.me));
+        for division in detoured.map(|place| tree.division_of(place).0).collect::<IdSet>().iter() {
+            wanted.insert_all(&self.replica.placed_in(NodeId(division)));
         }
         let in_touch = if crew == Some(self.me) { IdSet::default() } else { self.in_touch(id).intersection(&wanted) };
-        Word { heard: self.progress.heard.nodes.intersection(&view), in_touch, ..Word::default() }
+        // We hold another division's records only while we serve someone from there, so what we once heard of it may be gone.
+        let told = IdSet::union(self.level_adverts(Some(id)).map(|(_, advert)| &advert.word.heard));
+        let lapsed = view.minus(&view_of(tree, self.replica.unit_of(self.me))).minus(&self.route.below).minus(&told);
+        Word { heard: self.progress.heard.nodes.intersection(&view).minus(&lapsed), in_touch, ..Word::default() }
     }
 
     /// It waits for our own catching up, so that all below are told once. A side on a detour needs what its own parent
@@ -155,10 +159,11 @@ impl Recovering<'_> {
         let now = self.now;
         self.peers.exchanges_mut().for_each(|exchange| exchange.note_challenge(now));
         let level = self.peers.iter().filter_map(|(&id, peer)| Some((id, peer.is_upstream, peer.own_level_advert()?)));
-        let vouched: Vec<_> =
-            level.map(|(id, is_above, advert)| (is_above, self.vouched_by(id, is_above, advert))).collect();
-        self.progress.heard.is_told |= vouched.iter().any(|(is_above, units)| *is_above && !units.is_empty());
-        self.hear_of(&IdSet::union(vouched.iter().map(|(_, units)| units)));
+        let vouched = IdSet::union(level.map(|(id, is_above, advert)| self.vouched_by(id, is_above, advert)));
+        // Even if none of it can be taken, as when a division has only another above it.
+        let has_told = |peer: &Peer| peer.own_level_advert().is_some_and(|advert| !advert.word.heard.is_empty());
+        self.progress.heard.is_told |= self.peers.live_upstreams().any(|(_, peer)| has_told(peer));
+        self.hear_of(&vouched);
     }
 
     /// Only an upstream's word on the rest of the incident needs no proof.

@@ -24,6 +24,7 @@ impl Routing<'_> {
         }
         path.push(me);
         self.route.is_poor = self.has_poor_upstream();
+        let asked = self.summaries_to_ask_for();
 
         for ((&id, peer), word) in self.peers.iter_mut().zip(words) {
             let is_attached = peer.is_attached();
@@ -55,6 +56,7 @@ impl Routing<'_> {
                 reach: self.replica.reach().intersection(&view),
                 word: if is_device { word.of_device() } else { word },
                 guests: if peer.is_upstream { self.route.interest.guests().clone() } else { Guests::new() },
+                summaries: asked.iter().filter(|&&(_, via)| via == id).map(|(unit, _)| unit.0).collect(),
             };
             if advert != exchange.ours.1 {
                 exchange.ours = (exchange.ours.0 + 1, advert);

@@ -6,6 +6,7 @@ mod islands;
 mod neighbours;
 mod route;
 mod search;
+mod summaries;
 #[cfg(test)]
 mod tests;
 

@@ -38,19 +38,18 @@ impl Replicating<'_> {
         });
     }
 
-    /// A node on a detour gets nothing from the units that it goes round. The unit where their ways meet has the same rows,
-    /// and gives it their summaries in their place.
+    /// A node on a detour gets nothing from the units that it goes round. A unit above those has the same rows, and gives
+    /// their summaries in their place.
     fn summarise_bypassed_units(&mut self) {
         let tree = &self.incident.tree;
-        let sides = self.peers.values().filter(|peer| peer.is_attached()).flat_map(|peer| &peer.exchange);
+        let sides = self.peers.values().flat_map(|peer| &peer.exchange);
         let is_bypassed = |&unit: &NodeId| {
             unit != self.me
                 && tree.tier(unit) > Tier::Division
                 && self.progress.ready
                 && self.route.below.contains(unit.0)
         };
-        for unit in sides.flat_map(|side| side.interest.units_above(tree)).filter(is_bypassed).collect::<BTreeSet<_>>()
-        {
+        for unit in sides.flat_map(|side| side.summaries_needed(tree)).filter(is_bypassed).collect::<BTreeSet<_>>() {
             if let Some(summary) = self.replica.summarise(unit, self.now) {
                 self.replica.summaries.insert(unit, summary);
             }
@@ -87,16 +86,15 @@ impl Replicating<'_> {
         let poor: Vec<NodeId> = self.peers.keys().copied().filter(is_poor).collect();
         self.each_onward(None, |replica, peer, way, exchange| {
             let extra = if poor.contains(&peer) { POOR_LINK_EXTRA } else { 0 };
-            let (units, period): (Vec<NodeId>, _) = match way {
-                Way::Up if goes_up => (divisions.iter().map(NodeId).collect(), 0),
-                Way::Down => {
-                    let period = if exchange.interest.is_device() { PERIOD_TO_DEVICE } else { PERIOD_TO_UNIT };
-                    (exchange.interest.units_above(replica.tree()).collect(), period)
-                }
-                Way::Up | Way::Spare => return false,
-            };
+            if way == Way::Spare {
+                return false;
+            }
+            let period = if exchange.interest.is_device() { PERIOD_TO_DEVICE } else { PERIOD_TO_UNIT };
+            let rising = divisions.iter().filter(|_| way == Way::Up && goes_up).map(|division| (NodeId(division), 0));
+            let needed = exchange.summaries_needed(replica.tree()).map(|unit| (unit, period));
             let mut any = false;
-            for (unit, summary) in units.into_iter().filter_map(|unit| Some((unit, replica.summaries.get(&unit)?))) {
+            for (unit, period) in rising.chain(needed).collect::<Vec<_>>() {
+                let Some(summary) = replica.summaries.get(&unit) else { continue };
                 let is_due = exchange.summaries_sent.get(&unit).is_none_or(|&(at, sent)| {
                     let is_current = summary.at > Some(at - 2 * PERIOD_TO_DEVICE);
                     let is_news = || fingerprint(&summary.totals) != sent;
@@ -111,7 +109,7 @@ impl Replicating<'_> {
                         // Such news does not wait for a frame to ride on either.
                         exchange.scheduler.repeat_at = Some(now);
                     }
-                    if way == Way::Up && exchange.telemetry.is_crowded() {
+                    if period == 0 && exchange.telemetry.is_crowded() {
                         exchange.telemetry.summaries.mark(unit);
                     } else {
                         exchange.outbox.mark(Class::Roster, Key::Summary(unit));

@@ -68,6 +68,8 @@ pub struct Advert {
     pub word: Word,
     /// To its upstream: the devices that are served through its side although their crews are not on it.
     pub guests: Guests,
+    /// The units whose summaries it asks of this neighbour, as a detour keeps them from coming unasked.
+    pub summaries: IdSet,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -14,12 +14,13 @@ impl Item {
         let are_units = |ids: &IdSet| tree.are_units(ids);
         let are_devices = |ids: &IdSet| tree.are_devices(ids);
         match self {
-            Self::Advert { advert: Advert { path, crew, attachment, reach, word, guests, .. }, .. } => {
+            Self::Advert { advert: Advert { path, crew, attachment, reach, word, guests, summaries, .. }, .. } => {
                 path.len() <= Advert::PATH_MAX
                     && path.iter().all(|&unit| tree.is_unit(unit))
                     && crew.is_none_or(|crew| tree.is_crew(crew))
                     && attachment.as_ref().is_none_or(|attachment| are_units(&attachment.below))
                     && are_units(reach)
+                    && are_units(summaries)
                     && are_units(&word.heard)
                     && word.nodes().all(|nodes| tree.are_nodes(nodes))
                     && guests.iter().all(|(&crew, devices)| tree.is_crew(crew) && are_devices(devices))
@@ -111,6 +112,7 @@ impl Item {
                 advert.path.is_empty()
                     && advert.word.is_of_device(sender)
                     && advert.guests.is_empty()
+                    && advert.summaries.is_empty()
                     && advert.attachment.as_ref().is_none_or(|attachment| attachment.below.is_empty())
             }
             Self::Message { message: Message::OutOfReach(..) | Message::Since(..), .. } | Self::Gap { .. } => false,

@@ -101,7 +101,7 @@ impl Writing<'_> {
             Change::Swept(ref sweep, ref ended) => {
                 ended.iter().for_each(|(id, entry)| self.own.command_was_swept(*id, entry.clone(), &sweep.numbers));
             }
-            Change::Compared(Section::Orders, _) if self.sync.is_device => {
+            Change::Compared(Section::Orders, _) | Change::OwnCardKnown if self.sync.progress.may_apply => {
                 self.own.has_compared = true;
                 self.settle_own_card();
                 self.sync.stand_by_first_answers();

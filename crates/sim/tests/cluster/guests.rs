@@ -1,5 +1,6 @@
 //! A radio that has been given a crew that it can't hear, or that goes round its own, is owed all that a member is.
 
+mod picture;
 mod records;
 mod search;
 

@@ -1,0 +1,36 @@
+//! A device's disk may have lost a move, and its first comparison of commands would bring that back. But a host in another
+//! division has no card of it until the units above have passed that down, and no card compares equal to an empty disk.
+
+use echelon_crdt::IdSet;
+use echelon_incident::NodeId;
+
+use super::{ORDERS_HELD_FOR, Recovering};
+use crate::change::Change;
+use crate::peer::Peer;
+
+impl Recovering<'_> {
+    pub(super) fn note_orders_compared(&mut self, crew: NodeId) {
+        let tree = &self.incident.tree;
+        let holds_card = |node| tree.division_of(node) == tree.division_of(crew);
+        self.progress.may_apply |= holds_card(self.me) || holds_card(self.replica.crew_of(self.me));
+        self.progress.host_awaited_since.get_or_insert(self.now);
+    }
+
+    /// A host's word on a unit inside the device's division comes behind that division's roster. There may never be one, if
+    /// `ic` has heard none of them since its start. Its card has then had as long to come as a unit waits for commands.
+    pub(super) fn review_own_card(&mut self) {
+        let tree = &self.incident.tree;
+        let Some(since) = self.progress.host_awaited_since.filter(|_| !self.progress.may_apply) else { return };
+        let division = tree.division_of(self.replica.crew_of(self.me));
+        let inside = tree.units_in(division).minus(&IdSet::of(division.0));
+        let mut told = self.peers.live_upstreams().filter_map(|(_, peer)| peer.own_level_advert());
+        let has_word = told.any(|advert| advert.word.heard.meets(&inside));
+        let leads_to_ic = |peer: &Peer| peer.exchange.as_ref().and_then(|with| with.root()) == Some(tree.command());
+        let since = if self.peers.live_upstreams().any(|(_, peer)| leads_to_ic(peer)) { since } else { self.now };
+        self.progress.host_awaited_since = Some(since);
+        if has_word || self.now - since > ORDERS_HELD_FOR {
+            self.progress.may_apply = true;
+            self.changes.push_back(Change::OwnCardKnown);
+        }
+    }
+}
