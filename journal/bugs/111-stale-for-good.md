@@ -39,6 +39,9 @@ Next it counted as heard once all who began in it were present elsewhere. Bad-li
 called the commands current without the team's.
 
 So a team whose relays are all dead, and which everyone has left, still keeps a restarted node stale, and `ic` from enrolling. No node can tell it from one behind a ridge, and stale is the safe answer.
+Take two histories in which the last radio leaves a team and `ic` restarts. In one the team's relays have burnt. In the other they are behind a ridge, and have issued an order since. Every other node gets the same
+packets in both, so any rule that calls the first current gives a wrong list in the second. The refusal to enrol follows likewise, as the team may hold an enrolment that the other disks have lost.
+
 Starting the team's relay once, even on an empty disk, ends it for that start. A lasting cure needs a signed word from `ic` that a unit is gone.
 
 ## Cost

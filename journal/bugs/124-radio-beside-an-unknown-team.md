@@ -19,6 +19,8 @@ A device dialled only its own team, and a crew beckons only a radio with which i
 After 10 s with no crew that leads to `ic`, a device knocks at all the others (`router/search.rs`). A knock is a datagram of five bytes that leaves no state at either end. A crew that leads higher
 answers with two invitations, and only then is it dialled. A lost radio sends 40 knocks a second, three in four of them to its own division.
 
+On real processes, twelve radios that each heard one crew of 70 had their maydays at `ic` in 21 to 27 s.
+
 ## What failed
 
 The first fix dialled one crew of each of four teams at a time, after 20 s. A second tester showed that to be late with only 14 teams, if a radio hears one crew in five: four maydays of twelve took
@@ -28,7 +30,7 @@ A crew can't call a radio that it has never heard, as only units have addresses.
 
 ## What is left
 
-A radio beside another division is late if the other divisions have more than about 300 crews. One that still hears its own crew and has no mayday open knocks more slowly, and can be late with about 100.
+These limits are worked out from the rates, and were not measured. A radio beside another division is late if the other divisions have more than about 300 crews. One that still hears its own crew and has no mayday open knocks more slowly, and can be late with about 100.
 
 No search by address can be in time at full size. A datagram takes at least 29 B on the air, so a radio of 20 kbps sends under 4,400 in the 50 s after it has found its link dead. That is about two for each of 2,000 crews,
 and a link that loses 30% loses both once in eleven times. The cure is a broadcast, which the radio model does not have.
