@@ -18,7 +18,8 @@ Only then does a receipt go out, or a reassignment move the device, so the roll 
 
 A restart without those entries is a start on an old disk: what still stands comes as a repeat, and the reader's page says `rewound`. The status has `cannot_save`, which the console and the command line show.
 
-The checker now lets an entry vanish at a restart only if the disk was full from before it was shown until the process ended.
+The checker now lets an entry vanish at a restart only if the disk was full from before it was shown until the process ended, or its copy was made. It
+also awaits a move until the disk has had room for 3 s. Without those last two rules it called swarm seeds 300162, 300307, 300357 and 300385 wrong.
 
 ## What failed
 These were judged on paper.

@@ -46,6 +46,17 @@ impl NodeFaults {
         self.losses.iter().find(|loss| (loss.as_of..=loss.started).contains(&saved)).map_or(NEVER, |loss| loss.killed)
     }
 
+    /// By when an inbox entry that was shown at `seen` is on the disk, if the process lives. A full disk puts that off.
+    pub fn entry_saved_by(&self, seen: Micros) -> Micros {
+        // A disk that has refused a batch is tried again each second.
+        const LAG: Micros = 3 * crate::time::SECOND;
+        if !self.disk_full.touches(seen.saturating_sub(LAG), seen) {
+            return seen;
+        }
+        let with_room = self.running().minus(&self.disk_full).within(seen, NEVER);
+        with_room.iter().find(|(from, to)| to - from >= LAG).map_or(NEVER, |(from, _)| from + LAG)
+    }
+
     pub fn keeps(&self, saved: Micros) -> bool {
         self.lost_at(saved) == NEVER
     }

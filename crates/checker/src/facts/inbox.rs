@@ -14,9 +14,6 @@ use crate::time::{SECOND, Secs};
 /// A running node answers a waiting poll within this long of having something new, even on a busy machine.
 const POLL_LAG_MAX: Micros = 10 * SECOND;
 
-/// A disk that has refused a batch is tried again each second.
-const SAVE_LAG_MAX: Micros = 3 * SECOND;
-
 /// A page doesn't say whether more follows, but a node stops only after this many entries, or bytes of text.
 const FULL_PAGE_MIN: (usize, usize) = (500, 100_000);
 
@@ -57,7 +54,7 @@ pub struct Inbox {
 }
 
 impl Inbox {
-    pub fn lose_disk(&mut self, loss: Loss) {
+    pub fn lose_disk(&mut self, faults: &NodeFaults, loss: Loss) {
         // No client has read the last disk, so all that is known of it is what its own copy was sure to hold.
         let unread_from = self.doubt.filter(|&(_, started)| started <= loss.as_of).map_or(usize::MAX, |(from, _)| from);
         self.lost_disks.push((loss, self.held.clone()));
@@ -67,7 +64,8 @@ impl Inbox {
         let unread_from =
             if copied.is_some_and(|(earlier, _)| earlier.started == loss.as_of) { 0 } else { unread_from };
         self.held = copied.filter(|_| loss.as_of > 0).map(|(_, held)| held.clone()).unwrap_or_default();
-        self.cursor = self.held.partition_point(|&index| self.appearances[index].seen < loss.as_of).min(unread_from);
+        let is_copied = |&&index: &&usize| faults.entry_saved_by(self.appearances[index].seen) < loss.as_of;
+        self.cursor = self.held.iter().take_while(is_copied).count().min(unread_from);
         self.held[..self.cursor].iter().for_each(|&index| self.appearances[index].lost = NEVER);
         self.doubt = Some((self.cursor, loss.started));
     }
@@ -77,11 +75,8 @@ impl Inbox {
         let killed = faults.dead.around(started.saturating_sub(1)).map_or(started, |span| span.0);
         let since = faults.starts.iter().rev().nth(1).copied().unwrap_or(0);
         let is_unsaved = |&index: &usize| {
-            let Appearance { earliest, seen, .. } = self.appearances[index];
-            let had_room = faults.running().minus(&faults.disk_full);
-            seen >= since
-                && faults.disk_full.touches(earliest, seen)
-                && had_room.within(seen, killed).iter().all(|(from, to)| to - from < SAVE_LAG_MAX)
+            let seen = self.appearances[index].seen;
+            seen >= since && faults.entry_saved_by(seen) > killed
         };
         if let Some(from) = self.held.iter().position(is_unsaved) {
             let from = self.doubt.map_or(from, |(earlier, _)| earlier.min(from));

@@ -141,7 +141,7 @@ impl Facts {
                 let node = node(name)?;
                 self.shown.restart(node);
                 if let Some(loss) = self.faults.start(node, at, *disk) {
-                    self.inboxes[node.0 as usize].lose_disk(loss);
+                    self.inboxes[node.0 as usize].lose_disk(self.faults.of(node), loss);
                 } else {
                     self.inboxes[node.0 as usize].restart(self.faults.of(node), at);
                 }

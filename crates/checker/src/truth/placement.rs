@@ -110,11 +110,14 @@ fn moves(facts: &Facts, orders: &Orders, device: NodeId) -> Vec<Move> {
         let Some(value) = destination(order) else { continue };
         let sent = entry.earliest.max(order.sent).min(entry.seen);
         // Whether it wins against anything else depends on what the issuers had heard, which is judged apart.
-        let certain = !faults.lost_disk_within(0, entry.seen)
-            && moves.iter().filter(|rival| rival.version.sent <= entry.seen).all(|rival| {
+        // On a full disk the entry is shown first, and the move comes once it is saved.
+        let saved = faults.entry_saved_by(entry.seen);
+        let done = faults.over_by(entry.seen, saved);
+        let certain = done == saved && !faults.lost_disk_within(0, done)
+            && moves.iter().filter(|rival| rival.version.sent <= done).all(|rival| {
                 matches!(rival.cause, Cause::Order(id) if orders.get(id).is_some_and(|rival| orders.follows(order, rival)))
             });
-        let version = Version { sent, done: entry.seen, certain, lost: faults.lost_at(entry.seen), value };
+        let version = Version { sent, done, certain, lost: faults.lost_at(done), value };
         moves.push(Move { version, cause: Cause::Order(order.id) });
     }
     for loss in faults
