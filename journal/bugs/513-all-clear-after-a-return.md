@@ -21,7 +21,7 @@ The first fix still gave a guest a whole list with 8 of its 30 orders, which a m
 with strangers until its own wider comparison has ended. `a_guest_s_list_is_not_whole_until_its_host_has_fetched_its_orders` failed before that.
 
 ## What is left
-A device is not in those sets. When one device returns, the units above can count it as present while its mayday is still crossing. That has no test.
+A device is not in those sets. When one device returns, the units above can count it as present while its mayday is still crossing. `open_no_list_passes_for_whole_while_one_returning_device_s_maydays_cross` is expected to fail.
 
 ## What failed
 - One fence for this and the rest of the word was built first. `a_start_catches_up_on_a_detour_though_its_parent_keeps_coming_and_going` then

@@ -13,7 +13,7 @@ A device's own clearing is saved with an event of that kind and text, and every 
 
 ## Fix
 The device refuses such an event if it names an open mayday of its own, or of a radio that it replaces. A radio that has lost its disk, and has yet to get
-that mayday back, still takes it. That has no test.
+that mayday back, still takes it. `open_a_client_s_event_clears_no_mayday_that_its_radio_has_yet_to_get_back` is expected to fail.
 
 ## What failed
 Refusing every start but those of others' open maydays also refused a team-mate's harmless event, if the mayday had yet to reach it.

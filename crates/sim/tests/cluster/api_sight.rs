@@ -308,3 +308,18 @@ fn a_device_still_says_who_cleared_its_mayday_after_a_restart() {
         assert_eq!(serde_json::from_value::<Maydays>(sent).unwrap().cleared[0].learned_ms, None);
     }
 }
+
+#[test]
+#[should_panic(expected = "bug 513")]
+fn open_no_list_passes_for_whole_while_one_returning_device_s_maydays_cross() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    cluster.cut(DEVICE);
+    for n in 0..30 {
+        let text: String = (0..60).map(|part| format!("{:016x}", fingerprint(&(n, part)))).collect();
+        cluster.at(DEVICE).emit(critical("mayday", &text));
+    }
+    cluster.run_for(90 * SECOND);
+    cluster.heal();
+    cluster.expect("ic sees all", |cluster| list(cluster, "ic").partial.is_none());
+    assert_eq!(list(&mut cluster, "ic").total, 30, "bug 513");
+}
