@@ -8,7 +8,7 @@ use echelon_crdt::{
     Movers, Note, Point, Provenance, Receipts, Register, Said, Sample, Snapshot, Stat, StreamId, Sweep, Totals, Track,
     TrackId, Values, Visit, Visits, Witness, load_version, store_version,
 };
-use echelon_incident::layout::{Decode, Encode, Result, layouts};
+use echelon_incident::layout::{Decode, Encode, Result, encode_list, layouts};
 use echelon_incident::{Amendment, Amounts, Change, Heritage, Newcomer, NodeId};
 use ed25519_dalek::Signature;
 
@@ -116,12 +116,14 @@ const SETS_BEFORE_ANSWERS: usize = 40;
 /// The set of each rung, up to the highest that has anyone. If those are padded, a list of answers follows.
 impl Encode<Stored> for Receipts {
     fn encode(&self, out: &mut Vec<u8>) {
-        let mut sets = Vec::<IdSet>::from(self.clone());
-        if self.all_said().is_empty() {
-            return Encode::<Stored>::encode(&sets, out);
+        let (said, no_one) = (self.all_said(), IdSet::default());
+        let used = self.rungs().next_back().map_or(0, |(highest, _)| usize::from(highest) + 1);
+        let count = if said.is_empty() { used } else { SETS_BEFORE_ANSWERS };
+        let sets = (0..).take(count).map(|rung| self.rung(rung).unwrap_or(&no_one));
+        encode_list::<Stored>(count, sets, out);
+        if !said.is_empty() {
+            Encode::<Stored>::encode(&said, out);
         }
-        sets.resize(SETS_BEFORE_ANSWERS, IdSet::default());
-        Encode::<Stored>::encode(&(sets, self.all_said()), out);
     }
 }
 

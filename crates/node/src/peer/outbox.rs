@@ -39,7 +39,7 @@ pub struct Outbox {
     /// What the disk failed to give, until the next tick.
     unread: Vec<(Class, Key)>,
     /// With when each was queued.
-    messages: BTreeMap<u32, (Message, Time)>,
+    messages: BTreeMap<u32, (Box<Message>, Time)>,
     next_serial: u32,
     /// How many items were too long to send, since that was last asked.
     too_long: u32,
@@ -425,13 +425,14 @@ impl Outbox {
     pub fn post(&mut self, now: Time, class: Class, message: Message) -> u32 {
         let serial = self.next_serial;
         self.next_serial += 1;
-        self.messages.insert(serial, (message, now));
+        self.messages.insert(serial, (Box::new(message), now));
         self.mark(class, Key::Message(serial));
         serial
     }
 
     pub fn message(&self, now: Time, serial: u32) -> Option<Message> {
-        let (mut message, posted_at) = self.messages.get(&serial)?.clone();
+        let (message, posted_at) = self.messages.get(&serial)?;
+        let mut message = Message::clone(message);
         if let Message::Piece { held, .. } = &mut message {
             *held = Age::at_least(now - posted_at);
         }
@@ -455,7 +456,7 @@ impl Outbox {
     }
 
     pub fn verdicts_in_flight(&self) -> Vec<Key> {
-        let verdicts = self.messages.iter().filter(|(_, (message, _))| matches!(message, Message::Verdict(_)));
+        let verdicts = self.messages.iter().filter(|(_, (message, _))| matches!(**message, Message::Verdict(_)));
         let keys = verdicts.map(|(&serial, _)| Key::Message(serial));
         keys.filter(|&key| matches!(self.keys.get(&(Class::Roster, key)), Some(Some(_)))).collect()
     }

@@ -37,7 +37,8 @@ struct Round {
     began_at: Time,
     /// Each with whether to split it at once, because it is known or likely to differ.
     unasked: BTreeSet<(Section, u64, u64, bool)>,
-    asked: BTreeMap<u32, Probe>,
+    /// A map takes room for eleven at once, and a routine round asks four.
+    asked: BTreeMap<u32, Box<Probe>>,
     /// Commands and roster records that the upstream lacked, or a device's questions about cards, until they are acknowledged.
     pushed: Vec<Key>,
     /// Whether any was of a visitor's card. The upstream may answer one with a later card, which no comparison covers.
@@ -273,7 +274,7 @@ impl Replicating<'_> {
                 round.unasked.extend(probe.ranges().map(|range| (section, range.start, range.end, true)));
                 continue;
             }
-            round.asked.insert(exchange.outbox.post(self.now, Class::Roster, probe.to_wire()), probe);
+            round.asked.insert(exchange.outbox.post(self.now, Class::Roster, probe.to_wire()), Box::new(probe));
         }
 
         let is_open = |section: &Section| {
