@@ -13,7 +13,7 @@ use super::Replicating;
 use super::spread::{FRESH_FOR, Way};
 use crate::change::Change;
 use crate::disk::Row;
-use crate::peer::{Class, Key, Source};
+use crate::peer::{Class, DEAD_AFTER, Key, Source};
 use crate::replica::Call;
 use crate::signing::Statement;
 use crate::wire::Section;
@@ -141,14 +141,17 @@ impl Replicating<'_> {
             return false;
         }
         self.state.mayday_watch.no_longer_lacks(id);
+        let is_new = call.event.at.is_some_and(|at| at > self.started_at - DEAD_AFTER);
         maydays.raise(id, call);
         if is_unsaved {
             self.save_mayday_row(Row::Mayday(id));
         }
         self.changes.push_back(Change::Maydays);
-        // Those below a node that is fetching a flood back mostly have it, and have yet to compare.
-        let is_left_to_comparisons =
-            !self.progress.readiness.can_answer(Section::Roster) && self.replica.maydays.is_in_flood(id, self.now);
+        // Those below a node that is fetching a flood back mostly have it, and have yet to compare. They lack what was raised
+        // since about its start, as they had found no other way by then.
+        let is_left_to_comparisons = !is_new
+            && !self.progress.readiness.can_answer(Section::Roster)
+            && self.replica.maydays.is_in_flood(id, self.now);
         self.spread(
             source,
             |replica, side| !is_left_to_comparisons && side.wants_maydays_of(replica, id.device()),
