@@ -221,9 +221,13 @@ fn no_amount_of_telemetry_pushes_out_a_mayday_s_key() {
 #[test]
 fn a_retry_gets_the_first_result_on_a_restored_disk_that_has_its_order_back() {
     for order in [evacuation("ic"), notice(DEVICE), reassignment(DEVICE, "d1-s1-c2")] {
-        for is_emptied in [false, true] {
+        for (is_emptied, restarts_after_copy) in [(false, false), (false, true), (true, false)] {
             let mut cluster = Cluster::ready("1x1x2x1", 1);
             let (backup, write) = (cluster.snapshot("ic"), keyed(issue(order.clone()), "a"));
+            if restarts_after_copy {
+                cluster.restart("ic", StartDisk::Kept);
+                cluster.run_until_ready();
+            }
             let first = cluster.call("ic", write.clone()).unwrap();
             cluster.expect("the device has it", |cluster| cluster.at(DEVICE).inbox().len() == 1);
             cluster.restart("ic", if is_emptied { StartDisk::Empty } else { backup });
@@ -233,7 +237,8 @@ fn a_retry_gets_the_first_result_on_a_restored_disk_that_has_its_order_back() {
 
             let changed = NewCommand { expires_s: Some(60), ..order.clone() };
             assert_eq!(cluster.at("ic").refusal(keyed(issue(changed), "a")), ErrorCode::Conflict);
-            if is_emptied {
+            // A copy from the start that issued the order is bug 211, and has an open test below.
+            if is_emptied || restarts_after_copy {
                 let reworded = NewCommand { text: "other words".to_owned(), ..order.clone() };
                 assert_eq!(cluster.at("ic").refusal(keyed(issue(reworded), "a")), ErrorCode::Conflict);
             }
@@ -253,6 +258,37 @@ fn a_repeated_change_of_the_roster_does_nothing_twice_on_an_emptied_disk() {
     cluster.run_for(MINUTE);
     assert_eq!(writes.map(|write| cluster.call("ic", write).unwrap()), firsts);
     assert_eq!(cluster.at("ic").counter("held_amendments"), 2);
+}
+
+/// `ic` is copied while it runs, issues these orders, and has got them back after a restore. Gives the first one's reply.
+fn restored_from_a_running_copy(writes: &[Request]) -> (Cluster, Reply) {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    let backup = cluster.snapshot("ic");
+    let first = cluster.call("ic", writes[0].clone()).unwrap();
+    cluster.run_for(10 * SECOND);
+    writes[1..].iter().for_each(|write| _ = cluster.call("ic", write.clone()).unwrap());
+    cluster.expect("the device has them", |cluster| cluster.at(DEVICE).inbox().len() == writes.len());
+    cluster.restart("ic", backup);
+    cluster.expect("they are back", |cluster| {
+        cluster.at("ic").is_ready() && cluster.at("ic").standing().len() == writes.len()
+    });
+    (cluster, first)
+}
+
+#[test]
+#[should_panic(expected = "bug 211")]
+fn open_a_reworded_retry_is_refused_on_a_copy_that_was_taken_from_a_running_node() {
+    let (mut cluster, _) = restored_from_a_running_copy(&[keyed(issue(evacuation("ic")), "a")]);
+    let reworded = keyed(issue(NewCommand { text: "other words".to_owned(), ..evacuation("ic") }), "a");
+    assert_eq!(cluster.call("ic", reworded).map_err(|error| error.code), Err(ErrorCode::Conflict), "bug 211");
+}
+
+#[test]
+#[should_panic(expected = "bug 211")]
+fn open_a_retry_gets_the_first_result_behind_many_like_orders_on_a_copy_that_was_taken_from_a_running_node() {
+    let writes: Vec<_> = (0..70).map(|key| keyed(issue(notice("ic")), &key.to_string())).collect();
+    let (mut cluster, first) = restored_from_a_running_copy(&writes);
+    assert_eq!(cluster.call("ic", writes[0].clone()).unwrap(), first, "bug 211");
 }
 
 /// To this node, it is just like a new order.

@@ -157,3 +157,17 @@ fn a_mayday_and_capabilities_that_were_saved_under_a_wrong_catalogue_reach_ic() 
     assert_eq!(cluster.at("ic").criticals()[0].readings, reading("wind_kph", 80.0).readings);
     assert_eq!(cluster.at("ic").member(DEVICE).capabilities, [("medic".to_owned(), 1)].into());
 }
+
+/// Any name would do. The value was confirmed as saved.
+#[test]
+#[should_panic(expected = "bug 222")]
+fn open_a_reading_that_was_saved_under_a_misspelt_name_reaches_ic() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    let mistake: Edit = |catalogue| catalogue.readings[4].name = "wnid_kph".into();
+    let image = saved_under(&cluster, Image::new(), mistake, &[("wnid_kph", 80.0)]);
+    cluster.kill(DEVICE);
+    let mut mended = Guest::start(&cluster, DEVICE, cluster.id(DEVICE), image, 0).unwrap();
+    mended.run_for(&mut cluster, MINUTE);
+    let mayday = cluster.at("ic").criticals().remove(0);
+    assert_eq!(Vec::from_iter(mayday.readings.into_values()), [80.0], "bug 222");
+}

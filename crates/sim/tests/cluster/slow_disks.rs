@@ -211,6 +211,7 @@ fn no_entry_appears_after_its_order_has_ended_whatever_becomes_of_a_slow_sync() 
                 cluster.run_for(MINUTE);
                 assert_eq!(entries(&mut cluster), at_the_end, "{case}");
                 assert_eq!(cluster.at("ic").member(DEVICE).crew, order.to.as_deref().unwrap_or(CREW), "{case}");
+                assert_eq!(cluster.at("ic").roll_call(&id).applied, 1, "{case}");
                 cluster.restart(DEVICE, StartDisk::Kept);
             }
             cluster.expect_service(DEVICE);
@@ -231,6 +232,38 @@ fn a_reassignment_that_was_shown_unsaved_moves_the_device_though_it_has_expired_
         fail(&mut cluster, DEVICE, false);
         cluster.expect("it moves", |cluster| cluster.at("ic").member(DEVICE).crew == OTHER_CREW);
     }
+}
+
+#[test]
+#[should_panic(expected = "bug 260")]
+fn open_the_later_of_two_reassignments_wins_though_both_expire_unsaved() {
+    let (mut cluster, later_crew) = (Cluster::ready("1x1x3x1", 1), "d1-s1-c3");
+    cluster.run_for(15 * SECOND);
+    cluster.set_disk_full(DEVICE, true);
+    let ridge = cluster.cut(STRIKE);
+    let older = cluster.at("ic").issue(NewCommand { expires_s: Some(180), ..reassignment(DEVICE, OTHER_CREW) });
+    cluster.run_for(15 * SECOND);
+    let later = cluster.at(STRIKE).issue(NewCommand { expires_s: Some(165), ..reassignment(DEVICE, later_crew) });
+    cluster.expect_delivery(DEVICE, &later);
+    cluster.mend(ridge);
+    cluster.expect_delivery(DEVICE, &older);
+    cluster.run_for(3 * MINUTE);
+    cluster.set_disk_full(DEVICE, false);
+    cluster.run_for(MINUTE);
+    assert_eq!(cluster.at("ic").member(DEVICE).crew, later_crew, "bug 260");
+}
+
+#[test]
+#[should_panic(expected = "bug 261")]
+fn open_a_radio_that_has_shown_a_reassignment_unsaved_shows_its_new_crew_s_evacuation() {
+    let mut cluster = settled();
+    cluster.set_disk_full(DEVICE, true);
+    let moved = cluster.at("ic").issue(reassignment(DEVICE, OTHER_CREW));
+    cluster.expect_delivery(DEVICE, &moved);
+    cluster.run_for(15 * SECOND);
+    let orders = [evacuation(OTHER_CREW), notice(CREW)].map(|order| cluster.at("ic").issue(order));
+    cluster.run_for(MINUTE);
+    assert_eq!(orders.map(|id| cluster.at(DEVICE).entries_for(&id).len()), [1, 0], "bug 261");
 }
 
 #[test]

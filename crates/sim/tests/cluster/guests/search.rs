@@ -73,3 +73,21 @@ fn open_a_lost_radio_finds_the_last_of_two_thousand_crews_within_a_minute() {
     let took = time_to_find("10x40x5x1", "d10-s40-c5");
     assert!(took < MINUTE, "bug 124: {} s", took / SECOND);
 }
+
+#[test]
+#[should_panic(expected = "bug 170")]
+fn open_a_radio_that_another_division_serves_finds_a_crew_of_its_own_while_the_two_are_apart() {
+    let radio = "d2-s1-c1-u1";
+    let mut cluster = Cluster::ready("2x2x1x1", 1);
+    cluster.kill("ic");
+    cluster.sever(|lower, upper| lower == radio || lower[..2] != upper[..2]);
+    cluster.bring_in_range(radio, CREW);
+    assert!(cluster.run_until(5 * MINUTE, |cluster| cluster.at(radio).status().stranger.as_deref() == Some(CREW)));
+    cluster.run_for(30 * SECOND);
+    cluster.bring_in_range(radio, "d2-s2-c1");
+    let order = cluster.at("d2").evacuate("d2");
+    call_mayday(&mut cluster, radio, "trapped");
+    cluster.run_for(MINUTE);
+    let arrived = (cluster.at(radio).entries_for(&order).len(), maydays_on(&mut cluster, "d2").len());
+    assert_eq!(arrived, (1, 1), "bug 170");
+}
