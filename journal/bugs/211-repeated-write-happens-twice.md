@@ -27,6 +27,8 @@ Still open, and on the safe side:
 - An order that is repeated before the node has it back, or after it has been swept, is issued again.
 - An event that is repeated on a radio that has lost its disk is saved again. So a mayday is raised twice.
 - What an earlier release signed has no mark.
+- On a copy that was taken from a running node, an order from later in that start is issued again if the retry is reworded, or if 64 newer orders have the same text. That is so even with all orders back.
+  A model testing from outside found it on real processes, in 2 runs of 2. The copied disk has run that start, so `recall_order` takes none of its orders for lost. No fix has been tried for this.
 
 ## What failed
 - For an order that has yet to come back, no fix is possible. The emptied node is in the same state whether the key is new or not, and promise 13 has it issue at once. Waiting would hold back an evacuation
@@ -42,3 +44,5 @@ earlier start's order with the same text, 64 at most on a disk that has lost not
 ## Test
 `api_writes::no_amount_of_telemetry_pushes_out_a_mayday_s_key`, `a_retry_gets_the_first_result_on_a_restored_disk_that_has_its_order_back` and `a_repeated_change_of_the_roster_does_nothing_twice_on_an_emptied_disk`.
 Expected to fail: `api_writes::open_a_retry_gets_the_first_result_before_an_emptied_disk_has_its_order_back` and `open_a_retry_raises_no_second_mayday_on_an_emptied_disk_that_has_the_first_back`.
+So are `open_a_reworded_retry_is_refused_on_a_copy_that_was_taken_from_a_running_node` and `open_a_retry_gets_the_first_result_behind_many_like_orders_on_a_copy_that_was_taken_from_a_running_node`.
+Those two failed so on each of 30 seeds, and passed on each of 10 with an empty disk.

@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # 222: One start under a misspelt catalogue locks a node out of the right one
 
@@ -22,6 +22,9 @@ since the new catalogue may be the wrong one, and the value returns if its name 
 
 A disk of an older release takes no catalogue as its own until it has reached `ic`, since its values are under one that is not known. Until then it behaves as `5f514d1` did.
 
+## What is left
+A reading that was confirmed as saved under a misspelt name never reaches anyone. Its event arrives without it. Only the guess at a respelling, below, has been tried.
+
 ## What failed
 A model that tested the first version from outside broke two of its rules. The rest were judged on paper.
 
@@ -32,7 +35,8 @@ A model that tested the first version from outside broke two of its rules. The r
 - Refusing when a name is gone. A radio with one entry too many could then never start under the right file.
 
 ## Cost
-Three bytes in the row `L`, which is written once more when a disk first reaches `ic`. A conversion reads all of the disk's events. A reading under a misspelt name never reaches anyone.
+Three bytes in the row `L`, which is written once more when a disk first reaches `ic`. A conversion reads all of the disk's events.
 
 ## Test
 The last four tests of `catalogues`, and `a_mayday_that_was_saved_under_a_misspelt_catalogue_leaves_once_that_is_mended` in `crates/cli/tests/radio.rs`, on real processes.
+`catalogues::open_a_reading_that_was_saved_under_a_misspelt_name_reaches_ic` is expected to fail.

@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # 229: Restoring `ic` from a backup revoked a live radio
 
@@ -15,7 +15,8 @@ The backup had the revocation as open, and an open revocation takes any radio of
 An open revocation is now a record of its own: its signature's nonce depends on the start that made it (`sign_marked`), so it has its own tag. An enrolment lists the tags of such
 revocations of its predecessors, and an open revocation spares a radio that lists it.
 
-A row that an earlier build left open has no tag, and spares no one.
+## What is left
+A row that an earlier build left open has no tag, and spares no one. So a backup from such a build can still revoke a live radio. No fix has been tried for that, and it has no test.
 
 ## What failed
 A flag that says that the predecessor had been revoked was ruled out on paper. An operator who restores `ic` and revokes the name again means the later radio, and a flag would spare it.

@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # 231: An edit of the catalogue before the first start relabelled the roster
 
@@ -12,7 +12,10 @@ After `init --roster`, `dozer` was put at the head of the capabilities. The medi
 `directory.bin` has capabilities by their place, and did not say what those stood for. The fix of 208 checks them against the store's catalogue, and there was no store yet.
 
 ## Fix
-The file now ends in the names of the places that it uses, and a catalogue that does not start with those is refused. A file that an earlier release made has no names. It has only the check of 208, as nothing records what was meant.
+The file now ends in the names of the places that it uses, and a catalogue that does not start with those is refused.
+
+## What is left
+A file that an earlier release made has no names. It has only the check of 208, as nothing records what was meant. No fix has been tried for that, and it has no test.
 
 ## Cost
 Those names, in each folder. Earlier releases ignore them.

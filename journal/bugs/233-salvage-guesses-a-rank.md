@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # 233: A salvage guessed the order of a radio's starts, so an old position won everywhere
 
@@ -19,6 +19,9 @@ those that ran before it, and a refilled one is left at 0 until a neighbour give
 A salvage without room dropped every track, with the same result, which a second tester found. A device now keeps its tracks and starts in that too, though not in the last resort.
 
 A salvage drops that record, so after a second one only the starts since the first are placed so. The others have their rank from a neighbour, if they ever reached one.
+
+## What is left
+The last resort keeps no tracks or starts. So the order of starts that no neighbour has heard of is lost, and an older position can win. That is from reading. No fix has been tried for it, and it has no test.
 
 ## Cost
 None.

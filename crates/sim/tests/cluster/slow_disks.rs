@@ -1,7 +1,9 @@
 //! What a node shows while its disk has only its reserve, or has stalled.
 
 use echelon_api::*;
+use echelon_incident::{Settings, Tree};
 use echelon_node::{DiskError, Output};
+use echelon_radio::LinkConditions;
 use echelon_scenario::Outcome;
 use echelon_sim::{Cluster, MILLISECOND, SECOND, StartDisk};
 
@@ -191,10 +193,12 @@ fn no_entry_appears_after_its_order_has_ended_whatever_becomes_of_a_slow_sync() 
             let (mut cluster, case) = (settled(), format!("{order:?}, {expires_s:?}, {stops_at_once}"));
             cluster.set_disk_stalled(DEVICE, true);
             let id = cluster.at("ic").issue(NewCommand { expires_s, ..order.clone() });
-            cluster.run_for(u64::from(expires_s.unwrap_or(2)) * SECOND);
+            cluster.run_for(u64::from(expires_s.unwrap_or(0)) * SECOND);
             if expires_s.is_none() {
+                // A cancellation that comes before the entry is shown is bug 221, and has an open test below.
+                cluster.expect_delivery(DEVICE, &id);
                 cluster.call("ic", cancel(&id)).unwrap();
-                cluster.run_for(SECOND);
+                cluster.expect("the cancellation", |cluster| entries(cluster).len() == 2);
             }
             let at_the_end = entries(&mut cluster);
             assert_eq!(at_the_end.first(), Some(&(EntryType::Applied, id.clone())), "{case}");
@@ -217,6 +221,26 @@ fn no_entry_appears_after_its_order_has_ended_whatever_becomes_of_a_slow_sync() 
             cluster.expect_service(DEVICE);
         }
     }
+}
+
+/// The links lose nothing, so the order comes first and its cancellation comes within the sync.
+#[test]
+#[should_panic(expected = "bug 221")]
+fn open_a_reassignment_that_is_cancelled_during_a_short_sync_is_not_applied() {
+    let link = LinkConditions { loss: 0.0, ..LinkConditions::default() };
+    let mut cluster = Cluster::new(Tree::from_shape("1x1x2x1".parse().unwrap()), Settings::default(), link, 1);
+    cluster.run_until_ready();
+    cluster.run_for(15 * SECOND);
+    cluster.call(DEVICE, Request::SetCapabilities([].into())).unwrap();
+    cluster.set_disk_stalled(DEVICE, true);
+    let id = cluster.at("ic").issue(reassignment(DEVICE, OTHER_CREW));
+    cluster.run_for(2 * SECOND);
+    assert_eq!(entries(&mut cluster), []);
+    cluster.call("ic", cancel(&id)).unwrap();
+    cluster.run_for(2 * SECOND);
+    cluster.set_disk_stalled(DEVICE, false);
+    cluster.run_for(MINUTE);
+    assert_eq!((entries(&mut cluster), cluster.at("ic").member(DEVICE).crew.as_str()), (vec![], CREW), "bug 221");
 }
 
 #[test]
