@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # 205: `revoke` says that a radio is shut out, and it is not
 
@@ -46,3 +46,5 @@ The first version caused bugs 229 and 230. A revocation's reply takes a round tr
 ## Test
 `revoke::a_revocation_on_an_old_disk_shuts_out_the_replacement_that_it_had_lost`. For K11,
 `revoke::a_revocation_outlives_the_disk_of_ic_unless_its_reply_says_that_it_is_only_there`.
+
+A reply that warns is no fix for the loss itself, so `revoke::open_a_revocation_outlives_the_disk_of_an_ic_that_is_cut_off` is still expected to fail.

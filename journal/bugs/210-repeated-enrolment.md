@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # 210: Repeating `enrol --key` does harm, or says what is not so
 
@@ -19,7 +19,7 @@ the folder can be made comes before the call, so that no key is killed in vain, 
 It keeps the request and its reply in `enrolment.json`, and a repeat that finds them there does not call `ic` at all.
 
 A second tester repeated the request after a revocation, and was told to start the dead radio. Such a repeat now reads the roster, and is refused if a current one lacks
-the call sign. The roster names no radios, so a repeat for one that was replaced into another folder still gets its first reply. That radio says `revoked` once it links.
+the call sign. The roster names no radios, so a repeat for one that was replaced into another folder still gets its first reply, as does one on a stale `ic`. That radio says `revoked` once it links.
 
 ## What failed
 At first such a repeat only skipped the check that the radio is not running. A model that tested that from outside restored `ic`, which had then lost the key,
@@ -33,3 +33,4 @@ One small file in an enrolled folder. A repeat after a replacement gets a refusa
 ## Test
 `revoke::a_repeated_enrolment_gives_out_no_key_that_has_died_since`, and the daemon's
 `an_enrolment_that_is_repeated_makes_its_folder_whole_and_then_leaves_it_alone`. `radios_are_added_replaced_and_revoked_while_the_incident_runs` has the repeat after a revocation.
+`open_a_repeated_enrolment_offers_no_radio_that_has_been_replaced_into_another_folder` is expected to fail.

@@ -17,6 +17,8 @@ A status has the `fingerprint` that handshakes compare. `enrol` works out that o
 That also stops a call to the `ic` of another incident, which was noticed only after its radio had been revoked.
 
 ## What failed
+At first an `ic` of an earlier release, which gives no fingerprint, was refused too, with a false reason. A model that tested the fix from outside found that. Such an `ic` is not checked.
+
 Reading `ic`'s own file was rejected on paper, as `ic` may be on another machine.
 
 ## Cost

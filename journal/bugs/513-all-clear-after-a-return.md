@@ -16,6 +16,7 @@ A returning radio said for up to 3 s that no mayday was open, though one was 90 
 An advert also names the units that its sender has caught up with. That set shrinks at once, and grows only when the commands, cards and maydays
 that were queued on the link have crossed, so it holds over any number of hops. A session outlasts an outage, and only one end may have noticed
 it. So each end counts the link's returns, and takes the other's set only with its own count repeated. A list names the rest in `partial.behind`.
+The TAK gateway then does not say that no order stands. That was found by reading, and has a unit test only: `a_list_of_orders_that_is_behind_rules_none_out`.
 
 The first fix still gave a guest a whole list with 8 of its 30 orders, which a model testing from outside found. A unit now passes on nothing from above to a side
 with strangers until its own wider comparison has ended. `a_guest_s_list_is_not_whole_until_its_host_has_fetched_its_orders` failed before that.

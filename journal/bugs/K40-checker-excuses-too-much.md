@@ -24,6 +24,9 @@ Three more excuses were reported: a radio's code for a target or an origin, `unh
 [review](../test-review.md#the-reviewers-own-changes) has narrowed them, and we did not test what is left. A code may still stand for a name until the
 check.
 
+The fix of [225](225-stalled-radio-hides-evacuation.md) added an excuse: an inbox entry that was first read on a full disk may vanish at a restart. Two second readers found it too wide. It also covers an entry
+that was saved just before the disk filled, and one that a roll call has confirmed, so the checker would pass a receipt for an unsaved entry. That is not mended.
+
 ## What failed
 No fix was tried for the second.
 

@@ -169,3 +169,13 @@ fn no_radio_is_replaced_by_one_whose_catalogue_would_keep_it_from_linking() {
     fs::write(&path, settings).unwrap();
     incident.ok(&enrol);
 }
+
+#[test]
+#[should_panic(expected = "bug 210")]
+fn open_a_repeated_enrolment_offers_no_radio_that_has_been_replaced_into_another_folder() {
+    let incident = Incident::whole();
+    let enrol = "enrol E-12 --crew d1-s1-c2 --key once --out first";
+    incident.ok(enrol);
+    incident.ok("enrol E-12 --replace --out second");
+    assert!(!incident.command(enrol).output().unwrap().status.success(), "bug 210");
+}

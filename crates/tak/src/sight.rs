@@ -20,6 +20,8 @@ pub struct Sight {
     pub reaches_command: bool,
     /// A unit on the way to command may be out of reach, with orders and clearings of its own.
     pub reaches_all_above: bool,
+    /// Whether orders that an outage held back may be on their way.
+    pub is_behind: bool,
 }
 
 impl Sight {
@@ -31,17 +33,30 @@ impl Sight {
         let reaches_any = status.chain.iter().any(|above| above.in_reach);
         require_boot(node, &boot).await?;
         let (lacks_units, is_command) = (!unheard.is_empty(), status.tier == "ic");
-        Ok(Self { boot, is_stale, lacks_units, is_command, reaches_any, reaches_command, reaches_all_above })
+        Ok(Self {
+            boot,
+            is_stale,
+            lacks_units,
+            is_command,
+            reaches_any,
+            reaches_command,
+            reaches_all_above,
+            is_behind: false,
+        })
+    }
+
+    fn of_orders(self, list: &Commands) -> Self {
+        Self { is_behind: list.partial.as_ref().is_some_and(|partial| !partial.behind.is_empty()), ..self }
     }
 
     /// Whether the list has all that the units above have done, but for what is on its way.
     pub fn is_current(&self) -> bool {
-        !self.is_stale && self.reaches_all_above
+        !self.is_stale && !self.is_behind && self.reaches_all_above
     }
 
     /// Whether an order that the node once held, and now lacks, has ended.
     pub fn rules_out_lost_orders(&self) -> bool {
-        !self.is_stale && self.reaches_command
+        !self.is_stale && !self.is_behind && self.reaches_command
     }
 
     /// Whether the node would still hold a thing that it held in the start `seen_in`, unless that has ended.
@@ -62,7 +77,7 @@ async fn require_boot(node: &Node, expected: &str) -> Result<(), CallError> {
 pub async fn commands(node: &Node, request: Request) -> Result<(Commands, Sight), CallError> {
     let boot = boot(node).await?;
     let list = ask!(node, request => Commands)?;
-    let sight = Sight::of(node, boot, list.stale, &list.unheard).await?;
+    let sight = Sight::of(node, boot, list.stale, &list.unheard).await?.of_orders(&list);
     Ok((list, sight))
 }
 
@@ -174,6 +189,15 @@ mod tests {
     use echelon_api::Mayday;
 
     use super::*;
+
+    #[test]
+    fn a_list_of_orders_that_is_behind_rules_none_out() {
+        for (partial, is_whole) in [("null", true), (r#"{"absent": 1}"#, true), (r#"{"behind": ["d1"]}"#, false)] {
+            let list = serde_json::from_str(&format!(r#"{{"commands": [], "partial": {partial}}}"#)).unwrap();
+            let sight = Sight { reaches_command: true, reaches_all_above: true, ..Sight::default() }.of_orders(&list);
+            assert_eq!([sight.is_current(), sight.rules_out_lost_orders()], [is_whole; 2], "{partial}");
+        }
+    }
 
     #[test]
     fn only_a_list_that_would_have_a_mayday_rules_it_out() {

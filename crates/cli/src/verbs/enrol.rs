@@ -61,8 +61,10 @@ pub fn enrol(args: EnrolArgs) -> Result<()> {
             enrolled
         }
         None => {
+            // An earlier release gives none.
+            let theirs = session.status()?.fingerprint;
             anyhow::ensure!(
-                session.status()?.fingerprint == spare.fingerprint(),
+                theirs.is_empty() || theirs == spare.fingerprint(),
                 "{device:?} was not enrolled, as it could not link: the node that was called has another catalogue than {}, \
                  or is of another incident. Give that file the node's catalogue",
                 args.session.target.dir.join("settings.toml").display()

@@ -369,3 +369,16 @@ fn an_open_revocation_closes_on_a_disk_that_has_only_its_reserve() {
     let (mut cluster, _) = with_open_revocation(|cluster| cluster.set_disk_only_reserve("ic", true));
     enrol(&mut cluster, replacement(DEVICE));
 }
+
+/// The only copy is destroyed, so no later node can tell this history from one in which nothing was revoked.
+#[test]
+#[should_panic(expected = "bug K11")]
+fn open_a_revocation_outlives_the_disk_of_an_ic_that_is_cut_off() {
+    let mut cluster = cluster();
+    ["d1", "d2"].into_iter().for_each(|division| _ = cluster.cut(division));
+    revoke(&mut cluster, DEVICE);
+    cluster.restart("ic", StartDisk::Empty);
+    cluster.heal();
+    cluster.run_for(2 * MINUTE);
+    assert!(cluster.at(DEVICE).status().revoked, "bug K11");
+}
