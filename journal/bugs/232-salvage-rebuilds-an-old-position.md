@@ -16,7 +16,7 @@ The fix of 213 made a lost track again with its true counts, but from only its t
 All the events that are left are replayed (`disk/rebuilding.rs`), and the snapshot is made again only if that proves its values. A device puts its two classes of event in order by its own times. Any other node
 trusts its times to 5 s within one of its starts, and the values must be the same in every order that those allow. No event may be missing. Otherwise the track counts nothing, and a neighbour's copy refills it.
 
-A device whose own history has a gap keeps the counts if a position came after the gap, as it may have the only copy of that. It then keeps no readings, and so gives way to a true copy with the same counts.
+That rule threw away reports of which the node had the only copy. [240](240-salvage-drops-a-trimmed-radios-readings.md) and [241](241-salvage-drops-the-only-copy.md) say what is kept now.
 
 ## What failed
 - Keeping the counts and leaving out each value that was in doubt. This was the first fix. A model that tested it from outside gave a crew the only copy of a radio's last report. The empty snapshot then had
@@ -24,7 +24,7 @@ A device whose own history has a gap keeps the counts if a position came after t
 - Claiming one event too few, so as to lose every tie, was ruled out on paper. If the radio has the only copy, its last event would never leave.
 
 ## Cost
-If the only copy of the last events can't be put in order or has a gap, the position stays the last that another node has, and their telemetry is not counted. The salvage has then logged a loss.
+See [242](242-value-only-in-lost-history.md).
 
 ## Test
-`a_track_that_is_made_again_never_beats_the_true_one` and `a_track_that_is_made_again_from_the_only_copy_erases_no_position`, in `crates/sim/tests/salvage.rs`.
+`a_track_that_is_made_again_never_beats_the_true_one` and `a_track_that_is_made_again_from_the_only_copy_has_the_last_position`, in `crates/sim/tests/salvage.rs`.

@@ -135,27 +135,106 @@ fn a_track_that_is_made_again_never_beats_the_true_one() {
     }
 }
 
+/// Stops the node, and starts it for two minutes on a disk that has lost its tracks and these chunks of its history.
+fn without_tracks(cluster: &mut Cluster, name: &str, chunks: &[usize]) -> Guest {
+    cluster.kill(name);
+    cluster.heal();
+    let mut image = cluster.disk(name);
+    let history = Vec::from_iter(image.keys().filter(|key| key[0] == b'h').cloned());
+    image.retain(|key, _| key[0] != b'T' && chunks.iter().all(|&chunk| *key != history[chunk]));
+    let mut node = Guest::start(cluster, name, cluster.id(name), mended(cluster, name, image), 0).unwrap();
+    node.run_for(cluster, 2 * MINUTE);
+    node
+}
+
 #[test]
-fn a_track_that_is_made_again_from_the_only_copy_erases_no_position() {
-    // Events that are far apart can be put in order. Otherwise the others keep what they have.
-    for (apart, latitude) in [(20 * SECOND, 39.3), (SECOND, 39.2)] {
+fn a_track_that_is_made_again_from_the_only_copy_has_the_last_position() {
+    // The time between a last critical event and the last report, whether the crew restarts, and the chunks that it loses.
+    let cases: [(_, _, &[usize]); 4] =
+        [(Some(20 * SECOND), false, &[]), (Some(SECOND), false, &[]), (None, true, &[]), (None, false, &[0])];
+    for case @ (apart, restarts, chunks) in cases {
         let mut cluster = Cluster::ready("1x1x1x1", 1);
         cluster.at(DEVICE).emit(NewEvent::mayday("trapped".to_owned(), fix(39.1).position));
         cluster.at(DEVICE).emit(fix(39.2));
         cluster.run_for(MINUTE);
+        if restarts {
+            cluster.restart(CREW, StartDisk::Kept);
+            cluster.run_for(MINUTE);
+        }
         cluster.cut(CREW);
-        cluster.at(DEVICE).emit(NewEvent { class: EventClass::Critical, ..fix(39.25) });
-        cluster.run_for(apart);
+        cluster.at(DEVICE).emit(fix(39.22));
+        cluster.run_for(20 * SECOND);
+        if let Some(apart) = apart {
+            cluster.at(DEVICE).emit(NewEvent { class: EventClass::Critical, ..fix(39.25) });
+            cluster.run_for(apart);
+        }
         cluster.at(DEVICE).emit(fix(39.3));
         cluster.run_for(20 * SECOND);
-        [DEVICE, CREW].into_iter().for_each(|name| cluster.kill(name));
-        cluster.heal();
-        let mut image = cluster.disk(CREW);
-        image.retain(|key, _| key[0] != b'T');
-        let mut crew = Guest::start(&cluster, CREW, cluster.id(CREW), mended(&cluster, CREW, image), 0).unwrap();
-        crew.run_for(&mut cluster, 2 * MINUTE);
-        assert_eq!([crew.latitude(DEVICE), cluster.at("ic").latitude(DEVICE)], [Some(latitude); 2], "{apart}");
+        cluster.kill(DEVICE);
+        let mut crew = without_tracks(&mut cluster, CREW, chunks);
+        assert_eq!([crew.latitude(DEVICE), cluster.at("ic").latitude(DEVICE)], [Some(39.3); 2], "{case:?}");
+        let Ok(Reply::Maydays(list)) = cluster.call("ic", Request::Maydays(Default::default())) else { panic!() };
+        assert_eq!(list.maydays[0].last_position, fix(39.3).position, "{case:?}");
     }
+}
+
+#[test]
+fn a_guess_at_the_order_of_events_gives_way_to_a_true_copy() {
+    for classes in [[EventClass::Critical, EventClass::Telemetry], [EventClass::Telemetry, EventClass::Critical]] {
+        let mut cluster = Cluster::ready("1x1x1x1", 1);
+        cluster.cut(DEVICE);
+        for (class, latitude) in classes.into_iter().zip([39.60001, 39.30001]) {
+            cluster.at(DEVICE).emit(NewEvent { class, ..fix(latitude) });
+        }
+        cluster.heal();
+        cluster.run_for(2 * MINUTE);
+        cluster.kill(DEVICE);
+        let mut crew = without_tracks(&mut cluster, CREW, &[]);
+        let seen = (crew.latitude(DEVICE), cluster.at("ic").latitude(DEVICE), crew.summary(CREW).events);
+        assert_eq!(seen, (Some(39.30001), Some(39.30001), 2), "{classes:?}");
+    }
+}
+
+/// The radio makes these reports, the last two of them out of range.
+fn with_unsent(reports: [NewEvent; 5]) -> Cluster {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    for (number, report) in reports.into_iter().enumerate() {
+        if number == 3 {
+            cluster.cut(DEVICE);
+        }
+        cluster.at(DEVICE).emit(report);
+        cluster.run_for(20 * SECOND);
+    }
+    cluster
+}
+
+#[test]
+fn a_radio_with_a_gap_in_its_history_sends_its_last_reports() {
+    // To lose the first chunk is to be trimmed.
+    for case @ (position, chunk) in [(fix(39.3).position, 0), (fix(39.3).position, 1), (None, 0), (None, 1)] {
+        let reports = [90.0, 80.0, 70.0, 60.0, 5.0].map(|pct| NewEvent { position, ..reading("battery_pct", pct) });
+        let mut whole = with_unsent(reports.clone());
+        whole.heal();
+        whole.run_for(2 * MINUTE);
+        let (truth, mut cluster) = (whole.at("ic").summary("ic"), with_unsent(reports));
+        let mut device = without_tracks(&mut cluster, DEVICE, &[chunk]);
+        // An emptied crew has nothing of its own to add.
+        cluster.restart(CREW, StartDisk::Empty);
+        device.run_for(&mut cluster, 2 * MINUTE);
+        assert_eq!(cluster.at(CREW).summary(CREW).readings, truth.readings, "{case:?}");
+        let summary = cluster.at("ic").summary("ic");
+        assert_eq!((summary.events, summary.readings), (5, truth.readings), "{case:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 242")]
+fn open_a_value_that_only_lost_history_had_outlives_a_salvage() {
+    let battery = || reading("battery_pct", 50.0);
+    let mut cluster = with_unsent([fix(39.3), battery(), battery(), battery(), battery()]);
+    let mut device = without_tracks(&mut cluster, DEVICE, &[0]);
+    assert_eq!(cluster.at("ic").summary("ic").events, 5);
+    assert_eq!([device.latitude(DEVICE), cluster.at("ic").latitude(DEVICE)], [Some(39.3); 2], "bug 242");
 }
 
 #[test]

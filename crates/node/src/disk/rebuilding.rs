@@ -1,9 +1,10 @@
 //! Makes a track again from the events that a salvage has kept.
 //!
 //! Two snapshots with the same counts are taken to be the same, and the greater wins if they are not. One with
-//! more events wins whatever it holds. So a snapshot is made again only if its values are proved, and is otherwise left to the neighbours.
+//! more events wins whatever it holds. So a snapshot that rests on a guess counts one event too few, and one that may
+//! have lost its position is left to the neighbours.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use echelon_crdt::{Incarnation, SECOND, Snapshot, Time, Track, TrackId, Values};
 use echelon_incident::NodeId;
@@ -11,15 +12,20 @@ use echelon_incident::NodeId;
 use super::schema::{Counts, Logged, Meta, Table, get};
 use crate::Disk;
 
+/// Puts in order the starts that ran on this disk. Any other has `None`.
+fn events_left(disk: &dyn Disk, start: Incarnation) -> Option<u64> {
+    if get::<Meta>(disk, &Table::Meta.key(&[])).ok().flatten().is_some_and(|meta| meta.ledger.incarnation == start) {
+        return Some(u64::MAX);
+    }
+    let left = get::<Counts>(disk, &Table::Starts.key(&start)).ok()??;
+    Some(left.chunks.saturating_add(left.criticals))
+}
+
 /// Ranks only rise, so a start whose rank is lost gets the least that it must have had. The last to run on this disk was above
 /// all that the disk has, and any other was above those that had run before it. A start that came from a neighbour is left to them.
 pub fn rank_own_starts(disk: &dyn Disk, me: NodeId, tracks: &mut BTreeMap<TrackId, Track>) {
-    let last = get::<Meta>(disk, &Table::Meta.key(&[])).ok().flatten().map(|meta| meta.ledger.incarnation);
-    let events_left = |id: &TrackId| match get::<Counts>(disk, &Table::Starts.key(&id.incarnation)) {
-        _ if last == Some(id.incarnation) => Some(u64::MAX),
-        left => left.ok().flatten().map(|left| left.chunks.saturating_add(left.criticals)),
-    };
-    let mut own: Vec<_> = tracks.range_mut(TrackId::all_of(me)).map(|(id, track)| (events_left(id), track)).collect();
+    let own = tracks.range_mut(TrackId::all_of(me));
+    let mut own: Vec<_> = own.map(|(id, track)| (events_left(disk, id.incarnation), track)).collect();
     // Of two that left as many events, the one that has some of its own is the earlier, and only such a one is made again.
     own.sort_by_key(|(left, track)| (*left, track.rank));
     let (mut of_all, mut of_this_disk) = (0, 0);
@@ -45,24 +51,37 @@ pub struct Later<'a> {
 }
 
 impl Later<'_> {
-    /// The two classes are put in order by their times, as far as those can be trusted. The values must be the same either way.
-    pub fn rebuild(&self, saved: &Snapshot, is_own: bool) -> Option<Snapshot> {
+    /// The two classes are put in order by their times, as far as those can be trusted. It has no value from before a gap.
+    pub fn rebuild(&self, disk: &dyn Disk, saved: &Snapshot, is_own: bool) -> Option<Snapshot> {
         let error = if is_own { 0 } else { TIME_ERROR };
         let is_critical_first = |(by, telemetry): &Saved, (critical_by, critical): &Saved| {
             let lead = telemetry.sample.at?.checked_sub(critical.sample.at?).filter(|_| by == critical_by)?;
             // A range may end long after its time.
             (lead >= error || (lead <= -error && telemetry.folded.is_none())).then_some(lead > 0)
         };
-        let [(one, is_whole), (other, _)] = [false, true].map(|guess| {
-            self.replay(saved, |telemetry, critical| is_critical_first(telemetry, critical).unwrap_or(guess))
-        });
+        let replay = |guess: &dyn Fn(&Saved, &Saved) -> bool| {
+            self.replay(saved, |one, critical| is_critical_first(one, critical).unwrap_or_else(|| guess(one, critical)))
+        };
+        let [(one, is_whole), (other, is_other_whole)] = [false, true].map(|guess| replay(&|_, _| guess));
         let point = |snapshot: &Snapshot| snapshot.fix.map(|fix| fix.point);
-        if (point(&one), &one.readings) != (point(&other), &other.readings) {
-            return None;
+        let is_agreed = (point(&one), &one.readings) == (point(&other), &other.readings);
+        if is_agreed && is_whole && is_other_whole {
+            return Some(one);
         }
-        // A device may have the only copy of its newest position. Without readings, it is the lesser of two with its counts.
-        let is_placed = is_own && one.fix.is_some();
-        if is_whole { Some(one) } else { is_placed.then(|| Snapshot { readings: Values::default(), ..one }) }
+        let events = || self.telemetry.iter().chain(self.criticals);
+        if is_own {
+            // A device may have the only copy of its last reports. It can't count too few, as it would mend that itself.
+            let was_placed = saved.fix.is_some() || events().any(|(_, event)| event.sample.point.is_some());
+            let is_useful = one.fix.is_some() || (!was_placed && !one.readings.is_empty());
+            return (is_agreed && is_useful).then_some(one);
+        }
+        let starts = BTreeSet::from_iter(events().map(|&(by, _)| by));
+        let starts = BTreeMap::from_iter(starts.into_iter().map(|by| (by, events_left(disk, by))));
+        let saved_at = |(by, event): &Saved| (starts[by], event.sample.at);
+        let (likeliest, is_whole) = replay(&|telemetry, critical| saved_at(critical) < saved_at(telemetry));
+        // With its last critical event uncounted, it beats every older copy and gives way to a true one.
+        let criticals = likeliest.criticals.checked_sub(1)?;
+        (is_whole || likeliest.fix.is_some()).then_some(Snapshot { criticals, ..likeliest })
     }
 
     /// Also says whether no event was missing.

@@ -185,7 +185,8 @@ impl Mending<'_> {
                 let numbers = track.criticals.iter().filter(|&number| number > track.snapshot.criticals);
                 let logged = |number| read(number).map(|(by, event)| (by, Logged::whole(*id, number, event)));
                 let criticals = &Vec::from_iter(numbers.filter_map(logged));
-                if let Some(snapshot) = (Later { telemetry, criticals }).rebuild(&track.snapshot, id.device == me) {
+                let later = Later { telemetry, criticals };
+                if let Some(snapshot) = later.rebuild(self.disk, &track.snapshot, id.device == me) {
                     track.snapshot = snapshot;
                 }
             }
