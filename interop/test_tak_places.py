@@ -95,6 +95,33 @@ class PositionTest(GatewayCase):
         self.start(DEVICE)
         self.assertEqual([report(), report()], [[39.1], [39.1]])
 
+    def stand(self, handset: Handset, at: tuple[float, float]) -> list[float]:
+        """Returns the saved latitudes once a report of a point placed by hand has had its turn."""
+        count = len(self.telemetry())
+        eventually(lambda: handset.send(handset.position(at, how="h-e")) or len(self.telemetry()) > count)
+        return self.latitudes()
+
+    def test_no_restart_puts_an_idle_point_placed_by_hand_over_a_later_position(self) -> None:
+        tablet = self.alone()
+        self.assertEqual(self.stand(tablet, NORTH), [39.5])
+        self.run_verb("emit", "--node", DEVICE, "--position", "39.1,-120.9")
+        self.stop(DEVICE)
+        self.start(DEVICE)
+        self.assertEqual([self.stand(tablet, NORTH) for _ in range(2)], [[39.5, 39.1]] * 2)
+        self.gateway()
+        tablet = self.handset()
+        self.assertEqual([self.stand(tablet, NORTH) for _ in range(2)], [[39.5, 39.1]] * 2)
+
+    def test_a_point_placed_by_hand_while_the_node_is_down_replaces_its_position_after_a_reboot(self) -> None:
+        tablet = self.alone()
+        self.assertEqual(self.stand(tablet, NORTH), [39.5])
+        self.stop(DEVICE)
+        self.assertIn("NOT SENT", self.report(tablet, RIDGE, "h-e"))
+        time.sleep(3)  # The gateway writes its memory in the background.
+        self.gateway()
+        self.start(DEVICE)
+        self.assertEqual(self.stand(self.handset(), RIDGE), [39.5, 39.1])
+
     def test_an_alert_that_is_passed_on_gives_the_position_to_no_earlier_caller(self) -> None:
         gone = self.alone()
         gone.send(gone.alert())

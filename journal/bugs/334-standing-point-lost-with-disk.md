@@ -12,13 +12,19 @@ A caller stood where a hand had put it, and the radio lost its disk. Its mayday 
 The gateway remembered for good that the node had that point.
 
 ## Fix
-It remembers which start of the node had it. In any other start it reads the node's position, and saves the point unless the node has it.
+It remembers which start of the node had it. In any other start it reads the node's position, and saves the point if the node has none.
+A standing point replaces another position only if it is owed: the node has confirmed no position since the point was placed, or since its handset took over. The gateway keeps that on its disk.
 
 ## What failed
 Saving it again after every start would make an old point look new. Comparing at every report would fight another program that gives the position.
 
+The first fix saved the point unless the node had that very point. A model that tested it from outside let a tablet stand idle, raised a mayday 44 km away through the API, and restarted the node.
+The tablet's old point was saved as new, and the mayday moved to it. Saving a standing point only on a node with no position would lose one that was placed while the node was down.
+
 ## Cost
-One more local read for each position that is saved or stands.
+One more local read for each position that is saved or stands. The gateway's file changes twice for each new point placed by hand, and for each change of handset.
+A node that is restored from a backup with an older position keeps that one, with its age, until the handset is placed again.
 
 ## Test
-`test_a_point_placed_by_hand_is_saved_again_only_if_the_node_has_lost_it` in `interop/test_tak_places.py`.
+`test_a_point_placed_by_hand_is_saved_again_only_if_the_node_has_lost_it`, `test_no_restart_puts_an_idle_point_placed_by_hand_over_a_later_position` and
+`test_a_point_placed_by_hand_while_the_node_is_down_replaces_its_position_after_a_reboot` in `interop/test_tak_places.py`.

@@ -219,12 +219,13 @@ impl<'a> Listener<'a> {
         if report.has_remarks && !is_emergency && !std::mem::replace(&mut self.has_refused_remarks, true) {
             notes.say("NOT PASSED ON: the remarks on your own marker. Put them on a new marker.");
         }
+        let is_by_hand = report.source == Source::Hand;
         let fix = outcome.ok().map(|new| match (new, report.position) {
             (Some(point), _) => Fix::New(point),
-            (None, Ok(point)) if report.source == Source::Hand => Fix::Standing(point),
+            (None, Ok(point)) if is_by_hand => Fix::Standing(point),
             (None, _) => Fix::Repeated,
         });
-        let (uplink, sample) = (&self.gateway.uplink, Sample { fix, battery_pct: report.battery_pct });
+        let (uplink, sample) = (&self.gateway.uplink, Sample { fix, is_by_hand, battery_pct: report.battery_pct });
         let refusal = uplink.positions.report(&report.uid, sample, uplink.right_of(&report.uid), notes).err();
         notes.position(Err(match (refusal, outcome) {
             (Some(Refusal::Taken), _) => {

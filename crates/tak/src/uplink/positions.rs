@@ -25,7 +25,8 @@ const STEP_DEGREES: f64 = 1e-5;
 #[derive(Clone, Copy)]
 pub enum Fix {
     New(Position),
-    /// Placed by hand, and reported before. It is saved only for the handset that speaks for the device, if that is not there yet.
+    /// Placed by hand, and reported before. It is saved only for the handset that speaks for the device, if it is owed or the
+    /// node has no position.
     Standing(Position),
     /// Measured, and reported before.
     Repeated,
@@ -33,6 +34,7 @@ pub enum Fix {
 
 pub struct Sample {
     pub fix: Option<Fix>,
+    pub is_by_hand: bool,
     pub battery_pct: Option<f64>,
 }
 
@@ -57,6 +59,9 @@ pub struct Positions {
     /// A device is in one place, so one handset speaks for it. Once that has lost its fix, left or fallen silent, another takes
     /// over with a new fix.
     pub carrier: Sender<Option<String>>,
+    /// Whether the node has confirmed no position since the carrier took over or was placed by hand. Only then is a standing point
+    /// newer than the node's position.
+    pub is_owed: Sender<bool>,
     /// The carrier's connection, and when it sent its last report, if that had a fix and was not a standing point.
     fixed: Sender<Option<(Notes, Instant)>>,
     unsaved: Sender<Unsaved>,
@@ -65,14 +70,14 @@ pub struct Positions {
 }
 
 impl Positions {
-    pub fn new(carrier: Option<String>) -> Self {
-        Self { carrier: Sender::new(carrier), ..Self::default() }
+    pub fn new(carrier: Option<String>, is_owed: bool) -> Self {
+        Self { carrier: Sender::new(carrier), is_owed: Sender::new(is_owed), ..Self::default() }
     }
 
     pub fn report(
         &self,
         uid: &str,
-        Sample { fix, battery_pct }: Sample,
+        Sample { fix, is_by_hand, battery_pct }: Sample,
         right: Right,
         notes: &Notes,
     ) -> Result<(), Refusal> {
@@ -85,6 +90,9 @@ impl Positions {
             self.set_carrier(uid, notes, matches!(fix, Some(Fix::New(_) | Fix::Repeated)));
         } else if matches!(fix, Some(Fix::Standing(_))) {
             return Err(Refusal::Outdated);
+        }
+        if matches!(fix, Some(Fix::New(_))) {
+            publish(&self.is_owed, is_by_hand);
         }
         self.unsaved.send_modify(|unsaved| {
             if let Some(Fix::New(at) | Fix::Standing(at)) = fix {
@@ -113,6 +121,9 @@ impl Positions {
     }
 
     fn set_carrier(&self, uid: &str, notes: &Notes, has_fix: bool) {
+        if !self.is_carrier(uid) {
+            publish(&self.is_owed, true);
+        }
         publish(&self.carrier, Some(uid.to_owned()));
         self.fixed.send_replace(has_fix.then(|| (notes.clone(), Instant::now())));
     }
@@ -126,32 +137,42 @@ impl Positions {
         self.fixed.send_modify(|fixed| _ = fixed.take_if(|(carriers, _)| carriers.is_same(notes)));
     }
 
-    /// Whether this start of the node has had the point. One that does not answer is taken to be as it was.
+    /// Whether the node has had the point, or has a position that may be later. One that does not answer is taken to be as it was.
     async fn is_saved(&self, node: &Node, point: Position) -> bool {
         let saved_in = self.saved.borrow().clone().filter(|(at, _)| *at == point).map(|(_, boot)| boot);
+        let is_owed = *self.is_owed.borrow();
         let inquiry = async {
             let boot = sight::boot(node).await?;
             if saved_in.as_ref() != Some(&boot) {
                 let query = UnitQuery { unit: Some(node.owner().name), stale: Some(Stale::Ok) };
                 let mut held = ask!(node, Request::Positions(query) => Positions)?.features.into_iter();
                 let is_it = |[lon, lat]: [f64; 2]| (lat - point.lat).abs().max((lon - point.lon).abs()) < STEP_DEGREES;
-                if !held.any(|feature| is_it(feature.geometry.coordinates)) {
+                if !held.any(|feature| !is_owed || is_it(feature.geometry.coordinates)) {
                     return Ok(false);
                 }
                 self.saved.send_replace(Some((point, boot)));
             }
             Ok::<_, CallError>(true)
         };
-        inquiry.await.unwrap_or(saved_in.is_some())
+        inquiry.await.unwrap_or(!is_owed)
+    }
+
+    /// The node has a point that `giver` gave as the carrier.
+    fn settle(&self, giver: &Option<String>) {
+        if *self.carrier.borrow() == *giver && !self.unsaved.borrow().is_new {
+            publish(&self.is_owed, false);
+        }
     }
 
     pub async fn carry(&self, node: &Node) {
         let (mut changes, mut takes_battery) = (self.unsaved.subscribe(), true);
         while changes.wait_for(|unsaved| unsaved.position.is_some() || unsaved.battery_pct.is_some()).await.is_ok() {
             let Unsaved { mut position, is_new, battery_pct } = self.unsaved.send_replace(Unsaved::default());
+            let giver = self.carrier.borrow().clone();
             if let Some((at, _, notes)) = position.as_ref().filter(|_| !is_new)
                 && self.is_saved(node, *at).await
             {
+                self.settle(&giver);
                 notes.position(Ok(()));
                 position = None;
             }
@@ -177,6 +198,9 @@ impl Positions {
             }
             let saved = saved.map(drop).inspect_err(|error| debug!(%error, "a position was not saved"));
             if let Some(at) = at {
+                if saved.is_ok() {
+                    self.settle(&giver);
+                }
                 let boot = if saved.is_ok() { sight::boot(node).await.ok() } else { None };
                 self.saved.send_replace(boot.map(|boot| (at, boot)));
             }
