@@ -201,6 +201,21 @@ class RestartTest(GatewayCase):
         self.assertIn("Saved on the radio: UNABLE", self.outcome())
         eventually(lambda: self.read("orders", order)["unable"])
 
+    def test_open_an_unable_that_waited_overrides_no_accept_that_was_given_again_since(self) -> None:
+        handset = self.in_contact()
+        order = self.order("evacuate", "ic", "South road")
+        chat = handset.expect_chat("South road")
+        handset.send(handset.answer(chat, f"accept {number(chat)}"))
+        handset.expect_chat("Saved on the radio")
+        self.withdraw(handset, chat)
+        for reply in ["unable", "accepted"]:
+            self.run_verb("reply", order, reply, "--node", DEVICE)
+        self.outcome()
+        unable = self.read("orders", order, "--node", DEVICE)["unable"]
+        # Expected to fail, and only here.
+        with self.assertRaisesRegex(AssertionError, "bug 319"):
+            self.assertEqual(unable, [], "bug 319")
+
     def test_the_last_of_two_answers_that_waited_is_saved(self) -> None:
         order = self.answer_and_restart("accept", "unable")
         self.assertIn("Saved on the radio: UNABLE", self.outcome())

@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # 319: An UNABLE that waited on the gateway's disk overrides a later answer
 
@@ -22,5 +22,13 @@ Remembering the answer that stood when the UNABLE came was rejected. The holder 
 ## Cost
 An UNABLE that was to replace an ACCEPT, and waited through a restart of the gateway, had to be given again. That left a wrong answer at command, and is 330.
 
+## What is still open
+The fix of 330 reopened a part, as a model that tested it from outside found. A handset accepts, and its UNABLE then waits on the disk of a gateway that stops. The holder answers `unable` and
+later `accepted` at the node. When the gateway runs again, its old UNABLE replaces that ACCEPT, and the handset is told that UNABLE is saved.
+
+The gateway reads only which answer stands, so this looks the same to it as 330, where the first ACCEPT still stands. It takes UNABLE, so that command does not count on a crew that may be unable.
+A fix needs the node to say which write an answer came from. That has not been tried.
+
 ## Test
+`test_open_an_unable_that_waited_overrides_no_accept_that_was_given_again_since` is expected to fail. The fixed part has
 `test_an_unable_that_waited_overrides_no_answer_at_the_node` and `test_the_last_of_two_answers_that_waited_is_saved` in `interop/test_tak_memory.py`.
