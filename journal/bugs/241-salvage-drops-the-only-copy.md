@@ -16,10 +16,12 @@ The salvage made no snapshot unless it could prove the order of the critical eve
 A relay takes the likeliest order: that of its own starts, and within one start that of the times (`disk/rebuilding.rs`). It leaves the last critical event uncounted, as when one has travelled ahead of its track.
 So the guess replaces any copy that is older by more than that event, and gives way to a true copy of all the events. The critical event itself travels regardless.
 
+A last range that spans a critical event bears the time of the event before it, and is taken to be the later. The first fix went by that time, and ended at the mayday's place in one run on real processes, probably for this reason.
+
 A history with a gap is treated in the same way, if a position came after the gap.
 
 ## Cost
 Where the guess is the only copy, summaries count one event too few. By reading, a radio that then loses its own copy of that start counts the event, and lays its values over the newer ones until it next reports.
 
 ## Test
-`a_track_that_is_made_again_from_the_only_copy_has_the_last_position` and `a_guess_at_the_order_of_events_gives_way_to_a_true_copy`, in `crates/sim/tests/salvage.rs`.
+`a_track_that_is_made_again_from_the_only_copy_has_the_last_position`, `a_last_range_is_later_than_the_mayday_that_it_spans` and `a_guess_at_the_order_of_events_gives_way_to_a_true_copy`, in `crates/sim/tests/salvage.rs`.

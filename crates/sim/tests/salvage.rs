@@ -179,6 +179,32 @@ fn a_track_that_is_made_again_from_the_only_copy_has_the_last_position() {
 }
 
 #[test]
+fn a_last_range_is_later_than_the_mayday_that_it_spans() {
+    for is_spanned in [true, false] {
+        let mut cluster = Cluster::ready("1x1x1x1", 1);
+        let mayday = |latitude| NewEvent::mayday("trapped".to_owned(), fix(latitude).position);
+        cluster.at(DEVICE).emit(fix(39.0));
+        cluster.run_for(MINUTE);
+        cluster.cut(DEVICE);
+        cluster.at(DEVICE).emit(if is_spanned { mayday(39.1) } else { fix(39.1) });
+        for _ in 0..100 {
+            cluster.run_for(SECOND);
+            cluster.at(DEVICE).emit(fix(if is_spanned { 39.3 } else { 39.2 }));
+        }
+        cluster.heal();
+        cluster.cut(CREW);
+        cluster.run_for(MINUTE);
+        if !is_spanned {
+            cluster.at(DEVICE).emit(mayday(39.3));
+            cluster.run_for(20 * SECOND);
+        }
+        cluster.kill(DEVICE);
+        let mut crew = without_tracks(&mut cluster, CREW, &[]);
+        assert_eq!([crew.latitude(DEVICE), cluster.at("ic").latitude(DEVICE)], [Some(39.3); 2], "{is_spanned}");
+    }
+}
+
+#[test]
 fn a_guess_at_the_order_of_events_gives_way_to_a_true_copy() {
     for classes in [[EventClass::Critical, EventClass::Telemetry], [EventClass::Telemetry, EventClass::Critical]] {
         let mut cluster = Cluster::ready("1x1x1x1", 1);

@@ -77,11 +77,21 @@ impl Later<'_> {
         }
         let starts = BTreeSet::from_iter(events().map(|&(by, _)| by));
         let starts = BTreeMap::from_iter(starts.into_iter().map(|by| (by, events_left(disk, by))));
-        let saved_at = |(by, event): &Saved| (starts[by], event.sample.at);
-        let (likeliest, is_whole) = replay(&|telemetry, critical| saved_at(critical) < saved_at(telemetry));
+        let spanning = self.last_if_spanning().map(|range| range.last);
+        let (likeliest, is_whole) = replay(&|(by, telemetry), (critical_by, critical)| {
+            let is_spanning = spanning == Some(telemetry.last);
+            (starts[critical_by], false, critical.sample.at) < (starts[by], is_spanning, telemetry.sample.at)
+        });
         // With its last critical event uncounted, it beats every older copy and gives way to a true one.
         let criticals = likeliest.criticals.checked_sub(1)?;
         (is_whole || likeliest.fix.is_some()).then_some(Snapshot { criticals, ..likeliest })
+    }
+
+    /// A range that spans a critical event has the time of the event before the range, or none.
+    fn last_if_spanning(&self) -> Option<&Logged> {
+        let ((_, last), earlier) = self.telemetry.split_last()?;
+        let before = earlier.last().and_then(|(_, before)| before.sample.at);
+        (last.folded.is_some() && last.sample.at <= before.map(|at| at.saturating_add(SECOND / 2))).then_some(last)
     }
 
     /// Also says whether no event was missing.
