@@ -34,3 +34,6 @@ An order that ends during its sync is now in the inbox, where the first fix left
 `slow_disks::no_entry_appears_after_its_order_has_ended_whatever_becomes_of_a_slow_sync`. It takes the place of a test that wanted the inbox empty after a stall, which bug 225 forbids, and of the expected failure for a stop.
 It cancels an order only once that has been shown. It used to cancel earlier, and so asserted what is left of this bug as right.
 `slow_disks::open_a_reassignment_that_is_cancelled_during_a_short_sync_is_not_applied` is expected to fail.
+
+The same tester paused a radio during a sync, and it applied the order and moved 10 s after the expiry. `c31b381` is right in both cases. We kept the change, as the old
+code showed no evacuation at all on a failing disk. The pause has no test.

@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # 337: The gateway never cancels an alert on a node of the release before
 
@@ -23,3 +23,7 @@ On such a node, another device's alert stops with a chat but no cancel, unless t
 
 ## Test
 `EarlierReleaseTest` in `interop/test_tak_swaps.py`, with a real node behind a front that refuses `id`.
+
+## What is left
+A model that tested this from outside was told "mayday is cleared" through a replacement radio on a `5f514d1` node, though it was open. `fate_by_signs` compares call signs, and not
+radios. No fix has been tried, and it has no test.

@@ -24,3 +24,5 @@ None, as nothing has changed.
 
 ## Test
 `open_deadlines::open_a_flood_from_a_device_that_keeps_moving_crosses_slow_links_in_time` is expected to fail.
+
+Seed 400712, one of 1,500 at `b2ef426`, had a team-mate's maydays late with no bad link. We have not traced whether it belongs here.
