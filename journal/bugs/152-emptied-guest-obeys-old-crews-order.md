@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # 152: An emptied guest of another division obeyed the evacuation of a crew that it had left
 
@@ -25,3 +25,6 @@ A restarted guest of another division shows its units' orders only once its divi
 
 ## Test
 `guests::picture::an_emptied_guest_of_another_division_is_not_given_the_order_of_a_crew_that_it_has_left` failed without the fix. `a_restarted_guest_is_reassigned_although_no_one_has_heard_its_division` guards the way out.
+
+## What is left
+A model tested this fix from outside, on real processes. In 2 runs of 12, an emptied guest whose host was cut off for 50 s still showed and confirmed its former crew's evacuation. It is untraced. No fix has been tried, and there is no test.

@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # 241: A crew's salvage threw away the only copy of a caller's last reports
 
@@ -25,3 +25,7 @@ Where the guess is the only copy, summaries count one event too few. By reading,
 
 ## Test
 `a_track_that_is_made_again_from_the_only_copy_has_the_last_position`, `a_last_range_is_later_than_the_mayday_that_it_spans` and `a_guess_at_the_order_of_events_gives_way_to_a_true_copy`, in `crates/sim/tests/salvage.rs`.
+
+## What is left
+A model tested this fix from outside, on real processes. After a crew's salvage, a range that spans one mayday beat a second mayday, and the position was 13 to 42 km off. A radio that
+then came back on an empty disk moved its position back to the call. `c31b381` is right in both cases. By reading, `is_spanning` puts the range after every critical event. No fix has been tried, and there is no test.

@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # 334: A point placed by hand is not saved again after a lost disk
 
@@ -28,3 +28,8 @@ A node that is restored from a backup with an older position keeps that one, wit
 ## Test
 `test_a_point_placed_by_hand_is_saved_again_only_if_the_node_has_lost_it`, `test_no_restart_puts_an_idle_point_placed_by_hand_over_a_later_position` and
 `test_a_point_placed_by_hand_while_the_node_is_down_replaces_its_position_after_a_reboot` in `interop/test_tak_places.py`.
+
+## What is left
+A model tested this fix from outside, on real processes. After a radio lost its disk, the gateway saved an idle hand-placed point as new, and a later mayday moved 44 km. `c31b381` is
+right. By reading, `is_saved` accepts a stale reply before the node has its position back. A point that was placed while the node was down also overrode a later mayday's
+place, as `is_owed` has no age. No fix has been tried, and there is no test.
