@@ -9,7 +9,7 @@ use echelon_incident::{Credentials, Incident, NodeId, Radio};
 use crate::channel::Channel;
 use crate::dismissal::{Piece, Pieces};
 use crate::handshake::Identity;
-use crate::knocks::Knocks;
+use crate::knocks::{Knocks, Reach};
 use crate::link::{Dialling, Link};
 use crate::marks::{Mark, Marks, mark_of};
 use crate::offers::Offer;
@@ -57,8 +57,8 @@ pub enum Incoming {
     Reset(NodeId),
     /// This unit asks to be dialled.
     Beckoned(NodeId),
-    /// Someone who reaches no higher than this node is looking for a crew. With the invitation to send, if we are of use.
-    Knocked(NodeId, Transmit),
+    /// Someone who reaches only so far is looking for a crew. With the invitation to send, if we are of use.
+    Knocked(Reach, Transmit),
     /// This crew has answered a knock.
     Invited(NodeId),
     /// So many packets have failed under this peer's key that its session has been ended. It takes a new handshake.
@@ -163,9 +163,9 @@ impl<T> Endpoint<T> {
         self.transmit(device, Packet::Beckon(self.identity.node).to_bytes())
     }
 
-    /// Asks these crews whether they lead higher than `root`, in place of any that have yet to be asked.
-    pub fn knock(&mut self, now: Time, crews: &[NodeId], root: NodeId) {
-        self.knocks = Knocks::new(now, crews, root);
+    /// Asks these crews whether they reach what we don't, in place of any that have yet to be asked.
+    pub fn knock(&mut self, now: Time, crews: &[NodeId], reach: Reach) {
+        self.knocks = Knocks::new(now, crews, reach);
     }
 
     /// When [`Self::poll_retry`] next has something.
@@ -190,9 +190,9 @@ impl<T> Endpoint<T> {
                 Incoming::Refused(Refusal::Stranger, None)
             }
             Packet::Beckon(unit) => Incoming::Beckoned(unit),
-            Packet::Knock(root) => {
+            Packet::Knock(reach) => {
                 let invitation = self.hint(from, Packet::Invitation(self.identity.node), bytes);
-                invitation.map_or(Incoming::Ignored, |invitation| Incoming::Knocked(root, invitation))
+                invitation.map_or(Incoming::Ignored, |invitation| Incoming::Knocked(reach, invitation))
             }
             Packet::Invitation(crew) => Incoming::Invited(crew),
             Packet::Terms(terms) => self.receive_terms(from, terms),

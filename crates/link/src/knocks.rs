@@ -12,22 +12,50 @@ use crate::{MILLISECOND, Time};
 const BUNCH: usize = 8;
 const BUNCH_PERIOD: Time = 200 * MILLISECOND;
 
-/// Those that have yet to go: when, to which crew, and with which root.
+/// A division, a strike team and a crew.
+const GAPS_MAX: usize = 3;
+
+/// How far a device reaches.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Reach {
+    /// The highest unit that it reaches, or else itself.
+    pub root: NodeId,
+    /// The units above it that it doesn't reach, although they are lower than that.
+    pub gaps: Vec<NodeId>,
+}
+
+impl Reach {
+    pub(crate) fn parse(bytes: &[u8]) -> Option<Self> {
+        let (numbers, []) = bytes.as_chunks() else { return None };
+        let mut nodes = numbers.iter().map(|&number| NodeId(u32::from_be_bytes(number)));
+        Some(Self { root: nodes.next()?, gaps: nodes.collect() }).filter(|reach| reach.gaps.len() <= GAPS_MAX)
+    }
+
+    pub(crate) fn to_bytes(&self) -> Vec<u8> {
+        [self.root].iter().chain(&self.gaps).flat_map(|node| node.0.to_be_bytes()).collect()
+    }
+}
+
 #[derive(Default)]
-pub(crate) struct Knocks(VecDeque<(Time, NodeId, NodeId)>);
+pub(crate) struct Knocks {
+    /// Those that have yet to go: when, and to which crew.
+    waiting: VecDeque<(Time, NodeId)>,
+    packet: Vec<u8>,
+}
 
 impl Knocks {
-    pub(crate) fn new(now: Time, crews: &[NodeId], root: NodeId) -> Self {
+    pub(crate) fn new(now: Time, crews: &[NodeId], reach: Reach) -> Self {
         let at = |index: usize| now + (index / BUNCH) as Time * BUNCH_PERIOD;
-        Self(crews.iter().enumerate().map(|(index, &crew)| (at(index), crew, root)).collect())
+        let waiting = crews.iter().enumerate().map(|(index, &crew)| (at(index), crew)).collect();
+        Self { waiting, packet: Packet::Knock(reach).to_bytes() }
     }
 
     pub(crate) fn due(&self) -> Option<Time> {
-        self.0.front().map(|&(at, ..)| at)
+        self.waiting.front().map(|&(at, _)| at)
     }
 
     pub(crate) fn poll(&mut self, now: Time) -> Option<Transmit> {
-        let (_, peer, root) = self.0.pop_front_if(|&mut (at, ..)| at <= now)?;
-        Some(Transmit { peer, heard_at: None, bytes: Packet::Knock(root).to_bytes() })
+        let (_, peer) = self.waiting.pop_front_if(|&mut (at, _)| at <= now)?;
+        Some(Transmit { peer, heard_at: None, bytes: self.packet.clone() })
     }
 }

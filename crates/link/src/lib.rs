@@ -23,6 +23,7 @@ mod terms;
 pub use cipher::FAILED_TAGS_MAX;
 pub use endpoint::{Endpoint, Incoming, Refusal, Transmit};
 pub use estimate::Estimate;
+pub use knocks::Reach;
 pub use outgoing::Fate;
 pub use packet::{Ask, header_bytes};
 pub use session::{Frame, Session};

@@ -4,6 +4,8 @@ use std::net::SocketAddr;
 
 use echelon_incident::NodeId;
 
+use crate::knocks::Reach;
+
 use crate::marks::Mark;
 use crate::{MILLISECOND, Time};
 
@@ -70,8 +72,8 @@ pub enum Packet<'a> {
     OldReset(NodeId),
     /// "I am this crew; dial me." For a device that has lost the disk that said where it was. Also only a hint.
     Beckon(NodeId),
-    /// "I reach no higher than this node. Do you?" From a device that is looking for a crew.
-    Knock(NodeId),
+    /// "Do you reach what I don't?" From a device that is looking for a crew.
+    Knock(Reach),
     /// "I am this crew, and I do." Both are only hints.
     Invitation(NodeId),
     Terms(&'a [u8]),
@@ -98,7 +100,7 @@ impl<'a> Packet<'a> {
                 (&mark, welcome) => Self::Reset(mark, welcome.try_into().ok()?),
             },
             BECKON => Self::Beckon(node()?),
-            KNOCK => Self::Knock(node()?),
+            KNOCK => Self::Knock(Reach::parse(rest)?),
             INVITATION => Self::Invitation(node()?),
             TERMS => Self::Terms(rest),
             DISMISSAL => Self::Dismissal(rest),
@@ -128,7 +130,7 @@ impl<'a> Packet<'a> {
             Self::Terms(terms) => join(&[TERMS], terms),
             Self::Dismissal(sealed) => join(&[DISMISSAL], sealed),
             Self::Beckon(node) => join(&[BECKON], &node.0.to_be_bytes()),
-            Self::Knock(node) => join(&[KNOCK], &node.0.to_be_bytes()),
+            Self::Knock(ref reach) => join(&[KNOCK], &reach.to_bytes()),
             Self::Invitation(node) => join(&[INVITATION], &node.0.to_be_bytes()),
         }
     }

@@ -37,7 +37,7 @@ impl Node {
                 self.framer().seek_new_session(peer);
             }
             Incoming::Beckoned(crew) => self.router().follow_beckon(crew),
-            Incoming::Knocked(root, invitation) if self.router().leads_higher_than(root) => {
+            Incoming::Knocked(reach, invitation) if self.router().leads_beyond(&reach) => {
                 // The next knock may be long in coming.
                 [invitation.clone(), invitation].into_iter().for_each(|copy| self.framer().transmit(copy));
             }

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use echelon_crdt::{SECOND, Time};
-use echelon_incident::NodeId;
+use echelon_incident::{NodeId, Topology};
 
 use super::Routing;
 use crate::peer::{Peer, WATCHED_FOR};
@@ -12,21 +12,29 @@ use crate::peer::{Peer, WATCHED_FOR};
 /// While units find their way round a fault, crews disagree for some seconds on what they reach.
 const APART_FOR: Time = 10 * SECOND;
 
-fn root(peer: &Peer) -> Option<NodeId> {
+pub(super) fn root(peer: &Peer) -> Option<NodeId> {
     peer.exchange.as_ref()?.root()
 }
 
+/// Whether the part with this root may hold one of the units. A root is the highest unit of its part.
+pub(super) fn may_hold(tree: &Topology, root: NodeId, mut units: impl Iterator<Item = NodeId>) -> bool {
+    units.any(|unit| tree.precedence(root) <= tree.precedence(unit))
+}
+
 impl Routing<'_> {
+    /// Those above this node that are out of its reach.
+    pub(super) fn units_missed(&self) -> impl Iterator<Item = NodeId> {
+        self.replica.units_above().filter(|unit| !self.replica.reach().contains(unit.0))
+    }
+
     /// A crew in each such part, given the upstreams so far.
     pub(super) fn crews_on_islands(&mut self, upstreams: &[NodeId]) -> Vec<NodeId> {
         let (tree, now) = (&self.incident.tree, self.now);
         let used = || upstreams.iter().map(|id| &self.peers[id]).filter(|peer| peer.is_alive);
         let is_reached = |unit: NodeId| used().filter_map(Peer::advert).any(|advert| advert.reach.contains(unit.0));
-        // A root is the highest unit of its part.
         let is_of_use = |top: NodeId| {
-            let mut missed = self.replica.units_above().filter(|&unit| !is_reached(unit));
-            used().all(|peer| root(peer) != Some(top))
-                && missed.any(|unit| tree.precedence(top) <= tree.precedence(unit))
+            let missed = self.replica.units_above().filter(|&unit| !is_reached(unit));
+            used().all(|peer| root(peer) != Some(top)) && may_hold(tree, top, missed)
         };
         let is_up = |id: NodeId, peer: &Peer| peer.is_up(now, self.endpoint.session(id).map(|it| it.confirmed_at()));
         let others = self.peers.iter().filter(|&(id, peer)| {

@@ -1,8 +1,9 @@
 //! A radio may be in range of a crew that its card does not name, and that has never heard it. So one whose crews have long
-//! failed to lead to `ic` knocks at all the others. A crew answers if it leads higher, and only then is it dialled.
+//! failed to lead to some unit above it knocks at all the others. A crew answers if it leads further, and only then is it dialled.
 
 use echelon_crdt::{IdSet, SECOND, Time};
 use echelon_incident::{NodeId, Tier};
+use echelon_link::Reach;
 
 use super::Routing;
 
@@ -15,17 +16,21 @@ const DIALLED_FOR: Time = 10 * SECOND;
 
 /// Knocks in a tick, by a radio that hears no one or has a mayday open. They take about half of its air.
 const KNOCKS_IN_NEED: usize = 40;
+/// Each gap lengthens a knock, and so many fewer then fit in that air.
+const KNOCKS_PER_GAP: usize = 4;
 /// By one whose strike team is cut off.
 const KNOCKS_WITHOUT_DIVISION: usize = 16;
-/// By one that reaches a division. While `ic` is dead, that is every radio.
-const KNOCKS_WITHOUT_IC: usize = 8;
+/// By one that reaches a division or `ic`. While a unit is dead, that is every radio under it.
+const KNOCKS_AT_LEISURE: usize = 8;
 
 #[derive(Default)]
 pub struct Search {
-    /// Since when the root has been what it is, on a crew. On a device, since when it has not been `ic`.
+    /// Since when the root has been what it is, on a crew. On a device, since when a unit above has been out of reach.
     since: Time,
     /// The highest node that a live neighbour led to at the last tick, or else this one. It is `None` before the first.
     root: Option<NodeId>,
+    /// Whether this device lacked a unit above it at the last tick.
+    was_lacking: bool,
     /// Where the next knocks begin, in its own division and in the others.
     next: [u32; 2],
     /// The crews that have answered, each with until when it is dialled.
@@ -47,38 +52,52 @@ impl Routing<'_> {
         roots.chain([self.me]).min_by_key(|&root| self.incident.tree.precedence(root)).unwrap_or(self.me)
     }
 
+    fn present_reach(&self) -> Reach {
+        let (tree, root) = (&self.incident.tree, self.present_root());
+        let gaps = self.units_missed().filter(|&unit| self.is_device && tree.precedence(root) < tree.precedence(unit));
+        Reach { root, gaps: gaps.collect() }
+    }
+
+    fn is_lacking(&self, reach: &Reach) -> bool {
+        self.is_device && !(self.incident.tree.is_command(reach.root) && reach.gaps.is_empty())
+    }
+
     fn has_root_settled(&self) -> bool {
         let search = &self.route.hosts.search;
         search.root.is_some() && self.now - search.since >= SEARCH_AFTER
     }
 
     fn is_searching(&self) -> bool {
-        self.is_device
-            && self.has_root_settled()
-            && !self.incident.tree.is_command(self.present_root())
+        self.has_root_settled()
+            && self.is_lacking(&self.present_reach())
             && !self.replica.amendments.retired().contains(self.me.0)
     }
 
     /// At every tick.
     pub(super) fn review_search(&mut self) {
-        let (tree, root, now) = (&self.incident.tree, self.present_root(), self.now);
+        let (reach, now) = (self.present_reach(), self.now);
+        let (root, is_lacking) = (reach.root, self.is_lacking(&reach));
         let search = &mut self.route.hosts.search;
-        let before = search.root.replace(root);
-        if before.is_none_or(|before| if self.is_device { tree.is_command(before) } else { before != root }) {
+        let (before, was_lacking) = (search.root.replace(root), std::mem::replace(&mut search.was_lacking, is_lacking));
+        let begins = if self.is_device { !was_lacking } else { before != Some(root) };
+        if begins {
             search.since = now;
         }
         let is_searching = self.is_searching();
         self.route.hosts.search.answered.retain(|&(_, until)| is_searching && now < until);
-        let crews = if is_searching { self.crews_to_knock_at(root) } else { Vec::new() };
-        self.endpoint.knock(now, &crews, root);
+        let crews = if is_searching { self.crews_to_knock_at(&reach) } else { Vec::new() };
+        self.endpoint.knock(now, &crews, reach);
     }
 
     /// Its own division gets three in four, if it has so many crews.
-    fn crews_to_knock_at(&mut self, root: NodeId) -> Vec<NodeId> {
+    fn crews_to_knock_at(&mut self, &Reach { root, ref gaps }: &Reach) -> Vec<NodeId> {
         let (tree, own) = (&self.incident.tree, self.replica.crew_of(self.me));
         let count = match tree.tier(root) {
-            _ if root == self.me || self.replica.maydays.newest_of(self.me).is_some() => KNOCKS_IN_NEED,
-            Tier::Division => KNOCKS_WITHOUT_IC,
+            _ if tree.is_command(root) => KNOCKS_AT_LEISURE,
+            _ if root == self.me || self.replica.maydays.newest_of(self.me).is_some() => {
+                KNOCKS_IN_NEED - KNOCKS_PER_GAP * gaps.len()
+            }
+            Tier::Division => KNOCKS_AT_LEISURE,
             _ => KNOCKS_WITHOUT_DIVISION,
         };
         let known: IdSet = self.peers.keys().map(|crew| crew.0).collect();
@@ -95,13 +114,21 @@ impl Routing<'_> {
         crews
     }
 
-    /// Whether this crew answers a device that reaches `theirs`. When `ic` returns, some crews hear of it before others, and
-    /// must not draw their devices away.
-    pub fn leads_higher_than(&self, theirs: NodeId) -> bool {
+    /// Whether this crew answers a device that reaches only so far. When a unit returns, some crews hear of it before others,
+    /// and must not draw their devices away.
+    pub fn leads_beyond(&self, theirs: &Reach) -> bool {
         let tree = &self.incident.tree;
-        let is_higher = |root| tree.precedence(root) < tree.precedence(theirs);
-        let was_higher = || self.has_root_settled() && self.route.hosts.search.root.is_some_and(is_higher);
-        tree.is_crew(self.me) && (!tree.is_unit(theirs) || (was_higher() && is_higher(self.present_root())))
+        let is_higher = |root, unit| tree.is_unit(unit) && tree.precedence(root) < tree.precedence(unit);
+        let may_reach = |root, gap: NodeId| {
+            // A crew is told nothing of other divisions.
+            let is_unknown = || tree.tier(gap) == Tier::Division && gap != tree.division_of(self.me);
+            self.replica.reach().contains(gap.0) || (is_higher(root, gap) && is_unknown())
+        };
+        let is_of_use = |root| {
+            is_higher(root, theirs.root) || (root != theirs.root && theirs.gaps.iter().any(|&gap| may_reach(root, gap)))
+        };
+        let was_of_use = || self.has_root_settled() && self.route.hosts.search.root.is_some_and(is_of_use);
+        tree.is_crew(self.me) && (!tree.is_unit(theirs.root) || (was_of_use() && is_of_use(self.present_root())))
     }
 
     pub fn follow_invitation(&mut self, crew: NodeId) {

@@ -75,8 +75,7 @@ fn open_a_lost_radio_finds_the_last_of_two_thousand_crews_within_a_minute() {
 }
 
 #[test]
-#[should_panic(expected = "bug 170")]
-fn open_a_radio_that_another_division_serves_finds_a_crew_of_its_own_while_the_two_are_apart() {
+fn a_radio_that_another_division_serves_finds_a_crew_of_its_own_while_the_two_are_apart() {
     let radio = "d2-s1-c1-u1";
     let mut cluster = Cluster::ready("2x2x1x1", 1);
     cluster.kill("ic");
@@ -89,5 +88,44 @@ fn open_a_radio_that_another_division_serves_finds_a_crew_of_its_own_while_the_t
     call_mayday(&mut cluster, radio, "trapped");
     cluster.run_for(MINUTE);
     let arrived = (cluster.at(radio).entries_for(&order).len(), maydays_on(&mut cluster, "d2").len());
-    assert_eq!(arrived, (1, 1), "bug 170");
+    assert_eq!(arrived, (1, 1));
+}
+
+/// The radio reaches `ic` through its own crew, while `issuer` is cut off with `crew`, which then comes into range.
+fn assert_found_past_a_way_to_ic(shape: &str, is_beyond: fn(&str) -> bool, issuer: &str, crew: &str) {
+    let radio = "d2-s1-c1-u1";
+    let mut cluster = Cluster::ready(shape, 1);
+    cluster.sever(|lower, upper| is_beyond(lower) != is_beyond(upper));
+    cluster.run_for(MINUTE);
+    let order = cluster.at("ic").evacuate("ic");
+    cluster.expect_delivery(radio, &order);
+    cluster.bring_in_range(radio, crew);
+    let order = cluster.at(issuer).evacuate(issuer);
+    call_mayday(&mut cluster, radio, "trapped");
+    cluster.expect("the order and the mayday", |cluster| {
+        cluster.at(radio).entries_for(&order).len() == 1
+            && [issuer, "ic"].iter().all(|unit| maydays_on(cluster, unit) == ["trapped"])
+    });
+}
+
+#[test]
+fn a_radio_that_reaches_ic_finds_its_division_where_that_is_cut_off() {
+    assert_found_past_a_way_to_ic("2x2x1x1", |name| name == "d2" || name.starts_with("d2-s2"), "d2", "d2-s2-c1");
+}
+
+#[test]
+fn a_radio_that_reaches_ic_finds_its_division_through_a_crew_of_another() {
+    assert_found_past_a_way_to_ic("3x1x1x1", |name| name == "d2" || name.starts_with("d1"), "d2", "d1-s1-c1");
+}
+
+#[test]
+fn a_radio_that_hears_every_team_dials_none_because_its_division_is_dead() {
+    let mut cluster = Cluster::ready("1x8x1x1", 3);
+    (2..=8).for_each(|team| cluster.bring_in_range(DEVICE, &format!("d1-s{team}-c1")));
+    let sessions = cluster.at(DEVICE).counter("sessions_opened");
+    cluster.kill("d1");
+    cluster.run_for(300 * SECOND);
+    cluster.restart("d1", StartDisk::Kept);
+    cluster.run_for(MINUTE);
+    assert_eq!(cluster.at(DEVICE).counter("sessions_opened"), sessions);
 }
