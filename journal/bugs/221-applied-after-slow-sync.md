@@ -8,32 +8,32 @@ A model testing from outside, on real processes.
 ## How it showed
 A radio's disk stalled for 25 s as a reassignment came, which expired after 10 s or was cancelled after 5. When the disk returned the inbox had `applied`, and the radio changed crew.
 
+After the fix of [225](225-stalled-radio-hides-evacuation.md), an order that was cancelled within the first 5 s of its sync still entered as `applied`, with the cancellation behind it. So did one that expired while the radio was paused in a sync.
+
 ## Cause
-The entry was decided as the batch was drafted, and shown only when that was saved.
+The entry was decided as the batch was drafted, and shown later without a second look at its order.
 
 ## Fix
-An entry no longer waits for the disk past the end of its order. It is shown 100 ms before the order expires, or in the moment that its cancellation comes, with the cancellation behind it (`disk/lines.rs`).
-With bug 225's fix it is shown after 5 s in any case. So it is never taken back, and the disk has nothing that the holder was not told in time. The move follows when the disk returns, as the entry has said.
+An entry counts from the moment that it is shown, and its order must stand then (`disk/lines.rs`). That moment is the end of its sync, or the disk's refusal, or 5 s into a stall, or 100 ms before the order can expire.
+An entry whose order has ended by then is left out, with its move and its receipts, and the next batch wipes it from the disk. The batch's other entries are shown all the same, so cancellations can't keep an evacuation waiting.
+A client's write to the same card is kept.
 
 ## What is left
-An order whose cancellation comes during its sync, before its entry has been shown, is entered as `applied` with the cancellation behind it. A reassignment then moves the radio.
-That breaks promise 6, by which a device that has seen a cancellation never applies the command. A model testing from outside found it, with a sync of under 5 s.
+A radio that stops after such a sync has reached the disk, and before the next one has, finds the entry at its next start. The cancellation then follows it into the inbox.
 
-The first fix left such an order out, so this is a regression. It came with the fix of [225](225-stalled-radio-hides-evacuation.md), which was kept because hiding an evacuation is worse. No fix has been tried since.
+No fix is possible. In one history the sync ends, the entry is shown, and the radio stops. In the other the cancellation comes during the sync, and the radio stops as that ends. The disk is the same in both.
+The first needs the entry kept, as its holder may be acting on it and must get the cancellation. That is the safe side.
 
 ## What failed
-- Taking the entry back if its order had ended by the time that it was saved, and wiping it out with the next batch. This was the first fix. A device that stopped before that batch found the entry at its
-  next start. No start can mend that, as the disk is the same as if the entry had been shown and confirmed. It also could not take back a move that shared its card with a client's write.
+- Taking an entry back, and nothing else. This was the first fix. It hid every order on a failing disk, which is bug 225.
+- Never taking one back, and showing it as its order ends. This was the second fix. It applied an order whose cancellation the radio had seen.
 - Making an entry count only once a second commit vouches for it. That commit can be slow in its turn.
 - Keeping clients' writes out of a batch that has a move. On a disk that refuses every batch, a mayday would never get its answer.
 
 ## Cost
-An order that ends during its sync is now in the inbox, where the first fix left it out. If the device stops within that sync, the entry that was shown may be gone. No format changed.
+One more sync when an order ends during its own, by count. No format changed.
 
 ## Test
-`slow_disks::no_entry_appears_after_its_order_has_ended_whatever_becomes_of_a_slow_sync`. It takes the place of a test that wanted the inbox empty after a stall, which bug 225 forbids, and of the expected failure for a stop.
-It cancels an order only once that has been shown. It used to cancel earlier, and so asserted what is left of this bug as right.
-`slow_disks::open_a_reassignment_that_is_cancelled_during_a_short_sync_is_not_applied` is expected to fail.
-
-The same tester paused a radio during a sync, and it applied the order and moved 10 s after the expiry. `c31b381` is right in both cases. We kept the change, as the old
-code showed no evacuation at all on a failing disk. The pause has no test.
+In `slow_disks::orders`, `an_order_that_is_cancelled_during_its_sync_is_not_applied`, `an_order_that_expires_while_its_radio_is_paused_in_a_sync_is_not_applied` and
+`the_rest_of_a_sync_holds_when_one_of_its_orders_is_cancelled` failed without the fix. `no_entry_appears_after_its_order_has_ended_whatever_becomes_of_a_slow_sync` covers the entries that have been shown.
+`open_an_order_that_is_cancelled_during_its_sync_is_not_applied_though_the_radio_stops_before_the_next` shows what is left.

@@ -14,7 +14,7 @@ The order was listed from memory, but its inbox entry waited for the disk.
 
 ## Fix
 Once the disk has refused an entry or has stalled, the entry is shown from memory, and later ones enter at once, by the same rules (`disk/lines.rs`). Every batch carries them until one is saved.
-Only then does a receipt go out, or a reassignment move the device, so the roll call still means that the radio has the order on its disk. A reassignment that was shown moves it even if it has ended by then.
+Only then does a receipt go out, so the roll call still means that the radio has the order on its disk. At first a move waited too, which was bug [261](261-unsaved-mover-misses-evacuation.md).
 
 A restart without those entries is a start on an old disk: what still stands comes as a repeat, and the reader's page says `rewound`. The status has `cannot_save`, which the console and the command line show.
 
@@ -31,5 +31,5 @@ These were judged on paper.
 In one run each on real processes, the evacuation was in the inbox after 5.0 s on a stalled disk, and after 0.5 s on a full one, as on a sound one. At most about 4,096 entries wait in memory, and later ones wait for the disk.
 
 ## Test
-`slow_disks::a_radio_whose_disk_fails_shows_its_orders_and_confirms_them_once_they_are_saved`, `an_order_that_was_shown_unsaved_comes_as_a_repeat_after_a_restart` and
+`slow_disks::orders::a_radio_whose_disk_fails_shows_its_orders_and_confirms_them_once_they_are_saved`, `an_order_that_was_shown_unsaved_comes_as_a_repeat_after_a_restart` and
 `a_reassignment_that_was_shown_unsaved_moves_the_device_though_it_has_expired_since`.

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 260: Of two unsaved reassignments that have expired, the older can win
 
@@ -12,14 +12,17 @@ With room again, the radio joined the older order's crew, and the later order st
 When one issuer gave both, the crew was right, but the earlier order stayed `pending`.
 
 ## Cause
-The fix of [225](225-stalled-radio-hides-evacuation.md) made this bug. Before it, the radio showed neither order.
+The fix of [225](225-stalled-radio-hides-evacuation.md) showed an entry unsaved, and put its move off until the disk had room. The entries that had ended by then were weighed one at a time, and never against each other.
 
-By reading, `draft_inbox` (`writer/inbox.rs`) weighs the unsaved entries that have ended one at a time, from the last that entered, and stops at the first that moves the device.
-Each is compared only with the reassignments that still stand, so two that have ended are never compared.
+## Fix
+That of [261](261-unsaved-mover-misses-evacuation.md). A reassignment is weighed as it is shown, so nothing is left to weigh afterwards, and that code is gone.
+What became of each order is kept in memory until a batch saves it, so the one that lost is `left` even if it has expired by then.
 
-## What was tried
-No fix has been tried, and nothing suggests that one is impossible.
+## What failed
+Nothing else was tried.
+
+## Cost
+One or two small entries in memory for each unsaved reassignment, by count.
 
 ## Test
-`slow_disks::open_the_later_of_two_reassignments_wins_though_both_expire_unsaved` is expected to fail. It failed so on each of 30 seeds, and passed on each of 10 with a sound disk.
-The case with one issuer has no test.
+`slow_disks::orders::the_later_of_two_reassignments_wins_though_both_expire_unsaved` failed without the fix.

@@ -1,12 +1,12 @@
-//! Entries of a device's inbox that are shown before they are saved.
+//! Entries of a device's inbox that are shown before they are saved, and those that are saved and must not be shown.
 //!
-//! An entry is decided once, while its order stands, and is never taken back. It is shown when it has been saved, or else as
-//! soon as the disk refuses it or stalls, or its order ends. No receipt goes out for it until it is saved, and after a restart
-//! without it the device is like one on an old disk.
+//! An entry counts from the moment that it is shown, and its order must stand then. That is when it has been saved, or else as
+//! soon as the disk refuses it or stalls, or its order is about to expire. A reassignment moves the device in that same moment.
+//! Only receipts wait for the disk, and after a restart without the entry the device is like one on an old disk.
 
-use echelon_crdt::{MILLISECOND, Time};
+use echelon_crdt::{CommandId, Entry, MILLISECOND, Receipts, SECOND, Time};
 
-use super::{Batch, Effect, InboxLine, LineKind, Saver, Saving, Table, put};
+use super::{Batch, Effect, InboxLine, LineKind, Row, Saver, Saving, Table, put};
 use crate::change::Change;
 use crate::{DiskError, Write};
 
@@ -16,8 +16,8 @@ const LEAD: Time = 100 * MILLISECOND;
 const LINES_MAX: usize = 4_096;
 
 impl Saver {
-    pub fn unsaved_lines(&self) -> impl DoubleEndedIterator<Item = &InboxLine> + ExactSizeIterator {
-        self.lines.iter()
+    pub fn has_unsaved_line(&self, id: CommandId) -> bool {
+        self.lines.iter().any(|line| line.id == id)
     }
 
     /// Whether new entries need not wait for a batch.
@@ -53,43 +53,109 @@ impl Saver {
 }
 
 impl Saving<'_> {
-    /// Adds the entries that have been shown to a batch, ahead of the draft's own.
-    pub(super) fn write_lines(&self, batch: &mut Batch) -> Vec<Write> {
-        let Saver { lines, meta, .. } = &*self.saver;
-        batch.lines = lines.len();
-        lines.iter().zip(meta.ledger.counts.inbox..).map(|(line, place)| put(Table::Inbox.nth(place), line)).collect()
+    /// Adds the entries that have been shown to a batch, ahead of the draft's own, and wipes out what the disk has beyond `end`.
+    pub(super) fn write_lines(&mut self, batch: &mut Batch, end: u64) -> Vec<Write> {
+        let Saver { lines, meta, void_end, .. } = &mut *self.saver;
+        (batch.lines, batch.void_end) = (lines.len(), std::mem::take(void_end));
+        let puts = lines.iter().zip(meta.ledger.counts.inbox..).map(|(line, place)| put(Table::Inbox.nth(place), line));
+        puts.chain((end..batch.void_end).map(|place| Write::Delete { key: Table::Inbox.nth(place) })).collect()
+    }
+
+    /// The order that an entry or a move rests on, and from when it can't take effect.
+    fn end_of(&self, effect: &Effect) -> Option<(CommandId, Time)> {
+        let (id, is_proved) = match *effect {
+            Effect::Inbox(ref line) if line.kind != LineKind::Cancelled => (line.id, line.kind == LineKind::Applied),
+            Effect::Reassigned(id, _) => (id, false),
+            _ => return None,
+        };
+        let log = self.replica.commands();
+        let Some(Entry { header, issued, .. }) = log.get(&id).filter(|entry| !entry.is_dead()) else {
+            return Some((id, self.now));
+        };
+        let earliest = is_proved.then(|| id.earliest(log, self.now)).flatten();
+        Some((id, earliest.unwrap_or(issued.time()).min(issued.time()) + Time::from(header.expires_s?) * SECOND))
+    }
+
+    fn ends_in_batch(&self) -> impl Iterator<Item = (CommandId, Time)> {
+        self.saver.out.iter().flat_map(|batch| &batch.effects).filter_map(|effect| self.end_of(effect))
+    }
+
+    /// Whether an order has ended since the batch that is out was drafted.
+    pub(super) fn is_overtaken(&self) -> bool {
+        self.ends_in_batch().any(|(_, end)| end <= self.now)
     }
 
     /// Those entries of the batch that is out which can wait no longer. The caller gives them effect.
-    pub fn show_lines_of_batch(&mut self) -> Vec<Effect> {
-        let is_unsaved = self.saver.shows_lines_unsaved();
+    pub fn show_due_lines(&mut self) -> Vec<Effect> {
+        let has_line = |effect: &&Effect| matches!(effect, Effect::Inbox(_));
+        let lines = self.saver.out.iter().flat_map(|batch| &batch.effects).filter(has_line);
+        let ends = lines.filter_map(|line| self.end_of(line)).filter(|&(_, end)| end > self.now);
+        let due = ends.map(|(_, end)| end - LEAD).min();
+        let is_due = self.saver.shows_lines_unsaved() || due.is_some_and(|due| due <= self.now);
         let Some(batch) = &mut self.saver.out else { return Vec::new() };
-        let end_of = |effect: &Effect| match effect {
-            Effect::Inbox(line) if line.kind != LineKind::Cancelled => {
-                let entry = self.replica.commands().get(&line.id).filter(|entry| !entry.is_dead());
-                entry.map_or(Some(self.now), |entry| Some(entry.expires_at()? - LEAD))
-            }
-            _ => None,
-        };
-        batch.lines_due = batch.effects.iter().filter_map(end_of).min();
-        if !is_unsaved && batch.lines_due.is_none_or(|due| due > self.now) {
-            return Vec::new();
+        batch.lines_due = due.filter(|_| !is_due);
+        if is_due { self.show_lines_of_batch() } else { Vec::new() }
+    }
+
+    /// Shows the entries of the batch that is out, but for those whose orders have ended. Its move is weighed afresh.
+    pub(super) fn show_lines_of_batch(&mut self) -> Vec<Effect> {
+        let ended: Vec<CommandId> =
+            self.ends_in_batch().filter(|&(_, end)| end <= self.now).map(|(id, _)| id).collect();
+        self.withdraw_move();
+        let batch = self.saver.out.as_mut().expect("a batch is out");
+        let mut lines: Vec<Effect> =
+            batch.effects.extract_if(.., |effect| matches!(effect, Effect::Inbox(_))).collect();
+        let drafted = lines.len();
+        let is_void = |line: &mut Effect| matches!(line, Effect::Inbox(line) if ended.contains(&line.id));
+        for line in lines.extract_if(.., is_void) {
+            let Effect::Inbox(line) = line else { continue };
+            batch.effects.retain(|effect| !matches!(*effect, Effect::Receipt(id, _) if id == line.id));
         }
-        let lines: Vec<Effect> = batch.effects.extract_if(.., |effect| matches!(effect, Effect::Inbox(_))).collect();
-        (batch.lines, batch.lines_due) = (batch.lines + lines.len(), None);
+        if lines.len() == drafted {
+            batch.lines += drafted;
+        } else {
+            // The others have new places, so the next batch writes them again.
+            self.saver.void_end = batch.ledger.counts.inbox;
+            batch.ledger.counts.inbox -= drafted as u64;
+            self.redraft();
+        }
         self.show_lines(lines)
     }
 
-    /// Shows the entries among these, and gives them back.
-    pub fn show_lines(&mut self, mut effects: Vec<Effect>) -> Vec<Effect> {
-        effects.retain(|effect| {
-            let Effect::Inbox(line) = effect else { return false };
-            self.saver.lines.push_back(line.clone());
-            true
+    /// A client's write to the same card stays in the batch.
+    fn withdraw_move(&mut self) {
+        let effects = &mut self.saver.out.as_mut().expect("a batch is out").effects;
+        let moved_by = effects.extract_if(.., |effect| matches!(effect, Effect::Reassigned(..))).last();
+        let Some(Effect::Reassigned(order, _)) = moved_by else { return };
+        effects.retain_mut(|effect| match effect {
+            Effect::Receipt(id, Receipts::MOVED) => *id != order,
+            Effect::Card(card, written) if !written.crew => {
+                let set = std::mem::replace(card, self.replica.card(self.me));
+                (card.capabilities, card.past.set_by) = (set.capabilities, set.past.set_by);
+                written.capabilities
+            }
+            _ => true,
         });
-        if !effects.is_empty() {
+        self.saver.mark(self.now, Row::Card(self.me));
+        self.redraft();
+    }
+
+    fn redraft(&mut self) {
+        self.saver.save_soon(self.now);
+        self.changes.push_back(Change::DiskRefused { has_criticals: false });
+    }
+
+    /// Shows the entries among these effects, and gives all of them back.
+    pub fn show_lines(&mut self, effects: Vec<Effect>) -> Vec<Effect> {
+        let before = self.saver.lines.len();
+        for effect in &effects {
             self.saver.save_soon(self.now);
-            self.changes.push_back(Change::Saved { inbox: effects.len() as u64, events: 0 });
+            if let Effect::Inbox(line) = effect {
+                self.saver.lines.push_back(line.clone());
+            }
+        }
+        if self.saver.lines.len() > before {
+            self.changes.push_back(Change::Saved { inbox: (self.saver.lines.len() - before) as u64, events: 0 });
         }
         effects
     }

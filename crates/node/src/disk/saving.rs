@@ -17,7 +17,7 @@ use crate::disk::{
 use crate::replica::Replica;
 use crate::{Output, Write};
 use echelon_crdt::Incarnation;
-use echelon_incident::Incident;
+use echelon_incident::{Incident, NodeId};
 use std::collections::VecDeque;
 
 /// The clock is saved at least this often, so that a restart forgets little of how old its commands are.
@@ -52,6 +52,7 @@ pub struct Saving<'a> {
     pub outputs: &'a mut VecDeque<Output>,
     pub replica: &'a Replica,
     pub incident: &'a Incident,
+    pub me: NodeId,
     pub incarnation: Incarnation,
     pub now: Time,
 }
@@ -84,11 +85,11 @@ impl Saving<'_> {
         let criticals = self.saver.criticals.len();
         // An event alone is written with as little else as can be: it is most of a device's flash wear.
         let cap = u64::from(self.incident.settings.telemetry_cap_kib) << 10;
-        draft.needs_meta |= !self.saver.lines.is_empty();
+        draft.needs_meta |= !self.saver.lines.is_empty() || self.saver.void_end > 0;
         let is_full = is_due || is_first || criticals > 0 || draft.needs_meta || draft.ledger.history_bytes > cap;
         let mut batch = Batch { criticals, ..Batch::default() };
         let mut writes = if is_full { self.write_replica(&mut batch, &mut draft, cap) } else { Vec::new() };
-        writes.append(&mut self.write_lines(&mut batch));
+        writes.append(&mut self.write_lines(&mut batch, draft.ledger.counts.inbox));
         let OwnWrites { ledger, effects, acknowledgments, unsettled, .. } = &mut draft;
         if is_first {
             let Ledger { incarnation, counts, .. } = self.saver.meta.ledger;
@@ -180,8 +181,9 @@ impl Saving<'_> {
         writes
     }
 
-    /// Returns what the writes that are now saved are to do, or else the inbox entries that are shown unsaved.
+    /// Returns the inbox entries that are now shown unsaved, and what the writes that are now saved are to do.
     pub fn finish_batch(&mut self, result: Result<(), ApiError>) -> Vec<Effect> {
+        let mut effects = if result.is_err() || self.is_overtaken() { self.show_lines_of_batch() } else { Vec::new() };
         let mut batch = self.saver.out.take().expect("a batch is out");
         self.outputs.extend(batch.replies.drain(..).map(|held| held.release(self.now)));
         self.saver.is_failing = result.is_err();
@@ -204,7 +206,8 @@ impl Saving<'_> {
             saver.history.splice(..0, batch.history);
             saver.bound_history();
             (saver.due, saver.retry_at) = (self.now, self.now + RETRY_AFTER);
-            return self.show_lines(batch.effects);
+            saver.void_end = saver.void_end.max(batch.void_end);
+            return effects;
         }
 
         self.saver.lines.drain(..batch.lines);
@@ -216,6 +219,7 @@ impl Saving<'_> {
         self.saver.refused.retain(|row| !batch.rows.contains(row));
         self.saver.criticals.drop_first(batch.criticals);
         self.outputs.extend(batch.acknowledgments.into_iter().map(|(id, reply)| Output::Reply(id, Ok(reply))));
-        batch.effects
+        effects.append(&mut batch.effects);
+        effects
     }
 }

@@ -167,6 +167,7 @@ impl Node {
             self.writer().apply(effect);
             self.pass_on_changes();
         }
+        self.show_unsaved_lines();
         self.replicator().after_batch();
         self.pass_on_changes();
     }
@@ -281,13 +282,13 @@ impl Node {
         if !self.replica.is_of_device() {
             return;
         }
-        let mut lines = self.saver().show_lines_of_batch();
+        let mut effects = self.saver().show_due_lines();
         loop {
-            lines.into_iter().for_each(|line| self.writer().apply(line));
+            effects.into_iter().for_each(|effect| self.writer().apply_unsaved(effect));
             self.pass_on_changes();
-            let drafted = self.drafter().draft_unsaved_lines();
-            lines = self.saver().show_lines(drafted);
-            if lines.is_empty() {
+            let drafted = self.drafter().draft_unsaved();
+            effects = self.saver().show_lines(drafted);
+            if effects.is_empty() {
                 return;
             }
         }

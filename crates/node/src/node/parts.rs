@@ -151,6 +151,7 @@ impl Node {
             outputs: &mut self.outputs,
             replica: &self.replica,
             incident: &self.incident,
+            me: self.me,
             incarnation: self.incarnation,
             now: self.now,
         }

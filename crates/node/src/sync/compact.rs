@@ -77,6 +77,7 @@ impl Replicating<'_> {
             !replica.commands().get(&id).is_some_and(is_kept)
                 && !interest.keeps_for_visitor(replica, id)
                 && !has_share(id)
+                && !self.saver.has_unsaved_line(id)
                 && !self.peers.values().flat_map(|peer| &peer.exchange).any(|link| link.strays.awaits(id.stream))
                 && [Part::Body, Part::Cancel]
                     .iter()

@@ -163,8 +163,13 @@ impl View<'_> {
         if entry.cancel.is_some() {
             roll.pending = roll.targets.minus(&rung(Receipts::ENDED));
         } else {
-            roll.pending = IdSet::union([&bound.minus(&roll.applied), &undecided]);
-            roll.left = IdSet::union([named.minus(&bound).minus(&roll.applied), unmoved.minus(&undecided)]);
+            // One whose disk fails moves before it can confirm.
+            let gone = named.minus(&bound).minus(&roll.applied);
+            let mark = entry.is_reassignment().then(|| id.mark());
+            let has_obeyed = |&device: &u32| mark.is_some() && replica.card(NodeId(device)).past.order == mark;
+            let obeyed: IdSet = gone.iter().filter(has_obeyed).collect();
+            roll.pending = IdSet::union([&bound.minus(&roll.applied), &undecided, &obeyed]);
+            roll.left = IdSet::union([gone.minus(&obeyed), unmoved.minus(&undecided)]);
         }
         roll.applied = roll.applied.minus(&unmoved);
         if !self.replica.own_interest().holds_roll_call(replica, id) {

@@ -74,6 +74,7 @@ impl Drafting<'_> {
             self.record_old_verdicts(&mut draft);
         }
         if std::mem::take(&mut self.own.inbox_may_grow) && self.is_device {
+            self.draft_receipts(&mut draft);
             self.draft_inbox(&mut draft);
         }
         if std::mem::take(&mut self.own.reviews_revocations) {
@@ -100,14 +101,17 @@ impl Drafting<'_> {
         if let Some(track) = &draft.track {
             draft.own.writes.push(put(Row::Track(self.own_track).key(), &(self.own_track, track)));
         }
-        if let Some(mut card) = draft.card.take() {
-            self.note_departure(&mut card);
-            retag(&mut card, &self.replica.card(self.me), self.signing_key);
-            draft.own.writes.push(put(Row::Card(self.me).key(), &(self.me, &card)));
-            draft.own.effects.push(Effect::Card(card, draft.own.card_written));
-        }
+        self.finish_card(&mut draft);
         draft.own.unsettled = self.saver.meta.unsettled_after(draft.own.card_written, self.progress.may_apply);
         draft.own
+    }
+
+    pub(super) fn finish_card(&self, draft: &mut Draft) {
+        let Some(mut card) = draft.card.take() else { return };
+        self.note_departure(&mut card);
+        retag(&mut card, &self.replica.card(self.me), self.signing_key);
+        draft.own.writes.push(put(Row::Card(self.me).key(), &(self.me, &card)));
+        draft.own.effects.push(Effect::Card(card, draft.own.card_written));
     }
 
     /// What an earlier try of this request was told.

@@ -13,46 +13,42 @@ const LOOKED_AT_MAX: usize = 500_000;
 
 impl Drafting<'_> {
     pub(super) fn draft_inbox(&mut self, draft: &mut Draft) {
-        self.draft_receipts(draft);
         self.draft_cancellations(draft);
-        // A reassignment that was shown unsaved has its effect, even if it has ended since.
-        for line in self.lookup.saver.unsaved_lines().rev().filter(|line| line.kind != LineKind::Cancelled) {
-            if draft.card.is_none() && self.replica.commands().get(&line.id).is_some_and(Entry::is_dead) {
-                self.draft_move(draft, line.id);
-            }
-        }
         self.draft_late_move(draft);
         if draft.card.is_some() {
             self.own.inbox_may_grow = true;
         } else if self.saver.has_room_for_lines() {
-            self.draft_deliveries(draft, true);
+            self.draft_deliveries(draft);
         }
     }
 
     /// For the entries that this batch is the first to save, and those whose receipt a salvage has lost with their command.
-    fn draft_receipts(&self, draft: &mut Draft) {
+    pub(super) fn draft_receipts(&self, draft: &mut Draft) {
         let replica = &self.replica;
         let is_owed = |id: &CommandId| {
             !replica.has_receipt(*id, Receipts::APPLIED, self.me) && replica.commands().contains_key(id)
         };
-        for id in self.own.inbox.ids().filter(is_owed) {
-            draft.own.effects.push(Effect::Receipt(id, Receipts::APPLIED));
+        let applied = self.own.inbox.ids().filter(is_owed).map(|id| (id, Receipts::APPLIED));
+        for (id, rung) in applied.chain(self.own.owed_outcomes.iter().copied()) {
+            draft.own.effects.push(Effect::Receipt(id, rung));
             draft.own.needs_meta = true;
         }
     }
 
-    /// The entries that are due while the disk takes none. Moves and receipts wait for a batch.
-    pub fn draft_unsaved_lines(&mut self) -> Vec<Effect> {
+    /// The entries and the move that are due while the disk takes none. A batch can work their receipts out again, but not the
+    /// outcome of an order that has ended by then.
+    pub fn draft_unsaved(&mut self) -> Vec<Effect> {
         let mut draft = Draft::default();
         let is_due = self.saver.shows_lines_unsaved() && self.saver.has_room_for_lines();
         if is_due && std::mem::take(&mut self.own.inbox_may_grow) {
-            self.draft_cancellations(&mut draft);
-            self.draft_deliveries(&mut draft, false);
+            self.draft_inbox(&mut draft);
+            self.finish_card(&mut draft);
         }
+        draft.own.effects.retain(|effect| !matches!(effect, Effect::Receipt(_, Receipts::APPLIED | Receipts::ENDED)));
         draft.own.effects
     }
 
-    fn draft_deliveries(&mut self, draft: &mut Draft, may_move: bool) {
+    fn draft_deliveries(&mut self, draft: &mut Draft) {
         let (mut drafted, mut awaited) = (Vec::new(), Numbers::new());
         let entries_max = (LOOKED_AT_MAX / (self.replica.commands().len() + 1)).clamp(1, BATCH_WRITES_MAX);
         self.await_hearsay();
@@ -62,11 +58,7 @@ impl Drafting<'_> {
                 match self.next_to_show(issuer) {
                     Next::Enters(id, doubt) => {
                         self.draft_delivery(draft, id, doubt);
-                        if may_move {
-                            self.draft_move(draft, id)
-                        } else {
-                            self.put_off_move(id)
-                        }
+                        self.draft_move(draft, id);
                         self.own.inbox.enter(id, self.lookup.replica.issued_by(id, self.lookup.now));
                         drafted.push(id);
                     }
@@ -82,20 +74,11 @@ impl Drafting<'_> {
             }
         }
         // A move that waited for a reassignment which could not enter is saved with the entries that call for it.
-        if may_move && draft.card.is_none() && drafted.iter().any(|id| self.replica.commands()[id].is_reassignment()) {
+        if draft.card.is_none() && drafted.iter().any(|id| self.replica.commands()[id].is_reassignment()) {
             self.draft_late_move(draft);
         }
         drafted.into_iter().for_each(|id| self.own.inbox.take_back(id));
         self.replicator.set_awaited(self.lookup.now, awaited);
-    }
-
-    fn put_off_move(&mut self, id: CommandId) {
-        let (replica, me) = (self.lookup.replica, self.me);
-        if replica.move_for(id, &replica.commands()[&id], me).is_some()
-            && !replica.has_receipt(id, Receipts::APPLIED, me)
-        {
-            self.own.card.undecided.insert(id);
-        }
     }
 
     /// Has the replicator ask about the hearsay that is due. A reassignment in the inbox may have yet to move the device.

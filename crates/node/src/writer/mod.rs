@@ -79,6 +79,14 @@ impl Writing<'_> {
         }
     }
 
+    /// For what a device does while its disk fails. A receipt waits for the batch that saves it.
+    pub fn apply_unsaved(&mut self, effect: Effect) {
+        match effect {
+            Effect::Receipt(id, rung) => _ = self.own.owed_outcomes.insert((id, rung)),
+            effect => self.apply(effect),
+        }
+    }
+
     pub fn tick(&mut self) {
         self.lose_patience();
         self.outrun_lost_cards();

@@ -28,6 +28,8 @@ pub struct Own {
     pub(super) cancellations: BTreeSet<CommandId>,
     /// Commands in the inbox that were swept before their cancellation came.
     pub(super) ended_unseen: BTreeMap<CommandId, Arc<Body>>,
+    /// What has become of reassignments while the disk failed. Each is a rung of the order's receipts.
+    pub(super) owed_outcomes: BTreeSet<(CommandId, u8)>,
     /// Whether anything has changed that could let another command in.
     pub inbox_may_grow: bool,
     /// It has compared commands with a unit in this start.
@@ -70,6 +72,7 @@ impl Own {
 
     /// For each of a sweep's commands in turn, from the first.
     pub fn command_was_swept(&mut self, id: CommandId, entry: Option<Entry>, swept: &IdSet) {
+        self.owed_outcomes.retain(|&(other, _)| other != id);
         let is_unannounced = !self.cancellations.remove(&id) && self.inbox.has(id);
         let was_cancelled = |entry: &Entry| entry.cancel.is_some() || entry.header.expires_s.is_none();
         if let Some(entry) = entry.filter(|entry| is_unannounced && was_cancelled(entry)) {
@@ -111,6 +114,7 @@ impl Own {
 
 impl Writing<'_> {
     pub(super) fn own_receipt_was_saved(&mut self, id: CommandId, rung: u8) {
+        self.own.owed_outcomes.remove(&(id, rung));
         match Receipts::answer_on(rung) {
             Some(is_unable) => self.sync.own_answer_was_saved(id, is_unable),
             None => self.sync.merge_receipts(id, rung, &IdSet::of(self.sync.me.0), None),

@@ -85,7 +85,8 @@ impl Drafting<'_> {
 
     fn weigh_reassignments(&mut self, draft: &mut Draft, entering: Option<CommandId>) {
         let (replica, card) = (self.lookup.replica, self.replica.card_in_contest(self.me));
-        let shown = self.reassignments_in_inbox().filter(|&id| self.may_show(id)).chain(entering);
+        let is_in_time = |id| replica.commands()[&id].expires_at().is_none_or(|at| at > self.now);
+        let shown = self.reassignments_in_inbox().filter(|&id| self.may_show(id) && is_in_time(id)).chain(entering);
         let orders = shown.filter_map(|id| Some((id, replica.move_for(id, &replica.commands()[&id], self.me)?)));
         let mut open: Vec<_> = orders.filter(|(id, order)| self.is_open(*id, &card, order)).collect();
         open.sort_by_key(|(id, order)| (replica.span_of(*id, self.now).earliest, order.version));
@@ -121,11 +122,15 @@ impl Drafting<'_> {
     }
 
     fn tell_outcome(&self, draft: &mut Draft, id: CommandId, rung: u8) {
-        let is_told = [rung, Receipts::MOVED].iter().any(|&rung| self.replica.has_receipt(id, rung, self.me));
+        let is_told = [rung, Receipts::MOVED].iter().any(|&rung| self.has_outcome(id, rung));
         if self.replica.commands()[&id].asks_outcome() && !is_told {
             draft.own.effects.push(Effect::Receipt(id, rung));
             draft.own.needs_meta = true;
         }
+    }
+
+    fn has_outcome(&self, id: CommandId, rung: u8) -> bool {
+        self.replica.has_receipt(id, rung, self.me) || self.own.owed_outcomes.contains(&(id, rung))
     }
 
     fn reassignments_in_inbox(&self) -> impl Iterator<Item = CommandId> {
@@ -161,7 +166,7 @@ impl Drafting<'_> {
     /// Obeying one takes the card to its version or past it. So one that is below that is done with, unless it is undecided.
     fn is_open(&self, id: CommandId, card: &Card, order: &Register<NodeId>) -> bool {
         !card.is_decided_by(id, order)
-            && !self.replica.has_receipt(id, Receipts::OVERRULED, self.me)
+            && !self.has_outcome(id, Receipts::OVERRULED)
             && (order.version >= card.crew.version || self.own.card.undecided.contains(&id))
     }
 
