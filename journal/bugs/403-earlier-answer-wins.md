@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # An earlier answer beat a later one, and the 32nd was refused
 
@@ -20,8 +20,10 @@ A lineage used to forget all but its last four starts, so a backup's `unable` be
 **What can't be known.** Disk A answers unheard and is set aside, disk B answers, and A is put back. Every node is in the state that it would be in had B come first and been lost. Only in that second history does a promise hold, so A's answer stands.
 Where a lineage has forgotten the starts that would tell, or two versions tie, `unable` stands.
 
-**Still open.** A first answer names its start only on the device's disk. If that disk is lost, a later answer takes the last three starts for it. A backup of the lost disk whose start is not among those
-looks just like an older backup on which someone has said `unable` since. That is the safe answer, so it stands.
+A first answer names its start only on the device's disk. Once that disk was lost, a later answer took the last three starts for it, and a backup from before those looked like one on which someone had said `unable` since.
+An answer that follows such an `unable` now names every earlier start that the device knows of, up to 255. If more come back from its neighbours, it is given again with those.
+
+A start that answers, and stops before the lost disk's starts have come back, can't name them. No later start can do so for it, as its disk may be the older. That is a case where it can't be told, so a backup's `unable` stands.
 
 ## What failed
 | option | why not |
@@ -33,7 +35,7 @@ looks just like an older backup on which someone has said `unable` since. That i
 
 ## Cost
 First answers cost what they did on the air. A later one is an item of its own, with 4 B for each of the last four starts that have answered, and each that has said `unable`. A row of receipts with any is padded to 40 sets.
-Released ladders are read as before.
+One that follows a lost disk's first `unable` has 4 B for each earlier start, by count. Released ladders are read as before.
 
 ## Test
 `last_word_answers`, and the model's `a_person_changes_their_answer`. That used to excuse any start before catching up, and any lost disk. It now excuses an answer that is lost with its disk,
@@ -41,4 +43,4 @@ and an earlier start's that loses to an `unable` whose lineage has forgotten a s
 The model checks that each recorded answer is the person's word, and finds two more planted bugs. The law on stored receipts now goes through the list of sets, as the serde form is no longer that list.
 
 `last_word_answers::a_backup_s_unable_undoes_no_answer_of_five_later_starts` was an expected failure until lineages kept names.
-`open_a_backup_s_first_unable_undoes_no_answer_given_many_starts_after_a_lost_disk` shows what is left.
+So was `a_backup_s_first_unable_undoes_no_answer_given_many_starts_after_a_lost_disk`, until answers named the lost starts.

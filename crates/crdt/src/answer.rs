@@ -6,7 +6,7 @@
 use echelon_incident::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Incarnation, Lineage, Receipts};
+use crate::{IdSet, Incarnation, Lineage, Receipts};
 
 /// The higher wins a join, so "unable" wins a tie.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -74,6 +74,13 @@ impl Receipts {
             said.version = said.version.saturating_add(1);
         }
         said
+    }
+
+    /// Whether an answer of this start follows a first "unable" whose start it may not name. A copy of that disk would stand by it.
+    pub fn follows_unnamed_unable(&self, device: NodeId, said: &Said, start: Incarnation) -> bool {
+        let is_unable =
+            |(rung, devices): (u8, &IdSet)| Self::answer_on(rung) == Some(true) && devices.contains(device.0);
+        said.by.last() == Some(start) && said.by.forgotten > 0 && self.ladder().any(is_unable)
     }
 
     /// A device's first answer again, if a lost disk has given another.

@@ -117,18 +117,22 @@ fn a_backup_s_unable_undoes_no_answer_of_five_later_starts() {
 
 /// Only its own disk knows which start gave a first answer.
 #[test]
-#[should_panic(expected = "bug 403")]
-fn open_a_backup_s_first_unable_undoes_no_answer_given_many_starts_after_a_lost_disk() {
-    let (mut cluster, id) = with_an_order();
-    say(&mut cluster, &id, Unable);
-    let backup = cluster.snapshot(DEVICE);
-    for disk in [StartDisk::Empty, StartDisk::Kept, StartDisk::Kept, StartDisk::Kept, StartDisk::Kept] {
-        cluster.restart(DEVICE, disk);
-        cluster.run_for(MINUTE);
+fn a_backup_s_first_unable_undoes_no_answer_given_many_starts_after_a_lost_disk() {
+    // In the last, the answer is given before the lost disk's starts have come back.
+    for (before_loss, after_loss, wait) in [(0, 4, MINUTE), (0, 20, MINUTE), (20, 0, MINUTE), (20, 0, 0)] {
+        let (mut cluster, id) = with_an_order();
+        say(&mut cluster, &id, Unable);
+        let backup = cluster.snapshot(DEVICE);
+        let kept = |count| vec![StartDisk::Kept; count];
+        for disk in [kept(before_loss), vec![StartDisk::Empty], kept(after_loss)].concat() {
+            cluster.run_for(MINUTE);
+            cluster.restart(DEVICE, disk);
+        }
+        cluster.expect_delivery(DEVICE, &id);
+        cluster.run_for(wait);
+        say(&mut cluster, &id, Accepted);
+        assert_stands(&mut cluster, &id, Accepted);
+        cluster.restart(DEVICE, backup);
+        assert_stands(&mut cluster, &id, Accepted);
     }
-    say(&mut cluster, &id, Accepted);
-    assert_stands(&mut cluster, &id, Accepted);
-    cluster.restart(DEVICE, backup);
-    cluster.run_for(MINUTE);
-    assert_eq!(shown(&mut cluster, "ic", &id), Some(Accepted), "bug 403");
 }
