@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # K31: A caller tells other crews only of its newest maydays
 
@@ -21,20 +21,20 @@ has and that is no longer open.
 The starts had been mended already, by [plain items](../critical-events.md). With 300 starts and 600 ms of delay on every link, an emptied unit had
 them all in 28 to 39 s, in two runs for each tier. The device itself took 59 and 60 s, so more starts would take it over a minute.
 
-## What is left
-A model testing from outside found this on real processes, in 2 runs of 2. With no strike team and no ring, the other crew's relay restarted while a caller cleared 40 maydays.
-After 130 s that crew's radio still listed 32 as open, and its list was not stale.
-
-What a link has acknowledged is remembered only for one session. In the next, `call_other_crews` tells only of the last eight clearings. No fix has been tried for this.
+What a link has acknowledged is remembered for one session, and in the next the caller told only of its last eight clearings. A model testing from outside found that on real processes: a crew restarted
+while a caller cleared 40 maydays, and its radio still listed 32. Only the crew knows what it still holds. So while the caller's own crew is out of its reach, it shows the caller each mayday that has not crossed in this
+session, and the caller answers with the clearing if there is one.
 
 ## What failed
 Sending only the maydays was rejected on paper. A caller told other crews of its last eight clearings, so the rest would have stayed listed there.
 
+So was sending all of a caller's clearings in each session, as they grow with the season.
+
 ## Cost
-Each open mayday crosses each such link once in a session, which was not measured. A caller keeps the numbers whose clearings a link has not acknowledged, until its session ends.
+Each open mayday crosses each such link once in a session, or once each way, which was not measured. A caller keeps the numbers whose clearings a link has not acknowledged, until its session ends.
 
 ## Test
 `many_clearings::with_no_strike_team_and_no_ring_another_crew_gets_all_of_a_caller_s_maydays_and_their_clearings`, whose first half was an expected failure before.
 No test times the starts.
 
-`many_clearings::open_with_no_strike_team_and_no_ring_another_crew_gets_the_clearings_that_it_missed_in_a_restart` is expected to fail. It failed so on each of 30 seeds, and passed on each of 10 without the restart.
+`with_no_strike_team_and_no_ring_another_crew_gets_the_clearings_that_it_missed_in_a_restart` was one too. It now also has a long outage, and a restart of the caller.

@@ -3,6 +3,8 @@
 //! They and their clearings are compared with the roster, so two nodes that are level have the same ones open and the same ones cleared.
 //! Only this record opens a mayday. The critical event alone, as history brings it back, does not.
 
+mod other_crews;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
@@ -10,7 +12,7 @@ use echelon_crdt::{Clearing, EventId, IdSet, Location, SECOND, Sample, Time, Tra
 use echelon_incident::NodeId;
 
 use super::Replicating;
-use super::spread::{FRESH_FOR, Way};
+use super::spread::Way;
 use crate::change::Change;
 use crate::disk::Row;
 use crate::peer::{Class, DEAD_AFTER, Key, Source};
@@ -27,11 +29,7 @@ const UNASKED_MAX: usize = 16;
 const STRAYS_PERIOD: Time = 600 * SECOND;
 /// A bound on one device's open maydays that wait for a failing disk.
 const UNSAVED_OPEN_MAX: usize = 256;
-/// More than a spare link carries in one round.
-const CLEARINGS_AT_ONCE: usize = 512;
 const ENDED_MAX: usize = 8;
-/// How long a device goes on telling the other crews of a clearing.
-const ENDED_TOLD_FOR: Time = 120 * SECOND;
 
 #[derive(Default)]
 pub struct MaydayWatch {
@@ -231,39 +229,6 @@ impl Replicating<'_> {
         ids
     }
 
-    /// With no strike team in reach, the other crews of its team may hear of a mayday only from the caller itself. So may
-    /// one that is cut off from all that the caller's upstreams reach. No comparison runs on such a link, so each round brings
-    /// the newest again, and whatever the crew has yet to acknowledge.
-    fn call_other_crews(&mut self) {
-        let (tree, me, now) = (&self.incident.tree, self.me, self.now);
-        let roots = self.peers.live_upstreams().filter_map(|(_, peer)| peer.exchange.as_ref()?.root());
-        let roots: Vec<NodeId> = roots.filter(|&root| !tree.is_crew(root)).collect();
-        let newest = self.newest_maydays(self.replica.maydays.open_of(me));
-        let ended = self.state.mayday_watch.ended().filter(|(at, ..)| now - at < ENDED_TOLD_FOR);
-        let mut keys: Vec<Key> = ended.map(|&(_, id, _)| Key::Clearing(id)).collect();
-        keys.extend((!newest.is_empty()).then_some(Key::MaydayFix(me)));
-        self.each_onward(None, |replica, _, way, exchange| {
-            let is_apart = roots.is_empty() || exchange.root().is_some_and(|root| !roots.contains(&root));
-            if way != Way::Spare || !is_apart {
-                return false;
-            }
-            let outbox = &mut exchange.outbox;
-            let cleared = outbox.held_maydays_of(me).filter(|id| !replica.maydays.open().contains_key(id));
-            let keys: Vec<Key> =
-                keys.iter().copied().chain(cleared.map(Key::Clearing).take(CLEARINGS_AT_ONCE)).collect();
-            keys.iter().for_each(|&key| outbox.mark(Class::Roster, key));
-            for id in replica.maydays.open_of(me) {
-                if newest.contains(&id) || !outbox.has_held_mayday(id) {
-                    outbox.owe_mayday(id);
-                }
-            }
-            if !keys.is_empty() {
-                exchange.spare_until = Some(now + FRESH_FOR);
-            }
-            !keys.is_empty()
-        });
-    }
-
     /// A device's crew has changed. If that has brought its maydays into a comparison half way through, they are neither
     /// compared nor offered as strays, so the comparison starts again.
     pub(super) fn compare_maydays_of(&mut self, device: NodeId) {
@@ -326,6 +291,7 @@ impl Replicating<'_> {
         } else {
             let callers: Vec<NodeId> = self.replica.maydays.callers().collect();
             callers.into_iter().for_each(|device| self.spread_location(device, None));
+            self.ask_callers_of_other_crews();
         }
         if self.progress.ready && self.now >= self.state.mayday_watch.strays_at {
             self.state.mayday_watch.strays_at = self.now + STRAYS_PERIOD;

@@ -51,21 +51,26 @@ fn with_no_strike_team_and_no_ring_another_crew_gets_all_of_a_caller_s_maydays_a
 }
 
 #[test]
-#[should_panic(expected = "bug K31")]
-fn open_with_no_strike_team_and_no_ring_another_crew_gets_the_clearings_that_it_missed_in_a_restart() {
+fn with_no_strike_team_and_no_ring_another_crew_gets_the_clearings_that_it_missed_in_a_restart() {
     const MAYDAYS: u64 = 40;
     let (other_crew, its_radio) = ("d1-s1-c2", "d1-s1-c2-u1");
-    let mut cluster = ready_with("1x1x2x1", Settings { neighbours: false, ..Settings::default() });
-    cluster.sever(|lower, upper| lower == its_radio && upper != other_crew);
-    cluster.kill(STRIKE);
-    cluster.run_for(MINUTE);
-    let ids: Vec<_> = (0..MAYDAYS).map(|_| cluster.at(DEVICE).emit(critical("mayday", "trapped"))).collect();
-    cluster.expect("all are listed", |cluster| list(cluster, its_radio).total == MAYDAYS);
-    cluster.run_for(10 * SECOND);
-    cluster.kill(other_crew);
-    ids.iter().for_each(|id| _ = clear(&mut cluster, DEVICE, id));
-    cluster.run_for(5 * SECOND);
-    cluster.start(other_crew, StartDisk::Kept);
-    cluster.run_for(2 * MINUTE);
-    assert_eq!([CREW, other_crew, its_radio].map(|node| list(&mut cluster, node).total), [0; 3], "bug K31");
+    for (off_for, caller_restarts) in [(5 * SECOND, false), (5 * MINUTE, false), (5 * SECOND, true)] {
+        let mut cluster = ready_with("1x1x2x1", Settings { neighbours: false, ..Settings::default() });
+        cluster.sever(|lower, upper| lower == its_radio && upper != other_crew);
+        cluster.kill(STRIKE);
+        cluster.run_for(MINUTE);
+        let ids: Vec<_> = (0..MAYDAYS).map(|_| cluster.at(DEVICE).emit(critical("mayday", "trapped"))).collect();
+        cluster.expect("all are listed", |cluster| list(cluster, its_radio).total == MAYDAYS);
+        cluster.run_for(10 * SECOND);
+        cluster.kill(other_crew);
+        ids.iter().for_each(|id| _ = clear(&mut cluster, DEVICE, id));
+        cluster.run_for(off_for);
+        if caller_restarts {
+            cluster.restart(DEVICE, StartDisk::Kept);
+        }
+        cluster.start(other_crew, StartDisk::Kept);
+        cluster.run_for(MINUTE);
+        let totals = [CREW, other_crew, its_radio].map(|node| list(&mut cluster, node).total);
+        assert_eq!(totals, [0; 3], "off for {off_for} µs");
+    }
 }
