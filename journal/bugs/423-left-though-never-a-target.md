@@ -1,24 +1,26 @@
-Status: open
+Status: fixed
 
-# 423: A roll call lists as `left` a device that was never a target
+# 423: A roll call listed as `left` a call sign that was never a target
 
 ## Found by
 The swarm, in 1,500 fresh seeds at `b2ef426`. It has not been shown on real processes.
 
 ## How it showed
-In seed 401325, `ic`'s roll call of a strike team's notice to one crew had a device of another team as `left`, in four reads.
+In seed 401325 a radio left a crew for one whose relay was paused, and was replaced. A notice to the first crew, given 86 s after the replacement, named the call sign under `left` at every node.
 
 ## Cause
-Not traced.
+The relay passed the old radio's card on when it resumed, with no useful age. An issuer lists each stay that is new to it unless that surely ended before the issue, and the new radio inherits the listing.
 
 ## Fix
-None yet.
+No stay outlasts its radio's place on the roster. A node notes when it hears of each retirement, and takes that radio's stays to have ended by then.
+
+An issuer that restarts between the issue and the card no longer knows which came first, the order or the retirement. It names the call sign, as it does for any move that it had not heard of and can't date.
 
 ## What failed
-No fix was tried.
+Ignoring a retired radio's cards was rejected on paper. The call sign would be missing from an order that was given before the replacement.
 
 ## Cost
-None, as nothing has changed.
+By count, one time in memory for each radio that is retired during a start.
 
 ## Test
-None yet.
+`last_word_roll_calls::a_replaced_radio_s_stay_makes_no_leaver_for_an_order_given_since` failed before the fix. The scenario is in `scenarios/once-failed/`.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use echelon_crdt::{IdSet, Time};
+use echelon_crdt::{IdSet, Time, Visit};
 use echelon_incident::{Amendment, AmendmentId, Heritage, Listing, Newcomer, NodeId, name};
 
 use super::Replica;
@@ -22,6 +22,10 @@ pub struct Amendments {
     contested: IdSet,
     /// For each radio that was replaced, the latest one to have its name.
     successors: BTreeMap<NodeId, NodeId>,
+    /// When this start heard of each retirement that its disk did not have.
+    retired_by: BTreeMap<NodeId, Time>,
+    /// On `ic`, the radios that this start has enrolled, each with when.
+    pub enrolled_here: Vec<(Time, NodeId)>,
     /// The radios whose events came ahead of their enrolment: when first, and when we last asked for it.
     pub awaited: BTreeMap<NodeId, (Time, Time)>,
     /// The radios whose maydays or commands were on the disk without their enrolment. Their wait began at the start.
@@ -123,6 +127,22 @@ impl Replica {
             self.recount(device);
         }
         true
+    }
+
+    /// Before an amendment is joined.
+    pub fn date_retirements(&mut self, amendment: &Amendment, now: Time) {
+        let Amendments { retired, retired_by, .. } = &mut self.amendments;
+        retired_by
+            .extend(amendment.retires().iter().filter(|radio| !retired.contains(radio.0)).map(|&radio| (radio, now)));
+    }
+
+    /// A time by which one of a device's stays had ended. None outlasts its radio's place on the roster, however late the card comes.
+    pub fn stay_ended_by(&self, device: NodeId, visit: &Visit) -> Time {
+        let ended_by = visit.ended_by(self.last_move(device).by);
+        match self.amendments.retired.contains(device.0) {
+            true => ended_by.min(self.amendments.retired_by.get(&device).copied().unwrap_or(self.started_at)),
+            false => ended_by,
+        }
     }
 
     /// The devices now in a unit. A device is its own only member.

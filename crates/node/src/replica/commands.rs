@@ -35,6 +35,11 @@ impl Replica {
         self.binds_in(id, entry, device, self.crew_of(device))
     }
 
+    /// Whether it binds a call sign in the crew where this radio is, or was when it was replaced.
+    pub fn binds_where_left(&self, id: CommandId, entry: &Entry, radio: NodeId) -> bool {
+        self.binds_in(id, entry, self.amendments.current_radio(radio), self.crew_of(radio))
+    }
+
     fn is_within(&self, id: CommandId, entry: &Entry, device: NodeId, crew: NodeId) -> bool {
         let (tree, target) = (self.tree(), entry.header.target);
         let unit = if self.amendments.current_radio(target) == device { id.issuer() } else { target };

@@ -38,13 +38,12 @@ impl Leavers<'_> {
     }
 
     pub fn ended_in_time(&self, id: CommandId, device: NodeId, visit: &Visit) -> bool {
-        let ended_by = visit.ended_by(self.replica.last_move(device).by);
-        self.replica.commands()[&id].expires_at().is_none_or(|at| ended_by < at)
+        self.replica.commands()[&id].expires_at().is_none_or(|at| self.replica.stay_ended_by(device, visit) < at)
     }
 
     pub fn judge(&self, id: CommandId, device: NodeId, visit: &Visit) -> Verdict {
         let (replica, moved) = (self.replica, self.replica.last_move(device));
-        let (entry, ended_by) = (&replica.commands()[&id], visit.ended_by(moved.by));
+        let (entry, ended_by) = (&replica.commands()[&id], replica.stay_ended_by(device, visit));
         let was_bound =
             entry.body.is_some() && needs_list(replica, id, entry) && replica.binds_in(id, entry, device, visit.crew);
         // What an earlier start issued is older than this one.

@@ -38,6 +38,7 @@ impl Replicating<'_> {
                     self.replica.note_issued_by(id, issued_by);
                 }
                 self.list_regained(id);
+                self.note_enrolments_since_expiry(id);
             }
             Item::Gap { stream, gap } if stream.issuer != self.me && self.trusts_header(peer, stream.command(1)) => {
                 self.merge_gap(stream, gap, peer)

@@ -1,7 +1,7 @@
 //! A roll call names call signs, whatever becomes of their radios, and no one who was never a target.
 
 use crate::support::*;
-use echelon_api::{Answer, NewCommand};
+use echelon_api::{Answer, NewCommand, NewDevice};
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
 const OTHER_TEAM: &str = "d1-s2-c1";
@@ -279,5 +279,55 @@ fn a_second_replacement_does_not_confirm_an_expired_order_that_the_first_had_mis
         enrol(&mut cluster, replacement(DEVICE));
         cluster.run_for(MINUTE);
         assert_eq!(cluster.at("ic").roll_call(&id).pending, [DEVICE]);
+    }
+}
+
+/// `JOINER` is replaced before the issuer has heard that it has left `CREW`, whose evacuation is given before that or after.
+fn leavers_once_a_replaced_radio_s_move_is_heard_of(is_issued_first: bool, seed: u64) -> Vec<String> {
+    const RELAY: &str = "d1-s1-c3";
+    let mut cluster = Cluster::ready("1x1x3x1", seed);
+    move_to(&mut cluster, JOINER, CREW);
+    cluster.cut(RELAY);
+    cluster.walk(JOINER, RELAY);
+    cluster.at(JOINER).call(place(RELAY)).unwrap();
+    cluster.expect("its new crew has heard", |cluster| cluster.at(RELAY).summary(RELAY).devices == 2);
+    cluster.kill(JOINER);
+    // The time of the move is lost.
+    cluster.run_for(10 * SECOND);
+    cluster.kill(RELAY);
+    let first = is_issued_first.then(|| cluster.at(STRIKE).evacuate(CREW));
+    enrol(&mut cluster, NewDevice { crew: Some("d1-s1-c2".to_owned()), ..replacement(JOINER) });
+    cluster.run_for(MINUTE);
+    let id = first.unwrap_or_else(|| cluster.at(STRIKE).evacuate(CREW));
+    cluster.start(RELAY, StartDisk::Kept);
+    cluster.heal();
+    cluster.run_for(MINUTE);
+    cluster.at("ic").roll_call(&id).left
+}
+
+#[test]
+fn a_replaced_radio_s_stay_makes_no_leaver_for_an_order_given_since() {
+    for seed in 1..=4 {
+        assert_eq!(leavers_once_a_replaced_radio_s_move_is_heard_of(false, seed), [""; 0]);
+        assert_eq!(leavers_once_a_replaced_radio_s_move_is_heard_of(true, seed), [JOINER]);
+    }
+}
+
+#[test]
+fn a_replacement_is_not_pending_for_an_order_that_had_expired_before_ic_heard_of_it() {
+    for (wait, pending) in [(0, vec![DEVICE]), (2 * MINUTE, Vec::new())] {
+        let mut cluster = Cluster::ready("1x1x1x1", 16);
+        cluster.cut("d1");
+        let id = cluster.at(STRIKE).issue(NewCommand { expires_s: Some(70), ..evacuation(CREW) });
+        cluster.expect("the receipt", |cluster| cluster.at(STRIKE).roll_call(&id).applied == 1);
+        cluster.kill(DEVICE);
+        cluster.run_for(wait);
+        enrol(&mut cluster, replacement(DEVICE));
+        cluster.run_for(2 * MINUTE);
+        cluster.heal();
+        cluster.run_for(MINUTE);
+        for node in [CREW, STRIKE, "ic"] {
+            assert_eq!(cluster.at(node).roll_call(&id).pending, pending, "{node}");
+        }
     }
 }

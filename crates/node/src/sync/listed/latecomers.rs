@@ -26,9 +26,20 @@ impl Replicating<'_> {
 
     /// On `ic`, which has just saved the enrolment.
     pub(in crate::sync) fn note_late_enrolment(&mut self, device: NodeId) {
+        self.replica.amendments.enrolled_here.push((self.now, device));
         let is_late = |&(&id, entry): &(&CommandId, &Entry)| entry.expired && self.replica.binds(id, entry, device);
         let ids = self.replica.commands().iter().filter(is_late).map(|(&id, _)| id).collect();
         self.record_as_late(device, ids);
+    }
+
+    /// Part of a command has come. `ic` may have enrolled radios while it had yet to hear of it, or of its expiry.
+    pub(in crate::sync) fn note_enrolments_since_expiry(&mut self, id: CommandId) {
+        let replica = &*self.replica;
+        let Some(entry) = replica.commands().get(&id).filter(|entry| entry.expired) else { return };
+        let Some(by) = self.expired_by(id, entry) else { return };
+        let since = replica.amendments.enrolled_here.iter().rev().take_while(|&&(at, _)| at > by);
+        let late = since.filter(|&&(_, radio)| replica.binds_where_left(id, entry, radio)).map(|(_, radio)| radio.0);
+        self.merge_receipts(id, Receipts::LATE, &late.collect(), None);
     }
 
     fn expired_by(&self, id: CommandId, entry: &Entry) -> Option<Time> {
