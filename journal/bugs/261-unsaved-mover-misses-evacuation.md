@@ -15,7 +15,7 @@ Since the fix of [225](225-stalled-radio-hides-evacuation.md), an entry was show
 ## Fix
 A device's crew is the one that its inbox has shown. While the disk fails, the same code as ever works out the entries and the move, and both take effect from memory (`draft_unsaved` in `writer/inbox.rs`).
 The card goes to the neighbours, so that the new crew's orders come. Only the receipts wait for the disk, and the roll call keeps the radio `pending` until then.
-A restart without the move is a start on an old disk, and the neighbours bring the card back.
+A restart without the move is a start on an old disk, and the neighbours bring the card back. A reassignment follows the radio that it has moved until that confirms it, so the entry comes again too.
 
 ## What failed
 Moving only the inbox's idea of the crew was ruled out on paper. No unit would send the new crew's orders to a radio that its roster has elsewhere.

@@ -53,13 +53,19 @@ impl Replica {
             && self.binds(id, entry, device)
     }
 
-    /// A reassignment binds only those whom its issuer listed. It follows those whom an earlier one has taken away.
+    /// A reassignment binds only those whom its issuer listed. It follows those whom an earlier one has taken away,
+    /// and those whom it has moved itself until they confirm it, as a failing disk may lose it after the move.
     pub fn binds_in(&self, id: CommandId, entry: &Entry, device: NodeId, crew: NodeId) -> bool {
         let (tree, is_within) = (self.tree(), self.is_within(id, entry, device, crew));
         if !entry.is_reassignment() {
             return is_within;
         }
-        let follows = || self.move_for(id, entry, device).is_some_and(|order| self.card(device).crew.awaits(&order));
+        let is_owed = |order| {
+            let crew = self.card(device).crew;
+            crew.awaits(&order)
+                || (crew == order && entry.asks_outcome() && !self.has_receipt(id, Receipts::APPLIED, device))
+        };
+        let follows = || self.move_for(id, entry, device).is_some_and(is_owed);
         self.listing_in(id, entry, device).is_some() && (is_within || (tree.contains(id.issuer(), crew) && follows()))
     }
 

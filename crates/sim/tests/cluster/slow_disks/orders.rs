@@ -262,7 +262,7 @@ fn the_later_of_two_reassignments_wins_though_both_expire_unsaved() {
 
 #[test]
 fn a_radio_that_has_shown_a_reassignment_unsaved_shows_its_new_crew_s_evacuation() {
-    for (fail, restarts) in DISK_FAULTS.into_iter().map(|fail| (fail, false)) {
+    for (fail, restarts) in DISK_FAULTS.into_iter().flat_map(|fail| [(fail, false), (fail, true)]) {
         let mut cluster = settled();
         fail(&mut cluster, DEVICE, true);
         let moved = cluster.at("ic").issue(reassignment(CREW, OTHER_CREW));
