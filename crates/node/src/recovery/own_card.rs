@@ -4,9 +4,16 @@
 use echelon_crdt::IdSet;
 use echelon_incident::NodeId;
 
-use super::{ORDERS_HELD_FOR, Recovering};
+use super::{ORDERS_HELD_FOR, Progress, Recovering};
 use crate::change::Change;
 use crate::peer::Peer;
+
+impl Progress {
+    /// Whether it has compared commands only with hosts that may lack its card.
+    pub fn awaits_own_card(&self) -> bool {
+        self.host_awaited_since.is_some() && !self.may_apply
+    }
+}
 
 impl Recovering<'_> {
     pub(super) fn note_orders_compared(&mut self, crew: NodeId) {
@@ -18,6 +25,7 @@ impl Recovering<'_> {
 
     /// A host's word on a unit inside the device's division comes behind that division's roster. There may never be one, if
     /// `ic` has heard none of them since its start. Its card has then had as long to come as a unit waits for commands.
+    /// With no way to any unit above it, no card can come and no order is owed, so that time does not count.
     pub(super) fn review_own_card(&mut self) {
         let tree = &self.incident.tree;
         let Some(since) = self.progress.host_awaited_since.filter(|_| !self.progress.may_apply) else { return };
@@ -26,7 +34,9 @@ impl Recovering<'_> {
         let mut told = self.peers.live_upstreams().filter_map(|(_, peer)| peer.own_level_advert());
         let has_word = told.any(|advert| advert.word.heard.meets(&inside));
         let leads_to_ic = |peer: &Peer| peer.exchange.as_ref().and_then(|with| with.root()) == Some(tree.command());
-        let since = if self.peers.live_upstreams().any(|(_, peer)| leads_to_ic(peer)) { since } else { self.now };
+        let has_way = self.peers.live_upstreams().any(|(_, peer)| leads_to_ic(peer))
+            || self.replica.units_above().any(|unit| self.replica.reach().contains(unit.0));
+        let since = if has_way { since } else { self.now };
         self.progress.host_awaited_since = Some(since);
         if has_word || self.now - since > ORDERS_HELD_FOR {
             self.progress.may_apply = true;

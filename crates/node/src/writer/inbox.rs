@@ -114,18 +114,23 @@ impl Drafting<'_> {
             && self.replicator.awaits_closer_date(id, entry, self.started_at, self.now)
     }
 
-    /// Its disk may have lost a move. Until a neighbour or its holder has said where it is, it shows only what binds it
-    /// anywhere. A reassignment needs the neighbour, who knows which moves came before.
-    pub(super) fn may_show(&self, id: CommandId) -> bool {
+    /// Whatever move its disk has lost: the command binds it anywhere, or its holder has said where it is. A reassignment needs
+    /// a neighbour, who knows which moves came before.
+    pub(super) fn surely_binds(&self, id: CommandId) -> bool {
         let entry = &self.replica.commands()[&id];
         let binds_anywhere = id.issuer() == self.incident.tree.command()
             && [self.incident.tree.command(), self.me].contains(&entry.header.target);
         let was_placed = self.own.card.decided().earliest.is_some();
-        let surely_binds = (binds_anywhere || was_placed) && !entry.is_reassignment();
+        (binds_anywhere || was_placed) && !entry.is_reassignment()
+    }
+
+    /// Until a neighbour has said where it is, it shows only what surely binds it.
+    pub(super) fn may_show(&self, id: CommandId) -> bool {
+        let entry = &self.replica.commands()[&id];
         // The last radio's card, which comes with the roster, may show a move that came after its reassignment.
         // Being ready is not enough, as an empty disk gets there alone.
         let lacks_card = !(self.progress.ready && self.saver.meta.filled) && self.replica.is_inherited(entry, self.me);
-        (self.progress.may_apply || surely_binds) && !lacks_card && !self.replicator.hearsay().has(id)
+        (self.progress.may_apply || self.surely_binds(id)) && !lacks_card && !self.replicator.hearsay().has(id)
     }
 
     fn draft_delivery(&self, draft: &mut Draft, id: CommandId, doubt: Option<Doubt>) {

@@ -20,6 +20,28 @@ fn an_emptied_guest_of_another_division_is_not_given_the_order_of_a_crew_that_it
     }
 }
 
+/// The host's division has the order as a copy that stood by on the ring, and has never had the card.
+#[test]
+fn nor_while_its_host_is_cut_off() {
+    for seed in 1..=4 {
+        let mut cluster = Cluster::ready("2x3x1x1", seed);
+        join(&mut cluster, OTHER_TEAM);
+        let (left, present) = (cluster.at(STRIKE).evacuate(CREW), cluster.at("d1-s2").evacuate(OTHER_TEAM));
+        let [_, to_all] = [CREW, "ic"].map(|target| cluster.at("ic").evacuate(target));
+        cluster.run_for(10 * SECOND);
+        cluster.kill(DEVICE);
+        cluster.walk(DEVICE, OTHER_DIVISION);
+        let ridge = cluster.cut("d2");
+        cluster.start(DEVICE, StartDisk::Empty);
+        cluster.run_for(2 * MINUTE);
+        assert_eq!(cluster.at(DEVICE).entries_for(&to_all).len(), 1);
+        cluster.mend(ridge);
+        cluster.expect_delivery(DEVICE, &present);
+        cluster.run_for(MINUTE);
+        assert_eq!((cluster.at(DEVICE).entries_for(&left), cluster.at(DEVICE).inbox().len()), (vec![], 2));
+    }
+}
+
 #[test]
 fn a_restarted_guest_is_reassigned_although_no_one_has_heard_its_division() {
     let mut cluster = Cluster::ready("2x1x1x1", 5);
