@@ -37,3 +37,5 @@ One more sync when an order ends during its own, by count. No format changed.
 In `slow_disks::orders`, `an_order_that_is_cancelled_during_its_sync_is_not_applied`, `an_order_that_expires_while_its_radio_is_paused_in_a_sync_is_not_applied` and
 `the_rest_of_a_sync_holds_when_one_of_its_orders_is_cancelled` failed without the fix. `no_entry_appears_after_its_order_has_ended_whatever_becomes_of_a_slow_sync` covers the entries that have been shown.
 `open_an_order_that_is_cancelled_during_its_sync_is_not_applied_though_the_radio_stops_before_the_next` shows what is left.
+
+On real processes, the cancellation and the pause were each wrong before the fix and right after it, in one run each.

@@ -25,4 +25,4 @@ Nothing else was tried.
 One or two small entries in memory for each unsaved reassignment, by count.
 
 ## Test
-`slow_disks::orders::the_later_of_two_reassignments_wins_though_both_expire_unsaved` failed without the fix.
+`slow_disks::orders::the_later_of_two_reassignments_wins_though_both_expire_unsaved` failed without the fix, as did one run on real processes, which was right after it.

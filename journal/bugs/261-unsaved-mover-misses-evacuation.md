@@ -24,5 +24,5 @@ Moving only the inbox's idea of the crew was ruled out on paper. No unit would s
 A roster can show a move that the radio has yet to save. No format changed.
 
 ## Test
-`slow_disks::orders::a_radio_that_has_shown_a_reassignment_unsaved_shows_its_new_crew_s_evacuation` failed without the fix.
+`slow_disks::orders::a_radio_that_has_shown_a_reassignment_unsaved_shows_its_new_crew_s_evacuation` failed without the fix, as did one run on real processes, which was right after it.
 `an_order_that_was_shown_unsaved_is_confirmed_long_after_the_radio_has_moved_away` guards the receipts.

@@ -2,6 +2,7 @@
 
 mod batch;
 mod catalogue;
+mod commands;
 mod conversion;
 mod layouts;
 mod lines;
@@ -22,6 +23,7 @@ mod unsaved;
 use batch::Batch;
 pub use batch::{Effect, OwnWrites};
 pub use catalogue::check_catalogue;
+pub use commands::CommandRow;
 pub use conversion::{Conversion, convert_catalogue};
 use maydays::write_mayday;
 pub use maydays::{put_clearing, put_mayday, read_maydays};

@@ -7,6 +7,7 @@ use echelon_api::ApiError;
 use echelon_crdt::{SECOND, Time};
 
 use super::catalogue::put_catalogue;
+use super::commands::write_command;
 use super::{Saver, Shown};
 use crate::change::Change;
 use crate::change::Changes;
@@ -144,7 +145,7 @@ impl Saving<'_> {
         let write = match row {
             Row::Amendment(id) => replica.amendments.records().get(&id).map(|amendment| put(key, amendment)),
             Row::Card(id) => replica.cards().get(&id).map(|card| put(key, &(id, card))),
-            Row::Command(id) => replica.commands().get(&id).map(|entry| put(key, &(id, entry))),
+            Row::Command(id) => write_command(replica, id),
             Row::Summary(id) => replica.summaries.get(&id).map(|summary| put(key, &(id, &summary.totals))),
             Row::Track(id) => replica.tracks().get(&id).map(|track| put(key, &(id, track))),
             Row::Mayday(id) => write_mayday(replica, id),

@@ -9,8 +9,8 @@ use echelon_crdt::{
 use echelon_incident::{Amendment, Credentials, Incident, NodeId};
 
 use crate::disk::{
-    FORMAT_VERSION, InboxLine, Ledger, LineKind, Logged, Meta, Row, Saver, Table, check_catalogue, get, read_maydays,
-    sound,
+    CommandRow, FORMAT_VERSION, InboxLine, Ledger, LineKind, Logged, Meta, Row, Saver, Table, check_catalogue, get,
+    read_maydays, sound,
 };
 use crate::replica::{Published, Replica};
 use crate::writer::Own;
@@ -149,8 +149,9 @@ fn read_replica(disk: &dyn Disk, incident: &Arc<Incident>, me: NodeId, clock: Ti
     last_device.into_iter().for_each(|last| replica.fold_past(last));
     Table::Commands.each(
         disk,
-        |(id, entry)| sound::command(tree, *id, entry),
-        |(id, entry): (CommandId, Entry)| {
+        |row: &CommandRow| sound::command(tree, row.id, &row.entry),
+        |CommandRow { id, entry, is_secondhand }| {
+            replica.secondhand.extend(is_secondhand.then_some(id));
             // No command stands behind a released number, so none waits for it.
             let is_released = entry.release.is_some() && entry.body.is_none();
             let header = Header { expires_s: entry.header.expires_s.or(is_released.then_some(0)), ..entry.header };

@@ -148,7 +148,7 @@ impl Replica {
     /// Forgets a command and its receipts.
     pub fn remove_command(&mut self, id: CommandId) -> Option<Entry> {
         self.receipts.remove(&id);
-
+        self.secondhand.remove(&id);
         self.issued_by.remove(&id);
         self.cancelled.remove(&id);
         // Ending it takes it out of the digests.

@@ -92,6 +92,8 @@ pub struct Replica {
     rollup: RefCell<Rollup>,
 
     commands: CommandLog,
+    /// On a unit, those that it has only from a device or as hearsay. A restart does not make them its own.
+    pub secondhand: BTreeSet<CommandId>,
     sweeps: Sweeps,
     pub receipts: BTreeMap<CommandId, Receipts>,
     pub gaps: Gaps,
@@ -131,6 +133,7 @@ impl Replica {
             past_visitors: IdSet::default(),
             sweeps: Sweeps::new(),
             commands: CommandLog::new(),
+            secondhand: BTreeSet::new(),
             receipts: BTreeMap::new(),
             gaps: Gaps::default(),
             standing: BTreeMap::new(),

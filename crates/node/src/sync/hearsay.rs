@@ -15,6 +15,7 @@ use super::shared::signed_part;
 use super::spread::FRESH_FOR;
 use super::{Replicating, Replicator};
 use crate::change::Change;
+use crate::disk::Row;
 use crate::peer::{Class, Key, Part};
 use crate::replica::{Interest, Replica};
 use crate::wire::{Item, Message, Section, Signed};
@@ -49,7 +50,7 @@ pub struct Hearsay {
 
 impl Hearsay {
     pub fn of_disk(replica: &Replica, now: Time) -> Self {
-        let doubts = replica.standing().map(|id| (id, Doubt::new(true))).collect();
+        let doubts = replica.standing().map(|id| (id, Doubt::new(!replica.secondhand.contains(&id)))).collect();
         Self { doubts, strays_at: now + STRAYS_PERIOD }
     }
 
@@ -101,6 +102,8 @@ impl Replicating<'_> {
             Signed::Body(_) if self.incident.tree.is_unit(from) => self.vouch(id.stream, &IdSet::of(id.number)),
             Signed::Body(_) | Signed::Hearsay(_) if is_new && id.issuer() != self.me => {
                 self.state.hearsay.doubts.insert(id, Doubt::new(false));
+                // A device's copy is its own old one after a start, wherever it came from.
+                self.replica.secondhand.extend((!self.is_device).then_some(id));
             }
             _ => {}
         }
@@ -258,6 +261,9 @@ impl Replicating<'_> {
             return;
         }
         self.changes.push_back(Change::Vouched);
+        for id in self.replica.secondhand.extract_if(stream.commands(), |id| vouched.contains(id.number)) {
+            self.saver.mark(self.now, Row::Command(id));
+        }
         for (asker, numbers) in self.take_askers(stream, &vouched) {
             self.post_answer(asker, stream, numbers, true);
         }

@@ -125,12 +125,23 @@ fn a_radio_shows_the_order_that_it_has_carried_to_a_cut_off_crew_once_that_crew_
 }
 
 #[test]
-#[should_panic(expected = "bug 116")]
-fn open_a_restart_of_its_crew_does_not_make_a_radio_s_copy_true() {
+fn a_restart_of_its_crew_does_not_make_a_radio_s_copy_true() {
     let (mut cluster, id) = join_with_an_old_copy(true);
     cluster.restart(NEXT_CREW, StartDisk::Kept);
     cluster.run_for(2 * MINUTE);
-    assert_eq!(cluster.at(DEVICE).entries_for(&id), [], "bug 116");
+    assert_eq!(cluster.at(DEVICE).entries_for(&id), []);
+}
+
+#[test]
+fn a_crew_speaks_for_a_radio_s_copy_after_a_restart_once_a_unit_has_vouched_for_it() {
+    let (mut cluster, id) = join_with_an_old_copy(false);
+    cluster.kill(DEVICE);
+    cluster.start(STRIKE, StartDisk::Kept);
+    cluster.run_for(MINUTE);
+    cluster.kill(STRIKE);
+    cluster.restart(NEXT_CREW, StartDisk::Kept);
+    cluster.start(DEVICE, StartDisk::Kept);
+    cluster.expect_delivery(DEVICE, &id);
 }
 
 #[test]
