@@ -42,9 +42,9 @@ impl Visits {
         }
     }
 
-    /// Only while the device is in touch, as the issuers have then had time to hear of them.
-    pub fn forget_old(&mut self) {
-        self.0.retain(|visit| visit.before_s <= Self::KEPT_S);
+    /// Only those that every issuer has had time to hear of.
+    pub fn forget_old(&mut self, is_heard: impl Fn(&Visit) -> bool) {
+        self.0.retain(|visit| visit.before_s <= Self::KEPT_S || !is_heard(visit));
     }
 
     /// The latest move took the device out of this crew.

@@ -33,6 +33,8 @@ pub enum Table {
     Cards = b'C',
     /// One row, while a device asks its holder about another disk's crew or capabilities.
     Questions = b'Q',
+    /// One row, on a device that has moved: the stays on its card of which every unit above the crew has had time to hear.
+    HeardStays = b'v',
     Commands = b'O',
     Receipts = b'R',
     Summaries = b'S',

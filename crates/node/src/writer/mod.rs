@@ -12,6 +12,7 @@ mod own_card;
 mod patience;
 mod questions;
 mod reassigned;
+mod stays;
 mod writes;
 
 use std::ops::Deref;
@@ -91,6 +92,7 @@ impl Writing<'_> {
         self.lose_patience();
         self.outrun_lost_cards();
         self.seek_proof();
+        self.review_stays();
         self.own.reviews_revocations =
             self.sync.incident.tree.is_command(self.sync.me) && !self.own.has_no_open_revocation;
     }

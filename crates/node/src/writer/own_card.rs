@@ -11,6 +11,7 @@ use ed25519_dalek::SigningKey;
 
 use super::Writing;
 use super::reassigned::Backlog;
+use super::stays::Stays;
 use crate::disk::{CardParts, InboxLine, LineKind};
 use crate::replica::{LastMove, Replica};
 
@@ -34,6 +35,7 @@ pub struct OwnCard {
     /// When it may next ask the units above it how old its last move is.
     asks_at: Time,
     pub(super) backlog: Backlog,
+    pub(super) stays: Stays,
     /// A digest of what it has last seen of its call sign's earlier radios.
     evidence: u64,
     /// What it has set aside, of two disks' writes that can't be put in order.

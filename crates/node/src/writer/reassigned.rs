@@ -206,18 +206,4 @@ impl Drafting<'_> {
             ),
         }
     }
-
-    /// A card that changes the crew also says which it has left, and how long after the move before.
-    pub(super) fn note_departure(&self, card: &mut Card) {
-        let (held, last) = (self.replica.card(self.me).crew, self.replica.last_move(self.me));
-        if card.crew != held {
-            card.past.visits.age(self.now - last.by, last.is_exact);
-            if self.progress.ready && self.replica.reach().contains(self.incident.tree.command().0) {
-                card.past.visits.forget_old();
-            }
-        }
-        if card.crew.value != held.value {
-            card.past.visits.leave(held.value, card.crew.version, self.progress.may_apply);
-        }
-    }
 }

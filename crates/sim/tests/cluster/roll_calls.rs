@@ -454,17 +454,18 @@ fn a_stay_is_named_after_any_number_of_unheard_moves() {
 }
 
 /// `DEVICE` is in a crew when that is evacuated, leaves it, and moves again a day later. The issuer hears of none of that until then.
-fn leavers_after_a_day_behind_a_ridge(ridge: &str, issuer: &str) -> Vec<String> {
-    let mut cluster = Cluster::ready("1x2x2x1", 1);
+fn leavers_after_a_day_behind_a_ridge(ridge: &str, issuer: &str, visited: &str) -> Vec<String> {
+    let mut cluster = Cluster::ready(if visited.starts_with("d1") { "1x2x2x1" } else { "2x1x2x1" }, 1);
     cluster.cut(ridge);
-    cluster.at(DEVICE).call(place("d1-s2-c1")).unwrap();
+    cluster.at(DEVICE).call(place(visited)).unwrap();
     cluster.run_for(10 * SECOND);
-    let id = cluster.at(issuer).evacuate("d1-s2-c1");
+    let id = cluster.at(issuer).evacuate(visited);
     cluster.walk(DEVICE, CREW);
     for (wait, crew) in [(SECOND, "d1-s1-c2"), (25 * HOUR, CREW)] {
         cluster.run_for(wait);
         cluster.at(DEVICE).call(place(crew)).unwrap();
     }
+    cluster.run_for(MINUTE);
     cluster.heal();
     cluster.run_for(MINUTE);
     cluster.at(issuer).roll_call(&id).left
@@ -472,11 +473,30 @@ fn leavers_after_a_day_behind_a_ridge(ridge: &str, issuer: &str) -> Vec<String> 
 
 #[test]
 fn a_stay_is_named_however_long_its_device_is_out_of_reach() {
-    assert_eq!(leavers_after_a_day_behind_a_ridge(DEVICE, "ic"), [DEVICE]);
+    assert_eq!(leavers_after_a_day_behind_a_ridge(DEVICE, "ic", "d1-s2-c1"), [DEVICE]);
 }
 
 #[test]
-#[should_panic(expected = "bug 407")]
-fn open_a_stay_is_named_however_long_the_issuer_is_out_of_reach() {
-    assert_eq!(leavers_after_a_day_behind_a_ridge("d1-s2", "d1-s2"), [DEVICE], "bug 407");
+fn a_stay_is_named_however_long_the_issuer_is_out_of_reach() {
+    assert_eq!(leavers_after_a_day_behind_a_ridge("d1-s2", "d1-s2", "d1-s2-c1"), [DEVICE]);
+}
+
+#[test]
+fn a_stay_in_another_division_is_named_however_long_the_issuer_is_out_of_reach() {
+    assert_eq!(leavers_after_a_day_behind_a_ridge("d2", "d2", "d2-s1-c1"), [DEVICE]);
+}
+
+#[test]
+fn a_card_drops_the_old_stays_that_were_heard_of_in_any_division_and_start() {
+    let mut cluster = Cluster::ready("2x1x2x1", 1);
+    let key = [b"C", &cluster.id(DEVICE).0.to_be_bytes()[..]].concat();
+    let sizes = [(AWAY, MINUTE), ("d2-s1-c2", MINUTE), (CREW, 25 * HOUR), ("d1-s1-c2", 0)].map(|(crew, stay)| {
+        cluster.walk(DEVICE, crew);
+        cluster.at(DEVICE).call(place(crew)).unwrap();
+        cluster.restart(DEVICE, StartDisk::Kept);
+        cluster.run_for(MINUTE + stay);
+        cluster.disk(DEVICE)[&key].len()
+    });
+    // The last names three more starts than the first, and no more stays.
+    assert!(sizes[3] <= sizes[0] + 3 * 4 + 4 && sizes[3] < sizes[2], "{sizes:?}");
 }
