@@ -19,7 +19,9 @@ An enrolment has room for 32 orders, so `ic` and the issuer also put the new rad
 
 Such a radio starts where `ic`'s reply said, and asks its holder about the crew that the old one had gone to. It does not follow the old radio, which may be stolen.
 
-**What can't be known.** If the old radio's move is behind a ridge, the new one sees just what it would had there been none, and must obey the order. It asks its holder once the card comes.
+**What can't be known.** `ic` reassigns a radio that is out of range, and then replaces it. In one history the old radio never moved, and the new one must obey within a minute. In the other it had moved itself
+to a crew behind a ridge, which overruled the order. Every node that the new radio can reach is in the same state in both, so it obeys. Waiting for the ridge would leave the first history's order undone for as long as any unit is cut off.
+Once the card comes, all nodes have it in the crew that it was ordered to, which is where its roll call says that it went, and it asks its holder about the other.
 
 ## What failed
 Raising the card's version above the loser's. An old disk would then also outrank a lost card with a later move, which trades a needless question for a wrong crew. A receipt can't do that.

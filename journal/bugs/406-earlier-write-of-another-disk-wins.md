@@ -19,8 +19,12 @@ It has room for 255, which is more than one for each day of a season. Past that 
 
 The question is saved with the card's version, so it outlives a restart, and any write to that register ends it.
 
-**Still open.** Setting the same capabilities again names no start, as most programs do that at every one. A copy that is taken between such a write and the first contact looks like an old disk with a new write.
-It undoes later capabilities, and the holder is asked.
+**Still open.** Setting the same capabilities again names no start, as most programs do that at every one. So two histories leave every node in the same state:
+
+1. A start sets X again, out of range, and its disk is copied. The radio goes on, meets its crew, and later sets Y. The copy is put back.
+2. A disk with X is copied. The radio goes on, sets X again at a start, and later sets Y. The copy is put back, sets X again out of range, and restarts.
+
+Y is the last word in the first, and X in the second. Only the second has a promise, as its write is on the disk that survives. So X holds at every node, and the holder is asked about Y.
 
 ## What failed
 [unordered-moves.md](../unordered-moves.md) has the first options, and the two histories that no node can tell apart. These were rejected on paper:
@@ -29,6 +33,8 @@ It undoes later capabilities, and the holder is asked.
 | --- | --- |
 | keep every start's name | every card would grow with each day's moves, throughout its division |
 | a hash of the history, or a filter | no few bytes can say of any one of many random names whether it is among them |
+| count such writes | both disks of the second history have made as many |
+| name them only once the capabilities do change | that one card would still get 4 B for each start so far, for good |
 | name the same capabilities again | a copy could be from any start, so each start of each device would add 4 B for good |
 
 ## Cost

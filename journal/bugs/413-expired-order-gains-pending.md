@@ -13,13 +13,19 @@ A roll call took today's members for targets, whether or not the order had expir
 
 ## Fix
 A roll call leaves out a device only on proof that it came after the expiry. The issuer has that when a card's move is surely later, and none of its stays was in the target. A card's time now has a bound on each side, so that
-a paused relay can't make a move look late. `ic` has the proof when it enrols a radio. Either records it as a receipt, so every node agrees and no restart loses it.
+a paused relay can't make a move look late. `ic` has the proof when it enrols a radio, or when an order comes later whose age shows that it had expired by then. Either records it as a receipt, so every node agrees and no restart loses it.
 
-**What can't be known.** A radio joins out of range, before the expiry or after, and restarts. Its time is lost, and every node ends in one state. It stays pending, as a missing name is the worse mistake.
-So does one that has placed itself again, or moved on within the target, before the issuer has heard.
+**What can't be known.** No node reads a wall clock, so a restart loses a span of time. Take a radio that is off for an hour and then joins the crew out of range, and one that joins at once and is then off for an hour.
+If an order stood for a while in that hour, only the second was its target. Each comes back with the same disk, and every node is in the same state.
+It is pending at every node, as a missing name is the worse mistake. A radio whose card doesn't date its arrival is treated alike: one that has restarted, placed itself again or moved on within the target before the issuer has heard.
+
+The same goes for an enrolment, if `ic` restarts before it hears of the order, and for one that an earlier release made after an expiry. That release recorded nothing that puts the two in order for a command to
+the whole incident or to a device. The name is pending until the order is swept, an hour after its expiry, as it was under that release.
 
 ## What failed
 Going by the issuer's list once the order had expired. That dropped real targets (bug 414), and was undone.
+
+Reading the proof for an earlier release's enrolment from its list of targets was rejected on paper. `ic` keeps no list for the whole incident, and any restart of an issuer added the new radio to the others.
 
 Listing no one after an expiry. An issuer that was cut off until then would name none of those who missed the order, which is the worse mistake.
 
@@ -27,6 +33,6 @@ Listing no one after an expiry. An issuer that was cut off until then would name
 By count, one receipt for each latecomer and expired order, and 1 or 2 B on a card whose move has a time.
 
 ## Test
-`last_word_roll_calls::an_expired_order_gains_no_target` and `an_expired_order_gains_no_target_when_its_issuer_restarts`. Three more there hold that no real target is dropped.
+`last_word_roll_calls::an_expired_order_gains_no_target` and `an_expired_order_gains_no_target_when_its_issuer_restarts`. `a_replacement_is_not_pending_for_an_order_that_had_expired_before_ic_heard_of_it` has the late order. Three more there hold that no real target is dropped.
 
 `open_an_expired_order_gains_no_target_whose_restart_has_lost_the_time_of_its_move` shows what is left.

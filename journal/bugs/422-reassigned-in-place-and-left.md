@@ -1,25 +1,24 @@
-Status: open
+Status: fixed
 
-# 422: A device that is reassigned to its own crew is listed as `left`
+# 422: A device that was reassigned to its own crew was listed as `left`
 
 ## Found by
 The swarm, in 1,500 fresh seeds at `b2ef426`. It has not been shown on real processes.
 
 ## How it showed
-In seed 400679 a crew reassigned itself to itself, while four devices had full disks and `ic` gave a rival order that expired in 5 s. The crew's roll call
-ended with one device as `left`, where the checker wanted it applied.
+In seed 400679 a radio with a full disk showed a reassignment to the crew that it was in, and 3 s later one to another crew. The first one's roll call ended with it under `left`. With room on the disk it is applied.
 
 ## Cause
-Not traced. Since [405](405-earlier-reassignment-wins.md), a device that finds a reassignment overruled is `left`. The checker may be the one that is wrong.
+That of [260](260-older-unsaved-reassignment-wins.md). The two were weighed together once the disk had room, so the radio obeyed the second and reported the first as overruled.
 
 ## Fix
-None yet.
+That of 260: each is weighed as it is shown, and its outcome is saved later.
 
 ## What failed
-No fix was tried.
+Nothing else was tried.
 
 ## Cost
-None, as nothing has changed.
+See bug 260.
 
 ## Test
-None yet.
+`last_word_roll_calls::a_reassignment_in_place_is_applied_though_another_follows_it_onto_a_full_disk` failed before that fix. The scenario is in `scenarios/once-failed/`.

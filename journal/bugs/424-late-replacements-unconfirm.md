@@ -1,24 +1,25 @@
-Status: open
+Status: fixed
 
-# 424: Two replacements after an expiry turn `applied` into `pending`
+# 424: Two replacements after an expiry turned `applied` into `pending`
 
 ## Found by
 A model that tested the fixes from outside, on real processes, in two runs of two.
 
 ## How it showed
 A radio confirmed an order, which then expired. Its call sign was replaced twice, and the roll call then had it as pending.
+In virtual time that takes a first replacement in another crew, and a second one back in the target.
 
 ## Cause
-By reading, `is_paid` in `views/roll_call.rs`. The build just before the fix of [421](421-second-replacement-confirms.md) was right, and `c31b381` was wrong too.
+The fix of [421](421-second-replacement-confirms.md) asked for a receipt from the last radio that was not marked as late. Only radios that the order binds are marked, so one in another crew seemed to have missed it.
 
 ## Fix
-None yet.
+A late radio changes nothing. The receipt stands if it stood under the last radio before it: that one had confirmed, or was where the order did not bind it.
 
 ## What failed
-No fix was tried.
+Marking every late radio was rejected on paper. It leaves the same fault when the first replacement is made in another crew while the order stands.
 
 ## Cost
-None, as nothing has changed.
+No traffic or format changes.
 
 ## Test
-None yet.
+`last_word_roll_calls::no_replacement_after_an_expiry_undoes_a_confirmation` failed before the fix.

@@ -137,12 +137,13 @@ impl View<'_> {
         if entry.cancel.is_none() {
             let confirmed = rung(Receipts::APPLIED).minus(&replica.amendments.contested());
             let (heirs, late) = (replica.amendments.successors_of(&confirmed), rung(Receipts::LATE));
-            // One who came after the expiry is awaited only for an earlier stay, or for a radio before it that never confirmed.
+            // One who came after the expiry is awaited only for an earlier stay, or for a radio before it that was awaited.
             if entry.expired && !late.is_empty() {
                 let replacing = replica.amendments.successors_of(&replica.placed_in(target).minus(&late));
                 let is_paid = |&heir: &u32| {
-                    let radios = replica.amendments.with_predecessors(NodeId(heir)).map(|radio| radio.0);
-                    radios.filter(|&radio| !late.contains(radio)).last().is_some_and(|radio| confirmed.contains(radio))
+                    let radios = replica.amendments.with_predecessors(NodeId(heir));
+                    let last = radios.filter(|radio| !late.contains(radio.0)).last();
+                    last.is_some_and(|radio| confirmed.contains(radio.0) || !replica.binds_where_left(id, entry, radio))
                 };
                 let paid: IdSet = heirs.intersection(&late).iter().filter(is_paid).collect();
                 bound = bound.minus(&late.minus(&IdSet::union([&named, &replacing]).minus(&paid)));
@@ -195,11 +196,13 @@ impl View<'_> {
             return Vec::new();
         }
         let leavers = Leavers { replica: self.replica, me: self.me, started_at: self.started_at, now: self.now };
-        let devices = self.replica.on_roster(&leavers.all(id, Verdict::MayHaveLeft)).minus(&roll.targets);
         let is_kept = id.issuer() == self.me && self.replicator.has_kept(id, self.saver);
-        let is_unknown = |&device: &NodeId| !is_kept || !leavers.keeps_card_of(device);
-        let mut names: Vec<String> =
-            devices.iter().map(NodeId).filter(is_unknown).map(|device| self.name(device)).collect();
+        let is_unknown = |&radio: &NodeId| !is_kept || !leavers.keeps_card_of(radio);
+        let radios = leavers.all(id, Verdict::MayHaveLeft);
+        let current =
+            radios.iter().map(NodeId).filter(is_unknown).map(|radio| self.replica.amendments.current_radio(radio).0);
+        let devices = self.replica.on_roster(&current.collect()).minus(&roll.targets);
+        let mut names: Vec<String> = devices.iter().map(|device| self.name(NodeId(device))).collect();
         names.sort();
         names
     }

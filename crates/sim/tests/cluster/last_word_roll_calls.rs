@@ -331,3 +331,73 @@ fn a_replacement_is_not_pending_for_an_order_that_had_expired_before_ic_heard_of
         }
     }
 }
+
+#[test]
+fn no_replacement_after_an_expiry_undoes_a_confirmation() {
+    let paths = [[CREW, CREW], [OTHER_TEAM, CREW], [CREW, OTHER_TEAM], ["d1-s1-c2", CREW]];
+    for (issuer, target) in [("ic", "ic"), ("ic", CREW), ("ic", DEVICE), (STRIKE, CREW), (STRIKE, DEVICE)] {
+        for (crews, in_time) in paths.into_iter().flat_map(|crews| [(crews, 0), (crews, 1)]) {
+            // A radio that the order binds while it stands must confirm for itself.
+            let is_excused = target == CREW && crews[0] != CREW;
+            if in_time > 0 && !is_excused {
+                continue;
+            }
+            let mut cluster = Cluster::ready("1x2x2x1", 15);
+            let id = cluster.at(issuer).issue(NewCommand { expires_s: Some(60), ..evacuation(target) });
+            cluster.expect("the receipts", |cluster| cluster.at(issuer).roll_call(&id).pending.is_empty());
+            cluster.kill(DEVICE);
+            for (nth, crew) in crews.into_iter().enumerate() {
+                cluster.run_for(if nth < in_time { 0 } else { MINUTE });
+                enrol(&mut cluster, NewDevice { crew: Some(crew.to_owned()), ..replacement(DEVICE) });
+            }
+            for disk in [StartDisk::Kept, StartDisk::Empty] {
+                cluster.run_for(MINUTE);
+                for node in ["ic", "d1", issuer] {
+                    let roll = cluster.at(node).roll_call(&id);
+                    let case = format!("{issuer} to {target}, by way of {crews:?}, at {node}");
+                    assert_eq!((roll.pending, roll.left), (Vec::new(), Vec::new()), "{case}");
+                }
+                cluster.restart("d1", disk);
+                cluster.restart("ic", StartDisk::Kept);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_reassignment_in_place_is_applied_though_another_follows_it_onto_a_full_disk() {
+    for seed in 1..=4 {
+        let mut cluster = Cluster::ready("1x1x2x1", seed);
+        cluster.set_disk_full(DEVICE, true);
+        let ids = [(CREW, CREW), ("ic", "d1-s1-c2")].map(|(issuer, to)| {
+            let id = cluster.at(issuer).issue(reassignment(CREW, to));
+            cluster.expect_delivery(DEVICE, &id);
+            cluster.run_for(3 * SECOND);
+            id
+        });
+        cluster.set_disk_full(DEVICE, false);
+        cluster.run_for(MINUTE);
+        assert_eq!(cluster.at("ic").member(DEVICE).crew, "d1-s1-c2");
+        for roll in ids.map(|id| cluster.at("ic").roll_call(&id)) {
+            assert_eq!((roll.applied, roll.left), (1, Vec::new()));
+        }
+    }
+}
+
+#[test]
+fn a_name_that_may_have_left_stays_when_its_radio_is_replaced() {
+    let mut cluster = Cluster::ready("1x1x2x1", 17);
+    cluster.cut(JOINER);
+    cluster.at(JOINER).call(place(CREW)).unwrap();
+    let id = cluster.at("ic").evacuate(CREW);
+    cluster.run_for(20 * SECOND);
+    cluster.at(JOINER).call(place("d1-s1-c2")).unwrap();
+    cluster.restart(JOINER, StartDisk::Kept);
+    cluster.restart("ic", StartDisk::Empty);
+    cluster.run_for(MINUTE);
+    cluster.heal();
+    cluster.run_for(MINUTE);
+    assert_eq!(cluster.at("ic").roll_call(&id).maybe_left, [JOINER]);
+    enrol(&mut cluster, replacement(JOINER));
+    assert_eq!(cluster.at("ic").roll_call(&id).maybe_left, [JOINER]);
+}
