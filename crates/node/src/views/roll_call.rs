@@ -133,36 +133,32 @@ impl View<'_> {
             bound.join(&replica.on_roster(possible).minus(&named));
         }
         // An earlier radio's receipt and answer stand for its call sign, unless the new one can give its own.
-        let mut inherited = IdSet::default();
-        if entry.cancel.is_none() {
-            let confirmed = rung(Receipts::APPLIED).minus(&replica.amendments.contested());
-            let (heirs, late) = (replica.amendments.successors_of(&confirmed), rung(Receipts::LATE));
-            // One who came after the expiry is awaited only for an earlier stay, or for a radio before it that was awaited.
-            if entry.expired && !late.is_empty() {
-                let replacing = replica.amendments.successors_of(&replica.placed_in(target).minus(&late));
-                let is_paid = |&heir: &u32| {
-                    let radios = replica.amendments.with_predecessors(NodeId(heir));
-                    let last = radios.filter(|radio| !late.contains(radio.0)).last();
-                    last.is_some_and(|radio| confirmed.contains(radio.0) || !replica.binds_where_left(id, entry, radio))
-                };
-                let paid: IdSet = heirs.intersection(&late).iter().filter(is_paid).collect();
-                bound = bound.minus(&late.minus(&IdSet::union([&named, &replacing]).minus(&paid)));
-            }
-            let unawaited = replica.on_roster(&heirs).minus(&bound).minus(&roll.applied);
-            for (heir, receipts) in unawaited.iter().flat_map(|heir| Some(NodeId(heir)).zip(receipts)) {
-                let answer =
-                    replica.amendments.with_predecessors(heir).filter_map(|radio| receipts.answer(radio)).last();
-                answer.into_iter().for_each(|is_unable| roll.answered(heir, is_unable));
-            }
-            roll.applied.join(&unawaited);
-            inherited = unawaited;
+        let confirmed = rung(Receipts::APPLIED).minus(&replica.amendments.contested());
+        let (heirs, late) = (replica.amendments.successors_of(&confirmed), rung(Receipts::LATE));
+        // One who came after the expiry is awaited only for an earlier stay, or for a radio before it that was awaited.
+        if entry.expired && entry.cancel.is_none() && !late.is_empty() {
+            let replacing = replica.amendments.successors_of(&replica.placed_in(target).minus(&late));
+            let is_paid = |&heir: &u32| {
+                let radios = replica.amendments.with_predecessors(NodeId(heir));
+                let last = radios.filter(|radio| !late.contains(radio.0)).last();
+                last.is_some_and(|radio| confirmed.contains(radio.0) || !replica.binds_where_left(id, entry, radio))
+            };
+            let paid: IdSet = heirs.intersection(&late).iter().filter(is_paid).collect();
+            bound = bound.minus(&late.minus(&IdSet::union([&named, &replacing]).minus(&paid)));
         }
-        roll.targets = IdSet::union([&bound, &named, &roll.applied]);
+        let inherited = replica.on_roster(&heirs).minus(&bound).minus(&roll.applied);
+        for (heir, receipts) in inherited.iter().flat_map(|heir| Some(NodeId(heir)).zip(receipts)) {
+            let answer = replica.amendments.with_predecessors(heir).filter_map(|radio| receipts.answer(radio)).last();
+            answer.into_iter().for_each(|is_unable| roll.answered(heir, is_unable));
+        }
+        let own_targets = IdSet::union([&bound, &named, &roll.applied]);
+        roll.applied.join(&inherited);
+        roll.targets = IdSet::union([&own_targets, &inherited]);
         // To have a reassignment is not to have moved. A device that can't tell whether it should is still awaited.
         let unmoved = if entry.asks_outcome() { roll.applied.minus(&rung(Receipts::MOVED)) } else { IdSet::default() };
         let undecided = unmoved.minus(&rung(Receipts::OVERRULED)).minus(&inherited);
         if entry.cancel.is_some() {
-            roll.pending = roll.targets.minus(&rung(Receipts::ENDED));
+            roll.pending = own_targets.minus(&rung(Receipts::ENDED));
         } else {
             // One whose disk fails moves before it can confirm.
             let gone = named.minus(&bound).minus(&roll.applied);

@@ -270,6 +270,31 @@ fn a_call_sign_keeps_its_receipt_and_its_answer_when_its_radio_is_replaced_elsew
 }
 
 #[test]
+fn a_cancellation_before_or_after_a_replacement_keeps_the_call_sign_s_answer() {
+    for (issuer, target) in [("ic", CREW), (STRIKE, DEVICE)] {
+        for is_cancelled_first in [true, false] {
+            let mut cluster = Cluster::ready("1x2x1x1", 13);
+            let id = cluster.at(issuer).evacuate(target);
+            cluster.expect_delivery(DEVICE, &id);
+            cluster.at(DEVICE).call(answer(&id, Answer::Unable)).unwrap();
+            move_to(&mut cluster, DEVICE, OTHER_TEAM);
+            is_cancelled_first.then(|| cluster.at(issuer).call(cancel(&id)).unwrap());
+            cluster.run_for(MINUTE);
+            cluster.kill(DEVICE);
+            let credentials = enrol(&mut cluster, replacement(DEVICE));
+            let mut radio = switch_on(&cluster, credentials);
+            radio.run_for(&mut cluster, MINUTE);
+            cluster.at(issuer).call(cancel(&id)).unwrap();
+            radio.run_for(&mut cluster, MINUTE);
+            for node in [issuer, "d1"] {
+                let roll = cluster.at(node).roll_call(&id);
+                assert_eq!((roll.applied, roll.unable, roll.pending), (1, vec![DEVICE.to_owned()], vec![]));
+            }
+        }
+    }
+}
+
+#[test]
 fn a_second_replacement_does_not_confirm_an_expired_order_that_the_first_had_missed() {
     let mut cluster = Cluster::ready("1x1x1x1", 14);
     let id = cluster.at("ic").issue(NewCommand { expires_s: Some(30), ..evacuation(CREW) });
