@@ -19,9 +19,13 @@ A target may have it if it has a receipt, was heard within two minutes of the is
 A lost radio never confirms, and promise 12 asks for a bound. At first that was 64 commands for each issuer. But a radio can hold only the commands that stood when it or its team was last heard, and their number
 does not grow with the outage. So there is no limit for a command with a receipt, or one issued by two minutes after that time.
 
-The limit of 64 is left for guesses: after the issuer's restart, which loses those times, and when a target or its team is heard after the cancellation and it is not confirmed. Unexpired commands come first, then evacuations, then the newest.
-Past that the order still vanishes from the lists, and only the inbox gets its cancellation. To a restarted issuer, a radio that was lost a minute before an order looks like one that was lost a month before.
-It must forget some, or keep every order that is cancelled until that radio is revoked. Saving those times with each cancellation would narrow this, and has not been built.
+A unit saves when each of its absent devices was last heard (`replica/silences.rs`), so that holds after the issuer's restart too. At first a restart lost those times.
+
+The limit of 64 is left for guesses: a radio that was silent well before the issue and may have come back while the issuer was off, and one that is heard after the cancellation, or whose team is, and does not confirm it.
+Unexpired commands come first, then evacuations, then the newest. Past that the order still vanishes from the lists, and only the inbox gets its cancellation.
+
+No fix is possible for a radio that comes back unheard. In one history it returns behind a ridge and takes the orders that its crew holds, and in the other it is lost for good. The issuer's disk and packets are the same in both.
+The first needs every order kept, and promise 12 forbids that in the second.
 
 ## What failed
 The first lifting of the limit counted any team-mate that was absent just then. A model that read it saw that one which comes and goes would keep every order of a season, and
@@ -31,13 +35,14 @@ These were ruled out on paper. Waiting for every pending target keeps every orde
 receipts misses a radio whose receipt was cut off. Keeping the roll call on disk would need no bound, but relays refuse receipts for a swept command, so it could never fill.
 
 ## Cost
-Every holder keeps the commands that a lost radio may have until it returns or is revoked, and up to 64 more of each issuer. In the memory test's outage of twelve hours, a device outside the ridge peaked at 50,959 B with the wait and 49,566 B without.
+Every holder keeps the commands that a lost radio may have until it returns or is revoked, and up to 64 more of each issuer. A unit has one more row, which it writes at most every ten minutes. In the memory test's outage of twelve hours, a device outside the ridge peaked at 50,959 B with the wait and 49,566 B without.
 
 ## Test
 `sweeps.rs`: `an_order_stays_until_an_hour_after_those_who_have_it_confirm_its_cancellation` and `an_order_stays_for_a_radio_that_got_it_from_a_team_that_was_cut_off_since`, which both
 failed without the fix. `an_issuer_names_a_lost_radio_in_the_roll_call_of_every_order_that_it_may_have_and_keeps_no_others` failed under the first bound.
-`open_a_restarted_issuer_names_a_radio_with_no_receipt_in_any_number_of_roll_calls` shows what is left.
+`a_restarted_issuer_keeps_every_order_from_before_a_radio_fell_silent_and_few_others` failed without the saved times.
+`open_an_issuer_names_a_radio_that_came_back_unheard_in_any_number_of_roll_calls` shows what is left.
 
-One test required a lost radio that had applied 641 orders to keep only 64 in memory. It now requires that of a radio with no receipts and a restarted issuer.
+One test required a lost radio that had applied 641 orders to keep only 64 in memory. It now requires that of a radio with no receipts and a restarted issuer, if the radio had been off for 15 minutes at the issue.
 
 `compaction.rs`'s first test required the sweep of an order that a dead radio had applied. Its radio now confirms before it dies, and returns on a disk from before the cancellation.

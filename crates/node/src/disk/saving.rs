@@ -151,6 +151,7 @@ impl Saving<'_> {
             Row::Mayday(id) => write_mayday(replica, id),
             Row::Clearing(id) => replica.maydays.unsaved().get(&id).map(|clearing| put_clearing(id, clearing)),
             Row::Catalogue => self.saver.accepted.map(|part| put_catalogue(&self.incident.settings.catalogue, part)),
+            Row::Silences => Some(put(key, &replica.silences)),
             Row::MaydaysAdopted => Some(put(key, &true)),
             Row::Sweep(id) => replica.sweeps().get(&id).map(|sweep| put(key, &(id, sweep))),
             Row::Receipts(id) => replica.receipts.get(&id).map(|receipts| put_receipts(id, receipts)),

@@ -37,6 +37,8 @@ pub enum Table {
     HeardStays = b'v',
     Commands = b'O',
     Receipts = b'R',
+    /// One row, on a unit: when each of its absent devices was last heard.
+    Silences = b's',
     Summaries = b'S',
     Sweeps = b'W',
     Tracks = b'T',
@@ -158,6 +160,7 @@ pub enum Row {
     MaydaysAdopted,
     Sweep(StreamId),
     Catalogue,
+    Silences,
 }
 
 impl Row {
@@ -183,6 +186,7 @@ impl Row {
             Self::Clearing(id) => Table::Clearings.key(&event_bytes(id)),
             Self::MaydaysAdopted => Table::MaydaysAdopted.key(&[]),
             Self::Catalogue => Table::Catalogue.key(&[]),
+            Self::Silences => Table::Silences.key(&[]),
         }
     }
 }

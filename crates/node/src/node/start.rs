@@ -12,7 +12,7 @@ use crate::disk::{
     CommandRow, FORMAT_VERSION, InboxLine, Ledger, LineKind, Logged, Meta, Row, Saver, Table, check_catalogue, get,
     read_maydays, sound,
 };
-use crate::replica::{Published, Replica};
+use crate::replica::{Published, Replica, Silences};
 use crate::writer::Own;
 
 use crate::telemetry::Recent;
@@ -124,6 +124,9 @@ fn read_replica(disk: &dyn Disk, incident: &Arc<Incident>, me: NodeId, clock: Ti
     let (tree, catalogue) = (&incident.tree, &incident.settings.catalogue);
     let mut replica = Replica::new(incident.clone(), me, clock);
     replica.maydays = read_maydays(disk, incident, clock)?;
+    // Without them an issuer only keeps some cancellations for longer.
+    let silences: Silences = get(disk, &Row::Silences.key()).ok().flatten().unwrap_or_default();
+    replica.silences = silences.into_iter().filter(|&(at, _)| sound::time(at)).collect();
     let mut last_device = None;
     Table::Amendments.each(
         disk,

@@ -8,6 +8,7 @@ mod interest;
 mod mayday_text;
 mod maydays;
 mod past;
+mod silences;
 mod start_order;
 mod summary;
 mod watermarks;
@@ -28,6 +29,7 @@ pub use mayday_text::{cleared_by, clearing_in, clearing_text, is_mayday, parse_c
 pub use maydays::{Call, Cleared, Maydays, is_sound_clearing};
 use past::Past;
 pub use past::{FEW_STARTS, Unfolding};
+pub use silences::Silences;
 use start_order::StartsHeard;
 use std::cell::RefCell;
 pub use summary::Published;
@@ -78,6 +80,7 @@ pub struct Replica {
     /// When the links were last checked. Presence is known as of then, even if the process has since been paused.
     reviewed_at: Time,
     present: IdSet,
+    pub silences: Silences,
     tracks: BTreeMap<TrackId, Track>,
     pasts: BTreeMap<NodeId, Past>,
     pub starts_heard: StartsHeard,
@@ -125,6 +128,7 @@ impl Replica {
             maydays: Maydays::default(),
             watermarks: Watermarks::default(),
             present: IdSet::default(),
+            silences: Silences::new(),
             tracks: BTreeMap::new(),
             summaries: BTreeMap::new(),
             pasts: BTreeMap::new(),

@@ -8,6 +8,7 @@ use echelon_crdt::{Action, CommandId, Entry, IdSet, Receipts, SECOND, Time};
 use echelon_incident::NodeId;
 
 use super::Replicating;
+use crate::disk::Row;
 
 /// A radio that is lost never confirms. It can hold only the commands that stood when it was last heard, but where that is unknown
 /// an issuer waits with no more than these. The sweep of any other still puts its cancellation in the inbox of a radio that returns.
@@ -37,6 +38,9 @@ enum Evidence {
 impl Replicating<'_> {
     /// Before each sweep.
     pub(super) fn review_outstanding(&mut self) {
+        if !self.is_device && self.replica.review_silences() {
+            self.saver.mark(self.now, Row::Silences);
+        }
         let rank = |(&id, entry): (&CommandId, &Entry)| {
             let is_evacuation = entry.body.as_ref()?.action == Action::Evacuate;
             Some(Reverse((!entry.expired, is_evacuation, self.may_be_obeyed(id, entry)?, id)))
@@ -60,12 +64,14 @@ impl Replicating<'_> {
         if pending.meets(&rung(Receipts::APPLIED)) {
             return Some(Evidence::Receipt);
         }
-        // Any command from before the start may have gone anywhere.
         let since = entry.issued.earliest().filter(|&at| at >= self.started_at).map(|at| at - UNSEEN_CONTACT);
+        // Any command from before the start may have gone anywhere while this node was off. These had the chance before that.
+        let were_near = since.is_none().then(|| replica.fell_silent_since(entry.issued.time() - UNSEEN_CONTACT));
         // One that has been heard well after the cancellation may come and go all season.
         let until = replica.cancelled_at(id).map(|at| at + UNSEEN_CONTACT);
         let evidence = |device: NodeId| match replica.heard_at(device) {
-            heard if since.is_none() || replica.is_present(device) || heard > until => Some(Evidence::Guess),
+            heard if replica.is_present(device) || heard > until => Some(Evidence::Guess),
+            _ if were_near.as_ref().is_some_and(|devices| !devices.contains(device.0)) => Some(Evidence::Guess),
             heard => (heard >= since).then_some(Evidence::InReach),
         };
         // A team that got it may have passed it on after it was cut off.

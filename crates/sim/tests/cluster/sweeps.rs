@@ -1,7 +1,7 @@
 //! A cancellation outlives what it ends, however long a radio or its disk has been away.
 
 use echelon_api::{CommandState, EntryType, ErrorCode, NewCommand, Request, RollCallQuery};
-use echelon_sim::{Cluster, SECOND, StartDisk};
+use echelon_sim::{Cluster, Micros, SECOND, StartDisk};
 
 use crate::support::*;
 
@@ -100,10 +100,12 @@ fn no_order_stays_for_a_radio_that_has_been_off_since_before_it() {
     assert!(is_gone(&mut cluster, "ic", &ids[0]));
 }
 
-/// The radio has an evacuation and then so many notices, and is lost before `ic` has had a receipt. `ic` cancels them all, and restarts.
-fn lost_with_unconfirmed_orders(notices: usize) -> (Cluster, Vec<String>) {
+/// The radio has been off for a time when `ic` gives an evacuation and then so many notices. It gets them behind a ridge, and `ic` has
+/// no receipt. `ic` cancels them all, and restarts.
+fn lost_with_unconfirmed_orders(off_for: Micros, notices: usize) -> (Cluster, Vec<String>) {
     let mut cluster = Cluster::ready("1x1x1x1", 5);
     cluster.kill(DEVICE);
+    cluster.run_for(off_for);
     let mut ids = vec![cluster.at("ic").evacuate("ic")];
     ids.extend((0..notices).map(|_| cluster.at("ic").issue(notice("ic"))));
     cluster.run_for(3 * MINUTE);
@@ -119,7 +121,7 @@ fn lost_with_unconfirmed_orders(notices: usize) -> (Cluster, Vec<String>) {
 #[test]
 fn a_radio_that_may_have_had_any_order_keeps_few_in_memory_and_gets_every_cancellation_if_it_returns() {
     for notices in [64, 640] {
-        let (mut cluster, ids) = lost_with_unconfirmed_orders(notices);
+        let (mut cluster, ids) = lost_with_unconfirmed_orders(15 * MINUTE, notices);
         assert_eq!(cluster.at("ic").counter("held_commands"), 64);
         assert_eq!(cluster.at("ic").roll_call(&ids[0]).pending, [DEVICE], "an evacuation goes last");
 
@@ -136,9 +138,24 @@ fn a_radio_that_may_have_had_any_order_keeps_few_in_memory_and_gets_every_cancel
 }
 
 #[test]
+fn a_restarted_issuer_keeps_every_order_from_before_a_radio_fell_silent_and_few_others() {
+    let (mut cluster, ids) = lost_with_unconfirmed_orders(0, 200);
+    for _ in 0..3 {
+        let later: Vec<String> = (0..100).map(|_| cluster.at("ic").issue(notice("ic"))).collect();
+        cancel_all(&mut cluster, "ic", &later);
+        cluster.restart("ic", StartDisk::Kept);
+        cluster.run_for(2 * HOUR);
+        assert!(ids.iter().all(|id| cluster.at("ic").roll_call(id).pending == [DEVICE]));
+        // The first order of each start stays too.
+        assert!(cluster.at("ic").counter("held_commands") <= ids.len() as u64 + 64 + 3);
+    }
+}
+
+/// To `ic` it looks like a radio that has been lost for good, whose orders it can't keep all season.
+#[test]
 #[should_panic(expected = "bug 604")]
-fn open_a_restarted_issuer_names_a_radio_with_no_receipt_in_any_number_of_roll_calls() {
-    let (mut cluster, ids) = lost_with_unconfirmed_orders(64);
+fn open_an_issuer_names_a_radio_that_came_back_unheard_in_any_number_of_roll_calls() {
+    let (mut cluster, ids) = lost_with_unconfirmed_orders(15 * MINUTE, 64);
     assert!(!ids.iter().any(|id| is_gone(&mut cluster, "ic", id)), "bug 604");
 }
 
