@@ -17,6 +17,7 @@ K19 is untouched: a header whose body no unit holds is never swept. An issuer al
 
 ## What failed
 Not built: a sweep that keeps the header alone. Every place that refuses a swept command would need the exception, and the header would still stay.
+Putting what it names into the signed sweep has the same flaw: every node would keep that sweep in its place, one for each start.
 
 Rejected on paper: a stream's first command could name every earlier stream that still has a command, so that no order runs through an emptied one. With 256 such streams that is a header of about 2.5 kB, which
 the first evacuation after a restart must carry to every device. Naming only some leaves the chain in place when the others' commands are cancelled later. Neither helps a first command with a standing one after it in its own stream,

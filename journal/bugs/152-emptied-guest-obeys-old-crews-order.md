@@ -30,3 +30,5 @@ No promise is owed without a path. An order of `ic` to everyone, or to that devi
 
 ## Test
 `guests::picture::an_emptied_guest_of_another_division_is_not_given_the_order_of_a_crew_that_it_has_left` and `nor_while_its_host_is_cut_off` failed without the fix. `a_restarted_guest_is_reassigned_although_no_one_has_heard_its_division` guards the way out.
+
+On real processes, with six orders to the old crew and the host's division cut off for 75 s, 4 runs of 4 were wrong before the second fix, and none of 4 after it.

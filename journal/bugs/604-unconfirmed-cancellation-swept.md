@@ -20,11 +20,12 @@ A lost radio never confirms, and promise 12 asks for a bound. At first that was 
 does not grow with the outage. So there is no limit for a command with a receipt, or one issued by two minutes after that time.
 
 A unit saves when each of its absent devices was last heard (`replica/silences.rs`), so that holds after the issuer's restart too. At first a restart lost those times.
+It also keeps when each crew went out of reach. At first a team was judged by its radios alone, so one that took an order behind a ridge while they were all off kept nothing.
 
-The limit of 64 is left for guesses: a radio that was silent well before the issue and may have come back while the issuer was off, and one that is heard after the cancellation, or whose team is, and does not confirm it.
+The limit of 64 is left for guesses: a radio that was silent well before the issue and may have come back unheard while the issuer was off, and one that is heard after the cancellation, or whose team is, and does not confirm it.
 Unexpired commands come first, then evacuations, then the newest. Past that the order still vanishes from the lists, and only the inbox gets its cancellation.
 
-No fix is possible for a radio that comes back unheard. In one history it returns behind a ridge and takes the orders that its crew holds, and in the other it is lost for good. The issuer's disk and packets are the same in both.
+No fix is possible for a radio that comes back unheard. In one history it returns behind a ridge and takes the orders that its crew holds, and that crew loses its disk and comes back. In the other it is lost for good. The issuer's disk and packets are the same in both.
 The first needs every order kept, and promise 12 forbids that in the second.
 
 ## What failed
@@ -40,9 +41,9 @@ Every holder keeps the commands that a lost radio may have until it returns or i
 ## Test
 `sweeps.rs`: `an_order_stays_until_an_hour_after_those_who_have_it_confirm_its_cancellation` and `an_order_stays_for_a_radio_that_got_it_from_a_team_that_was_cut_off_since`, which both
 failed without the fix. `an_issuer_names_a_lost_radio_in_the_roll_call_of_every_order_that_it_may_have_and_keeps_no_others` failed under the first bound.
-`a_restarted_issuer_keeps_every_order_from_before_a_radio_fell_silent_and_few_others` failed without the saved times.
+`a_restarted_issuer_keeps_every_order_from_before_a_radio_fell_silent_and_few_others` failed without the saved times, and `every_order_stays_that_a_crew_took_behind_a_ridge_while_its_radios_were_off` without those of crews.
 `open_an_issuer_names_a_radio_that_came_back_unheard_in_any_number_of_roll_calls` shows what is left.
 
-One test required a lost radio that had applied 641 orders to keep only 64 in memory. It now requires that of a radio with no receipts and a restarted issuer, if the radio had been off for 15 minutes at the issue.
+One test required a lost radio that had applied 641 orders to keep only 64 in memory. It now requires that of a radio with no receipts and a restarted issuer, if the radio had been off for 15 minutes at the issue and its crew is in reach.
 
 `compaction.rs`'s first test required the sweep of an order that a dead radio had applied. Its radio now confirms before it dies, and returns on a disk from before the cancellation.

@@ -16,6 +16,9 @@ another way down is found.
 ## Fix
 None yet. A repeat is obeyed like any order, so nothing is lost. One that arrives within its age's error of its expiry has to be a repeat.
 
+Until a dated copy comes, two histories look the same to the radio. In one the order is new. In the other it is from before the radio's start, and was applied on a disk that has been lost.
+Promise 5 forbids `applied` in the second, so the radio can only wait or show a repeat. Showing the order is the safe side.
+
 ## What failed
 A longer wait was rejected, as it would hold up the order only to change its label. Nothing was built.
 

@@ -37,7 +37,7 @@ pub enum Table {
     HeardStays = b'v',
     Commands = b'O',
     Receipts = b'R',
-    /// One row, on a unit: when each of its absent devices was last heard.
+    /// One row, on a unit: when each of its absent devices, and each crew out of reach, was last heard.
     Silences = b's',
     Summaries = b'S',
     Sweeps = b'W',

@@ -279,6 +279,7 @@ impl Replica {
     }
 
     pub fn set_reach(&mut self, reach: IdSet) {
+        self.note_lost_crews(&reach);
         self.reach = reach;
     }
 

@@ -1,36 +1,51 @@
-//! When each absent device was last heard, by this node's own clock. Presence is lost at a restart, and this is saved.
+//! When each absent device, and each crew out of reach, was last heard, by this node's own clock. Presence is lost at a restart, and this is saved.
 
 use std::collections::BTreeMap;
 
 use echelon_crdt::{IdSet, SECOND, Time};
-use echelon_incident::NodeId;
+use echelon_incident::{NodeId, Tier};
 
 use super::Replica;
 
 /// Times are rounded up to this, so that those who fell silent together share one.
 const GRAIN: Time = 10 * SECOND;
 
-/// Each time, with the devices that have not been heard after it.
+/// Each time, with those that have not been heard after it.
 pub type Silences = Vec<(Time, IdSet)>;
 
 impl Replica {
-    /// Returns whether anything has changed. A device that is not on record may have been heard until the start.
-    pub fn review_silences(&mut self) -> bool {
-        let (mut unplaced, mut all) = (self.absent_in(self.me), BTreeMap::<Time, IdSet>::new());
-        let everyone = (self.started_at, unplaced.clone());
-        for (at, devices) in self.silences.iter().chain([&everyone]) {
-            for device in devices.intersection(&unplaced).iter() {
-                let heard = self.heard_at(NodeId(device)).map_or(*at, |heard| heard.max(*at));
-                all.entry((heard + GRAIN - 1) / GRAIN * GRAIN).or_default().insert(device);
-            }
-            unplaced = unplaced.minus(devices);
-        }
-        let all = Silences::from_iter(all);
-        std::mem::replace(&mut self.silences, all) != self.silences
+    fn own_crews(&self) -> IdSet {
+        if self.is_of_device() { IdSet::default() } else { self.tree().units_of_tier(self.me, Tier::Crew) }
     }
 
-    /// The absent devices that may have been heard at this time or later.
+    /// Before these units become all that are in reach.
+    pub(super) fn note_lost_crews(&mut self, reach: &IdSet) {
+        let lost = self.reach.minus(reach).intersection(&self.own_crews());
+        if !lost.is_empty() {
+            self.silences.iter_mut().for_each(|(_, nodes)| *nodes = nodes.minus(&lost));
+            self.silences.retain(|(_, nodes)| !nodes.is_empty());
+            self.silences.push((self.reviewed_at, lost));
+        }
+    }
+
+    /// Returns whether there is anything to save. One that is not on record may have been heard until the start.
+    pub fn review_silences(&mut self) -> bool {
+        let mut unplaced = IdSet::union([self.absent_in(self.me), self.own_crews().minus(&self.reach)]);
+        let mut all = BTreeMap::<Time, IdSet>::new();
+        let everyone = (self.started_at, unplaced.clone());
+        for (at, nodes) in self.silences.iter().chain([&everyone]) {
+            for node in nodes.intersection(&unplaced).iter() {
+                let heard = self.heard_at(NodeId(node)).map_or(*at, |heard| heard.max(*at));
+                all.entry((heard + GRAIN - 1) / GRAIN * GRAIN).or_default().insert(node);
+            }
+            unplaced = unplaced.minus(nodes);
+        }
+        let had_any = !std::mem::replace(&mut self.silences, Silences::from_iter(all)).is_empty();
+        had_any || !self.silences.is_empty()
+    }
+
+    /// The silent ones that may have been heard at this time or later.
     pub fn fell_silent_since(&self, time: Time) -> IdSet {
-        IdSet::union(self.silences.iter().filter(|(at, _)| *at >= time).map(|(_, devices)| devices))
+        IdSet::union(self.silences.iter().filter(|(at, _)| *at >= time).map(|(_, nodes)| nodes))
     }
 }

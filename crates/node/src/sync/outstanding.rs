@@ -66,19 +66,24 @@ impl Replicating<'_> {
         }
         let since = entry.issued.earliest().filter(|&at| at >= self.started_at).map(|at| at - UNSEEN_CONTACT);
         // Any command from before the start may have gone anywhere while this node was off. These had the chance before that.
-        let were_near = since.is_none().then(|| replica.fell_silent_since(entry.issued.time() - UNSEEN_CONTACT));
+        let were_near = replica.fell_silent_since(since.unwrap_or(entry.issued.time() - UNSEEN_CONTACT));
         // One that has been heard well after the cancellation may come and go all season.
         let until = replica.cancelled_at(id).map(|at| at + UNSEEN_CONTACT);
         let evidence = |device: NodeId| match replica.heard_at(device) {
             heard if replica.is_present(device) || heard > until => Some(Evidence::Guess),
-            _ if were_near.as_ref().is_some_and(|devices| !devices.contains(device.0)) => Some(Evidence::Guess),
+            _ if since.is_none() && !were_near.contains(device.0) => Some(Evidence::Guess),
             heard => (heard >= since).then_some(Evidence::InReach),
         };
         // A team that got it may have passed it on after it was cut off.
         let crews = pending.iter().map(|device| replica.crew_of(NodeId(device)));
         let cut_off = crews.filter(|crew| !replica.reach().contains(crew.0));
         let teams: BTreeSet<NodeId> = cut_off.map(|crew| tree.team_of(crew)).collect();
+        // Its radios may all have been off until then.
+        let carriers = IdSet::union(teams.iter().map(|&team| tree.units_in(team))).intersection(&were_near);
+        let heard_late = until.map(|at| replica.fell_silent_since(at)).unwrap_or_default();
+        let of_crew = |crew| if heard_late.contains(crew) { Evidence::Guess } else { Evidence::InReach };
         let mates = teams.into_iter().map(|team| replica.placed_in(team));
-        IdSet::union(mates.chain([pending])).iter().map(NodeId).filter_map(evidence).max()
+        let devices = IdSet::union(mates.chain([pending]));
+        devices.iter().map(NodeId).filter_map(evidence).chain(carriers.iter().map(of_crew)).max()
     }
 }

@@ -100,22 +100,45 @@ fn no_order_stays_for_a_radio_that_has_been_off_since_before_it() {
     assert!(is_gone(&mut cluster, "ic", &ids[0]));
 }
 
-/// The radio has been off for a time when `ic` gives an evacuation and then so many notices. It gets them behind a ridge, and `ic` has
-/// no receipt. `ic` cancels them all, and restarts.
-fn lost_with_unconfirmed_orders(off_for: Micros, notices: usize) -> (Cluster, Vec<String>) {
+/// The radio has been off for a time when `ic` gives an evacuation and then so many notices. It gets them from its crew behind a ridge.
+fn given_behind_a_ridge(off_for: Micros, notices: usize) -> (Cluster, Vec<String>) {
     let mut cluster = Cluster::ready("1x1x1x1", 5);
     cluster.kill(DEVICE);
     cluster.run_for(off_for);
     let mut ids = vec![cluster.at("ic").evacuate("ic")];
     ids.extend((0..notices).map(|_| cluster.at("ic").issue(notice("ic"))));
     cluster.run_for(3 * MINUTE);
-    cluster.cut("d1");
+    cluster.cut(CREW);
     cluster.start(DEVICE, StartDisk::Kept);
     assert!(cluster.run_until(5 * MINUTE, |cluster| cluster.at(DEVICE).counter("held_inbox_ids") == ids.len() as u64));
+    (cluster, ids)
+}
+
+/// The radio is then lost, and its crew comes back without the receipts. `ic` cancels them all, and restarts.
+fn lost_with_unconfirmed_orders(off_for: Micros, notices: usize) -> (Cluster, Vec<String>) {
+    let (mut cluster, ids) = given_behind_a_ridge(off_for, notices);
+    cluster.heal();
+    cluster.cut(DEVICE);
+    cluster.restart(CREW, StartDisk::Empty);
     cancel_all(&mut cluster, "ic", &ids);
     cluster.restart("ic", StartDisk::Kept);
     cluster.run_for(2 * HOUR);
     (cluster, ids)
+}
+
+#[test]
+fn every_order_stays_that_a_crew_took_behind_a_ridge_while_its_radios_were_off() {
+    let (mut cluster, ids) = given_behind_a_ridge(15 * MINUTE, 100);
+    cancel_all(&mut cluster, "ic", &ids);
+    cluster.run_for(5 * MINUTE);
+    let later: Vec<String> = (0..100).map(|_| cluster.at("ic").issue(notice("ic"))).collect();
+    cancel_all(&mut cluster, "ic", &later);
+    for guessed in [0, 64] {
+        cluster.run_for(2 * HOUR);
+        assert!(ids.iter().all(|id| cluster.at("ic").roll_call(id).pending == [DEVICE]));
+        assert!(cluster.at("ic").counter("held_commands") <= ids.len() as u64 + guessed);
+        cluster.restart("ic", StartDisk::Kept);
+    }
 }
 
 #[test]
