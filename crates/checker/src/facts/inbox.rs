@@ -33,6 +33,8 @@ pub struct Appearance {
     pub seen: Micros,
     /// When it went with a lost disk, or [`NEVER`].
     pub lost: Micros,
+    /// Whether it went with a restart on a full disk, and so had never been saved.
+    pub was_unsaved: bool,
     /// When the inbox, as it stood then, had first shown the same command as applied or repeated.
     pub already_there: Option<Micros>,
 }
@@ -115,7 +117,16 @@ impl Inbox {
                     let taken = held.find(|held| held.id == id && held.kind != EntryType::Cancelled);
                     let (already_there, seen) = (taken.map(|taken| taken.seen), read.at);
                     self.held.push(self.appearances.len());
-                    self.appearances.push(Appearance { id, kind: *kind, earliest, seen, lost: NEVER, already_there });
+                    let (kind, lost) = (*kind, NEVER);
+                    self.appearances.push(Appearance {
+                        id,
+                        kind,
+                        earliest,
+                        seen,
+                        lost,
+                        was_unsaved: false,
+                        already_there,
+                    });
                 }
             }
             self.cursor += 1;
@@ -133,12 +144,14 @@ impl Inbox {
     fn drop_rest(&mut self, setup: &Setup, commands: &Commands, read: Read, findings: &mut Findings) {
         let Some(&index) = self.held.get(self.cursor) else { return };
         let Appearance { id, kind, seen, .. } = self.appearances[index];
-        findings.check(Promise::Saved, self.doubt.is_some_and(|(from, _)| self.cursor >= from), || {
+        let is_excused = self.doubt.is_some_and(|(from, _)| self.cursor >= from);
+        findings.check(Promise::Saved, is_excused, || {
             let (who, id, seen) = (setup.shown(read), commands.name(id), Secs(seen));
             format!("{who} no longer had the inbox entry {kind:?} {id} where it had shown it at {seen}")
         });
         for index in self.held.drain(self.cursor..) {
-            self.appearances[index].lost = self.appearances[index].lost.min(read.sent);
+            let gone = &mut self.appearances[index];
+            (gone.was_unsaved, gone.lost) = (is_excused && gone.lost == NEVER, gone.lost.min(read.sent));
         }
     }
 }

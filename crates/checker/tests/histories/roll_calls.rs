@@ -194,3 +194,27 @@ fn a_past_visitor_from_another_division_is_a_target_only_if_its_hosts_news_can_h
         assert_eq!(examples.any(|example| example.contains("which was no target")), !is_held_up, "{report}");
     }
 }
+
+/// What is false in the roll calls, if `WITNESS`'s disk is full from then on. It shows `o4` just after 150 s, and is named at once.
+fn false_names(full_from: Micros, loses_entry: bool) -> String {
+    let mut history = History::new();
+    history.note(full_from, Entry::DiskFull { node: WITNESS.into(), full: true });
+    history.note(s(251), Entry::DiskFull { node: WITNESS.into(), full: false });
+    history.restart(WITNESS, s(251), s(252), Disk::Kept);
+    let entries = history.inbox(WITNESS).into_iter().map(|(_, entry)| entry);
+    let kept = entries.filter(|entry| !loses_entry || entry.id != "o4").collect();
+    history.add([inbox_page(s(253), WITNESS, true, kept)]);
+    history.report().promises[&TrueAcknowledgments].examples.join("\n")
+}
+
+#[test]
+fn a_receipt_from_a_disk_that_had_no_room_for_the_entry_is_false() {
+    assert!(false_names(s(140), false).contains("had no room for it"));
+    assert_eq!(false_names(s(160), false), "");
+}
+
+#[test]
+fn an_entry_that_was_confirmed_may_not_be_lost_although_the_disk_filled_as_it_came() {
+    assert!(false_names(s(150), true).contains(&format!("named {WITNESS} as applied")));
+    assert_eq!(false_names(s(150), false), "");
+}

@@ -16,7 +16,7 @@ use crate::findings::Findings;
 use crate::history::{Micros, RollList};
 use crate::report::Promise;
 use crate::spans::NEVER;
-use crate::time::Secs;
+use crate::time::{FAULT_LAG_MAX, Secs};
 use crate::truth::Truth;
 use crate::truth::orders::{End, Order};
 
@@ -39,6 +39,8 @@ struct Deeds<'a> {
     /// The first inbox entries that cancelled each, and that applied or repeated it.
     cancelled: HashMap<(Id, NodeId), &'a Appearance>,
     taken: HashMap<(Id, NodeId), &'a Appearance>,
+    /// The first of the latter that may have been saved.
+    saved: HashMap<(Id, NodeId), &'a Appearance>,
     answers: HashMap<(Id, NodeId), Vec<(Call, Answer)>>,
 }
 
@@ -48,6 +50,9 @@ pub fn judge(truth: &Truth, findings: &mut Findings) -> Confirmations {
         for entry in &truth.facts.inboxes[device.0 as usize].appearances {
             let entries = if entry.kind == EntryType::Cancelled { &mut deeds.cancelled } else { &mut deeds.taken };
             entries.entry((entry.id, device)).or_insert(entry);
+            if entry.kind != EntryType::Cancelled && !entry.was_unsaved {
+                deeds.saved.entry((entry.id, device)).or_insert(entry);
+            }
         }
     }
     for answer in truth.facts.commands.answers.iter().filter(|answer| answer.call.fate != Fate::Refused) {
@@ -234,16 +239,27 @@ impl<'a> Replay<'a> {
     }
 
     fn judge_applied(&self, roll: &Roll, device: NodeId, findings: &mut Findings) {
-        let taken = self.deeds.taken.get(&(self.order.id, device));
+        let (key, faults) = ((self.order.id, device), self.truth.facts.faults.of(device));
+        let taken = self.deeds.saved.get(&key);
         // It may have applied it and lost its disk before any client looked.
-        let losses = &self.truth.facts.faults.of(device).losses;
-        let unwitnessed = losses
+        let unwitnessed = faults
+            .losses
             .iter()
             .any(|loss| (self.order.sent..=taken.map_or(NEVER, |entry| entry.seen)).contains(&loss.killed));
-        let is_true = unwitnessed || taken.is_some_and(|entry| entry.earliest <= roll.read.at);
-        findings.check(Promise::TrueAcknowledgments, is_true, || {
-            let inbox =
-                taken.map_or("never had it".to_owned(), |entry| format!("still lacked it at {}", Secs(entry.earliest)));
+        let since = taken.filter(|_| !unwitnessed).map_or(0, |entry| entry.earliest).max(self.order.sent);
+        let fault = match taken {
+            _ if faults.disk_full.covers(since.saturating_sub(FAULT_LAG_MAX), roll.read.at) => {
+                Some("was on a disk that had no room for it".to_owned())
+            }
+            _ if unwitnessed => None,
+            Some(entry) => {
+                (entry.earliest > roll.read.at).then(|| format!("still lacked it at {}", Secs(entry.earliest)))
+            }
+            None if self.deeds.taken.contains_key(&key) => Some("lost it at a restart".to_owned()),
+            None => Some("never had it".to_owned()),
+        };
+        findings.check(Promise::TrueAcknowledgments, fault.is_none(), || {
+            let inbox = fault.clone().unwrap_or_default();
             format!("{} named {} as applied, but its inbox {inbox}", self.what(roll), self.truth.name(device))
         });
     }
