@@ -10,7 +10,7 @@ from datetime import timedelta
 
 from pytak.client_functions import get_ssl_ctx, read_pref_package  # type: ignore[import-untyped]
 
-from interop.gateway import GatewayCase
+from interop.gateway import UNITS, GatewayCase
 from interop.handset import RIDGE, Handset, remarks
 from interop.rig import DEVICE, eventually
 
@@ -81,25 +81,57 @@ class PositionTest(GatewayCase):
         phone.settle()
         self.assertNotIn("POSITION NOT SENT", str(phone.chats()))
 
-    def test_a_point_placed_by_hand_is_saved_again_only_if_the_node_has_lost_it(self) -> None:
-        handset = self.alone()
-
-        def report() -> list[float]:
-            """Returns once a report has had its turn, as its battery shows."""
-            count = len(self.telemetry())
-            eventually(lambda: handset.send(handset.position(how="h-e")) or len(self.telemetry()) > count)
-            return self.latitudes()
-
-        self.assertEqual([report(), report()], [[39.1], [39.1]])
-        self.lose_disk()
-        self.start(DEVICE)
-        self.assertEqual([report(), report()], [[39.1], [39.1]])
-
     def stand(self, handset: Handset, at: tuple[float, float]) -> list[float]:
         """Returns the saved latitudes once a report of a point placed by hand has had its turn."""
         count = len(self.telemetry())
         eventually(lambda: handset.send(handset.position(at, how="h-e")) or len(self.telemetry()) > count)
         return self.latitudes()
+
+    def test_a_point_placed_by_hand_is_saved_again_only_if_it_is_lost_for_good(self) -> None:
+        handset = self.alone()
+        self.assertEqual([self.stand(handset, RIDGE) for _ in range(2)], [[39.1]] * 2)
+        self.lose_disk()
+        self.start(DEVICE)
+        self.assertEqual([self.stand(handset, RIDGE) for _ in range(2)], [[]] * 2)
+        for unit in UNITS:
+            self.start(unit)
+        self.await_contact()
+        eventually(lambda: self.stand(handset, RIDGE))
+        self.assertEqual([self.stand(handset, RIDGE) for _ in range(2)], [[39.1]] * 2)
+
+    def test_a_caller_s_point_placed_by_hand_is_saved_again_on_a_radio_that_hears_no_one(self) -> None:
+        caller = self.alone()
+        self.stand(caller, RIDGE)
+        caller.send(caller.alert())
+        caller.expect_chat("MAYDAY saved")
+        self.stand(caller, RIDGE)
+        self.lose_disk()
+        self.start(DEVICE)
+        self.assertEqual([self.stand(caller, RIDGE) for _ in range(2)], [[39.1]] * 2)
+
+    def test_no_lost_disk_puts_an_idle_point_placed_by_hand_over_a_later_mayday(self) -> None:
+        tablet = self.in_contact()
+        self.stand(tablet, NORTH)
+        self.run_verb("emit", "--node", DEVICE, "--kind", "mayday", "--position", "39.1,-120.9")
+        eventually(lambda: self.maydays("ic"))
+        self.lose_disk()
+        self.pause(*UNITS)
+        self.start(DEVICE)
+        self.stand(tablet, NORTH)
+        self.resume(*UNITS)
+        self.await_contact()
+        self.stand(tablet, NORTH)
+        self.assertEqual(self.maydays()[0]["last_position"]["lat"], 39.1)
+
+    def test_a_point_placed_by_hand_while_the_node_is_down_gives_way_to_a_later_mayday(self) -> None:
+        self.alone()
+        self.stop(DEVICE)
+        tablet = self.handset("TABLET")
+        self.assertIn("NOT SENT", self.report(tablet, NORTH, "h-e"))
+        self.start(DEVICE)
+        self.run_verb("emit", "--node", DEVICE, "--kind", "mayday", "--position", "39.1,-120.9")
+        self.assertEqual([self.stand(tablet, NORTH) for _ in range(2)], [[]] * 2)
+        self.assertEqual(self.maydays()[0]["last_position"]["lat"], 39.1)
 
     def test_no_restart_puts_an_idle_point_placed_by_hand_over_a_later_position(self) -> None:
         tablet = self.alone()

@@ -102,7 +102,10 @@ class EarlierNode(BaseHTTPRequestHandler):
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
             node.request(self.command, self.path, body, dict(self.headers))
             response = node.getresponse()
-            self.respond(response.status, response.read())
+            body = response.read()
+            if self.path.startswith("/v1/maydays") and self.server.has_lost_sight:
+                body = json.dumps(json.loads(body) | {"maydays": [], "total": 0}).encode()
+            self.respond(response.status, body)
 
     do_POST = do_GET
 
@@ -119,14 +122,33 @@ class EarlierNode(BaseHTTPRequestHandler):
 class EarlierReleaseTest(GatewayCase):
     shape = "1x1x1x2"
 
-    def test_a_mayday_that_is_cleared_is_cancelled_or_no_longer_followed(self) -> None:
-        self.start_all()
+    def serve_through_front(self) -> ThreadingHTTPServer:
         self.await_contact()
         front = self.enterContext(ThreadingHTTPServer(("127.0.0.1", 16999), EarlierNode))
-        front.node = self.logged(DEVICE, "running")["api"]
+        front.node, front.has_lost_sight = self.logged(DEVICE, "running")["api"], False
         threading.Thread(target=front.serve_forever).start()
         self.addCleanup(front.shutdown)
         self.start("tak", "tak", "--node", DEVICE, "--api", "127.0.0.1:16999", "--certs", self.memory)
+        return front
+
+    def test_a_replaced_radio_s_mayday_that_leaves_the_list_is_not_called_cleared(self) -> None:
+        self.start_all()
+        self.run_verb("emit", "--node", DEVICE, "--kind", "mayday", "--text", "Trapped")
+        eventually(lambda: self.read("status")["state"] == "ready" and self.maydays("ic"))
+        self.await_contact()
+        self.stop(DEVICE)
+        self.run_verb("enrol", DEVICE, "--replace")
+        self.start(DEVICE)
+        front = self.serve_through_front()
+        handset = self.handset()
+        handset.expect("b-a-o-tbl")
+        front.has_lost_sight = True  # As when the new radio moves to another team.
+        told = handset.expect("b-t-f", lambda chat: "Trapped" in remarks(chat) and "again" in remarks(chat))
+        self.assertIn("LOST a mayday", remarks(told))
+
+    def test_a_mayday_that_is_cleared_is_cancelled_or_no_longer_followed(self) -> None:
+        self.start_all()
+        self.serve_through_front()
         handset = self.handset()
         for clearer in [CREW, DEVICE]:
             handset.send(handset.alert(clearer))

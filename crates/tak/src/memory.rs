@@ -14,6 +14,7 @@ use tracing::{info, warn};
 use crate::feeds::{Board, Book};
 use crate::files;
 use crate::handset::{Addressees, Marks, Receptions};
+use crate::moment::Moment;
 use crate::node::{Owner, RETRY};
 use crate::server::Gateway;
 use crate::uplink::{Call, Claim, Queue, SavedReport};
@@ -40,7 +41,7 @@ pub struct Kept {
     #[serde(default)]
     pub carrier: Option<String>,
     #[serde(default)]
-    pub is_position_owed: bool,
+    pub position_owed_since: Option<Moment>,
     #[serde(default)]
     pub accepted: BTreeSet<String>,
 }
@@ -91,14 +92,14 @@ impl Memory {
         let (mut owner, mut callers) = (self.owner.subscribe(), uplink.callers.0.subscribe());
         let mut receptions = gateway.histories.receptions.subscribe();
         let (mut carrier, mut accepted) = (uplink.positions.carrier.subscribe(), uplink.accepted.0.subscribe());
-        let mut is_position_owed = uplink.positions.is_owed.subscribe();
+        let mut position_owed_since = uplink.positions.owed_since.subscribe();
         let (mut asked, mut written, mut is_failing) = (self.asked.subscribe(), None, false);
         loop {
             tokio::select! {
                 _ = asked.changed() => {}
                 _ = receptions.changed() => {}
                 _ = carrier.changed() => {}
-                _ = is_position_owed.changed() => {}
+                _ = position_owed_since.changed() => {}
                 _ = accepted.changed() => {}
                 _ = owner.changed() => {}
                 _ = callers.changed() => {}
@@ -123,7 +124,7 @@ impl Memory {
                 addressees: addressees.borrow_and_update().clone(),
                 receptions: receptions.borrow_and_update().clone(),
                 carrier: carrier.borrow_and_update().clone(),
-                is_position_owed: *is_position_owed.borrow_and_update(),
+                position_owed_since: *position_owed_since.borrow_and_update(),
                 accepted: accepted.borrow_and_update().clone(),
                 // They change only with the errands.
                 marks: gateway.marks.borrow().clone(),

@@ -96,7 +96,7 @@ pub fn answer<'a>(text: &str, orders: &'a Book) -> Result<(&'a Command, Answer),
 pub fn mayday_end(Mayday { device, text, .. }: &Mayday, end: End, is_own: bool, has_another: bool) -> Option<String> {
     match end {
         End::OutOfView if is_own => Some(format!(
-            "This radio has LOST a mayday with its disk, and command may never have had it: {text}\n{}",
+            "This radio has LOST a mayday, and command may never have had it: {text}\n{}",
             if has_another { "Another is open." } else { "Unless this chat says that it is saved again, call again." }
         )),
         End::OutOfView => Some(format!(

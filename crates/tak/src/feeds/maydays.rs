@@ -124,9 +124,7 @@ async fn read(gateway: &Gateway, after: Option<String>) -> Result<String, CallEr
     if out.borrow().is_loaded {
         out.send_modify(take);
     }
-    let fates = listing
-        .fates(&gateway.node, before.iter().map(|open| (&open.mayday.id, &open.mayday.device, &open.boot)))
-        .await?;
+    let fates = listing.fates(&gateway.node, before.iter().map(|open| (&open.mayday.id, &open.boot))).await?;
     let owed = gateway.post.owed_to_any();
     out.send_modify(|board| {
         take(board);

@@ -46,7 +46,7 @@ impl Uplink {
         }
         Self {
             callers,
-            positions: positions::Positions::new(kept.carrier.take(), kept.is_position_owed),
+            positions: positions::Positions::new(kept.carrier.take(), kept.position_owed_since),
             errands: errands::Errands(Sender::new(errands)),
             calls: calls::Calls(Sender::new(calls)),
             reports: reports::Reports(Sender::new(take(&mut kept.reports))),

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use echelon_api::{ErrorCode, EventClass, NewEvent, Position, Request, Stale, UnitQuery};
+use echelon_api::{ErrorCode, EventClass, Feature, NewEvent, Position, Request, Stale, UnitQuery};
 use echelon_daemon::CallError;
 use tokio::sync::watch::Sender;
 use tokio::time::{Instant, sleep};
@@ -11,6 +11,7 @@ use tracing::{debug, warn};
 use super::Right;
 use crate::feeds::publish;
 use crate::handset::Notes;
+use crate::moment::Moment;
 use crate::node::{Node, ask, code};
 use crate::places::SILENCE_MAX;
 use crate::sight;
@@ -25,8 +26,8 @@ const STEP_DEGREES: f64 = 1e-5;
 #[derive(Clone, Copy)]
 pub enum Fix {
     New(Position),
-    /// Placed by hand, and reported before. It is saved only for the handset that speaks for the device, if it is owed or the
-    /// node has no position.
+    /// Placed by hand, and reported before. It is saved only for the handset that speaks for the device, if it is later than
+    /// the node's position, or there is none.
     Standing(Position),
     /// Measured, and reported before.
     Repeated,
@@ -51,6 +52,8 @@ struct Unsaved {
     position: Option<(Position, Instant, Notes)>,
     /// Whether the position is saved even if the last one was the same.
     is_new: bool,
+    /// Whether it is that of a handset whose call is open.
+    is_callers: bool,
     battery_pct: Option<f64>,
 }
 
@@ -59,9 +62,9 @@ pub struct Positions {
     /// A device is in one place, so one handset speaks for it. Once that has lost its fix, left or fallen silent, another takes
     /// over with a new fix.
     pub carrier: Sender<Option<String>>,
-    /// Whether the node has confirmed no position since the carrier took over or was placed by hand. Only then is a standing point
-    /// newer than the node's position.
-    pub is_owed: Sender<bool>,
+    /// When the carrier took over or was placed by hand, if the node has confirmed no position since. Only then can a standing
+    /// point be newer than the node's position.
+    pub owed_since: Sender<Option<Moment>>,
     /// The carrier's connection, and when it sent its last report, if that had a fix and was not a standing point.
     fixed: Sender<Option<(Notes, Instant)>>,
     unsaved: Sender<Unsaved>,
@@ -70,8 +73,8 @@ pub struct Positions {
 }
 
 impl Positions {
-    pub fn new(carrier: Option<String>, is_owed: bool) -> Self {
-        Self { carrier: Sender::new(carrier), is_owed: Sender::new(is_owed), ..Self::default() }
+    pub fn new(carrier: Option<String>, owed_since: Option<Moment>) -> Self {
+        Self { carrier: Sender::new(carrier), owed_since: Sender::new(owed_since), ..Self::default() }
     }
 
     pub fn report(
@@ -92,11 +95,12 @@ impl Positions {
             return Err(Refusal::Outdated);
         }
         if matches!(fix, Some(Fix::New(_))) {
-            publish(&self.is_owed, is_by_hand);
+            publish(&self.owed_since, is_by_hand.then(Moment::now));
         }
         self.unsaved.send_modify(|unsaved| {
             if let Some(Fix::New(at) | Fix::Standing(at)) = fix {
                 unsaved.position = Some((at, Instant::now(), notes.clone()));
+                unsaved.is_callers = right == Right::Sole;
                 unsaved.is_new |= matches!(fix, Some(Fix::New(_)));
             }
             unsaved.battery_pct = battery_pct;
@@ -122,7 +126,7 @@ impl Positions {
 
     fn set_carrier(&self, uid: &str, notes: &Notes, has_fix: bool) {
         if !self.is_carrier(uid) {
-            publish(&self.is_owed, true);
+            publish(&self.owed_since, Some(Moment::now()));
         }
         publish(&self.carrier, Some(uid.to_owned()));
         self.fixed.send_replace(has_fix.then(|| (notes.clone(), Instant::now())));
@@ -138,39 +142,48 @@ impl Positions {
     }
 
     /// Whether the node has had the point, or has a position that may be later. One that does not answer is taken to be as it was.
-    async fn is_saved(&self, node: &Node, point: Position) -> bool {
+    /// `last_sent` is the gateway's own, and so earlier whatever its age.
+    async fn is_saved(&self, node: &Node, point: Position, last_sent: Option<Position>, is_callers: bool) -> bool {
         let saved_in = self.saved.borrow().clone().filter(|(at, _)| *at == point).map(|(_, boot)| boot);
-        let is_owed = *self.is_owed.borrow();
+        let owed_since = *self.owed_since.borrow();
+        let stands = |held: &Feature, owed_for: Duration| {
+            let [lon, lat] = held.geometry.coordinates;
+            let is_at = |at: Position| (lat - at.lat).abs().max((lon - at.lon).abs()) < STEP_DEGREES;
+            let is_later = held.properties.age_ms.is_some_and(|age| Duration::from_millis(age) < owed_for);
+            is_at(point) || (is_later && !last_sent.is_some_and(is_at))
+        };
         let inquiry = async {
             let boot = sight::boot(node).await?;
             if saved_in.as_ref() != Some(&boot) {
+                let owed_for = owed_since.map(Moment::least_age);
                 let query = UnitQuery { unit: Some(node.owner().name), stale: Some(Stale::Ok) };
-                let mut held = ask!(node, Request::Positions(query) => Positions)?.features.into_iter();
-                let is_it = |[lon, lat]: [f64; 2]| (lat - point.lat).abs().max((lon - point.lon).abs()) < STEP_DEGREES;
-                if !held.any(|feature| !is_owed || is_it(feature.geometry.coordinates)) {
-                    return Ok(false);
+                let held = ask!(node, Request::Positions(query) => Positions)?;
+                if !held.features.iter().any(|held| owed_for.is_none_or(|owed_for| stands(held, owed_for))) {
+                    // A node that has lost its disk may yet get a later position back.
+                    return Ok(held.stale && owed_since.is_none() && !is_callers);
                 }
                 self.saved.send_replace(Some((point, boot)));
             }
             Ok::<_, CallError>(true)
         };
-        inquiry.await.unwrap_or(!is_owed)
+        inquiry.await.unwrap_or(owed_since.is_none())
     }
 
     /// The node has a point that `giver` gave as the carrier.
     fn settle(&self, giver: &Option<String>) {
         if *self.carrier.borrow() == *giver && !self.unsaved.borrow().is_new {
-            publish(&self.is_owed, false);
+            publish(&self.owed_since, None);
         }
     }
 
     pub async fn carry(&self, node: &Node) {
-        let (mut changes, mut takes_battery) = (self.unsaved.subscribe(), true);
+        let (mut changes, mut takes_battery, mut last_sent) = (self.unsaved.subscribe(), true, None);
         while changes.wait_for(|unsaved| unsaved.position.is_some() || unsaved.battery_pct.is_some()).await.is_ok() {
-            let Unsaved { mut position, is_new, battery_pct } = self.unsaved.send_replace(Unsaved::default());
+            let Unsaved { mut position, is_new, is_callers, battery_pct } =
+                self.unsaved.send_replace(Unsaved::default());
             let giver = self.carrier.borrow().clone();
             if let Some((at, _, notes)) = position.as_ref().filter(|_| !is_new)
-                && self.is_saved(node, *at).await
+                && self.is_saved(node, *at, last_sent, is_callers).await
             {
                 self.settle(&giver);
                 notes.position(Ok(()));
@@ -188,6 +201,7 @@ impl Positions {
                 let event = NewEvent { class: EventClass::Telemetry, position: at, readings, kind: None, text: None };
                 node.call(Request::Emit { event, key: None })
             };
+            last_sent = at.or(last_sent);
             let mut saved = save(battery_pct).await;
             if let (Err(error), Some(_), Some(_)) = (&saved, battery_pct, at)
                 && code(error) == Some(ErrorCode::BadRequest)
