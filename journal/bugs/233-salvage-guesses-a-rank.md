@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # 233: A salvage guessed the order of a radio's starts, so an old position won everywhere
 
@@ -16,15 +16,16 @@ A track that was made again from critical events alone had rank 0. One with tele
 Ranks only rise, so a lost one is now the least that it must have been (`disk/rebuilding.rs`). The disk records which starts ran on it, and in what order. The last of those ranks above all, any other above
 those that ran before it, and a refilled one is left at 0 until a neighbour gives its rank.
 
-A salvage without room dropped every track, with the same result, which a second tester found. A device now keeps its tracks and starts in that too, though not in the last resort.
+A salvage without room dropped every track, with the same result, which a second tester found. A device now keeps its tracks and starts in that too. In the last resort it keeps the record of its starts, which is enough to rank them.
 
 A salvage drops that record, so after a second one only the starts since the first are placed so. The others have their rank from a neighbour, if they ever reached one.
 
-## What is left
-The last resort keeps no tracks or starts. So the order of starts that no neighbour has heard of is lost, and an older position can win. That is from reading. No fix has been tried for it, and it has no test.
+## What failed
+Adding that record to the rows of which any copy will do passed the test, and was dropped on reading. A salvage deletes it, so a second could revive an old one.
 
 ## Cost
-None.
+The last resort needs room for one more small row for each start.
 
 ## Test
 `a_start_whose_track_is_lost_keeps_its_place_among_the_others`, in `crates/sim/tests/salvage.rs`, and `a_device_s_salvage_without_room_keeps_the_order_of_its_starts` in the store's.
+`a_salvage_s_last_resort_keeps_the_order_of_starts_that_no_one_has_heard_of` ended at the first start's position when the record of the starts was left out.

@@ -17,6 +17,7 @@ A relay takes the likeliest order: that of its own starts, and within one start 
 So the guess replaces any copy that is older by more than that event, and gives way to a true copy of all the events. The critical event itself travels regardless.
 
 A last range that spans a critical event bears the time of the event before it, and is taken to be the later. The first fix went by that time, and ended at the mayday's place in one run on real processes, probably for this reason.
+The range is put after only the first such event. Putting it after all of them let it beat a second mayday by 13 to 42 km, as a model testing from outside found.
 
 A history with a gap is treated in the same way, if a position came after the gap.
 
@@ -25,7 +26,13 @@ Where the guess is the only copy, summaries count one event too few. By reading,
 
 ## Test
 `a_track_that_is_made_again_from_the_only_copy_has_the_last_position`, `a_last_range_is_later_than_the_mayday_that_it_spans` and `a_guess_at_the_order_of_events_gives_way_to_a_true_copy`, in `crates/sim/tests/salvage.rs`.
+`a_range_that_spans_one_mayday_is_not_taken_to_span_the_next` failed with the first fix. `open_an_emptied_radio_keeps_the_last_position_of_a_track_that_its_crew_made_again` is expected to fail.
 
 ## What is left
-A model tested this fix from outside, on real processes. After a crew's salvage, a range that spans one mayday beat a second mayday, and the position was 13 to 42 km off. A radio that
-then came back on an empty disk moved its position back to the call. `c31b381` is right in both cases. By reading, `is_spanning` puts the range after every critical event. No fix has been tried, and there is no test.
+A radio that comes back on an empty disk counts the uncounted event, and so moves that start's position back to the call until it next reports. A model testing from outside found it, and `c31b381` is right.
+The guess is byte for byte the track of a mayday that travelled ahead of its track, and there the call's position must win.
+
+Three cures were ruled out on paper. Leaving a telemetry event uncounted would keep it from the ancestors. Rounding the guess onto the grid would not always give way to a true copy. Going by the times fails after a restart, which loses the call's.
+A mark in the track would do, and changes the wire and the records.
+
+A range that spans two critical events looks the same as one that is followed by the second. We take the position that the caller gave last.

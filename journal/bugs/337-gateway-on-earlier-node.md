@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # 337: The gateway never cancels an alert on a node of the release before
 
@@ -12,18 +12,17 @@ On a node of `5f514d1`, a mayday that a unit had cleared kept sounding on the ha
 That node refuses `GET /v1/maydays?id=`, and the gateway passed over the refusal.
 
 ## Fix
-On such a node the gateway goes by other proofs: the node lists the clearing or its notice, or the mayday has left a whole list within one start of its own radio or of `ic`.
+On such a node the gateway goes by other proofs: the node lists the clearing or its notice, or the mayday has left a whole list within one start of `ic`, or within the start that raised it.
 With none of those, the handset is told that the mayday is no longer followed, and the gateway's own call is raised again.
 
 ## What failed
 Taking every mayday that leaves the list for cleared would bring back 308 and 321.
 
+The first fix knew its own radio by the call sign. A model that tested it from outside was told "mayday is cleared" through a replacement radio, while the old radio's was open.
+
 ## Cost
-On such a node, another device's alert stops with a chat but no cancel, unless the node is `ic` or holds the notice.
+On such a node, another device's alert stops with a chat but no cancel, unless the node is `ic` or holds the notice. A mayday of its own from an earlier start is then called lost, and raised again.
 
 ## Test
 `EarlierReleaseTest` in `interop/test_tak_swaps.py`, with a real node behind a front that refuses `id`.
-
-## What is left
-A model that tested this from outside was told "mayday is cleared" through a replacement radio on a `5f514d1` node, though it was open. `fate_by_signs` compares call signs, and not
-radios. No fix has been tried, and it has no test.
+`test_a_replaced_radio_s_mayday_that_leaves_the_list_is_not_called_cleared` was told "cleared" with the first fix.

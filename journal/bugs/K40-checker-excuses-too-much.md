@@ -25,7 +25,10 @@ Three more excuses were reported: a radio's code for a target or an origin, `unh
 check.
 
 The fix of [225](225-stalled-radio-hides-evacuation.md) added an excuse: an inbox entry that was first read on a full disk may vanish at a restart. Two second readers found it too wide. It also covers an entry
-that was saved just before the disk filled, and one that a roll call has confirmed, so the checker would pass a receipt for an unsaved entry. That is not mended.
+that was saved just before the disk filled, and one that a roll call has confirmed, so the checker would pass a receipt for an unsaved entry.
+
+A history does not say when an entry was saved, but a receipt does. So a name in a roll call is now false if the device's disk was full from before the entry can have come until that read.
+It is also false if a restart lost the entry, however late the disk filled. An entry that came as the disk filled, and that no roll call named, may still vanish.
 
 ## What failed
 No fix was tried for the second.
@@ -36,3 +39,4 @@ None in the node.
 ## Test
 In the checker's `verdicts`, `an_order_that_never_arrives_is_wrong_though_it_has_expired` was an expected failure before.
 `open_a_mover_is_owed_an_order_through_the_crew_that_it_still_hears` still is.
+In `roll_calls`, `a_receipt_from_a_disk_that_had_no_room_for_the_entry_is_false` and `an_entry_that_was_confirmed_may_not_be_lost_although_the_disk_filled_as_it_came` cover the full disk.

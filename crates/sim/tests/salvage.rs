@@ -205,6 +205,47 @@ fn a_last_range_is_later_than_the_mayday_that_it_spans() {
 }
 
 #[test]
+fn a_range_that_spans_one_mayday_is_not_taken_to_span_the_next() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    let mayday = |latitude| NewEvent::mayday("trapped".to_owned(), fix(latitude).position);
+    cluster.at(DEVICE).emit(fix(39.0));
+    cluster.run_for(MINUTE);
+    cluster.cut(DEVICE);
+    cluster.at(DEVICE).emit(mayday(39.1));
+    for _ in 0..100 {
+        cluster.run_for(SECOND);
+        cluster.at(DEVICE).emit(fix(39.2));
+    }
+    cluster.heal();
+    cluster.cut(CREW);
+    cluster.run_for(MINUTE);
+    cluster.at(DEVICE).emit(mayday(39.3));
+    cluster.run_for(20 * SECOND);
+    cluster.kill(DEVICE);
+    let mut crew = without_tracks(&mut cluster, CREW, &[]);
+    assert_eq!([crew.latitude(DEVICE), cluster.at("ic").latitude(DEVICE)], [Some(39.3); 2]);
+}
+
+#[test]
+#[should_panic(expected = "bug 241")]
+fn open_an_emptied_radio_keeps_the_last_position_of_a_track_that_its_crew_made_again() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    cluster.cut(CREW);
+    cluster.at(DEVICE).emit(NewEvent::mayday("trapped".to_owned(), fix(39.1).position));
+    cluster.run_for(MINUTE);
+    cluster.restart(CREW, StartDisk::Kept);
+    cluster.run_for(MINUTE);
+    cluster.at(DEVICE).emit(fix(39.3));
+    cluster.run_for(MINUTE);
+    cluster.kill(DEVICE);
+    let mut crew = without_tracks(&mut cluster, CREW, &[]);
+    assert_eq!(cluster.at("ic").latitude(DEVICE), Some(39.3));
+    cluster.start(DEVICE, StartDisk::Empty);
+    crew.run_for(&mut cluster, 3 * MINUTE);
+    assert_eq!(cluster.at("ic").latitude(DEVICE), Some(39.3), "bug 241");
+}
+
+#[test]
 fn a_guess_at_the_order_of_events_gives_way_to_a_true_copy() {
     for classes in [[EventClass::Critical, EventClass::Telemetry], [EventClass::Telemetry, EventClass::Critical]] {
         let mut cluster = Cluster::ready("1x1x1x1", 1);
@@ -297,6 +338,30 @@ fn a_start_whose_track_is_lost_keeps_its_place_among_the_others() {
         device.run_for(&mut cluster, 2 * MINUTE);
         let seen = [device.latitude(DEVICE), cluster.at("ic").latitude(DEVICE)];
         assert_eq!(seen, [Some(39.3); 2], "{disk:?}, {lost}, {restarts}");
+    }
+}
+
+#[test]
+fn a_salvage_s_last_resort_keeps_the_order_of_starts_that_no_one_has_heard_of() {
+    for seed in 1..=8 {
+        let mut cluster = Cluster::ready("1x1x1x1", seed);
+        cluster.cut(DEVICE);
+        for latitude in [39.1, 39.4, 39.2, 39.3] {
+            cluster.at(DEVICE).emit(NewEvent::mayday("trapped".to_owned(), fix(latitude).position));
+            cluster.restart(DEVICE, StartDisk::Kept);
+            cluster.run_for(10 * SECOND);
+        }
+        cluster.kill(DEVICE);
+        cluster.heal();
+        let mut image = cluster.disk(DEVICE);
+        image.retain(|key, value| {
+            let row = Write::Put { key: key.clone(), value: value.clone() };
+            row.is_last_resort() || row.is_own_start()
+        });
+        let image = mended(&cluster, DEVICE, image);
+        let id = cluster.id(DEVICE);
+        Guest::start(&cluster, DEVICE, id, image, 0).unwrap().run_for(&mut cluster, 2 * MINUTE);
+        assert_eq!(cluster.at("ic").latitude(DEVICE), Some(39.3), "seed {seed}");
     }
 }
 

@@ -144,4 +144,5 @@ fn a_device_s_salvage_without_room_keeps_the_order_of_its_starts() {
     // A track, a start and a chunk of history.
     open(data.path()).0.commit(&[b"T", b"B", b"h"].map(|key| Write::Put { key: key.into(), value: vec![1] })).unwrap();
     assert_eq!(Vec::from_iter(salvaged(data.path(), Keep::Vital).into_iter().map(|(key, _)| key)), [b"B", b"T"]);
+    assert_eq!(Vec::from_iter(salvaged(data.path(), Keep::LastResort).into_iter().map(|(key, _)| key)), [b"B"]);
 }

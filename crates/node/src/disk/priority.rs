@@ -37,9 +37,14 @@ impl Write {
                 .is_some_and(|reply| matches!(reply, Reply::Emitted(_) | Reply::Cleared(_)) && !is_of_telemetry(&reply))
     }
 
-    /// Whether it is the tally of one start of a device, or the record of one start of this node.
-    pub fn is_of_a_start(&self) -> bool {
-        self.puts_in([Table::Tracks, Table::Starts]) == Some(true)
+    /// Whether it is the tally of one start of a device.
+    pub fn is_track(&self) -> bool {
+        self.puts_in([Table::Tracks]) == Some(true)
+    }
+
+    /// Whether it is the record of one start of this node. Those are small, and put its starts in order.
+    pub fn is_own_start(&self) -> bool {
+        self.puts_in([Table::Starts]) == Some(true)
     }
 
     /// What it keeps for an idempotency key.

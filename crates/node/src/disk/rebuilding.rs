@@ -77,9 +77,14 @@ impl Later<'_> {
         }
         let starts = BTreeSet::from_iter(events().map(|&(by, _)| by));
         let starts = BTreeMap::from_iter(starts.into_iter().map(|by| (by, events_left(disk, by))));
-        let spanning = self.last_if_spanning().map(|range| range.last);
+        // Nothing shows that it spans more than one.
+        let spanning = self.last_if_spanning().and_then(|range| {
+            let (_, spanned) = self.criticals.iter().find(|(_, critical)| critical.sample.at >= range.sample.at)?;
+            Some((range.last, spanned.last))
+        });
         let (likeliest, is_whole) = replay(&|(by, telemetry), (critical_by, critical)| {
-            let is_spanning = spanning == Some(telemetry.last);
+            let is_spanning =
+                spanning.is_some_and(|(range, spanned)| range == telemetry.last && critical.last <= spanned);
             (starts[critical_by], false, critical.sample.at) < (starts[by], is_spanning, telemetry.sample.at)
         });
         // With its last critical event uncounted, it beats every older copy and gives way to a true one.

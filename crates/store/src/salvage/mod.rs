@@ -21,7 +21,7 @@ pub enum Keep {
     Everything,
     /// All but telemetry, and the other rows that are not [`Write::is_vital`]. A device keeps its starts too.
     Vital,
-    /// Only the rows that are [`Write::is_last_resort`].
+    /// Only the rows that are [`Write::is_last_resort`], and the order of a device's starts.
     LastResort,
 }
 
@@ -46,8 +46,10 @@ impl Salvage {
         let mut batch = Vec::new();
         pages.each_row(|row, is_current| {
             // A device's starts are few, and no one else may have the order of the last.
-            let is_vital = || row.is_vital() || (matches!(load, Load::Device) && row.is_of_a_start());
-            let is_wanted = keep == Keep::Everything || (keep == Keep::Vital && is_vital());
+            let is_device = matches!(load, Load::Device);
+            let is_vital = || row.is_vital() || (is_device && row.is_track());
+            let is_wanted =
+                keep == Keep::Everything || (keep == Keep::Vital && is_vital()) || (is_device && row.is_own_start());
             if row.is_last_resort() || (is_current && is_wanted) {
                 batch.push(row);
             }
