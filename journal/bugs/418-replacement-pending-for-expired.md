@@ -14,7 +14,7 @@ A roll call takes today's members for targets, and drops a replaced radio's rece
 ## Fix
 `ic` marks a radio that it enrols as a latecomer to each expired order, as in bug 413. Such a radio is awaited only if its call sign had missed the order. Otherwise the old radio's receipt and answer stand, as in bug 419.
 
-An enrolment that an earlier release made has no such mark. That is part of what is left of [bug 413](413-expired-order-gains-pending.md).
+An enrolment that an earlier release made has no such mark, and was still pending after an upgrade from `5f514d1` on real processes. That is part of what is left of [bug 413](413-expired-order-gains-pending.md).
 
 ## What failed
 Excusing every heir of a radio that had confirmed was rejected on paper. One that was enrolled while the order stood, and never got it, would vanish at the expiry.

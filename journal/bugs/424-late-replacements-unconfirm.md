@@ -23,3 +23,4 @@ No traffic or format changes.
 
 ## Test
 `last_word_roll_calls::no_replacement_after_an_expiry_undoes_a_confirmation` failed before the fix.
+On real processes the call sign was pending without the fix and applied with it, in one run each.

@@ -38,3 +38,4 @@ Each open mayday crosses each such link once in a session, or once each way, whi
 No test times the starts.
 
 `with_no_strike_team_and_no_ring_another_crew_gets_the_clearings_that_it_missed_in_a_restart` was one too. It now also has a long outage, and a restart of the caller.
+On real processes, in one run each, the radio listed none 24 s after the restart. Without the fix it still had 22 after 70 s.

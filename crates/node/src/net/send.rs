@@ -21,6 +21,7 @@ const HURRIED_HELLOS: u32 = 64;
 /// Readings gather for this long, as a frame's overhead is five times a reading.
 const DEVICE_READINGS_PERIOD: Time = 700 * MILLISECOND;
 const UNIT_READINGS_PERIOD: Time = 300 * MILLISECOND;
+use crate::wire::Item;
 
 impl Framing<'_> {
     pub(crate) fn transmit(&mut self, Transmit { peer, heard_at, bytes }: Transmit) {
@@ -116,12 +117,18 @@ impl Framing<'_> {
     /// Sends a frame if one is due, and returns when to look again.
     fn send_frame(&mut self, id: NodeId) -> Option<Time> {
         let (now, is_device) = (self.now, self.is_device);
+        // A link that is only watched takes no maydays, so it gets no news of presence that could overtake them.
+        let tells_watched = self.peers.get(&id)?.is_watched
+            && !self
+                .peers
+                .live_upstreams()
+                .any(|(up, _)| up != id && self.peers.holds_back_from(up, self.replica, self.me, now));
         let peer = self.peers.get_mut(&id)?;
         let (leads_up, is_dialled) = (!peer.is_attached(), peer.is_dialled);
         let role = Role {
             is_upstream: peer.is_upstream,
             is_in_tree: peer.is_upstream || peer.is_attached() || (peer.advert().is_none() && !peer.is_dialled),
-            tells_presence: !is_device && (peer.is_upstream || peer.is_attached() || peer.is_watched),
+            tells_presence: !is_device && (peer.is_upstream || peer.is_attached() || tells_watched),
             is_alive: peer.is_alive,
             vigilance: peer.vigilance(now - self.endpoint.session(id)?.heard_at()),
             // Three are back to back on a short link. A device's battery counts for more, and its frames are short.
@@ -137,11 +144,14 @@ impl Framing<'_> {
             Err(later) => return later,
         };
 
+        let mark = self.peers.holds_back_from(id, self.replica, self.me, now).then_some(Item::HeldBack);
+        let mark = mark.map(|item| postcard::to_stdvec(&item).expect("an item serialises")).unwrap_or_default();
+        let exchange = self.peers.exchange_mut(id)?;
         let audience = if leads_up { Audience::Above } else { Audience::Below };
         let report =
             turn.has_presence.then(|| self.presence.report(self.replica, now, exchange, audience, turn.is_lossy));
         let (replica, recent, saver) = (self.replica, self.replicator.recent(), self.saver);
-        let room_bytes = usize::from(self.incident.settings.radio.mtu) - session.overhead_bytes();
+        let room_bytes = usize::from(self.incident.settings.radio.mtu) - session.overhead_bytes() - mark.len();
         let records = Records {
             replica,
             recent,
@@ -160,12 +170,13 @@ impl Framing<'_> {
             Carries::Probe => composer.probe(role.is_alive),
             Carries::Records(lead) => composer.fill(lead, turn.repeats_criticals, turn.is_lossy),
         }
-        let (payload, ask, token) = composer.finish(turn.is_bulk);
+        let (mut payload, ask, token) = composer.finish(turn.is_bulk);
         self.counters.items_too_long += u64::from(exchange.outbox.take_too_long());
         if payload.is_empty() && !turn.goes_empty {
             // What was due turned out to be no longer worth sending.
             return Some(now + MILLISECOND);
         }
+        payload.splice(..0, mark);
         let ask = if turn.is_probe { Ask::Now } else { ask };
         let carried = |class: Class| token.iter().any(|sent| sent.class() == Some(class));
         exchange.scheduler.sent(now, ask, Class::ALL.map(carried));

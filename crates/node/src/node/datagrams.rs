@@ -65,6 +65,8 @@ impl Node {
     fn receive_frame(&mut self, id: NodeId, Frame { number, built_at, sharp, payload }: Frame) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         peer.wake();
+        let holds_back = matches!(postcard::from_bytes(payload.get(..1).unwrap_or_default()), Ok(Item::HeldBack));
+        self.changes.extend(self.peers.note_held_back(id, number, holds_back).then_some(Change::Presence));
         self.framer().settle_frames(id);
         self.router().review_liveness(id);
         self.receive_items(Items::new(

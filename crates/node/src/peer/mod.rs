@@ -4,6 +4,7 @@
 //! parts above it.
 
 mod backlog;
+mod held_back;
 mod key;
 mod outbox;
 mod pieces;
@@ -81,6 +82,8 @@ pub struct Exchange {
     /// What the last frame carried, until its fate is known.
     pub last_sent: Weak<Vec<Sent>>,
     pub messages_seen: IdSet,
+    /// The highest number of a frame that has come.
+    pub latest_frame: u64,
     /// On a spare link, when to stop sending the commands that were offered to it.
     pub spare_until: Option<Time>,
     /// The commands that were queued only because the peer stands by for their targets, each with until when.
@@ -209,25 +212,29 @@ impl Peer {
 }
 
 #[derive(Default)]
-pub struct Peers(BTreeMap<NodeId, Peer>);
+pub struct Peers {
+    all: BTreeMap<NodeId, Peer>,
+    /// Those whose latest frame said that old maydays are still to come.
+    holding_back: IdSet,
+}
 
 impl Peers {
     /// `None` unless there is a session with it.
     pub fn exchange_mut(&mut self, id: NodeId) -> Option<&mut Exchange> {
-        self.0.get_mut(&id)?.exchange.as_deref_mut()
+        self.all.get_mut(&id)?.exchange.as_deref_mut()
     }
 
     pub fn exchanges_mut(&mut self) -> impl Iterator<Item = &mut Exchange> {
-        self.0.values_mut().filter_map(|peer| peer.exchange.as_deref_mut())
+        self.all.values_mut().filter_map(|peer| peer.exchange.as_deref_mut())
     }
 
     /// Whether any neighbour has yet to acknowledge this record.
     pub fn is_pending(&self, key: Key) -> bool {
-        self.0.values().filter_map(|peer| peer.exchange.as_deref()).any(|exchange| exchange.is_pending(key))
+        self.all.values().filter_map(|peer| peer.exchange.as_deref()).any(|exchange| exchange.is_pending(key))
     }
 
     pub fn live_upstreams(&self) -> impl Iterator<Item = (NodeId, &Peer)> {
-        self.0.iter().filter(|(_, peer)| peer.is_upstream && peer.is_alive).map(|(&id, peer)| (id, peer))
+        self.all.iter().filter(|(_, peer)| peer.is_upstream && peer.is_alive).map(|(&id, peer)| (id, peer))
     }
 
     pub fn is_level_with_upstream(&self) -> bool {
@@ -236,7 +243,7 @@ impl Peers {
 
     /// When a link next has something to do.
     pub fn due(&self) -> Option<Time> {
-        self.0.values().map(|peer| peer.wake_at).min()
+        self.all.values().map(|peer| peer.wake_at).min()
     }
 }
 
@@ -244,13 +251,13 @@ impl Deref for Peers {
     type Target = BTreeMap<NodeId, Peer>;
 
     fn deref(&self) -> &Self::Target {
-        &self.0
+        &self.all
     }
 }
 
 impl DerefMut for Peers {
     fn deref_mut(&mut self) -> &mut Self::Target {
-        &mut self.0
+        &mut self.all
     }
 }
 

@@ -114,6 +114,8 @@ impl Replicating<'_> {
                     self.counters.signatures_refused += 1;
                 }
             }
+            // It has been noted with its frame.
+            Item::HeldBack => {}
             // These are for other parts, or should have been expanded.
             Item::Advert { .. } | Item::Presence(_) | Item::Readings(_) | Item::NextCard(_) | Item::NextItem(_) => {
                 return Err(Malformed);

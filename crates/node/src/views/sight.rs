@@ -64,13 +64,15 @@ impl View<'_> {
             absent.insert_all(&self.replica.members(unit).minus(self.presence.vouched()));
         }
         let out_of_reach = lost.into_iter().map(|unit| self.name(unit)).collect();
-        Partial {
-            whole_on: None,
-            out_of_reach,
-            behind: self.behind(&self.incident.tree.units_in(scope)),
-            absent: absent.len(),
+        let mut behind = self.behind(&self.incident.tree.units_in(scope));
+        for (id, peer) in self.peers.holding_back(&self.incident.tree) {
+            let (tree, unit) = (&self.incident.tree, self.replica.unit_of(id));
+            let has_scope = peer.exchange.as_ref().is_some_and(|with| with.interest.touches(tree, scope));
+            if (peer.is_upstream || has_scope || tree.contains(scope, unit)) && !behind.contains(&self.name(unit)) {
+                behind.push(self.name(unit));
+            }
         }
-        .if_any()
+        Partial { whole_on: None, out_of_reach, behind, absent: absent.len() }.if_any()
     }
 
     /// A node that does not hold a roll call counts its own devices, which is everyone only if the order is for one of them.

@@ -351,6 +351,8 @@ pub enum Item {
         device: NodeId,
         said: Said,
     },
+    /// First in every frame, for as long as maydays that an outage held back are still to come this way.
+    HeldBack,
 }
 
 /// On disk and under its signature, a command's text is plain.

@@ -75,7 +75,7 @@ impl Item {
             Self::Card { device, card, .. } => {
                 tree.is_device(*device) && card.fits(tree) && card.capabilities.value.fits(catalogue.capabilities.len())
             }
-            Self::NextCard(_) | Self::NextItem(_) => true,
+            Self::NextCard(_) | Self::NextItem(_) | Self::HeldBack => true,
             Self::Presence(report) => report.sets().all(are_devices),
             Self::Watermark { units, .. } => are_units(units),
             Self::Summary { unit, totals, .. } => {
@@ -103,7 +103,7 @@ impl Item {
                     && (from_unit || *signed != Signed::Nothing)
             }
             _ if from_unit => true,
-            Self::Sweep { .. } | Self::Amendment(_) => true,
+            Self::Sweep { .. } | Self::Amendment(_) | Self::HeldBack => true,
             // Of its team-mates' maydays it is believed only in what a unit signed.
             Self::Mayday { .. } | Self::Clearing { .. } => true,
             Self::MaydayAges { first, ages, .. } => ages.is_empty() || first.device() == sender,

@@ -310,16 +310,35 @@ fn a_device_still_says_who_cleared_its_mayday_after_a_restart() {
 }
 
 #[test]
-#[should_panic(expected = "bug 513")]
-fn open_no_list_passes_for_whole_while_one_returning_device_s_maydays_cross() {
-    let mut cluster = Cluster::ready("1x1x1x1", 1);
-    cluster.cut(DEVICE);
-    for n in 0..30 {
-        let text: String = (0..60).map(|part| format!("{:016x}", fingerprint(&(n, part)))).collect();
-        cluster.at(DEVICE).emit(critical("mayday", &text));
+fn no_list_passes_for_whole_while_one_returning_device_s_maydays_cross() {
+    for (count, restarts) in [(1, false), (30, false), (1, true), (30, true)] {
+        for seed in 1..=10 {
+            let mut cluster = Cluster::ready("1x1x2x1", seed);
+            cluster.cut(DEVICE);
+            for n in 0..count {
+                let text: String = (0..60).map(|part| format!("{:016x}", fingerprint(&(n, part)))).collect();
+                cluster.at(DEVICE).emit(critical("mayday", &text));
+            }
+            if restarts {
+                cluster.restart(DEVICE, StartDisk::Kept);
+            }
+            cluster.run_for(90 * SECOND);
+            cluster.heal();
+            let mut doubting = vec!["ic", STRIKE, CREW, "d1-s1-c2-u1"];
+            let end = cluster.now() + 2 * MINUTE;
+            while !doubting.is_empty() {
+                assert!(cluster.now() < end, "{doubting:?} still doubt");
+                cluster.run_for(SECOND / 10);
+                doubting.retain(|node| {
+                    let list = list(&mut cluster, node);
+                    assert!(
+                        list.partial.is_some() || list.total == count,
+                        "{node} has {} of {count}, seed {seed}",
+                        list.total
+                    );
+                    list.partial.is_some()
+                });
+            }
+        }
     }
-    cluster.run_for(90 * SECOND);
-    cluster.heal();
-    cluster.expect("ic sees all", |cluster| list(cluster, "ic").partial.is_none());
-    assert_eq!(list(&mut cluster, "ic").total, 30, "bug 513");
 }

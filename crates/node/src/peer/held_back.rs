@@ -1,0 +1,65 @@
+//! Whether maydays that an outage held back are still crossing.
+//!
+//! A device is present again with its first frame, and news of that can overtake its maydays on any link. So every frame says
+//! whether the sender, or a neighbour beyond it, has such maydays still to deliver. No list passes for whole until they are in.
+
+use echelon_crdt::Time;
+use echelon_incident::{NodeId, Topology};
+
+use super::{Class, DEAD_AFTER, Exchange, Key, Peer, Peers};
+use crate::replica::Replica;
+
+/// A longer backlog is not looked through for each frame.
+const LOOKED_AT_MAX: usize = 32;
+
+impl Exchange {
+    fn owes_old_mayday(&self, replica: &Replica, now: Time) -> bool {
+        let is_old = |key: Key| {
+            let call = key.event().and_then(|id| replica.maydays.open().get(&id));
+            call.is_some_and(|call| call.at.is_none_or(|at| now - at > DEAD_AFTER))
+        };
+        self.outbox.owed(Class::Maydays).enumerate().any(|(place, key)| place == LOOKED_AT_MAX || is_old(key))
+    }
+}
+
+impl Peers {
+    /// For each frame. Returns whether it is news.
+    pub fn note_held_back(&mut self, id: NodeId, frame: u64, holds_back: bool) -> bool {
+        let Some(exchange) = self.exchange_mut(id).filter(|with| frame >= with.latest_frame) else { return false };
+        exchange.latest_frame = frame;
+        let is_news = self.holding_back.contains(id.0) != holds_back;
+        match holds_back {
+            _ if !is_news => {}
+            true => _ = self.holding_back.insert(id.0),
+            false => self.holding_back.remove(id.0),
+        }
+        is_news
+    }
+
+    /// The neighbours from which such maydays are to come. A crew may have found a device present that has turned to another.
+    pub fn holding_back<'a>(&'a self, tree: &'a Topology) -> impl Iterator<Item = (NodeId, &'a Peer)> {
+        let all = self.holding_back.iter().filter_map(|id| Some((NodeId(id), self.get(&NodeId(id))?)));
+        all.filter(|&(id, peer)| peer.is_alive && (peer.is_upstream || peer.is_attached() || tree.is_device(id)))
+    }
+
+    /// Whether our next frame to a neighbour must say so.
+    pub fn holds_back_from(&self, id: NodeId, replica: &Replica, me: NodeId, now: Time) -> bool {
+        let Some((peer, exchange)) = self.get(&id).and_then(|peer| Some((peer, peer.exchange.as_ref()?))) else {
+            return false;
+        };
+        // Only a comparison tells a device which of its maydays a crew lacks. Its own crew counts it as present in any case.
+        if replica.is_of_device() {
+            let has_all = |with: &Exchange| with.resync.is_level && !with.owes_old_mayday(replica, now);
+            let must_have_all = peer.is_upstream || id == replica.crew_of(me);
+            let mut upstreams = self.live_upstreams().filter(|&(up, _)| up == id || !must_have_all);
+            return replica.maydays.open_of(me).next().is_some()
+                && !upstreams.any(|(_, peer)| peer.exchange.as_deref().is_some_and(has_all));
+        }
+        let passes_on = |(from, other): (NodeId, &Peer)| match peer.is_upstream {
+            _ if from == id => false,
+            true => !other.is_upstream,
+            false => peer.is_attached() && exchange.interest.holds_commands_of(replica.tree(), replica.unit_of(from)),
+        };
+        exchange.owes_old_mayday(replica, now) || self.holding_back(replica.tree()).any(passes_on)
+    }
+}
