@@ -16,27 +16,31 @@ A link's first entry for a track can't tell which events the peer has, so it car
 
 ## Fix
 
-Each node below `ic` keeps, in memory, the readings of a track that nothing later has equalled, with their numbers (`telemetry/peaks.rs`). The first entry lists them, and the receiver takes the
+Each node below `ic` keeps the readings of a track that nothing later has equalled, with their numbers (`telemetry/peaks.rs`). The first entry lists them, and the receiver takes the
 first that is past its own count. Only that goes on to the next link.
+
+The peaks are saved at the end of their track's row, and a start takes back those of each device's last track. Memory has those of two tracks for each device, as a start's last events may cross after the next has reported.
 
 A range can still look worse than it was, though never milder:
 
-- for events from before the sender's own restart, as the peaks are not saved;
-- past eight peaks of one reading, where the two nearest in value become one.
+- past eight peaks of one reading, where the two nearest in value become one;
+- once the peaks have been dropped, which is after an hour with no news of the track, or when later starts of its device displace them.
 
 ## What failed
 
 - Leaving out a worst that is no new record would hide a second gust, which is the unsafe mistake.
 - On a crowded link we reckoned 20 B more for each device. For 2,000 that is over 20 s of the uplink, while the picture has 60 s to return. So it was left out at first. Measured, it was under 6 s, and crowded links now send them too.
+- Working the peaks out again from the history at a start was rejected on paper. An outage can hold back any length of it.
 - Asking the peer for its counts first would add a round trip to catching up, and as many bytes.
 
 ## Cost
 
-Wire 4 adds a flag to a first entry, and the peaks if there are any. A node keeps up to 96 B for each reading with a bad direction, for each device. The bytes on the air were not measured.
+Wire 4 adds a flag to a first entry, and the peaks if there are any. A node keeps up to 96 B for each reading with a bad direction, for each device. By count, a track's row grows by 3 to 7 B for each peak. That and the bytes on the air were not measured.
 In one simulated run of 2,000 devices with `ic` off for 20 s, the last position was back after 39.0 s with peaks on the crowded uplink, and 33.4 s without. The median stayed at 18.7 s.
 
 ## Test
 
 `readings::a_range_has_the_worst_of_its_own_events` fails without the fix, and a property test in `peaks.rs` shows that no range looks milder.
 `a_range_has_the_worst_of_its_own_events_on_a_crowded_link` failed while those sent no peaks.
-`open_a_range_has_the_worst_of_its_own_events_from_before_its_sender_s_restart` shows what is left. Saving the peaks with each track would mend it, at a longer row for every event. That has not been built.
+`a_range_has_the_worst_of_its_own_events_from_before_its_sender_s_restart` and `…_from_before_its_device_s_restart` fail if a start does not take the peaks back.
+`open_a_range_has_the_worst_of_its_own_events_after_many_falling_gusts` shows what is left.

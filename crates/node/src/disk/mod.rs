@@ -18,6 +18,7 @@ mod shown;
 pub mod sound;
 #[cfg(test)]
 mod tests;
+mod tracks;
 mod unsaved;
 
 use batch::Batch;
@@ -34,5 +35,6 @@ pub use schema::{
     CardParts, Counts, FORMAT_VERSION, InboxLine, Ledger, LineKind, Logged, Meta, Row, Table, get, put, put_receipts,
 };
 pub use shown::Shown;
+pub use tracks::{TrackRow, put_track};
 
 pub use salvage::mend_salvaged;

@@ -8,7 +8,7 @@ use echelon_crdt::{SECOND, Time};
 
 use super::catalogue::put_catalogue;
 use super::commands::write_command;
-use super::{Saver, Shown};
+use super::{Saver, Shown, put_track};
 use crate::change::Change;
 use crate::change::Changes;
 use crate::counters::Counters;
@@ -16,6 +16,7 @@ use crate::disk::{
     Batch, Effect, FORMAT_VERSION, Ledger, Logged, OwnWrites, Row, Table, put, put_clearing, put_receipts, write_mayday,
 };
 use crate::replica::Replica;
+use crate::telemetry::AllPeaks;
 use crate::{Output, Write};
 use echelon_crdt::Incarnation;
 use echelon_incident::{Incident, NodeId};
@@ -52,6 +53,7 @@ pub struct Saving<'a> {
     pub changes: &'a mut Changes,
     pub outputs: &'a mut VecDeque<Output>,
     pub replica: &'a Replica,
+    pub peaks: &'a AllPeaks,
     pub incident: &'a Incident,
     pub me: NodeId,
     pub incarnation: Incarnation,
@@ -147,7 +149,7 @@ impl Saving<'_> {
             Row::Card(id) => replica.cards().get(&id).map(|card| put(key, &(id, card))),
             Row::Command(id) => write_command(replica, id),
             Row::Summary(id) => replica.summaries.get(&id).map(|summary| put(key, &(id, &summary.totals))),
-            Row::Track(id) => replica.tracks().get(&id).map(|track| put(key, &(id, track))),
+            Row::Track(id) => replica.tracks().get(&id).map(|track| put_track(id, track, &self.peaks.get(id, track))),
             Row::Mayday(id) => write_mayday(replica, id),
             Row::Clearing(id) => replica.maydays.unsaved().get(&id).map(|clearing| put_clearing(id, clearing)),
             Row::Catalogue => self.saver.accepted.map(|part| put_catalogue(&self.incident.settings.catalogue, part)),

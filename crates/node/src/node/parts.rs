@@ -150,6 +150,7 @@ impl Node {
             changes: &mut self.changes,
             outputs: &mut self.outputs,
             replica: &self.replica,
+            peaks: &self.replicator.recent().peaks,
             incident: &self.incident,
             me: self.me,
             incarnation: self.incarnation,

@@ -4,18 +4,17 @@ use std::sync::Arc;
 
 use echelon_crdt::{
     Card, CommandId, Entry, Header, IdSet, Incarnation, IssuedAt, Receipts, Sample, StreamId, Sweep, Time, Totals,
-    Track, TrackId,
 };
 use echelon_incident::{Amendment, Credentials, Incident, NodeId};
 
 use crate::disk::{
-    CommandRow, FORMAT_VERSION, InboxLine, Ledger, LineKind, Logged, Meta, Row, Saver, Table, check_catalogue, get,
-    read_maydays, sound,
+    CommandRow, FORMAT_VERSION, InboxLine, Ledger, LineKind, Logged, Meta, Row, Saver, Table, TrackRow,
+    check_catalogue, get, read_maydays, sound,
 };
 use crate::replica::{Published, Replica, Silences};
 use crate::writer::Own;
 
-use crate::telemetry::Recent;
+use crate::telemetry::{AllPeaks, Peaks, Recent};
 use crate::{Disk, DiskError, StartError};
 
 /// How many chunks of its history a device offers again, in case it was stopped before they had all gone.
@@ -44,7 +43,8 @@ pub fn read_back(
     let (me, tier) = (credentials.node, incident.tree.tier(credentials.node));
     let mut meta = read_meta(&*disk, credentials)?;
     check_catalogue(&*disk, incident)?;
-    let mut replica = read_replica(&*disk, incident, me, meta.clock)?;
+    let mut recent = Recent::new(tier);
+    let mut replica = read_replica(&*disk, incident, me, meta.clock, &mut recent.peaks)?;
     credentials.enrolment.iter().for_each(|enrolment| _ = replica.join_amendment(enrolment));
 
     let mut own = Own::new(meta.clock);
@@ -79,7 +79,6 @@ pub fn read_back(
         })?;
     }
 
-    let mut recent = Recent::new(tier);
     if incident.tree.is_device(me) {
         let from = Table::History.nth(meta.ledger.counts.chunks.saturating_sub(RESENT_CHUNKS));
         let is_resent = |entry: &Logged| {
@@ -120,14 +119,20 @@ fn read_meta(disk: &dyn Disk, credentials: &Credentials) -> Result<Meta, StartEr
     }
 }
 
-fn read_replica(disk: &dyn Disk, incident: &Arc<Incident>, me: NodeId, clock: Time) -> Result<Replica, StartError> {
+fn read_replica(
+    disk: &dyn Disk,
+    incident: &Arc<Incident>,
+    me: NodeId,
+    clock: Time,
+    all_peaks: &mut AllPeaks,
+) -> Result<Replica, StartError> {
     let (tree, catalogue) = (&incident.tree, &incident.settings.catalogue);
     let mut replica = Replica::new(incident.clone(), me, clock);
     replica.maydays = read_maydays(disk, incident, clock)?;
     // Without them an issuer only keeps some cancellations for longer.
     let silences: Silences = get(disk, &Row::Silences.key()).ok().flatten().unwrap_or_default();
     replica.silences = silences.into_iter().filter(|&(at, _)| sound::time(at)).collect();
-    let mut last_device = None;
+    let (mut last_device, mut last_with_peaks) = (None, None);
     Table::Amendments.each(
         disk,
         |amendment: &Arc<Amendment>| amendment.is_well_formed(incident),
@@ -140,8 +145,13 @@ fn read_replica(disk: &dyn Disk, incident: &Arc<Incident>, me: NodeId, clock: Ti
     )?;
     Table::Tracks.each(
         disk,
-        |row| sound::track(incident, row),
-        |(id, mut track): (TrackId, Track)| {
+        |row: &TrackRow| sound::track(incident, &row.record),
+        |TrackRow { record: (id, mut track), peaks }| {
+            // Only those of each device's last start that has any.
+            if !peaks.is_empty() && Some((id.device, track.rank)) >= last_with_peaks {
+                last_with_peaks = Some((id.device, track.rank));
+                all_peaks.recall(clock, id, Peaks::from_saved(peaks, &track));
+            }
             track.snapshot.forget_times();
             if let Some(last) = last_device.replace(id.device).filter(|&last| last != id.device) {
                 replica.fold_past(last);

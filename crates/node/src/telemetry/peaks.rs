@@ -30,6 +30,9 @@ pub struct Peaks {
     steps: Vec<Step>,
 }
 
+/// The number, place and value of each step.
+pub type SavedPeaks = Vec<(u32, u8, i32)>;
+
 impl Peaks {
     /// With no knowledge of when any came.
     pub fn of(track: &Track) -> Self {
@@ -38,8 +41,21 @@ impl Peaks {
         peaks
     }
 
+    pub fn to_saved(&self) -> SavedPeaks {
+        self.steps.iter().map(|step| (step.until, step.place, step.value)).collect()
+    }
+
+    /// They are built afresh, so that a damaged row gives sound ones too.
+    pub fn from_saved(mut saved: SavedPeaks, track: &Track) -> Self {
+        let (mut peaks, count) = (Self::default(), track.snapshot.telemetry);
+        saved.retain(|&(until, place, _)| until <= count && track.worst.get(place).is_some());
+        saved.sort_unstable();
+        saved.into_iter().for_each(|(until, place, value)| peaks.add(until, &Values::from_iter([(place, value)])));
+        Self { count, ..peaks }
+    }
+
     /// `worst` is that of the events that take the count to `until`.
-    fn add(&mut self, until: u32, worst: &Values) {
+    pub fn add(&mut self, until: u32, worst: &Values) {
         self.count = until;
         for (place, value) in worst.iter() {
             self.steps.retain(|step| step.place != place || step.value > value);
@@ -87,14 +103,37 @@ impl Peaks {
     }
 }
 
-/// For each device, those of the track that last had news, and when that was.
+/// Those of one track, and when it last had news.
+type Held = (TrackId, Time, Peaks);
+
 #[derive(Default)]
-pub struct AllPeaks(FxHashMap<NodeId, (TrackId, Time, Peaks)>);
+pub struct AllPeaks {
+    /// For each device, those of the track that last had news.
+    latest: FxHashMap<NodeId, Held>,
+    /// Those that another track has displaced. A start's last events may have yet to cross when the next one reports.
+    earlier: FxHashMap<NodeId, Held>,
+}
 
 impl AllPeaks {
     fn held(&self, id: TrackId, count: u32) -> Option<&Peaks> {
-        let (held, _, peaks) = self.0.get(&id.device)?;
-        (*held == id && peaks.count == count).then_some(peaks)
+        let mut both = [&self.latest, &self.earlier].into_iter().filter_map(|all| all.get(&id.device));
+        both.find(|(held, _, peaks)| *held == id && peaks.count == count).map(|(.., peaks)| peaks)
+    }
+
+    fn take(&mut self, id: TrackId) -> Option<Peaks> {
+        let has_it = |all: &&mut FxHashMap<NodeId, Held>| all.get(&id.device).is_some_and(|held| held.0 == id);
+        [&mut self.latest, &mut self.earlier].into_iter().find(has_it)?.remove(&id.device).map(|held| held.2)
+    }
+
+    /// It holds none of that track.
+    fn put(&mut self, now: Time, id: TrackId, peaks: Peaks) {
+        let displaced = self.latest.insert(id.device, (id, now, peaks));
+        self.earlier.extend(displaced.map(|held| (id.device, held)));
+    }
+
+    /// From the disk, at a start.
+    pub fn recall(&mut self, now: Time, id: TrackId, peaks: Peaks) {
+        self.latest.insert(id.device, (id, now, peaks));
     }
 
     pub fn get(&self, id: TrackId, track: &Track) -> Peaks {
@@ -103,9 +142,8 @@ impl AllPeaks {
 
     /// Takes those that a neighbour has sent, ahead of the delta that they came with.
     pub fn learn(&mut self, now: Time, id: TrackId, peaks: Peaks) {
-        if self.0.get(&id.device).is_none_or(|(held, _, ours)| *held != id || ours.count < peaks.count) {
-            self.0.insert(id.device, (id, now, peaks));
-        }
+        let ours = self.take(id).filter(|ours| ours.count >= peaks.count);
+        self.put(now, id, ours.unwrap_or(peaks));
     }
 
     /// Follows a delta that takes a track past `known`, and returns the worst of the events that are new.
@@ -120,9 +158,7 @@ impl AllPeaks {
     ) -> Values {
         let (from, to) = (known.snapshot.telemetry, delta.snapshot.telemetry);
         if self.held(id, to).is_none() {
-            let is_held = self.held(id, from).is_some();
-            let mut peaks =
-                self.0.remove(&id.device).filter(|_| is_held).map_or_else(|| Peaks::of(known), |held| held.2);
+            let mut peaks = self.take(id).filter(|peaks| peaks.count == from).unwrap_or_else(|| Peaks::of(known));
             let folded = to - samples.len() as u32;
             if folded > from {
                 peaks.add(folded, &delta.worst);
@@ -130,7 +166,7 @@ impl AllPeaks {
             for (number, sample) in (folded.saturating_add(1)..=to).zip(samples).filter(|&(number, _)| number > from) {
                 peaks.add(number, &badness(catalogue, &sample.readings));
             }
-            self.0.insert(id.device, (id, now, peaks));
+            self.put(now, id, peaks);
         }
         let mut worst = self.held(id, to).map_or_else(|| delta.worst.clone(), |peaks| peaks.after(from));
         // A new worst of the whole start must go on, even if a critical event brought it.
@@ -140,11 +176,14 @@ impl AllPeaks {
     }
 
     pub fn forget(&mut self, device: NodeId) {
-        self.0.remove(&device);
+        self.latest.remove(&device);
+        self.earlier.remove(&device);
     }
 
     pub fn drop_old(&mut self, now: Time) {
-        self.0.retain(|_, (_, at, _)| now - *at < KEPT_FOR);
+        for all in [&mut self.latest, &mut self.earlier] {
+            all.retain(|_, (_, at, _)| now - *at < KEPT_FOR);
+        }
     }
 }
 
@@ -165,6 +204,9 @@ mod tests {
             let bytes = writer.into_bytes();
             let read = Peaks::default().code(&mut Reader::new(&bytes).unwrap(), count, &peaks.after(0)).unwrap();
             prop_assert_eq!(&read, &peaks);
+            let mut track = Track { worst: peaks.after(0), ..Track::default() };
+            track.snapshot.telemetry = count;
+            prop_assert_eq!(&Peaks::from_saved(peaks.to_saved(), &track), &peaks);
             for from in 0..values.len() {
                 let (shown, truth) = (read.after(from as u32).get(4), values[from..].iter().copied().max());
                 prop_assert!(shown == truth || (shown > truth && values.len() > STEPS_MAX));

@@ -14,8 +14,8 @@ use crate::Write;
 use crate::client::Outcome;
 use crate::client::Replies;
 use crate::client::check_length;
-use crate::disk::{Effect, Ledger, OwnWrites, Row, Table, put};
-use crate::telemetry::Update;
+use crate::disk::{Effect, Ledger, OwnWrites, Row, Table, put, put_track};
+use crate::telemetry::{Peaks, Update};
 
 pub(super) const BATCH_WRITES_MAX: usize = 256;
 const KEY_BYTES_MAX: usize = 256;
@@ -99,11 +99,23 @@ impl Drafting<'_> {
         }
         self.own.has_no_open_revocation &= !draft.amends;
         if let Some(track) = &draft.track {
-            draft.own.writes.push(put(Row::Track(self.own_track).key(), &(self.own_track, track)));
+            draft.own.writes.push(put_track(self.own_track, track, &self.peaks_after(&draft.own.effects)));
         }
         self.finish_card(&mut draft);
         draft.own.unsettled = self.saver.meta.unsettled_after(draft.own.card_written, self.progress.may_apply);
         draft.own
+    }
+
+    /// Those of this start's track, once these are saved.
+    fn peaks_after(&self, effects: &[Effect]) -> Peaks {
+        let (id, held) = (self.own_track, &self.replicator.recent().peaks);
+        let mut peaks = self.replica.tracks().get(&id).map(|track| held.get(id, track)).unwrap_or_default();
+        for effect in effects {
+            if let Effect::Track(Update { track, .. }) = effect {
+                peaks.add(track.snapshot.telemetry, &track.worst);
+            }
+        }
+        peaks
     }
 
     pub(super) fn finish_card(&self, draft: &mut Draft) {

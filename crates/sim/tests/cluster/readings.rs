@@ -228,14 +228,42 @@ fn a_range_has_the_worst_of_its_own_events_on_a_crowded_link() {
 }
 
 #[test]
-#[should_panic(expected = "bug 120")]
-fn open_a_range_has_the_worst_of_its_own_events_from_before_its_sender_s_restart() {
+fn a_range_has_the_worst_of_its_own_events_from_before_its_sender_s_restart() {
     let mut cluster = Cluster::ready("1x1x1x1", 1);
     let worst = worst_after(&mut cluster, STRIKE, [10.0, 30.0, 10.0, 20.0, 10.0], |cluster| {
         cluster.run_for(10 * SECOND);
         cluster.kill(DEVICE);
         cluster.restart(CREW, StartDisk::Kept);
     });
-    assert!(!worst.is_empty());
-    assert!(worst.iter().all(|[shown, truth]| shown == truth), "bug 120: {worst:?}");
+    assert!(!worst.is_empty() && worst.iter().all(|[shown, truth]| shown == truth), "{worst:?}");
+}
+
+#[test]
+fn a_range_has_the_worst_of_its_own_events_from_before_its_device_s_restart() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    let worst = worst_after(&mut cluster, CREW, [10.0, 30.0, 10.0, 20.0, 10.0], |cluster| {
+        cluster.run_for(10 * MINUTE);
+        cluster.restart(DEVICE, StartDisk::Kept);
+        cluster.at(DEVICE).emit(reading("wind_kph", 5.0));
+    });
+    assert!(!worst.is_empty() && worst.iter().all(|[shown, truth]| shown == truth), "{worst:?}");
+}
+
+/// A track has room for eight peaks of one reading.
+#[test]
+#[should_panic(expected = "bug 120")]
+fn open_a_range_has_the_worst_of_its_own_events_after_many_falling_gusts() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    for wind in (50..=60).rev() {
+        cluster.at(DEVICE).emit(reading("wind_kph", 2.0 * f64::from(wind)));
+    }
+    cluster.run_for(MINUTE);
+    cluster.kill(CREW);
+    cluster.at(DEVICE).emit(reading("wind_kph", 99.0));
+    cluster.run_for(10 * MINUTE);
+    cluster.start(CREW, StartDisk::Kept);
+    cluster.run_for(2 * MINUTE);
+    let last = cluster.at("ic").page(EventClass::Telemetry, None).events.pop().unwrap();
+    assert_eq!((last.first, last.last, last.whole), (12, 12, false));
+    assert_eq!(last.worst["wind_kph"], 99.0, "bug 120");
 }
