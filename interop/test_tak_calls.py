@@ -175,7 +175,8 @@ class CallTest(GatewayCase):
         handset.send(handset.marker("b-r-f-h-c", "Medic", '<_medevac_ hoist="true"/><emergency/>'))
         self.assertIn("hoist", eventually(lambda: self.saved("casevac"))[0])
         [mayday] = self.maydays()
-        self.assertIsNone(mayday["last_position"])
+        self.assertEqual(mayday["last_position"]["lat"], 40.5)
+        self.assertEqual(self.read("positions", "--node", DEVICE, "--stale")["features"], [])
         self.assertIn("Was at 40.5", mayday["text"])
 
     def test_a_gateway_with_a_damaged_memory_and_no_way_to_write_still_raises_a_call(self) -> None:

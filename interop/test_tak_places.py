@@ -164,7 +164,11 @@ class PositionTest(GatewayCase):
         engine = self.handset("ENGINE")
         engine.send(gone.alert("Passed on", NORTH))
         engine.expect_chat("MAYDAY saved")
-        self.follows(engine, 39.3)
+        engine.send(engine.position((39.3, -120.9)))
+        eventually(lambda: 39.3 in self.latitudes())
+        engine.settle()
+        self.assertNotIn("Another handset", str(engine.chats()))
+        self.assertEqual(self.maydays()[0]["last_position"]["lat"], 39.5)
 
     def test_open_a_newcomer_is_not_taken_for_a_nameless_caller_that_has_left(self) -> None:
         self.alone()
@@ -210,16 +214,6 @@ class PositionTest(GatewayCase):
         self.gateway()
         self.assertIn("Another handset", self.report(self.handset("STRANGER"), NORTH))
         self.follows(self.handset("SAW"), 39.3)
-
-    def test_open_each_of_two_callers_on_one_radio_is_drawn_where_they_are(self) -> None:
-        first, second = self.alone(), self.handset("ENGINE")
-        for caller, at in [(first, NORTH), (second, RIDGE)]:
-            caller.send(caller.alert(at=at, uid=caller.uid))
-            caller.expect_chat("MAYDAY saved")
-        drawn = [mayday["last_position"]["lat"] for mayday in self.maydays()]
-        # Expected to fail, and only here.
-        with self.assertRaisesRegex(AssertionError, "bug 303"):
-            self.assertEqual(drawn, [39.1, 39.5], "bug 303")
 
     def test_a_repeated_alert_carries_its_new_place_after_a_restart_or_for_another(self) -> None:
         beacon = self.alone()

@@ -14,6 +14,34 @@ pub fn is_mayday_kind(kind: &str) -> bool {
     kind.chars().filter(|each| each.is_alphanumeric()).map(|each| each.to_ascii_lowercase()).eq(MAYDAY_KIND.chars())
 }
 
+/// Where a caller is who does not give the radio's position. It is in the mayday's text, as the event's own point would move the radio.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub struct Apart {
+    pub point: Position,
+    /// Whether the caller was there when the mayday was raised, and not at some time before.
+    pub is_current: bool,
+}
+
+impl Apart {
+    const MARK: &str = " [not followed]. (TAK ";
+
+    /// What follows the caller's own words. A gateway's `tag` is `(TAK ...)`.
+    pub fn ending(self, tag: &str) -> String {
+        let (verb, Position { lat, lon }) = (if self.is_current { "Is" } else { "Was" }, self.point);
+        format!(" {verb} at {lat:.5}, {lon:.5} [not followed]. {tag}")
+    }
+
+    /// Only the very end of a text counts, which a caller's own words never are.
+    pub fn in_text(text: &str) -> Option<Self> {
+        let (words, tag) = text.strip_suffix(')')?.rsplit_once(Self::MARK)?;
+        let (words, point) = words.rsplit_once(" at ").filter(|_| tag.bytes().all(|byte| byte.is_ascii_hexdigit()))?;
+        let (lat, lon) = point.split_once(", ")?;
+        let point = Position { lat: lat.parse().ok()?, lon: lon.parse().ok()? };
+        (point.lat.abs() <= 90.0 && point.lon.abs() <= 180.0)
+            .then_some(Self { point, is_current: words.ends_with(" Is") })
+    }
+}
+
 impl NewEvent {
     pub fn mayday(text: String, position: Option<Position>) -> Self {
         let (class, kind) = (EventClass::Critical, Some(MAYDAY_KIND.to_owned()));
@@ -50,7 +78,8 @@ pub struct Mayday {
     pub age_ms: Option<u64>,
     /// As the event gave it.
     pub position: Option<Position>,
-    /// The newest that this node has of the radio that called, even if that has since been revoked or replaced.
+    /// The newest that this node has of the radio that called, even if that has since been revoked or replaced. For a TAK caller who
+    /// does not give that radio's position, it is the point of the alert.
     #[serde(default)]
     pub last_position: Option<Position>,
     /// Null if there is none, or this node can't know.
@@ -129,4 +158,20 @@ pub struct Cleared {
     pub id: String,
     /// If a unit cleared it, the id of the notice that tells the device. The mayday stays cleared whatever becomes of that.
     pub notice: Option<String>,
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_point_apart_is_read_only_from_the_end_of_a_text() {
+        for is_current in [true, false] {
+            let apart = Apart { point: Position { lat: -39.12345, lon: -120.5 }, is_current };
+            let text = format!("Trapped at 1, 2{}", apart.ending("(TAK 0123abcd)"));
+            assert_eq!(Apart::in_text(&text), Some(apart));
+            assert_eq!(Apart::in_text(&format!("{text} (TAK 0123abcd)")), None);
+            assert_eq!(Apart::in_text(&text.replace("-39.12345", "NaN")), None);
+        }
+    }
 }

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use echelon_api::{ClearedMayday, Mayday, Maydays, MaydaysQuery};
+use echelon_api::{Apart, ClearedMayday, Mayday, Maydays, MaydaysQuery};
 use echelon_crdt::{Clearing, EventId, Time, fingerprint};
 use echelon_incident::{NodeId, Tier};
 
@@ -147,6 +147,10 @@ impl View<'_> {
         let (event, device) =
             (self.saver.mayday(&self.replica.maydays, id)?.map(|call| call.event).unwrap_or_default(), id.device());
         let fix = self.replica.location(device).map(|location| location.fix);
+        let (last_position, at) = match Apart::in_text(event.text()).filter(|_| event.point.is_none()) {
+            Some(apart) => (Some(apart.point), event.at.filter(|_| apart.is_current)),
+            None => (fix.map(|fix| position(fix.point)), fix.and_then(|fix| fix.at)),
+        };
         Ok(Mayday {
             id: self.mayday_name(id),
             device: self.name(device),
@@ -154,8 +158,8 @@ impl View<'_> {
             text: event.text().to_owned(),
             age_ms: self.age_ms(event.at),
             position: event.point.map(position),
-            last_position: fix.map(|fix| position(fix.point)),
-            last_position_age_ms: self.age_ms(fix.and_then(|fix| fix.at)),
+            last_position,
+            last_position_age_ms: self.age_ms(at),
             revoked: self.replica.amendments.retired().contains(device.0),
         })
     }

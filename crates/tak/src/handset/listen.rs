@@ -15,7 +15,7 @@ use super::history::Trouble;
 use super::sequence::{Line, Mark};
 use crate::cot::{self, Alert, Evidence, Frame, Framer, Incoming, Item, ItemClass, Message, Report, Sender, Source};
 use crate::server::Gateway;
-use crate::uplink::{Caller, Emergency, Errand, Fix, Refusal, Sample};
+use crate::uplink::{Caller, Emergency, Errand, Fix, Refusal, Right, Sample};
 use crate::words;
 
 /// How long the end of an event, or of a comment with events in it, is waited for.
@@ -154,8 +154,10 @@ impl<'a> Listener<'a> {
                     self.first_part = (!frame.is_whole).then(|| (frame.xml.clone(), alert.uid.clone()));
                     // It is raised even if a cancel has overtaken it.
                     self.gateway.marks.send_modify(|marks| marks.note(&alert.uid, mark, now));
-                    let caller = if is_own { self.claim(&alert, time) } else { None };
-                    let (first_part, is_passed_on) = (first_part.clone(), !is_own);
+                    let second = self.handset.uid().filter(|uid| self.gateway.uplink.right_of(uid) == Right::None);
+                    let (first_part, is_passed_on) = (first_part.clone(), !is_own || second.is_some());
+                    let caller = is_own.then(|| second.unwrap_or_else(|| self.claim(&alert)));
+                    let caller = caller.filter(|uid| self.is_at_point(uid, &alert, time));
                     self.send(Errand::Raise(Emergency { alert, caller, first_part, is_passed_on }));
                 }
                 Message::Cancel(uids) if uids.iter().any(|uid| self.is_overtaken(uid, mark, now)) => self.post(
@@ -243,9 +245,8 @@ impl<'a> Listener<'a> {
         .into()));
     }
 
-    /// Command follows the device's position, so that becomes this handset's, with or without a fix. Returns the handset's
-    /// uid, if its alert's point is where it is now.
-    fn claim(&self, alert: &Alert, time: Option<Timestamp>) -> Option<String> {
+    /// Command follows the device's position, so that becomes this handset's, with or without a fix. Returns the handset's uid.
+    fn claim(&self, alert: &Alert) -> String {
         let (gateway, name) = (self.gateway, self.handset.uid());
         let uid = name.clone().unwrap_or_else(|| alert.uid.trim_end_matches("-9-1-1").to_owned());
         let caller = match name {
@@ -254,8 +255,11 @@ impl<'a> Listener<'a> {
         };
         gateway.uplink.callers.claim(&alert.uid, caller, self.number);
         gateway.uplink.positions.hand_to(&uid, &self.handset.notes);
-        let is_at = |point| !gateway.histories.with(&uid, |past| past.doubts(point, time));
-        alert.position.is_some_and(is_at).then_some(uid)
+        uid
+    }
+
+    fn is_at_point(&self, uid: &str, alert: &Alert, time: Option<Timestamp>) -> bool {
+        alert.position.is_some_and(|point| !self.gateway.histories.with(uid, |past| past.doubts(point, time)))
     }
 
     fn item(&self, item: Item) {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use echelon_api::{ApiError, Clearing, ErrorCode, Mayday, NewEvent, Position, Request};
+use echelon_api::{Apart, ApiError, Clearing, ErrorCode, Mayday, NewEvent, Position, Request};
 use echelon_daemon::CallError;
 use serde::{Deserialize, Serialize};
 use tracing::info;
@@ -34,7 +34,8 @@ pub struct Emergency {
     pub caller: Option<String>,
     /// The uid under which its first part was raised, if it stalled on its way.
     pub first_part: Option<String>,
-    /// Whether it is another handset's or a casualty's. It then gives no one the device's position.
+    /// Whether it is another handset's or a casualty's, or came while another caller gave the device's position. It then gives no one
+    /// that position, and its mayday stays at its point.
     #[serde(default)]
     pub is_passed_on: bool,
 }
@@ -54,11 +55,17 @@ impl Emergency {
         let ending = rest.strip_suffix(&tag(&self.alert.uid)).unwrap_or(rest);
         ending == " "
             || (mayday.position.is_none() && ending.starts_with(WAS_AT))
+            || Apart::in_text(&mayday.text).is_some_and(|apart| rest == apart.ending(&tag(&self.alert.uid)))
             || (self.alert.remarks.is_empty() && rest.starts_with(": "))
     }
 
     fn is_here(&self, attempt: &Attempt) -> bool {
         self.caller.is_some() && !attempt.waiting.is_from_disk && attempt.waiting.heard_at.is_surely_within(LATE)
+    }
+
+    fn apart(&self, attempt: &Attempt) -> Option<Apart> {
+        let point = self.alert.position.filter(|_| self.is_passed_on)?;
+        Some(Apart { point, is_current: self.is_here(attempt) })
     }
 
     pub async fn raise(&self, attempt: &Attempt<'_>) -> Result<(), CallError> {
@@ -79,9 +86,12 @@ impl Emergency {
             own => own?,
         };
         let (tag, open) = (tag(uid), self.open_calls(attempt, &own));
-        let is_here = self.is_here(attempt);
-        let is_elsewhere = |call: &Call| !is_here && self.alert.position.is_some_and(|at| is_far(at, call.point));
-        let same = open.iter().find(|(mayday, call)| self.is_said_by(mayday) && !is_elsewhere(call));
+        let is_here = self.is_here(attempt) && !self.is_passed_on;
+        let is_elsewhere = |mayday: &Mayday, call: &Call| {
+            let apart = Apart::in_text(&mayday.text).map(|apart| apart.point);
+            (!is_here || apart.is_some()) && self.alert.position.is_some_and(|at| is_far(at, apart.or(call.point)))
+        };
+        let same = open.iter().find(|(mayday, call)| self.is_said_by(mayday) && !is_elsewhere(mayday, call));
         let Some((_, call)) = same.or(open.first().filter(|_| open.len() >= OPEN_PER_ALERT_MAX)) else {
             return self.open(attempt, &own).await;
         };
@@ -132,11 +142,13 @@ impl Emergency {
 
     async fn open(&self, attempt: &Attempt<'_>, own: &Listing) -> Result<(), CallError> {
         let (gateway, waiting, words) = (attempt.gateway, attempt.waiting, self.words().0);
-        let (position, place) = match self.alert.position {
-            Some(point) if !self.is_here(attempt) => (None, format!("{WAS_AT}{}.", coordinates(point))),
-            position => (position, String::new()),
+        let tag = tag(&self.alert.uid);
+        let (position, ending) = match (self.apart(attempt), self.alert.position) {
+            (Some(apart), _) => (None, apart.ending(&tag)),
+            (_, Some(point)) if !self.is_here(attempt) => (None, format!("{WAS_AT}{}. {tag}", coordinates(point))),
+            (_, position) => (position, format!(" {tag}")),
         };
-        let text = format!("{words}{place} {}", tag(&self.alert.uid));
+        let text = format!("{words}{ending}");
         let id = self.emit(attempt, NewEvent::mayday(text.clone(), position)).await?;
         info!(id, "saved a mayday");
 
@@ -167,7 +179,13 @@ impl Emergency {
 
     fn confirm(&self, attempt: &Attempt) {
         let loss = self.words().1;
-        let unplaced = if self.alert.position.is_none() { " It had no position that could be read." } else { "" };
+        let unplaced = match self.alert.position {
+            None => " It had no position that could be read.",
+            Some(_) if self.is_passed_on && self.caller.is_some() => {
+                " Another caller has this radio, so yours is drawn where you are now. If you move, call again."
+            }
+            Some(_) => "",
+        };
         attempt.say(format!(
             "MAYDAY saved on the radio. It goes to command by any path there is, and stays up until cleared.{unplaced}{loss}"
         ));

@@ -1,0 +1,64 @@
+"""Several callers share one radio, and none is drawn where another is."""
+
+from interop.gateway import GatewayCase
+from interop.handset import RIDGE, Handset, remarks
+from interop.rig import DEVICE, eventually
+
+NORTH = (39.5, -120.9)
+
+
+class CallersTest(GatewayCase):
+    def call(self, caller: Handset, at: tuple[float, float]) -> str:
+        caller.send(caller.alert(at=at, uid=caller.uid))
+        return remarks(caller.expect_chat("MAYDAY saved"))
+
+    def drawn(self, node: str = DEVICE) -> list[float]:
+        return [mayday["last_position"]["lat"] for mayday in self.maydays(node)]
+
+    def test_each_of_two_callers_on_one_radio_is_drawn_where_they_are(self) -> None:
+        first, second = self.in_contact(), self.handset("ENGINE")
+        self.call(first, NORTH)
+        confirmation = self.call(second, RIDGE)
+        self.assertEqual(self.drawn(), [39.1, 39.5])
+        self.assertIn("If you move, call again", confirmation)
+        self.assertIsNotNone(self.maydays()[0]["last_position_age_ms"])
+        self.gateway()
+        first, second = self.handset(), self.handset("ENGINE")
+        second.send(second.alert(at=RIDGE, uid=second.uid), second.position())
+        second.expect_chat("Another handset")
+        first.send(first.position((39.6, -120.9)))
+        eventually(lambda: self.drawn("ic") == [39.1, 39.6])
+        self.call(second, (39.2, -120.9))
+        self.assertEqual(self.drawn(), [39.2, 39.1, 39.6])
+
+    def test_a_second_caller_is_followed_once_the_first_is_cleared(self) -> None:
+        first, second = self.alone(), self.handset("ENGINE")
+        self.call(first, NORTH)
+        self.call(second, RIDGE)
+        first.send(first.event("b-a-o-can", first.uid, '<emergency cancel="true"/>'))
+        first.expect_chat("is cancelled")
+        first.send(first.position(NORTH))
+        eventually(self.latitudes)
+        self.assertEqual(self.drawn(), [39.1])
+        self.call(second, (39.2, -120.9))
+        second.send(second.position((39.3, -120.9)))
+        eventually(lambda: self.drawn() == [39.3, 39.1])
+
+    def test_an_alert_that_is_passed_on_is_not_drawn_at_the_handset_that_passed_it(self) -> None:
+        engine = self.alone()
+        engine.send(engine.position())
+        eventually(self.latitudes)
+        engine.send(self.nameless("SAW").alert(at=NORTH))
+        engine.expect_chat("MAYDAY saved")
+        self.assertEqual(self.drawn(), [39.5])
+        self.assertIsNone(self.maydays()[0]["last_position_age_ms"])
+
+    def test_open_a_caller_with_no_fix_is_not_drawn_at_another_handset(self) -> None:
+        engine, caller = self.alone(), self.handset("SAW")
+        engine.send(engine.position())
+        eventually(self.latitudes)
+        self.call(caller, (0, 0))
+        [mayday] = self.maydays()
+        # Expected to fail, and only here.
+        with self.assertRaisesRegex(AssertionError, "bug 303"):
+            self.assertIsNone(mayday["last_position"], "bug 303")
