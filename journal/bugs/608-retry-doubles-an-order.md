@@ -18,8 +18,6 @@ A mayday's new words go at once. Before it repeats an order, the page looks for 
 Since bug 211's fix the node knows the key of an order that it has got back, so a changed one is answered with `conflict` too. An order is still doubled if it is repeated before the emptied node has it back.
 Bug 211 shows why that can't be helped.
 
-A changed order is also doubled, with no `conflict`, if the node was restored from a copy taken earlier in the start that issued the first. [Bug 211](211-repeated-write-happens-twice.md) has the cause and the tests. No fix has been tried for that.
-
 ## What failed
 Refusing to repeat an order while the node is stale was ruled out on paper: it would hold back an evacuation for as long as any unit is unheard.
 

@@ -7,7 +7,7 @@ use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
 
 use crate::layout::{self, layouts};
-use crate::{Amounts, Credentials, Incident, Listing, NodeId, name, sign_marked};
+use crate::{Amounts, Credentials, Incident, Listing, NodeId, mark_test, name, sign_marked};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Newcomer {
@@ -88,7 +88,7 @@ impl Amendment {
     }
 
     pub fn has_mark(&self, ic: &Credentials, mark: &[u8]) -> bool {
-        sign_marked(&ic.signing_key(), mark, &self.change.signed_bytes()) == self.signature
+        mark_test(&ic.signing_key(), mark)(&self.change.signed_bytes(), &self.signature)
     }
 
     pub fn id(&self) -> AmendmentId {

@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use ed25519_dalek::{Sha512, Signature, Signer, SigningKey, VerifyingKey, hazmat};
+use curve25519_dalek::Scalar;
+use ed25519_dalek::{Digest, Sha512, Signature, Signer, SigningKey, VerifyingKey, hazmat};
 use serde::{Deserialize, Serialize};
 
 use crate::Topology;
@@ -117,15 +118,32 @@ impl Credentials {
     }
 }
 
-/// An ordinary signature, which only its signer can tell to have been made under `mark`, by making it again. An empty mark gives the usual one.
+/// An ordinary signature, which only its signer can tell to have been made under `mark`, by [`mark_test`]. An empty mark gives the usual one.
 ///
 /// Ed25519 takes its nonce from a secret prefix and the message. Here the prefix also depends on the mark, so no nonce serves two messages.
 pub fn sign_marked(key: &SigningKey, mark: &[u8], message: &[u8]) -> Signature {
+    hazmat::raw_sign::<Sha512>(&marked_secret(key, mark), message, &key.verifying_key())
+}
+
+/// Tells whether one of this key's signatures of a message was made under `mark`.
+///
+/// A signature's scalar is its nonce plus the challenge times the secret. So this takes two hashes, and no arithmetic on the curve.
+pub fn mark_test(key: &SigningKey, mark: &[u8]) -> impl Fn(&[u8], &Signature) -> bool + use<> {
+    let (secret, public) = (marked_secret(key, mark), key.verifying_key());
+    move |message, signature| {
+        let hash = |start: Sha512| Scalar::from_bytes_mod_order_wide(&start.chain_update(message).finalize().into());
+        let nonce = hash(Sha512::new_with_prefix(secret.hash_prefix));
+        let challenge = hash(Sha512::new_with_prefix(signature.r_bytes()).chain_update(public.as_bytes()));
+        nonce + challenge * secret.scalar == Scalar::from_bytes_mod_order(*signature.s_bytes())
+    }
+}
+
+fn marked_secret(key: &SigningKey, mark: &[u8]) -> hazmat::ExpandedSecretKey {
     let mut secret = hazmat::ExpandedSecretKey::from(key.as_bytes());
     if !mark.is_empty() {
         secret.hash_prefix = blake3::keyed_hash(&secret.hash_prefix, mark).into();
     }
-    hazmat::raw_sign::<Sha512>(&secret, message, &key.verifying_key())
+    secret
 }
 
 /// The authority's key and every unit's. Devices prove theirs with a certificate instead.
@@ -174,6 +192,18 @@ impl PublicKeys {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_signature_passes_the_test_of_its_own_mark_and_message_only() {
+        let (key, marks) = (SigningKey::from_bytes(&[1; 32]), [&b""[..], b"a", b"b"]);
+        for made in marks {
+            let signature = sign_marked(&key, made, b"order");
+            for tested in marks {
+                let has_mark = mark_test(&key, tested);
+                assert_eq!((has_mark(b"order", &signature), has_mark(b"other", &signature)), (made == tested, false));
+            }
+        }
+    }
 
     #[test]
     fn credentials_hold_for_one_node_of_one_incident() {

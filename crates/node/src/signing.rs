@@ -68,6 +68,12 @@ impl Statement<'_> {
         echelon_incident::sign_marked(key, mark, &self.bytes())
     }
 
+    /// Tells whether one of this key's signatures was made under `mark`.
+    pub fn mark_test(key: &SigningKey, mark: &[u8]) -> impl Fn(&Statement, &Signature) -> bool + use<> {
+        let has_mark = echelon_incident::mark_test(key, mark);
+        move |statement, signature| has_mark(&statement.bytes(), signature)
+    }
+
     pub fn is_by(&self, incident: &Incident, unit: NodeId, signature: &Signature) -> bool {
         incident.keys.unit(unit).is_some_and(|key| key.verify_strict(&self.bytes(), signature).is_ok())
     }

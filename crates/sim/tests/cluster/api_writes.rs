@@ -237,11 +237,8 @@ fn a_retry_gets_the_first_result_on_a_restored_disk_that_has_its_order_back() {
 
             let changed = NewCommand { expires_s: Some(60), ..order.clone() };
             assert_eq!(cluster.at("ic").refusal(keyed(issue(changed), "a")), ErrorCode::Conflict);
-            // A copy from the start that issued the order is bug 211, and has an open test below.
-            if is_emptied || restarts_after_copy {
-                let reworded = NewCommand { text: "other words".to_owned(), ..order.clone() };
-                assert_eq!(cluster.at("ic").refusal(keyed(issue(reworded), "a")), ErrorCode::Conflict);
-            }
+            let reworded = NewCommand { text: "other words".to_owned(), ..order.clone() };
+            assert_eq!(cluster.at("ic").refusal(keyed(issue(reworded), "a")), ErrorCode::Conflict);
             assert_ne!(cluster.call("ic", keyed(issue(order.clone()), "b")).unwrap(), first);
         }
     }
@@ -276,19 +273,24 @@ fn restored_from_a_running_copy(writes: &[Request]) -> (Cluster, Reply) {
 }
 
 #[test]
-#[should_panic(expected = "bug 211")]
-fn open_a_reworded_retry_is_refused_on_a_copy_that_was_taken_from_a_running_node() {
+fn a_reworded_retry_is_refused_on_a_copy_that_was_taken_from_a_running_node() {
     let (mut cluster, _) = restored_from_a_running_copy(&[keyed(issue(evacuation("ic")), "a")]);
     let reworded = keyed(issue(NewCommand { text: "other words".to_owned(), ..evacuation("ic") }), "a");
-    assert_eq!(cluster.call("ic", reworded).map_err(|error| error.code), Err(ErrorCode::Conflict), "bug 211");
+    assert_eq!(cluster.call("ic", reworded).map_err(|error| error.code), Err(ErrorCode::Conflict));
 }
 
 #[test]
-#[should_panic(expected = "bug 211")]
-fn open_a_retry_gets_the_first_result_behind_many_like_orders_on_a_copy_that_was_taken_from_a_running_node() {
+fn a_retry_gets_the_first_result_behind_many_like_orders_on_a_copy_that_was_taken_from_a_running_node() {
     let writes: Vec<_> = (0..70).map(|key| keyed(issue(notice("ic")), &key.to_string())).collect();
     let (mut cluster, first) = restored_from_a_running_copy(&writes);
-    assert_eq!(cluster.call("ic", writes[0].clone()).unwrap(), first, "bug 211");
+    let reworded = keyed(issue(NewCommand { text: "other words".to_owned(), ..notice("ic") }), "0");
+    // At the second start they are all on the disk, and their keys still are not.
+    for _ in 0..2 {
+        assert_eq!(cluster.call("ic", writes[0].clone()).unwrap(), first);
+        assert_eq!(cluster.at("ic").refusal(reworded.clone()), ErrorCode::Conflict);
+        cluster.run_for(MINUTE);
+        cluster.restart("ic", StartDisk::Kept);
+    }
 }
 
 /// To this node, it is just like a new order.

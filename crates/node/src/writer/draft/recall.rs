@@ -1,10 +1,7 @@
 //! Knows a repeated write whose idempotency key went with a disk, once its record has come back from the neighbours.
 //!
 //! A keyed order, enrolment or revocation is [signed under a mark](echelon_incident::sign_marked) that follows from its key. So the
-//! record carries its key at no cost in bytes, and its signer can test it against a key by signing again.
-
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
+//! record carries its key at no cost in bytes, and its signer can test it against a key.
 
 use echelon_api::{ApiError, Issued, NewCommand, Reply, Request, Revoked};
 use echelon_crdt::{CommandId, fingerprint};
@@ -14,9 +11,6 @@ use super::{KeyHash, reused_key};
 use crate::client::Outcome;
 use crate::signing::Statement;
 use crate::writer::Drafting;
-
-/// How many of the newest orders are tested, besides the lost ones with the same text. Each test takes a signature.
-const NEWEST_TESTED: usize = 64;
 
 /// An order's is the key alone, so that a changed order is found too. The others can't be compared with their records, so
 /// their marks cover the request.
@@ -51,23 +45,16 @@ impl Drafting<'_> {
         }
     }
 
+    /// Any order of an earlier start may have lost its key, as a copy of a disk can be from the middle of a start.
     fn recall_order(&self, order: &NewCommand, mark: &[u8]) -> Option<Result<Reply, ApiError>> {
-        let (mut has_run, mut suspects) = (BTreeMap::new(), Vec::new());
-        for (&id, entry) in self.replica.commands().range(CommandId::all_of(self.me)) {
-            let start = id.stream.incarnation;
-            let Some(body) = entry.body.as_deref().filter(|_| start != self.incarnation) else { continue };
-            // A copy of a disk may also be from the middle of a start.
-            let is_lost = !*has_run.entry(start).or_insert_with(|| self.saver.has_run(start));
-            let is_alike = body.text == order.text;
-            suspects.extend((is_lost || is_alike).then_some((is_lost && is_alike, id, entry, body)));
-        }
-        suspects.sort_by_key(|&(_, id, entry, _)| Reverse((entry.issued.time(), id)));
-        let mut tested =
-            suspects.into_iter().enumerate().filter(|(place, (is_likely, ..))| *is_likely || *place < NEWEST_TESTED);
-        let (_, (_, id, entry, body)) = tested.find(|(_, (_, id, entry, body))| {
-            let statement = Statement::Command(*id, &entry.header, &body.action, &body.text);
-            statement.sign_marked(self.signing_key, mark) == body.signature
-        })?;
+        let has_mark = Statement::mark_test(self.signing_key, mark);
+        let own = self.replica.commands().range(CommandId::all_of(self.me));
+        let (id, entry, body) = own
+            .filter(|(id, _)| id.stream.incarnation != self.incarnation)
+            .filter_map(|(&id, entry)| Some((id, entry, entry.body.as_deref()?)))
+            .find(|(id, entry, body)| {
+                has_mark(&Statement::Command(*id, &entry.header, &body.action, &body.text), &body.signature)
+            })?;
         let is_named =
             |name: &str, node: NodeId| self.find(name).ok() == Some(self.replica.amendments.current_radio(node));
         let is_same = (order.kind, &order.text, order.expires_s)
