@@ -9,7 +9,7 @@ use echelon_incident::{Amendment, Amounts, Catalogue, Incident, NodeId, ReadingK
 use super::Saver;
 use super::layouts::Stored;
 use super::maydays::OpenRow;
-use super::schema::{Logged, Meta, Row, Table, decode, get, put};
+use super::schema::{Logged, Meta, Questions, Row, Table, decode, get, put};
 use crate::{Disk, DiskError, StartError, Write};
 
 /// Each entry as words, which have all that gives a value its meaning. The capabilities, and then the readings.
@@ -174,6 +174,7 @@ fn has_capability_from(disk: &dyn Disk, place: usize) -> Result<bool, DiskError>
         |amendment: Arc<Amendment>| amendment.newcomer().is_some_and(|new| has_amount_from(&new.capabilities, place));
     let is_counted = |(_, totals): (NodeId, Totals)| totals.capabilities.iter().skip(place).any(|&sum| sum != 0);
     Ok(any(disk, Table::Cards, |(_, card): (NodeId, Card)| !card.capabilities.value.fits(place))?
+        || any(disk, Table::Questions, |(_, other): Questions| other.is_some_and(|other| !other.value.fits(place)))?
         || any(disk, Table::Amendments, is_enrolled_with)?
         || any(disk, Table::Summaries, is_counted)?)
 }

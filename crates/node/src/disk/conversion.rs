@@ -12,7 +12,7 @@ use echelon_incident::{Catalogue, Credentials, Incident, NodeId, ReadingKind};
 use super::catalogue::{Accepted, Entries, entries, parse_entries, put_catalogue, read_catalogue};
 use super::layouts::Stored;
 use super::maydays::OpenRow;
-use super::schema::{FORMAT_VERSION, Logged, Meta, Table, decode, get, put};
+use super::schema::{FORMAT_VERSION, Logged, Meta, Questions, Table, decode, get, put};
 use crate::telemetry::badness;
 use crate::{Disk, DiskError, Write};
 
@@ -85,6 +85,9 @@ impl Converting<'_> {
             if card.capabilities.version > 0 {
                 map.capabilities(&mut card.capabilities.value);
             }
+        })?;
+        self.table(Table::Questions, |map, (_, capabilities): &mut Questions| {
+            capabilities.iter_mut().for_each(|other| map.capabilities(&mut other.value));
         })?;
         self.done.writes.push(put_catalogue(self.new, Accepted { has_linked: false, ..self.accepted }));
         Ok(())

@@ -32,7 +32,8 @@ pub use open_revocation::OpenRevocation;
 pub use saver::Saver;
 pub use saving::Saving;
 pub use schema::{
-    CardParts, Counts, FORMAT_VERSION, InboxLine, Ledger, LineKind, Logged, Meta, Row, Table, get, put, put_receipts,
+    CardParts, Counts, FORMAT_VERSION, InboxLine, Ledger, LineKind, Logged, Meta, Questions, Row, Table, get, put,
+    put_receipts,
 };
 pub use shown::Shown;
 pub use tracks::{TrackRow, put_track};

@@ -2,7 +2,8 @@
 
 use echelon_api::{EntryType, RepeatReason};
 use echelon_crdt::{
-    Action, CommandId, EventId, IdSet, Incarnation, Receipts, Sample, Snapshot, StreamId, Time, Track, TrackId, Values,
+    Action, CommandId, EventId, IdSet, Incarnation, Receipts, Register, Sample, Snapshot, StreamId, Time, Track,
+    TrackId, Values,
 };
 use echelon_incident::layout::{self, Decode, Encode};
 use echelon_incident::{AmendmentId, NodeId};
@@ -226,6 +227,9 @@ impl Ledger {
         [put(critical_key(id), &(by, sample)), put(Table::CriticalOrder.nth(self.counts.criticals - 1), &id)]
     }
 }
+
+/// The other crew and the other capabilities, each with the card's version. Any write to that register ends the question.
+pub type Questions = (Option<Register<NodeId>>, Option<Register<Values>>);
 
 /// A flag for each of a card's two registers.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]

@@ -1,14 +1,10 @@
 //! A device's questions about the writes of two disks. They are saved, as its holder may not answer before the next start.
 
 use echelon_crdt::{Register, Values};
-use echelon_incident::NodeId;
 
 use super::{Draft, Drafting, Writing};
 use crate::Write;
-use crate::disk::{Table, put};
-
-/// The other crew and the other capabilities, each with the card's version. Any write to that register ends the question.
-type Questions = (Option<Register<NodeId>>, Option<Register<Values>>);
+use crate::disk::{Questions, Table, put};
 
 impl Writing<'_> {
     pub(super) fn recall_questions(&mut self) {

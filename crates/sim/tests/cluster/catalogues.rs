@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use echelon_api::{EventClass, EventsQuery, NewEvent, Reply, Request};
+use echelon_api::{Capabilities, EventClass, EventsQuery, NewEvent, Reply, Request};
 use echelon_incident::{Catalogue, Incident, ReadingKind, Worst};
 use echelon_node::{Output, StartError};
-use echelon_sim::{Cluster, Solo};
+use echelon_sim::{Cluster, Solo, StartDisk};
 
 use crate::support::*;
 
@@ -84,7 +84,7 @@ fn a_disk_that_never_linked_under_a_misspelt_catalogue_starts_under_the_right_on
 }
 
 fn call(solo: &mut Solo, request: Request) -> Reply {
-    solo.node.handle_request(0, 0, request);
+    solo.node.handle_request(solo.now, 0, request);
     let reply = |output| if let Output::Reply(_, reply) = output { Some(reply.unwrap()) } else { None };
     solo.drain().into_iter().find_map(reply).unwrap()
 }
@@ -170,4 +170,41 @@ fn open_a_reading_that_was_saved_under_a_misspelt_name_reaches_ic() {
     mended.run_for(&mut cluster, MINUTE);
     let mayday = cluster.at("ic").criticals().remove(0);
     assert_eq!(Vec::from_iter(mayday.readings.into_values()), [80.0], "bug 222");
+}
+
+/// A radio whose own capability is the catalogue's first, and which asks its holder about another disk's last one.
+fn asking_about_a_pump(has_reached_ic: bool) -> (Cluster, Capabilities) {
+    let pump = Capabilities::from([("pump_lpm".to_owned(), 900)]);
+    let mut cluster = after(Request::SetCapabilities(pump.clone()));
+    cluster.cut(DEVICE);
+    cluster.restart(DEVICE, StartDisk::Empty);
+    cluster.call(DEVICE, Request::SetCapabilities([("medic".to_owned(), 1)].into())).unwrap();
+    cluster.restart(DEVICE, StartDisk::Kept);
+    if !has_reached_ic {
+        cluster.kill("ic");
+        cluster.run_for(MINUTE);
+    }
+    cluster.heal();
+    cluster.run_for(MINUTE);
+    assert_eq!(cluster.at(DEVICE).status().maybe_capabilities.as_ref(), Some(&pump));
+    (cluster, pump)
+}
+
+const REVERSE_ALL_BUT_THE_FIRST: Edit = |catalogue| catalogue.capabilities[1..].reverse();
+
+#[test]
+fn a_question_about_capabilities_keeps_their_names_under_a_mended_catalogue() {
+    let (cluster, pump) = asking_about_a_pump(false);
+    let mut radio = start_node_under(&cluster, DEVICE, cluster.disk(DEVICE), REVERSE_ALL_BUT_THE_FIRST).unwrap();
+    radio.now += MINUTE;
+    radio.drain();
+    let Reply::Status(status) = call(&mut radio, Request::Status) else { panic!() };
+    assert_eq!(status.maybe_capabilities, Some(pump));
+}
+
+#[test]
+fn an_edit_that_would_relabel_a_question_about_capabilities_is_refused() {
+    let (cluster, _) = asking_about_a_pump(true);
+    let error = start_node_under(&cluster, DEVICE, cluster.disk(DEVICE), REVERSE_ALL_BUT_THE_FIRST).err();
+    assert!(matches!(error, Some(StartError::Refused(_))), "{error:?}");
 }
