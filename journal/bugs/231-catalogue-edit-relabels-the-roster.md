@@ -15,10 +15,12 @@ After `init --roster`, `dozer` was put at the head of the capabilities. The medi
 The file now ends in the names of the places that it uses, and a catalogue that does not start with those is refused.
 
 ## What is left
-A file that an earlier release made has no names. It has only the check of 208, as nothing records what was meant. No fix has been tried for that, and it has no test.
+A file that an earlier release made has no names. It has only the check of 208, and no fix is possible. A roster of a medic whose catalogue was then edited to start with `dozer` leaves
+the same places and the same catalogue as a roster of a dozer that was made under the edited one. The first must be refused, and the second must start.
 
 ## Cost
 Those names, in each folder. Earlier releases ignore them.
 
 ## Test
 `an_edit_that_would_relabel_the_roster_is_refused_before_any_node_has_run`, in `crates/cli/tests/roster.rs`.
+Expected to fail: `open_an_edit_that_would_relabel_an_earlier_releases_roster_is_refused_before_a_first_start`, in `crates/cli/tests/upgrade.rs`.

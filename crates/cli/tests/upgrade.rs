@@ -257,3 +257,21 @@ fn a_replacement_neither_awaits_nor_repeats_an_old_reassignment_that_the_last_ra
         incident.until(&format!("orders {id}"), |roll_call| roll_call["pending"] == json!([]));
     }
 }
+
+/// Its `directory.bin` has capabilities by their place alone, so these files are also those of a roster that meant the other order.
+#[test]
+#[should_panic(expected = "bug 231")]
+fn open_an_edit_that_would_relabel_an_earlier_releases_roster_is_refused_before_a_first_start() {
+    let (incident, _) = released(include_bytes!("releases/5f514d1.tar.gz"));
+    fs::remove_dir_all(incident.folder("ic").data()).unwrap();
+    let path = incident.folder("ic").path().join("settings.toml");
+    let right = fs::read_to_string(&path).unwrap();
+    assert!(right.contains("[\"medic\""));
+    fs::write(&path, right.replace("[\"medic\"", "[\"canoe\", \"medic\"")).unwrap();
+    let mut node = incident.command("node incident/nodes/ic --listen 127.0.0.1:0 --api 127.0.0.1:0").spawn().unwrap();
+    let has_started = || incident.folder("ic").bound().map(|_| true);
+    let has_started = common::eventually(|| node.try_wait().unwrap().map(|_| false).or_else(has_started));
+    _ = node.kill();
+    node.wait().unwrap();
+    assert!(!has_started, "bug 231");
+}

@@ -137,9 +137,7 @@ impl Drafting<'_> {
         let radio = self.free_id(crew)?;
         let (moves, mut heritage) = self.replica.bequeath(&replaces, radio, new.crew.is_some(), self.now);
         // A backup may bring one of these back as open, and it must then spare this radio.
-        let earlier = replaces.iter().flat_map(|&radio| self.replica.amendments.of(radio));
-        let opened = earlier.filter(|each| each.newcomer().is_none() && !each.has_mark(self.credentials, &[]));
-        heritage.overruled.extend(opened.map(|revocation| revocation.id().tag.to_be_bytes()));
+        heritage.overruled.extend(replaces.iter().flat_map(|&radio| self.revocations_of(radio)));
         let newcomer = Newcomer {
             device: radio,
             name: last.map_or(name, |last| self.name(last)),
@@ -156,6 +154,12 @@ impl Drafting<'_> {
         let enrolment = self.draft_amendment(draft, change, &draft.mark.clone());
         let key = self.credentials.for_newcomer(enrolment).to_text();
         Ok(Enrolled { device, crew: self.name(crew), replaced: last.is_some(), key })
+    }
+
+    /// Their tags.
+    fn revocations_of(&self, radio: NodeId) -> impl Iterator<Item = [u8; 4]> {
+        let revocations = self.replica.amendments.of(radio).filter(|each| each.newcomer().is_none());
+        revocations.map(|revocation| revocation.id().tag.to_be_bytes())
     }
 
     /// Each start counts from a place of its own. After a lost disk, an id that only cut-off nodes know to be taken is
@@ -210,9 +214,11 @@ impl Drafting<'_> {
         self.own.has_no_open_revocation = open.is_empty();
         let is_current = self.progress.ready && self.unheard(self.me).is_empty();
         for OpenRevocation { radio, tag } in open {
+            // A row with no tag is older than any enrolment that names a revocation.
+            let tags: Vec<_> = tag.map_or_else(|| self.revocations_of(radio).collect(), |tag| vec![tag]);
             let came_later = |heir| {
                 let mut heritages = self.replica.amendments.of(heir).filter_map(|enrolment| enrolment.heritage());
-                heritages.any(|heritage| tag.is_some_and(|tag| heritage.overruled.contains(&tag)))
+                heritages.any(|heritage| tags.iter().any(|tag| heritage.overruled.contains(tag)))
             };
             let heirs = self.replica.namesakes(&self.name(radio)).into_iter().filter(|&heir| !came_later(heir));
             for heir in heirs.filter(|&heir| self.incident.tree.is_device(heir) && self.replica.is_on_roster(heir)) {
