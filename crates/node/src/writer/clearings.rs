@@ -3,7 +3,7 @@
 use echelon_api::{
     ApiError, CLEAR_KIND, Cleared, CommandKind, ErrorCode, EventClass, NewCommand, NewEvent, TEXT_BYTES_MAX,
 };
-use echelon_crdt::{Clearing, Entry, EventId};
+use echelon_crdt::{Clearing, Entry, EventId, TrackId};
 use echelon_incident::NodeId;
 
 use super::{Draft, Drafting};
@@ -35,15 +35,22 @@ impl Drafting<'_> {
         Ok((id, known))
     }
 
-    /// Every node takes a device's event of this kind and text for a clearing, so a client can't send one of an open mayday.
+    /// Every node takes a device's event of this kind and text for a clearing, so a client can send only one that surely clears nothing.
+    /// Any start of which this radio knows nothing may be its own, on a disk that it has lost.
     pub(super) fn refuse_false_clearing(&self, event: &NewEvent) -> Outcome<()> {
         let is_of_kind = event.class == EventClass::Critical && event.kind.as_deref() == Some(CLEAR_KIND);
         let Some(text) = event.text.as_deref().filter(|_| is_of_kind) else { return Ok(()) };
-        let is_open =
-            |radio| parse_clearing(radio, text).is_some_and(|(id, _)| self.replica.maydays.open().contains_key(&id));
-        if self.replica.amendments.with_predecessors(self.me).any(is_open) {
+        let Some((named, _)) = parse_clearing(self.me, text) else { return Ok(()) };
+        let (maydays, start) = (&self.replica.maydays, named.track.incarnation);
+        let of = |device| TrackId { device, ..named.track }.event(named.number);
+        let radios = Vec::from_iter(self.replica.amendments.with_predecessors(self.me));
+        let is_open = |device| maydays.open().contains_key(&of(device));
+        let is_accounted_for = start == self.incarnation
+            || maydays.callers().any(is_open)
+            || radios.iter().any(|&radio| maydays.is_cleared(of(radio)) == Some(true));
+        if !is_accounted_for || radios.into_iter().any(is_open) {
             return Err(bad_request(
-                "an event of the kind `clear` with this text would clear a mayday; nothing was saved. \
+                "an event of the kind `clear` with this text could clear a mayday; nothing was saved. \
                  To clear it, use POST /v1/maydays/{id}/clear. Otherwise give another kind",
             ));
         }

@@ -238,16 +238,15 @@ fn after_any_history_all_lists_agree_and_none_has_a_mayday_that_is_said_to_be_cl
 }
 
 #[test]
-#[should_panic(expected = "bug 515")]
-fn open_a_client_s_event_clears_no_mayday_that_its_radio_has_yet_to_get_back() {
+fn a_client_s_event_clears_no_mayday_that_its_radio_has_yet_to_get_back() {
     let mut cluster = Cluster::ready("1x1x1x1", 1);
     let id = cluster.at(DEVICE).emit(critical("mayday", "trapped"));
     expect_open(&mut cluster, &["ic"], &[&id]);
     cluster.cut(DEVICE);
     cluster.restart(DEVICE, StartDisk::Empty);
     let text = format!("Mayday {}.1 is cleared. Is that right?", id.split('.').nth(1).unwrap());
-    _ = cluster.call(DEVICE, emit(critical(CLEAR_KIND, &text)));
+    assert_eq!(cluster.at(DEVICE).refusal(emit(critical(CLEAR_KIND, &text))), ErrorCode::BadRequest);
     cluster.heal();
     cluster.run_for(MINUTE);
-    assert_eq!(list(&mut cluster, "ic").total, 1, "bug 515");
+    assert_eq!(list(&mut cluster, "ic").total, 1);
 }

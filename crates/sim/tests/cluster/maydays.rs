@@ -135,6 +135,7 @@ fn no_device_clears_another_s() {
     let mut cluster = Cluster::ready("1x1x2x2", 4);
     let id = cluster.at(DEVICE).emit(critical("mayday", "trapped"));
     let [.., start, _, number] = id.split('.').collect::<Vec<_>>()[..] else { panic!("{id}") };
+    expect_open(&mut cluster, &[MATE], &[&id]);
     let forged = cluster.at(MATE).emit(critical(CLEAR_KIND, &format!("Mayday {start}.{number} is cleared.")));
     cluster.expect("ic has it", |cluster| cluster.at("ic").has_critical(&forged));
     for node in [MATE, "d1-s1-c2"] {
