@@ -44,6 +44,13 @@ class CallersTest(GatewayCase):
         second.send(second.position((39.3, -120.9)))
         eventually(lambda: self.drawn() == [39.3, 39.1])
 
+    def test_a_caller_with_no_name_moves_no_other_callers_mayday(self) -> None:
+        first, beacon = self.alone(), self.nameless("BEACON")
+        self.call(first, NORTH)
+        beacon.send(beacon.event("b-a-o-tbl", "alert-7"))
+        beacon.expect_chat("MAYDAY saved")
+        self.assertEqual(self.drawn(), [39.1, 39.5])
+
     def test_an_alert_that_is_passed_on_is_not_drawn_at_the_handset_that_passed_it(self) -> None:
         engine = self.alone()
         engine.send(engine.position())
@@ -52,6 +59,15 @@ class CallersTest(GatewayCase):
         engine.expect_chat("MAYDAY saved")
         self.assertEqual(self.drawn(), [39.5])
         self.assertIsNone(self.maydays()[0]["last_position_age_ms"])
+
+    def test_a_caller_whose_alert_was_passed_on_is_followed_once_it_sends_that_itself(self) -> None:
+        engine, caller = self.alone(), self.handset("SAW")
+        engine.send(caller.alert(at=NORTH))
+        engine.expect_chat("MAYDAY saved")
+        caller.send(caller.alert(at=NORTH))
+        self.assertIn("MAYDAY saved", remarks(caller.expect_chat("stays up until")))
+        caller.send(caller.position((39.6, -120.9)))
+        eventually(lambda: self.drawn() == [39.6, 39.5])
 
     def test_open_a_caller_with_no_fix_is_not_drawn_at_another_handset(self) -> None:
         engine, caller = self.alone(), self.handset("SAW")

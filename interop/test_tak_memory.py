@@ -127,11 +127,20 @@ class RestartTest(GatewayCase):
         self.assertIn("MAYDAY saved", remarks(outcome))
         eventually(lambda: 39.2 in [mayday["last_position"]["lat"] for mayday in self.maydays("ic")])
 
-    def answer_and_restart(self, *words: str) -> str:
-        """Leaves the node running, and the answers in the memory of a stopped gateway."""
+    def ordered(self) -> tuple[Handset, str, ET.Element]:
         handset = self.in_contact()
         order = self.order("evacuate", "ic", "South road")
-        chat = handset.expect_chat("South road")
+        return handset, order, handset.expect_chat("South road")
+
+    def accepted(self) -> tuple[Handset, str, ET.Element]:
+        handset, order, chat = self.ordered()
+        handset.send(handset.answer(chat, f"accept {number(chat)}"))
+        handset.expect_chat("Saved on the radio")
+        return handset, order, chat
+
+    def answer_and_restart(self, *words: str) -> str:
+        """Leaves the node running, and the answers in the memory of a stopped gateway."""
+        handset, order, chat = self.ordered()
         self.stop(DEVICE)
         for word in words:
             handset.send(handset.answer(chat, f"{word} {number(chat)}"))
@@ -153,9 +162,7 @@ class RestartTest(GatewayCase):
         self.assertEqual(self.read("orders", order, "--node", DEVICE)["unable"], [])
 
     def test_an_answer_is_taken_while_a_restarted_gateway_waits_for_its_node(self) -> None:
-        handset = self.in_contact()
-        order = self.order("evacuate", "ic", "South road")
-        chat = handset.expect_chat("South road")
+        handset, order, chat = self.ordered()
         self.stop(DEVICE)
         for word in ["accept", "unable"]:
             self.gateway()
@@ -174,11 +181,7 @@ class RestartTest(GatewayCase):
         self.start(DEVICE)
 
     def test_an_unable_that_waited_replaces_the_accept_before_it_but_only_once(self) -> None:
-        handset = self.in_contact()
-        order = self.order("evacuate", "ic", "South road")
-        chat = handset.expect_chat("South road")
-        handset.send(handset.answer(chat, f"accept {number(chat)}"))
-        handset.expect_chat("Saved on the radio")
+        handset, order, chat = self.accepted()
         self.withdraw(handset, chat)
         memory = Path(self.memory, "memory-8087.json")
         backup = memory.read_bytes()
@@ -192,24 +195,35 @@ class RestartTest(GatewayCase):
         self.assertEqual(self.read("orders", order, "--node", DEVICE)["unable"], [])
 
     def test_an_unable_that_waited_replaces_an_earlier_accept_from_another_interface(self) -> None:
-        handset = self.in_contact()
-        order = self.order("evacuate", "ic", "South road")
-        chat = handset.expect_chat("South road")
+        handset, order, chat = self.ordered()
         self.run_verb("reply", order, "accepted", "--node", DEVICE)
         time.sleep(3)  # The gateway reads the answers up to five times a second.
         self.withdraw(handset, chat)
         self.assertIn("Saved on the radio: UNABLE", self.outcome())
         eventually(lambda: self.read("orders", order)["unable"])
 
-    def test_open_an_unable_that_waited_overrides_no_accept_that_was_given_again_since(self) -> None:
-        handset = self.in_contact()
-        order = self.order("evacuate", "ic", "South road")
-        chat = handset.expect_chat("South road")
-        handset.send(handset.answer(chat, f"accept {number(chat)}"))
-        handset.expect_chat("Saved on the radio")
+    def test_an_unable_that_waited_overrides_no_accept_that_was_given_again_since(self) -> None:
+        handset, order, chat = self.accepted()
+        time.sleep(3)  # The gateway reads the answers up to five times a second.
         self.withdraw(handset, chat)
         for reply in ["unable", "accepted"]:
             self.run_verb("reply", order, reply, "--node", DEVICE)
+        self.assertIn("ACCEPTED stands", self.outcome())
+        self.assertEqual(self.read("orders", order, "--node", DEVICE)["unable"], [])
+
+    def test_an_unable_that_waited_replaces_an_accept_that_was_given_again_before_it(self) -> None:
+        handset, order, chat = self.accepted()
+        for reply in ["unable", "accepted"]:
+            self.run_verb("reply", order, reply, "--node", DEVICE)
+        time.sleep(3)
+        self.withdraw(handset, chat)
+        self.assertIn("Saved on the radio: UNABLE", self.outcome())
+
+    def test_open_an_unable_that_waited_overrides_no_accept_that_was_repeated_since(self) -> None:
+        handset, order, chat = self.accepted()
+        time.sleep(3)
+        self.withdraw(handset, chat)
+        self.run_verb("reply", order, "accepted", "--node", DEVICE)
         self.outcome()
         unable = self.read("orders", order, "--node", DEVICE)["unable"]
         # Expected to fail, and only here.

@@ -208,6 +208,9 @@ class PositionTest(GatewayCase):
         self.assertIn("Another handset", self.report(engine, NORTH))
         self.follows(self.handset("SAW"), 39.2)
 
+        caller = self.handset("SAW")
+        caller.send(caller.event("b-a-o-can", "alert-7", '<emergency cancel="true"/>'))
+        caller.expect_chat("is cancelled")
         caller = self.nameless("SAW")
         caller.send(caller.event("b-a-o-tbl", "alert-8"), caller.position())
         caller.expect_chat("MAYDAY saved")

@@ -19,15 +19,22 @@ with no position in its event, so that it moves nothing. Its text ends with the 
 No format changes, and a person can read the point on a node of an earlier release.
 
 Still open: an alert with no point is drawn at the radio's last position, which may be another handset's. Nothing else says where that caller is, and a handset is
-usually within Wi-Fi range of its radio. A caller that has not named itself is 317.
+usually within Wi-Fi range of its radio. A caller that leaves without having named itself is 317.
+
+Also open, as a model found that tested this from outside: the console has one card and one point for a radio. `locateCaller` in `unit/desk.js` prefers the radio's newer position,
+and `byCaller` in `maydays.js` groups by radio. No fix has been tried, and it has no test.
 
 ## What failed
 Leaving the position with the first caller, with no mark, only moves the error to the second. Clearing and raising again would tell command of a clearing
 that no one meant. A location for each caller, which would let a second one be followed, needs new wire and disk formats and was not attempted.
 
+The first fix let a caller with no name take over from another. It also took an alert for a repeat of its mayday that is not followed, even once its caller gave the
+radio's position, so that caller was never followed. A model found both from outside.
+
 ## Cost
 The other handsets' positions are not carried while the mayday is open, even if the caller's certificate is revoked. They are told.
 A second caller's mayday stays at its point, with that point's age. Its alert from 50 m away opens another, up to eight, and the handset is told to call again if it moves.
+Once it can give the position, its next alert opens one more.
 
 ## Test
 `test_a_caller_keeps_the_position_with_no_new_fix_no_connection_and_a_new_gateway` in `interop/test_tak_places.py`, and `interop/test_tak_callers.py`.

@@ -22,13 +22,17 @@ Remembering the answer that stood when the UNABLE came was rejected. The holder 
 ## Cost
 An UNABLE that was to replace an ACCEPT, and waited through a restart of the gateway, had to be given again. That left a wrong answer at command, and is 330.
 
-## What is still open
+## An answer that changed back
 The fix of 330 reopened a part, as a model that tested it from outside found. A handset accepts, and its UNABLE then waits on the disk of a gateway that stops. The holder answers `unable` and
-later `accepted` at the node. When the gateway runs again, its old UNABLE replaces that ACCEPT, and the handset is told that UNABLE is saved.
+later `accepted` at the node. When the gateway ran again, its old UNABLE replaced that ACCEPT.
 
-The gateway reads only which answer stands, so this looks the same to it as 330, where the first ACCEPT still stands. It takes UNABLE, so that command does not count on a crew that may be unable.
-A fix needs the node to say which write an answer came from. That has not been tried.
+A device's tally now has `answer_version`, and a waiting UNABLE keeps the one that it followed. It is refused in chat if the version has risen by two. One step proves nothing, as a radio takes
+that by itself to overrule a lost disk. That costs one more local read for such an UNABLE.
+
+## What is still open
+An `accepted` that only repeats the standing one need not change the node's record, so it looks the same as 330. So does any change if the gateway had yet to read the version, or the node is of an earlier
+release. The gateway then takes UNABLE, so that command does not count on a crew that may be unable.
 
 ## Test
-`test_open_an_unable_that_waited_overrides_no_accept_that_was_given_again_since` is expected to fail. The fixed part has
+`test_open_an_unable_that_waited_overrides_no_accept_that_was_repeated_since` is expected to fail. The fixed part has `test_an_unable_that_waited_overrides_no_accept_that_was_given_again_since`,
 `test_an_unable_that_waited_overrides_no_answer_at_the_node` and `test_the_last_of_two_answers_that_waited_is_saved` in `interop/test_tak_memory.py`.

@@ -61,6 +61,9 @@ pub struct Tally {
     pub unable: u64,
     pub pending: u64,
     pub left: u64,
+    /// On a device that has answered, a number that rises each time that its answer changes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub answer_version: Option<u32>,
     /// Why the counts are not those of the whole roll call.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub partial: Option<Partial>,

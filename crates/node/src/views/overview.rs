@@ -125,6 +125,7 @@ impl View<'_> {
         });
         let tally = |&(id, entry, body): &(CommandId, &Entry, &Body)| {
             let roll = self.roll(id, entry);
+            let said = self.replica.receipts.get(&id).and_then(|receipts| receipts.said(self.me));
             Tally {
                 command: self.describe(id, entry, body),
                 age_ms: self.age_ms(entry.issued.known()),
@@ -135,6 +136,7 @@ impl View<'_> {
                 unable: roll.unable.len(),
                 pending: roll.pending.len(),
                 left: roll.left.len(),
+                answer_version: said.map(|said| said.version),
                 partial: self.sight_of_roll_call(id, entry),
             }
         };

@@ -154,10 +154,9 @@ impl<'a> Listener<'a> {
                     self.first_part = (!frame.is_whole).then(|| (frame.xml.clone(), alert.uid.clone()));
                     // It is raised even if a cancel has overtaken it.
                     self.gateway.marks.send_modify(|marks| marks.note(&alert.uid, mark, now));
-                    let second = self.handset.uid().filter(|uid| self.gateway.uplink.right_of(uid) == Right::None);
-                    let (first_part, is_passed_on) = (first_part.clone(), !is_own || second.is_some());
-                    let caller = is_own.then(|| second.unwrap_or_else(|| self.claim(&alert)));
-                    let caller = caller.filter(|uid| self.is_at_point(uid, &alert, time));
+                    let uid = self.handset.uid().unwrap_or_else(|| alert.uid.trim_end_matches("-9-1-1").to_owned());
+                    let (first_part, is_passed_on) = (first_part.clone(), !(is_own && self.claim(&uid, &alert)));
+                    let caller = Some(uid).filter(|uid| is_own && self.is_at_point(uid, &alert, time));
                     self.send(Errand::Raise(Emergency { alert, caller, first_part, is_passed_on }));
                 }
                 Message::Cancel(uids) if uids.iter().any(|uid| self.is_overtaken(uid, mark, now)) => self.post(
@@ -245,17 +244,19 @@ impl<'a> Listener<'a> {
         .into()));
     }
 
-    /// Command follows the device's position, so that becomes this handset's, with or without a fix. Returns the handset's uid.
-    fn claim(&self, alert: &Alert) -> String {
-        let (gateway, name) = (self.gateway, self.handset.uid());
-        let uid = name.clone().unwrap_or_else(|| alert.uid.trim_end_matches("-9-1-1").to_owned());
-        let caller = match name {
+    /// Command follows the device's position, so that becomes this handset's, with or without a fix. Returns false if another
+    /// caller has it.
+    fn claim(&self, uid: &String, alert: &Alert) -> bool {
+        let gateway = self.gateway;
+        let caller = match self.handset.uid() {
+            Some(_) if gateway.uplink.right_of(uid) == Right::None => return false,
+            None if gateway.uplink.may_be_second(uid, &alert.uid, self.number) => return false,
             Some(name) => Caller::Named(name),
             None => Caller::Unnamed { likely: uid.clone(), others: gateway.handsets.uids() },
         };
         gateway.uplink.callers.claim(&alert.uid, caller, self.number);
-        gateway.uplink.positions.hand_to(&uid, &self.handset.notes);
-        uid
+        gateway.uplink.positions.hand_to(uid, &self.handset.notes);
+        true
     }
 
     fn is_at_point(&self, uid: &str, alert: &Alert, time: Option<Timestamp>) -> bool {

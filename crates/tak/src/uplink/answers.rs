@@ -1,6 +1,6 @@
 //! Saves a handset's answers to orders.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use echelon_api::{
@@ -12,7 +12,7 @@ use tokio::time::sleep;
 
 use super::errands::Attempt;
 use crate::feeds::{or_pause, publish};
-use crate::node::{HOLD_S, ask};
+use crate::node::{HOLD_S, Node, ask};
 use crate::server::Gateway;
 use crate::words;
 
@@ -21,9 +21,14 @@ const PAUSE: Duration = Duration::from_millis(200);
 
 /// The orders that the device was last known to have accepted, through whichever interface. Nothing dates the node's answer, so
 /// only this shows that an UNABLE on the gateway's disk was given after it.
-pub struct Accepted(pub Sender<BTreeSet<String>>);
+/// With them are the versions of those answers, where this run has read one since it last saved an answer.
+pub struct Accepted(pub Sender<BTreeSet<String>>, pub Sender<BTreeMap<String, u32>>);
 
 impl Accepted {
+    pub fn version(&self, order: &str) -> Option<u32> {
+        self.1.borrow().get(order).copied()
+    }
+
     pub async fn follow(&self, gateway: &Gateway) {
         let (mut seen, mut after) = (None, None);
         while gateway.is_device() {
@@ -41,11 +46,12 @@ impl Accepted {
     /// Returns false if the gateway saved an answer meanwhile, which the list may lack.
     async fn read(&self, gateway: &Gateway) -> Result<bool, CallError> {
         let changes = self.0.subscribe();
-        let query = CommandsQuery { unit: None, state: None, stale: Some(Stale::Ok) };
-        let tallies = ask!(gateway.node, Request::Tallies(query) => Tallies)?.tallies;
+        let tallies = tallies(&gateway.node).await?;
         if changes.has_changed().unwrap_or(true) {
             return Ok(false);
         }
+        let versions = tallies.iter().filter_map(|tally| Some((tally.command.id.clone(), tally.answer_version?)));
+        self.1.send_replace(versions.collect());
         let mut known = self.0.borrow().clone();
         known.retain(|id| gateway.feeds.orders.borrow().find(id).is_some());
         for Tally { command, accepted, unable, .. } in tallies {
@@ -75,8 +81,9 @@ pub async fn save(order: &Command, reply: Answer, attempt: &Attempt<'_>) -> Resu
             return Ok(());
         }
         let (differs, is_stale) = differs_at_node(order, reply, attempt).await?;
-        // That ACCEPT may have been given once more since, but command must not count on a crew that may be unable.
-        if differs && !(reply == Answer::Unable && waiting.follows_accept) {
+        // In doubt, command must not count on a crew that may be unable.
+        if differs && (reply == Answer::Accepted || !waiting.follows_accept || has_changed_back(order, attempt).await?)
+        {
             return refuse();
         }
         // A radio that is cut off may stay stale, and those in reach must hear an UNABLE.
@@ -93,9 +100,23 @@ pub async fn save(order: &Command, reply: Answer, attempt: &Attempt<'_>) -> Resu
     gateway.uplink.accepted.0.send_modify(|accepted| {
         _ = if reply == Answer::Accepted { accepted.insert(order.id.clone()) } else { accepted.remove(&order.id) }
     });
+    gateway.uplink.accepted.1.send_modify(|versions| _ = versions.remove(&order.id));
     let word = if reply == Answer::Accepted { "ACCEPTED" } else { "UNABLE" };
     attempt.say(format!("Saved on the radio: {word} for order {number}."));
     Ok(())
+}
+
+async fn tallies(node: &Node) -> Result<Vec<Tally>, CallError> {
+    let query = CommandsQuery { unit: None, state: None, stale: Some(Stale::Ok) };
+    Ok(ask!(node, Request::Tallies(query) => Tallies)?.tallies)
+}
+
+/// Whether the answer that this one followed has been withdrawn and given again. One step proves nothing, as a radio takes that
+/// by itself to overrule a lost disk.
+async fn has_changed_back(order: &Command, attempt: &Attempt<'_>) -> Result<bool, CallError> {
+    let Some(followed) = attempt.waiting.follows_version else { return Ok(false) };
+    let tally = tallies(&attempt.gateway.node).await?.into_iter().find(|tally| tally.command.id == order.id);
+    Ok(tally.and_then(|tally| tally.answer_version).is_some_and(|version| version.saturating_sub(followed) >= 2))
 }
 
 /// Whether the other answer stands, and whether that read is stale.

@@ -46,6 +46,10 @@ impl Callers {
         self.0.borrow().iter().any(|claim| claim.alert == alert)
     }
 
+    pub fn came_by(&self, alert: &str, connection: u64) -> bool {
+        self.0.borrow().iter().any(|claim| claim.alert == alert && claim.connection == connection)
+    }
+
     /// For an alert that a handset has made itself, while that call is open. The claim outlasts the call.
     pub fn right_of(&self, handset: &String, alert: &str) -> Option<Right> {
         self.0.borrow().iter().find(|claim| claim.alert == alert).map(|claim| match &claim.caller {

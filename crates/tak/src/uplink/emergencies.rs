@@ -89,7 +89,7 @@ impl Emergency {
         let is_here = self.is_here(attempt) && !self.is_passed_on;
         let is_elsewhere = |mayday: &Mayday, call: &Call| {
             let apart = Apart::in_text(&mayday.text).map(|apart| apart.point);
-            (!is_here || apart.is_some()) && self.alert.position.is_some_and(|at| is_far(at, apart.or(call.point)))
+            !is_here && self.alert.position.is_some_and(|at| is_far(at, apart.or(call.point)))
         };
         let same = open.iter().find(|(mayday, call)| self.is_said_by(mayday) && !is_elsewhere(mayday, call));
         let Some((_, call)) = same.or(open.first().filter(|_| open.len() >= OPEN_PER_ALERT_MAX)) else {
@@ -123,6 +123,8 @@ impl Emergency {
         let (tag, cancel) = (tag(&self.alert.uid), uplink.errands.last_cancel(&self.alert.uid, waiting.serial));
         // One of the radio that this one replaces would not follow its caller.
         let tagged = own.list.maydays.iter().filter(|mayday| mayday.text.ends_with(&tag) && !mayday.revoked);
+        // Nor would one from before its caller gave the radio's position.
+        let tagged = tagged.filter(|mayday| self.is_passed_on || Apart::in_text(&mayday.text).is_none());
         let open = tagged.filter_map(|mayday| {
             let call = match uplink.calls.find(&mayday.id) {
                 Some(call) => call,

@@ -89,6 +89,9 @@ pub struct Waiting {
     /// For an answer, whether an ACCEPT of its order stood when it came, or may have.
     #[serde(default)]
     pub follows_accept: bool,
+    /// The version of the node's answer then, if that was known and no other answer waited.
+    #[serde(default)]
+    pub follows_version: Option<u32>,
     #[serde(skip)]
     pub notes: Notes,
     #[serde(default)]
@@ -177,12 +180,15 @@ impl Errands {
     ) {
         let heard_at = earlier.unwrap_or_else(Moment::now);
         self.0.send_modify(|Queue { waiting: queue, count }| {
-            let mut follows_accept = false;
+            let (mut follows_accept, mut follows_version) = (false, None);
             if let Errand::Answer(order, _) = &errand {
                 follows_accept = gateway.uplink.accepted.0.borrow().contains(&order.id)
                     || queue.iter().filter(|earlier| earlier.errand.is_related(&errand)).any(|earlier| {
                         earlier.follows_accept || matches!(earlier.errand, Errand::Answer(_, Answer::Accepted))
                     });
+                if !queue.iter().any(|earlier| earlier.errand.is_related(&errand)) {
+                    follows_version = gateway.uplink.accepted.version(&order.id);
+                }
                 // One from the disk may wait for the radio to catch up, and this one replaces it.
                 queue.retain(|earlier| !(earlier.is_from_disk && earlier.errand.is_related(&errand)));
             }
@@ -209,6 +215,7 @@ impl Errands {
                         is_repeated: false,
                         has_moved: false,
                         follows_accept,
+                        follows_version,
                         notes,
                         heard_at,
                         is_late: earlier.is_some(),

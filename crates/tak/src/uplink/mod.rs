@@ -50,7 +50,7 @@ impl Uplink {
             errands: errands::Errands(Sender::new(errands)),
             calls: calls::Calls(Sender::new(calls)),
             reports: reports::Reports(Sender::new(take(&mut kept.reports))),
-            accepted: answers::Accepted(Sender::new(take(&mut kept.accepted))),
+            accepted: answers::Accepted(Sender::new(take(&mut kept.accepted)), Sender::default()),
         }
     }
 
@@ -60,10 +60,21 @@ impl Uplink {
 
     /// The right is with whoever called last, of those whose emergencies wait or whose maydays are open.
     pub fn right_of(&self, handset: &String) -> Right {
+        self.holder().and_then(|alert| self.callers.right_of(handset, &alert)).unwrap_or(Right::Equal)
+    }
+
+    /// Whether a caller that has not said who it is may be another than the one with that right.
+    pub fn may_be_second(&self, likely: &String, alert: &str, connection: u64) -> bool {
+        let is_anothers = |held: String| held != alert && !self.callers.came_by(&held, connection);
+        self.right_of(likely) != Right::Sole && self.holder().is_some_and(is_anothers)
+    }
+
+    /// The alert that gives the right.
+    fn holder(&self) -> Option<String> {
         let queue = self.errands.0.borrow();
         let waiting = queue.emergencies().filter(|each| !each.is_passed_on).map(|each| each.alert.uid.clone());
         let alerts = [self.calls.own_open_alerts(), waiting.collect()].concat();
-        alerts.iter().rev().find_map(|alert| self.callers.right_of(handset, alert)).unwrap_or(Right::Equal)
+        alerts.into_iter().rfind(|alert| self.callers.has(alert))
     }
 }
 
