@@ -498,3 +498,15 @@ fn a_device_shows_each_order_once_and_applies_none_again() {
         device.expect(&mut cluster, "ic has the new one", |_, cluster| cluster.at("ic").has_critical(&critical));
     }
 }
+
+/// The steps of an upgrade go by it.
+#[test]
+fn a_salvage_keeps_the_format_of_an_earlier_release() {
+    let cluster = Cluster::ready("1x1x1x1", 1);
+    let (mut image, key) = (cluster.disk("ic"), b"!".to_vec());
+    let present = image.remove(&key).unwrap();
+    for (found, left) in [(None, &present[..]), (Some(0), &present[..]), (Some(1), &[1][..]), (Some(2), &[2][..])] {
+        image.extend(found.map(|format| (key.clone(), vec![format])));
+        assert_eq!(mended(&cluster, "ic", image.clone())[&key], left);
+    }
+}

@@ -34,7 +34,10 @@ pub fn mend_salvaged(
     disk: &dyn Disk,
 ) -> Result<Vec<Write>, StartError> {
     let mut mending = Mending { disk, incident, tree: &incident.tree, writes: Vec::new(), ledger: Ledger::default() };
-    if get::<u32>(disk, &Table::Format.key(&[])).is_ok_and(|found| found.is_some_and(|found| found > FORMAT_VERSION)) {
+    // An older format stays too, as the node's first start has steps to take on it.
+    let found = get::<u32>(disk, &Table::Format.key(&[])).ok().flatten();
+    let format = found.filter(|&found| found > 0).unwrap_or(FORMAT_VERSION);
+    if format > FORMAT_VERSION {
         return Ok(Vec::new());
     }
     if let Err(refusal @ StartError::Refused(_)) = check_catalogue(disk, incident) {
@@ -73,7 +76,7 @@ pub fn mend_salvaged(
     mending.keep(Table::Starts, |_, (): ()| false)?;
 
     meta.ledger = mending.ledger;
-    mending.writes.extend([put(Table::Format.key(&[]), &FORMAT_VERSION), put(Table::Meta.key(&[]), &meta)]);
+    mending.writes.extend([put(Table::Format.key(&[]), &format), put(Table::Meta.key(&[]), &meta)]);
     Ok(mending.writes)
 }
 
