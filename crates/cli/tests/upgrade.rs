@@ -275,3 +275,13 @@ fn open_an_edit_that_would_relabel_an_earlier_releases_roster_is_refused_before_
     node.wait().unwrap();
     assert!(!has_started, "bug 231");
 }
+
+#[test]
+fn a_repeated_enrolment_of_an_earlier_release_gives_out_no_key_that_has_died_since() {
+    let (mut incident, answers) = released(include_bytes!("releases/ffcb3ca.tar.gz"));
+    let more_units = answers["more_units"].as_array().into_iter().flatten().map(|name| name.as_str().unwrap());
+    UNITS.into_iter().chain(more_units).for_each(|name| incident.start(name));
+    incident.until("enrol drone --replace", |_| true);
+    let first = answers["keyed"].as_object().unwrap().keys().find(|line| line.starts_with("enrol")).unwrap();
+    incident.refused(first, "replaced or revoked since");
+}

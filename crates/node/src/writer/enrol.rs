@@ -60,19 +60,21 @@ impl Drafting<'_> {
         if let Reply::Enrolled(Enrolled { device, key, .. }) = &mut reply {
             // An old disk may not know that the radio has been replaced since.
             self.require_current_roster()?;
-            let Some(enrolment) = find(key) else {
-                // An earlier release kept the key itself.
-                let lost = format!(
+            // An earlier release kept the key itself.
+            let kept = Credentials::from_text(key).and_then(|credentials| credentials.enrolment);
+            let enrolment = kept.as_ref().or_else(|| find(key)).ok_or_else(|| {
+                conflict(format!(
                     "{device:?} was enrolled by this request, but that record is lost; enrol it under a new key"
-                );
-                return if key.starts_with(Credentials::TEXT_PREFIX) { Ok(reply) } else { Err(conflict(lost)) };
-            };
+                ))
+            })?;
             // Whoever repeats the request would put a dead key in the place of the live one.
             if self.replica.amendments.retired().contains(enrolment.id().device.0) {
                 let fate = "but that radio has been replaced or revoked since; nothing was changed";
                 return Err(conflict(format!("{device:?} was enrolled by this request, {fate}")));
             }
-            *key = self.credentials.for_newcomer(enrolment.clone()).to_text();
+            if kept.is_none() {
+                *key = self.credentials.for_newcomer(enrolment.clone()).to_text();
+            }
         }
         Ok(reply)
     }
