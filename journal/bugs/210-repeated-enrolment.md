@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # 210: Repeating `enrol --key` does harm, or says what is not so
 
@@ -18,8 +18,8 @@ the folder can be made comes before the call, so that no key is killed in vain, 
 `ic` refuses a repeat whose radio has been retired since, with `conflict`. The folder is made beside its place and renamed, and its predecessor is set aside only then.
 It keeps the request and its reply in `enrolment.json`, and a repeat that finds them there does not call `ic` at all.
 
-A second tester repeated the request after a revocation, and was told to start the dead radio. Such a repeat now reads the roster, and is refused if a current one lacks
-the call sign. The roster names no radios, so a repeat for one that was replaced into another folder still gets its first reply, as does one on a stale `ic`. That radio says `revoked` once it links.
+A second tester repeated the request after a revocation, and was told to start the dead radio. Such a repeat now reads the roster, which names each enrolled radio.
+It is refused if the call sign is gone or has another radio, and while the roster is stale.
 
 ## What failed
 At first such a repeat only skipped the check that the radio is not running. A model that tested that from outside restored `ic`, which had then lost the key,
@@ -28,9 +28,10 @@ took the repeat for a new replacement, and revoked the running radio.
 Letting any `--key` pass over an existing folder was rejected: a new key with `--replace` would kill the running radio, and then have nowhere to write.
 
 ## Cost
-One small file in an enrolled folder. A repeat after a replacement gets a refusal in place of its first reply.
+One small file in an enrolled folder. A repeat after a replacement gets a refusal in place of its first reply, and so does any repeat until `ic` has heard every unit.
+A roster has the new field `radio` for each enrolled radio.
 
 ## Test
 `revoke::a_repeated_enrolment_gives_out_no_key_that_has_died_since`, and the daemon's
 `an_enrolment_that_is_repeated_makes_its_folder_whole_and_then_leaves_it_alone`. `radios_are_added_replaced_and_revoked_while_the_incident_runs` has the repeat after a revocation.
-`open_a_repeated_enrolment_offers_no_radio_that_has_been_replaced_into_another_folder` is expected to fail.
+`a_repeated_enrolment_offers_no_radio_that_has_been_replaced_into_another_folder` has the replacement and the stale roster.

@@ -174,6 +174,9 @@ pub struct Member {
     pub device: String,
     pub crew: String,
     pub present: bool,
+    /// For a radio that was enrolled, the code that the ids of its events start with. Its replacement has another.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub radio: Option<String>,
     /// As the roster or its enrolment gave it, such as `engine`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kind: Option<String>,

@@ -171,11 +171,14 @@ fn no_radio_is_replaced_by_one_whose_catalogue_would_keep_it_from_linking() {
 }
 
 #[test]
-#[should_panic(expected = "bug 210")]
-fn open_a_repeated_enrolment_offers_no_radio_that_has_been_replaced_into_another_folder() {
-    let incident = Incident::whole();
+fn a_repeated_enrolment_offers_no_radio_that_has_been_replaced_into_another_folder() {
+    let mut incident = Incident::whole();
     let enrol = "enrol E-12 --crew d1-s1-c2 --key once --out first";
     incident.ok(enrol);
     incident.ok("enrol E-12 --replace --out second");
-    assert!(!incident.command(enrol).output().unwrap().status.success(), "bug 210");
+    incident.refused(enrol, "another radio has that name now");
+    incident.stop("d1", Signal::KILL);
+    incident.stop("ic", Signal::KILL);
+    incident.start("ic");
+    incident.refused(enrol, "can't tell");
 }

@@ -328,6 +328,7 @@ impl Model {
 
     fn roster(&self, unit: NodeId, at: Micros) -> Roster {
         let member = |device| Member {
+            radio: None,
             kind: None,
             device: self.tree.name(device),
             crew: self.tree.name(self.crew(device, at)),

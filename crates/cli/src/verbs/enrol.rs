@@ -55,9 +55,15 @@ pub fn enrol(args: EnrolArgs) -> Result<()> {
         Some(enrolled) => {
             let roster = call!(session, Request::Roster(UnitQuery { unit: None, stale: Some(Stale::Ok) }) => Roster)?;
             anyhow::ensure!(
-                roster.stale || roster.members.iter().any(|member| member.device == enrolled.device),
-                "{device:?} was enrolled by this request, but has been revoked since; nothing was changed"
+                !roster.stale,
+                "{device:?} was enrolled by this request, but this node can't tell whether it has been replaced or revoked since; \
+                 nothing was changed. Try again once it has heard every unit"
             );
+            let holder = roster.members.iter().find(|member| member.device == enrolled.device);
+            let fate = if holder.is_some() { "another radio has that name now" } else { "has been revoked since" };
+            // An earlier release names no radios.
+            let is_live = holder.is_some_and(|holder| holder.radio.is_none() || holder.radio == spare.radio(&enrolled));
+            anyhow::ensure!(is_live, "{device:?} was enrolled by this request, but {fate}; nothing was changed");
             enrolled
         }
         None => {

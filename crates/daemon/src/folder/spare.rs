@@ -61,6 +61,11 @@ impl SpareFolder {
         (Some(request) == self.request).then_some(enrolled)
     }
 
+    /// What the roster calls the radio that has this key.
+    pub fn radio(&self, enrolled: &Enrolled) -> Option<String> {
+        Credentials::from_text(&enrolled.key).map(|credentials| self.incident.tree.code(credentials.node))
+    }
+
     /// A folder that takes another's place keeps its addresses. It appears whole or
     /// not at all.
     pub fn fill(&self, enrolled: &Enrolled, listen: Option<SocketAddr>) -> Result<&NodeFolder, FolderError> {

@@ -30,9 +30,10 @@ impl Rows for RosterRows {
             let kind =
                 view.replica.listing(device).map(|listing| listing.kind.to_owned()).filter(|kind| !kind.is_empty());
             let (crew, capabilities) = (view.name(crew), view.capabilities(&capabilities));
+            let radio = view.incident.tree.is_spare(device).then(|| view.incident.tree.code(device));
             self.members.insert(
                 (view.name(device), device),
-                api::Member { device: String::new(), crew, present, kind, capabilities },
+                api::Member { device: String::new(), crew, present, radio, kind, capabilities },
             );
         }
     }
