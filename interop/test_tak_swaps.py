@@ -146,6 +146,17 @@ class EarlierReleaseTest(GatewayCase):
         told = handset.expect("b-t-f", lambda chat: "Trapped" in remarks(chat) and "again" in remarks(chat))
         self.assertIn("LOST a mayday", remarks(told))
 
+    def test_a_mayday_of_an_earlier_start_that_its_radio_clears_is_cancelled(self) -> None:
+        self.start_all()
+        self.run_verb("emit", "--node", DEVICE, "--kind", "mayday", "--text", "Trapped")
+        self.stop(DEVICE)
+        self.start(DEVICE)
+        self.serve_through_front()
+        handset = self.handset()
+        handset.expect("b-a-o-tbl")
+        self.run_verb("clear", self.maydays()[0]["id"], "--node", DEVICE)
+        handset.expect_chat("mayday is cleared: Trapped")
+
     def test_a_mayday_that_is_cleared_is_cancelled_or_no_longer_followed(self) -> None:
         self.start_all()
         self.serve_through_front()

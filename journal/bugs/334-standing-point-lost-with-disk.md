@@ -12,10 +12,16 @@ A caller stood where a hand had put it, and the radio lost its disk. Its mayday 
 The gateway remembered for good that the node had that point.
 
 ## Fix
-It remembers which start of the node had it. In any other start it reads the node's position, and saves the point if the node has none.
-A standing point replaces another position only if it is owed: the node has confirmed no position since the point was placed, or since its handset took over. The gateway keeps on its disk since when that is so.
-A position that the node has had from another program since then stands. A node that has no position, and whose reply is stale, may yet get one back, so only a caller's point is saved then.
-If a restart has lost the age of the node's position, an owed point replaces it.
+The gateway keeps on its disk when the point was placed, or its handset took over, and whether the node has confirmed a position since. In each start of the node it weighs the point against the node's position (`uplink/positions/standing.rs`).
+
+| the node's position | the point |
+| --- | --- |
+| is the point, or is surely later | is not saved |
+| is surely earlier | is saved |
+| can't be put in order with it | is saved only if the node never had it, and it would move no other caller's mayday |
+| is missing | is saved if the node never had it, if its handset is the caller, or once the node has been current for 60 s |
+
+Where it is withheld in doubt, the handset is told to place itself again.
 
 ## What failed
 Saving it again after every start would make an old point look new. Comparing at every report would fight another program that gives the position.
@@ -25,8 +31,11 @@ The tablet's old point was saved as new, and the mayday moved to it. Saving a st
 
 The second fix believed a stale reply, and kept no time with the debt. Another model testing from outside moved a later mayday 44 km in each way.
 
+The third fix forgot the time once the node had confirmed the point, and a third model broke it in three ways. An emptied radio got an older position back from its crew, and kept that in silence.
+A radio stops being stale before its lost positions are back. And a point that had never been saved beat a mayday whose age a restart had lost.
+
 ## Cost
-A handset that stands idle gives an emptied radio no position until the radio has caught up.
+A handset that stands idle gives an emptied radio no position until a minute after the radio has caught up, unless it is placed again.
 One more local read for each position that is saved or stands. The gateway's file changes twice for each new point placed by hand, and for each change of handset.
 A node that is restored from a backup with an older position keeps that one, with its age, until the handset is placed again.
 
@@ -35,3 +44,4 @@ A node that is restored from a backup with an older position keeps that one, wit
 `test_a_point_placed_by_hand_while_the_node_is_down_replaces_its_position_after_a_reboot` in `interop/test_tak_places.py`.
 `test_no_lost_disk_puts_an_idle_point_placed_by_hand_over_a_later_mayday` and `test_a_point_placed_by_hand_while_the_node_is_down_gives_way_to_a_later_mayday` failed with the second fix.
 The first test above took the place of one that wanted the point saved again by an emptied radio that heard no one. `test_a_caller_s_point_placed_by_hand_is_saved_again_on_a_radio_that_hears_no_one` keeps that for a caller.
+`interop/test_tak_hand_points.py` has two of the third fix's faults. The three scripts that showed them are right now.

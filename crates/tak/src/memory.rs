@@ -14,10 +14,9 @@ use tracing::{info, warn};
 use crate::feeds::{Board, Book};
 use crate::files;
 use crate::handset::{Addressees, Marks, Receptions};
-use crate::moment::Moment;
 use crate::node::{Owner, RETRY};
 use crate::server::Gateway;
-use crate::uplink::{Call, Claim, Queue, SavedReport};
+use crate::uplink::{Call, Claim, Placing, Queue, SavedReport};
 
 const FORMAT: u32 = 1;
 /// The longest that anything waits for the gateway's disk.
@@ -41,7 +40,7 @@ pub struct Kept {
     #[serde(default)]
     pub carrier: Option<String>,
     #[serde(default)]
-    pub position_owed_since: Option<Moment>,
+    pub placing: Placing,
     #[serde(default)]
     pub accepted: BTreeSet<String>,
 }
@@ -92,14 +91,14 @@ impl Memory {
         let (mut owner, mut callers) = (self.owner.subscribe(), uplink.callers.0.subscribe());
         let mut receptions = gateway.histories.receptions.subscribe();
         let (mut carrier, mut accepted) = (uplink.positions.carrier.subscribe(), uplink.accepted.0.subscribe());
-        let mut position_owed_since = uplink.positions.owed_since.subscribe();
+        let mut placing = uplink.positions.placing.subscribe();
         let (mut asked, mut written, mut is_failing) = (self.asked.subscribe(), None, false);
         loop {
             tokio::select! {
                 _ = asked.changed() => {}
                 _ = receptions.changed() => {}
                 _ = carrier.changed() => {}
-                _ = position_owed_since.changed() => {}
+                _ = placing.changed() => {}
                 _ = accepted.changed() => {}
                 _ = owner.changed() => {}
                 _ = callers.changed() => {}
@@ -124,7 +123,7 @@ impl Memory {
                 addressees: addressees.borrow_and_update().clone(),
                 receptions: receptions.borrow_and_update().clone(),
                 carrier: carrier.borrow_and_update().clone(),
-                position_owed_since: *position_owed_since.borrow_and_update(),
+                placing: *placing.borrow_and_update(),
                 accepted: accepted.borrow_and_update().clone(),
                 // They change only with the errands.
                 marks: gateway.marks.borrow().clone(),

@@ -125,23 +125,23 @@ impl Listing {
         self.list.maydays.iter().any(|mayday| mayday.id == id)
     }
 
-    /// Of those that it lacks, and that the node can answer for. Only a clearing ends a mayday. Each comes as its id and
+    /// Of those that it lacks, and that the node can answer for. Only a clearing ends a mayday. Each comes as its id, whether this very radio raised it, and
     /// the start of the node that last held it.
     pub async fn fates(
         &self,
         node: &Node,
-        maydays: impl IntoIterator<Item = (&String, &String)>,
+        maydays: impl IntoIterator<Item = (&String, bool, &String)>,
     ) -> Result<HashMap<String, Fate>, CallError> {
         let mut fates = HashMap::new();
         let listed: HashSet<_> = self.list.maydays.iter().map(|mayday| &mayday.id).collect();
-        for (id, seen_in) in maydays.into_iter().filter(|(id, ..)| !listed.contains(id)) {
+        for (id, is_own, seen_in) in maydays.into_iter().filter(|(id, ..)| !listed.contains(id)) {
             let query = MaydaysQuery { id: Some(id.clone()), ..MaydaysQuery::default() };
             let fate = match ask!(node, Request::Maydays(query) => Maydays) {
                 Ok(Maydays { is_cleared: Some(true), .. }) => Fate::Cleared,
                 Ok(Maydays { is_cleared: Some(false), total: 0, .. }) => Fate::Missing,
                 // A node of the release before `id`.
                 Err(CallError::Refused(refusal)) if refusal.message.contains("unknown field `id`") => {
-                    let Some(fate) = self.fate_by_signs(node, id, seen_in).await? else { continue };
+                    let Some(fate) = self.fate_by_signs(node, id, is_own, seen_in).await? else { continue };
                     fate
                 }
                 Ok(_) | Err(CallError::Refused(_)) => continue,
@@ -156,11 +156,16 @@ impl Listing {
     }
 
     /// For a node that can't be asked for a clearing.
-    async fn fate_by_signs(&self, node: &Node, id: &str, seen_in: &str) -> Result<Option<Fate>, CallError> {
+    async fn fate_by_signs(
+        &self,
+        node: &Node,
+        id: &str,
+        is_own: bool,
+        seen_in: &str,
+    ) -> Result<Option<Fate>, CallError> {
         let is_whole = self.list.total <= self.list.maydays.len() as u64;
-        // No caller leaves the view of its own radio or of command, and one start loses no disk. An id names the start
-        // that raised it, where a call sign may be that of a radio which this one replaces.
-        let stays_in_view = id.split('.').any(|part| part == self.sight.boot) || self.sight.is_command;
+        // No caller leaves the view of its own radio or of command, and one start loses no disk.
+        let stays_in_view = is_own || self.sight.is_command;
         let is_noticed = async || {
             let is_it = |notice: &Tally| notice.clears.as_deref() == Some(id);
             notices(node).await.map(|notices| notices.iter().any(is_it))

@@ -67,6 +67,12 @@ impl Board {
         board
     }
 
+    /// Whether it was last listed as that of a radio that has been revoked or replaced.
+    pub fn is_revoked(&self, id: &str) -> bool {
+        let mut all = self.open.iter().map(|open| &open.mayday).chain(self.ended.iter().map(|(mayday, _)| mayday));
+        all.any(|mayday| mayday.id == id && mayday.revoked)
+    }
+
     /// For one that the gateway has just raised: it may be cleared before any list has it.
     pub fn add(&mut self, mayday: Mayday, boot: String) {
         if self.open.iter().all(|open| open.mayday.id != mayday.id) {
@@ -124,7 +130,10 @@ async fn read(gateway: &Gateway, after: Option<String>) -> Result<String, CallEr
     if out.borrow().is_loaded {
         out.send_modify(take);
     }
-    let fates = listing.fates(&gateway.node, before.iter().map(|open| (&open.mayday.id, &open.boot))).await?;
+    let is_own = |mayday: &Mayday| mayday.device == gateway.node_name() && !mayday.revoked;
+    let fates = listing
+        .fates(&gateway.node, before.iter().map(|open| (&open.mayday.id, is_own(&open.mayday), &open.boot)))
+        .await?;
     let owed = gateway.post.owed_to_any();
     out.send_modify(|board| {
         take(board);

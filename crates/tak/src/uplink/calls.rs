@@ -189,7 +189,8 @@ impl Calls {
     async fn review(&self, gateway: &Gateway, calls: Vec<Call>, contact: &mut Contact) -> Result<(), CallError> {
         let device = gateway.node_name();
         let own = Listing::of_unit(&gateway.node, &device).await?;
-        let fates = own.fates(&gateway.node, calls.iter().map(|call| (&call.id, &call.boot))).await?;
+        let is_own = |call: &Call| !gateway.feeds.maydays.borrow().is_revoked(&call.id);
+        let fates = own.fates(&gateway.node, calls.iter().map(|call| (&call.id, is_own(call), &call.boot))).await?;
         let has_caught_up = contact.has_lasted(&own.sight);
         let is_in_question = |call: &Call| call.repeat.is_some() && !own.has(&call.id);
         let notices = match calls.iter().any(is_in_question) {

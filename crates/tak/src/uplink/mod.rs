@@ -17,7 +17,7 @@ pub use callers::{Caller, Claim, Right};
 pub use calls::Call;
 pub use emergencies::{Emergency, clear};
 pub use errands::{Errand, Queue};
-pub use positions::{Fix, Refusal, Sample};
+pub use positions::{Fix, Placing, Refusal, Sample};
 pub use reports::SavedReport;
 
 use crate::memory::Kept;
@@ -46,7 +46,7 @@ impl Uplink {
         }
         Self {
             callers,
-            positions: positions::Positions::new(kept.carrier.take(), kept.position_owed_since),
+            positions: positions::Positions::new(kept.carrier.take(), kept.placing),
             errands: errands::Errands(Sender::new(errands)),
             calls: calls::Calls(Sender::new(calls)),
             reports: reports::Reports(Sender::new(take(&mut kept.reports))),

@@ -1,18 +1,20 @@
 //! Saves the device's position and battery, as one of its handsets gives them.
 
+mod standing;
+
 use std::time::Duration;
 
-use echelon_api::{ErrorCode, EventClass, Feature, NewEvent, Position, Request, Stale, UnitQuery};
-use echelon_daemon::CallError;
+use echelon_api::{ErrorCode, EventClass, NewEvent, Position, Request};
 use tokio::sync::watch::Sender;
 use tokio::time::{Instant, sleep};
 use tracing::{debug, warn};
 
+pub use self::standing::Placing;
+use self::standing::{Standing, Verdict};
 use super::Right;
 use crate::feeds::publish;
 use crate::handset::Notes;
-use crate::moment::Moment;
-use crate::node::{Node, ask, code};
+use crate::node::{Node, code};
 use crate::places::SILENCE_MAX;
 use crate::sight;
 
@@ -20,8 +22,6 @@ use crate::sight;
 const REPORT_GAP: Duration = Duration::from_secs(1);
 /// A position does not wait longer for the node: saved late, it would look fresher than it is.
 const WAIT_MAX: Duration = Duration::from_secs(2);
-/// The node rounds a position to this.
-const STEP_DEGREES: f64 = 1e-5;
 
 #[derive(Clone, Copy)]
 pub enum Fix {
@@ -62,19 +62,15 @@ pub struct Positions {
     /// A device is in one place, so one handset speaks for it. Once that has lost its fix, left or fallen silent, another takes
     /// over with a new fix.
     pub carrier: Sender<Option<String>>,
-    /// When the carrier took over or was placed by hand, if the node has confirmed no position since. Only then can a standing
-    /// point be newer than the node's position.
-    pub owed_since: Sender<Option<Moment>>,
+    pub placing: Sender<Placing>,
     /// The carrier's connection, and when it sent its last report, if that had a fix and was not a standing point.
     fixed: Sender<Option<(Notes, Instant)>>,
     unsaved: Sender<Unsaved>,
-    /// The last position that the node confirmed, with the start of the node that did. The next may have lost it with its disk.
-    saved: Sender<Option<(Position, String)>>,
 }
 
 impl Positions {
-    pub fn new(carrier: Option<String>, owed_since: Option<Moment>) -> Self {
-        Self { carrier: Sender::new(carrier), owed_since: Sender::new(owed_since), ..Self::default() }
+    pub fn new(carrier: Option<String>, placing: Placing) -> Self {
+        Self { carrier: Sender::new(carrier), placing: Sender::new(placing), ..Self::default() }
     }
 
     pub fn report(
@@ -95,7 +91,7 @@ impl Positions {
             return Err(Refusal::Outdated);
         }
         if matches!(fix, Some(Fix::New(_))) {
-            publish(&self.owed_since, is_by_hand.then(Moment::now));
+            publish(&self.placing, if is_by_hand { Placing::now() } else { Placing::default() });
         }
         self.unsaved.send_modify(|unsaved| {
             if let Some(Fix::New(at) | Fix::Standing(at)) = fix {
@@ -119,14 +115,13 @@ impl Positions {
     pub fn hand_to(&self, uid: &str, notes: &Notes) {
         if !self.is_carrier(uid) {
             self.unsaved.send_replace(Unsaved::default());
-            self.saved.send_replace(None);
         }
         self.set_carrier(uid, notes, false);
     }
 
     fn set_carrier(&self, uid: &str, notes: &Notes, has_fix: bool) {
         if !self.is_carrier(uid) {
-            publish(&self.owed_since, Some(Moment::now()));
+            publish(&self.placing, Placing::now());
         }
         publish(&self.carrier, Some(uid.to_owned()));
         self.fixed.send_replace(has_fix.then(|| (notes.clone(), Instant::now())));
@@ -141,53 +136,35 @@ impl Positions {
         self.fixed.send_modify(|fixed| _ = fixed.take_if(|(carriers, _)| carriers.is_same(notes)));
     }
 
-    /// Whether the node has had the point, or has a position that may be later. One that does not answer is taken to be as it was.
-    /// `last_sent` is the gateway's own, and so earlier whatever its age.
-    async fn is_saved(&self, node: &Node, point: Position, last_sent: Option<Position>, is_callers: bool) -> bool {
-        let saved_in = self.saved.borrow().clone().filter(|(at, _)| *at == point).map(|(_, boot)| boot);
-        let owed_since = *self.owed_since.borrow();
-        let stands = |held: &Feature, owed_for: Duration| {
-            let [lon, lat] = held.geometry.coordinates;
-            let is_at = |at: Position| (lat - at.lat).abs().max((lon - at.lon).abs()) < STEP_DEGREES;
-            let is_later = held.properties.age_ms.is_some_and(|age| Duration::from_millis(age) < owed_for);
-            is_at(point) || (is_later && !last_sent.is_some_and(is_at))
-        };
-        let inquiry = async {
-            let boot = sight::boot(node).await?;
-            if saved_in.as_ref() != Some(&boot) {
-                let owed_for = owed_since.map(Moment::least_age);
-                let query = UnitQuery { unit: Some(node.owner().name), stale: Some(Stale::Ok) };
-                let held = ask!(node, Request::Positions(query) => Positions)?;
-                if !held.features.iter().any(|held| owed_for.is_none_or(|owed_for| stands(held, owed_for))) {
-                    // A node that has lost its disk may yet get a later position back.
-                    return Ok(held.stale && owed_since.is_none() && !is_callers);
-                }
-                self.saved.send_replace(Some((point, boot)));
-            }
-            Ok::<_, CallError>(true)
-        };
-        inquiry.await.unwrap_or(owed_since.is_none())
-    }
-
     /// The node has a point that `giver` gave as the carrier.
     fn settle(&self, giver: &Option<String>) {
         if *self.carrier.borrow() == *giver && !self.unsaved.borrow().is_new {
-            publish(&self.owed_since, None);
+            self.placing.send_if_modified(|placing| std::mem::take(&mut placing.is_owed));
         }
     }
 
     pub async fn carry(&self, node: &Node) {
-        let (mut changes, mut takes_battery, mut last_sent) = (self.unsaved.subscribe(), true, None);
+        let (mut changes, mut takes_battery, mut standing) = (self.unsaved.subscribe(), true, Standing::default());
         while changes.wait_for(|unsaved| unsaved.position.is_some() || unsaved.battery_pct.is_some()).await.is_ok() {
             let Unsaved { mut position, is_new, is_callers, battery_pct } =
                 self.unsaved.send_replace(Unsaved::default());
             let giver = self.carrier.borrow().clone();
-            if let Some((at, _, notes)) = position.as_ref().filter(|_| !is_new)
-                && self.is_saved(node, *at, last_sent, is_callers).await
-            {
-                self.settle(&giver);
-                notes.position(Ok(()));
-                position = None;
+            if let Some((at, _, notes)) = position.as_ref().filter(|_| !is_new) {
+                let placing = *self.placing.borrow();
+                // A node that does not answer is taken to be as it was.
+                let unknown = if placing.is_owed { Verdict::Save } else { Verdict::Settled };
+                let outcome = match standing.judge(node, *at, placing, is_callers).await.unwrap_or(unknown) {
+                    Verdict::Save => None,
+                    Verdict::Withheld(why) => Some(Err(why.to_owned())),
+                    Verdict::Settled => {
+                        self.settle(&giver);
+                        Some(Ok(()))
+                    }
+                };
+                if let Some(outcome) = outcome {
+                    notes.position(outcome);
+                    position = None;
+                }
             }
             if let Some((.., notes)) = position.take_if(|(_, at, _)| at.elapsed() > WAIT_MAX) {
                 notes.position(Err("the radio was too slow to take it.".into()));
@@ -201,7 +178,7 @@ impl Positions {
                 let event = NewEvent { class: EventClass::Telemetry, position: at, readings, kind: None, text: None };
                 node.call(Request::Emit { event, key: None })
             };
-            last_sent = at.or(last_sent);
+            standing.last_sent = at.or(standing.last_sent);
             let mut saved = save(battery_pct).await;
             if let (Err(error), Some(_), Some(_)) = (&saved, battery_pct, at)
                 && code(error) == Some(ErrorCode::BadRequest)
@@ -216,7 +193,7 @@ impl Positions {
                     self.settle(&giver);
                 }
                 let boot = if saved.is_ok() { sight::boot(node).await.ok() } else { None };
-                self.saved.send_replace(boot.map(|boot| (at, boot)));
+                standing.settled = boot.map(|boot| (at, boot));
             }
             position.inspect(|(.., notes)| notes.position(saved.map_err(|error| format!("{error}."))));
             sleep(REPORT_GAP).await;
