@@ -34,3 +34,12 @@ fn so_does_a_recorded_hello() {
     let drawn = drawn_by(&mut cluster, hello);
     assert!((1..=3 * hello.len()).contains(&drawn), "{} B drew {drawn} B", hello.len());
 }
+
+#[test]
+fn so_does_the_shortest_knock() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    // It says that its sender reaches no unit, so the crew invites it.
+    let knock = [&[0xc5][..], &cluster.id(DEVICE).0.to_be_bytes()].concat();
+    let drawn = drawn_by(&mut cluster, &knock);
+    assert!((1..=3 * knock.len()).contains(&drawn), "{} B drew {drawn} B", knock.len());
+}

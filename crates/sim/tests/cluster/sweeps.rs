@@ -146,6 +146,10 @@ fn a_radio_that_may_have_had_any_order_keeps_few_in_memory_and_gets_every_cancel
     for notices in [64, 640] {
         let (mut cluster, ids) = lost_with_unconfirmed_orders(15 * MINUTE, notices);
         assert_eq!(cluster.at("ic").counter("held_commands"), 64);
+        for unit in ["d1", STRIKE, CREW] {
+            let held = cluster.at(unit).counter("held_commands");
+            assert!(held <= 64, "{unit} holds {held} of {notices}");
+        }
         assert_eq!(cluster.at("ic").roll_call(&ids[0]).pending, [DEVICE], "an evacuation goes last");
 
         let mut read = cluster.at(DEVICE).inbox_after(None);
