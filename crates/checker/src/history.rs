@@ -39,8 +39,8 @@
 //!
 //! Record a fault before it takes effect, by a second at most, and its end after it has ended, except for `Started` and `Resumed`, which
 //! come before any reply that they make possible. At first every node runs and every link is up. The checker works out
-//! which links exist from the tree and the devices' moves. [`Entry::Link`] speaks of a pair of nodes whether or not
-//! they have a link just then, so when a device moves, record which of its new links are down.
+//! which links exist from the tree, the devices' moves and [`Entry::Stays`]. [`Entry::Link`] speaks of a pair of nodes
+//! whether or not they have a link just then, so when a device moves, record which of its new links are down.
 
 use echelon_api::{ApiError, Command, Reply, Request};
 use echelon_incident::{Catalogue, Duplex, Shape};
@@ -119,6 +119,11 @@ pub enum Entry {
         from: String,
         to: String,
         up: bool,
+    },
+    /// From now on the device has links to this crew's strike team too, whichever crew it joins. With no crew, that ends.
+    Stays {
+        node: String,
+        beside: Option<String>,
     },
     /// Packets from one node to another meet these conditions from now on, while that direction is up.
     Conditions {

@@ -1,6 +1,6 @@
 //! Which pairs of nodes have a link right now, and in what state.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use echelon_incident::{NodeId, Tier, Tree};
 use echelon_radio::LinkConditions;
@@ -27,6 +27,8 @@ pub struct LinkGraph {
     severed: BTreeSet<(NodeId, NodeId)>,
     /// Links that no ridge cuts, from a device to a crew of any team.
     added: BTreeSet<(NodeId, NodeId)>,
+    /// The crew beside which a device stands, while it does not walk to those that it joins.
+    stays: BTreeMap<NodeId, NodeId>,
     neighbours: bool,
     conditions: LinkConditions,
     /// For each node, in the order in which they began.
@@ -46,8 +48,8 @@ impl LinkGraph {
         let (faults, given) = (vec![Vec::new(); nodes], vec![Vec::new(); nodes]);
         let whereabouts = Whereabouts::new(tree);
         let planned = (!share.is_whole()).then(|| whereabouts.clone());
-        let (silent, severed, added) = Default::default();
-        Self { share, whereabouts, planned, silent, severed, added, neighbours, conditions, faults, given }
+        let (silent, severed, added, stays) = Default::default();
+        Self { share, whereabouts, planned, silent, severed, added, stays, neighbours, conditions, faults, given }
     }
 
     pub(crate) fn share(&self) -> &Share {
@@ -98,10 +100,20 @@ impl LinkGraph {
     /// Faults of every kind are kept here, though only some bear on links.
     pub fn begin(&mut self, node: NodeId, id: FaultId, fault: Fault) {
         self.faults[node.0 as usize].push((id, fault));
+        if fault == (Fault::Stay {}) {
+            self.stays.entry(node).or_insert(self.whereabouts.unit(node));
+        }
     }
 
     pub fn end(&mut self, node: NodeId, id: FaultId) {
         self.faults[node.0 as usize].retain(|&(other, _)| other != id);
+        if !self.faults(node).any(|fault| fault == Fault::Stay {}) {
+            self.stays.remove(&node);
+        }
+    }
+
+    pub(crate) fn stays_beside(&self, device: NodeId) -> Option<NodeId> {
+        self.stays.get(&device).copied()
     }
 
     pub fn faults(&self, node: NodeId) -> impl Iterator<Item = Fault> + '_ {
@@ -121,9 +133,22 @@ impl LinkGraph {
 
     /// Whether a `cut` lies between two nodes. Cuts nest, so it is enough to compare the innermost around each.
     pub(crate) fn is_ridge_between(&self, whereabouts: &Whereabouts, one: NodeId, other: NodeId) -> bool {
-        let innermost =
-            |node| whereabouts.lineage(node).find(|&above| self.faults(above).any(|fault| fault == Fault::Cut {}));
-        innermost(one) != innermost(other)
+        self.innermost_cut(whereabouts.lineage(one)) != self.innermost_cut(whereabouts.lineage(other))
+    }
+
+    fn innermost_cut(&self, mut lineage: impl Iterator<Item = NodeId>) -> Option<NodeId> {
+        lineage.find(|&above| self.faults(above).any(|fault| fault == Fault::Cut {}))
+    }
+
+    /// A device that stays hears only the team that it stands in, and shares its ridges.
+    fn is_out_of_range(&self, lower: NodeId, upper: NodeId) -> bool {
+        let Some(beside) = self.stays_beside(lower) else {
+            return self.is_ridge_between(&self.whereabouts, lower, upper);
+        };
+        let tree = self.whereabouts.tree();
+        tree.parent(beside) != tree.parent(upper)
+            || self.innermost_cut([lower].into_iter().chain(tree.lineage(beside)))
+                != self.innermost_cut(tree.lineage(upper))
     }
 
     fn changes_at(&mut self, lower: NodeId) -> Vec<LinkChange> {
@@ -143,15 +168,17 @@ impl LinkGraph {
         let Some(parent) = self.whereabouts.parent(lower) else { return Vec::new() };
         if tree.is_device(lower) {
             let team = tree.parent(parent).expect("a crew has a strike team");
-            let added = self.added.iter().filter(|&&(device, crew)| device == lower && tree.parent(crew) != Some(team));
-            return tree.children(team).chain(added.map(|&(_, crew)| crew)).collect();
+            let host_team = self.stays_beside(lower).and_then(|crew| tree.parent(crew)).filter(|&host| host != team);
+            let crews: Vec<_> = [team].into_iter().chain(host_team).flat_map(|team| tree.children(team)).collect();
+            let added = self.added.iter().filter(|&&(device, crew)| device == lower && !crews.contains(&crew));
+            return crews.iter().copied().chain(added.map(|&(_, crew)| crew)).collect();
         }
         let spare = tree.spare_neighbours(lower).filter(|_| self.neighbours);
         std::iter::once(parent).chain(spare).collect()
     }
 
     fn state(&self, lower: NodeId, upper: NodeId) -> LinkState {
-        let cut = (self.is_ridge_between(&self.whereabouts, lower, upper) && !self.added.contains(&(lower, upper)))
+        let cut = (self.is_out_of_range(lower, upper) && !self.added.contains(&(lower, upper)))
             || self.silent.contains(&self.share.owner(upper))
             || self.severed.contains(&(lower, upper));
         let mut state = LinkState { conditions: self.conditions, cut_up: cut, cut_down: cut };

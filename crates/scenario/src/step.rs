@@ -63,6 +63,8 @@ pub enum Fault {
         direction: CutDirection,
     },
     Link(LinkOverride),
+    /// The radio stays where it stands, whichever crew it joins.
+    Stay {},
     Kill {
         #[serde(default)]
         disk: DiskFate,
@@ -214,13 +216,13 @@ impl Step {
                 Some(key) => return Err(format!("a replace takes no `{key}`")),
                 None => Deed::Replace,
             },
-            "cut" | "cut_uplink" | "link" | "kill" | "pause" | "clock" | "disk_full" | "disk_unreadable" => {
+            "cut" | "cut_uplink" | "link" | "stay" | "kill" | "pause" | "clock" | "disk_full" | "disk_unreadable" => {
                 let for_s = take(&mut keys, "for_s")?;
                 Deed::Fault { fault: parse(Table::from_iter([(verb, keys.into())]))?, for_s }
             }
             _ => {
                 return Err(format!(
-                    "do = {verb:?} is unknown; give cut, cut_uplink, link, kill, pause, clock, disk_full, \
+                    "do = {verb:?} is unknown; give cut, cut_uplink, link, stay, kill, pause, clock, disk_full, \
                      disk_unreadable, command, move, burst, clear or replace"
                 ));
             }
@@ -268,6 +270,7 @@ impl Fault {
             }
             Self::Link(changes) => changes.validate().map_err(|error| error.0),
             Self::Kill { old_by_s, .. } => within("old_by_s", old_by_s, SECONDS),
+            Self::Stay {} => only_devices(tiers, "stay"),
             Self::DiskUnreadable { share } => within("share", share, 0.0..=1.0),
             Self::Clock { offset_s } => within("offset_s", offset_s as f64, -1e10..=1e10),
             Self::Cut {} | Self::CutUplink { .. } | Self::Pause {} | Self::DiskFull {} => Ok(()),

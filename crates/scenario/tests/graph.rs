@@ -123,3 +123,20 @@ fn faults_of_an_uplink_add_up_and_follow_the_device() {
     mirror.walk(device, "d1-s1-c2");
     assert_eq!([mirror.state(device, "d1-s1-c1"), mirror.state(device, "d1-s1-c2")], [whole, faulty]);
 }
+
+#[test]
+fn a_device_that_stays_hears_only_its_old_team_and_shares_its_ridges() {
+    let (mut mirror, device) = (Mirror::new("1x2x1x1", false), "d1-s1-c1-u1");
+    let is_cut = |mirror: &Mirror| ["d1-s1-c1", "d1-s2-c1"].map(|crew| mirror.state(device, crew).cut_up);
+    mirror.set(device, 1, Some(Fault::Stay {}));
+    mirror.walk(device, "d1-s2-c1");
+    assert_eq!(is_cut(&mirror), [false, true]);
+    mirror.set("d1-s1", 2, Some(Fault::Cut {}));
+    assert_eq!(is_cut(&mirror), [false, true]);
+    mirror.set(device, 3, Some(Fault::Cut {}));
+    assert_eq!(is_cut(&mirror), [true, true]);
+    mirror.set(device, 3, None);
+    mirror.set(device, 1, None);
+    assert_eq!(mirror.uppers(device), ["d1-s2-c1"]);
+    assert!(!mirror.state(device, "d1-s2-c1").cut_up);
+}

@@ -7,6 +7,7 @@ pub mod inbox;
 pub mod maydays;
 pub mod pictures;
 pub mod shown;
+mod stays;
 mod writes;
 
 use std::collections::HashMap;
@@ -65,6 +66,7 @@ pub struct Facts {
     pub now: Micros,
     pub last_write: Micros,
     pub faults: faults::Faults,
+    pub stays: stays::Stays,
     pub events: events::Events,
     pub shown: shown::Shown,
     pub commands: commands::Commands,
@@ -94,6 +96,7 @@ impl Facts {
             now: 0,
             last_write: 0,
             faults: faults::Faults::new(nodes, header.link),
+            stays: stays::Stays::default(),
             events: events::Events::new(nodes),
             shown: shown::Shown::default(),
             commands: commands::Commands::default(),
@@ -151,6 +154,13 @@ impl Facts {
             Entry::DiskFull { node: name, full } => self.faults.fill_disk(node(name)?, at, *full),
             Entry::DiskUnreadable { node: name, failing } => self.faults.fail_reads(node(name)?, at, *failing),
             Entry::Link { from, to, up } => self.faults.set_link(node(from)?, node(to)?, at, *up),
+            Entry::Stays { node: name, beside } => {
+                let beside = beside.as_ref().map(|crew| node(crew)).transpose()?;
+                if beside.is_some_and(|crew| !self.setup.tree.is_crew(crew)) {
+                    return Err(HistoryError(format!("{name} can stay only beside a crew")));
+                }
+                self.stays.set(node(name)?, at, beside);
+            }
             Entry::Conditions { from, to, link } => self.faults.set_conditions(node(from)?, node(to)?, at, *link),
             Entry::Usage(usage) => self.usage.push((node(&usage.node)?, usage.clone())),
         }

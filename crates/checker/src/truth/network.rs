@@ -169,7 +169,9 @@ impl<'a> Network<'a> {
         let combine =
             |all: Spans, one: Spans| if certainty == Certainty::Surely { all.and(&one) } else { all.or(&one) };
         self.device_paths.get((device, unit, certainty), || {
-            placement.timeline.iter().fold(Spans::default(), |all, (start, end, crews)| {
+            let stays = self.facts.stays.of(device).iter();
+            let as_guest = stays.fold(Spans::default(), |all, (crew, when)| all.or(&from(crew).and(when)));
+            placement.timeline.iter().fold(as_guest, |all, (start, end, crews)| {
                 all.or(&crews.iter().map(from).reduce(combine).unwrap_or_default().within(*start, *end))
             })
         })
@@ -183,6 +185,10 @@ impl<'a> Network<'a> {
                 for relay in crews.iter().flat_map(|&crew| team(&self.facts.setup.tree, crew)) {
                     contacts.push((relay, self.facts.faults.any_way(device, relay).within(*start, *end)));
                 }
+            }
+            for (crew, when) in self.facts.stays.of(device) {
+                let linked = |relay| (relay, self.facts.faults.any_way(device, relay).and(when));
+                contacts.extend(team(&self.facts.setup.tree, *crew).map(linked));
             }
             contacts
         })

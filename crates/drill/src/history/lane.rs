@@ -109,6 +109,9 @@ pub(super) fn writes(lives: &[Life], sink: impl Sink) -> Result<()> {
                 Entry::DiskFull { node, .. } => {
                     (node.clone(), Some(Entry::DiskFull { node: node.clone(), full: false }))
                 }
+                Entry::Stays { node, .. } => {
+                    (format!("stay {node}"), Some(Entry::Stays { node: node.clone(), beside: None }))
+                }
                 _ => return,
             };
             undoing.insert(key, undo);

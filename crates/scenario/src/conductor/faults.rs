@@ -27,6 +27,7 @@ pub(super) struct Health {
     /// The share of its reads that fail.
     unreadable: f64,
     offset_s: i64,
+    stays_beside: Option<NodeId>,
     paused_writes: u32,
 }
 
@@ -115,13 +116,18 @@ impl Conductor {
                 Fault::DiskFull {} => full = true,
                 Fault::DiskUnreadable { share } => unreadable = share.max(unreadable),
                 Fault::Clock { offset_s: more } => offset_s += more,
-                Fault::Cut {} | Fault::CutUplink { .. } | Fault::Link(_) => {}
+                Fault::Cut {} | Fault::CutUplink { .. } | Fault::Link(_) | Fault::Stay {} => {}
             }
         }
         let paused = paused && !killed;
+        let stays_beside = self.graph.stays_beside(node);
+        let beside = stays_beside.map(|crew| self.name(crew));
         let Contact { name, health, disks, .. } = &mut self.contacts[node.0 as usize];
         let name = || name.clone();
         let mut changes = Vec::new();
+        if stays_beside != health.stays_beside {
+            changes.push((Entry::Stays { node: name(), beside }, None));
+        }
         if full != health.disk_full {
             changes.push((Entry::DiskFull { node: name(), full }, Some(Action::DiskFull { node, full })));
         }
@@ -158,6 +164,7 @@ impl Conductor {
             disk_full: full,
             unreadable,
             offset_s,
+            stays_beside,
             boot: health.boot + u32::from(dies),
             ..*health
         };

@@ -118,6 +118,22 @@ fn swapped_disks(draft: &mut Draft) {
     }
 }
 
+/// A device joins another crew without walking there. It then raises a mayday, and is ordered out.
+pub(super) fn guest(draft: &mut Draft) {
+    let (at_s, device) = (draft.moment() / 2.0, draft.device(NodeId::IC));
+    draft.step_on(at_s, "stay", &[device]);
+    draft.some(&[("for_s", &["8", "30", "90"])], 0.4);
+    if draft.rng.random_bool(0.5) {
+        walk(draft, at_s + 1.0, device);
+    } else {
+        draft.step_on(at_s + 1.0, "command", &[device]);
+        draft.command(NodeId::IC, "reassign");
+    }
+    let then_s = at_s + draft.pick(&[2.0, 6.0, 20.0]);
+    mayday(draft, then_s, device);
+    order(draft, then_s, NodeId::IC);
+}
+
 /// The device, or a unit above its home.
 fn above(draft: &mut Draft, device: NodeId) -> NodeId {
     let lineage: Vec<_> = draft.tree.lineage(device).collect();

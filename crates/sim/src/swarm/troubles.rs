@@ -13,6 +13,7 @@ const DEVICES_MAX: u32 = 36;
 const TROUBLES_MAX: u32 = 12;
 /// A plot's steps cost more than others, and get in each other's way.
 const PLOTS_MAX: usize = 3;
+const GUEST_CHANCE: f64 = 0.25;
 
 const LINK_STEP: Choices =
     &[("kbps", &["2.4", "9.6"]), ("loss", &["0.6", "0.95"]), ("delay_ms", &["300", "2000"]), ("fade_ms", &["3000"])];
@@ -57,6 +58,11 @@ pub fn scenario_text(seed: u64) -> String {
     }
     for _ in 0..draft.rng.random_range(0..=PLOTS_MAX) {
         draft.pick(&plots::ALL)(&mut draft);
+    }
+    // It has numbers of its own, so that a seed without it draws what it always has.
+    draft.rng = generator(seed, "swarm guests", 0);
+    if draft.rng.random_bool(GUEST_CHANCE) {
+        plots::guest(&mut draft);
     }
     draft.finish()
 }
@@ -119,7 +125,7 @@ mod tests {
         for text in &texts {
             text.parse::<Scenario>().unwrap_or_else(|error| panic!("{error}\n{text}"));
         }
-        for verb in VERBS {
+        for verb in VERBS.into_iter().chain(["stay"]) {
             assert!(texts.iter().any(|text| text.contains(&format!("do = {verb:?}"))), "{verb}");
         }
     }
