@@ -210,3 +210,20 @@ fn open_a_crew_that_has_lost_its_sweeps_passes_on_no_ended_order() {
     assert_eq!(entries_beside_an_old_disk(StartDisk::Kept), []);
     assert_eq!(entries_beside_an_old_disk(StartDisk::Empty), [], "bug 116");
 }
+
+#[test]
+#[should_panic(expected = "bug 140")]
+fn open_a_radio_that_lost_an_unsaved_order_shows_the_cancellation_that_it_confirms() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    cluster.run_for(15 * SECOND);
+    cluster.set_disk_full(DEVICE, true);
+    let id = cluster.at("ic").evacuate(DEVICE);
+    cluster.expect("the order", |cluster| !cluster.at(DEVICE).entries_for(&id).is_empty());
+    cluster.kill(DEVICE);
+    cluster.at("ic").call(cancel(&id)).unwrap();
+    cluster.run_for(10 * SECOND);
+    cluster.set_disk_full(DEVICE, false);
+    cluster.start(DEVICE, StartDisk::Kept);
+    cluster.expect("no one is pending", |cluster| cluster.at("ic").roll_call(&id).pending.is_empty());
+    assert_eq!(cluster.at(DEVICE).entries_for(&id), [EntryType::Cancelled], "bug 140");
+}
