@@ -38,4 +38,4 @@ and dialling its new team's. That air time was not measured.
 ## Test
 
 `guests::a_reassigned_radio_is_served_by_its_old_crew_until_it_hears_the_new`, and the two after it. They fail without the fix.
-Scenarios, the swarm and the checker still move a radio's range with its move, and know no guests (K40).
+With the planted bug `dial-no-host`, which undoes the fix, three of the swarm's first 20 seeds fail, and so does a drill with a `stay` step.

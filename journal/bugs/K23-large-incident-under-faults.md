@@ -16,7 +16,7 @@ Not traced. The guess is that divisions which carry others' teams spend their up
 None yet.
 
 ## What failed
-That run has not been repeated on today's code, at any size. We don't know whether it still shows.
+That run has not been repeated on today's code, at any size. A simulation of `3x40x5x10` with dead divisions was stopped before its first fault, as a busy machine played 18 s of load in 132 s. We don't know whether it still shows.
 
 ## Cost
 None, as nothing has changed.

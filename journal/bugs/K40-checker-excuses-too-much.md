@@ -18,7 +18,9 @@ scenarios move its range with its move. So no run can show [bug 101](101-reassig
 ## Fix
 An order that has ended, had a steady path for 120 s while it stood, and never came, is now wrong. One older test had such an order as late, and now requires it to be wrong.
 
-The second history is still excused. Scenarios need a step that moves a radio's range by itself.
+A scenario's `stay` step keeps a radio's range where it is through any move, and the history records that. The checker counts those links as a path, so a guest is owed all that a member is.
+A quarter of the swarm's seeds draw a guest, from numbers of their own, so the others and the family of bad links are unchanged.
+Of seeds 900,001 to 901,500 we ran the 338 that have a guest. One was late on a bad link, and one showed [bug 140](140-lost-entry-gets-no-cancellation.md), which needs no guest.
 
 Three more excuses were reported: a radio's code for a target or an origin, `unheard` after a move, and repeats on a resumed stream. A
 [review](../test-review.md#the-reviewers-own-changes) has narrowed them, and we did not test what is left. A code may still stand for a name until the
@@ -31,12 +33,13 @@ A history does not say when an entry was saved, but a receipt does. So a name in
 It is also false if a restart lost the entry, however late the disk filled. An entry that came as the disk filled, and that no roll call named, may still vanish.
 
 ## What failed
-No fix was tried for the second.
+Nothing was tried for a code that stands for a name.
 
 ## Cost
 None in the node.
 
 ## Test
 In the checker's `verdicts`, `an_order_that_never_arrives_is_wrong_though_it_has_expired` was an expected failure before.
-`open_a_mover_is_owed_an_order_through_the_crew_that_it_still_hears` still is.
+So was `a_mover_is_owed_an_order_through_the_crew_that_it_still_hears`, whose history now has the record of the stay.
+The swarm catches the planted bugs `dial-no-host` and `confirm-an-unsaved-entry`.
 In `roll_calls`, `a_receipt_from_a_disk_that_had_no_room_for_the_entry_is_false` and `an_entry_that_was_confirmed_may_not_be_lost_although_the_disk_filled_as_it_came` cover the full disk.
