@@ -236,3 +236,52 @@ fn no_list_above_the_header_is_taken_for_a_title_nor_a_header_for_a_device() {
         assert!(read(lines.join("\n")).unwrap().tree.find("E1").is_some(), "{lines:?}");
     }
 }
+
+#[track_caller]
+fn assert_refused(text: String, expected: &str) {
+    let problem = read(&text).map(|_| "an incident");
+    assert!(problem.as_ref().is_err_and(|problem| problem.contains(expected)), "{text:?}: {problem:?}");
+}
+
+#[test]
+fn what_a_spreadsheet_writes_for_a_missing_value_names_nothing() {
+    for error in ["#N/A", "#REF!", "#NAME?", "#DIV/0!", "#¡VALOR!", "#NV", "#Н/Д", "#n/a", "Err:502", "=B2", "####"]
+    {
+        for row in ["@,S,C,E2", "A,@,C,E2", "A,S,@,E2", "A,S,C,@"] {
+            assert_refused(format!("{HEADER}\nA,S,C,E1\n{}", row.replace('@', error)), "mend its formula");
+        }
+    }
+    for blank in ["N/A", "n.a.", "None", "NULL", "NaN", "(blank)", "TBD"] {
+        assert_refused(format!("{HEADER}\nA,S,C,E1\nA,{blank},C,E2"), "row 3: strike_team is");
+    }
+    read(format!("{HEADER},notes\n#1,#2 TF,#A,#E12,#N/A\n#1,#2 TF,#Alpha,Nan,")).unwrap();
+}
+
+#[test]
+fn punctuation_zeros_and_accents_make_no_second_unit() {
+    for (first, second) in [
+        ("ST 2101", "S/T 2101"),
+        ("Crew 1", "Crew 01"),
+        ("Crew 0", "Crew 00"),
+        ("E1-2", "E001/02"),
+        ("Crew 1", "Crew (1)*"),
+        ("Crew 1", "Crew·1"),
+        ("Équipe", "Equipe"),
+    ] {
+        assert_refused(format!("{HEADER}\nA,S,{first},E1\nA,S,{second},E2"), "in row 2; spell it one way");
+    }
+    read(format!("{HEADER}\nA,S,Crew 1,E1\nA,S,Crew 10,E2\nA,S,Crew 101,E3\nA,S,Crew 11,E4\nA,S,Crew,E5")).unwrap();
+}
+
+#[test]
+fn a_comma_in_a_name_shifts_no_column() {
+    for rows in [
+        "A,S,C,E1,\nA,S,Tahoe, Hotshots,E2,",
+        "A,S,C,E1,\nA,S,Tahoe,Hotshots,E2,",
+        "A,S,C,E1\nA,S,Tahoe, Hotshots,E2",
+        "A,S,C,E1\nA,S,C,Peña, José",
+    ] {
+        assert_refused(format!("{HEADER},notes\n{rows}"), "put quotation marks around a cell with a comma");
+    }
+    read(format!("{HEADER},notes\nA,S,C,E1\nA,S,C,E2,tall\nA, S, C, E3, tall\nA,S,C,E4, \"tall\"")).unwrap();
+}

@@ -1,4 +1,4 @@
-//! Cells that stand for the one above.
+//! Cells that stand for the one above, or for nothing.
 
 use super::sheet::Row;
 use crate::name;
@@ -9,6 +9,8 @@ const MARKS: &str = "\"'`´‘’‚“”„«»′″〃〝〞〟＂^↑⬆々
 const WORDS: [&str; 10] = ["ditto", "dito", "idem", "ibid", "sameasabove", "asabove", "seeabove", "//", "||", "同上"];
 /// Each is a ditto, unless it is a name.
 const DOUBTFUL: [&str; 7] = ["do", "dto", "id", "same", "above", "s/a", "saa"];
+/// What people and programs write in place of a name that they lack.
+const BLANKS: [&str; 10] = ["n/a", "na", "none", "nil", "null", "nan", "blank", "empty", "tbd", "tba"];
 
 fn is_padding(c: char) -> bool {
     matches!(c, ' ' | '.' | '-' | '(' | ')' | '\u{2010}'..='\u{2015}')
@@ -27,7 +29,20 @@ pub fn is_ditto(cell: &str) -> bool {
 /// Whether a unit's name is more likely a ditto or a blank. Taken for a name, it would leave those people out of their
 /// real unit's orders.
 pub fn is_doubtful_name(cell: &str) -> bool {
-    DOUBTFUL.contains(&bare(cell).as_str()) || name::fold(cell).chars().all(|c| c.is_ascii_punctuation() || c == ' ')
+    DOUBTFUL.iter().chain(&BLANKS).any(|&word| word == bare(cell))
+        || name::fold(cell).chars().all(|c| c.is_ascii_punctuation() || c == ' ')
+}
+
+/// Whether a spreadsheet has written an error, or a formula, in place of a value. Each language has its own words for
+/// the errors, so they are known by their form: `#REF!`, `#NAME?`, `#N/A`, `#NV`. `#2` and `#Alpha` are names.
+pub fn is_failed_formula(cell: &str) -> bool {
+    let is_error = |word: &str| {
+        let is_shouted = word.chars().count() > 1 && word.chars().all(|c| c.is_uppercase() || "#_.".contains(c));
+        word.ends_with(['!', '?']) || is_shouted || (word.contains('/') && !word.contains(char::is_numeric))
+    };
+    cell.strip_prefix('#').is_some_and(is_error)
+        || cell.strip_prefix("Err:").is_some_and(|code| code.parse::<u16>().is_ok())
+        || cell.strip_prefix('=').is_some_and(|formula| formula.contains(char::is_alphanumeric))
 }
 
 /// Gives each ditto the text of the cell above. One with no text above it stays.

@@ -55,8 +55,15 @@ impl Roster {
             return Err(SettingError(format!("there are {count} rows under the header; list 1 to {most} devices")));
         }
         let columns = Columns::find(&sheet, &mut catalogue)?;
-        let mut reader =
-            Reader { header: &sheet.header, columns, port, outline: Outline::new(), addressed: HashMap::new() };
+        let shortest = sheet.rows.iter().map(|row| row.cells.len()).min().unwrap_or_default();
+        let mut reader = Reader {
+            header: &sheet.header,
+            shortest,
+            columns,
+            port,
+            outline: Outline::new(),
+            addressed: HashMap::new(),
+        };
         let mut problems = Problems::default();
         for row in &sheet.rows {
             reader.take(row).unwrap_or_else(|problem| problems.add(row.number, problem));
@@ -85,6 +92,8 @@ impl Roster {
 
 struct Reader<'a> {
     header: &'a Row,
+    /// The fewest cells in any row.
+    shortest: usize,
     columns: Columns,
     port: u16,
     outline: Outline,
@@ -93,11 +102,33 @@ struct Reader<'a> {
 }
 
 impl Reader<'_> {
+    /// A comma that is meant as text moves each later cell into the next column.
+    fn check_columns(&self, row: &Row) -> Result<(), String> {
+        const ADVICE: &str = "put quotation marks around a cell with a comma";
+        let (cells, titles) = (row.cells.len(), self.header.cells.len());
+        if let Some(stray) = row.cells.iter().skip(titles).find(|cell| !cell.is_empty()) {
+            return Err(format!("{stray:?} is past the last column; {ADVICE}"));
+        }
+        if cells > titles {
+            return Err(format!("it has {cells} cells, and the header {titles}; {ADVICE}, or remove the extra comma"));
+        }
+        // Where rows leave out their last empty cells, the count shows nothing.
+        let moves_a_name = |&index: &usize| self.columns.tiers.iter().any(|tier| tier + 1 >= index);
+        match row.maybe_split().filter(moves_a_name).filter(|_| cells > self.shortest) {
+            Some(index) => {
+                let (start, rest) = (row.cell(index - 1), row.cell(index));
+                Err(format!("{start:?} and {rest:?} may be one cell; {ADVICE}, or remove the space between them"))
+            }
+            None => Ok(()),
+        }
+    }
+
     fn take(&mut self, row: &Row) -> Result<(), String> {
         let Self { header, columns, .. } = &*self;
         let about = |index: usize, advice: String| format!("{} is {:?}; {advice}", header.cell(index), row.cell(index));
-        if let Some(stray) = row.cells.iter().skip(header.cells.len()).find(|cell| !cell.is_empty()) {
-            return Err(format!("{stray:?} is past the last column; put quotation marks around a cell with a comma"));
+        self.check_columns(row)?;
+        if let Some(index) = columns.tiers.into_iter().find(|&index| ditto::is_failed_formula(row.cell(index))) {
+            return Err(about(index, "that is no name, so mend its formula or write the name out".to_owned()));
         }
         if let Some(index) =
             columns.tiers.into_iter().chain(columns.kind).find(|&index| ditto::is_ditto(row.cell(index)))

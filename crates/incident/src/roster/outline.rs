@@ -3,6 +3,8 @@
 use std::collections::HashMap;
 use std::net::SocketAddr;
 
+use unicode_normalization::UnicodeNormalization;
+
 use super::Problems;
 use super::columns::TIERS;
 use crate::{Amounts, name};
@@ -31,16 +33,30 @@ pub struct Outline {
     known: HashMap<(Option<usize>, String), usize>,
 }
 
-/// `ST 2101-C` and `st2101c.` sound alike. Taking such a slip for a second unit would leave its people out of the first's
+/// `ST 02101-C` and `s/t2101c.` sound alike. Taking such a slip for a second unit would leave its people out of the first's
 /// orders. A break between two digits counts, so `1-2` is not `12`.
 fn spoken(name: &str) -> String {
+    let is_silent = |c: char| {
+        c.is_ascii_punctuation()
+            || matches!(c, ' ' | '·' | '°' | '\u{2000}'..='\u{206f}' | '\u{2212}' | '\u{fe0e}' | '\u{fe0f}')
+    };
     let mut spoken = String::new();
-    let silent = [' ', '.', ',', '-', '_', '#', '\'', '"', '\u{200c}', '\u{200d}', '\u{fe0e}', '\u{fe0f}'];
-    for word in name::fold(name).split(silent) {
-        if spoken.ends_with(char::is_numeric) && word.starts_with(char::is_numeric) {
-            spoken.push(' ');
+    let (mut is_after_break, mut digits) = (false, 0);
+    for c in name::fold(name).nfd().filter(|c| !matches!(c, '\u{300}'..='\u{36f}')) {
+        if is_silent(c) {
+            is_after_break = true;
+            continue;
         }
-        spoken.push_str(word);
+        if std::mem::take(&mut is_after_break) && digits > 0 && c.is_numeric() {
+            spoken.push(' ');
+            digits = 0;
+        }
+        digits = if c.is_numeric() { digits + 1 } else { 0 };
+        if digits == 2 && spoken.ends_with('0') {
+            spoken.pop();
+            digits = 1;
+        }
+        spoken.push(c);
     }
     spoken
 }

@@ -19,6 +19,8 @@ pub struct Row {
     has_stray_mark: bool,
     /// Whether each delimiter has a space after it.
     is_spaced: bool,
+    /// The first cell that has a space before it and no quotation marks.
+    first_spaced: Option<usize>,
     /// If it has several lines, each as the row that it would be without quotation marks.
     lines: Vec<Vec<String>>,
 }
@@ -26,6 +28,11 @@ pub struct Row {
 impl Row {
     pub fn cell(&self, index: usize) -> &str {
         self.cells.get(index).map_or("", String::as_str)
+    }
+
+    /// A cell that may be the rest of the one before it, as it is spaced like a sentence and the others are not.
+    pub fn maybe_split(&self) -> Option<usize> {
+        self.first_spaced.filter(|_| !self.is_spaced)
     }
 }
 
@@ -150,6 +157,9 @@ fn rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
             cells: record.iter().map(tidy).collect(),
             has_stray_mark: record.iter().any(has_stray_mark),
             is_spaced: record.iter().skip(1).all(|cell| cell.starts_with(' ')),
+            first_spaced: (1..record.len()).find(|&index| {
+                record[index].starts_with(' ') && record[index].trim_start().starts_with(|first| first != '"')
+            }),
             lines: lines.map(|line| line.split(border).map(tidy).collect()).collect(),
         }
     })
