@@ -43,3 +43,4 @@ In the checker's `verdicts`, `an_order_that_never_arrives_is_wrong_though_it_has
 So was `a_mover_is_owed_an_order_through_the_crew_that_it_still_hears`, whose history now has the record of the stay.
 The swarm catches the planted bugs `dial-no-host` and `confirm-an-unsaved-entry`.
 In `roll_calls`, `a_receipt_from_a_disk_that_had_no_room_for_the_entry_is_false` and `an_entry_that_was_confirmed_may_not_be_lost_although_the_disk_filled_as_it_came` cover the full disk.
+`a_disk_that_is_lost_after_an_unsaved_entry_excuses_no_name_from_before_that_entry` failed on the first version of that rule, which a later lost disk could switch off.

@@ -218,3 +218,21 @@ fn an_entry_that_was_confirmed_may_not_be_lost_although_the_disk_filled_as_it_ca
     assert!(false_names(s(150), true).contains(&format!("named {WITNESS} as applied")));
     assert_eq!(false_names(s(150), false), "");
 }
+
+#[test]
+fn a_disk_that_is_lost_after_an_unsaved_entry_excuses_no_name_from_before_that_entry() {
+    let mut history = History::new();
+    let (late, early): (Vec<_>, Vec<_>) = history.inbox(WITNESS).into_iter().partition(|(_, entry)| entry.id == "o4");
+    let early: Vec<_> = early.into_iter().filter(|(at, _)| *at < s(150)).collect();
+    let before: Vec<_> = early.iter().map(|(_, entry)| entry.clone()).collect();
+    let all = [before.clone(), vec![late[0].1.clone()]].concat();
+    history.set_inbox(WITNESS, &early);
+    history.note(s(245), Entry::DiskFull { node: WITNESS.into(), full: true });
+    history.note(s(251), Entry::DiskFull { node: WITNESS.into(), full: false });
+    history.restart(WITNESS, s(251), s(252), Disk::Kept);
+    history.restart(WITNESS, s(255), s(256), Disk::Empty);
+    let pages = [(246, &before), (249, &all), (253, &before), (260, &all)];
+    history.add(pages.map(|(at, entries)| inbox_page(s(at), WITNESS, true, entries.clone())));
+    let false_names = history.report().promises[&TrueAcknowledgments].examples.join("\n");
+    assert!(false_names.contains(&format!("named {WITNESS} as applied")), "{false_names}");
+}

@@ -242,10 +242,13 @@ impl<'a> Replay<'a> {
         let (key, faults) = ((self.order.id, device), self.truth.facts.faults.of(device));
         let taken = self.deeds.saved.get(&key);
         // It may have applied it and lost its disk before any client looked.
-        let unwitnessed = faults
-            .losses
-            .iter()
-            .any(|loss| (self.order.sent..=taken.map_or(NEVER, |entry| entry.seen)).contains(&loss.killed));
+        let is_lost_before = |entry: Option<&&Appearance>| {
+            let unseen = self.order.sent..=entry.map_or(NEVER, |entry| entry.seen);
+            faults.losses.iter().any(|loss| unseen.contains(&loss.killed))
+        };
+        let first = self.deeds.taken.get(&key);
+        let may_have_come = first.is_none_or(|entry| entry.earliest <= roll.read.at) || is_lost_before(first);
+        let unwitnessed = may_have_come && is_lost_before(taken);
         let since = taken.filter(|_| !unwitnessed).map_or(0, |entry| entry.earliest).max(self.order.sent);
         let fault = match taken {
             _ if faults.disk_full.covers(since.saturating_sub(FAULT_LAG_MAX), roll.read.at) => {
@@ -255,7 +258,7 @@ impl<'a> Replay<'a> {
             Some(entry) => {
                 (entry.earliest > roll.read.at).then(|| format!("still lacked it at {}", Secs(entry.earliest)))
             }
-            None if self.deeds.taken.contains_key(&key) => Some("lost it at a restart".to_owned()),
+            None if first.is_some() => Some("lost it at a restart".to_owned()),
             None => Some("never had it".to_owned()),
         };
         findings.check(Promise::TrueAcknowledgments, fault.is_none(), || {
