@@ -22,10 +22,12 @@ A crew is told nothing of other divisions, so it also answers if its root comes 
 ## What failed
 The knock first took any number of units. One flipped bit then made a welcome read as a knock, which a test of the link caught. It now takes three at most.
 
+The first version missed a crew of a third division whose root is the very unit that the radio lacks: that unit is not in the crew's reach, nor below its root. A tester found that, and such a crew now answers.
+
 ## Cost
 Counted, not measured. While a crew, team or division is dead, each radio under it sends 8 knocks a second of 37 to 45 B, which is up to 360 B a second. Before, only a lost `ic` caused that.
 A radio with a mayday open and no way to `ic` sends fewer of the longer knocks, so they take the same air. The search is as slow with very many crews as [124](124-radio-beside-an-unknown-team.md) says.
 
 ## Test
 In `guests::search`, `a_radio_that_another_division_serves_finds_a_crew_of_its_own_while_the_two_are_apart` and `a_radio_that_reaches_ic_finds_its_division_where_that_is_cut_off` failed without the fix.
-`a_radio_that_reaches_ic_finds_its_division_through_a_crew_of_another` covers a crew that can't tell. `a_radio_that_hears_every_team_dials_none_because_its_division_is_dead` guards the cost.
+`a_radio_that_reaches_ic_finds_its_division_through_a_crew_of_another` covers a crew that can't tell, and `…_through_a_crew_whose_root_that_is` failed on the first version. `a_radio_that_hears_every_team_dials_none_because_its_division_is_dead` guards the cost.

@@ -122,7 +122,7 @@ impl Routing<'_> {
         let may_reach = |root, gap: NodeId| {
             // A crew is told nothing of other divisions.
             let is_unknown = || tree.tier(gap) == Tier::Division && gap != tree.division_of(self.me);
-            self.replica.reach().contains(gap.0) || (is_higher(root, gap) && is_unknown())
+            root == gap || self.replica.reach().contains(gap.0) || (is_higher(root, gap) && is_unknown())
         };
         let is_of_use = |root| {
             is_higher(root, theirs.root) || (root != theirs.root && theirs.gaps.iter().any(|&gap| may_reach(root, gap)))

@@ -91,10 +91,11 @@ fn a_radio_that_another_division_serves_finds_a_crew_of_its_own_while_the_two_ar
     assert_eq!(arrived, (1, 1));
 }
 
-/// The radio reaches `ic` through its own crew, while `issuer` is cut off with `crew`, which then comes into range.
-fn assert_found_past_a_way_to_ic(shape: &str, is_beyond: fn(&str) -> bool, issuer: &str, crew: &str) {
-    let radio = "d2-s1-c1-u1";
+/// The radio reaches `ic` through `way`, while its division is cut off with `crew`, which then comes into range.
+fn assert_found_past_a_way_to_ic(shape: &str, is_beyond: fn(&str) -> bool, way: &str, crew: &str) {
+    let (radio, issuer) = ("d2-s1-c1-u1", "d2");
     let mut cluster = Cluster::ready(shape, 1);
+    cluster.bring_in_range(radio, way);
     cluster.sever(|lower, upper| is_beyond(lower) != is_beyond(upper));
     cluster.run_for(MINUTE);
     let order = cluster.at("ic").evacuate("ic");
@@ -110,12 +111,17 @@ fn assert_found_past_a_way_to_ic(shape: &str, is_beyond: fn(&str) -> bool, issue
 
 #[test]
 fn a_radio_that_reaches_ic_finds_its_division_where_that_is_cut_off() {
-    assert_found_past_a_way_to_ic("2x2x1x1", |name| name == "d2" || name.starts_with("d2-s2"), "d2", "d2-s2-c1");
+    assert_found_past_a_way_to_ic("2x2x1x1", |name| name == "d2" || name.starts_with("d2-s2"), "d2-s1-c1", "d2-s2-c1");
 }
 
 #[test]
 fn a_radio_that_reaches_ic_finds_its_division_through_a_crew_of_another() {
-    assert_found_past_a_way_to_ic("3x1x1x1", |name| name == "d2" || name.starts_with("d1"), "d2", "d1-s1-c1");
+    assert_found_past_a_way_to_ic("3x1x1x1", |name| name == "d2" || name.starts_with("d1"), "d2-s1-c1", "d1-s1-c1");
+}
+
+#[test]
+fn a_radio_that_reaches_ic_finds_its_division_through_a_crew_whose_root_that_is() {
+    assert_found_past_a_way_to_ic("3x1x1x1", |name| name == "d2" || name.starts_with("d3"), CREW, "d3-s1-c1");
 }
 
 #[test]
