@@ -45,7 +45,20 @@ def views_are_held(facts: Facts, verdict: Verdict) -> None:
                 verdict.expect(call.ok or (call.status == 404 and not due), call, "failed:", call.reply)
 
 
+def _enrolled_codes(facts: Facts) -> dict[str, str]:
+    """What each enrolled radio's ids begin with. For one that saved no event, all must give the same code."""
+    rows = (row for call in facts.final_reads("roster") for row in call.reply["members"])
+    shown = {row["device"]: row.get("radio", "") for row in rows}
+    used = {
+        device: event.reply["id"].split(".")[0]
+        for device in facts.tree.late
+        for event in facts.writes.saved(device, "events")
+    }
+    return {device: used.get(device, shown.get(device, "")) for device in facts.tree.late}
+
+
 def rosters_are_true(facts: Facts, verdict: Verdict) -> None:
+    codes = _enrolled_codes(facts)
     own, signs = capabilities(facts), facts.record.notes["roster"].value["signs"]
     for call in facts.final_reads("roster"):
         true = [
@@ -55,6 +68,7 @@ def rosters_are_true(facts: Facts, verdict: Verdict) -> None:
                 "present": True,
                 "kind": facts.radios.rows[device]["kind"],
                 "capabilities": own[device],
+                **({"radio": codes[device]} if device in codes else {}),
             }
             for device in sorted(facts.members(call.query["unit"]), key=lambda device: str(signs[device]))
         ]

@@ -5,7 +5,7 @@ from dataclasses import replace
 from audit.model.facts import Facts
 from audit.record import Call, Json
 from audit.tests.doctor import Doctored
-from audit.tree import OLD
+from audit.tree import OLD, parent
 
 
 class Roster(Doctored):
@@ -36,10 +36,24 @@ class Roster(Doctored):
         next(row for row in rows if row["device"] not in self.facts.tree.late)["kind"] = "boat"
         self.assertEqual(self.broken(), {"rosters_are_true"})
 
+    def test_all_nodes_agree_on_a_wrong_code_for_an_enrolled_radio(self) -> None:
+        for call in self.facts.final_reads("roster"):
+            for row in call.reply["members"]:
+                if row["device"] == self.device("replace"):
+                    row["radio"] += "0"
+        self.assertEqual(self.broken(), {"rosters_are_true"})
+
+    def test_an_enrolled_radio_has_no_code(self) -> None:
+        rows = self.final("ic", "roster?unit=ic")["members"]
+        del next(row for row in rows if row["device"] == self.device("enrol"))["radio"]
+        self.assertEqual(self.broken(), {"rosters_are_true"})
+
     def test_a_revoked_radio_is_still_on_the_roster(self) -> None:
         device = self.device("revoke")
         rows = self.first_roster_after(self.facts.radios.revocations[device + OLD])
-        rows.append({**rows[0], **self.facts.radios.rows[device + OLD], "device": device})
+        rows.append(
+            {**rows[0], **self.facts.radios.rows[device + OLD], "device": device, "crew": parent(device)}
+        )
         self.assertEqual(self.broken(), {"revoked_stay_uncounted"})
 
     def test_a_revoked_radio_is_in_a_roll_call(self) -> None:
