@@ -3,44 +3,63 @@
 use std::sync::Arc;
 
 use echelon_crdt::{Card, Incarnation, Sample, Time, Totals, Track, TrackId, Values};
-use echelon_incident::layout::{Decode, layouts};
+use echelon_incident::layout::{self, Decode, Encode};
 use echelon_incident::{Amendment, Amounts, Catalogue, Incident, NodeId, ReadingKind, Topology, Worst};
 
 use super::Saver;
+use super::inherited::Inherited;
 use super::layouts::Stored;
 use super::maydays::OpenRow;
 use super::schema::{Logged, Meta, Questions, Row, Table, decode, get, put};
+use crate::replica::Replica;
 use crate::{Disk, DiskError, StartError, Write};
 
 /// Each entry as words, which have all that gives a value its meaning. The capabilities, and then the readings.
 pub(super) type Entries = (Vec<String>, Vec<String>);
 
 /// What is known to be the incident's own. A link comes up only between nodes that have the same catalogue, so a path to `ic` shows it.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Accepted {
     /// How many of the first entries.
     pub(super) capabilities: u32,
     pub(super) readings: u32,
     /// Whether `ic` has been reached under this very catalogue.
     pub(super) has_linked: bool,
+    /// From an upgrade until then, the values that may have been saved under another.
+    pub(super) inherited: Option<Inherited>,
 }
 
-layouts! { Stored: struct Accepted { capabilities: u32, readings: u32, has_linked: bool } }
+/// It ends its row.
+impl Encode<Stored> for Accepted {
+    fn encode(&self, out: &mut Vec<u8>) {
+        Encode::<Stored>::encode(&(self.capabilities, self.readings, self.has_linked), out);
+        self.inherited.iter().for_each(|inherited| inherited.encode(out));
+    }
+}
+
+impl Decode<Stored> for Accepted {
+    fn decode(bytes: &mut &[u8]) -> layout::Result<Self> {
+        let (capabilities, readings, has_linked) = Decode::<Stored>::decode(bytes)?;
+        let inherited = (!bytes.is_empty()).then(|| Inherited::decode(bytes)).transpose()?;
+        Ok(Self { capabilities, readings, has_linked, inherited })
+    }
+}
 
 impl Accepted {
     pub(super) fn all_of(catalogue: &Catalogue) -> Self {
         let (capabilities, readings) = (catalogue.capabilities.len() as u32, catalogue.readings.len() as u32);
-        Self { capabilities, readings, has_linked: true }
+        Self { capabilities, readings, has_linked: true, inherited: None }
     }
 
     /// What is left of it once `catalogue` has taken the place of `saved`.
-    pub(super) fn under(self, saved: &Entries, catalogue: &Catalogue) -> Self {
+    pub(super) fn under(&self, saved: &Entries, catalogue: &Catalogue) -> Self {
         let present = entries(catalogue);
         let kept = |saved: &[String], present| places_kept(Some(saved), present).unwrap_or(saved.len()) as u32;
         Self {
             capabilities: self.capabilities.min(kept(&saved.0, &present.0)),
             readings: self.readings.min(kept(&saved.1, &present.1)),
             has_linked: self.has_linked && *saved == present,
+            inherited: self.inherited.clone(),
         }
     }
 }
@@ -71,7 +90,7 @@ pub(super) fn parse_entries((capabilities, readings): &Entries) -> Catalogue {
     Catalogue { capabilities: capabilities.clone(), readings: readings.iter().map_while(parse).collect() }
 }
 
-pub(super) fn put_catalogue(catalogue: &Catalogue, accepted: Accepted) -> Write {
+pub(super) fn put_catalogue(catalogue: &Catalogue, accepted: &Accepted) -> Write {
     put(Table::Catalogue.key(&[]), &(entries(catalogue), accepted))
 }
 
@@ -89,20 +108,22 @@ pub(super) fn read_catalogue(disk: &dyn Disk) -> Result<Option<(Entries, Accepte
 
 impl Saver {
     /// For a start whose catalogue has passed its check. An older release's disk has values under a catalogue that is not
-    /// known, so it takes none as theirs until a neighbour has accepted it.
-    pub fn adopt_catalogue(&mut self, catalogue: &Catalogue) -> Result<(), DiskError> {
-        let is_empty = get::<u32>(&*self.disk, &Table::Format.key(&[]))?.is_none();
-        let saved = read_catalogue(&*self.disk)?;
-        let kept = saved.map(|(saved, accepted)| accepted.under(&saved, catalogue));
-        self.accepted = kept.or(is_empty.then(Accepted::default));
-        self.dirty.extend(self.accepted.map(|_| Row::Catalogue));
+    /// known, so this one is taken only as that of the values to come.
+    pub fn adopt_catalogue(&mut self, replica: &Replica) -> Result<(), DiskError> {
+        let disk = &*self.disk;
+        self.accepted = Some(match read_catalogue(disk)? {
+            Some((saved, accepted)) => accepted.under(&saved, &replica.incident.settings.catalogue),
+            None if get::<u32>(disk, &Table::Format.key(&[]))?.is_none() => Accepted::default(),
+            None => Accepted { inherited: Some(Inherited::of(disk, replica)?), ..Accepted::default() },
+        });
+        self.dirty.insert(Row::Catalogue);
         Ok(())
     }
 
     /// A frame has come, and `ic` is in reach.
     pub fn catalogue_was_accepted(&mut self, now: Time, catalogue: &Catalogue) {
         let all = Accepted::all_of(catalogue);
-        if self.accepted.replace(all) != Some(all) {
+        if self.accepted.replace(all) != self.accepted {
             self.mark(now, Row::Catalogue);
         }
     }
@@ -169,13 +190,17 @@ fn is_listed_from(tree: &Topology, place: usize) -> bool {
         .any(|listing| has_amount_from(&listing.capabilities, place))
 }
 
+pub(super) fn is_enrolled_from(disk: &dyn Disk, place: usize) -> Result<bool, DiskError> {
+    any(disk, Table::Amendments, |amendment: Arc<Amendment>| {
+        amendment.newcomer().is_some_and(|new| has_amount_from(&new.capabilities, place))
+    })
+}
+
 fn has_capability_from(disk: &dyn Disk, place: usize) -> Result<bool, DiskError> {
-    let is_enrolled_with =
-        |amendment: Arc<Amendment>| amendment.newcomer().is_some_and(|new| has_amount_from(&new.capabilities, place));
     let is_counted = |(_, totals): (NodeId, Totals)| totals.capabilities.iter().skip(place).any(|&sum| sum != 0);
     Ok(any(disk, Table::Cards, |(_, card): (NodeId, Card)| !card.capabilities.value.fits(place))?
         || any(disk, Table::Questions, |(_, other): Questions| other.is_some_and(|other| !other.value.fits(place)))?
-        || any(disk, Table::Amendments, is_enrolled_with)?
+        || is_enrolled_from(disk, place)?
         || any(disk, Table::Summaries, is_counted)?)
 }
 

@@ -1,17 +1,20 @@
 //! Carries a node's values over to a mended catalogue.
 //!
 //! A node whose catalogue is wrong can't reach `ic`, but it takes events, and those must leave once it is put right. Only nodes with
-//! the same mistake have seen those values, so each can give them new places by their names.
+//! the same mistake have seen those values, so each can give them new places by their names. What an earlier release saved keeps its
+//! places, as their names are not known.
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use echelon_api::TEXT_BYTES_MAX;
 use echelon_crdt::{Card, Incarnation, Sample, Track, TrackId, Values};
 use echelon_incident::layout::{self, Decode, Encode};
 use echelon_incident::{Catalogue, Credentials, Incident, NodeId, ReadingKind};
 
-use super::catalogue::{Accepted, Entries, entries, parse_entries, put_catalogue, read_catalogue};
+use super::catalogue::{Accepted, Entries, entries, is_enrolled_from, parse_entries, put_catalogue, read_catalogue};
 use super::layouts::Stored;
 use super::maydays::OpenRow;
+use super::salvage::parse_critical_key;
 use super::schema::{FORMAT_VERSION, Logged, Meta, Questions, Table, decode, get, put};
 use crate::telemetry::badness;
 use crate::{Disk, DiskError, Write};
@@ -43,20 +46,24 @@ pub fn convert_catalogue(
         return Ok(Conversion::default());
     }
     let is_extended = present.0.starts_with(&saved.0) && present.1.starts_with(&saved.1);
-    let mut converting = Converting { disk, saved, new, accepted, done: Conversion::default() };
+    let mut converting = Converting { disk, saved, new, accepted: &accepted, done: Conversion::default(), fits: true };
     if is_extended && (accepted.has_linked || converting.keys(Table::Originals)?.is_empty()) {
         return Ok(Conversion::default());
     }
     converting.convert()?;
-    Ok(converting.done)
+    // The start then refuses the catalogue.
+    let fits = converting.fits && !is_enrolled_from(disk, new.capabilities.len())?;
+    Ok(if fits { converting.done } else { Conversion::default() })
 }
 
 struct Converting<'a> {
     disk: &'a dyn Disk,
     saved: Entries,
     new: &'a Catalogue,
-    accepted: Accepted,
+    accepted: &'a Accepted,
     done: Conversion,
+    /// Whether the new catalogue is long enough for the values that keep their places.
+    fits: bool,
 }
 
 impl Converting<'_> {
@@ -64,32 +71,44 @@ impl Converting<'_> {
         // Summaries come again from the units that make them.
         let dropped = [self.keys(Table::Originals)?, self.keys(Table::Summaries)?].concat();
         self.done.writes = dropped.into_iter().map(|key| Write::Delete { key }).collect();
-        self.table(Table::Criticals, |map, (_, event): &mut (Incarnation, Sample)| map.readings(&mut event.readings))?;
-        self.table(Table::Maydays, |map, (_, _, call, _): &mut OpenRow| {
-            let signed = call.event.readings.clone();
-            map.readings(&mut call.event.readings);
-            call.witness.take_if(|_| call.event.readings != signed);
+        let (disk, inherited) = (self.disk, self.accepted.inherited.as_ref());
+        let is_old = |track| inherited.is_some_and(|old| old.has_events_of(disk, track));
+        self.table(Table::Criticals, |map, key, (_, event): &mut (Incarnation, Sample)| {
+            map.is_inherited = parse_critical_key(key).is_some_and(|(track, _)| is_old(track));
+            map.critical(event);
         })?;
-        self.table(Table::History, |map, (_, chunk): &mut (Incarnation, Vec<Logged>)| {
+        self.table(Table::Maydays, |map, _, (id, _, call, _): &mut OpenRow| {
+            let signed = call.event.clone();
+            map.is_inherited = is_old(id.track);
+            map.critical(&mut call.event);
+            call.witness.take_if(|_| call.event != signed);
+        })?;
+        self.table(Table::History, |map, _, (_, chunk): &mut (Incarnation, Vec<Logged>)| {
             for entry in chunk {
+                map.is_inherited = is_old(entry.track);
                 map.readings(&mut entry.sample.readings);
                 entry.folded.iter_mut().for_each(|(_, worst)| map.worst(worst));
             }
         })?;
-        self.table(Table::Tracks, |map, (_, track): &mut (TrackId, Track)| {
+        self.table(Table::Tracks, |map, _, (id, track): &mut (TrackId, Track)| {
+            map.is_inherited = inherited.is_some_and(|old| old.has_start(*id, track.rank));
             map.readings(&mut track.snapshot.readings);
             map.worst(&mut track.worst);
         })?;
-        // Until a device sets its capabilities they are the roster's, whose places are those of the right catalogue.
-        self.table(Table::Cards, |map, (_, card): &mut (NodeId, Card)| {
+        self.table(Table::Cards, |map, _, (device, card): &mut (NodeId, Card)| {
+            map.is_inherited = inherited.is_some_and(|old| old.has_capabilities(*device, card));
+            // Until a device sets its capabilities they are the roster's, whose places are those of the right catalogue.
             if card.capabilities.version > 0 {
                 map.capabilities(&mut card.capabilities.value);
             }
         })?;
-        self.table(Table::Questions, |map, (_, capabilities): &mut Questions| {
-            capabilities.iter_mut().for_each(|other| map.capabilities(&mut other.value));
+        self.table(Table::Questions, |map, _, (_, capabilities): &mut Questions| {
+            if let Some(other) = capabilities {
+                map.is_inherited = inherited.is_some_and(|old| old.has_question(other.version));
+                map.capabilities(&mut other.value);
+            }
         })?;
-        self.done.writes.push(put_catalogue(self.new, Accepted { has_linked: false, ..self.accepted }));
+        self.done.writes.push(put_catalogue(self.new, &Accepted { has_linked: false, ..self.accepted.clone() }));
         Ok(())
     }
 
@@ -107,7 +126,7 @@ impl Converting<'_> {
     fn table<T: Decode<Stored> + Encode<Stored>>(
         &mut self,
         table: Table,
-        convert: impl Fn(&mut Mapping, &mut T),
+        convert: impl Fn(&mut Mapping, &[u8], &mut T),
     ) -> Result<(), DiskError> {
         let mut originals = BTreeMap::new();
         if !self.accepted.has_linked {
@@ -125,8 +144,16 @@ impl Converting<'_> {
             let Ok(mut row) = decode::<T>(source) else { return true };
             let (older, unconverted) = (original.map(|_| parse_entries(under)), layout::to_bytes::<Stored>(&row));
             let old = older.as_ref().unwrap_or(&saved);
-            let mut mapping = Mapping { old, new: self.new, set_aside: &mut self.done.set_aside, has_lost: false };
-            convert(&mut mapping, &mut row);
+            let mut mapping = Mapping {
+                old,
+                new: self.new,
+                set_aside: &mut self.done.set_aside,
+                has_lost: false,
+                is_inherited: false,
+                fits: true,
+            };
+            convert(&mut mapping, key, &mut row);
+            self.fits &= mapping.fits;
             let value = layout::to_bytes::<Stored>(&row);
             if mapping.has_lost {
                 self.done.writes.push(put(Table::Originals.key(key), &(under, source, &value)));
@@ -144,6 +171,9 @@ struct Mapping<'a> {
     new: &'a Catalogue,
     set_aside: &'a mut BTreeSet<String>,
     has_lost: bool,
+    /// Whether the values at hand are an earlier release's.
+    is_inherited: bool,
+    fits: bool,
 }
 
 impl Mapping<'_> {
@@ -163,29 +193,55 @@ impl Mapping<'_> {
     }
 
     fn capabilities(&mut self, values: &mut Values) {
+        if self.is_inherited {
+            return self.fits &= values.fits(self.new.capabilities.len());
+        }
         let names: fn(&Catalogue) -> Vec<&str> = |all| all.capabilities.iter().map(String::as_str).collect();
         *values = values.iter().filter_map(|(place, amount)| Some((self.place(place, names)?, amount))).collect();
     }
 
     fn readings(&mut self, values: &mut Values) {
-        let names: fn(&Catalogue) -> Vec<&str> = |all| all.readings.iter().map(|kind| kind.name.as_str()).collect();
-        let convert = |(from, steps): (u8, i32)| {
-            let to = self.place(from, names)?;
-            let [old, new]: [&ReadingKind; 2] =
-                [&self.old.readings[usize::from(from)], &self.new.readings[usize::from(to)]];
-            let converted =
-                if old.resolution == new.resolution { Some(steps) } else { new.quantise(old.value(steps.into())) };
-            match converted {
-                None => self.set_aside(&old.name),
-                Some(converted) => self.has_lost |= new.value(converted.into()) != old.value(steps.into()),
+        if self.is_inherited {
+            return self.fits &= values.fits(self.new.readings.len());
+        }
+        *values = values.iter().filter_map(|pair| self.reading(pair)).collect();
+    }
+
+    fn reading(&mut self, (from, steps): (u8, i32)) -> Option<(u8, i32)> {
+        let to = self.place(from, |all| all.readings.iter().map(|kind| kind.name.as_str()).collect())?;
+        let [old, new]: [&ReadingKind; 2] =
+            [&self.old.readings[usize::from(from)], &self.new.readings[usize::from(to)]];
+        let converted =
+            if old.resolution == new.resolution { Some(steps) } else { new.quantise(old.value(steps.into())) };
+        match converted {
+            None => self.set_aside(&old.name),
+            Some(converted) => self.has_lost |= new.value(converted.into()) != old.value(steps.into()),
+        }
+        Some((to, converted?))
+    }
+
+    /// A reading that has no place goes at the end of the text, under the name that it was given, if there is room.
+    fn critical(&mut self, event: &mut Sample) {
+        for pair @ (place, steps) in event.readings.clone().iter() {
+            if !self.is_inherited
+                && self.reading(pair).is_none()
+                && let Some(kind) = self.old.readings.get(usize::from(place))
+            {
+                let text = format!("{} [{}={}]", event.text(), kind.name, kind.value(steps.into()));
+                let text = if event.text().is_empty() { text.trim_start().to_owned() } else { text };
+                if text.len() <= TEXT_BYTES_MAX {
+                    event.note.get_or_insert_default().text = Some(text);
+                }
             }
-            Some((to, converted?))
-        };
-        *values = values.iter().filter_map(convert).collect();
+        }
+        self.readings(&mut event.readings);
     }
 
     /// An extreme in one direction says nothing of the other.
     fn worst(&mut self, worst: &mut Values) {
+        if self.is_inherited {
+            return self.readings(worst);
+        }
         let convert = |pair: (u8, i32)| {
             let mut value = badness(self.old, &Values::from_iter([pair]));
             self.readings(&mut value);

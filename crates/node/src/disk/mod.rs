@@ -4,6 +4,7 @@ mod batch;
 mod catalogue;
 mod commands;
 mod conversion;
+mod inherited;
 mod layouts;
 mod lines;
 mod maydays;

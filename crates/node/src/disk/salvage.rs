@@ -92,7 +92,7 @@ fn place_of(key: &[u8]) -> Option<u64> {
     Some(u64::from_be_bytes(key.get(1..)?.try_into().ok()?))
 }
 
-fn parse_critical_key(key: &[u8]) -> Option<(TrackId, u32)> {
+pub(super) fn parse_critical_key(key: &[u8]) -> Option<(TrackId, u32)> {
     let (&[device, incarnation, number], []) = key.get(1..)?.as_chunks() else { return None };
     Some((TrackId { device: NodeId(u32::from_be_bytes(device)), incarnation }, u32::from_be_bytes(number)))
 }

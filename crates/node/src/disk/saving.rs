@@ -152,7 +152,9 @@ impl Saving<'_> {
             Row::Track(id) => replica.tracks().get(&id).map(|track| put_track(id, track, &self.peaks.get(id, track))),
             Row::Mayday(id) => write_mayday(replica, id),
             Row::Clearing(id) => replica.maydays.unsaved().get(&id).map(|clearing| put_clearing(id, clearing)),
-            Row::Catalogue => self.saver.accepted.map(|part| put_catalogue(&self.incident.settings.catalogue, part)),
+            Row::Catalogue => {
+                self.saver.accepted.as_ref().map(|part| put_catalogue(&self.incident.settings.catalogue, part))
+            }
             Row::Silences => Some(put(key, &replica.silences)),
             Row::MaydaysAdopted => Some(put(key, &true)),
             Row::Sweep(id) => replica.sweeps().get(&id).map(|sweep| put(key, &(id, sweep))),

@@ -109,7 +109,7 @@ impl Node {
             credentials,
             incident,
         };
-        node.saver.adopt_catalogue(&node.incident.settings.catalogue)?;
+        node.saver.adopt_catalogue(&node.replica)?;
         node.replicator().adopt_old_maydays();
         node.router().choose_neighbours();
         node.pass_on_changes();

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use echelon_api::{Capabilities, EventClass, EventsQuery, NewEvent, Reply, Request};
+use echelon_api::{Capabilities, EventClass, EventsQuery, NewEvent, Reply, Request, Stale, UnitQuery};
 use echelon_incident::{Catalogue, Incident, ReadingKind, Worst};
 use echelon_node::{Output, StartError};
 use echelon_sim::{Cluster, Solo, StartDisk};
@@ -102,7 +102,10 @@ fn saved_under(cluster: &Cluster, image: Image, edit: Edit, readings: &[(&str, f
 #[track_caller]
 fn assert_shows(radio: &mut Solo, readings: &[(&str, f64)]) {
     let Reply::Events(page) = call(radio, Request::Events(EventsQuery::default())) else { panic!() };
-    let saved = page.events.iter().filter(|event| event.text.as_deref() == Some("trapped"));
+    let saved = page.events.iter().filter(|event| event.text.as_ref().is_some_and(|text| text.starts_with("trapped")));
+    // A text tells of a value only while the event lacks it.
+    let is_doubled = |text: &str| readings.iter().any(|(name, _)| text.contains(name));
+    assert!(!page.events.iter().filter_map(|event| event.text.as_deref()).any(is_doubled), "{page:?}");
     let shown = saved.map(|event| Vec::from_iter(event.readings.iter().map(|(name, &value)| (name.as_str(), value))));
     assert_eq!(Vec::from_iter(shown), [readings, readings]);
 }
@@ -137,7 +140,8 @@ fn a_value_whose_name_is_gone_is_not_relabelled_and_returns_with_its_name() {
         let image = saved_under(&cluster, Image::new(), |_| (), &readings);
         let mut wrong = start_node_under(&cluster, DEVICE, image, mistake).unwrap();
         assert_shows(&mut wrong, &readings[..1]);
-        assert_shows(&mut start_node_under(&cluster, DEVICE, wrong.image(), |_| ()).unwrap(), &readings);
+        let mut right = start_node_under(&cluster, DEVICE, wrong.image(), |_| ()).unwrap();
+        assert_shows(&mut right, &readings);
     }
 }
 
@@ -158,18 +162,91 @@ fn a_mayday_and_capabilities_that_were_saved_under_a_wrong_catalogue_reach_ic() 
     assert_eq!(cluster.at("ic").member(DEVICE).capabilities, [("medic".to_owned(), 1)].into());
 }
 
-/// Any name would do. The value was confirmed as saved.
 #[test]
-#[should_panic(expected = "bug 222")]
-fn open_a_reading_that_was_saved_under_a_misspelt_name_reaches_ic() {
+fn a_mayday_s_reading_that_was_saved_under_a_misspelt_name_reaches_ic_in_its_text() {
     let mut cluster = Cluster::ready("1x1x1x1", 1);
-    let mistake: Edit = |catalogue| catalogue.readings[4].name = "wnid_kph".into();
-    let image = saved_under(&cluster, Image::new(), mistake, &[("wnid_kph", 80.0)]);
+    let image = saved_under(&cluster, Image::new(), MISSPELL_WIND, &[("wnid_kph", 80.5), ("humidity_pct", 9.0)]);
     cluster.kill(DEVICE);
     let mut mended = Guest::start(&cluster, DEVICE, cluster.id(DEVICE), image, 0).unwrap();
     mended.run_for(&mut cluster, MINUTE);
     let mayday = cluster.at("ic").criticals().remove(0);
-    assert_eq!(Vec::from_iter(mayday.readings.into_values()), [80.0], "bug 222");
+    assert_eq!(mayday.readings, reading("humidity_pct", 9.0).readings);
+    assert_eq!(mayday.text.as_deref(), Some("trapped [wnid_kph=80.5]"));
+    let Ok(Reply::Maydays(list)) = cluster.call("ic", Request::Maydays(Default::default())) else { panic!() };
+    assert!(format!("{:?}", list.maydays).contains("trapped [wnid_kph=80.5]"), "{list:?}");
+}
+
+const MISSPELL_WIND: Edit = |catalogue| catalogue.readings[4].name = "wnid_kph".into();
+
+/// Any name would do. The value was confirmed as saved.
+#[test]
+#[should_panic(expected = "bug 222")]
+fn open_telemetry_that_was_saved_under_a_misspelt_name_reaches_ic() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    let mut radio = start_node_under(&cluster, DEVICE, Image::new(), MISSPELL_WIND).unwrap();
+    call(&mut radio, emit(reading("wnid_kph", 80.5)));
+    cluster.kill(DEVICE);
+    let mut mended = Guest::start(&cluster, DEVICE, cluster.id(DEVICE), radio.image(), 0).unwrap();
+    mended.run_for(&mut cluster, MINUTE);
+    let events = cluster.at("ic").page(EventClass::Telemetry, None).events;
+    assert!(format!("{events:?}").contains("80.5"), "bug 222");
+}
+
+/// A radio's disk as an earlier release left it, with a capability and a critical event.
+fn of_older_release() -> (Cluster, Image) {
+    let mut cluster = after(emit(NewEvent { class: EventClass::Critical, ..reading("altitude_m", 1_850.0) }));
+    cluster.call(DEVICE, Request::SetCapabilities([("sawyer".to_owned(), 2)].into())).unwrap();
+    cluster.run_for(MINUTE);
+    cluster.kill(DEVICE);
+    let mut image = cluster.disk(DEVICE);
+    image.remove(&b"L"[..]).unwrap();
+    (cluster, image)
+}
+
+const REVERSE_ALL: Edit = |catalogue| {
+    catalogue.capabilities.reverse();
+    catalogue.readings.reverse();
+};
+
+#[test]
+fn what_is_saved_between_an_upgrade_and_a_first_link_keeps_its_names_through_an_edit() {
+    let (cluster, image) = of_older_release();
+    let readings = [("humidity_pct", 9.0), ("wind_kph", 80.0)];
+    let image = saved_under(&cluster, image, |_| (), &readings);
+    // A second start has to remember what the first had found.
+    let mut radio = start_node_under(&cluster, DEVICE, image, |_| ()).unwrap();
+    call(&mut radio, Request::SetCapabilities([("medic".to_owned(), 1)].into()));
+    let mut edited = start_node_under(&cluster, DEVICE, radio.image(), REVERSE_ALL).unwrap();
+    assert_shows(&mut edited, &readings);
+    let query = UnitQuery { stale: Some(Stale::Ok), ..Default::default() };
+    let Reply::Roster(roster) = call(&mut edited, Request::Roster(query)) else { panic!() };
+    assert_eq!(roster.members[0].capabilities, [("medic".to_owned(), 1)].into());
+    assert_shows(&mut start_node_under(&cluster, DEVICE, edited.image(), |_| ()).unwrap(), &readings);
+}
+
+#[test]
+fn an_upgrade_under_a_wrong_catalogue_relabels_neither_the_old_values_nor_the_new() {
+    let (mut cluster, image) = of_older_release();
+    let image = saved_under(&cluster, image, REVERSE_ALL, &[("wind_kph", 80.0)]);
+    let mut mended = Guest::start(&cluster, DEVICE, cluster.id(DEVICE), image, 0).unwrap();
+    mended.run_for(&mut cluster, MINUTE);
+    let expected = [reading("altitude_m", 1_850.0).readings, reading("wind_kph", 80.0).readings];
+    for criticals in [mended.criticals(), cluster.at("ic").criticals()] {
+        assert_eq!(Vec::from_iter(criticals.into_iter().map(|event| event.readings)), expected);
+    }
+    assert_eq!(cluster.at("ic").member(DEVICE).capabilities, [("sawyer".to_owned(), 2)].into());
+}
+
+#[test]
+fn a_catalogue_that_is_too_short_for_what_an_upgrade_found_is_refused_at_later_starts_too() {
+    let (cluster, image) = of_older_release();
+    let image = saved_under(&cluster, image, |_| (), &[("wind_kph", 80.0)]);
+    let edits: [Edit; 2] =
+        [|catalogue| _ = catalogue.readings.remove(0), |catalogue| catalogue.capabilities.truncate(1)];
+    for edit in edits {
+        let error = start_node_under(&cluster, DEVICE, image.clone(), edit).err();
+        assert!(matches!(error, Some(StartError::Refused(_))), "{error:?}");
+    }
 }
 
 /// A radio whose own capability is the catalogue's first, and which asks its holder about another disk's last one.
