@@ -20,10 +20,13 @@ or extra entry and a wrong resolution.
 A value whose name is gone, as a misspelt one is, is left out of its event, and the start logs the name. The event itself leaves. Its row is kept as it was in the table `l`,
 since the new catalogue may be the wrong one, and the value returns if its name does before the node has reached `ic`.
 
-A disk of an older release takes no catalogue as its own until it has reached `ic`, since its values are under one that is not known. Until then it behaves as `5f514d1` did.
+A critical event also gets such a value at the end of its text, as in `[wnid_kph=80.5]`. So it reaches `ic` under the name that it was given, with no guess at what was meant.
+
+Bug 239 has the disks of older releases.
 
 ## What is left
-A reading that was confirmed as saved under a misspelt name never reaches anyone. Its event arrives without it. Only the guess at a respelling, below, has been tried.
+Telemetry and capabilities that were saved under a misspelt name stay on the radio's disk, and so does a critical event's reading if the text has no room. An earlier start's telemetry travels as a range, and neither
+that nor a card has any text. Nor can the name be guessed: a radio that saved `co_ppm` by a slip for `co2_ppm` has the same disk and the same mended file as one that did measure `co_ppm`.
 
 ## What failed
 A model that tested the first version from outside broke two of its rules. The rest were judged on paper.
@@ -35,8 +38,8 @@ A model that tested the first version from outside broke two of its rules. The r
 - Refusing when a name is gone. A radio with one entry too many could then never start under the right file.
 
 ## Cost
-Three bytes in the row `L`, which is written once more when a disk first reaches `ic`. A conversion reads all of the disk's events.
+Three bytes in the row `L`, which is written once more when a disk first reaches `ic`. A conversion reads all of the disk's events. A critical event's text can grow after it was saved.
 
 ## Test
-The last four tests of `catalogues`, and `a_mayday_that_was_saved_under_a_misspelt_catalogue_leaves_once_that_is_mended` in `crates/cli/tests/radio.rs`, on real processes.
-`catalogues::open_a_reading_that_was_saved_under_a_misspelt_name_reaches_ic` is expected to fail.
+The suite `catalogues`, and `a_mayday_that_was_saved_under_a_misspelt_catalogue_leaves_once_that_is_mended` in `crates/cli/tests/radio.rs`, on real processes.
+`catalogues::open_telemetry_that_was_saved_under_a_misspelt_name_reaches_ic` is expected to fail.

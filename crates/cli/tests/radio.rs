@@ -123,7 +123,7 @@ fn a_mayday_that_was_saved_under_a_misspelt_catalogue_leaves_once_that_is_mended
         incident.until(&format!("maydays --node {CREW}"), |list| list["total"] == 1);
         let events =
             eventually(|| Some(incident.ok(&format!("events --node {CREW}"))).filter(|all| all.contains("mayday")));
-        assert!(events.contains("altitude_m=900") && !events.contains("wind"), "{events}");
+        assert!(events.contains("[wind_khp=80]: altitude_m=900") && events.matches("wind").count() == 1, "{events}");
     }
 }
 
