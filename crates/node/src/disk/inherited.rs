@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use echelon_crdt::{Card, TrackId};
 use echelon_incident::NodeId;
-use echelon_incident::layout::{Decode, Encode, Result as Decoded, encode_list};
+use echelon_incident::layout::{Decode, Encode, Result as Decoded, decode_list, encode_list};
 
 use super::layouts::Stored;
 use super::schema::{Questions, Row, Table, get};
@@ -73,9 +73,11 @@ impl Encode<Stored> for Inherited {
 
 impl Decode<Stored> for Inherited {
     fn decode(bytes: &mut &[u8]) -> Decoded<Self> {
-        let (ranks, versions, callers, asked_version): (Vec<(NodeId, u32)>, Vec<(NodeId, u64)>, Vec<TrackId>, _) =
-            Decode::<Stored>::decode(bytes)?;
-        let (ranks, versions) = (BTreeMap::from_iter(ranks), BTreeMap::from_iter(versions));
-        Ok(Self { ranks, versions, callers: BTreeSet::from_iter(callers), asked_version })
+        Ok(Self {
+            ranks: decode_list::<Stored, (NodeId, u32), _>(bytes)?,
+            versions: decode_list::<Stored, (NodeId, u64), _>(bytes)?,
+            callers: decode_list::<Stored, TrackId, _>(bytes)?,
+            asked_version: Decode::<Stored>::decode(bytes)?,
+        })
     }
 }
