@@ -21,8 +21,7 @@ No format changes, and a person can read the point on a node of an earlier relea
 Still open: an alert with no point is drawn at the radio's last position, which may be another handset's. Nothing else says where that caller is, and a handset is
 usually within Wi-Fi range of its radio. A caller that leaves without having named itself is 317.
 
-Also open, as a model found that tested this from outside: the console has one card and one point for a radio. `locateCaller` in `unit/desk.js` prefers the radio's newer position,
-and `byCaller` in `maydays.js` groups by radio. No fix has been tried, and it has no test.
+The console still drew all the callers on one radio at one point, which is [516](516-console-merges-callers.md).
 
 ## What failed
 Leaving the position with the first caller, with no mark, only moves the error to the second. Clearing and raising again would tell command of a clearing

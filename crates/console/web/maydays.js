@@ -29,18 +29,27 @@ export async function readMaydays(last, wanted = MAYDAYS_AT_ONCE) {
 }
 
 /**
- * Each radio's calls, newest first. A radio that was replaced is not the one that has its name now.
+ * A radio that was replaced is not the one that has its name now.
+ * @param {Mayday} call
+ */
+const radioOf = ({ revoked, device }) => `${Boolean(revoked)} ${device}`;
+
+/** @param {Mayday[]} maydays */
+export const countRadios = (maydays) => new Set(maydays.map(radioOf)).size;
+
+/**
+ * The calls from each place, as handsets that share a radio may be far apart. They stay in the node's order, which is
+ * newest first even where the ages can't show that.
  * @param {Mayday[]} maydays
  */
 export function byCaller(maydays) {
   /** @type {Map<string, [Mayday, ...Mayday[]]>} */
   const all = new Map();
   for (const call of maydays) {
-    const radio = `${Boolean(call.revoked)} ${call.device}`;
-    if (!all.get(radio)?.push(call)) all.set(radio, [call]);
+    const caller = `${radioOf(call)} ${call.last_position?.lat} ${call.last_position?.lon}`;
+    if (!all.get(caller)?.push(call)) all.set(caller, [call]);
   }
-  const age = (/** @type {Mayday} */ call) => call.age_ms ?? Number.MAX_VALUE;
-  return [...all.values()].map((calls) => calls.sort((a, b) => age(a) - age(b)));
+  return [...all.values()];
 }
 
 /**
@@ -58,6 +67,17 @@ export const callerPosition = (call, at) =>
  */
 export const said = ({ text, age_ms }, at) =>
   h("p", {}, h("b", {}, ago(at.aged(age_ms))), text && [" · ", quoted(text)]);
+
+/**
+ * For the question whether to clear them.
+ * @param {Mayday[]} calls
+ */
+export const wordsOf = (calls) =>
+  h(
+    "div.reach.calls",
+    { tabindex: 0 },
+    calls.map(({ text }) => h("p", {}, text ? quoted(text) : "(no text)")),
+  );
 
 /**
  * @param {import("./api.js").Writer} writer

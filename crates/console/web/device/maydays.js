@@ -6,7 +6,7 @@ import { ask, heading, textField } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
 import { doubtNote } from "../doubt.js";
 import { Feed } from "../feed.js";
-import { byCaller, callerPosition, clear, readMaydays, said } from "../maydays.js";
+import { byCaller, callerPosition, clear, countRadios, readMaydays, said, wordsOf } from "../maydays.js";
 import { ago, count, HOUR_MS, lastSeen } from "../words.js";
 
 /** @import { Contact } from "../contact.js" */
@@ -49,7 +49,7 @@ export class TeamMaydays {
     const cleared = list?.cleared?.find(({ id, learned_ms }) => learned_ms < HOUR_MS && !hasNotice(id));
     return [
       others.length > 0 && this.#others(others),
-      own.length > 0 && this.#own(own),
+      own.length > 0 && this.#own(byCaller(own)),
       own.length === 0 &&
         cleared &&
         h(
@@ -66,7 +66,8 @@ export class TeamMaydays {
   /** @param {Mayday[]} open */
   #others(open) {
     const { value, at } = this.#feed;
-    const callers = byCaller(open);
+    const [callers, radios] = [byCaller(open), countRadios(open)];
+    const places = callers.length > radios && ` from ${callers.length} places`;
     const card = (/** @type {[Mayday, ...Mayday[]]} */ [call, ...earlier]) =>
       h(
         "article",
@@ -78,29 +79,34 @@ export class TeamMaydays {
     return h(
       "section.team-maydays",
       { key: "team", "aria-label": "Maydays in your strike team" },
-      h("h2", { role: "alert" }, `▲ ${count(callers.length, "team-mate")} calling mayday`),
+      h("h2", { role: "alert" }, `▲ ${count(radios, "team-mate")} calling mayday`, places),
       h("div", { tabindex: 0 }, callers.map(card), doubtNote(value, "There may be more.")),
     );
   }
 
-  /** @param {Mayday[]} open */
-  #own(open) {
+  /** @param {[Mayday, ...Mayday[]][]} callers Several, if handsets share this radio. */
+  #own(callers) {
     const { contact } = this;
+    const { at } = this.#feed;
     // The node does not say how far a mayday has got, and it may have got through before contact was lost.
     const passage =
       contact.isCutOff || contact.status.revoked
         ? "This radio is cut off, and can't tell whether command has your mayday. Call it in by voice if you can."
         : "This radio has a path to command, but that does not mean that a person has seen it.";
-    return h(
-      "section.own-mayday",
-      { key: "mayday" },
+    const row = (/** @type {[Mayday, ...Mayday[]]} */ calls) => [
       h(
         "div",
         {},
-        h("b", { role: "alert" }, "▲ Your mayday is up"),
-        h("p.note", {}, `Raised ${ago(this.#feed.at.aged(open[0]?.age_ms))}`),
+        h("b", { role: "alert" }, callers.length > 1 ? "▲ A mayday of this radio is up" : "▲ Your mayday is up"),
+        h("p.note", {}, `Raised ${ago(at.aged(calls[0].age_ms))}`),
+        callers.length > 1 && h("p.note", {}, lastSeen(callerPosition(calls[0], at))),
       ),
-      button("", "Clear…", () => askToClear(open), { "aria-label": "Clear my mayday" }),
+      button("", "Clear…", () => askToClear(calls), { "aria-label": "Clear my mayday" }),
+    ];
+    return h(
+      "section.own-mayday",
+      { key: "mayday", tabindex: 0, "aria-label": "This radio's maydays" },
+      callers.flatMap(row),
       !contact.isLost && h("p", {}, passage),
     );
   }
@@ -129,7 +135,11 @@ export function sendMayday() {
 /** @param {Mayday[]} open */
 function askToClear(open) {
   ask({
-    body: () => [heading("Clear your mayday?"), h("p", {}, "This tells every unit that you no longer need help.")],
+    body: () => [
+      heading("Clear your mayday?"),
+      wordsOf(open),
+      h("p", {}, "This tells every unit that you no longer need help."),
+    ],
     yes: () => "I no longer need help",
     act: (writer) => clear(writer, open, ""),
   });

@@ -10,7 +10,6 @@ import { remembered } from "./remembered.js";
 
 /** @import { Contact } from "../contact.js" */
 /** @import { Events, Mayday, Maydays, Report, RollCall, Summary, Tallies, Tally } from "../types.js" */
-/** @import { Device } from "./picture.js" */
 
 const REPORTS_KEPT = 200;
 /** The tree starts with a second tier on show, if that has no more units than this. */
@@ -43,8 +42,8 @@ export class Desk {
   #alarms = { maydays: new Alarm(), orders: new Alarm() };
   #maydaysWanted = MAYDAYS_AT_ONCE;
   #reportsCursor = `recent:${REPORTS_KEPT}`;
-  /** @type {string | undefined} The mayday of a revoked radio that the reader is looking at. */
-  #retired;
+  /** @type {string | undefined} The mayday that the reader is looking at. */
+  #call;
 
   /** @type {Feed<Picture>} The larger it is, the less often the node is made to list it. */
   picture = new Feed(
@@ -96,7 +95,7 @@ export class Desk {
     return this.picture.value?.device(this.device ?? "")?.name ?? this.unit;
   }
 
-  /** The open maydays of each radio. */
+  /** The open maydays of each caller. */
   get callers() {
     return callers(this.maydays.value);
   }
@@ -114,22 +113,18 @@ export class Desk {
   }
 
   /**
-   * A mayday travels ahead of telemetry, so it may have a newer position than the picture. The picture has nothing of
-   * a revoked radio: the name there is that of its replacement.
+   * The picture has the position of the radio that has the name now, which may be neither this radio nor this caller's handset.
    * @param {Mayday} call
-   * @returns {Pick<Device, "position" | "age">}
    */
   locateCaller(call) {
-    const own = callerPosition(call, this.maydays.at);
-    const device = call.revoked ? undefined : this.picture.value?.device(call.device);
-    const isNewer = device?.position && (!own.position || (device.age ?? Infinity) <= (own.age ?? Infinity));
-    return isNewer ? device : own;
+    return callerPosition(call, this.maydays.at);
   }
 
   /** Where the map should look for the reader: at the mayday that was chosen, or else at the device. */
   get focus() {
-    const newest = this.callers.map(([call]) => call);
-    const call = newest.find(({ id, device, revoked }) => (revoked ? id === this.#retired : device === this.device));
+    const all = this.maydays.value?.maydays ?? [];
+    const call =
+      all.find(({ id }) => id === this.#call) ?? all.find(({ device, revoked }) => !revoked && device === this.device);
     const position = (call ? this.locateCaller(call) : this.picture.value?.device(this.device ?? ""))?.position;
     return position ? { name: call?.device ?? this.device ?? "", position } : undefined;
   }
@@ -150,7 +145,7 @@ export class Desk {
   /** @param {Mayday} call */
   chooseCaller(call) {
     this.highlight(call.revoked ? undefined : call.device);
-    if (call.revoked) this.#retired = call.id;
+    this.#call = call.id;
     this.journeys += 1;
   }
 
@@ -159,7 +154,7 @@ export class Desk {
    * @param {string | undefined} device
    */
   highlight(device) {
-    [this.device, this.#retired] = [device, undefined];
+    [this.device, this.#call] = [device, undefined];
   }
 
   /**

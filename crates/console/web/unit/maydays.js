@@ -3,7 +3,7 @@
 import { ask, heading, textField } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
 import { doubtNote, isWhole } from "../doubt.js";
-import { clear, said } from "../maydays.js";
+import { clear, countRadios, said, wordsOf } from "../maydays.js";
 import { count, lastSeen, number } from "../words.js";
 import { compose } from "./compose.js";
 
@@ -13,6 +13,8 @@ import { compose } from "./compose.js";
 /** A page of cards stays quick to draw, however many are open. */
 const PAGE = 30;
 let shown = PAGE;
+/** Someone who keeps pressing the button must not push the next caller out of sight. */
+const UNFOLDED_MAX = 3;
 
 /** @param {Desk} desk */
 export function maydays(desk) {
@@ -24,6 +26,7 @@ export function maydays(desk) {
     shown += PAGE;
   };
   const unlisted = list.total - list.maydays.length;
+  const sources = count(callers.length, countRadios(list.maydays) < callers.length ? "place" : "device");
   return h(
     "section.maydays",
     { key: "maydays", "aria-label": "Open maydays" },
@@ -31,7 +34,7 @@ export function maydays(desk) {
       "h2",
       { role: "alert" },
       `▲ ${count(list.total, "open mayday")}`,
-      unlisted === 0 && callers.length < list.total && ` from ${count(callers.length, "device")}`,
+      unlisted === 0 && countRadios(list.maydays) < list.total && ` from ${sources}`,
       !isWhole(list) && ", and there may be more",
     ),
     h(
@@ -39,7 +42,7 @@ export function maydays(desk) {
       {},
       cards,
       doubtNote(list, "There may be more."),
-      callers.length > shown && button("small", `Show more (${number(callers.length - shown)} devices)`, showMore),
+      callers.length > shown && button("small", `Show more (${count(callers.length - shown, "caller")})`, showMore),
       unlisted > 0 && button("small", `Read more (${number(unlisted)} not shown)`, () => desk.readMoreMaydays()),
     ),
   );
@@ -68,17 +71,19 @@ function none({ maydays, me, contact }) {
  * @param {[Mayday, ...Mayday[]]} calls
  */
 function card(desk, calls) {
-  // Someone who keeps pressing the button must not push the next caller out of sight.
   const [latest] = calls;
-  // Nor may a call with no words hide what is wrong.
-  const worded = calls.find(({ text }) => text);
-  const earlier = calls.filter((call) => call !== latest && call !== worded);
+  // A call with no words must not hide what is wrong. Without their ages, any of the calls may be the last.
+  const isOrdered = calls.every(({ age_ms }) => age_ms !== null);
+  const texts = [...new Set(calls.map(({ text }) => text).filter(Boolean))].slice(0, isOrdered ? 1 : UNFOLDED_MAX);
+  const unfolded = new Set([latest, ...texts.flatMap((words) => calls.find(({ text }) => text === words) ?? [])]);
+  const folded = calls.filter((call) => !unfolded.has(call));
+  const summary = count(folded.length, isOrdered ? "earlier call" : "other call");
   const { device: name, crew, revoked } = latest;
   const isAbsent = desk.picture.value?.device(name)?.present === false;
   const say = (/** @type {Mayday} */ call) => said(call, desk.maydays.at);
   return h(
     "article",
-    { key: `${revoked} ${name}`, "aria-label": `Mayday from ${name}` },
+    { key: calls.at(-1)?.id, "aria-label": `Mayday from ${name}` },
     h(
       "div",
       {},
@@ -89,9 +94,8 @@ function card(desk, calls) {
         h("small", {}, quoted(crew)),
         (revoked || isAbsent) && h("b.pill", {}, revoked ? "✕ radio revoked" : "✕ no contact"),
       ),
-      say(latest),
-      worded && worded !== latest && say(worded),
-      earlier.length > 0 && h("details", {}, h("summary", {}, count(earlier.length, "earlier call")), earlier.map(say)),
+      [...unfolded].map(say),
+      folded.length > 0 && h("details", {}, h("summary", {}, summary), folded.map(say)),
       h("small", {}, "Last position: ", lastSeen(desk.locateCaller(latest))),
     ),
     button("small", "Locate", () => desk.chooseCaller(latest)),
@@ -108,11 +112,7 @@ function askToClear(name, calls) {
   ask({
     body: () => [
       heading(`Clear ${calls.length > 1 ? `${calls.length} maydays` : "the mayday"} of `, quoted(name), "?"),
-      h(
-        "div.reach.calls",
-        { tabindex: 0 },
-        calls.map(({ text }) => h("p", {}, text ? quoted(text) : "(no text)")),
-      ),
+      wordsOf(calls),
       h("p", {}, "Do this only when you know that they are safe. It clears everywhere as the news spreads."),
       h("p.note", {}, "It can't be undone. Only a new mayday from their device opens one again."),
       textField("How you know", { required: true, autofocus: true }),
