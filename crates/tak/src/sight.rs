@@ -1,6 +1,6 @@
 //! The one judgment of whether a list is whole and current, and so of what it proves by lacking something.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use echelon_api::{Commands, CommandsQuery, CursorQuery, Maydays, MaydaysQuery, Request, Stale, StateFilter, Tally};
 use echelon_daemon::CallError;
@@ -16,7 +16,8 @@ pub struct Sight {
     /// Whether it is stale for want of units that the node has not heard, as opposed to a failing disk.
     pub lacks_units: bool,
     pub is_command: bool,
-    pub reaches_any: bool,
+    /// Of the units above it.
+    pub in_reach: BTreeSet<String>,
     pub reaches_command: bool,
     /// A unit on the way to command may be out of reach, with orders and clearings of its own.
     pub reaches_all_above: bool,
@@ -30,7 +31,7 @@ impl Sight {
         let status = ask!(node, Request::Status => Status)?;
         let reaches_command = !status.revoked && status.chain.last().is_none_or(|command| command.in_reach);
         let reaches_all_above = reaches_command && status.chain.iter().all(|above| above.in_reach);
-        let reaches_any = status.chain.iter().any(|above| above.in_reach);
+        let in_reach = status.chain.iter().filter(|above| above.in_reach).map(|above| above.unit.clone()).collect();
         require_boot(node, &boot).await?;
         let (lacks_units, is_command) = (!unheard.is_empty(), status.tier == "ic");
         Ok(Self {
@@ -38,7 +39,7 @@ impl Sight {
             is_stale,
             lacks_units,
             is_command,
-            reaches_any,
+            in_reach,
             reaches_command,
             reaches_all_above,
             is_behind: false,

@@ -1,9 +1,10 @@
 //! The maydays that the gateway has raised, and the repeats of them that it has not.
 //!
-//! A radio learns late that a unit has cleared its mayday, so an alert that seems a repeat may be a new call. It is held
-//! until that can be ruled out, and raised after all if the clearing turns out to be the older of the two. A mayday that the
-//! radio has lost with its disk is raised again too.
+//! A radio learns late that a unit has cleared its mayday, so an alert that seems a repeat may be a new call. No length of contact rules
+//! that out, as any unit that ever held the mayday may be cut off with a clearing. So the repeat is held until the mayday ends, and raised
+//! after all if the clearing is the older of the two. A mayday that the radio has lost with its disk is raised again too.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use echelon_api::Position;
@@ -22,8 +23,6 @@ use crate::server::Gateway;
 use crate::sight::{self, Fate, Listing, Sight};
 
 const OVER_KEPT: usize = 256;
-/// Twice the time in which a clearing reaches a radio that is in contact.
-const HELD_FOR: Duration = Duration::from_secs(120);
 /// How long the notice that dates a clearing is waited for.
 const NOTICE_WAIT: Duration = Duration::from_secs(5);
 /// How long a radio that is in contact, but can't hear everyone, is given to get a mayday back from its neighbours.
@@ -58,8 +57,11 @@ pub struct Call {
     pub first: Option<Heard>,
     /// The last start of the node that is known to hold it as open.
     pub boot: String,
-    /// Whether command may have had it, and so may have cleared it.
+    /// Whether command may have had it. An older memory has no other record of its holders.
     pub has_had_contact: bool,
+    /// The units that have been above the radio and in reach since it was saved. Each may have had it.
+    #[serde(default)]
+    pub holders: BTreeSet<String>,
     pub state: State,
     pub repeat: Option<Repeat>,
 }
@@ -67,6 +69,11 @@ pub struct Call {
 impl Call {
     pub fn end(&mut self, state: State) {
         (self.state, self.first) = (state, None);
+    }
+
+    /// Whether a unit that may have had it could have cleared it unheard. That unit is out of reach, or the radio has left it.
+    pub fn may_be_cleared(&self, sight: &Sight) -> bool {
+        (self.has_had_contact && !sight.reaches_command) || !self.holders.is_subset(&sight.in_reach)
     }
 
     /// What raises it again: the words that were confirmed, at the newest point.
@@ -99,16 +106,14 @@ pub struct Heard {
 pub struct Repeat {
     #[serde(flatten)]
     alert: Heard,
-    /// Since when its mayday has been in a current list, or out of any.
-    #[serde(skip)]
-    listed_since: Option<Instant>,
+    /// Since when its mayday has been out of the list.
     #[serde(skip)]
     unlisted_since: Option<Instant>,
 }
 
 impl Repeat {
     pub fn new(alert: Heard) -> Self {
-        Self { alert, listed_since: None, unlisted_since: None }
+        Self { alert, unlisted_since: None }
     }
 }
 
@@ -119,8 +124,9 @@ struct Contact(Option<(String, Instant)>);
 impl Contact {
     /// Whether a mayday that the node lacks would have come back by now, had it ever left.
     fn has_lasted(&mut self, sight: &Sight) -> bool {
-        self.0.take_if(|(boot, _)| *boot != sight.boot || !sight.reaches_any);
-        let since = sight.reaches_any.then(|| self.0.get_or_insert_with(|| (sight.boot.clone(), Instant::now())).1);
+        let reaches_any = !sight.in_reach.is_empty();
+        self.0.take_if(|(boot, _)| *boot != sight.boot || !reaches_any);
+        let since = reaches_any.then(|| self.0.get_or_insert_with(|| (sight.boot.clone(), Instant::now())).1);
         !sight.is_stale || since.is_some_and(|since| since.elapsed() > RETURN_WAIT)
     }
 }
@@ -180,8 +186,9 @@ impl Calls {
         while self.0.subscribe().wait_for(|calls| calls.iter().any(is_live)).await.is_ok() {
             sleep(RETRY).await;
             let calls: Vec<_> = self.0.borrow().iter().filter(|call| is_live(call)).cloned().collect();
-            if gateway.role.borrow().is_none() || self.review(gateway, calls, &mut contact).await.is_err() {
-                self.change(|_| true, |call| call.repeat.iter_mut().for_each(|repeat| repeat.listed_since = None));
+            if gateway.role.borrow().is_some() {
+                // The next review tries again.
+                _ = self.review(gateway, calls, &mut contact).await;
             }
         }
     }
@@ -202,15 +209,12 @@ impl Calls {
         let is_as_read = |call: &Call| calls.iter().any(|read| (&read.id, read.serial) == (&call.id, call.serial));
         self.change(is_as_read, |call| {
             call.has_had_contact |= own.sight.reaches_command;
+            call.holders.extend(own.sight.in_reach.iter().cloned());
             if own.has(&call.id) {
                 if !own.sight.is_stale {
                     call.boot.clone_from(&own.sight.boot);
                 }
-                call.repeat.take_if(|repeat| {
-                    let since = repeat.listed_since.unwrap_or_else(Instant::now);
-                    (repeat.listed_since, repeat.unlisted_since) = (own.sight.is_current().then_some(since), None);
-                    since.elapsed() > HELD_FOR
-                });
+                call.repeat.iter_mut().for_each(|repeat| repeat.unlisted_since = None);
                 return;
             }
             let (fate, is_open) = (fates.get(&call.id), call.state == State::Open);

@@ -136,8 +136,7 @@ impl Emergency {
             };
             let is_called_off = call.state != State::Open || cancel.is_some_and(|cancel| cancel > call.serial);
             let may_be_from_old_disk = sight.is_stale && call.boot != sight.boot;
-            let may_be_cleared = !sight.reaches_command && call.has_had_contact;
-            (!(is_called_off || may_be_from_old_disk || may_be_cleared)).then_some((mayday, call))
+            (!(is_called_off || may_be_from_old_disk || call.may_be_cleared(sight))).then_some((mayday, call))
         });
         open.collect()
     }
@@ -231,6 +230,7 @@ impl Emergency {
             first: Some(self.heard(attempt)),
             boot: sight.boot.clone(),
             has_had_contact: sight.reaches_command,
+            holders: sight.in_reach.clone(),
             state: State::Open,
             repeat: None,
         }
