@@ -11,10 +11,13 @@ pub fn number(order: &Command) -> String {
     (1000 + u32::from_le_bytes(*head) % 9000).to_string()
 }
 
+pub const ALL_CLEAR: &str = "No order stands.";
+
 fn numbers_standing(book: &Book) -> String {
     let numbers: Vec<_> = book.standing().map(number).collect();
     match numbers[..] {
-        [] if book.is_current => "No order stands.".into(),
+        [] if book.is_all_clear() => ALL_CLEAR.into(),
+        [] if book.is_current => "The radio knows of no standing order, but a new one may be on its way.".into(),
         [] => "The radio knows of no standing order, but it may have missed one.".into(),
         _ => format!("Standing orders: {}.", numbers.join(", ")),
     }

@@ -21,7 +21,18 @@ const UNIT_PAUSE: Duration = Duration::from_millis(200);
 const ENTRY_WAIT_MAX: Duration = Duration::from_secs(45);
 
 pub async fn follow(gateway: &Gateway, status: &Status) {
+    lose_sight(gateway);
     if status.tier == "device" { follow_inbox(gateway).await } else { follow_unit(gateway, status).await }
+}
+
+/// What was last read of a node says nothing of the orders since.
+fn lose_sight(gateway: &Gateway) {
+    gateway.feeds.orders.send_if_modified(|book| std::mem::take(&mut book.is_current));
+}
+
+/// Waits a while if a read failed.
+async fn or_lose_sight<T>(gateway: &Gateway, result: Result<T, CallError>) -> Option<T> {
+    or_pause(result.inspect_err(|_| lose_sight(gateway))).await
 }
 
 fn binds(status: &Status, order: &Command) -> bool {
@@ -58,7 +69,7 @@ impl<'a> States<'a> {
     }
 
     /// Ends those of the book's orders that have ended, and publishes it. No trouble with one holds up the others.
-    async fn settle(&self, mut book: Book, gateway: &Gateway) -> Result<(), CallError> {
+    async fn settle(&self, mut book: Book, gateway: &Gateway, status: &Status) -> Result<(), CallError> {
         let mut result = Ok(());
         for Order { command, arrived_in, .. } in
             Vec::from_iter(book.orders.iter().filter(|order| order.stands()).cloned())
@@ -73,7 +84,14 @@ impl<'a> States<'a> {
                 Err(error) => result = Err(error),
             }
         }
-        book.is_current = book.is_open && self.sight.is_current();
+        // A device lists an order before its inbox has it. A unit's reassignment may be for others, and never enter.
+        let is_to_come = |order: &Command| {
+            let is_for_it =
+                binds(status, order) && (order.kind != CommandKind::Reassign || order.target == status.node);
+            is_for_it && order.state == CommandState::Standing && book.find(&order.id).is_none()
+        };
+        book.is_current =
+            book.is_open && result.is_ok() && self.sight.is_current() && !self.listed.iter().any(is_to_come);
         book.stale_start = self.sight.is_stale.then(|| self.sight.boot.clone());
         book.trim(&gateway.post.owed_to_any());
         publish(&gateway.feeds.orders, book);
@@ -88,9 +106,13 @@ async fn follow_unit(gateway: &Gateway, status: &Status) {
         sleep(UNIT_PAUSE).await;
         let query = CursorQuery { after: after.take(), wait: Some(HOLD_S) };
         let revisions = ask!(gateway.node, Request::Revisions(query) => Revisions);
-        let Some(revisions) = or_pause(revisions).await else { continue };
+        // After any failure, the orders are read again.
+        let seen_before = seen.take();
+        let Some(revisions) = or_lose_sight(gateway, revisions).await else { continue };
         let revision = Some((revisions.boot, revisions.commands, revisions.status));
-        if revision != seen && or_pause(read_unit(gateway, status, &mut boot).await).await.is_none() {
+        if revision != seen_before
+            && or_lose_sight(gateway, read_unit(gateway, status, &mut boot).await).await.is_none()
+        {
             continue;
         }
         (seen, after) = (revision, Some(revisions.next));
@@ -109,13 +131,13 @@ async fn read_unit(gateway: &Gateway, status: &Status, boot: &mut Option<String>
         book.take(Order { arrived_in: arrived_in.clone(), ..command.clone().into() });
     }
     book.is_open = true;
-    states.settle(book, gateway).await
+    states.settle(book, gateway, status).await
 }
 
 async fn follow_inbox(gateway: &Gateway) {
     let mut inbox = Inbox::default();
     loop {
-        or_pause(inbox.advance(gateway).await).await;
+        or_lose_sight(gateway, inbox.advance(gateway).await).await;
     }
 }
 
@@ -159,7 +181,7 @@ impl Inbox {
         let bound = states.listed.iter().filter(|order| !states.sight.is_stale && binds(&status, order));
         self.take_overdue(&mut book, bound);
         self.live_in = Some(states.sight.boot.clone());
-        states.settle(book, gateway).await
+        states.settle(book, gateway, &status).await
     }
 
     /// An inbox takes nothing while the disk takes no write, and an evacuation can't wait for that.
