@@ -293,7 +293,11 @@ pub struct Command {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Commands {
+    /// Each issuer's are together, oldest first.
     pub commands: Vec<Command>,
+    /// The standing ones whose place is a guess: each may be older than a standing one of its issuer that is listed before it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unordered: Vec<String>,
     #[serde(default, skip_serializing_if = "is_false")]
     pub stale: bool,
     /// The units that this node has not heard from since it started. What lies behind them may be missing or old.

@@ -26,7 +26,7 @@ pub use gaps::{Gap, Gaps};
 pub use lineage::{Lineage, Ruling};
 pub use mayday::{Clearing, Location, Witness};
 pub use moves::{LOST_WRITES_MAX, Mark, Movers, OWN_MOVE, Precedence, Span, load_version, store_version};
-pub use order::{Doubt, Holdings, Inbox, Issuing, Next, Numbers};
+pub use order::{Doubt, Holdings, Inbox, Issuing, Next, Numbers, Turn, turns};
 pub use packed::{Packed, PackedMap};
 pub use receipts::Receipts;
 pub use register::{Card, Provenance, Register};

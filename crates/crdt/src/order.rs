@@ -4,11 +4,13 @@
 //! having been issued after this start. What can't be proved is a repeat.
 
 mod issuing;
+mod sequence;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use echelon_incident::NodeId;
 pub use issuing::Issuing;
+pub use sequence::{Turn, turns};
 use serde::Serialize;
 
 use crate::{CommandId, CommandLog, Entry, IdSet, Incarnation, Join, SECOND, StreamId, Time};

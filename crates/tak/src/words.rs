@@ -26,8 +26,10 @@ fn numbers_standing(book: &Book) -> String {
 /// An ended order's text is left out, so that no one can take it for the order. A repeat reads as any other order
 /// does, with one more line.
 pub fn order(order: &Order, all: &Book, can_answer: bool) -> String {
+    let later = order.overtaken_by.as_ref().and_then(|id| all.find(id)).map(|later| number(&later.command));
+    let late = later.map(|later| format!("REPEAT: it has come out of order. Its issuer gave it before order {later}."));
     let doubts = [
-        order.repeat.map(repeat),
+        late.as_deref().or(order.repeat.map(repeat)),
         all.is_unchecked(order)
             .then_some("The radio has been out of contact since it started, so it would not know of a cancellation."),
         order.is_unheld.then_some(

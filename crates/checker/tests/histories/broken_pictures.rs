@@ -142,7 +142,13 @@ fn a_node_still_catching_up_at_the_check() {
 fn a_list_given_as_current_before_the_commands_are_back() {
     let mut history = History::new();
     history.restart("d2-s1", s(120), s(121), Disk::Empty);
-    let empty = echelon_api::Commands { commands: Vec::new(), partial: None, stale: false, unheard: Vec::new() };
+    let empty = echelon_api::Commands {
+        commands: Vec::new(),
+        unordered: Vec::new(),
+        partial: None,
+        stale: false,
+        unheard: Vec::new(),
+    };
     history.add([read(s(122), "d2-s1", Request::Commands(Default::default()), Reply::Commands(empty))]);
     history.breaks(&[CaughtUp], "as current without command o1");
 }

@@ -429,7 +429,13 @@ impl Model {
             cannot_save: false,
         };
         self.records.push(read(at, &name, Request::Status, Reply::Status(status)));
-        let commands = Commands { commands: self.standing.clone(), partial: None, stale: false, unheard: Vec::new() };
+        let commands = Commands {
+            commands: self.standing.clone(),
+            unordered: Vec::new(),
+            partial: None,
+            stale: false,
+            unheard: Vec::new(),
+        };
         self.records.push(read(at, &name, Request::Commands(CommandsQuery::default()), Reply::Commands(commands)));
         let crew = if tier == Tier::Device { self.crew(node, at) } else { node };
         let scope = self.tree.ancestor(crew, Tier::Strike).unwrap_or(node);

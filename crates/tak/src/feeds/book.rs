@@ -19,6 +19,9 @@ pub struct Order {
     pub command: Command,
     /// What the device could not prove, if it took the order as a repeat.
     pub repeat: Option<RepeatReason>,
+    /// On a unit, the later order of its issuer that came first.
+    #[serde(default)]
+    pub overtaken_by: Option<String>,
     /// The start of the node in which it was seen to arrive. Any other start has it from its disk.
     pub arrived_in: Option<String>,
     /// Whether it counts as ended only because a node that would hold it lacks it.
@@ -30,7 +33,7 @@ pub struct Order {
 
 impl From<Command> for Order {
     fn from(command: Command) -> Self {
-        Self { command, repeat: None, arrived_in: None, is_missing: false, is_unheld: false }
+        Self { command, repeat: None, overtaken_by: None, arrived_in: None, is_missing: false, is_unheld: false }
     }
 }
 
@@ -46,7 +49,7 @@ impl Order {
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Book {
-    /// In the order in which they came or ended. One that was seen to end never stands again, whatever disk the node
+    /// In the order in which they came or ended, but on a unit each issuer's standing ones are in its own order. One that was seen to end never stands again, whatever disk the node
     /// restarts on.
     pub orders: Vec<Order>,
     /// How far the inbox has been read.
@@ -100,6 +103,26 @@ impl Book {
         self.orders.push(order);
     }
 
+    /// For a standing order that its issuer gave before the `later` ones, though it may have come after them. For those that
+    /// are `unordered`, that is a guess.
+    pub fn take_before<'a>(
+        &mut self,
+        order: Order,
+        later: impl IntoIterator<Item = &'a Command>,
+        unordered: &[String],
+    ) {
+        if self.find(&order.command.id).is_some_and(|known| !known.is_missing) {
+            return;
+        }
+        let later: HashSet<_> = later.into_iter().map(|command| &command.id).collect();
+        self.take(order);
+        if let Some(place) = self.orders.iter().position(|known| known.stands() && later.contains(&known.command.id)) {
+            let overtaken_by = Some(self.orders[place].command.id.clone()).filter(|id| !unordered.contains(id));
+            let order = self.orders.pop().expect("it has just been taken");
+            self.orders.insert(place, Order { repeat: Some(RepeatReason::OrderUnknown), overtaken_by, ..order });
+        }
+    }
+
     pub fn set_unheld(&mut self, id: &str, is_unheld: bool) {
         self.orders.iter_mut().filter(|order| order.command.id == id).for_each(|order| order.is_unheld = is_unheld);
     }
@@ -134,6 +157,20 @@ pub mod tests {
             let mut book = Book::default();
             [standing.clone().into(), end, standing.clone().into()].into_iter().for_each(|order| book.take(order));
             assert_eq!(book.standing().count(), usize::from(stands_again));
+        }
+    }
+
+    #[test]
+    fn an_order_that_was_overtaken_takes_its_place_and_is_marked() {
+        let [first, second, third] = [1, 2, 3].map(|serial| command(serial, CommandState::Standing));
+        for (unordered, overtaken_by) in [(vec![], Some(third.id.clone())), (vec![third.id.clone()], None)] {
+            let mut book = Book::default();
+            book.take_before(first.clone().into(), [&third], &unordered);
+            book.take_before(third.clone().into(), [], &unordered);
+            book.take_before(first.clone().into(), [&second, &third], &unordered);
+            book.take_before(second.clone().into(), [&third], &unordered);
+            let late = Order { repeat: Some(RepeatReason::OrderUnknown), overtaken_by, ..second.clone().into() };
+            assert_eq!(book.orders, [first.clone().into(), late, third.clone().into()]);
         }
     }
 

@@ -42,8 +42,9 @@ fn binds(status: &Status, order: &Command) -> bool {
 /// What the node says of its commands.
 struct States<'a> {
     node: &'a Node,
-    /// Those that stand, and then those that have ended, newest first.
+    /// Each issuer's are oldest first, but for those whose place is a guess.
     listed: Vec<Command>,
+    unordered: Vec<String>,
     sight: Sight,
 }
 
@@ -51,7 +52,7 @@ impl<'a> States<'a> {
     async fn read(node: &'a Node, stale: Option<Stale>) -> Result<Self, CallError> {
         let query = CommandsQuery { unit: None, state: Some(StateFilter::All), stale };
         let (list, sight) = sight::commands(node, Request::Commands(query)).await?;
-        Ok(Self { node, listed: list.commands, sight })
+        Ok(Self { node, listed: list.commands, unordered: list.unordered, sight })
     }
 
     /// The list lacks an order to a unit that the device has left, and all but the newest that have ended. The node
@@ -127,8 +128,12 @@ async fn read_unit(gateway: &Gateway, status: &Status, boot: &mut Option<String>
     let arrived_in = boot.replace(states.sight.boot.clone()).filter(|boot| *boot == states.sight.boot);
     let bound = states.listed.iter().filter(|order| binds(status, order));
     let (standing, ended): (Vec<_>, Vec<_>) = bound.partition(|order| order.state == CommandState::Standing);
-    for command in ended.into_iter().rev().chain(standing) {
-        book.take(Order { arrived_in: arrived_in.clone(), ..command.clone().into() });
+    ended.into_iter().for_each(|command| book.take(command.clone().into()));
+    for (index, &command) in standing.iter().enumerate() {
+        let repeat = states.unordered.contains(&command.id).then_some(RepeatReason::OrderUnknown);
+        let later = standing[index + 1..].iter().copied().filter(|later| later.issuer == command.issuer);
+        let order = Order { repeat, arrived_in: arrived_in.clone(), ..command.clone().into() };
+        book.take_before(order, later, &states.unordered);
     }
     book.is_open = true;
     states.settle(book, gateway, status).await
