@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # K40: The checker and the audit excuse too much
 
@@ -23,8 +23,8 @@ A quarter of the swarm's seeds draw a guest, from numbers of their own, so the o
 Of seeds 900,001 to 901,500 we ran the 338 that have a guest. One was late on a bad link, and one showed [bug 140](140-lost-entry-gets-no-cancellation.md), which needs no guest.
 
 Three more excuses were reported: a radio's code for a target or an origin, `unheard` after a move, and repeats on a resumed stream. A
-[review](../test-review.md#the-reviewers-own-changes) has narrowed them, and we did not test what is left. A code may still stand for a name until the
-check.
+[review](../test-review.md#the-reviewers-own-changes) has narrowed them, and we did not test what is left. A code could stand for a name until the
+check. It is now late if the node still shows it after 60 s with a path to `ic`, unless either has lost its disk.
 
 The fix of [225](225-stalled-radio-hides-evacuation.md) added an excuse: an inbox entry that was first read on a full disk may vanish at a restart. Two second readers found it too wide. It also covers an entry
 that was saved just before the disk filled, and one that a roll call has confirmed, so the checker would pass a receipt for an unsaved entry.
@@ -33,7 +33,7 @@ A history does not say when an entry was saved, but a receipt does. So a name in
 It is also false if a restart lost the entry, however late the disk filled. An entry that came as the disk filled, and that no roll call named, may still vanish.
 
 ## What failed
-Nothing was tried for a code that stands for a name.
+Two earlier rules for a full disk were too wide, as above.
 
 ## Cost
 None in the node.
@@ -44,3 +44,4 @@ So was `a_mover_is_owed_an_order_through_the_crew_that_it_still_hears`, whose hi
 The swarm catches the planted bugs `dial-no-host` and `confirm-an-unsaved-entry`.
 In `roll_calls`, `a_receipt_from_a_disk_that_had_no_room_for_the_entry_is_false` and `an_entry_that_was_confirmed_may_not_be_lost_although_the_disk_filled_as_it_came` cover the full disk.
 `a_disk_that_is_lost_after_an_unsaved_entry_excuses_no_name_from_before_that_entry` failed on the first version of that rule, which a later lost disk could switch off.
+`maydays::a_name_is_due_a_minute_after_its_code_was_shown` failed while the rule for codes did not see that history's.

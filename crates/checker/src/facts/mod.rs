@@ -1,5 +1,6 @@
 //! The history in compact form. Only what needs no hindsight is judged as it comes.
 
+pub mod codes;
 pub mod commands;
 pub mod events;
 pub mod faults;
@@ -69,6 +70,7 @@ pub struct Facts {
     pub stays: stays::Stays,
     pub events: events::Events,
     pub shown: shown::Shown,
+    pub codes: codes::Codes,
     pub commands: commands::Commands,
     pub maydays: maydays::Maydays,
     pub pictures: pictures::Pictures,
@@ -99,6 +101,7 @@ impl Facts {
             stays: stays::Stays::default(),
             events: events::Events::new(nodes),
             shown: shown::Shown::default(),
+            codes: codes::Codes::default(),
             commands: commands::Commands::default(),
             maydays: maydays::Maydays::default(),
             pictures: pictures::Pictures::default(),
@@ -188,6 +191,7 @@ impl Facts {
         findings: &mut Findings,
     ) -> Result<(), HistoryError> {
         let setup = &self.setup;
+        self.codes.note(setup, read, reply);
         if let Some((stale, unheard)) = reservations(reply) {
             let is_unit = |name: &String| setup.tree.find(name).is_some_and(|node| setup.tree.is_unit(node));
             findings.check(Promise::CaughtUp, unheard.iter().all(|name| stale && is_unit(name)), || {

@@ -8,6 +8,7 @@ mod delivery;
 mod inbox;
 mod maydays;
 mod moves;
+mod names;
 mod positions;
 mod presence;
 mod readiness;
@@ -65,6 +66,7 @@ fn judge_writes(truth: &Truth, findings: &mut Findings, report: &mut Report) {
     delivery::judge(truth, &confirmations, findings, report);
     command_lists::judge(truth, findings);
     moves::judge(truth, findings);
+    names::judge(truth, findings);
 
     critical::judge(truth, findings, report);
     telemetry::judge(truth, findings, report);

@@ -196,6 +196,19 @@ fn a_mayday_that_its_device_has_lost_is_not_owed_once_a_full_disk_has_room() {
 }
 
 #[test]
+fn a_name_is_due_a_minute_after_its_code_was_shown() {
+    let coded_until = |at| {
+        let mut history = listing(&[(s(40), "d2", &[WITNESS]), (at, "d2", &[WITNESS])]);
+        alter!(history, "d2", ..=at, Maydays(list) => {
+            list.maydays[0].device = mayday_id(WITNESS).split('.').next().unwrap().to_owned()
+        });
+        history
+    };
+    coded_until(s(99)).passes();
+    coded_until(s(102)).is_late(Converged, "had only the code");
+}
+
+#[test]
 fn a_caller_goes_by_its_name_or_by_the_code_that_begins_the_id() {
     let named = |name: &str| {
         let mut history = listing(&[(s(40), "ic", &[WITNESS])]);
