@@ -15,7 +15,7 @@ The entry was decided as the batch was drafted, and shown later without a second
 
 ## Fix
 An entry counts from the moment that it is shown, and its order must stand then (`disk/lines.rs`). That moment is the end of its sync, or the disk's refusal, or 5 s into a stall, or 100 ms before the order can expire.
-An entry whose order has ended by then is left out, with its move and its receipts, and the next batch wipes it from the disk. The batch's other entries are shown all the same, so cancellations can't keep an evacuation waiting.
+An entry whose order has ended by then is left out, with its move and its receipts, and the next batch makes it [void](269-cursor-repeats-after-a-void-entry.md) on the disk. The batch's other entries are shown all the same, so cancellations can't keep an evacuation waiting.
 A client's write to the same card is kept.
 
 ## What is left

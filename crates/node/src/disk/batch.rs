@@ -54,8 +54,6 @@ pub struct Batch {
     /// How many of the inbox entries that are shown unsaved it has. Its others are among its effects.
     pub lines: usize,
     pub lines_due: Option<Time>,
-    /// It wipes out the entries beyond the inbox's end, up to this place.
-    pub void_end: u64,
     /// Taken from the saver, and given back if the batch fails.
     pub rows: BTreeSet<Row>,
     pub history: Vec<Logged>,

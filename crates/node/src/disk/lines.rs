@@ -35,6 +35,7 @@ impl Saver {
 
     /// Visits the inbox from `first` on, until `visit` returns false. Returns where it stopped.
     pub fn scan_inbox(&self, first: u64, mut visit: impl FnMut(InboxLine) -> bool) -> Result<u64, DiskError> {
+        let mut visit = |line: InboxLine| line.kind == LineKind::Void || visit(line);
         let (saved, mut goes_on) = (self.meta.ledger.counts.inbox, true);
         let mut next = self.scan(Table::Inbox, first, saved, |line| {
             goes_on = visit(line);
@@ -53,18 +54,17 @@ impl Saver {
 }
 
 impl Saving<'_> {
-    /// Adds the entries that have been shown to a batch, ahead of the draft's own, and wipes out what the disk has beyond `end`.
-    pub(super) fn write_lines(&mut self, batch: &mut Batch, end: u64) -> Vec<Write> {
-        let Saver { lines, meta, void_end, .. } = &mut *self.saver;
-        (batch.lines, batch.void_end) = (lines.len(), std::mem::take(void_end));
-        let puts = lines.iter().zip(meta.ledger.counts.inbox..).map(|(line, place)| put(Table::Inbox.nth(place), line));
-        puts.chain((end..batch.void_end).map(|place| Write::Delete { key: Table::Inbox.nth(place) })).collect()
+    /// Adds the entries that have been shown to a batch, ahead of the draft's own.
+    pub(super) fn write_lines(&self, batch: &mut Batch) -> Vec<Write> {
+        let Saver { lines, meta, .. } = &*self.saver;
+        batch.lines = lines.len();
+        lines.iter().zip(meta.ledger.counts.inbox..).map(|(line, place)| put(Table::Inbox.nth(place), line)).collect()
     }
 
     /// The order that an entry or a move rests on, and from when it can't take effect.
     fn end_of(&self, effect: &Effect) -> Option<(CommandId, Time)> {
         let (id, is_proved) = match *effect {
-            Effect::Inbox(ref line) if line.kind != LineKind::Cancelled => (line.id, line.kind == LineKind::Applied),
+            Effect::Inbox(ref line) if line.kind.is_order() => (line.id, line.kind == LineKind::Applied),
             Effect::Reassigned(id, _) => (id, false),
             _ => return None,
         };
@@ -105,21 +105,26 @@ impl Saving<'_> {
         let batch = self.saver.out.as_mut().expect("a batch is out");
         let mut lines: Vec<Effect> =
             batch.effects.extract_if(.., |effect| matches!(effect, Effect::Inbox(_))).collect();
-        let drafted = lines.len();
-        let is_void = |line: &mut Effect| matches!(line, Effect::Inbox(line) if ended.contains(&line.id));
-        for line in lines.extract_if(.., is_void) {
-            let Effect::Inbox(line) = line else { continue };
-            batch.effects.retain(|effect| !matches!(*effect, Effect::Receipt(id, _) if id == line.id));
+        let mut has_void = false;
+        for line in &mut lines {
+            if let Effect::Inbox(line) = line
+                && ended.contains(&line.id)
+            {
+                // The batch may reach the disk, and no later one. So the others keep their places.
+                (line.kind, line.text, has_void) = (LineKind::Void, String::new(), true);
+                batch.effects.retain(|effect| !matches!(*effect, Effect::Receipt(id, _) if id == line.id));
+            }
         }
-        if lines.len() == drafted {
-            batch.lines += drafted;
-        } else {
-            // The others have new places, so the next batch writes them again.
-            self.saver.void_end = batch.ledger.counts.inbox;
-            batch.ledger.counts.inbox -= drafted as u64;
+        if has_void {
+            // The next batch writes them all again.
+            batch.ledger.counts.inbox -= lines.len() as u64;
             self.redraft();
+        } else {
+            batch.lines += lines.len();
         }
-        self.show_lines(lines)
+        lines = self.show_lines(lines);
+        lines.retain(|line| matches!(line, Effect::Inbox(line) if line.kind != LineKind::Void));
+        lines
     }
 
     /// A client's write to the same card stays in the batch.

@@ -48,8 +48,6 @@ pub struct Saver {
     pub(super) criticals: UnsavedCriticals,
     /// The entries of the inbox that follow those on the disk.
     pub(super) lines: VecDeque<InboxLine>,
-    /// The disk may have entries that were never shown, up to this place.
-    pub(super) void_end: u64,
     /// Replies that show rows in `dirty`.
     pub(super) replies: Vec<HeldReply>,
     pub(super) out: Option<Batch>,
@@ -75,7 +73,6 @@ impl Saver {
             has_held_back: false,
             criticals: UnsavedCriticals::default(),
             lines: VecDeque::new(),
-            void_end: 0,
             replies: Vec::new(),
             out: None,
         }

@@ -88,11 +88,11 @@ impl Saving<'_> {
         let criticals = self.saver.criticals.len();
         // An event alone is written with as little else as can be: it is most of a device's flash wear.
         let cap = u64::from(self.incident.settings.telemetry_cap_kib) << 10;
-        draft.needs_meta |= !self.saver.lines.is_empty() || self.saver.void_end > 0;
+        draft.needs_meta |= !self.saver.lines.is_empty();
         let is_full = is_due || is_first || criticals > 0 || draft.needs_meta || draft.ledger.history_bytes > cap;
         let mut batch = Batch { criticals, ..Batch::default() };
         let mut writes = if is_full { self.write_replica(&mut batch, &mut draft, cap) } else { Vec::new() };
-        writes.append(&mut self.write_lines(&mut batch, draft.ledger.counts.inbox));
+        writes.append(&mut self.write_lines(&mut batch));
         let OwnWrites { ledger, effects, acknowledgments, unsettled, .. } = &mut draft;
         if is_first {
             let Ledger { incarnation, counts, .. } = self.saver.meta.ledger;
@@ -212,7 +212,6 @@ impl Saving<'_> {
             saver.history.splice(..0, batch.history);
             saver.bound_history();
             (saver.due, saver.retry_at) = (self.now, self.now + RETRY_AFTER);
-            saver.void_end = saver.void_end.max(batch.void_end);
             return effects;
         }
 

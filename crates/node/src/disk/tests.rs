@@ -267,7 +267,7 @@ proptest::proptest! {
 fn damaged_lengths_numbers_and_runs_are_errors() {
     let most = [0xff, 0xff, 0xff, 0xff, 0x0f];
     assert!(decode::<Vec<Logged>>(&most).is_err());
-    assert!(decode::<LineKind>(&[6]).is_err());
+    assert!(decode::<LineKind>(&[7]).is_err());
     assert!(decode::<Option<u8>>(&[2, 0]).is_err());
     assert!(decode::<IdSet>(&[&[1], &most[..], &[1]].concat()).is_err());
 }

@@ -52,6 +52,9 @@ pub fn read_back(
         &*disk,
         |line| sound::inbox_line(&incident.tree, line),
         |line: InboxLine| {
+            if line.kind == LineKind::Void {
+                return;
+            }
             own.enter(&line);
             own.card.recall(&line, &replica, me);
             if !replica.commands().contains_key(&line.id) {
@@ -60,7 +63,7 @@ pub fn read_back(
                 if let Some((_, sweep)) = sweep.filter(|(_, sweep)| sweep.numbers.contains(line.id.number)) {
                     own.command_was_swept(line.id, None, &sweep.numbers);
                 }
-            } else if line.kind != LineKind::Cancelled {
+            } else if line.kind.is_order() {
                 replica.receipts.entry(line.id).or_default().add(Receipts::APPLIED, &IdSet::of(me.0));
             }
         },

@@ -12,7 +12,7 @@ use ed25519_dalek::SigningKey;
 use super::Writing;
 use super::reassigned::Backlog;
 use super::stays::Stays;
-use crate::disk::{CardParts, InboxLine, LineKind};
+use crate::disk::{CardParts, InboxLine};
 use crate::replica::{LastMove, Replica};
 
 /// The first question may have gone up before every unit was in reach.
@@ -65,7 +65,7 @@ impl OwnCard {
 
     /// For each line of the inbox at a start. What came after the order that decided the crew is weighed again.
     pub fn recall(&mut self, line: &InboxLine, replica: &Replica, me: NodeId) {
-        if line.kind == LineKind::Cancelled || line.action.destination().is_none() {
+        if !line.kind.is_order() || line.action.destination().is_none() {
             return;
         }
         match replica.card(me).past.order {

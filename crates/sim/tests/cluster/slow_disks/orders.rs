@@ -34,6 +34,13 @@ fn entries(cluster: &mut Cluster) -> Vec<(EntryType, String)> {
     cluster.at(DEVICE).inbox().into_iter().map(|entry| (entry.entry_type, entry.id)).collect()
 }
 
+fn read(cluster: &mut Cluster, after: Option<String>) -> Inbox {
+    match cluster.call(DEVICE, Request::Inbox(CursorQuery { after, wait: None })) {
+        Ok(Reply::Inbox(page)) => page,
+        other => panic!("{other:?}"),
+    }
+}
+
 #[test]
 fn a_radio_whose_disk_fails_shows_its_orders_and_confirms_them_once_they_are_saved() {
     for fail in DISK_FAULTS {
@@ -80,11 +87,6 @@ fn an_order_that_was_shown_unsaved_comes_as_a_repeat_after_a_restart() {
     cluster.set_disk_full(DEVICE, true);
     let [ended, order] = [(); 2].map(|()| cluster.at("ic").evacuate("ic"));
     cluster.run_for(10 * SECOND);
-    let read =
-        |cluster: &mut Cluster, after| match cluster.call(DEVICE, Request::Inbox(CursorQuery { after, wait: None })) {
-            Ok(Reply::Inbox(page)) => page,
-            other => panic!("{other:?}"),
-        };
     let page = read(&mut cluster, None);
     assert_eq!(page.entries.len(), 2);
     cluster.kill(DEVICE);
@@ -208,6 +210,34 @@ fn the_rest_of_a_sync_holds_when_one_of_its_orders_is_cancelled() {
         assert_ends_with(&mut cluster, &expected, "d1-s1-c3", &format!("{stall_s}"));
         assert!(expected.iter().all(|(_, id)| cluster.at("ic").roll_call(id).pending.is_empty()));
         assert_eq!(cluster.at("ic").member(DEVICE).capabilities[&name], 1);
+    }
+}
+
+#[test]
+fn a_cursor_gets_no_order_twice_when_an_earlier_entry_of_its_sync_was_left_out() {
+    for stops_before_the_next_sync in [false, true] {
+        let mut cluster = lossless("1x1x2x1");
+        cluster.set_disk_stalled(DEVICE, true);
+        cluster.begin_call(DEVICE, emit(fix(34.0)));
+        let [ended, kept] = [notice("ic"), evacuation("ic")].map(|order| cluster.at("ic").issue(order));
+        cluster.run_for(SECOND);
+        cluster.set_disk_stalled(DEVICE, false);
+        cluster.set_disk_stalled(DEVICE, true);
+        cluster.call("ic", cancel(&ended)).unwrap();
+        cluster.run_for(SECOND);
+        cluster.set_disk_stalled(DEVICE, false);
+        cluster.set_disk_stalled(DEVICE, stops_before_the_next_sync);
+        cluster.run_for(SECOND);
+        let page = read(&mut cluster, None);
+        assert!(matches!(&page.entries[..], [entry] if entry.id == kept));
+        cluster.restart(DEVICE, StartDisk::Kept);
+        cluster.set_disk_stalled(DEVICE, false);
+        cluster.run_for(MINUTE);
+        let later = read(&mut cluster, Some(page.next));
+        assert!(
+            !later.rewound && later.entries.iter().all(|entry| entry.entry_type == EntryType::Cancelled),
+            "{later:?}"
+        );
     }
 }
 
