@@ -39,6 +39,7 @@ pub struct Open {
 pub struct Cleared {
     /// Of them all.
     pub digest: u64,
+    pub count: u64,
     pub latest: VecDeque<EventId>,
     /// Whether the disk has more than `latest`.
     pub has_more: bool,
@@ -58,6 +59,7 @@ impl Cleared {
     }
 
     fn add(&mut self, id: EventId) {
+        self.count += 1;
         self.digest = self.digest.wrapping_add(fingerprint(&id));
         if self.latest.len() == CLEARED_HELD_MAX {
             let uncounted = if std::mem::replace(&mut self.has_more, true) { 0 } else { CLEARED_HELD_MAX };

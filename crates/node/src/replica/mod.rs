@@ -5,6 +5,7 @@ mod borders;
 mod commands;
 mod contest;
 mod interest;
+pub mod limits;
 mod mayday_text;
 mod maydays;
 mod past;

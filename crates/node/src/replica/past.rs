@@ -18,6 +18,8 @@ pub struct Past {
     /// Of the tracks, and of the critical events held.
     pub digests: [u64; 2],
     starts: usize,
+    /// How many critical events are held of those that are on disk alone.
+    criticals: u64,
     /// Whether some of those values are in no track in memory. No earlier start may then come back by itself.
     has_newest: bool,
     /// When a comparison first found it to differ, lately.
@@ -78,8 +80,14 @@ impl Past {
 
     fn fold(&mut self, id: TrackId, track: &Track) {
         self.add(track);
+        self.criticals += track.criticals.len();
         let hashes = hashes(id, track);
         self.digests = [0, 1].map(|part| self.digests[part].wrapping_add(hashes[part]));
+    }
+
+    /// Its starts, and their critical events.
+    pub(super) fn records(&self) -> u64 {
+        self.starts as u64 + self.criticals
     }
 
     /// Whether it has a value for everything that the snapshot has one for.
@@ -192,6 +200,7 @@ impl Replica {
         let hashes = hashes(id, &track);
         past.digests = [0, 1].map(|part| past.digests[part].wrapping_sub(hashes[part]));
         past.events = past.events.saturating_sub(track.snapshot.events());
+        past.criticals = past.criticals.saturating_sub(track.criticals.len());
         past.starts -= 1;
         if past.starts == 0 {
             self.pasts.remove(&id.device);
@@ -243,6 +252,7 @@ mod tests {
             }
             loaded.fold_past(device);
             assert_eq!(loaded.latest(device), whole.latest(device));
+            assert_eq!(loaded.records_of(device), whole.records_of(device));
             assert_eq!(loaded.past(device).digests, whole.past(device).digests);
             assert_eq!(loaded.tracks_in_order(device).pop(), whole.tracks_in_order(device).pop());
 
@@ -256,6 +266,7 @@ mod tests {
             assert!(loaded.tracks().len() <= 1 + FEW_STARTS);
             for (id, track) in on_disk(&loaded) {
                 loaded.recall(id, track);
+                assert_eq!(loaded.records_of(device), whole.records_of(device));
                 assert_eq!(loaded.latest(device), whole.latest(device));
                 assert_eq!(loaded.past(device).digests, whole.past(device).digests);
             }

@@ -76,8 +76,10 @@ impl Replicating<'_> {
     /// One that can't be taken now leaves our digest unlike the sender's, until a comparison brings it again.
     pub(crate) fn merge_clearing(&mut self, id: EventId, clearing: Clearing, source: Source) {
         let has_room = !self.saver.is_failing || self.replica.maydays.unsaved().len() < WAITING_MAX;
+        let is_over_limit = matches!(clearing, Clearing::Own(_)) && self.replica.is_full_of_clearings(id.device());
         match self.is_cleared(id) {
             Ok(true) => self.close_mayday(id, &clearing),
+            _ if is_over_limit => self.counters.records_over_limit += 1,
             Ok(false) if has_room => self.take_clearing(id, clearing, source),
             Ok(false) => self.counters.criticals_deferred += 1,
             // It is over, though only the disk can say whether the digest has counted it.
@@ -143,15 +145,19 @@ impl Replicating<'_> {
 
     fn close_mayday(&mut self, id: EventId, clearing: &Clearing) {
         self.state.mayday_watch.no_longer_lacks(id);
+        if self.unlist_mayday(id) && id.device() == self.me {
+            self.state.mayday_watch.note_ended(self.now, id, clearing);
+        }
+    }
+
+    /// Returns whether it was open.
+    pub(super) fn unlist_mayday(&mut self, id: EventId) -> bool {
         if !self.replica.maydays.remove(id) {
-            return;
+            return false;
         }
         self.changes.push_back(Change::Maydays);
         self.saver.mark(self.now, Row::Mayday(id));
         self.release_mayday(id, Key::Clearing(id));
-        if id.device() == self.me {
-            self.state.mayday_watch.note_ended(self.now, id, clearing);
-        }
         // The ancestors that it has yet to reach still need the event.
         self.each_onward(None, |_, _, way, exchange| {
             let needs_event = way == Way::Up || exchange.interest.serves(id.device());
@@ -161,6 +167,7 @@ impl Replicating<'_> {
             }
             goes
         });
+        true
     }
 
     /// The keys of a device's clearings.

@@ -130,17 +130,20 @@ impl Replicating<'_> {
             self.date_mayday(id, call.event.at, source);
             return false;
         }
-        let call = self.witnessed(id, call);
-        let (maydays, is_unsaved) = (&mut self.replica.maydays, source.is_some());
+        let (maydays, is_unsaved) = (&self.replica.maydays, source.is_some());
         if is_unsaved && self.saver.is_failing && maydays.open_of(id.device()).nth(UNSAVED_OPEN_MAX).is_some() {
             self.counters.criticals_deferred += 1;
             self.changes.push_back(Change::Maydays);
             self.state.mayday_watch.deferred.entry(id.track).or_default().insert(id.number);
             return false;
         }
+        if is_unsaved && !self.make_room_for(id) {
+            return false;
+        }
+        let call = self.witnessed(id, call);
         self.state.mayday_watch.no_longer_lacks(id);
         let is_new = call.event.at.is_some_and(|at| at > self.started_at - DEAD_AFTER);
-        maydays.raise(id, call);
+        self.replica.maydays.raise(id, call);
         if is_unsaved {
             self.save_mayday_row(Row::Mayday(id));
         }
@@ -160,6 +163,19 @@ impl Replicating<'_> {
             self.guard(Key::Mayday(id), source);
         }
         true
+    }
+
+    /// A full list keeps a device's lowest ids, so that all nodes come to the same one. The rest stay with the device, and come
+    /// with a comparison once there is room.
+    fn make_room_for(&mut self, id: EventId) -> bool {
+        let Some(last) = self.replica.last_of_full_list(id.device()) else { return true };
+        self.counters.records_over_limit += 1;
+        let gives_way = id < last && id.device() != self.me;
+        if gives_way {
+            self.replica.maydays.undecided.remove(&last);
+            self.unlist_mayday(last);
+        }
+        gives_way
     }
 
     pub(crate) fn save_mayday_row(&mut self, row: Row) {

@@ -1,5 +1,6 @@
 //! Joins deltas of devices' tracks and their events, and passes on and saves what was new.
 
+use echelon_api::CLEAR_KIND;
 use echelon_crdt::{EventId, IdSet, SECOND, Sample, Snapshot, Time, Track, TrackId};
 
 use super::Replicating;
@@ -9,6 +10,7 @@ use crate::change::Change;
 use crate::change::Forgotten;
 use crate::disk::{Logged, Row};
 use crate::peer::{Class, Key, Source};
+use crate::replica::is_mayday;
 use crate::telemetry::{Received, Update};
 
 /// Past this many gaps in a track's whole events, the oldest are no longer filled in.
@@ -68,7 +70,9 @@ impl Replicating<'_> {
             if starts.any(|(&other, start)| other != id && start.rank >= track.rank) {
                 from.criticals = 0;
             }
-            self.saver.log(self.now, Logged::coarse(id, &from, &track));
+            if !self.replica.was_retired_at(id.device, from.at) {
+                self.saver.log(self.now, Logged::coarse(id, &from, &track));
+            }
         }
         // A sender that is behind on an earlier start has had a lost disk, or has heard from one that did.
         let tally = |snapshot: &Snapshot| (snapshot.events(), snapshot.telemetry);
@@ -127,7 +131,10 @@ impl Replicating<'_> {
                 let counters = &mut self.counters;
                 *if number <= logged { &mut counters.telemetry_filled_in } else { &mut counters.telemetry_whole } += 1;
                 self.saver.mark(self.now, Row::Track(id));
-                self.saver.log(self.now, Logged::whole(id, number, sample));
+                match self.replica.was_retired_at(id.device, sample.at) {
+                    true => self.counters.events_after_revocation += 1,
+                    false => self.saver.log(self.now, Logged::whole(id, number, sample)),
+                }
             }
         }
     }
@@ -141,7 +148,7 @@ impl Replicating<'_> {
         if !self.admit_start(id.track) {
             self.counters.criticals_deferred += 1;
             // If only a read has failed, our holdings make the sender bring it again at once.
-            if !self.saver.is_failing {
+            if !self.saver.is_failing && !self.replica.is_full_of_records(id.device()) {
                 self.answer_source(source, Key::Holdings(id.track, true), true);
             }
             return false;
@@ -150,6 +157,10 @@ impl Replicating<'_> {
             return false;
         }
         if source.is_some() {
+            if self.replica.is_full_of_records(id.device()) {
+                self.counters.records_over_limit += 1;
+                return false;
+            }
             if id.device() == self.me {
                 self.changes.push_back(Change::DiskWasOld(Forgotten::Events));
             }
@@ -162,10 +173,21 @@ impl Replicating<'_> {
         self.replica.holdings_mut(id.track).1.insert(id.number)
     }
 
+    /// A crew that lacks the news of a revocation has to serve the radio, and the first node that knows better stops its events.
+    /// A mayday passes, as whoever holds the radio may be in danger, and so does the word that it is over.
+    fn is_void(&self, id: EventId, sample: &Sample) -> bool {
+        let kind = sample.note.as_ref().and_then(|note| note.kind.as_deref());
+        self.replica.was_retired_at(id.device(), sample.at) && !is_mayday(sample) && kind != Some(CLEAR_KIND)
+    }
+
     pub(crate) fn merge_critical(&mut self, id: EventId, sample: Sample, source: Source) {
+        // Its number is kept and passed on, or comparisons would never agree.
+        let is_void = source.is_some() && self.is_void(id, &sample);
+        let sample = if is_void { Sample::void() } else { sample };
         if !self.keep_critical(id, sample.clone(), source) {
             return;
         }
+        self.counters.events_after_revocation += u64::from(is_void);
         self.clear_by_event(id, &sample, source);
         let is_old = sample.at.is_some_and(|at| self.now - at > URGENT_FOR);
         let class = if is_old || self.state.floods.count(self.now, id.device(), &sample) {

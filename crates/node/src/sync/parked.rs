@@ -55,7 +55,11 @@ impl Replicating<'_> {
     /// Merges it after all that was parked before it, or parks it.
     pub(super) fn merge_news(&mut self, id: TrackId, news: News, source: Source) {
         self.ask_name(id.device, source);
-        if self.unpark(id) { self.join_or_park(id, news, source) } else { self.state.parked.add(id, news, source) }
+        if self.unpark(id) {
+            self.join_or_park(id, news, source);
+        } else if !self.replica.is_full_of_records(id.device) {
+            self.state.parked.add(id, news, source);
+        }
     }
 
     fn join_or_park(&mut self, id: TrackId, news: News, source: Source) {
@@ -76,6 +80,9 @@ impl Replicating<'_> {
         let is_admitted = self.admit_start(id);
         if is_admitted {
             self.state.parked.take(id).into_iter().for_each(|(news, source)| self.join_or_park(id, news, source));
+        } else if self.replica.is_full_of_records(id.device) {
+            // It would wait for good, in room that all devices share.
+            self.state.parked.take(id);
         }
         is_admitted
     }

@@ -35,6 +35,8 @@ const ENDED_BODIES: u64 = 1 << 61;
 /// Past every command.
 const UNDATED: u64 = 1 << 62;
 const OWN_RECORDS: u64 = 1 << 63;
+/// The digest of a device's records once a node takes no more of them. Two such nodes then agree, whichever each has.
+const FULL: u64 = 1;
 
 /// What is left of a command's places, past its rungs.
 const ANSWER_PARTS: Range<u8> = 4 + Receipts::RUNGS..64;
@@ -244,6 +246,10 @@ impl Listing<'_> {
         let place = |device: NodeId| MAYDAYS + (u64::from(device.0) << 32);
         for (&device, cleared) in replica.maydays.cleared() {
             let is_wanted = LazyCell::new(|| interest.wants_maydays_of(replica, device));
+            if replica.is_full_of_clearings(device) {
+                self.add(place(device), Key::Cleared(device, None), || is_wanted.then_some(FULL));
+                continue;
+            }
             for (share, digest) in cleared.digests() {
                 let place = place(device) + share.map_or(0, u64::from);
                 self.add(place, Key::Cleared(device, share), || is_wanted.then_some(digest));
@@ -273,6 +279,10 @@ impl Listing<'_> {
         let Self { replica, interest, .. } = *self;
         for device in IdSet::union(interest.served()).iter().map(NodeId) {
             let place = OWN_RECORDS + 1 + u64::from(device.0);
+            if self.places.contains(&place) && replica.is_full_of_records(device) {
+                self.add(place, Key::Past(device, is_holdings), || Some(FULL));
+                continue;
+            }
             let past = || Some(replica.past(device).digests[usize::from(is_holdings)]).filter(|&digest| digest != 0);
             self.add(place, Key::Past(device, is_holdings), past);
             if self.places.contains(&place)

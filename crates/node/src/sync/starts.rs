@@ -1,4 +1,4 @@
-//! A device may start any number of times. The disk has the track of every start, and memory has a few of them.
+//! A device may start many thousands of times. The disk has the track of every start, and memory has a few of them.
 //!
 //! Readings take one of them across a link in each round trip. Where more wait, they are sent straight from the disk.
 
@@ -122,7 +122,12 @@ impl Replicating<'_> {
             self.saver.save_soon(self.now);
         }
         self.counters.starts_dropped += u64::from(held >= HELD_MAX);
-        is_unfolded && held < HELD_MAX && (!self.replica.has_past(id.device) || self.recall_track(id))
+        if !(is_unfolded && held < HELD_MAX && (!self.replica.has_past(id.device) || self.recall_track(id))) {
+            return false;
+        }
+        let is_over_limit = !self.replica.tracks().contains_key(&id) && self.replica.is_full_of_records(id.device);
+        self.counters.records_over_limit += u64::from(is_over_limit);
+        !is_over_limit
     }
 
     fn recall_track(&mut self, id: TrackId) -> bool {

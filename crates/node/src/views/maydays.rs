@@ -59,7 +59,11 @@ impl View<'_> {
             self.replica.maydays.undecided.contains_key(&id)
                 || (!is_by_roster && self.replica.lost_move(id.device()).is_some())
         };
-        let lacks_any = !unnamed.is_empty() || self.replicator.mayday_watch().lacks_any_of(&members);
+        let is_cut_short =
+            |caller| self.replica.is_on_roster(caller) && self.replica.last_of_full_list(caller).is_some();
+        let lacks_any = !unnamed.is_empty()
+            || self.replicator.mayday_watch().lacks_any_of(&members)
+            || self.replica.maydays.callers().any(|caller| is_in_scope(caller) && is_cut_short(caller));
         let stale = stale || lacks_any || open.iter().any(is_in_doubt);
         let (partial, cleared) = (self.sight_of_maydays(scope), self.own_cleared_maydays());
         let shown = Vec::from_iter(open.iter().map(|&(id, _)| {

@@ -87,6 +87,7 @@ impl Drafting<'_> {
                 return Ok(Cleared { id: self.mayday_name(id), notice: None });
             }
             None if self.is_device => {
+                self.require_room_for_own_clearing(id.device())?;
                 let (class, kind, text) = (EventClass::Critical, Some(CLEAR_KIND.to_owned()), Some(text));
                 self.draft_event(draft, &NewEvent { class, position: None, readings: [].into(), kind, text })?;
                 (Clearing::Own(None), None)

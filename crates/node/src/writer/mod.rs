@@ -7,6 +7,7 @@ mod clearings;
 mod draft;
 mod enrol;
 mod inbox;
+mod limits;
 mod own;
 mod own_card;
 mod patience;

@@ -35,6 +35,7 @@ impl Drafting<'_> {
         match request {
             Request::Emit { event, .. } => {
                 self.refuse_false_clearing(event)?;
+                self.require_room_for(draft, event)?;
                 self.draft_event(draft, event).map(Reply::Emitted)
             }
             Request::SetCapabilities(capabilities) => {

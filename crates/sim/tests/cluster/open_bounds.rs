@@ -1,4 +1,4 @@
-//! Bounds that are missing, and what a stranger or a captured node can still do. Each test is expected to fail.
+//! What a captured node can still do. Each test is expected to fail.
 
 use echelon_crdt::{Clearing, IdSet, Receipts};
 use echelon_incident::NodeId;
@@ -6,45 +6,8 @@ use echelon_node::wire::{Advert, Attachment, Item};
 use echelon_sim::{Cluster, StartDisk};
 
 use crate::maydays::{critical, expect_open, list};
+use crate::revoked_events::with_emptied_crew;
 use crate::support::*;
-
-#[test]
-#[should_panic(expected = "bug K18")]
-fn open_one_device_s_maydays_do_not_all_stay_in_memory() {
-    const MAYDAYS: u64 = 2_000;
-    let mut cluster = Cluster::ready("1x1x1x1", 1);
-    (0..MAYDAYS).for_each(|_| _ = cluster.at(DEVICE).emit(critical("mayday", "trapped")));
-    let has_all = (0..60).any(|_| {
-        cluster.run_for(MINUTE);
-        list(&mut cluster, "ic").total == MAYDAYS
-    });
-    assert!(has_all, "no bound may drop a mayday");
-    let held = cluster.at("ic").counter("held_maydays");
-    assert!(held < MAYDAYS / 2, "bug K18: ic holds {held}");
-}
-
-#[test]
-#[should_panic(expected = "bug K34")]
-fn open_a_captured_device_s_critical_events_stop_filling_the_disks_above_it() {
-    const EVENTS: u32 = 1_024;
-    let mut cluster = Cluster::ready("1x1x1x2", 1);
-    let mut mate = Captured::take(&mut cluster, MATE);
-    mate.link(&mut cluster, CREW);
-    let disk_bytes = |cluster: &Cluster| cluster.disk("ic").values().map(Vec::len).sum::<usize>();
-    let [first, .., last] = [0, 1, 2].map(|round| {
-        let before = disk_bytes(&cluster);
-        let numbers: Vec<u32> = (1 + round * EVENTS..).take(EVENTS as usize).collect();
-        for chunk in numbers.chunks(8) {
-            let items: Vec<Item> = chunk.iter().map(|&number| critical_item(&cluster, MATE, number, "noise")).collect();
-            mate.say(&mut cluster, CREW, &items);
-        }
-        cluster.run_for(11 * MINUTE);
-        mate.link(&mut cluster, CREW);
-        disk_bytes(&cluster).saturating_sub(before)
-    });
-    assert!(first > EVENTS as usize, "the first round took only {first} B");
-    assert!(last < first / 2, "bug K34: the first round took {first} B, and the last {last} B");
-}
 
 #[test]
 #[should_panic(expected = "bug K35")]
@@ -87,17 +50,15 @@ fn open_a_captured_relay_cannot_clear_a_mayday_in_its_caller_s_name() {
     assert_eq!(list(&mut cluster, "ic").total, 1, "bug K35");
 }
 
+/// Once it has restarted, the radio has no age for the event, just as for one that it saved before the revocation.
 #[test]
 #[should_panic(expected = "bug K37")]
-fn open_an_emptied_crew_passes_on_nothing_from_a_radio_that_was_revoked() {
-    let mut cluster = Cluster::ready("1x1x1x1", 1);
-    cluster.kill(DEVICE);
-    revoke(&mut cluster, DEVICE);
-    cluster.expect("the crew has the news", |cluster| cluster.at(CREW).counter("held_amendments") == 1);
-    cluster.cut(CREW);
-    cluster.restart(CREW, StartDisk::Empty);
-    cluster.start(DEVICE, StartDisk::Kept);
+fn open_an_emptied_crew_passes_on_no_undated_event_from_a_radio_that_was_revoked() {
+    let (mut cluster, _) = with_emptied_crew();
+    let out_of_range = cluster.cut(DEVICE);
     let event = cluster.at(DEVICE).emit_critical("false alarm");
+    cluster.restart(DEVICE, StartDisk::Kept);
+    cluster.mend(out_of_range);
     cluster.run_for(2 * MINUTE);
     cluster.heal();
     cluster.run_for(2 * MINUTE);
