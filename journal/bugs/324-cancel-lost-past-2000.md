@@ -18,7 +18,7 @@ It keeps all that the node lists, which it had to read whole anyway. In the test
 Cutting after the ends were found would still hide open maydays.
 
 ## Cost
-The gateway's memory follows the node's open maydays, which nothing limits ([K18](K18-open-maydays-unbounded.md)).
+The gateway's memory follows the node's open maydays, which have a limit for each device ([K18](K18-open-maydays-unbounded.md)).
 
 ## Test
 `no_number_of_open_maydays_hides_one_or_its_clearing` in `crates/tak`.
