@@ -34,3 +34,5 @@ A critical event with an empty note now stands for one that was left out. No rel
 In `revoked_events`: `an_emptied_crew_passes_on_nothing_from_a_radio_that_was_revoked`, which is the first case unchanged, and
 `an_emptied_crew_passes_on_only_the_maydays_of_a_revoked_radio_and_what_it_saved_before`. Both fail without the fix.
 `open_bounds::open_an_emptied_crew_passes_on_no_undated_event_from_a_radio_that_was_revoked` is expected to fail.
+
+The audit required every critical event of a revoked radio to reach `ic` from any disk that had it. It still does, but for one that may be from after the revocation and is no mayday.
