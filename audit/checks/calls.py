@@ -87,7 +87,7 @@ def writes_succeed(facts: Facts, verdict: Verdict) -> None:
 def retries_repeat(facts: Facts, verdict: Verdict) -> None:
     first = {call.key: call for call in facts.writes.answered}
     for call in facts.record.calls:
-        if call.purpose == "repeat" and call.status:
+        if call.purpose == "repeat" and call.answered:
             was = first[call.key]
             same = (call.status, call.reply) == (was.status, was.reply)
             verdict.expect(same, call, "gave", call.reply, "after", was.reply)

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use echelon_api::{ErrorCode, Reply, Request, Status};
 use echelon_daemon::folder::{DIR_DEFAULT, IncidentDir, NodeFolder};
-use echelon_daemon::{CallError, Client};
+use echelon_daemon::{CallError, Client, Doubt};
 use serde::Serialize;
 use tokio::runtime::Runtime;
 
@@ -151,7 +151,9 @@ impl Session {
                     if HAS_TEST_BENCH { "`echelon up` or " } else { "" }
                 )
             }
-            Err(CallError::OutcomeUnknown(_)) => format!("the call to {api} may or may not have taken effect"),
+            Err(CallError::OutcomeUnknown(Doubt::Unanswered(_))) => {
+                format!("the call to {api} may or may not have taken effect")
+            }
             Err(CallError::Refused(error)) if error.code == ErrorCode::WrongTier => {
                 "choose another node with --node".into()
             }

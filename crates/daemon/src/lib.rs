@@ -14,5 +14,5 @@ mod run;
 mod writer;
 
 pub use clock::now as uptime_micros;
-pub use http::client::{CallError, Client};
+pub use http::client::{CallError, Client, Doubt};
 pub use run::{Overrides, RunError, run};

@@ -30,9 +30,17 @@ pub enum CallError {
     /// No connection was made, so the request had no effect.
     #[error("can't connect to the node: {0}")]
     Unreachable(String),
-    /// No usable answer came, and the request may have taken effect. Repeat it with the same idempotency key.
+    /// No usable answer came, or the node says that the write may not last. Repeat it with the same idempotency key.
+    #[error("{0}")]
+    OutcomeUnknown(Doubt),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum Doubt {
     #[error("the node gave no answer: {0}")]
-    OutcomeUnknown(String),
+    Unanswered(String),
+    #[error(transparent)]
+    Unconfirmed(ApiError),
 }
 
 /// The parts of an HTTP request that carry meaning.
@@ -122,7 +130,9 @@ impl Client {
             return Ok(body);
         }
         match serde_json::from_slice::<ErrorBody>(&body).map_err(outcome_unknown)?.error {
-            error if error.code == ErrorCode::OutcomeUnknown => Err(outcome_unknown(error)),
+            error if error.code == ErrorCode::OutcomeUnknown => {
+                Err(CallError::OutcomeUnknown(Doubt::Unconfirmed(error)))
+            }
             error => Err(CallError::Refused(error)),
         }
     }
@@ -146,11 +156,11 @@ impl Client {
 
 async fn within<T>(patience: Duration, call: impl Future<Output = Result<T, CallError>>) -> Result<T, CallError> {
     let result = tokio::time::timeout(patience, call).await;
-    result.unwrap_or_else(|_| Err(CallError::OutcomeUnknown(format!("waited {patience:?}"))))
+    result.unwrap_or_else(|_| Err(CallError::OutcomeUnknown(Doubt::Unanswered(format!("waited {patience:?}")))))
 }
 
 fn outcome_unknown(error: impl Error) -> CallError {
-    CallError::OutcomeUnknown(root_cause(&error))
+    CallError::OutcomeUnknown(Doubt::Unanswered(root_cause(&error)))
 }
 
 fn root_cause(error: &dyn Error) -> String {
