@@ -15,8 +15,14 @@ After `init --roster`, `dozer` was put at the head of the capabilities. The medi
 The file now ends in the names of the places that it uses, and a catalogue that does not start with those is refused.
 
 ## What is left
-A file that an earlier release made has no names. It has only the check of 208, and no fix is possible. A roster of a medic whose catalogue was then edited to start with `dozer` leaves
-the same places and the same catalogue as a roster of a dozer that was made under the edited one. The first must be refused, and the second must start.
+A file that an earlier release made has no names. It has only the check of 208, and no fix is possible. These two histories were run on `5f514d1`:
+
+- `init` with a roster of one medic, and then `canoe` is put at the head of the capabilities.
+- `init` with a roster of one canoe, and `--capability` for `canoe` and then for each of the four usual ones, which moves those behind it.
+
+They leave the same `settings.toml`, and directories of the same length and the same ending, which is the roster. The first must be refused, and the second must start.
+
+So it does not help that `init` usually starts the list with `medic`. Even `--capability medic` alone moves it, and a refusal of every such list would lock out a radio that has lost its disk.
 
 ## Cost
 Those names, in each folder. Earlier releases ignore them.
