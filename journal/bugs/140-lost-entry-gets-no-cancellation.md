@@ -1,4 +1,4 @@
-Status: open
+Status: partly fixed
 
 # 140: A radio confirms a cancellation that it never shows
 
@@ -14,14 +14,20 @@ Since [225](225-stalled-radio-hides-evacuation.md), an entry can be shown before
 but confirms it in any case.
 
 ## Fix
-None yet. After the restart, two histories look the same to the radio: it showed the order and could not save it, or it was off and never had it. The safe side is to show
-the cancellation of every order for it that may be older than its start. Every radio that was off would then show cancellations of orders that it never had.
+A radio that shows an order unsaved says so at once, on a new rung of the order's receipts. That confirms nothing, and no roll call counts it. It replicates like any receipt, so a restart gets it back from a neighbour.
+A radio that finds itself on that rung of a cancelled order is sent the order's words, shows the cancellation, and only then confirms it. After a start, it confirms no cancellation of an order that its inbox lacks until it has compared with a neighbour.
+The issuer takes the same rung as proof that a cancellation must be kept, as it does a receipt.
+
+## What is left
+A radio that stops before any neighbour has heard that it showed the order. Its disk took nothing, so no node and no disk differs from a history in which it was off and never had the order.
+The only other answer is to show every radio that was off the cancellations of orders that it never had. Promise 5 says that those are skipped, and each would be an all-clear that its holder has no use for.
 
 ## What failed
-No fix was tried.
+Nothing else was built.
 
 ## Cost
-None, as nothing has changed.
+By count, one more receipt on the air for each order that a radio shows unsaved, and none with a sound disk. After a start, some cancellations are confirmed one comparison later.
 
 ## Test
-`ended_orders::open_a_radio_that_lost_an_unsaved_order_shows_the_cancellation_that_it_confirms` is an expected failure.
+`ended_orders::a_radio_that_lost_an_unsaved_order_shows_the_cancellation_that_it_confirms` failed without the fix. `open_a_radio_that_stops_unheard_with_an_unsaved_order_shows_the_cancellation_that_it_confirms` shows what is left.
+`slow_disks::orders::an_order_that_was_shown_unsaved_comes_as_a_repeat_after_a_restart` had required that the cancellation be missing. It now requires it.

@@ -42,7 +42,11 @@ impl Receipts {
     pub const MOVED: u8 = 35;
     /// Those who are proved to have joined the target, or been enrolled, after the expiry. The issuer or `ic` adds to this.
     pub const LATE: u8 = 36;
-    pub const RUNGS: u8 = 37;
+    /// Those who have shown the command while their disk failed. That confirms nothing, but they are owed word of a cancellation.
+    pub const SHOWN: u8 = 37;
+    pub const RUNGS: u8 = 38;
+    /// Whoever is on one of these may have the command.
+    pub const MAY_HAVE: [u8; 3] = [Self::APPLIED, Self::LISTED, Self::SHOWN];
     /// What became of a reassignment. That is a matter of the call sign, so a new radio inherits it.
     pub const OUTCOMES: [u8; 2] = [Self::OVERRULED, Self::MOVED];
 
@@ -104,7 +108,12 @@ impl Receipts {
 
     /// Whether any of these devices may have the command, and so must hear of its cancellation.
     pub fn concerns(&self, devices: &IdSet) -> bool {
-        [Self::APPLIED, Self::LISTED].iter().filter_map(|&rung| self.rung(rung)).any(|all| all.meets(devices))
+        Self::MAY_HAVE.iter().filter_map(|&rung| self.rung(rung)).any(|all| all.meets(devices))
+    }
+
+    /// Whether the device has shown the command unsaved, and has yet to confirm a cancellation.
+    pub fn owes_holder_word(&self, device: NodeId) -> bool {
+        self.has(Self::SHOWN, device) && !self.has(Self::ENDED, device)
     }
 
     /// Returns the devices that are new on that rung.

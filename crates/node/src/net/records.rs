@@ -132,12 +132,16 @@ impl Records<'_> {
             may_lead_to_issuer
                 || !(exchange.interest.is_device() || exchange.outbox.is_queued(Class::Orders, Key::Command(id, part)))
         };
+        let needs_ended_body = || match exchange.interest.is_device() {
+            true => exchange.interest.wants_ended_body(self.replica, id),
+            false => part == Part::Body,
+        };
         let signed = match part {
             Part::Header => Signed::Nothing,
             // A unit needs the body for the roll call, and a device's may be the last copy.
             Part::Body | Part::Cancel
                 if let (Some(cancel), Some(body)) = (&entry.cancel, &entry.body)
-                    && (self.replica.is_of_device() || (part == Part::Body && !exchange.interest.is_device())) =>
+                    && (self.replica.is_of_device() || needs_ended_body()) =>
             {
                 Signed::Ended(cancel.clone(), body.clone())
             }

@@ -242,7 +242,7 @@ impl Replicating<'_> {
             .replica
             .commands()
             .get(&id)
-            .filter(|entry| entry.cancel.is_some() && matches!(rung, Receipts::APPLIED | Receipts::LISTED))
+            .filter(|entry| entry.cancel.is_some() && Receipts::MAY_HAVE.contains(&rung))
         {
             let has_left = |device: &NodeId| !self.replica.plainly_binds(id, entry, *device);
             for device in new.iter().map(NodeId).filter(has_left).collect::<Vec<_>>() {

@@ -61,7 +61,7 @@ impl Replicating<'_> {
         let rung = |rung| replica.receipts.get(&id).and_then(|all| all.rung(rung)).cloned().unwrap_or_default();
         let targets = IdSet::union([replica.bound_by(id, entry), rung(Receipts::LISTED), rung(Receipts::APPLIED)]);
         let pending = replica.on_roster(&targets).minus(&rung(Receipts::ENDED));
-        if pending.meets(&rung(Receipts::APPLIED)) {
+        if pending.meets(&rung(Receipts::APPLIED)) || pending.meets(&rung(Receipts::SHOWN)) {
             return Some(Evidence::Receipt);
         }
         let since = entry.issued.earliest().filter(|&at| at >= self.started_at).map(|at| at - UNSEEN_CONTACT);

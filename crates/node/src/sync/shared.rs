@@ -69,9 +69,17 @@ impl Interest {
     }
 
     /// Whether it is cancelled or expired, we hold its body, and a unit on that side needs that to list it and give its roll call.
+    /// A device needs it only to tell its holder of the cancellation of an entry that it has lost.
     pub fn wants_ended_body(&self, replica: &Replica, id: CommandId) -> bool {
         let entry = replica.commands().get(&id).filter(|entry| entry.is_dead() && entry.body.is_some());
-        !self.is_device() && entry.is_some_and(|entry| self.wants_body(replica, id, entry))
+        match self.is_device() {
+            true => {
+                let is_awaited =
+                    |all: &Receipts| self.members().iter().any(|radio| all.owes_holder_word(NodeId(radio)));
+                entry.is_some_and(|entry| entry.cancel.is_some()) && replica.receipts.get(&id).is_some_and(is_awaited)
+            }
+            false => entry.is_some_and(|entry| self.wants_body(replica, id, entry)),
+        }
     }
 
     /// The fullest form of the command that it needs.

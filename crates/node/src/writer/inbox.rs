@@ -155,7 +155,13 @@ impl Drafting<'_> {
         };
         for id in replica.cancelled() {
             let entry = &replica.commands()[&id];
-            if self.own.inbox.has(id) && !self.own.cancellations.contains(&id) {
+            // Only a neighbour can say whether an earlier start showed an entry that it could not save.
+            if !self.own.inbox.has(id) && !self.own.has_compared {
+                continue;
+            }
+            let was_shown =
+                self.own.inbox.has(id) || replica.receipts.get(&id).is_some_and(|all| all.owes_holder_word(self.me));
+            if was_shown && !self.own.cancellations.contains(&id) {
                 // A salvage may have lost the command's own row. No receipt goes out until its holder can be told.
                 let held = entry.body.as_ref().map(|body| (body.action.clone(), body.text.clone()));
                 let Some((action, text)) = held.or_else(|| self.as_entered(id)) else { continue };

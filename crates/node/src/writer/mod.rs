@@ -19,7 +19,7 @@ mod writes;
 use std::ops::Deref;
 
 use draft::Draft;
-use echelon_crdt::{Card, Receipts};
+use echelon_crdt::{Card, IdSet, Receipts};
 use echelon_incident::{Credentials, NodeId};
 use ed25519_dalek::SigningKey;
 pub use own::Own;
@@ -77,7 +77,12 @@ impl Writing<'_> {
             Effect::Listed(id, devices) => self.sync.list_as_saved(id, &devices),
             Effect::Receipt(id, rung) => self.own_receipt_was_saved(id, rung),
             Effect::Amendment(amendment) => self.sync.merge_amendment(&amendment, None),
-            Effect::Inbox(line) => self.own.enter(&line),
+            Effect::Inbox(line) => {
+                if line.kind.is_order() && self.sync.saver.has_unsaved_line(line.id) {
+                    self.sync.merge_receipts(line.id, Receipts::SHOWN, &IdSet::of(self.sync.me.0), None);
+                }
+                self.own.enter(&line);
+            }
         }
     }
 
@@ -106,7 +111,7 @@ impl Writing<'_> {
             | Change::OwnMove { .. }
             | Change::Gap
             | Change::DateWaitEnded
-            | Change::Receipts { rung: Receipts::LISTED | Receipts::OVERRULED }
+            | Change::Receipts { rung: Receipts::LISTED | Receipts::OVERRULED | Receipts::SHOWN }
             | Change::DiskRefused { .. } => {}
             Change::OutOfReach { stream, ref numbers, is_lost } => self.own.inbox.give_up(stream, numbers, is_lost),
             Change::Swept(ref sweep, ref ended) => {

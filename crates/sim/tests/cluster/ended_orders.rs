@@ -211,19 +211,46 @@ fn open_a_crew_that_has_lost_its_sweeps_passes_on_no_ended_order() {
     assert_eq!(entries_beside_an_old_disk(StartDisk::Empty), [], "bug 116");
 }
 
-#[test]
-#[should_panic(expected = "bug 140")]
-fn open_a_radio_that_lost_an_unsaved_order_shows_the_cancellation_that_it_confirms() {
-    let mut cluster = Cluster::ready("1x1x1x1", 1);
+/// What the inbox has of an order that was shown on a full disk, and cancelled while the radio was off, once it has confirmed that.
+fn after_a_lost_entry(order: NewCommand, is_heard: bool, then: fn(&mut Cluster)) -> Vec<EntryType> {
+    let mut cluster = Cluster::ready("2x1x1x1", 1);
     cluster.run_for(15 * SECOND);
     cluster.set_disk_full(DEVICE, true);
-    let id = cluster.at("ic").evacuate(DEVICE);
-    cluster.expect("the order", |cluster| !cluster.at(DEVICE).entries_for(&id).is_empty());
+    let id = cluster.at("ic").issue(order);
+    while cluster.at(DEVICE).entries_for(&id).is_empty() {
+        cluster.run_for(SECOND / 1_000);
+    }
+    if is_heard {
+        cluster.run_for(10 * SECOND);
+    }
+    then(&mut cluster);
     cluster.kill(DEVICE);
     cluster.at("ic").call(cancel(&id)).unwrap();
     cluster.run_for(10 * SECOND);
     cluster.set_disk_full(DEVICE, false);
     cluster.start(DEVICE, StartDisk::Kept);
     cluster.expect("no one is pending", |cluster| cluster.at("ic").roll_call(&id).pending.is_empty());
-    assert_eq!(cluster.at(DEVICE).entries_for(&id), [EntryType::Cancelled], "bug 140");
+    let confirmed = cluster.at(DEVICE).entries_for(&id);
+    cluster.restart(DEVICE, StartDisk::Kept);
+    cluster.run_for(MINUTE);
+    assert_eq!(cluster.at(DEVICE).entries_for(&id), confirmed);
+    confirmed
+}
+
+#[test]
+fn a_radio_that_lost_an_unsaved_order_shows_the_cancellation_that_it_confirms() {
+    let events: [fn(&mut Cluster); 2] = [|_| (), |cluster| cluster.restart(CREW, StartDisk::Empty)];
+    for order in [evacuation(DEVICE), evacuation(CREW), evacuation("ic"), reassignment(DEVICE, "d2-s1-c1")] {
+        for then in events {
+            assert_eq!(after_a_lost_entry(order.clone(), true, then), [EntryType::Cancelled], "{order:?}");
+        }
+    }
+}
+
+/// No disk and no other node differs from a history in which the radio was off all along.
+#[test]
+#[should_panic(expected = "bug 140")]
+fn open_a_radio_that_stops_unheard_with_an_unsaved_order_shows_the_cancellation_that_it_confirms() {
+    let cut_off = |cluster: &mut Cluster| cluster.restart(CREW, StartDisk::Kept);
+    assert_eq!(after_a_lost_entry(evacuation(DEVICE), false, cut_off), [EntryType::Cancelled], "bug 140");
 }

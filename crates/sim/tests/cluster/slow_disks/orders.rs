@@ -1,5 +1,7 @@
 //! A radio's inbox and its crew while its disk is slow, has stalled or refuses writes.
 
+use std::collections::BTreeMap;
+
 use echelon_api::*;
 use echelon_incident::{Settings, Tree};
 use echelon_radio::LinkConditions;
@@ -96,7 +98,8 @@ fn an_order_that_was_shown_unsaved_comes_as_a_repeat_after_a_restart() {
     cluster.run_for(MINUTE);
     let page = read(&mut cluster, Some(page.next));
     assert!(page.rewound);
-    assert!(matches!(&page.entries[..], [entry] if (entry.entry_type, &entry.id) == (EntryType::Repeat, &order)));
+    let got: BTreeMap<_, _> = page.entries.iter().map(|entry| (&entry.id, entry.entry_type)).collect();
+    assert_eq!((page.entries.len(), got), (2, [(&order, EntryType::Repeat), (&ended, EntryType::Cancelled)].into()));
 }
 
 #[test]
