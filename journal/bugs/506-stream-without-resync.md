@@ -20,9 +20,12 @@ A page says that it is `rewound`, and the stream then sends `resync`. An id can 
 until the kernel has sent each page, by `TCP_NOTSENT_LOWAT`, before it reads the next. So a stall shows as soon as the reader's window shuts, and what
 follows has a true age. In the case that first showed it, the mayday came with an age of 30,006 ms and a `resync`. A page of telemetry can still run over 100 entries.
 
+That left a reader whose kernel has room, as it takes every byte at once. The API is on loopback by default, so that kernel is the node's own, and `sock_diag`
+says how much of the reader's buffer is unread (`http/unread.rs`). A stream now waits until such a reader has read each page, so it gets true ages and a `resync`.
+
 ## What can't be fixed
 
-While the reader's own kernel has room, it takes and acknowledges every byte. A program that reads them at once and one that reads them a minute
+A tunnel, or the kernel of another machine, takes and acknowledges every byte while it has room. A program that reads them at once and one that reads them a minute
 later then send the node the same packets, and a stream has no way back for anything else. So such a stall gives no `resync`. A stream's ages are
 as of when they were sent. A client that may stall must keep its own clock, or use `GET /v1/events`.
 
@@ -33,10 +36,11 @@ of 15 KB/s six `resync`s in 47 s. Each 8 KiB is now timed, which `a_reader_that_
 
 ## Cost
 
-Two system calls for each page of a stream. Time was not measured.
+Two system calls for each page of a stream, and six or more for a reader on the same machine, whose next page waits for a timer of 1 ms or more. Time was not measured.
+The packaged service may now open netlink sockets. A local reader that takes nothing is cut off after 60 s, even if its buffer has room.
 
 ## Test
 
 `a_cursor_of_a_lost_disk_is_said_to_be_rewound` and `a_long_inbox_has_an_id_in_every_hundred_entries_and_a_rewound_one_a_resync`.
 `a_reader_that_stalls_with_little_to_read_is_told_to_resync` failed before the fix, as an open test.
-`open_a_reader_whose_own_machine_takes_all_is_told_to_resync` is expected to fail.
+So did `a_reader_whose_own_machine_takes_all_is_told_to_resync`. `open_a_reader_behind_a_tunnel_is_told_to_resync` is expected to fail.

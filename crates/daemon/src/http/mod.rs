@@ -13,6 +13,7 @@ mod routes;
 pub mod server;
 mod socket;
 mod stream;
+mod unread;
 
 #[cfg(test)]
 mod tests;

@@ -40,7 +40,7 @@ pub const BODY_BYTES_MAX: usize = 16 * 1024;
 /// An oversize body is read this far, because many clients look for a reply only once they have sent everything.
 const DISCARDED_BYTES_MAX: u64 = 16 * 1024 * 1024;
 const HEAD_BYTES_MAX: usize = 16 * 1024;
-const IDLE_MAX: Duration = Duration::from_secs(60);
+pub(super) const IDLE_MAX: Duration = Duration::from_secs(60);
 const BODY_TIME_MAX: Duration = Duration::from_secs(10);
 
 struct Server {

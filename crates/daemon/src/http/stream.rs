@@ -76,8 +76,9 @@ pub fn open(
     socket: Option<Socket>,
 ) -> Body {
     let (out, chunks) = mpsc::channel(1);
+    let is_local = socket.as_ref().is_some_and(|socket| socket.unread().is_some());
     let mut stream =
-        Stream { node, class: query.class, cursors: Cursors::default(), out: out.clone(), account, socket };
+        Stream { node, class: query.class, cursors: Cursors::default(), out: out.clone(), account, socket, is_local };
     tokio::spawn(async move {
         tokio::select! {
             Err(error) = stream.run(last_id, query.after) => stream.send(message("error", &error, None)).await,
@@ -94,6 +95,8 @@ struct Stream {
     out: mpsc::Sender<Bytes>,
     account: Account,
     socket: Option<Socket>,
+    /// Whether the kernel says how much the reader has read.
+    is_local: bool,
 }
 
 impl Stream {
@@ -217,6 +220,15 @@ impl Stream {
                 && self.out.reserve().await.is_ok()
             {
                 let _ = socket.drained().await;
+            }
+            has_stalled |= start.elapsed() >= STALL;
+        }
+        while let Some(socket) = self.socket.as_ref().filter(|_| self.is_local)
+            && let Some(unread @ 1..) = socket.unread()
+        {
+            let start = Instant::now();
+            if socket.read_down_to(unread.saturating_sub(PIECE_BYTES)).await.is_err() {
+                return;
             }
             has_stalled |= start.elapsed() >= STALL;
         }

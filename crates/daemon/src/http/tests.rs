@@ -377,9 +377,13 @@ async fn a_page_of_events_that_is_empty_and_rewound_does_not_wait() {
 
 /// What a reader with a buffer of that size gets of a hundred events. It stalls at first, and rests after each kilobyte.
 async fn read_slowly(node: Handle, buffer_bytes: u32, stall_s: u64, rest_ms: u64) -> String {
+    read_slowly_from(listen(node).await, buffer_bytes, stall_s, rest_ms).await
+}
+
+async fn read_slowly_from(api: SocketAddr, buffer_bytes: u32, stall_s: u64, rest_ms: u64) -> String {
     let socket = tokio::net::TcpSocket::new_v4().unwrap();
     socket.set_recv_buffer_size(buffer_bytes).unwrap();
-    let mut socket = socket.connect(listen(node).await).await.unwrap();
+    let mut socket = socket.connect(api).await.unwrap();
     let request = format!("GET /v1/stream HTTP/1.0\r\nAuthorization: Bearer {TOKEN}\r\n\r\n");
     socket.write_all(request.as_bytes()).await.unwrap();
     tokio::time::sleep(Duration::from_secs(stall_s)).await;
@@ -417,7 +421,22 @@ async fn a_reader_that_stalls_with_little_to_read_is_told_to_resync() {
 }
 
 #[tokio::test]
+async fn a_reader_whose_own_machine_takes_all_is_told_to_resync() {
+    assert!(!read_slowly(unit(100), 128 << 10, 0, 0).await.contains("slow_reader"));
+    let late = read_slowly(unit(100), 128 << 10, 6, 0).await;
+    let (_, fresh) = late.split_once("slow_reader").expect("it is told");
+    assert_eq!(fresh.matches("event: event\n").count(), 100, "no event is read from the node during the stall");
+}
+
+/// To the node, the tunnel is a reader that keeps up.
+#[tokio::test]
 #[should_panic(expected = "bug 506")]
-async fn open_a_reader_whose_own_machine_takes_all_is_told_to_resync() {
-    assert!(read_slowly(unit(100), 128 << 10, 6, 0).await.contains("slow_reader"), "bug 506");
+async fn open_a_reader_behind_a_tunnel_is_told_to_resync() {
+    let (api, tunnel) = (listen(unit(100)).await, tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let entrance = tunnel.local_addr().unwrap();
+    tokio::spawn(async move {
+        let (mut near, mut far) = (tunnel.accept().await?.0, tokio::net::TcpStream::connect(api).await?);
+        tokio::io::copy_bidirectional(&mut near, &mut far).await
+    });
+    assert!(read_slowly_from(entrance, 128 << 10, 6, 0).await.contains("slow_reader"), "bug 506");
 }
