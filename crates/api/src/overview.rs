@@ -52,6 +52,9 @@ pub struct Tally {
     pub command: Command,
     /// Since it was issued; null if this node can't know.
     pub age_ms: Option<u64>,
+    /// Whether its place is a guess: it stands, and may be older than a standing one of its issuer that is listed as older.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unordered: bool,
     /// As it was issued with; null if it stands until it is cancelled.
     pub expires_s: Option<u32>,
     /// If it is a notice that clears a mayday, that mayday's id.
@@ -61,7 +64,8 @@ pub struct Tally {
     pub unable: u64,
     pub pending: u64,
     pub left: u64,
-    /// On a device that has answered, a number that rises each time that its answer changes.
+    /// On a device that has answered, a number that rises by 2 each time that its holder answers again. It also rises when the
+    /// device overrules the answer of a lost disk.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub answer_version: Option<u32>,
     /// Why the counts are not those of the whole roll call.
@@ -71,7 +75,7 @@ pub struct Tally {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Tallies {
-    /// 200 at most: standing evacuations, standing reassignments, then all others, each newest first.
+    /// 200 at most: standing evacuations, standing reassignments, then all others, each newest first. One issuer's are in its own order.
     /// If they don't all fit, each kind and state keeps its newest.
     pub tallies: Vec<Tally>,
     /// How many there are without that limit.

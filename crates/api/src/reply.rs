@@ -277,6 +277,17 @@ pub enum CommandState {
     Expired,
 }
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Unmoved {
+    /// Another move holds, whether or not this one had moved the device first.
+    Overruled,
+    /// The device can't tell yet whether another move came later.
+    Undecided,
+    /// Its issuer did not list this device in the target.
+    NotForIt,
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Command {
     pub id: String,
@@ -286,7 +297,10 @@ pub struct Command {
     pub text: String,
     pub to: Option<String>,
     pub state: CommandState,
-    /// What its state does not say by itself: that a cancelled reassignment moves no one back.
+    /// On a device, why it is not in the crew that a standing reassignment leads to.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unmoved: Option<Unmoved>,
+    /// For a person, what its state does not say: what `unmoved` means, or that a cancelled reassignment moves no one back.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub note: Option<String>,
 }

@@ -56,6 +56,7 @@ fn run(line: &str, replies: &[(&str, Value)]) -> Ran {
     let usual = [
         ("GET /v1/status", status(json!({}))),
         ("GET /v1/summary", summary(json!({}))),
+        ("GET /v1/tallies", json!({"tallies": [], "total": 0, "stale": true})),
         ("POST /v1/commands", json!({"id": "A", "issuer": "ic"})),
         ("POST /v1/commands/A/cancel", command(json!({"state": "cancelled"}))),
     ];
@@ -157,7 +158,7 @@ fn every_stale_read_names_who_is_unheard() {
 fn an_empty_list_is_no_all_clear_for_those_out_of_reach() {
     let none = ("GET /v1/maydays", json!({"maydays": [], "total": 0, "next": "", "stale": false}));
     let (in_reach, cut_off) = (("GET /v1/status", device(true)), ("GET /v1/status", device(false)));
-    check(&run("maydays", &[none.clone(), in_reach]), 0, &["No mayday is open.\n"], &["contact"]);
+    check(&run("maydays", &[none.clone(), in_reach]), 0, &["No mayday is open in Valley.\n"], &["contact"]);
     let partial = |partial| (none.0, with(none.1.clone(), json!({"partial": partial})));
     check(&run("maydays", &[partial(json!({"absent": 1}))]), 0, &["among those in contact", "here: 1."], &[]);
     let behind = partial(json!({"behind": ["Valley"]}));
@@ -179,6 +180,50 @@ fn an_empty_list_is_no_all_clear_for_those_out_of_reach() {
     for (line, call, reply) in reads {
         check(&run(line, &[(call, reply), cut_off.clone()]), 0, &["CUT OFF from Engine 7"], &["No order stands"]);
     }
+}
+
+#[test]
+fn an_all_clear_names_the_unit_that_it_covers() {
+    let lists = [
+        ("GET /v1/maydays", json!({"maydays": [], "total": 0, "next": "", "stale": false})),
+        ("GET /v1/commands", json!({"commands": []})),
+    ];
+    let crew = status(json!({"node": "Hotshots", "tier": "crew", "chain": [{"unit": "Valley", "in_reach": true}]}));
+    for (node, line, said) in [
+        (status(json!({})), "maydays", "No mayday is open.\n"),
+        (status(json!({})), "orders", "No order stands.\n"),
+        (status(json!({})), "maydays Ridge", "No mayday is open in Ridge."),
+        (crew.clone(), "maydays", "No mayday is open in Hotshots."),
+        (crew, "orders", "No order stands for Hotshots."),
+        (device(true), "orders", "No order stands for Engine 7."),
+    ] {
+        check(&run(line, &[&lists[..], &[("GET /v1/status", node)]].concat()), 0, &[said], &[]);
+    }
+}
+
+#[test]
+fn the_inbox_says_what_has_become_of_an_order() {
+    let entry = command(json!({"type": "repeat", "reason": "before_start"}));
+    let pages = [json!([entry]), json!([])].map(|it| ("GET /v1/inbox", json!({"entries": it, "next": "n"})));
+    let inbox = |tallies: &[Value], standing, stale| {
+        let counts = json!({"applied": 1, "accepted": 0, "unable": 0, "pending": 0, "left": 0});
+        let tallies = Vec::from_iter(tallies.iter().map(|it| with(command(counts.clone()), it.clone())));
+        let list = json!({"tallies": tallies, "total": 1, "standing": standing, "stale": stale});
+        run("inbox", &[&pages[..], &[("GET /v1/tallies", list)]].concat())
+    };
+    check(&inbox(&[json!({"state": "expired"})], 0, false), 0, &["has expired"], &["Act on it"]);
+    check(&inbox(&[json!({"state": "cancelled"})], 0, false), 0, &["has been cancelled"], &["Act on it"]);
+    check(&inbox(&[json!({"unmoved": "overruled", "note": "Stay."})], 1, false), 0, &["Stay."], &["Act on it"]);
+    check(&inbox(&[], 0, false), 0, &["no longer holds it"], &["Act on it"]);
+    for unsure in [inbox(&[json!({})], 1, false), inbox(&[], 1, false), inbox(&[], 0, true)] {
+        check(&unsure, 0, &["Act on it"], &["no longer"]);
+    }
+}
+
+#[test]
+fn a_list_of_orders_says_where_its_order_is_a_guess() {
+    let list = json!({"commands": [command(json!({})), command(json!({"id": "B"}))], "unordered": ["B"]});
+    check(&run("orders", &[("GET /v1/commands", list)]), 0, &["listed above B may be the later"], &[]);
 }
 
 #[test]
@@ -252,10 +297,11 @@ fn directions_have_no_mean() {
 #[test]
 fn every_page_of_maydays_is_listed_and_each_mayday_once() {
     let page = |ids: [&str; 2], rest: Option<&str>| {
-        let maydays = ids.map(|id| json!({"id": id, "device": "Baker", "crew": "Hotshots", "text": ""}));
+        let maydays = ids.map(|id| json!({"id": id, "device": "Baker", "crew": "Hotshots", "text": "", "age_ms": (id != "M3").then_some(1)}));
         ("GET /v1/maydays", json!({"maydays": maydays, "total": 3, "next": "", "stale": false, "rest": rest}))
     };
     let ran = run("maydays", &[page(["M3", "M2"], Some("M1")), page(["M2", "M1"], None)]);
+    assert!(ran.out.find("M3") < ran.out.find("M1"), "one of unknown age keeps its place: {}", ran.out);
     assert_eq!(["M1", "M2", "M3"].map(|id| ran.out.matches(id).count()), [1; 3], "{}", ran.out);
 }
 

@@ -3,7 +3,7 @@
 import { h, quoted } from "./dom.js";
 import { count, number } from "./words.js";
 
-/** @import { Doubt, Sight, Tallies } from "./types.js" */
+/** @import { Doubt, Sight, Tallies, Tally } from "./types.js" */
 
 const NAMES_MAX = 8;
 
@@ -61,3 +61,7 @@ export function unlistedNote({ tallies, total, standing }, advice) {
     ? h("p.doubt", { key: "unlisted" }, "⚠ ", h("b", {}, `${words}, ${number(stand)} of them standing.`), ` ${advice}`)
     : h("p.note", { key: "unlisted" }, `${words}, all of them ended.`);
 }
+
+/** @param {Tally} order */
+export const unorderedNote = ({ unordered, issuer }) =>
+  unordered && h("b", { key: "unordered" }, "⚠ Another order from ", quoted(issuer), " may be later than this one.");

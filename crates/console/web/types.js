@@ -66,11 +66,12 @@
  * @property {string} text
  * @property {string | null} to
  * @property {"standing" | "cancelled" | "expired"} state
+ * @property {"overruled" | "undecided" | "not_for_it"} [unmoved]
  * @property {string} [note]
  * @property {number} applied
  * @property {number} accepted
  *
- * @typedef {Command & {age_ms: number | null, expires_s: number | null, clears: string | null, unable: number, pending: number, left: number, partial?: Sight}} Tally
+ * @typedef {Command & {age_ms: number | null, unordered?: boolean, expires_s: number | null, clears: string | null, unable: number, pending: number, left: number, partial?: Sight}} Tally
  * @typedef {{tallies: Tally[], total: number, standing: number} & Doubt} Tallies
  *
  * @typedef {object} Names

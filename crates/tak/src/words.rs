@@ -1,6 +1,6 @@
 //! What the gateway says in chat, and the answers that it understands.
 
-use echelon_api::{Answer, Command, CommandKind, CommandState, Mayday, RepeatReason};
+use echelon_api::{Answer, Command, CommandKind, CommandState, Mayday, RepeatReason, Unmoved};
 
 use crate::feeds::{Book, End, Order, Reach};
 
@@ -58,7 +58,14 @@ pub fn order(order: &Order, all: &Book, can_answer: bool) -> String {
         CommandState::Expired => ended("ENDED"),
         CommandState::Standing => {
             let hint = if can_answer { format!(" Answer ACCEPT {number} or UNABLE {number}.") } else { String::new() };
-            format!("{kind}: {text}\nOrder {number} from {issuer}, for {target}.{hint}{doubts}")
+            let (which, note) = (format!("{number} from {issuer}"), order.note.as_deref().unwrap_or_default());
+            match order.unmoved {
+                None => format!("{kind}: {text}\nOrder {which}, for {target}.{hint}{doubts}"),
+                Some(Unmoved::Undecided) => {
+                    format!("IN DOUBT: {note}\n{kind}: {text}\nOrder {which}, for {target}.{hint}{doubts}")
+                }
+                Some(Unmoved::Overruled | Unmoved::NotForIt) => format!("DO NOT MOVE by order {which}. {note}"),
+            }
         }
     }
 }

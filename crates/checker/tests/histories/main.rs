@@ -137,7 +137,17 @@ impl History {
             NewCommand { kind, target: target.into(), text: text.clone(), to: to.clone(), expires_s: Some(expires_s) };
         let issued = Reply::Issued(Issued { id: id.clone(), issuer: issuer.clone() });
         self.add(model::write(at, &issuer, Request::Issue { command, key: None }, Outcome::Reply(issued)));
-        Command { id, issuer, kind, target: target.into(), text, to, state: CommandState::Standing, note: None }
+        Command {
+            id,
+            issuer,
+            kind,
+            target: target.into(),
+            text,
+            to,
+            state: CommandState::Standing,
+            unmoved: None,
+            note: None,
+        }
     }
 
     /// What a device's inbox showed before the check.

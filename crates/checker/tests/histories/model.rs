@@ -267,6 +267,7 @@ impl Model {
             text,
             to: None,
             state: CommandState::Standing,
+            unmoved: None,
             note: None,
         };
         for polled in [at + CROSSING / 2, at + 2 * CROSSING, RIDGE.end + 2 * CROSSING, CHECK + s(1)] {

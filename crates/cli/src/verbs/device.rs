@@ -2,7 +2,8 @@
 
 use anyhow::Result;
 use echelon_api::{
-    Answer, CommandKind, CursorQuery, EntryType, Inbox, InboxEntry, NewAnswer, Placement, RepeatReason, Request,
+    Answer, CommandKind, CommandState, CommandsQuery, CursorQuery, EntryType, Inbox, InboxEntry, NewAnswer, Placement,
+    RepeatReason, Request, Stale, StateFilter, Tallies,
 };
 
 use super::caveats::{ORDERS_MAY_BE_MISSING, warn_if_isolated, warn_if_node_is_stale, warn_if_rewound};
@@ -38,7 +39,10 @@ pub fn inbox(args: InboxArgs) -> Result<()> {
     let mut feed = Feed::new([("ENTRY", 9), ("ID", 22), ("FROM", 8), ("KIND", 8), ("TEXT", 0)]);
     let mut print = |inbox: &Inbox| {
         warn_if_rewound(inbox.rewound)?;
-        feed.print(inbox.entries.iter().map(row))
+        // The entries are shown even if the node fails in between.
+        let query = CommandsQuery { unit: None, state: Some(StateFilter::All), stale: Some(Stale::Ok) };
+        let held = call!(session, Request::Tallies(query) => Tallies).ok();
+        feed.print(inbox.entries.iter().map(|entry| row(entry, held.as_ref())))
     };
     session.show(&inbox, |inbox| {
         print(inbox)?;
@@ -57,9 +61,24 @@ pub fn inbox(args: InboxArgs) -> Result<()> {
     }
 }
 
-fn row(entry: &InboxEntry) -> [String; 5] {
-    let text = order_text(&entry.text, entry.to.as_deref(), remark(entry));
+fn row(entry: &InboxEntry, held: Option<&Tallies>) -> [String; 5] {
+    let fate = held.filter(|_| entry.entry_type != EntryType::Cancelled).and_then(|held| fate(entry, held));
+    let text = order_text(&entry.text, entry.to.as_deref(), fate.or(remark(entry)));
     [word(entry.entry_type), entry.id.clone(), entry.issuer.clone(), word(entry.kind), text]
+}
+
+/// What has become of an order since it entered. The inbox itself tells only of cancellations.
+fn fate<'a>(entry: &InboxEntry, held: &'a Tallies) -> Option<&'a str> {
+    let Some(order) = held.tallies.iter().map(|tally| &tally.command).find(|order| order.id == entry.id) else {
+        let listed = held.tallies.iter().filter(|tally| tally.command.state == CommandState::Standing).count();
+        return (!held.stale && held.standing == listed as u64)
+            .then_some("This radio no longer holds it: it has ended, or is for a unit that you have left.");
+    };
+    match order.state {
+        CommandState::Standing => order.note.as_deref(),
+        CommandState::Cancelled => Some("It has been cancelled."),
+        CommandState::Expired => Some("It has expired."),
+    }
 }
 
 fn remark(entry: &InboxEntry) -> Option<&'static str> {

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use anyhow::Result;
 use echelon_api::{ClearedMayday, Clearing, Mayday, Maydays, MaydaysQuery, NewEvent, Request};
 
-use super::caveats::{warn_if_isolated, warn_if_partial, warn_if_stale};
+use super::caveats::{warn_if_isolated, warn_if_partial, warn_if_stale, within};
 use super::{KeyArg, TextArg, may_be_blank, remarked};
 use crate::output::{age, line, place, table};
 use crate::session::{Session, SessionArgs, call};
@@ -43,16 +43,17 @@ pub struct MaydaysArgs {
 
 pub fn maydays(args: MaydaysArgs) -> Result<()> {
     let session = args.session.open()?;
-    session.show(&read_all(&session, args.unit)?, |list| {
+    session.show(&read_all(&session, args.unit.clone())?, |list| {
         // The list is shown even if the node fails in between.
         let status = session.status().ok();
+        let within = within("in", args.unit.as_deref(), status.as_ref(), 2);
         match &list.partial {
             _ if list.total > 0 => {
                 table(["ID", "DEVICE", "CREW", "AGE", "POSITION", "ITS AGE", "TEXT"], list.maydays.iter().map(row))?;
             }
-            None if !list.stale => line("No mayday is open.")?,
+            None if !list.stale => line(format_args!("No mayday is open{within}."))?,
             Some(partial) if !list.stale && partial.out_of_reach.is_empty() && partial.behind.is_empty() => {
-                line("No mayday is open among those in contact.")?;
+                line(format_args!("No mayday is open among those in contact{within}."))?;
             }
             _ => line("This node knows of no open mayday, but there may be one.")?,
         }
@@ -70,20 +71,16 @@ pub fn maydays(args: MaydaysArgs) -> Result<()> {
     })
 }
 
-/// Every page, as one list. What a later page fails to give is left to `total` and `rest` to show.
+/// Every page, as one list in the node's order. What a later page fails to give is left to `total` and `rest` to show.
 fn read_all(session: &Session, unit: Option<String>) -> Result<Maydays> {
     let read = |from| call!(session, Request::Maydays(MaydaysQuery { unit: unit.clone(), from, ..MaydaysQuery::default() }) => Maydays);
     let mut list = read(None)?;
     let mut ids: HashSet<String> = list.maydays.iter().map(|mayday| mayday.id.clone()).collect();
-    let first_page = list.maydays.len();
     while let Some(Ok(page)) = list.rest.clone().map(|from| read(Some(from))) {
         list.maydays.extend(page.maydays.into_iter().filter(|mayday| ids.insert(mayday.id.clone())));
         (list.rest, list.stale) = (page.rest, list.stale || page.stale);
     }
-    if list.maydays.len() > first_page {
-        list.maydays.sort_by_key(|mayday| mayday.age_ms.unwrap_or(u64::MAX));
-        list.total = list.total.max(list.maydays.len() as u64);
-    }
+    list.total = list.total.max(list.maydays.len() as u64);
     Ok(list)
 }
 

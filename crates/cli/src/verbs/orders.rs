@@ -6,7 +6,7 @@ use std::slice;
 use anyhow::{Context, Result};
 use echelon_api::{Command, CommandKind, CommandState, CommandsQuery, NewCommand, Request, StateFilter};
 
-use super::caveats::{ORDERS_MAY_BE_MISSING, warn_if_isolated, warn_if_partial, warn_if_stale};
+use super::caveats::{ORDERS_MAY_BE_MISSING, warn_if_isolated, warn_if_partial, warn_if_stale, within};
 use super::roll_call::{self, Goal, WaitArgs};
 use super::{KeyArg, StaleArg, TextArg, order_text};
 use crate::output::{line, table, word};
@@ -113,13 +113,19 @@ pub fn orders(args: OrdersArgs) -> Result<ExitCode> {
         })?,
         None => {
             let state = args.all.then_some(StateFilter::All);
-            let query = CommandsQuery { unit: args.unit, state, stale: args.stale.query() };
+            let query = CommandsQuery { unit: args.unit.clone(), state, stale: args.stale.query() };
             session.show(&call!(session, Request::Commands(query) => Commands)?, |found| {
                 let status = session.status()?;
+                let within = within("for", args.unit.as_deref(), Some(&status), 1);
                 match found.commands.is_empty() {
                     true if found.stale || found.partial.is_some() => line("This node knows of no standing order.")?,
-                    true => line("No order stands.")?,
+                    true => line(format_args!("No order stands{within}."))?,
                     false => list(&found.commands)?,
+                }
+                for id in &found.unordered {
+                    line(format_args!(
+                        "OUT OF ORDER: an order of the same issuer that is listed above {id} may be the later."
+                    ))?;
                 }
                 warn_if_isolated(&status, ORDERS_MAY_BE_MISSING)?;
                 warn_if_partial(found.partial.as_ref(), "orders", Some(&status))?;
@@ -131,7 +137,7 @@ pub fn orders(args: OrdersArgs) -> Result<ExitCode> {
 }
 
 fn list(commands: &[Command]) -> Result<()> {
-    let rows = commands.iter().map(|Command { id, issuer, kind, target, text, to, state, note }| {
+    let rows = commands.iter().map(|Command { id, issuer, kind, target, text, to, state, note, .. }| {
         let text = order_text(text, to.as_deref(), note.as_deref());
         [id.clone(), word(state), issuer.clone(), word(kind), target.clone(), text]
     });

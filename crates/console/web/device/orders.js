@@ -3,7 +3,7 @@
 import { Alarm } from "../alarm.js";
 import { get } from "../api.js";
 import { button, h, quoted, warning } from "../dom.js";
-import { isWhole, unlistedNote } from "../doubt.js";
+import { isWhole, unlistedNote, unorderedNote } from "../doubt.js";
 import { Feed, HOLD_S } from "../feed.js";
 import { Lapsed } from "../lapsed.js";
 import { wasAimed, watchingMoves } from "../taps.js";
@@ -23,14 +23,21 @@ const REPEATS = {
 };
 
 /**
- * Notices and evacuations that are over share a rank, so that the latest news of either comes first.
+ * Notices, evacuations that are over and overruled moves share a rank, so that the latest news of any comes first.
  * @param {Tally} order
  */
-function rank({ kind, state, clears, age_ms }) {
+function rank({ kind, state, clears, age_ms, unmoved }) {
+  if (unmoved === "overruled") return NEWS;
   if (state === "standing")
     return { evacuate: 0, reassign: 1, notice: clears && (age_ms ?? 0) < HOUR_MS ? 1 : NEWS }[kind];
   return kind === "evacuate" ? NEWS : 3;
 }
+
+/**
+ * It changes whenever the holder must look at the order again.
+ * @param {Tally} order
+ */
+const version = ({ id, state, unmoved }) => `${id} ${state} ${unmoved}`;
 
 export class Orders {
   #alarm = new Alarm();
@@ -77,9 +84,7 @@ export class Orders {
     // A clearing outlasts its notice, which would deny it if it were struck out.
     const orders = tallies.filter(({ clears, state }) => !clears || state === "standing");
     this.#sort(orders);
-    const isNews = this.#alarm.check(
-      orders.filter(({ state }) => state !== "expired").map(({ id, state }) => id + state),
-    );
+    const isNews = this.#alarm.check(orders.filter(({ state }) => state !== "expired").map(version));
     if (isNews) watchingMoves(() => document.querySelector("main")?.scrollTo(0, 0));
     const isEvacuating = orders.some((order) => rank(order) === 0);
     document.title = `${isEvacuating ? "EVACUATE · " : ""}${this.device} · Echelon`;
@@ -95,15 +100,15 @@ export class Orders {
     this.#lapsed.note(tallies);
     return this.#lapsed.all
       .filter(({ order, at }) => this.#cancelled.has(order.id) && at.elapsed < HOUR_MS)
-      .map(({ order, at }) => ({ ...order, state: "cancelled", age_ms: at.aged(order.age_ms) }));
+      .map(({ order, at }) => ({ ...order, state: "cancelled", note: undefined, age_ms: at.aged(order.age_ms) }));
   }
 
   /** @param {Tally[]} orders */
   #sort(orders) {
     const read = this.#reads++;
-    const keys = orders.map(({ id, state }) => id + state);
+    const keys = orders.map(version);
     this.#firstRead = new Map(keys.map((key) => [key, this.#firstRead.get(key) ?? read]));
-    const turn = (/** @type {Tally} */ it) => (rank(it) === NEWS && this.#firstRead.get(it.id + it.state)) || 0;
+    const turn = (/** @type {Tally} */ it) => (rank(it) === NEWS && this.#firstRead.get(version(it))) || 0;
     orders.sort((a, b) => rank(a) - rank(b) || turn(b) - turn(a));
   }
 
@@ -125,11 +130,12 @@ export class Orders {
 
   /** @param {Tally} order */
   #card(order) {
-    const { id, kind, state, issuer, target, text, clears, note } = order;
+    const { id, kind, state, issuer, target, text, clears, note, unmoved } = order;
     const deed = { evacuate: "Evacuate", notice: "Notice", reassign: `Reassign to ${order.to}` }[kind];
     const title = clears ? "A mayday of yours was cleared" : deed;
     const [problem, reason] = [this.#answers.problem(id), this.#repeats.get(id)];
-    const isStanding = state === "standing";
+    const end = { standing: unmoved === "overruled" && "Overruled", cancelled: "Cancelled", expired: "Expired" }[state];
+    const isStanding = !end;
     return h(
       "article.card.order",
       { key: id, class: isStanding ? kind : "ended" },
@@ -137,11 +143,12 @@ export class Orders {
         "h2",
         {},
         isStanding
-          ? h("span", { role: kind === "evacuate" && "alert" }, title)
-          : [state === "cancelled" ? "Cancelled: " : "Expired: ", h("s", {}, title)],
+          ? h("span", { role: kind === "evacuate" && "alert" }, unmoved && "In doubt: ", title)
+          : [`${end}: `, h("s", {}, title)],
       ),
       text && h("p.words", { key: "words" }, quoted(text)),
-      reason && isStanding && h("p.repeat", { key: "repeat" }, REPEATS[reason]),
+      reason && isStanding && !unmoved && h("p.repeat", { key: "repeat" }, REPEATS[reason]),
+      isStanding && reason !== "order_unknown" && unorderedNote(order),
       note && h("p", { key: "note" }, h("b", {}, note)),
       clears && h("p", { key: "again" }, "If you still need help, send a new mayday."),
       h(

@@ -3,7 +3,7 @@
 import { commandPath } from "../api.js";
 import { ask, heading } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
-import { doubtNote, isWhole, names as someNames, unlistedNote } from "../doubt.js";
+import { doubtNote, isWhole, names as someNames, unlistedNote, unorderedNote } from "../doubt.js";
 import { ago, count, number, whom } from "../words.js";
 import { MOVES_NO_ONE_BACK } from "./compose.js";
 import { People } from "./people.js";
@@ -19,7 +19,7 @@ const people = new People("roll-call");
 /** @type {Record<Part, {title: string, none: string}>} */
 const PARTS = {
   pending: { title: "Missing it", none: "✓ No one is missing this order." },
-  unable: { title: "Unable", none: "No one has answered “unable”." },
+  unable: { title: "Unable", none: "No answer of “unable” has reached this node." },
   silent: { title: "No answer", none: "No one has the order without having answered." },
   left: { title: "Moved away", none: "No one moved away before it came." },
 };
@@ -91,6 +91,7 @@ export function evacuationsFromAbove(desk) {
       { key: order.id, role: "alert" },
       h("strong", {}, "Evacuate ", quoted(whom(order.target))),
       h("span", {}, "From ", quoted(order.issuer), order.text && [": ", quoted(order.text)]),
+      unorderedNote(order),
       button("small", "Roll call", () => open(desk, order.id)),
       more > 0 && place === BANNERS_MAX - 1 && h("b", {}, `${count(more, "more evacuation")} under Orders`),
     ),
@@ -125,6 +126,7 @@ export function orderList(desk) {
       ...(state === "standing" ? [meter(applied, all), progress] : []),
       state === "cancelled" && pending > 0 && h("b.bad", {}, `✕ ${number(pending)} missing the cancellation`),
       note && h("span", {}, note),
+      unorderedNote(order),
     ];
     return button(`order ${state === "standing" ? order.kind : "ended"}`, label, () => open(desk, id), { key: id });
   };
@@ -185,7 +187,9 @@ export function rollCall(desk, picture) {
   );
   const names = desk.part === "silent" ? silent(call) : call[desk.part];
   const words = wordsFor(call, desk.part);
-  const isCertain = isWhole(call) && !call.maybe_left && call.targets > 0;
+  // Anyone who is pending may belong in another list, and a cancelled order names no one who has left.
+  const isUnsettled = desk.part !== "pending" && (pending.length > 0 || call.state === "cancelled");
+  const isCertain = isWhole(call) && !call.maybe_left && call.targets > 0 && !isUnsettled;
   let none = isCertain ? words.none : "This node knows of no one.";
   if (isCertain && words === PARTS.pending && left.length > 0)
     none = "No one else, but those who moved away never got it.";

@@ -143,7 +143,8 @@ impl Lookup<'_> {
             _ => CommandState::Standing,
         };
         let (issuer, target) = (self.name(id.issuer()), self.name(entry.header.target));
-        api::Command { id: self.command_name(id), issuer, kind, target, text: body.text.clone(), to, state, note }
+        let (id, text) = (self.command_name(id), body.text.clone());
+        api::Command { id, issuer, kind, target, text, to, state, unmoved: None, note }
     }
 
     pub fn age_ms(&self, at: Option<Time>) -> Option<u64> {

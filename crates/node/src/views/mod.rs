@@ -7,6 +7,7 @@ mod link_rates;
 mod listing;
 mod maydays;
 mod members;
+mod orders;
 mod overview;
 mod page;
 mod picture;

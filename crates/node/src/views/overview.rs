@@ -1,7 +1,6 @@
 //! Reads that give a display all that it shows of a large unit in a few calls.
 
-use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use echelon_api::{
     CommandKind, CommandsQuery, DeviceColumns, Position, Reply, StateFilter, Summaries, Tallies, Tally, UnitQuery,
@@ -89,13 +88,12 @@ impl View<'_> {
         held.filter(|(_, entry, _)| query.state == Some(StateFilter::All) || !entry.is_dead()).collect()
     }
 
-    /// Each kind and state takes its turn, newest first, so that no flood of one hides another. Cancellations that some
-    /// device lacks have a turn of their own.
+    /// `commands` are newest first. Each kind and state takes its turn, so that no flood of one hides another.
+    /// Cancellations that some device lacks have a turn of their own.
     fn keep_a_share_of_each(&self, commands: &mut Vec<(CommandId, &Entry, &Body)>) {
         if commands.len() <= TALLIES_MAX {
             return;
         }
-        commands.sort_by_key(|&(id, entry, _)| Reverse((entry.issued.time(), id)));
         let (mut counts, mut turns) = (BTreeMap::new(), BTreeMap::new());
         for &(id, entry, body) in commands.iter() {
             let (kind, _) = self.describe_action(&body.action);
@@ -105,8 +103,10 @@ impl View<'_> {
             turns.insert(id, count.saturating_sub(lead));
             *count += 1;
         }
-        commands.sort_by_key(|(id, ..)| turns[id]);
-        commands.truncate(TALLIES_MAX);
+        let mut ids = Vec::from_iter(commands.iter().map(|&(id, ..)| id));
+        ids.sort_by_key(|id| turns[id]);
+        let kept = BTreeSet::from_iter(&ids[..TALLIES_MAX]);
+        commands.retain(|(id, ..)| kept.contains(id));
     }
 
     pub(super) fn tallies(&self, query: &CommandsQuery) -> Outcome<Tallies> {
@@ -114,21 +114,20 @@ impl View<'_> {
         let mut commands = if self.is_device { self.commands_entered(query) } else { self.commands_listed(query)? };
         let total = commands.len() as u64;
         let standing = commands.iter().filter(|(_, entry, _)| !entry.is_dead()).count() as u64;
+        let unordered = self.sort_newest_first(&mut commands);
         self.keep_a_share_of_each(&mut commands);
-        commands.sort_by_key(|&(id, entry, body)| {
-            let urgency = match body.action {
-                Action::Evacuate if !entry.is_dead() => 2,
-                Action::Reassign { .. } | Action::ReassignUnlisted { .. } if !entry.is_dead() => 1,
-                _ => 0,
-            };
-            Reverse((urgency, entry.issued.time(), id))
+        commands.sort_by_key(|(_, entry, body)| match body.action {
+            Action::Evacuate if !entry.is_dead() => 0,
+            Action::Reassign { .. } | Action::ReassignUnlisted { .. } if !entry.is_dead() => 1,
+            _ => 2,
         });
         let tally = |&(id, entry, body): &(CommandId, &Entry, &Body)| {
             let roll = self.roll(id, entry);
             let said = self.replica.receipts.get(&id).and_then(|receipts| receipts.said(self.me));
             Tally {
-                command: self.describe(id, entry, body),
+                command: self.show_command((id, entry, body)),
                 age_ms: self.age_ms(entry.issued.known()),
+                unordered: unordered.contains(&id),
                 expires_s: entry.header.expires_s,
                 clears: cleared_by(entry).map(|(mayday, _)| self.mayday_name(mayday)),
                 applied: roll.applied.len(),

@@ -1,9 +1,7 @@
 //! A unit's summary, and its commands.
 
-use std::collections::BTreeMap;
-
 use echelon_api::{ApiError, Commands, CommandsQuery, ErrorCode, ReadingSummary, StateFilter, Summary, UnitQuery};
-use echelon_crdt::{Action, Body, CommandId, Entry, Totals, turns};
+use echelon_crdt::{Action, Body, CommandId, Entry, Totals};
 
 use super::View;
 use crate::client::Outcome;
@@ -63,19 +61,11 @@ impl View<'_> {
     pub(super) fn list_commands(&self, query: &CommandsQuery) -> Outcome<Commands> {
         self.require_ready(query.stale)?;
         let mut commands = self.commands_listed(query)?;
-        let turns = turns(self.replica.commands(), self.now, |id| self.replica.issued_by(id, self.now));
-        commands.sort_unstable_by_key(|&(id, ..)| (turns[&id.stream].place, id));
-        let mut first_places = BTreeMap::new();
-        let standing = commands.iter().filter(|(_, entry, _)| !entry.is_dead()).map(|&(id, ..)| id);
-        let unordered = standing.filter(|id| {
-            let turn = turns[&id.stream];
-            *first_places.entry(id.issuer()).or_insert(turn.place) < turn.proved_from
-        });
-        let unordered = unordered.map(|id| self.command_name(id)).collect();
+        let unordered = self.sort_by_issuer(&mut commands).into_iter().map(|id| self.command_name(id)).collect();
         let node = query.unit.as_deref().map_or(Ok(self.me), |name| self.find(name))?;
         let (stale, unheard) = self.staleness(node);
         Ok(Commands {
-            commands: commands.into_iter().map(|(id, entry, body)| self.describe(id, entry, body)).collect(),
+            commands: commands.into_iter().map(|command| self.show_command(command)).collect(),
             unordered,
             stale,
             unheard,

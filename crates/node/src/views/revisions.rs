@@ -1,7 +1,7 @@
 //! Counts the changes to each part of the node's picture, so that whatever changes a reply wakes those who wait for it.
 
 use echelon_api::Revisions;
-use echelon_crdt::{SECOND, Time, fingerprint};
+use echelon_crdt::{Receipts, SECOND, Time, fingerprint};
 use echelon_incident::NodeId;
 
 use super::Sources;
@@ -31,6 +31,7 @@ impl Revising {
             // A team-mate's mayday is no event of a device's, and a client that knows no `maydays` part goes by `commands`.
             Change::Maydays => &mut [events, commands, maydays],
             Change::DiskRefused { has_criticals: true } => &mut [events, maydays],
+            Change::Receipts { rung: Receipts::OVERRULED } => &mut [commands, roll_calls],
             Change::Receipts { .. } => &mut [roll_calls],
             Change::Placed(_) => &mut [roster, readings, commands, roll_calls, maydays],
             Change::Command | Change::Swept(..) => &mut [commands, roll_calls, maydays],

@@ -225,7 +225,7 @@ impl View<'_> {
         self.require_ready(query.stale)?;
         let (id, entry, body) = self.find_command(name)?;
         let roll = self.roll(id, entry);
-        let command = self.describe(id, entry, body);
+        let command = self.show_command((id, entry, body));
         let (stale, unheard) = self.staleness(self.replica.scope(id.issuer(), &entry.header).unwrap_or(id.issuer()));
         let maybe_left = self.maybe_left(id, entry, &roll);
         let partial = self.sight_of_roll_call(id, entry);

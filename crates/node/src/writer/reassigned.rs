@@ -3,8 +3,9 @@
 use echelon_crdt::{Card, CommandId, IdSet, OWN_MOVE, Precedence, Receipts, Register, SECOND, Time};
 use echelon_incident::NodeId;
 
-use super::{Draft, Drafting};
+use super::{Draft, Drafting, Own};
 use crate::disk::{Effect, Table, put_receipts};
+use crate::replica::Replica;
 
 /// An order that has come sooner than this has not been held up.
 const FRESH_FOR: Time = 3 * SECOND;
@@ -41,6 +42,26 @@ impl Backlog {
             self.has_come(now);
         }
         has_ended
+    }
+}
+
+impl Own {
+    /// Whether a reassignment will not move this device from now on.
+    pub fn is_done_with(&self, replica: &Replica, me: NodeId, id: CommandId, card: &Card) -> bool {
+        let has_moved_since = |order: &Register<NodeId>| order.version / OWN_MOVE < card.crew.version / OWN_MOVE;
+        let is_over = |order| has_moved_since(&order) || !self.is_open(replica, me, id, card, &order);
+        replica.move_for(id, &replica.commands()[&id], me).is_none_or(is_over)
+    }
+
+    /// Obeying one takes the card to its version or past it. So one that is below that is done with, unless it is undecided.
+    fn is_open(&self, replica: &Replica, me: NodeId, id: CommandId, card: &Card, order: &Register<NodeId>) -> bool {
+        !card.is_decided_by(id, order)
+            && !self.has_outcome(replica, me, id, Receipts::OVERRULED)
+            && (order.version >= card.crew.version || self.card.undecided.contains(&id))
+    }
+
+    fn has_outcome(&self, replica: &Replica, me: NodeId, id: CommandId, rung: u8) -> bool {
+        replica.has_receipt(id, rung, me) || self.owed_outcomes.contains(&(id, rung))
     }
 }
 
@@ -107,11 +128,9 @@ impl Drafting<'_> {
         let replica = self.lookup.replica;
         for id in self.reassignments_in_inbox().chain(entering) {
             let entry = &replica.commands()[&id];
-            let has_moved_since = |order: &Register<NodeId>| order.version / OWN_MOVE < card.crew.version / OWN_MOVE;
-            let is_over = |order| has_moved_since(&order) || !self.is_open(id, card, &order);
             if entry.standing().and_then(|body| body.action.destination()) == Some(card.crew.value) {
                 self.tell_outcome(draft, id, Receipts::MOVED);
-            } else if replica.move_for(id, entry, self.me).is_none_or(is_over) {
+            } else if self.own.is_done_with(replica, self.me, id, card) {
                 self.tell_outcome(draft, id, Receipts::OVERRULED);
             }
         }
@@ -122,15 +141,11 @@ impl Drafting<'_> {
     }
 
     fn tell_outcome(&self, draft: &mut Draft, id: CommandId, rung: u8) {
-        let is_told = [rung, Receipts::MOVED].iter().any(|&rung| self.has_outcome(id, rung));
+        let is_told = [rung, Receipts::MOVED].iter().any(|&rung| self.own.has_outcome(self.replica, self.me, id, rung));
         if self.replica.commands()[&id].asks_outcome() && !is_told {
             draft.own.effects.push(Effect::Receipt(id, rung));
             draft.own.needs_meta = true;
         }
-    }
-
-    fn has_outcome(&self, id: CommandId, rung: u8) -> bool {
-        self.replica.has_receipt(id, rung, self.me) || self.own.owed_outcomes.contains(&(id, rung))
     }
 
     fn reassignments_in_inbox(&self) -> impl Iterator<Item = CommandId> {
@@ -163,11 +178,8 @@ impl Drafting<'_> {
             && !self.own.card.undecided.contains(&id)
     }
 
-    /// Obeying one takes the card to its version or past it. So one that is below that is done with, unless it is undecided.
     fn is_open(&self, id: CommandId, card: &Card, order: &Register<NodeId>) -> bool {
-        !card.is_decided_by(id, order)
-            && !self.has_outcome(id, Receipts::OVERRULED)
-            && (order.version >= card.crew.version || self.own.card.undecided.contains(&id))
+        self.own.is_open(self.replica, self.me, id, card, order)
     }
 
     fn decide(&mut self, draft: &mut Draft, id: CommandId, mut card: Card, order: &Register<NodeId>) {

@@ -2,7 +2,7 @@
 
 use crate::support::*;
 use echelon_api::*;
-use echelon_sim::{Cluster, SECOND};
+use echelon_sim::{Cluster, SECOND, StartDisk};
 
 fn tallies(cluster: &mut Cluster, node: &str) -> Vec<Tally> {
     let query = CommandsQuery { state: Some(StateFilter::All), ..CommandsQuery::default() };
@@ -122,4 +122,114 @@ fn a_status_says_how_far_up_the_node_reaches_and_what_its_links_carry() {
     cluster.run_for(22 * SECOND);
     let link = uplink(&mut cluster);
     assert!((10.0..=20.5).contains(&link.kbps_out) && link.kbps_in > 0.0 && link.kbps_in < 5.0, "{link:?}");
+}
+
+fn ids(tallies: Vec<Tally>) -> Vec<String> {
+    tallies.into_iter().map(|tally| tally.command.id).collect()
+}
+
+#[test]
+fn an_issuer_s_later_order_is_tallied_first_whatever_a_restart_does_to_the_ages() {
+    for (seed, restarted) in (1..).zip([&["ic"][..], &[CREW], &[DEVICE], &["ic", "d1", STRIKE, CREW, DEVICE]]) {
+        let mut cluster = Cluster::ready("1x1x1x1", seed);
+        let mut newest_first = Vec::new();
+        for round in 0..3 {
+            for expires_s in [None, Some(9_000), None] {
+                newest_first.insert(0, cluster.at("ic").issue(NewCommand { expires_s, ..evacuation("ic") }));
+                cluster.run_for(round * 20 * SECOND);
+            }
+            cluster.run_for(MINUTE);
+            restarted.iter().for_each(|node| cluster.kill(node));
+            restarted.iter().for_each(|node| cluster.start(node, StartDisk::Kept));
+            cluster.run_for(MINUTE);
+            for node in ["ic", CREW, DEVICE] {
+                let all = tallies(&mut cluster, node);
+                assert!(all.iter().all(|tally| !tally.unordered), "{all:?}");
+                assert_eq!(ids(all), newest_first, "on {node}, after {restarted:?} restarted");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_tally_whose_place_is_a_guess_says_so() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    cluster.at("ic").evacuate("ic");
+    cluster.run_for(MINUTE);
+    cluster.kill("d1");
+    cluster.kill(STRIKE);
+    cluster.restart("ic", StartDisk::Empty);
+    cluster.at("ic").evacuate("ic");
+    let nodes = cluster.names();
+    ["ic", CREW, DEVICE].iter().for_each(|node| cluster.kill(node));
+    nodes.iter().for_each(|node| cluster.start(node, StartDisk::Kept));
+    cluster.run_for(2 * MINUTE);
+    assert_eq!(Vec::from_iter(tallies(&mut cluster, CREW).iter().map(|tally| tally.unordered)), [true, false]);
+}
+
+const CREWS: [&str; 3] = [CREW, "d1-s1-c2", "d1-s1-c3"];
+
+/// Every read of it must agree.
+#[track_caller]
+fn unmoved(cluster: &mut Cluster, id: &str) -> Option<Unmoved> {
+    let command = cluster.at(DEVICE).roll_call(id).command;
+    let listed = cluster.call(DEVICE, Request::Commands(CommandsQuery::default())).map(body_of!(Commands)).unwrap();
+    let others = tallies(cluster, DEVICE).into_iter().map(|tally| tally.command).chain(listed.commands);
+    others.filter(|other| other.id == id).for_each(|other| assert_eq!(other, command));
+    assert_eq!(command.note.is_some(), command.unmoved.is_some());
+    command.unmoved
+}
+
+#[test]
+fn a_device_says_that_a_reassignment_is_overruled_whether_or_not_it_had_obeyed() {
+    let mut cluster = Cluster::ready("1x1x3x1", 6);
+    let old = cluster.snapshot(DEVICE);
+    cluster.cut(STRIKE);
+    cluster.at(DEVICE).call(place(CREWS[1])).unwrap();
+    let mut orders = vec![cluster.at("ic").issue(reassignment(DEVICE, CREWS[2]))];
+    cluster.heal();
+    cluster.run_for(MINUTE);
+    assert_eq!(unmoved(&mut cluster, &orders[0]), Some(Unmoved::Overruled));
+    assert_eq!(cluster.at("ic").roll_call(&orders[0]).command.unmoved, None);
+    for to in [CREWS[0], CREWS[1]] {
+        let id = cluster.at("ic").issue(reassignment(DEVICE, to));
+        cluster.expect_delivery(DEVICE, &id);
+        assert_eq!(unmoved(&mut cluster, &id), None);
+        orders.push(id);
+        cluster.run_for(MINUTE);
+    }
+    for disk in [StartDisk::Kept, old, StartDisk::Empty] {
+        cluster.restart(DEVICE, disk);
+        cluster.run_for(MINUTE);
+        let said = Vec::from_iter(orders.iter().map(|id| unmoved(&mut cluster, id)));
+        assert_eq!(said, [Some(Unmoved::Overruled), Some(Unmoved::Overruled), None]);
+    }
+}
+
+#[test]
+fn a_device_says_that_a_reassignment_is_in_doubt_until_its_holder_has_chosen() {
+    for (chosen, outcome) in [(CREWS[1], Some(Unmoved::Overruled)), (CREWS[2], None)] {
+        let mut cluster = Cluster::ready("1x1x3x1", 1);
+        cluster.cut(STRIKE);
+        let id = cluster.at("ic").issue(reassignment(DEVICE, CREWS[2]));
+        cluster.at(STRIKE).issue(reassignment(DEVICE, CREWS[1]));
+        cluster.run_for(30 * SECOND);
+        ["ic", "d1"].iter().for_each(|node| cluster.kill(node));
+        ["ic", "d1"].iter().for_each(|node| cluster.start(node, StartDisk::Kept));
+        cluster.heal();
+        cluster.run_for(MINUTE);
+        assert_eq!(unmoved(&mut cluster, &id), Some(Unmoved::Undecided));
+        cluster.at(DEVICE).call(place(chosen)).unwrap();
+        assert_eq!(unmoved(&mut cluster, &id), outcome);
+    }
+}
+
+#[test]
+fn a_device_says_that_its_crew_s_reassignment_from_before_it_joined_is_not_for_it() {
+    let mut cluster = Cluster::ready("1x1x3x1", 1);
+    let id = cluster.at("ic").issue(reassignment(CREWS[1], CREWS[2]));
+    cluster.run_for(10 * SECOND);
+    cluster.at(DEVICE).call(place(CREWS[1])).unwrap();
+    cluster.run_for(MINUTE);
+    assert_eq!(unmoved(&mut cluster, &id), Some(Unmoved::NotForIt));
 }

@@ -90,7 +90,11 @@ impl Book {
 
     pub fn take(&mut self, mut order: Order) {
         if let Some(index) = self.orders.iter().position(|known| known.command.id == order.command.id) {
-            let known = &self.orders[index];
+            let known = &mut self.orders[index];
+            if known.stands() && order.stands() {
+                (known.command.unmoved, known.command.note) = (order.command.unmoved, order.command.note);
+                return;
+            }
             if known.stands() == order.stands() || !(known.stands() || known.is_missing) {
                 return;
             }
@@ -143,7 +147,7 @@ pub mod tests {
 
     pub fn command(serial: u32, state: CommandState) -> Command {
         let (id, issuer, target, text) = (format!("ic.1.0.{serial}"), "ic".into(), "d1".into(), "Go".into());
-        Command { id, issuer, kind: CommandKind::Evacuate, target, text, to: None, state, note: None }
+        Command { id, issuer, kind: CommandKind::Evacuate, target, text, to: None, state, unmoved: None, note: None }
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::io;
 use std::ops::Bound;
 use std::time::Duration;
 
-use echelon_api::{Command, CommandState, Position};
+use echelon_api::{Command, CommandState, Position, Unmoved};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 
@@ -92,7 +92,7 @@ struct Told<'a> {
     gateway: &'a Gateway,
     handset: &'a Handset,
     /// None until the orders have gone out once.
-    orders: Option<HashMap<String, CommandState>>,
+    orders: Option<HashMap<String, (CommandState, Option<Unmoved>)>>,
     /// Whether the last end that went out left it open whether any order stands.
     awaits_all_clear: bool,
     /// The open maydays, each with where it was drawn.
@@ -187,21 +187,23 @@ impl<'a> Told<'a> {
         if self.handset.uid().is_none() || !book.is_open {
             return Vec::new();
         }
-        let state = |order: &Order| (order.command.id.clone(), order.command.state);
+        let state = |order: &Order| (order.command.id.clone(), (order.command.state, order.command.unmoved));
         let owed = self.owed().ends;
         let told = self.orders.replace(book.orders.iter().map(state).collect()).unwrap_or_else(|| {
             let older = book.orders.iter().rev().filter(|order| !order.stands()).skip(ENDED_SHOWN);
             older.filter(|order| !owed.contains(&order.command.id)).map(state).collect()
         });
-        let is_news = |order: &&Order| told.get(&order.command.id) != Some(&order.command.state);
+        let is_news = |order: &&Order| told.get(&order.command.id) != Some(&state(order).1);
         let mut news: Vec<_> = book.orders.iter().filter(is_news).collect();
         news.sort_by_key(|order| order.stands());
         let (mut chats, is_all_clear) = (Vec::new(), book.is_all_clear());
         for order in news {
-            let Command { id, state, .. } = &order.command;
+            let Command { id, state, unmoved, .. } = &order.command;
             // An app would take an order that stands again for the chat that it has already.
             let is_back = order.stands() && told.contains_key(id);
-            let subject = format!("{id} {state:?}{}", if is_back { " again" } else { "" });
+            let again = if is_back { format!(" again {}", rand::random::<u64>()) } else { String::new() };
+            let unmoved = unmoved.map(|unmoved| format!(" {unmoved:?}")).unwrap_or_default();
+            let subject = format!("{id} {state:?}{unmoved}{again}");
             chats.push(self.chat(&subject, &words::order(order, &book, self.gateway.is_device())));
             self.track(id, order.stands());
             self.awaits_all_clear = !order.stands() && !is_all_clear;
