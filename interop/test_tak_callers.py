@@ -31,6 +31,14 @@ class CallersTest(GatewayCase):
         self.call(second, (39.2, -120.9))
         self.assertEqual(self.drawn(), [39.2, 39.1, 39.6])
 
+    def test_a_second_caller_who_goes_back_is_drawn_there_again(self) -> None:
+        first, second = self.alone(), self.handset("ENGINE")
+        self.call(first, NORTH)
+        for lat in [39.2, 39.21, 39.2]:
+            second.send(second.alert(at=(lat, -120.9), uid=second.uid))
+            second.expect_chat("stays up until")
+        self.assertEqual(self.drawn(), [39.2, 39.21, 39.2, 39.5])
+
     def test_a_second_caller_is_followed_once_the_first_is_cleared(self) -> None:
         first, second = self.alone(), self.handset("ENGINE")
         self.call(first, NORTH)

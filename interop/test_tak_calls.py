@@ -63,6 +63,15 @@ class CallTest(GatewayCase):
         self.call(handset, "air: 25")
         self.call(handset, "air: 2")
 
+    def test_words_that_go_back_to_earlier_ones_are_new(self) -> None:
+        handset = self.alone()
+        self.call(handset, "Trapped")
+        self.call(handset, "Safe")
+        for outcome in ["MAYDAY saved", "open already"]:
+            handset.send(handset.alert("Trapped"))
+            self.assertIn(outcome, remarks(handset.expect_chat("stays up until")))
+        self.assertEqual(["Trapped" in text for text in self.texts()], [True, False, True])
+
     def test_an_emergency_waits_across_a_restart_of_the_gateway_and_is_saved_once(self) -> None:
         self.gateway()
         handset = self.handset()

@@ -219,16 +219,21 @@ class RestartTest(GatewayCase):
         self.withdraw(handset, chat)
         self.assertIn("Saved on the radio: UNABLE", self.outcome())
 
-    def test_open_an_unable_that_waited_overrides_no_accept_that_was_repeated_since(self) -> None:
+    def test_an_unable_that_waited_overrides_no_accept_that_was_repeated_since(self) -> None:
         handset, order, chat = self.accepted()
         time.sleep(3)
         self.withdraw(handset, chat)
         self.run_verb("reply", order, "accepted", "--node", DEVICE)
-        self.outcome()
-        unable = self.read("orders", order, "--node", DEVICE)["unable"]
-        # Expected to fail, and only here.
-        with self.assertRaisesRegex(AssertionError, "bug 319"):
-            self.assertEqual(unable, [], "bug 319")
+        self.assertIn("ACCEPTED stands", self.outcome())
+        self.assertEqual(self.read("orders", order, "--node", DEVICE)["unable"], [])
+
+    def test_an_unable_that_waited_replaces_an_accept_that_was_repeated_before_it(self) -> None:
+        handset, order, chat = self.accepted()
+        time.sleep(3)
+        self.run_verb("reply", order, "accepted", "--node", DEVICE)
+        time.sleep(3)
+        self.withdraw(handset, chat)
+        self.assertIn("Saved on the radio: UNABLE", self.outcome())
 
     def test_the_last_of_two_answers_that_waited_is_saved(self) -> None:
         order = self.answer_and_restart("accept", "unable")

@@ -170,7 +170,7 @@ class PositionTest(GatewayCase):
         self.assertNotIn("Another handset", str(engine.chats()))
         self.assertEqual(self.maydays()[0]["last_position"]["lat"], 39.5)
 
-    def test_open_a_newcomer_is_not_taken_for_a_nameless_caller_that_has_left(self) -> None:
+    def test_a_newcomer_is_not_taken_for_a_nameless_caller_that_has_left(self) -> None:
         self.alone()
         caller = self.nameless("SAW")
         caller.send(caller.event("b-a-o-tbl", "alert-7"))
@@ -186,9 +186,10 @@ class PositionTest(GatewayCase):
             )
         )
         [mayday] = self.maydays()
-        # Expected to fail, and only here.
-        with self.assertRaisesRegex(AssertionError, "bug 317"):
-            self.assertEqual(mayday["last_position"]["lat"], 39.1, "bug 317")
+        self.assertEqual(mayday["last_position"]["lat"], 39.1)
+        newcomer.send(newcomer.alert(at=NORTH))
+        newcomer.expect_chat("MAYDAY saved")
+        self.assertEqual([mayday["last_position"]["lat"] for mayday in self.maydays()], [39.5, 39.1])
 
     def test_a_caller_with_no_fix_has_the_position_once_its_fix_returns(self) -> None:
         engine, caller = self.alone(), self.handset("SAW")
@@ -206,6 +207,11 @@ class PositionTest(GatewayCase):
         self.assertIn("Another handset", self.report(self.handset("NEWCOMER"), NORTH))
         caller.socket.close()
         self.assertIn("Another handset", self.report(engine, NORTH))
+        # It looks like any newcomer, until it sends the same alert.
+        caller = self.handset("SAW")
+        self.assertIn("send it again", self.report(caller, (39.2, -120.9)))
+        caller.send(caller.event("b-a-o-tbl", "alert-7"))
+        caller.expect_chat("open already")
         self.follows(self.handset("SAW"), 39.2)
 
         caller = self.handset("SAW")

@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # 317: A caller who reconnects is stuck at the old position
 
@@ -14,19 +14,16 @@ The caller was filed under a name guessed from its alert, and only that connecti
 
 ## Fix
 One rule now covers 315, 317 and 320: the position is the caller's while a call is open, and otherwise it changes hands only with a new fix.
-`uplink/callers.rs` keeps on disk who made each alert, and corrects it when the connection names itself. If that ends with no name, the caller may be any handset but those that were
-connected when it called.
-
-Still open: a handset that first connects after a nameless caller has gone is taken for it, and moves its mayday. The reverse is a lead from reading the code: a nameless caller whose own
-older connection was still open counts as another handset, unless its alert has the form of uid that ATAK gives it.
+`uplink/callers.rs` keeps on disk who made each alert, and corrects it when the connection names itself. If that ends with no name, no handset has the position until one sends
+the same alert, or the mayday ends. Those that were connected when it called can't take it over even so. The others are told to send their emergency again if it is theirs.
 
 ## What failed
-Two histories look the same: a nameless caller that returns with a name, and a nameless caller that is followed by a newcomer. Call signs don't tell them apart, as an alert's is free text.
-Barring every handset would freeze a lone one for as long as its mayday is open.
+The first fix took any newcomer for a nameless caller that had left, and let it move the mayday. Two histories look the same: a nameless caller that returns with a name, and a nameless caller that is followed
+by a newcomer. Call signs don't tell them apart, as an alert's is free text. So the gateway takes the safe answer, which is the caller's last known point with its true age.
 
 ## Cost
-None was found beyond what is open.
+A nameless caller that reconnects is not followed until it sends its alert again, unless that has the form of uid that ATAK gives it. If its own older connection was still open when it called, it counts as a second caller.
 
 ## Test
-`test_a_caller_that_names_itself_late_is_known_on_any_later_connection`, and for what is open
-`test_open_a_newcomer_is_not_taken_for_a_nameless_caller_that_has_left`, in `interop/test_tak_places.py`.
+`test_a_newcomer_is_not_taken_for_a_nameless_caller_that_has_left` in `interop/test_tak_places.py` was expected to fail until this fix.
+`test_a_caller_that_names_itself_late_is_known_on_any_later_connection` wanted the opposite of the same history. Its caller now sends the alert again first.

@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # 319: An UNABLE that waited on the gateway's disk overrides a later answer
 
@@ -29,10 +29,13 @@ later `accepted` at the node. When the gateway ran again, its old UNABLE replace
 A device's tally now has `answer_version`, and a waiting UNABLE keeps the one that it followed. It is refused in chat if the version has risen by two. One step proves nothing, as a radio takes
 that by itself to overrule a lost disk. That costs one more local read for such an UNABLE.
 
-## What is still open
-An `accepted` that only repeats the standing one need not change the node's record, so it looks the same as 330. So does any change if the gateway had yet to read the version, or the node is of an earlier
-release. The gateway then takes UNABLE, so that command does not count on a crew that may be unable.
+## An answer that was repeated
+An `accepted` that only repeated a first answer did not change the node's record, so it looked the same as 330. Now each later answer of the holder adds 2 to the version, whether or not it differs.
+A repeated first answer therefore crosses the links as a changed one does. The gateway keeps no version from a stale node, whose disk may have yet to get its later answers back.
+
+With no version from before the UNABLE, or on a node of an earlier release, the two histories still look the same. The gateway then takes the safe answer, UNABLE, so that command does not count on a crew that may be unable.
+An answer at the node in the fifth of a second before it stops may go unread. It then counts as later than the UNABLE, and the handset is told to answer again.
 
 ## Test
-`test_open_an_unable_that_waited_overrides_no_accept_that_was_repeated_since` is expected to fail. The fixed part has `test_an_unable_that_waited_overrides_no_accept_that_was_given_again_since`,
-`test_an_unable_that_waited_overrides_no_answer_at_the_node` and `test_the_last_of_two_answers_that_waited_is_saved` in `interop/test_tak_memory.py`.
+`test_an_unable_that_waited_overrides_no_accept_that_was_repeated_since` was expected to fail until then. It is in `interop/test_tak_memory.py`, with the other tests whose names start with `test_an_unable_that_waited`,
+and `test_the_last_of_two_answers_that_waited_is_saved`.

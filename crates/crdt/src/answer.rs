@@ -18,6 +18,9 @@ pub struct Said {
 }
 
 impl Said {
+    /// What each later answer of the holder adds to the version, even if it is the same. A device that says one again by itself adds 1.
+    const HOLDERS_STEP: u32 = 2;
+
     pub fn is_first(&self) -> bool {
         self.version == 0
     }
@@ -70,8 +73,8 @@ impl Receipts {
         };
         said.by.sign(start);
         said.keep_unable();
-        if !said.is_first() || self.has_rival(device, &said) {
-            said.version = said.version.saturating_add(1);
+        if self.said(device).is_some() || self.has_rival(device, &said) {
+            said.version = said.version.saturating_add(Said::HOLDERS_STEP);
         }
         said
     }

@@ -35,6 +35,11 @@ impl Moment {
         uptime().saturating_sub(since.uptime)
     }
 
+    /// Whether it is in the `span` up to `end`, as far as one boot's clock shows.
+    pub fn is_shortly_before(self, end: Self, span: Duration) -> bool {
+        self.boot == end.boot && end.uptime.checked_sub(self.uptime).is_some_and(|gap| gap < span)
+    }
+
     pub fn is_surely_within(self, span: Duration) -> bool {
         self.boot == FIRST.boot && self.least_age() <= span
     }

@@ -15,7 +15,7 @@ use super::history::Trouble;
 use super::sequence::{Line, Mark};
 use crate::cot::{self, Alert, Evidence, Frame, Framer, Incoming, Item, ItemClass, Message, Report, Sender, Source};
 use crate::server::Gateway;
-use crate::uplink::{Caller, Emergency, Errand, Fix, Refusal, Right, Sample};
+use crate::uplink::{Caller, Emergency, Errand, Fix, Refusal, Sample};
 use crate::words;
 
 /// How long the end of an event, or of a comment with events in it, is waited for.
@@ -232,6 +232,9 @@ impl<'a> Listener<'a> {
             (Some(Refusal::Taken), _) => {
                 "Another handset gives this radio's position. Your emergencies are still sent."
             }
+            (Some(Refusal::Unproved), _) => {
+                "Another handset may be the one whose emergency is open. If it is yours, send it again to be followed."
+            }
             (Some(Refusal::Outdated), _) => {
                 "Another handset gave this radio's position last. Place yourself again to give it."
             }
@@ -249,7 +252,7 @@ impl<'a> Listener<'a> {
     fn claim(&self, uid: &String, alert: &Alert) -> bool {
         let gateway = self.gateway;
         let caller = match self.handset.uid() {
-            Some(_) if gateway.uplink.right_of(uid) == Right::None => return false,
+            Some(_) if gateway.uplink.is_second(uid, &alert.uid) => return false,
             None if gateway.uplink.may_be_second(uid, &alert.uid, self.number) => return false,
             Some(name) => Caller::Named(name),
             None => Caller::Unnamed { likely: uid.clone(), others: gateway.handsets.uids() },

@@ -50,15 +50,18 @@ impl Notes {
 
     /// `subject` tells this thing from others that are refused in the same words.
     pub fn refuse(&self, subject: &str, why: &str) {
+        self.refusal(subject, why).into_iter().for_each(|text| self.say(text));
+    }
+
+    /// What there is to say of a refusal, unless that has been said lately.
+    pub fn refusal(&self, subject: &str, why: &str) -> Option<String> {
         let mut is_crowded = false;
         self.quietly(|state| is_crowded = state.recent.len() >= REFUSALS_MAX);
         let (subject, why) = match is_crowded {
             true => ("", "more than can be listed here. Only what this chat confirms has been passed on."),
             false => (subject, why),
         };
-        if self.mention(&format!("{subject} {why}")) {
-            self.say(format!("NOT PASSED ON: {why}"));
-        }
+        self.mention(&format!("{subject} {why}")).then(|| format!("NOT PASSED ON: {why}"))
     }
 
     /// Positions come all the time, so the handset is told only when their fate changes.

@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use echelon_api::{
-    Answer, ApiError, Command, CommandsQuery, CursorQuery, ErrorCode, NewAnswer, Request, RollCallQuery, Stale, Tally,
+    Answer, ApiError, Command, CommandsQuery, CursorQuery, ErrorCode, NewAnswer, Request, RollCallQuery, Stale,
+    Tallies, Tally,
 };
 use echelon_daemon::CallError;
 use tokio::sync::watch::Sender;
@@ -46,12 +47,13 @@ impl Accepted {
     /// Returns false if the gateway saved an answer meanwhile, which the list may lack.
     async fn read(&self, gateway: &Gateway) -> Result<bool, CallError> {
         let changes = self.0.subscribe();
-        let tallies = tallies(&gateway.node).await?;
+        let Tallies { tallies, stale, .. } = tallies(&gateway.node).await?;
         if changes.has_changed().unwrap_or(true) {
             return Ok(false);
         }
         let versions = tallies.iter().filter_map(|tally| Some((tally.command.id.clone(), tally.answer_version?)));
-        self.1.send_replace(versions.collect());
+        // An old disk has yet to get its later answers back, which would pass for new ones.
+        self.1.send_replace(versions.filter(|_| !stale).collect());
         let mut known = self.0.borrow().clone();
         known.retain(|id| gateway.feeds.orders.borrow().find(id).is_some());
         for Tally { command, accepted, unable, .. } in tallies {
@@ -82,7 +84,8 @@ pub async fn save(order: &Command, reply: Answer, attempt: &Attempt<'_>) -> Resu
         }
         let (differs, is_stale) = differs_at_node(order, reply, attempt).await?;
         // In doubt, command must not count on a crew that may be unable.
-        if differs && (reply == Answer::Accepted || !waiting.follows_accept || has_changed_back(order, attempt).await?)
+        if differs
+            && (reply == Answer::Accepted || !waiting.follows_accept || is_answered_since(order, attempt).await?)
         {
             return refuse();
         }
@@ -106,16 +109,16 @@ pub async fn save(order: &Command, reply: Answer, attempt: &Attempt<'_>) -> Resu
     Ok(())
 }
 
-async fn tallies(node: &Node) -> Result<Vec<Tally>, CallError> {
+async fn tallies(node: &Node) -> Result<Tallies, CallError> {
     let query = CommandsQuery { unit: None, state: None, stale: Some(Stale::Ok) };
-    Ok(ask!(node, Request::Tallies(query) => Tallies)?.tallies)
+    ask!(node, Request::Tallies(query) => Tallies)
 }
 
-/// Whether the answer that this one followed has been withdrawn and given again. One step proves nothing, as a radio takes that
+/// Whether the holder has answered at the node since this answer came. One step proves nothing, as a radio takes that
 /// by itself to overrule a lost disk.
-async fn has_changed_back(order: &Command, attempt: &Attempt<'_>) -> Result<bool, CallError> {
+async fn is_answered_since(order: &Command, attempt: &Attempt<'_>) -> Result<bool, CallError> {
     let Some(followed) = attempt.waiting.follows_version else { return Ok(false) };
-    let tally = tallies(&attempt.gateway.node).await?.into_iter().find(|tally| tally.command.id == order.id);
+    let tally = tallies(&attempt.gateway.node).await?.tallies.into_iter().find(|tally| tally.command.id == order.id);
     Ok(tally.and_then(|tally| tally.answer_version).is_some_and(|version| version.saturating_sub(followed) >= 2))
 }
 

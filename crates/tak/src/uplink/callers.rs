@@ -11,8 +11,8 @@ const CLAIMS_KEPT: usize = 1024;
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub enum Caller {
     Named(String),
-    /// It had not said who it is. Once its connection has ended, it may be any handset but the `others`, which were
-    /// on other connections when it called.
+    /// It had not said who it is. Once its connection has ended, a handset shows that it is the caller by sending the same
+    /// alert. The `others` can't, as they were on other connections when it called.
     Unnamed {
         likely: String,
         others: Vec<String>,
@@ -24,6 +24,8 @@ pub enum Caller {
 pub enum Right {
     Sole,
     Equal,
+    /// It may be a caller that has left without a name, or a newcomer.
+    Unproved,
     None,
 }
 
@@ -54,7 +56,7 @@ impl Callers {
     pub fn right_of(&self, handset: &String, alert: &str) -> Option<Right> {
         self.0.borrow().iter().find(|claim| claim.alert == alert).map(|claim| match &claim.caller {
             Caller::Named(uid) if uid == handset => Right::Sole,
-            Caller::Unnamed { others, .. } if claim.connection == 0 && !others.contains(handset) => Right::Equal,
+            Caller::Unnamed { others, .. } if claim.connection == 0 && !others.contains(handset) => Right::Unproved,
             _ => Right::None,
         })
     }

@@ -91,7 +91,8 @@ impl Emergency {
             let apart = Apart::in_text(&mayday.text).map(|apart| apart.point);
             !is_here && self.alert.position.is_some_and(|at| is_far(at, apart.or(call.point)))
         };
-        let same = open.iter().find(|(mayday, call)| self.is_said_by(mayday) && !is_elsewhere(mayday, call));
+        // Command goes by the newest, so earlier words or an earlier place are news again.
+        let same = open.first().filter(|(mayday, call)| self.is_said_by(mayday) && !is_elsewhere(mayday, call));
         let Some((_, call)) = same.or(open.first().filter(|_| open.len() >= OPEN_PER_ALERT_MAX)) else {
             return self.open(attempt, &own).await;
         };
@@ -110,7 +111,7 @@ impl Emergency {
         });
         if same.is_none() {
             let why = "your emergency's new words or place, as they have changed too often. Your mayday is open.";
-            waiting.notes.refuse(&tag, why);
+            waiting.refuse(gateway, &tag, why);
         } else if waiting.notes.mention(&tag) || waiting.has_waited() {
             attempt.say(format!("Your mayday is open already, and stays up until cleared.{}", self.words().1));
         }

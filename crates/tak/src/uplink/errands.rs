@@ -121,6 +121,15 @@ impl Waiting {
         self.is_from_disk || self.retry_at.is_some()
     }
 
+    /// Tells the handset how it has ended.
+    fn say(&self, gateway: &Gateway, text: String) {
+        if self.has_waited() || self.is_late { self.post(gateway, text) } else { self.notes.say(text) }
+    }
+
+    pub fn refuse(&self, gateway: &Gateway, subject: &str, why: &str) {
+        self.notes.refusal(subject, why).into_iter().for_each(|text| self.say(gateway, text));
+    }
+
     /// Says it on any later connection of the handset too, until it is known to have arrived.
     fn post(&self, gateway: &Gateway, text: String) {
         self.notes.say(&text);
@@ -138,11 +147,7 @@ pub struct Attempt<'a> {
 impl Attempt<'_> {
     /// Tells the handset how it has ended.
     pub fn say(&self, text: String) {
-        if self.waiting.has_waited() || self.waiting.is_late {
-            self.waiting.post(self.gateway, text)
-        } else {
-            self.waiting.notes.say(text)
-        }
+        self.waiting.say(self.gateway, text);
     }
 }
 
@@ -228,7 +233,9 @@ impl Errands {
                 let dropped = queue.remove(least_urgent(queue));
                 let why = format!("{}. Too much is waiting for the radio. Use voice.", dropped.errand.name());
                 match &dropped.errand {
-                    Errand::Report(item, _) if item.class == ItemClass::Marker => dropped.notes.refuse(&item.uid, &why),
+                    Errand::Report(item, _) if item.class == ItemClass::Marker => {
+                        dropped.refuse(gateway, &item.uid, &why)
+                    }
                     _ => dropped.post(gateway, format!("NOT SENT: {why}")),
                 }
             }

@@ -63,6 +63,15 @@ impl Uplink {
         self.holder().and_then(|alert| self.callers.right_of(handset, &alert)).unwrap_or(Right::Equal)
     }
 
+    /// Whether a handset that sends this alert is another than the caller with that right.
+    pub fn is_second(&self, handset: &String, alert: &str) -> bool {
+        match self.right_of(handset) {
+            Right::Sole | Right::Equal => false,
+            Right::Unproved => self.holder().is_some_and(|held| held != alert),
+            Right::None => true,
+        }
+    }
+
     /// Whether a caller that has not said who it is may be another than the one with that right.
     pub fn may_be_second(&self, likely: &String, alert: &str, connection: u64) -> bool {
         let is_anothers = |held: String| held != alert && !self.callers.came_by(&held, connection);

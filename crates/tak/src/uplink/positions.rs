@@ -42,6 +42,8 @@ pub struct Sample {
 pub enum Refusal {
     /// Another handset speaks for the device.
     Taken,
+    /// A caller with no name does, and this may be that one.
+    Unproved,
     /// Another has given a position since this one was placed by hand.
     Outdated,
 }
@@ -82,6 +84,9 @@ impl Positions {
     ) -> Result<(), Refusal> {
         let is_held =
             !self.is_carrier(uid) && self.fixed.borrow().as_ref().is_some_and(|(_, at)| at.elapsed() < SILENCE_MAX);
+        if right == Right::Unproved {
+            return Err(Refusal::Unproved);
+        }
         if right == Right::None || (right == Right::Equal && is_held) {
             return Err(Refusal::Taken);
         }

@@ -6,12 +6,12 @@ use echelon_api::{EventClass, NewEvent, Request};
 use echelon_daemon::CallError;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch::Sender;
-use tokio::time::Instant;
 
 use super::errands::Attempt;
 use super::{coordinates, fitted};
 use crate::cot::{Item, ItemClass};
 use crate::fingerprint;
+use crate::moment::Moment;
 use crate::node::ask;
 
 /// No link may drop a critical event, so a map that is sent whole must not reach them. Twenty markers of 100 B are
@@ -28,8 +28,9 @@ pub struct SavedReport {
     /// Its idempotency key, and the id of its event.
     key: String,
     id: String,
+    /// The limit goes by this, so that no wait for the node makes a flood of what came slowly.
     #[serde(skip)]
-    at: Option<Instant>,
+    heard_at: Option<Moment>,
 }
 
 /// What was saved lately, newest last. Apps can send a marker again every minute by themselves.
@@ -37,7 +38,7 @@ pub struct Reports(pub Sender<Vec<SavedReport>>);
 
 impl Reports {
     pub async fn save(&self, item: &Item, from: Option<&str>, attempt: &Attempt<'_>) -> Result<(), CallError> {
-        let notes = &attempt.waiting.notes;
+        let (notes, heard_at) = (&attempt.waiting.notes, attempt.waiting.heard_at);
         let (label, is_casevac) = (label(item), item.class == ItemClass::Casevac);
         let place = item.position.map_or("an unknown place".into(), coordinates);
         let colon = if item.remarks.is_empty() { "" } else { ": " };
@@ -47,10 +48,11 @@ impl Reports {
         let fingerprint = fingerprint(&text);
         let last = self.0.borrow().iter().rfind(|saved| saved.uid == item.uid).cloned();
         let same = last.filter(|last| last.fingerprint == fingerprint);
-        let is_recent = |saved: &&SavedReport| saved.at.is_some_and(|at| at.elapsed() < MARKERS_WITHIN);
+        let is_recent =
+            |saved: &&SavedReport| saved.heard_at.is_some_and(|at| at.is_shortly_before(heard_at, MARKERS_WITHIN));
         if !is_casevac && same.is_none() && self.0.borrow().iter().filter(is_recent).count() >= MARKERS_MAX {
-            notes
-                .refuse(&item.uid, &format!("{label}. The radio takes {MARKERS_MAX} markers a minute. Send it later."));
+            let why = format!("{label}. The radio takes {MARKERS_MAX} markers a minute. Send it later.");
+            attempt.waiting.refuse(attempt.gateway, &item.uid, &why);
             return Ok(());
         }
         // Only the node knows whether it still has the first. If so, the same key saves nothing.
@@ -66,7 +68,7 @@ impl Reports {
             return Ok(());
         }
         self.0.send_modify(|all| {
-            all.push(SavedReport { uid: item.uid.clone(), fingerprint, key, id, at: Some(Instant::now()) });
+            all.push(SavedReport { uid: item.uid.clone(), fingerprint, key, id, heard_at: Some(heard_at) });
             all.drain(..all.len().saturating_sub(REMEMBERED_MAX));
         });
         attempt.gateway.memory.flush().await;
