@@ -12,8 +12,8 @@ class CallersTest(GatewayCase):
         caller.send(caller.alert(at=at, uid=caller.uid))
         return remarks(caller.expect_chat("MAYDAY saved"))
 
-    def drawn(self, node: str = DEVICE) -> list[float]:
-        return [mayday["last_position"]["lat"] for mayday in self.maydays(node)]
+    def drawn(self, node: str = DEVICE) -> list[float | None]:
+        return [(mayday["last_position"] or {}).get("lat") for mayday in self.maydays(node)]
 
     def test_each_of_two_callers_on_one_radio_is_drawn_where_they_are(self) -> None:
         first, second = self.in_contact(), self.handset("ENGINE")
@@ -77,12 +77,36 @@ class CallersTest(GatewayCase):
         caller.send(caller.position((39.6, -120.9)))
         eventually(lambda: self.drawn() == [39.6, 39.5])
 
-    def test_open_a_caller_with_no_fix_is_not_drawn_at_another_handset(self) -> None:
-        engine, caller = self.alone(), self.handset("SAW")
+    def test_a_caller_with_no_fix_is_not_drawn_at_another_handset(self) -> None:
+        engine, caller = self.in_contact(), self.handset("SAW")
         engine.send(engine.position())
         eventually(self.latitudes)
         self.call(caller, (0, 0))
-        [mayday] = self.maydays()
-        # Expected to fail, and only here.
-        with self.assertRaisesRegex(AssertionError, "bug 303"):
-            self.assertIsNone(mayday["last_position"], "bug 303")
+        for node in [DEVICE, "ic"]:
+            [mayday] = eventually(lambda: self.maydays(node))  # noqa: B023
+            self.assertIsNone(mayday["last_position"])
+            self.assertIn("Radio at 39.10000, -120.90000 [no fix yet]", mayday["text"])
+        self.gateway()
+        caller = self.handset("SAW")
+        caller.send(caller.alert(at=(0, 0), uid=caller.uid))
+        self.assertIn("open already", remarks(caller.expect_chat("stays up until")))
+        caller.send(caller.alert("Hurt", at=(0, 0), uid=caller.uid))
+        caller.expect_chat("MAYDAY saved")
+        self.assertEqual(self.drawn(), [None, None])
+        # Its own fix may well be at that very point.
+        eventually(lambda: caller.send(caller.position()) or self.drawn("ic") == [39.1, 39.1])
+
+    def test_a_lone_caller_with_no_fix_is_drawn_at_its_last(self) -> None:
+        caller = self.alone()
+        caller.send(caller.position())
+        eventually(self.latitudes)
+        self.call(caller, (0, 0))
+        self.assertEqual(self.drawn(), [39.1])
+
+    def test_a_second_caller_with_no_fix_is_never_drawn_at_the_first(self) -> None:
+        first, second = self.alone(), self.handset("ENGINE")
+        self.call(first, NORTH)
+        self.call(second, (0, 0))
+        first.send(first.position((39.6, -120.9)))
+        eventually(lambda: self.drawn()[1] == 39.6)
+        self.assertEqual(self.drawn(), [None, 39.6])

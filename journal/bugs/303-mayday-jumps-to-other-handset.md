@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # 303: An open mayday moves to another handset's position
 
@@ -18,8 +18,8 @@ The first caller keeps that right while its emergency waits or its mayday is ope
 with no position in its event, so that it moves nothing. Its text ends with the point and a mark (`Apart` in `api/src/mayday.rs`), and every node gives that point as its `last_position`.
 No format changes, and a person can read the point on a node of an earlier release.
 
-Still open: an alert with no point is drawn at the radio's last position, which may be another handset's. Nothing else says where that caller is, and a handset is
-usually within Wi-Fi range of its radio. A caller that leaves without having named itself is 317.
+An alert with no point was still drawn at the radio's last position. The gateway now keeps on disk which handsets may have given that. If another did, the text ends with the radio's point and another mark (`Unplaced`).
+Nodes give such a mayday no `last_position` until the radio has a later one, by the ages, or where those can't tell, by its being elsewhere. A caller that leaves without having named itself is 317.
 
 The console still drew all the callers on one radio at one point, which is [516](516-console-merges-callers.md).
 
@@ -34,7 +34,8 @@ radio's position, so that caller was never followed. A model found both from out
 The other handsets' positions are not carried while the mayday is open, even if the caller's certificate is revoked. They are told.
 A second caller's mayday stays at its point, with that point's age. Its alert from 50 m away opens another, up to eight, and the handset is told to call again if it moves.
 Once it can give the position, its next alert opens one more.
+A caller with no point on a shared radio is on no map until it has a fix, though the radio is, and the mayday's text has the radio's point.
 
 ## Test
 `test_a_caller_keeps_the_position_with_no_new_fix_no_connection_and_a_new_gateway` in `interop/test_tak_places.py`, and `interop/test_tak_callers.py`.
-There, `test_open_a_caller_with_no_fix_is_not_drawn_at_another_handset` is expected to fail.
+There, `test_a_caller_with_no_fix_is_not_drawn_at_another_handset` and `test_a_second_caller_with_no_fix_is_never_drawn_at_the_first` failed before the last fix.

@@ -23,8 +23,6 @@ pub struct Apart {
 }
 
 impl Apart {
-    const MARK: &str = " [not followed]. (TAK ";
-
     /// What follows the caller's own words. A gateway's `tag` is `(TAK ...)`.
     pub fn ending(self, tag: &str) -> String {
         let (verb, Position { lat, lon }) = (if self.is_current { "Is" } else { "Was" }, self.point);
@@ -33,13 +31,66 @@ impl Apart {
 
     /// Only the very end of a text counts, which a caller's own words never are.
     pub fn in_text(text: &str) -> Option<Self> {
-        let (words, tag) = text.strip_suffix(')')?.rsplit_once(Self::MARK)?;
-        let (words, point) = words.rsplit_once(" at ").filter(|_| tag.bytes().all(|byte| byte.is_ascii_hexdigit()))?;
-        let (lat, lon) = point.split_once(", ")?;
-        let point = Position { lat: lat.parse().ok()?, lon: lon.parse().ok()? };
-        (point.lat.abs() <= 90.0 && point.lon.abs() <= 180.0)
-            .then_some(Self { point, is_current: words.ends_with(" Is") })
+        let (words, point) = last_point(before_mark(text, " [not followed]")?)?;
+        Some(Self { point, is_current: words.ends_with(" Is") })
     }
+}
+
+/// A caller who gave no point, on a radio whose position is another handset's. It is in the mayday's text too.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub struct Unplaced {
+    /// The radio's position when the mayday was raised. It says where to start looking.
+    pub radio: Option<Position>,
+    /// Whether the radio's later positions are the caller's.
+    pub is_followed: bool,
+}
+
+impl Unplaced {
+    fn mark(is_followed: bool) -> &'static str {
+        if is_followed { " [no fix yet]" } else { " [no fix]" }
+    }
+
+    pub fn ending(self, tag: &str) -> String {
+        let radio = self.radio.map(|Position { lat, lon }| format!(" Radio at {lat:.5}, {lon:.5}"));
+        format!("{}{}. {tag}", radio.unwrap_or_default(), Self::mark(self.is_followed))
+    }
+
+    pub fn in_text(text: &str) -> Option<Self> {
+        [true, false].into_iter().find_map(|is_followed| {
+            let radio = last_point(before_mark(text, Self::mark(is_followed))?);
+            let radio = radio.filter(|(words, _)| words.ends_with(" Radio")).map(|(_, point)| point);
+            Some(Self { radio, is_followed })
+        })
+    }
+
+    /// Whether a position of the radio is the caller's. The ages are those of that position and of the call. Where they can't tell,
+    /// it is if it is not the one that the call names.
+    pub fn is_at(self, point: Position, age_ms: Option<u64>, call_age_ms: Option<u64>) -> bool {
+        const AGE_ERROR_MS: u64 = 2_000;
+        /// A crowded link may round a position by 10 m.
+        const ROUNDING_DEGREES: f64 = 0.0002;
+        let is_named =
+            |radio: Position| (radio.lat - point.lat).abs().max((radio.lon - point.lon).abs()) < ROUNDING_DEGREES;
+        self.is_followed
+            && match (age_ms, call_age_ms) {
+                (Some(age), Some(call_age)) if age.abs_diff(call_age) > AGE_ERROR_MS => age < call_age,
+                _ => !self.radio.is_some_and(is_named),
+            }
+    }
+}
+
+/// The rest of a text that ends in this mark and a gateway's tag.
+fn before_mark<'a>(text: &'a str, mark: &str) -> Option<&'a str> {
+    let (words, tag) = text.strip_suffix(')')?.rsplit_once(". (TAK ")?;
+    words.strip_suffix(mark).filter(|_| tag.bytes().all(|byte| byte.is_ascii_hexdigit()))
+}
+
+/// Splits `WORDS at LAT, LON`.
+fn last_point(text: &str) -> Option<(&str, Position)> {
+    let (words, point) = text.rsplit_once(" at ")?;
+    let (lat, lon) = point.split_once(", ")?;
+    let point = Position { lat: lat.parse().ok()?, lon: lon.parse().ok()? };
+    (point.lat.abs() <= 90.0 && point.lon.abs() <= 180.0).then_some((words, point))
 }
 
 impl NewEvent {
@@ -79,7 +130,7 @@ pub struct Mayday {
     /// As the event gave it.
     pub position: Option<Position>,
     /// The newest that this node has of the radio that called, even if that has since been revoked or replaced. For a TAK caller who
-    /// does not give that radio's position, it is the point of the alert.
+    /// does not give that radio's position, it is the point of the alert. It is null while such a caller has given no point.
     #[serde(default)]
     pub last_position: Option<Position>,
     /// Null if there is none, or this node can't know.
@@ -163,6 +214,31 @@ pub struct Cleared {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_caller_with_no_point_is_only_at_a_later_position_of_the_radio() {
+        let [named, other] = [39.1, 39.5].map(|lat| Position { lat, lon: -120.9 });
+        for radio in [Some(named), None] {
+            for unplaced in [true, false].map(|is_followed| Unplaced { radio, is_followed }) {
+                let text = format!("Trapped at 1, 2{}", unplaced.ending("(TAK 0123abcd)"));
+                assert_eq!((Unplaced::in_text(&text), Apart::in_text(&text)), (Some(unplaced), None));
+            }
+        }
+        for (point, age_ms, call_age_ms, is_at) in [
+            (named, Some(1_000), Some(9_000), true),
+            (named, Some(8_500), Some(9_000), false),
+            (other, Some(8_500), Some(9_000), true),
+            (other, Some(60_000), Some(9_000), false),
+            (named, None, None, false),
+            (other, None, None, true),
+            (named, Some(1_000), None, false),
+            (other, None, Some(9_000), true),
+        ] {
+            let [followed, apart] = [true, false].map(|is_followed| Unplaced { radio: Some(named), is_followed });
+            assert_eq!(followed.is_at(point, age_ms, call_age_ms), is_at, "{point:?} {age_ms:?} {call_age_ms:?}");
+            assert!(!apart.is_at(point, age_ms, call_age_ms));
+        }
+    }
 
     #[test]
     fn a_point_apart_is_read_only_from_the_end_of_a_text() {

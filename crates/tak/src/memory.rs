@@ -42,6 +42,8 @@ pub struct Kept {
     #[serde(default)]
     pub placing: Placing,
     #[serde(default)]
+    pub givers: Vec<String>,
+    #[serde(default)]
     pub accepted: BTreeSet<String>,
 }
 
@@ -91,7 +93,7 @@ impl Memory {
         let (mut owner, mut callers) = (self.owner.subscribe(), uplink.callers.0.subscribe());
         let mut receptions = gateway.histories.receptions.subscribe();
         let (mut carrier, mut accepted) = (uplink.positions.carrier.subscribe(), uplink.accepted.0.subscribe());
-        let mut placing = uplink.positions.placing.subscribe();
+        let (mut placing, mut givers) = (uplink.positions.placing.subscribe(), uplink.positions.givers.subscribe());
         let (mut asked, mut written, mut is_failing) = (self.asked.subscribe(), None, false);
         loop {
             tokio::select! {
@@ -99,6 +101,7 @@ impl Memory {
                 _ = receptions.changed() => {}
                 _ = carrier.changed() => {}
                 _ = placing.changed() => {}
+                _ = givers.changed() => {}
                 _ = accepted.changed() => {}
                 _ = owner.changed() => {}
                 _ = callers.changed() => {}
@@ -124,6 +127,7 @@ impl Memory {
                 receptions: receptions.borrow_and_update().clone(),
                 carrier: carrier.borrow_and_update().clone(),
                 placing: *placing.borrow_and_update(),
+                givers: givers.borrow_and_update().clone(),
                 accepted: accepted.borrow_and_update().clone(),
                 // They change only with the errands.
                 marks: gateway.marks.borrow().clone(),

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use echelon_api::{Apart, ClearedMayday, Mayday, Maydays, MaydaysQuery};
+use echelon_api::{Apart, ClearedMayday, Mayday, Maydays, MaydaysQuery, Unplaced};
 use echelon_crdt::{Clearing, EventId, Time, fingerprint};
 use echelon_incident::{NodeId, Tier};
 
@@ -151,6 +151,10 @@ impl View<'_> {
         let (event, device) =
             (self.saver.mayday(&self.replica.maydays, id)?.map(|call| call.event).unwrap_or_default(), id.device());
         let fix = self.replica.location(device).map(|location| location.fix);
+        let unplaced = Unplaced::in_text(event.text()).filter(|_| event.point.is_none());
+        let fix = fix.filter(|fix| {
+            unplaced.is_none_or(|caller| caller.is_at(position(fix.point), self.age_ms(fix.at), self.age_ms(event.at)))
+        });
         let (last_position, at) = match Apart::in_text(event.text()).filter(|_| event.point.is_none()) {
             Some(apart) => (Some(apart.point), event.at.filter(|_| apart.is_current)),
             None => (fix.map(|fix| position(fix.point)), fix.and_then(|fix| fix.at)),

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use echelon_api::{Apart, ApiError, Clearing, ErrorCode, Mayday, NewEvent, Position, Request};
+use echelon_api::{
+    Apart, ApiError, Clearing, ErrorCode, Mayday, NewEvent, Position, Request, Stale, UnitQuery, Unplaced,
+};
 use echelon_daemon::CallError;
 use serde::{Deserialize, Serialize};
 use tracing::info;
@@ -56,6 +58,7 @@ impl Emergency {
         ending == " "
             || (mayday.position.is_none() && ending.starts_with(WAS_AT))
             || Apart::in_text(&mayday.text).is_some_and(|apart| rest == apart.ending(&tag(&self.alert.uid)))
+            || Unplaced::in_text(&mayday.text).is_some_and(|caller| rest == caller.ending(&tag(&self.alert.uid)))
             || (self.alert.remarks.is_empty() && rest.starts_with(": "))
     }
 
@@ -66,6 +69,24 @@ impl Emergency {
     fn apart(&self, attempt: &Attempt) -> Option<Apart> {
         let point = self.alert.position.filter(|_| self.is_passed_on)?;
         Some(Apart { point, is_current: self.is_here(attempt) })
+    }
+
+    /// For an alert with no point, if the radio's position is not its caller's.
+    async fn unplaced(
+        &self,
+        Attempt { gateway, waiting, device }: &Attempt<'_>,
+    ) -> Result<Option<Unplaced>, CallError> {
+        let is_anothers = self.is_passed_on || gateway.uplink.positions.may_be_anothers(waiting.handset.as_ref());
+        if self.alert.position.is_some() || !is_anothers {
+            return Ok(None);
+        }
+        let query = UnitQuery { unit: Some(device.clone()), stale: Some(Stale::Ok) };
+        let held = match ask!(gateway.node, Request::Positions(query) => Positions) {
+            // The call matters more.
+            Err(CallError::Refused(_)) => None,
+            reply => reply?.features.first().map(|held| held.geometry.coordinates),
+        };
+        Ok(Some(Unplaced { radio: held.map(|[lon, lat]| Position { lat, lon }), is_followed: !self.is_passed_on }))
     }
 
     pub async fn raise(&self, attempt: &Attempt<'_>) -> Result<(), CallError> {
@@ -125,7 +146,7 @@ impl Emergency {
         // One of the radio that this one replaces would not follow its caller.
         let tagged = own.list.maydays.iter().filter(|mayday| mayday.text.ends_with(&tag) && !mayday.revoked);
         // Nor would one from before its caller gave the radio's position.
-        let tagged = tagged.filter(|mayday| self.is_passed_on || Apart::in_text(&mayday.text).is_none());
+        let tagged = tagged.filter(|mayday| self.is_passed_on || is_followed(mayday));
         let open = tagged.filter_map(|mayday| {
             let call = match uplink.calls.find(&mayday.id) {
                 Some(call) => call,
@@ -145,13 +166,16 @@ impl Emergency {
     async fn open(&self, attempt: &Attempt<'_>, own: &Listing) -> Result<(), CallError> {
         let (gateway, waiting, words) = (attempt.gateway, attempt.waiting, self.words().0);
         let tag = tag(&self.alert.uid);
+        let unplaced = self.unplaced(attempt).await?;
         let (position, ending) = match (self.apart(attempt), self.alert.position) {
+            _ if let Some(unplaced) = unplaced => (None, unplaced.ending(&tag)),
             (Some(apart), _) => (None, apart.ending(&tag)),
             (_, Some(point)) if !self.is_here(attempt) => (None, format!("{WAS_AT}{}. {tag}", coordinates(point))),
             (_, position) => (position, format!(" {tag}")),
         };
         let text = format!("{words}{ending}");
-        let id = self.emit(attempt, NewEvent::mayday(text.clone(), position)).await?;
+        let write = self.emit(attempt, NewEvent::mayday(text.clone(), position));
+        let id = gateway.uplink.positions.give(position.and(self.caller.as_ref()), write).await?;
         info!(id, "saved a mayday");
 
         let calls = &gateway.uplink.calls;
@@ -245,6 +269,10 @@ impl Emergency {
             heard_at: waiting.heard_at,
         }
     }
+}
+
+fn is_followed(Mayday { text, .. }: &Mayday) -> bool {
+    Apart::in_text(text).is_none() && Unplaced::in_text(text).is_none_or(|caller| caller.is_followed)
 }
 
 pub fn is_far(point: Position, from: Option<Position>) -> bool {

@@ -46,7 +46,7 @@ impl Uplink {
         }
         Self {
             callers,
-            positions: positions::Positions::new(kept.carrier.take(), kept.placing),
+            positions: positions::Positions::new(kept.carrier.take(), kept.placing, take(&mut kept.givers)),
             errands: errands::Errands(Sender::new(errands)),
             calls: calls::Calls(Sender::new(calls)),
             reports: reports::Reports(Sender::new(take(&mut kept.reports))),

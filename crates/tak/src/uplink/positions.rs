@@ -65,14 +65,21 @@ pub struct Positions {
     /// over with a new fix.
     pub carrier: Sender<Option<String>>,
     pub placing: Sender<Placing>,
+    /// The handsets whose position the node may hold: the last whose was saved, and up to two that were tried since.
+    pub givers: Sender<Vec<String>>,
     /// The carrier's connection, and when it sent its last report, if that had a fix and was not a standing point.
     fixed: Sender<Option<(Notes, Instant)>>,
     unsaved: Sender<Unsaved>,
 }
 
 impl Positions {
-    pub fn new(carrier: Option<String>, placing: Placing) -> Self {
-        Self { carrier: Sender::new(carrier), placing: Sender::new(placing), ..Self::default() }
+    pub fn new(carrier: Option<String>, placing: Placing, givers: Vec<String>) -> Self {
+        Self {
+            carrier: Sender::new(carrier),
+            placing: Sender::new(placing),
+            givers: Sender::new(givers),
+            ..Self::default()
+        }
     }
 
     pub fn report(
@@ -136,6 +143,22 @@ impl Positions {
         self.carrier.borrow().as_deref() == Some(uid)
     }
 
+    /// Whether the node's position may be that of a handset other than this one.
+    pub fn may_be_anothers(&self, handset: Option<&String>) -> bool {
+        self.givers.borrow().iter().any(|giver| Some(giver) != handset)
+    }
+
+    /// For a write that has this handset's position.
+    pub async fn give<T, E>(&self, giver: Option<&String>, write: impl Future<Output = Result<T, E>>) -> Result<T, E> {
+        let Some(giver) = giver else { return write.await };
+        self.givers.send_if_modified(|givers| {
+            let is_new = givers.len() < 3 && !givers.contains(giver);
+            givers.extend(is_new.then(|| giver.clone()));
+            is_new
+        });
+        write.await.inspect(|_| publish(&self.givers, vec![giver.clone()]))
+    }
+
     /// The connection with these notes has ended.
     pub fn leave(&self, notes: &Notes) {
         self.fixed.send_modify(|fixed| _ = fixed.take_if(|(carriers, _)| carriers.is_same(notes)));
@@ -181,7 +204,7 @@ impl Positions {
             let save = |battery_pct: Option<f64>| {
                 let readings = battery_pct.map(|pct| ("battery_pct".to_owned(), pct)).into_iter().collect();
                 let event = NewEvent { class: EventClass::Telemetry, position: at, readings, kind: None, text: None };
-                node.call(Request::Emit { event, key: None })
+                self.give(at.and(giver.as_ref()), node.call(Request::Emit { event, key: None }))
             };
             standing.last_sent = at.or(standing.last_sent);
             let mut saved = save(battery_pct).await;
