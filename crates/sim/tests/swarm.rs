@@ -37,6 +37,18 @@ fn the_first_seeds_show_no_fault() {
     assert_no_fault(1..=100, scenario_text);
 }
 
+/// A guest's steps come last, and could hide what the others would show.
+#[test]
+fn the_first_seeds_show_no_fault_without_their_guests() {
+    let without_guest = |seed| {
+        let text = scenario_text(seed);
+        let stay = text.find("do = \"stay\"")?;
+        Some(text[..text[..stay].rfind("[[step]]").unwrap()].to_owned())
+    };
+    let seeds = (1..=100).filter(|&seed| without_guest(seed).is_some());
+    assert!(assert_no_fault(seeds, |seed| without_guest(seed).unwrap()).seeds > 0);
+}
+
 #[test]
 fn scenarios_that_once_failed_show_no_fault() {
     let files = fs::read_dir(ONCE_FAILED).unwrap().map(|file| file.unwrap().path());

@@ -325,7 +325,7 @@ fn no_list_passes_for_whole_while_one_returning_device_s_maydays_cross() {
             cluster.run_for(90 * SECOND);
             cluster.heal();
             let mut doubting = vec!["ic", STRIKE, CREW, "d1-s1-c2-u1"];
-            let end = cluster.now() + 2 * MINUTE;
+            let end = cluster.now() + MINUTE;
             while !doubting.is_empty() {
                 assert!(cluster.now() < end, "{doubting:?} still doubt");
                 cluster.run_for(SECOND / 10);

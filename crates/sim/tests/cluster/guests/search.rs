@@ -57,7 +57,9 @@ fn time_to_find(shape: &str, crew: &str) -> Micros {
     cluster.restart(DEVICE, StartDisk::Kept);
     let began = cluster.now();
     call_mayday(&mut cluster, DEVICE, "trapped");
-    assert!(cluster.run_until(20 * MINUTE, |cluster| maydays_on(cluster, "ic") == ["trapped"]));
+    let has_arrived =
+        |cluster: &mut Cluster| maydays_on(cluster, "ic") == ["trapped"] && !cluster.at("ic").criticals().is_empty();
+    assert!(cluster.run_until(20 * MINUTE, has_arrived));
     cluster.now() - began
 }
 

@@ -163,7 +163,7 @@ fn assert_ends_with(cluster: &mut Cluster, expected: &[(EntryType, String)], cre
 #[test]
 fn an_order_that_is_cancelled_during_its_sync_is_not_applied() {
     for order in [evacuation(DEVICE), reassignment(DEVICE, OTHER_CREW)] {
-        for (stall_s, is_refused) in [(1, false), (1, true), (20, false), (20, true)] {
+        for (stall_s, is_refused) in [(1, false), (1, true), (3, false), (20, false), (20, true)] {
             let (mut cluster, id) = syncing(order.clone());
             cluster.call("ic", cancel(&id)).unwrap();
             cluster.run_for(stall_s * SECOND);
@@ -295,10 +295,11 @@ fn the_later_of_two_reassignments_wins_though_both_expire_unsaved() {
 
 #[test]
 fn a_radio_that_has_shown_a_reassignment_unsaved_shows_its_new_crew_s_evacuation() {
-    for (fail, restarts) in DISK_FAULTS.into_iter().flat_map(|fail| [(fail, false), (fail, true)]) {
+    let cases = [(DEVICE, false), (DEVICE, true), (CREW, false), (CREW, true)];
+    for (fail, (target, restarts)) in DISK_FAULTS.into_iter().flat_map(|fail| cases.map(|case| (fail, case))) {
         let mut cluster = settled();
         fail(&mut cluster, DEVICE, true);
-        let moved = cluster.at("ic").issue(reassignment(CREW, OTHER_CREW));
+        let moved = cluster.at("ic").issue(reassignment(target, OTHER_CREW));
         cluster.expect_delivery(DEVICE, &moved);
         assert_eq!(cluster.at(DEVICE).status().parent.unwrap(), OTHER_CREW);
         cluster.run_for(15 * SECOND);
