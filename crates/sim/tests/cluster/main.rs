@@ -24,6 +24,7 @@ mod enrol;
 mod event_limits;
 mod field;
 mod field_clones;
+mod first_orders;
 mod forgetting;
 mod guests;
 mod held_up_orders;
