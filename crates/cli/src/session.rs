@@ -1,13 +1,14 @@
 //! Finds the node that a verb is for, and calls it.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, anyhow, ensure};
 use echelon_api::{ErrorCode, Reply, Request, Status};
 use echelon_daemon::folder::{DIR_DEFAULT, IncidentDir, NodeFolder};
 use echelon_daemon::{CallError, Client, Doubt};
+use echelon_incident::name;
 use serde::Serialize;
 use tokio::runtime::Runtime;
 
@@ -19,9 +20,9 @@ const PATIENCE: Duration = Duration::from_secs(HOLD_S as u64 + 10);
 
 #[derive(clap::Args)]
 pub struct Target {
-    /// The node to call: its name, or the path of its folder
-    #[arg(long, env = "ECHELON_NODE", default_value = "ic")]
-    node: PathBuf,
+    /// The node to call: its name, or the path of its folder [default: ic]
+    #[arg(long, env = "ECHELON_NODE")]
+    node: Option<PathBuf>,
     /// The incident's folder, in which a name is looked up
     #[arg(long, env = "ECHELON_DIR", default_value = DIR_DEFAULT)]
     pub dir: PathBuf,
@@ -54,7 +55,7 @@ pub struct NamedNode {
 
 impl From<NamedNode> for SessionArgs {
     fn from(NamedNode { name, mut session }: NamedNode) -> Self {
-        session.target.node = name.unwrap_or(session.target.node);
+        session.target.node = name.or(session.target.node);
         session
     }
 }
@@ -62,7 +63,9 @@ impl From<NamedNode> for SessionArgs {
 impl SessionArgs {
     pub fn open(&self) -> Result<Session> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        Ok(Session { client: self.target.client()?, runtime, json: self.json })
+        let session = Session { client: self.target.client()?, runtime, json: self.json };
+        self.target.check_named(&session)?;
+        Ok(session)
     }
 }
 
@@ -80,17 +83,33 @@ impl Target {
         Ok((api, token))
     }
 
+    /// An address and a token leave the name unused, and may be in the environment unnoticed.
+    fn check_named(&self, session: &Session) -> Result<()> {
+        let (Some(named), Some(api), Some(token)) = (&self.node, self.api, &self.token) else { return Ok(()) };
+        if self.folder().is_ok_and(|folder| folder.token().is_ok_and(|own| own == token.trim())) {
+            return Ok(());
+        }
+        let (named, found) = (named.to_string_lossy(), session.status()?.node);
+        ensure!(
+            name::fold(&named) == name::fold(&found),
+            "the node at {api} is {found}, not {named}; nothing was done. To call {named}, leave out --api and --token, \
+             and unset ECHELON_API and ECHELON_TOKEN"
+        );
+        Ok(())
+    }
+
     pub fn client(&self) -> Result<Client> {
         self.access().map(|(api, token)| Client::new(api, &token))
     }
 
     pub fn folder(&self) -> Result<NodeFolder> {
-        let (name, dir) = (self.node.to_string_lossy(), self.dir.display());
+        let node = self.node.as_deref().unwrap_or(Path::new("ic"));
+        let (name, dir) = (node.to_string_lossy(), self.dir.display());
         let named = NodeFolder::named(&self.dir, &name);
         if named.is_none() && name.contains('/') {
-            return Ok(NodeFolder::open(&self.node)?);
+            return Ok(NodeFolder::open(node)?);
         }
-        named.map_or_else(|| NodeFolder::open(&self.node), Ok).map_err(|_| {
+        named.map_or_else(|| NodeFolder::open(node), Ok).map_err(|_| {
             if IncidentDir::exists(&self.dir) {
                 anyhow!("{dir} has no node {name:?}; each has a folder in {dir}/nodes")
             } else {

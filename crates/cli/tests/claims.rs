@@ -287,6 +287,24 @@ fn an_empty_log_says_that_its_node_has_yet_to_catch_up() {
 }
 
 #[test]
+fn a_verb_refuses_an_address_that_is_not_that_of_the_node_named() {
+    let none = ("GET /v1/maydays", json!({"maydays": [], "total": 0, "next": "", "stale": false}));
+    let at_ortiz = |line| run(line, &[none.clone(), ("GET /v1/status", device(true))]);
+    for line in ["maydays --node ic", "status ic", "mayday --node Baker"] {
+        let ran = at_ortiz(line);
+        check(&ran, 1, &[], &["No mayday", "Saved"]);
+        assert!(ran.err.contains("is Ortiz, not"), "{}", ran.err);
+    }
+    check(&at_ortiz("maydays --node ortiz"), 0, &["No mayday"], &[]);
+}
+
+#[test]
+fn a_mean_is_as_fine_as_its_readings() {
+    let readings = json!({"hcn_pct": {"count": 2, "sum": 0.006, "min": 0.002, "max": 0.004}});
+    check(&run("summary", &[("GET /v1/summary", summary(json!({"readings": readings})))]), 0, &["0.003"], &[]);
+}
+
+#[test]
 fn directions_have_no_mean() {
     let [north, speed] =
         [(10, 350), (10, 30)].map(|(min, max)| json!({"count": 2, "sum": min + max, "min": min, "max": max}));

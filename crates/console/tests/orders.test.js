@@ -62,3 +62,19 @@ test("no list of a roll call is said to be empty for good while someone is pendi
   await button(ic, "1 Missing it").waitFor();
   await assertUnsaid(ic, /No one moved away/);
 });
+
+test("an answer from a radio that has not moved does not lower the count of those with no answer", async () => {
+  const { id } = json("order", "reassign", "Engine 7", "Both of you", "--to", "Hotshots", "--wait");
+  // Ortiz has moved and not answered. Baker has answered, and is made out to have stayed.
+  const ic = await open("ic", {
+    "/v1/commands/[^/]+": ({ applied_names }) => ({
+      applied: 1,
+      applied_names: applied_names && ["Ortiz"],
+      unable: ["Baker"],
+      left: ["Baker"],
+    }),
+  });
+  await button(ic, /Both of you/).click();
+  assert.match(await button(ic, "No answer").innerText(), /^1\s/);
+  rig.run("cancel", id);
+});

@@ -11,6 +11,23 @@ const numbers = new Intl.NumberFormat("en", { maximumFractionDigits: 1 });
 /** @param {number} value */
 export const number = (value) => numbers.format(value);
 
+const readings = new Intl.NumberFormat("en", { maximumSignificantDigits: 12 });
+
+/**
+ * In full, as the node has kept it to its resolution.
+ * @param {number} value
+ */
+export const reading = (value) => readings.format(value);
+
+/**
+ * As fine as the readings that it is of.
+ * @param {{sum: number, count: number, min: number, max: number}} totals
+ */
+export function mean({ sum, count, min, max }) {
+  const decimals = [min, max].map((value) => reading(value).split(".")[1]?.length ?? 0);
+  return reading(Number((sum / count).toFixed(Math.max(1, ...decimals))));
+}
+
 /**
  * @param {number} amount
  * @param {string} noun

@@ -102,7 +102,9 @@ pub fn summary(args: UnitArgs) -> Result<()> {
             let mean = if may_be_direction(name, reading) {
                 "-".to_owned()
             } else {
-                format!("{:.2}", reading.sum / reading.count as f64)
+                let decimals = |value: f64| value.to_string().split_once('.').map_or(0, |(_, rest)| rest.len());
+                let decimals = decimals(reading.min).max(decimals(reading.max)).max(2);
+                format!("{:.decimals$}", reading.sum / reading.count as f64)
             };
             [name.clone(), reading.count.to_string(), reading.min.to_string(), mean, reading.max.to_string()]
         });

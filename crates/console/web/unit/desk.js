@@ -211,8 +211,12 @@ export class Desk {
     const { order, part, tab } = this;
     if (!order || tab !== "orders" || document.hidden) return this.#rollCall.value;
     try {
+      const read = (/** @type {boolean} */ names) =>
+        get(commandPath(order), { names: String(names), ...EVEN_IF_STALE });
       /** @type {RollCall} */
-      const call = await get(commandPath(order), { names: String(part === "silent"), ...EVEN_IF_STALE });
+      let call = await read(part === "silent");
+      // One who has not moved may have answered, so only the names give the count of those who have not.
+      if (call.kind === "reassign" && !call.applied_names) call = await read(true);
       const last = this.#rollCall.value;
       // Keeping the last one spares all that was worked out from it.
       const mark = (/** @type {RollCall} */ it) =>

@@ -5,7 +5,7 @@ import { dialog } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
 import { Feed } from "../feed.js";
 import { askToSignOut } from "../sign-in.js";
-import { count, heard, label, lastSeen, number, tier, whom } from "../words.js";
+import { count, heard, label, lastSeen, reading, tier, whom } from "../words.js";
 import { compose } from "./compose.js";
 import { Desk } from "./desk.js";
 import { MapView } from "./map.js";
@@ -105,7 +105,7 @@ function deviceCard(desk) {
     if (!device) return null;
     const known = facts.value?.device === device.name ? { ...facts.value.capabilities, ...facts.value.readings } : {};
     const chips = Object.entries(known).map(([name, value]) =>
-      h("li", {}, label(name), " ", h("b", {}, number(value))),
+      h("li", {}, label(name), " ", h("b", {}, reading(value))),
     );
     return h(
       "section.card.chosen",

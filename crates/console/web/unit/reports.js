@@ -1,7 +1,7 @@
 // The latest critical events, each in full. Choosing one goes to its device.
 
 import { button, h, quoted } from "../dom.js";
-import { ago, label, number, place } from "../words.js";
+import { ago, label, place, reading } from "../words.js";
 
 /** @import { Moment } from "../feed.js" */
 /** @import { Report } from "../types.js" */
@@ -25,7 +25,7 @@ function card(desk, { id, origin, kind, text, position, readings, age_ms, at }) 
     kind?.toLowerCase().replace(/[^\p{L}\p{N}]/gu, "") === "mayday"
       ? h("b.kind.mayday", {}, "▲ mayday")
       : h("b.kind", {}, quoted(label(kind ?? "report")));
-  const figures = Object.entries(readings).map(([name, value]) => `${label(name)} ${number(value)}`);
+  const figures = Object.entries(readings).map(([name, value]) => `${label(name)} ${reading(value)}`);
   const lines = [
     h("span", {}, title, " ", quoted(origin)),
     text && h("span.words", {}, quoted(text)),

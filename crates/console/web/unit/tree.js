@@ -2,7 +2,7 @@
 
 import { h, quoted, redraw } from "../dom.js";
 import { doubtNote } from "../doubt.js";
-import { age, ago, label, mayBeDirection, number, tier } from "../words.js";
+import { age, ago, label, mayBeDirection, mean, number, reading, tier } from "../words.js";
 import { LongList } from "./long-list.js";
 import { remembered } from "./remembered.js";
 
@@ -149,7 +149,7 @@ function totals(desk, picture) {
       "tr",
       {},
       h("th", { scope: "row" }, label(name)),
-      [number(min), mayBeDirection(name, min, max) ? "–" : number(sum / count), number(max)].map((it) =>
+      [reading(min), mayBeDirection(name, min, max) ? "–" : mean({ min, max, sum, count }), reading(max)].map((it) =>
         h("td", {}, it),
       ),
     ),
