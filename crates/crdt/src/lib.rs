@@ -6,6 +6,7 @@
 mod answer;
 mod command;
 mod gaps;
+mod guess;
 mod layout;
 mod lineage;
 mod mayday;
@@ -23,6 +24,7 @@ pub use answer::Said;
 pub use command::{Action, Body, Cancel, CommandId, CommandLog, Entry, Header, IssuedAt, StreamId, Sweep, Sweeps};
 pub use echelon_incident::IdSet;
 pub use gaps::{Gap, Gaps};
+pub use guess::Guess;
 pub use lineage::{Lineage, Ruling};
 pub use mayday::{Clearing, Location, Witness};
 pub use moves::{LOST_WRITES_MAX, Mark, Movers, OWN_MOVE, Precedence, Span, load_version, store_version};

@@ -5,7 +5,7 @@ use std::ops::{Range, RangeInclusive};
 use echelon_incident::{NodeId, Topology};
 use serde::{Deserialize, Serialize};
 
-use crate::{IdSet, Incarnation, Join, Time, Values, raise};
+use crate::{Guess, IdSet, Incarnation, Join, Time, Values, raise};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TrackId {
@@ -119,6 +119,8 @@ pub struct Snapshot {
     pub at: Option<Time>,
     pub fix: Option<Fix>,
     pub readings: Values,
+    /// If a salvage made it again, and could not be sure.
+    pub guess: Option<Box<Guess>>,
 }
 
 impl Snapshot {
@@ -131,6 +133,7 @@ impl Snapshot {
         self.at = sample.at;
         self.fix = sample.point.map(|point| Fix { point, at: sample.at }).or(self.fix);
         self.readings.overlay(&sample.readings);
+        self.guess.iter_mut().for_each(|guess| guess.observe(sample));
     }
 
     /// For a restart, after which the node can't know how long it was off.
@@ -141,7 +144,7 @@ impl Snapshot {
 
     /// A point off the grid can't have been rounded, so the exact position wins with no mark to tell it by.
     fn content(&self) -> impl Ord + '_ {
-        (self.events(), self.telemetry, self.fix.map(|fix| (!fix.point.is_on_grid(), fix.point)), &self.readings)
+        (self.standing(), self.fix.map(|fix| (!fix.point.is_on_grid(), fix.point)), &self.readings)
     }
 }
 

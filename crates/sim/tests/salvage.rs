@@ -227,8 +227,7 @@ fn a_range_that_spans_one_mayday_is_not_taken_to_span_the_next() {
 }
 
 #[test]
-#[should_panic(expected = "bug 241")]
-fn open_an_emptied_radio_keeps_the_last_position_of_a_track_that_its_crew_made_again() {
+fn an_emptied_radio_keeps_the_last_position_of_a_track_that_its_crew_made_again() {
     let mut cluster = Cluster::ready("1x1x1x1", 1);
     cluster.cut(CREW);
     cluster.at(DEVICE).emit(NewEvent::mayday("trapped".to_owned(), fix(39.1).position));
@@ -242,7 +241,8 @@ fn open_an_emptied_radio_keeps_the_last_position_of_a_track_that_its_crew_made_a
     assert_eq!(cluster.at("ic").latitude(DEVICE), Some(39.3));
     cluster.start(DEVICE, StartDisk::Empty);
     crew.run_for(&mut cluster, 3 * MINUTE);
-    assert_eq!(cluster.at("ic").latitude(DEVICE), Some(39.3), "bug 241");
+    assert_eq!(cluster.at("ic").latitude(DEVICE), Some(39.3));
+    assert_eq!(cluster.at("ic").summary("ic").events, 2);
 }
 
 #[test]
@@ -295,13 +295,75 @@ fn a_radio_with_a_gap_in_its_history_sends_its_last_reports() {
 }
 
 #[test]
-#[should_panic(expected = "bug 242")]
-fn open_a_value_that_only_lost_history_had_outlives_a_salvage() {
+fn a_value_that_only_lost_history_had_outlives_a_salvage() {
     let battery = || reading("battery_pct", 50.0);
     let mut cluster = with_unsent([fix(39.3), battery(), battery(), battery(), battery()]);
     let mut device = without_tracks(&mut cluster, DEVICE, &[0]);
     assert_eq!(cluster.at("ic").summary("ic").events, 5);
-    assert_eq!([device.latitude(DEVICE), cluster.at("ic").latitude(DEVICE)], [Some(39.3); 2], "bug 242");
+    assert_eq!([device.latitude(DEVICE), cluster.at("ic").latitude(DEVICE)], [Some(39.3); 2]);
+}
+
+#[test]
+fn a_position_from_before_a_gap_holds_unless_a_neighbour_has_a_later_one() {
+    let battery = |pct| reading("battery_pct", pct);
+    // The second report is lost. A crew on an old disk has only the first, and `ic` has the second too.
+    for case @ (second, expected) in [(battery(80.0), 39.6), (fix(39.3), 39.3)].iter() {
+        for crew_is_old in [false, true] {
+            let mut cluster = Cluster::ready("1x1x1x1", 1);
+            cluster.at(DEVICE).emit(fix(39.6));
+            cluster.run_for(20 * SECOND);
+            let backup = cluster.snapshot(CREW);
+            cluster.at(DEVICE).emit(second.clone());
+            cluster.run_for(20 * SECOND);
+            cluster.cut(DEVICE);
+            cluster.at(DEVICE).emit(battery(5.0));
+            if crew_is_old {
+                cluster.restart(CREW, backup);
+            }
+            let mut device = without_tracks(&mut cluster, DEVICE, &[1]);
+            let seen = [device.latitude(DEVICE), cluster.at(CREW).latitude(DEVICE), cluster.at("ic").latitude(DEVICE)];
+            assert_eq!(seen, [Some(*expected); 3], "{case:?}, {crew_is_old}");
+            let summary = cluster.at("ic").summary("ic");
+            assert_eq!((summary.events, summary.readings["battery_pct"].max), (3, 5.0), "{case:?}, {crew_is_old}");
+        }
+    }
+}
+
+#[test]
+fn a_relay_with_a_gap_in_its_history_passes_on_the_reports_that_only_it_had() {
+    for has_mayday in [false, true] {
+        let mut cluster = Cluster::ready("1x1x1x1", 1);
+        let second = if has_mayday { NewEvent::mayday("trapped".to_owned(), fix(39.3).position) } else { fix(39.3) };
+        let reports = [fix(39.6), second, reading("battery_pct", 50.0), reading("battery_pct", 5.0)];
+        for (number, report) in reports.into_iter().enumerate() {
+            if number == 1 {
+                cluster.cut(CREW);
+            }
+            cluster.at(DEVICE).emit(report);
+            cluster.run_for(20 * SECOND);
+        }
+        cluster.kill(DEVICE);
+        let mut crew = without_tracks(&mut cluster, CREW, &[if has_mayday { 1 } else { 2 }]);
+        assert_eq!([crew.latitude(DEVICE), cluster.at("ic").latitude(DEVICE)], [Some(39.3); 2], "{has_mayday}");
+        let summary = cluster.at("ic").summary("ic");
+        assert_eq!((summary.events, summary.readings["battery_pct"].max), (4, 5.0), "{has_mayday}");
+    }
+}
+
+#[test]
+fn a_guess_with_a_gap_gives_way_to_the_radio_s_own_copy() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    cluster.cut(CREW);
+    for report in [fix(39.6), fix(39.3), reading("battery_pct", 5.0)] {
+        cluster.at(DEVICE).emit(report);
+        cluster.run_for(20 * SECOND);
+    }
+    cluster.kill(DEVICE);
+    let mut crew = without_tracks(&mut cluster, CREW, &[1]);
+    cluster.start(DEVICE, StartDisk::Kept);
+    crew.run_for(&mut cluster, 2 * MINUTE);
+    let seen = [cluster.at(DEVICE).latitude(DEVICE), crew.latitude(DEVICE), cluster.at("ic").latitude(DEVICE)];
+    assert_eq!(seen, [Some(39.3); 3]);
 }
 
 #[test]

@@ -4,9 +4,9 @@
 use std::sync::Arc;
 
 use echelon_crdt::{
-    Action, Body, Cancel, Card, Clearing, CommandId, Entry, EventId, Fix, Header, IdSet, IssuedAt, Lineage, Location,
-    Movers, Note, Point, Provenance, Receipts, Register, Said, Sample, Snapshot, Stat, StreamId, Sweep, Totals, Track,
-    TrackId, Values, Visit, Visits, Witness, load_version, store_version,
+    Action, Body, Cancel, Card, Clearing, CommandId, Entry, EventId, Fix, Guess, Header, IdSet, IssuedAt, Lineage,
+    Location, Movers, Note, Point, Provenance, Receipts, Register, Said, Sample, Snapshot, Stat, StreamId, Sweep,
+    Totals, Track, TrackId, Values, Visit, Visits, Witness, load_version, store_version,
 };
 use echelon_incident::layout::{Decode, Encode, Result, encode_list, layouts};
 use echelon_incident::{Amendment, Amounts, Change, Heritage, Newcomer, NodeId};
@@ -67,7 +67,7 @@ layouts! { Stored:
     struct TrackId { device: NodeId, incarnation: [u8; 4] }
     struct EventId { track: TrackId, number: u32 }
     struct Track { rank: u32, snapshot: Snapshot, worst: Values, whole: IdSet, criticals: IdSet }
-    struct Snapshot { telemetry: u32, criticals: u32, at: Option<i64>, fix: Option<Fix>, readings: Values }
+    struct Guess { as_of: u32, has_later_fix: bool, later_readings: u32 }
     struct Fix { point: Point, at: Option<i64> }
     struct Point { lat: i32, lon: i32 }
     struct Sample { at: Option<i64>, point: Option<Point>, readings: Values, note: Option<Box<Note>> }
@@ -107,6 +107,24 @@ impl Decode<Stored> for Lineage {
     fn decode(bytes: &mut &[u8]) -> Result<Self> {
         let (both, starts): (u64, _) = Decode::<Stored>::decode(bytes)?;
         Ok(Self { forgotten: both as u32, starts, keeping: (both >> u32::BITS) as u8 })
+    }
+}
+
+/// A guess follows only if the count of critical events has its mark.
+impl Encode<Stored> for Snapshot {
+    fn encode(&self, out: &mut Vec<u8>) {
+        let Self { telemetry, criticals: _, at, fix, readings, guess } = self;
+        Encode::<Stored>::encode(&(telemetry, self.marked_criticals(), at, fix, readings), out);
+        guess.iter().for_each(|guess| Encode::<Stored>::encode(guess, out));
+    }
+}
+
+impl Decode<Stored> for Snapshot {
+    fn decode(bytes: &mut &[u8]) -> Result<Self> {
+        let (telemetry, marked, at, fix, readings) = Decode::<Stored>::decode(bytes)?;
+        let (criticals, is_guess) = Self::unmark(marked);
+        let guess = is_guess.then(|| Decode::<Stored>::decode(bytes)).transpose()?;
+        Ok(Self { telemetry, criticals, at, fix, readings, guess })
     }
 }
 

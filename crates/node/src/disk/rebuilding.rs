@@ -1,12 +1,11 @@
 //! Makes a track again from the events that a salvage has kept.
 //!
-//! Two snapshots with the same counts are taken to be the same, and the greater wins if they are not. One with
-//! more events wins whatever it holds. So a snapshot that rests on a guess counts one event too few, and one that may
-//! have lost its position is left to the neighbours.
+//! Two snapshots with the same counts are taken to be the same, so one that may differ from the true one is marked as a
+//! [`Guess`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use echelon_crdt::{Incarnation, SECOND, Snapshot, Time, Track, TrackId, Values};
+use echelon_crdt::{Guess, Incarnation, SECOND, Snapshot, Time, Track, TrackId, Values};
 use echelon_incident::NodeId;
 
 use super::schema::{Counts, Logged, Meta, Table, get};
@@ -51,8 +50,8 @@ pub struct Later<'a> {
 }
 
 impl Later<'_> {
-    /// The two classes are put in order by their times, as far as those can be trusted. It has no value from before a gap.
-    pub fn rebuild(&self, disk: &dyn Disk, saved: &Snapshot, is_own: bool) -> Option<Snapshot> {
+    /// The two classes are put in order by their times, as far as those can be trusted.
+    pub fn rebuild(&self, disk: &dyn Disk, saved: &Snapshot, is_own: bool) -> Snapshot {
         let error = if is_own { 0 } else { TIME_ERROR };
         let is_critical_first = |(by, telemetry): &Saved, (critical_by, critical): &Saved| {
             let lead = telemetry.sample.at?.checked_sub(critical.sample.at?).filter(|_| by == critical_by)?;
@@ -62,19 +61,12 @@ impl Later<'_> {
         let replay = |guess: &dyn Fn(&Saved, &Saved) -> bool| {
             self.replay(saved, |one, critical| is_critical_first(one, critical).unwrap_or_else(|| guess(one, critical)))
         };
-        let [(one, is_whole), (other, is_other_whole)] = [false, true].map(|guess| replay(&|_, _| guess));
+        let [one, other] = [false, true].map(|guess| replay(&|_, _| guess));
         let point = |snapshot: &Snapshot| snapshot.fix.map(|fix| fix.point);
-        let is_agreed = (point(&one), &one.readings) == (point(&other), &other.readings);
-        if is_agreed && is_whole && is_other_whole {
-            return Some(one);
+        if (point(&one), &one.readings, &one.guess) == (point(&other), &other.readings, &other.guess) {
+            return one;
         }
         let events = || self.telemetry.iter().chain(self.criticals);
-        if is_own {
-            // A device may have the only copy of its last reports. It can't count too few, as it would mend that itself.
-            let was_placed = saved.fix.is_some() || events().any(|(_, event)| event.sample.point.is_some());
-            let is_useful = one.fix.is_some() || (!was_placed && !one.readings.is_empty());
-            return (is_agreed && is_useful).then_some(one);
-        }
         let starts = BTreeSet::from_iter(events().map(|&(by, _)| by));
         let starts = BTreeMap::from_iter(starts.into_iter().map(|by| (by, events_left(disk, by))));
         // Nothing shows that it spans more than one.
@@ -82,14 +74,13 @@ impl Later<'_> {
             let (_, spanned) = self.criticals.iter().find(|(_, critical)| critical.sample.at >= range.sample.at)?;
             Some((range.last, spanned.last))
         });
-        let (likeliest, is_whole) = replay(&|(by, telemetry), (critical_by, critical)| {
+        let mut likeliest = replay(&|(by, telemetry), (critical_by, critical)| {
             let is_spanning =
                 spanning.is_some_and(|(range, spanned)| range == telemetry.last && critical.last <= spanned);
             (starts[critical_by], false, critical.sample.at) < (starts[by], is_spanning, telemetry.sample.at)
         });
-        // With its last critical event uncounted, it beats every older copy and gives way to a true one.
-        let criticals = likeliest.criticals.checked_sub(1)?;
-        (is_whole || likeliest.fix.is_some()).then_some(Snapshot { criticals, ..likeliest })
+        likeliest.guess.get_or_insert(Box::new(Guess::OF_ORDER));
+        likeliest
     }
 
     /// A range that spans a critical event has the time of the event before the range, or none.
@@ -99,19 +90,21 @@ impl Later<'_> {
         (last.folded.is_some() && last.sample.at <= before.map(|at| at.saturating_add(SECOND / 2))).then_some(last)
     }
 
-    /// Also says whether no event was missing.
-    fn replay(&self, saved: &Snapshot, is_critical_next: impl Fn(&Saved, &Saved) -> bool) -> (Snapshot, bool) {
-        let (mut snapshot, mut is_whole) = (saved.clone(), true);
+    fn replay(&self, saved: &Snapshot, is_critical_next: impl Fn(&Saved, &Saved) -> bool) -> Snapshot {
+        let mut snapshot = saved.clone();
         let [mut telemetry, mut criticals] = [self.telemetry, self.criticals].map(|events| events.iter().peekable());
         loop {
             let critical = criticals
                 .next_if(|critical| telemetry.peek().is_none_or(|telemetry| is_critical_next(telemetry, critical)));
+            let gap = Guess::after(&snapshot);
             let count = if critical.is_some() { &mut snapshot.criticals } else { &mut snapshot.telemetry };
-            let Some((_, entry)) = critical.or_else(|| telemetry.next()) else { return (snapshot, is_whole) };
+            let Some((_, entry)) = critical.or_else(|| telemetry.next()) else { return snapshot };
             let follows = std::mem::replace(count, entry.last).checked_add(1) == Some(entry.last);
             // A range has the newest of everything. After a gap, any value that came before may have been replaced.
-            if entry.folded.is_some() || !follows {
-                (snapshot.fix, snapshot.readings, is_whole) = (None, Values::default(), entry.folded.is_some());
+            if entry.folded.is_some() {
+                (snapshot.fix, snapshot.readings, snapshot.guess) = (None, Values::default(), None);
+            } else if !follows {
+                snapshot.guess = Some(Box::new(gap));
             }
             snapshot.observe(&entry.sample);
         }

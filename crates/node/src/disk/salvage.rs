@@ -188,10 +188,7 @@ impl Mending<'_> {
                 let numbers = track.criticals.iter().filter(|&number| number > track.snapshot.criticals);
                 let logged = |number| read(number).map(|(by, event)| (by, Logged::whole(*id, number, event)));
                 let criticals = &Vec::from_iter(numbers.filter_map(logged));
-                let later = Later { telemetry, criticals };
-                if let Some(snapshot) = later.rebuild(self.disk, &track.snapshot, id.device == me) {
-                    track.snapshot = snapshot;
-                }
+                track.snapshot = Later { telemetry, criticals }.rebuild(self.disk, &track.snapshot, id.device == me);
             }
             if saved.get(id) != Some(track) {
                 self.writes.push(put(Row::Track(*id).key(), &(id, &*track)));

@@ -129,7 +129,8 @@ impl Dump {
     }
 
     fn events(&mut self) {
-        let snapshot = Snapshot { telemetry: 200, criticals: 9, at: Some(80), fix: Some(FIX), readings: values() };
+        let snapshot =
+            Snapshot { telemetry: 200, criticals: 9, at: Some(80), fix: Some(FIX), readings: values(), guess: None };
         let worst = [(1, 2)].into_iter().collect();
         self.put(
             Row::Track(TRACK).key(),

@@ -33,7 +33,10 @@ const LASTING: Range<Time> = 4 * SECOND..150 * SECOND;
 
 fn hashes(id: TrackId, track: &Track) -> [u64; 2] {
     let holdings = if track.criticals.is_empty() { 0 } else { fingerprint(&(id, &track.criticals)) };
-    [fingerprint(&(id, track.rank, track.snapshot.telemetry, track.snapshot.criticals)), holdings]
+    let Snapshot { telemetry, criticals, fix, readings, guess, .. } = &track.snapshot;
+    // The counts tell all of a true copy, but guesses at the same events may differ.
+    let doubt = guess.as_ref().map_or(0, |guess| fingerprint(&(id, guess, fix.map(|fix| fix.point), readings)));
+    [fingerprint(&(id, track.rank, telemetry, criticals)) ^ doubt, holdings]
 }
 
 /// Of a device's starts in order, those whose every value a later one has replaced. The rest are one for each value at most.
@@ -73,7 +76,7 @@ impl Past {
         self.events += snapshot.events();
         self.latest.at = self.latest.at.max(snapshot.at);
         if snapshot.fix.is_some() {
-            (self.latest.fix, self.located) = (snapshot.fix, (*rank, snapshot.events()));
+            (self.latest.fix, self.located) = (snapshot.fix, (*rank, snapshot.located_after()));
         }
         self.latest.readings.overlay(&snapshot.readings);
     }

@@ -75,8 +75,7 @@ impl Replicating<'_> {
             }
         }
         // A sender that is behind on an earlier start has had a lost disk, or has heard from one that did.
-        let tally = |snapshot: &Snapshot| (snapshot.events(), snapshot.telemetry);
-        if before.as_ref().is_some_and(|before| tally(before) > tally(&track.snapshot))
+        if before.as_ref().is_some_and(|before| before.standing() > track.snapshot.standing())
             && let Some(peer) = source.and_then(|id| self.peers.get_mut(&id))
             && let Some(exchange) =
                 peer.exchange.as_mut().filter(|to| peer.is_upstream || to.interest.serves(id.device))
@@ -93,7 +92,7 @@ impl Replicating<'_> {
             let now = self.now;
             self.each_sender(&links, |sender| sender.advance(now, id, logged, &track));
             if id.device == self.me && source.is_some() {
-                if before.is_none_or(|before| before.events() < track.snapshot.events()) {
+                if before.as_ref().is_none_or(|before| before.events() < track.snapshot.events()) {
                     self.changes.push_back(Change::DiskWasOld(Forgotten::Events));
                 }
                 if track.snapshot.at > Some(self.started_at) {
@@ -104,6 +103,14 @@ impl Replicating<'_> {
             }
         }
         self.merge_whole(id, (folded.saturating_add(1)..u32::MAX).zip(samples), logged, source, &links);
+        before.inspect(|before| self.complete_guess(id, before, &track.snapshot));
+    }
+
+    /// If the later of two copies is a guess, the earlier may have values that it lacks. That is news to both sides.
+    fn complete_guess(&mut self, id: TrackId, one: &Snapshot, other: &Snapshot) {
+        if let Some(snapshot) = one.completed_by(other).or_else(|| other.completed_by(one)) {
+            self.join_update(Update { id, track: Track { snapshot, ..Track::default() }, samples: Vec::new() }, None);
+        }
     }
 
     /// Any other node may yet get an upstream that lacks these events.

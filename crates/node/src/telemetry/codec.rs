@@ -5,7 +5,7 @@
 use std::borrow::Borrow;
 
 use echelon_api::{KIND_BYTES_MAX, TEXT_BYTES_MAX};
-use echelon_crdt::{Fix, Incarnation, MILLISECOND, Note, Point, Sample, Snapshot, Time, Values};
+use echelon_crdt::{Fix, Guess, Incarnation, MILLISECOND, Note, Point, Sample, Snapshot, Time, Values};
 use echelon_incident::{Catalogue, NodeId};
 
 use super::badness;
@@ -284,12 +284,14 @@ impl<'a, C: Channel> Coder<'a, C> {
 
     /// Moves `base` to a rank and snapshot, and returns the worst readings on the way.
     pub fn leap(&mut self, base: &mut Base, rank: u32, to: &Snapshot, worst: &Values) -> Coded<Values> {
-        let mut counts = [base.rank, base.snapshot.criticals];
-        if self.channel.flag(&mut self.flags.recount, counts != [rank, to.criticals])? {
-            for (count, to) in counts.iter_mut().zip([rank, to.criticals]) {
+        let mut counts = [base.rank, base.snapshot.marked_criticals()];
+        if self.channel.flag(&mut self.flags.recount, counts != [rank, to.marked_criticals()])? {
+            for (count, to) in counts.iter_mut().zip([rank, to.marked_criticals()]) {
                 *count = count.wrapping_add(self.channel.unsigned(Spread::roughly(0.5), to.wrapping_sub(*count))?);
             }
         }
+        let (criticals, is_guess) = Snapshot::unmark(counts[1]);
+        let guess = is_guess.then(|| self.guess(to.guess.as_deref().unwrap_or(&Guess::OF_ORDER))).transpose()?;
         // A first leap may span any time, so it says nothing of later ones.
         let is_first = base.snapshot.events() == 0;
         let mut ages = if is_first { self.neighbours.age } else { base.model.age };
@@ -315,8 +317,16 @@ impl<'a, C: Channel> Coder<'a, C> {
             }
         }
         let (telemetry, at) = (base.snapshot.telemetry.wrapping_add(events), moment.map(|(at, _)| at));
-        (base.rank, base.snapshot) = (counts[0], Snapshot { telemetry, criticals: counts[1], at, fix, readings });
+        (base.rank, base.snapshot) = (counts[0], Snapshot { telemetry, criticals, at, fix, readings, guess });
         Ok(coded)
+    }
+
+    fn guess(&mut self, guess: &Guess) -> Coded<Box<Guess>> {
+        Ok(Box::new(Guess {
+            as_of: self.channel.raw(u32::BITS, guess.as_of)?,
+            has_later_fix: self.channel.raw(1, guess.has_later_fix.into())? == 1,
+            later_readings: self.channel.raw(u32::BITS, guess.later_readings)?,
+        }))
     }
 
     /// Whether a track's first entry goes on to say when its worst readings came.

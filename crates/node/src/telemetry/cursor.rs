@@ -72,7 +72,8 @@ impl Cursor {
         let Some(base) = &self.base else { return Vec::new() };
         let (from, to) = (base.snapshot.telemetry, track.snapshot.telemetry);
         let only_telemetry = (base.rank, base.snapshot.criticals) == (track.rank, track.snapshot.criticals);
-        if !only_telemetry || to < from || to == u32::MAX || to - from > most {
+        let is_guess = base.snapshot.guess.is_some() || track.snapshot.guess.is_some();
+        if !only_telemetry || is_guess || to < from || to == u32::MAX || to - from > most {
             return Vec::new();
         }
         let run = recent.run_before(id, from + 1..to + 1);
