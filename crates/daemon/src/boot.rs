@@ -149,6 +149,9 @@ impl Boot {
         self.convert(&reader, |batch| salvage.commit(batch))?;
         salvage.commit(&echelon_node::mend_salvaged(&self.incident, &self.credentials, &reader)?)?;
         self.node_on(reader)?;
+        if keep == Keep::Everything {
+            salvage.settle()?;
+        }
         Ok(salvage)
     }
 }

@@ -60,6 +60,11 @@ impl Reserve {
         true
     }
 
+    pub fn refill_half(mut self) -> bool {
+        self.whole_bytes /= 2;
+        self.refill()
+    }
+
     fn take(&mut self, bytes: u64) -> io::Result<()> {
         match fallocate(&self.file, FallocateFlags::empty(), self.held_bytes, bytes) {
             Err(Errno::OPNOTSUPP) => self.file.write_all_at(&vec![0; bytes as usize], self.held_bytes)?,

@@ -1,6 +1,6 @@
 //! Which rows matter most, for a store that can't keep them all.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use echelon_api::Reply;
 use echelon_crdt::{Time, TrackId};
@@ -8,6 +8,12 @@ use echelon_crdt::{Time, TrackId};
 use super::Saver;
 use super::schema::{Logged, Row, Table, decode};
 use crate::Write;
+use crate::replica::Replica;
+
+/// So much history takes about the room that a range in its place would, as a store writes whole pages.
+const SHORT_BYTES: usize = 1_024;
+/// About what an entry takes without its text.
+const ENTRY_BYTES: usize = 48;
 
 /// The name of a log of telemetry ends so.
 fn is_of_telemetry(reply: &Reply) -> bool {
@@ -65,7 +71,8 @@ impl Saver {
     /// The rows and history for a batch that has `own_writes` in it.
     ///
     /// Once the disk has refused a batch, one that is vital leaves the backlog of telemetry for the next, as that would
-    /// use up the store's reserve. A track with a new critical event must be saved, and so its history goes too.
+    /// use up the store's reserve. A track with a new critical event must be saved, and so its history goes too, if
+    /// that is short.
     pub fn take_unsaved(&mut self, now: Time, own_writes: &[Write]) -> (BTreeSet<Row>, Vec<Logged>) {
         let is_telemetry = |row: &Row| matches!(row, Row::Track(_) | Row::Summary(_));
         self.has_held_back = (self.is_failing || self.has_held_back)
@@ -79,6 +86,23 @@ impl Saver {
         let tracks: BTreeSet<TrackId> = self.criticals.iter().map(|(id, _)| id.track).collect();
         let goes = |row: &Row| !is_telemetry(row) || matches!(row, Row::Track(id) if tracks.contains(id));
         let rows = self.dirty.extract_if(.., goes).collect();
-        (rows, self.history.extract_if(.., |entry| tracks.contains(&entry.track)).collect())
+        let backlog = self.history.iter().filter(|entry| tracks.contains(&entry.track));
+        let is_short = backlog.map(|entry| ENTRY_BYTES + entry.sample.text().len()).sum::<usize>() <= SHORT_BYTES;
+        (rows, self.history.extract_if(.., |entry| is_short && tracks.contains(&entry.track)).collect())
+    }
+
+    /// For each track among `rows` whose history has been left to wait, one range that covers it meanwhile.
+    pub(super) fn stand_ins(&self, rows: &BTreeSet<Row>, replica: &Replica) -> Vec<Logged> {
+        let mut firsts = BTreeMap::new();
+        for entry in self.history.iter().filter(|entry| rows.contains(&Row::Track(entry.track))) {
+            let first = entry.folded.as_ref().map_or(entry.last, |&(first, _)| first);
+            firsts.entry(entry.track).and_modify(|least| *least = first.min(*least)).or_insert(first);
+        }
+        let range = |(id, first): (TrackId, u32)| {
+            let mut range = Logged::all_of(id, replica.tracks().get(&id)?)?;
+            range.folded.iter_mut().filter(|_| !self.has_hole).for_each(|(from, _)| *from = first.min(range.last));
+            Some(range)
+        };
+        firsts.into_iter().filter_map(range).collect()
     }
 }

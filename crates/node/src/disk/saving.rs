@@ -132,7 +132,8 @@ impl Saving<'_> {
         let events = batch.history.len().div_ceil(CHUNK_ENTRIES_MAX) + 2 * self.saver.criticals.len();
         writes.reserve_exact(batch.rows.len() + events + draft.writes.len() + OTHER_WRITES);
         writes.extend(batch.rows.iter().map(|&row| self.write_row(row)));
-        for chunk in chunks_of(&batch.history) {
+        let stand_ins = self.saver.stand_ins(&batch.rows, self.replica);
+        for chunk in chunks_of(&batch.history).chain(chunks_of(&stand_ins)) {
             writes.push(draft.ledger.append_history(self.incarnation, chunk));
         }
         let mut ledger = self.saver.meta.ledger;

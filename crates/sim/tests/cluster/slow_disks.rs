@@ -38,6 +38,34 @@ fn assert_keeps_what_it_shows(cause: impl Fn(&mut Cluster), shows: impl Fn(&mut 
 }
 
 #[test]
+fn a_mayday_takes_no_backlog_of_telemetry_into_the_reserve() {
+    for restarts in [false, true] {
+        let mut cluster = Cluster::ready("1x1x1x1", 1);
+        cluster.set_disk_only_reserve(CREW, true);
+        for _ in 0..100 {
+            cluster.at(DEVICE).emit(event(EventClass::Telemetry, Some(&"calm ".repeat(100))));
+            cluster.run_for(SECOND);
+        }
+        cluster.run_for(10 * SECOND);
+        let size = |cluster: &Cluster| cluster.disk(CREW).values().map(Vec::len).sum::<usize>();
+        let before = size(&cluster);
+        let mayday = raise(&mut cluster);
+        cluster.expect("it is shown", |cluster| cluster.at(CREW).has_critical(&mayday));
+        assert!(size(&cluster) - before < 2_000, "{} B", size(&cluster) - before);
+
+        if restarts {
+            cluster.restart(CREW, StartDisk::Kept);
+        }
+        cluster.set_disk_only_reserve(CREW, false);
+        cluster.run_for(MINUTE);
+        let events = cluster.at(CREW).page(EventClass::Telemetry, None).events;
+        let covered = std::collections::BTreeSet::from_iter(events.iter().flat_map(|event| event.first..=event.last));
+        assert!(covered.into_iter().eq(1..=100), "{restarts}");
+        assert!(restarts || events.iter().filter(|event| event.whole).count() > 90);
+    }
+}
+
+#[test]
 fn a_full_disk_saves_a_mayday_in_its_reserve_before_it_is_listed() {
     assert_keeps_what_it_shows(|cluster| _ = raise(cluster), |cluster| list(cluster, CREW).total == 1);
 }

@@ -10,7 +10,7 @@ use pages::Pages;
 
 use crate::reserve::Reserve;
 use crate::witness::LastCommit;
-use crate::{FILE, FOLDER, Load, Reader, Store, StoreError};
+use crate::{FILE, FOLDER, Load, Reader, Store, StoreError, format};
 
 /// The new store's folder inside `data/`, until it takes the old one's place.
 const SALVAGE_FOLDER: &str = "salvage";
@@ -18,6 +18,7 @@ const BATCH_ROWS: usize = 1_024;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Keep {
+    /// Only if that leaves half of the reserve.
     Everything,
     /// All but telemetry, and the other rows that are not [`Write::is_vital`]. A device keeps its starts too.
     Vital,
@@ -41,6 +42,9 @@ impl Salvage {
         let folder = data.join(SALVAGE_FOLDER);
         if folder.exists() {
             fs::remove_dir_all(&folder)?;
+        }
+        if keep == Keep::Everything && !Reserve::open(data, load).is_ok_and(Reserve::refill_half) {
+            return Err(StoreError::Full);
         }
         let (mut store, reader) = Store::open_folder(&folder, load, None)?;
         let mut batch = Vec::new();
@@ -67,6 +71,11 @@ impl Salvage {
 
     pub fn commit(&mut self, batch: &[Write]) -> Result<(), StoreError> {
         self.store.try_commit(batch)
+    }
+
+    /// Fails unless there is room to fold the copy's log. A log that can't be folded takes no more rows either.
+    pub fn settle(&mut self) -> Result<(), StoreError> {
+        Ok(format::fold_log(&self.store.db)?)
     }
 
     /// Puts the new store in the place of the damaged one, and says where that went. Drop the reader first.
