@@ -154,12 +154,12 @@ fn snapshot() -> impl Strategy<Value = Snapshot> {
     let time = || option::of(-1..2 as Time);
     let fix = option::of((0..2, time()).prop_map(|(lat, at)| Fix { point: Point { lat, lon: 0 }, at }));
     let readings = prop_oneof![3 => Just(Values::default()), 1 => values()];
-    (0..2u32, 0..2u32, time(), fix, readings).prop_map(|(telemetry, criticals, at, fix, readings)| Snapshot {
-        telemetry,
-        criticals,
-        at,
-        fix,
-        readings,
+    let guess = option::weighted(
+        0.3,
+        (0..2u32).prop_map(|as_of| Box::new(echelon_crdt::Guess { as_of, ..echelon_crdt::Guess::OF_ORDER })),
+    );
+    (0..2u32, 0..2u32, time(), fix, readings, guess).prop_map(|(telemetry, criticals, at, fix, readings, guess)| {
+        Snapshot { guess, telemetry, criticals, at, fix, readings }
     })
 }
 
