@@ -176,6 +176,8 @@ fn an_empty_list_is_no_all_clear_for_those_out_of_reach() {
         ("orders A", "GET /v1/commands/A", roll_call(json!({}))),
         ("inbox", "GET /v1/inbox", json!({"entries": [], "next": ""})),
         ("mayday", "POST /v1/events", json!({"id": "M", "log": "", "number": 1})),
+        ("roster Alpha", "GET /v1/roster", json!({"unit": "Alpha", "digest": "", "members": []})),
+        ("summary ic", "GET /v1/summary", summary(json!({}))),
     ];
     for (line, call, reply) in reads {
         check(&run(line, &[(call, reply), cut_off.clone()]), 0, &["CUT OFF from Engine 7"], &["No order stands"]);

@@ -6,7 +6,7 @@ use echelon_api::{Feature, LinkStatus, ReadingSummary, Request, UnitQuery, body_
 use super::StaleArg;
 use super::caveats::{ask_holder, warn_if_isolated, warn_if_stale, warn_of_clashes, warn_of_stranger};
 use crate::output::{self, age, degrees, line, pairs, table, word, yes_or_no};
-use crate::session::{SessionArgs, call};
+use crate::session::{Session, SessionArgs, call};
 
 #[derive(clap::Args)]
 pub struct UnitArgs {
@@ -66,6 +66,11 @@ fn link_row(link: &LinkStatus) -> [String; 9] {
     ]
 }
 
+/// What was read is shown even if the node fails in between.
+fn warn_if_out_of_sight(session: &Session, meaning: &str) -> Result<()> {
+    session.status().iter().try_for_each(|status| warn_if_isolated(status, meaning))
+}
+
 pub fn roster(args: UnitArgs) -> Result<()> {
     let session = args.session.open()?;
     session.call_and_show(Request::Roster(args.query()), |reply| {
@@ -81,6 +86,7 @@ pub fn roster(args: UnitArgs) -> Result<()> {
             roster.unit,
             roster.members.len()
         ))?;
+        warn_if_out_of_sight(&session, ", so those beyond the cut may be well and still not be present here.")?;
         warn_if_stale(roster.stale, &roster.unheard)
     })
 }
@@ -112,6 +118,7 @@ pub fn summary(args: UnitArgs) -> Result<()> {
         if summary.readings.iter().any(|(name, reading)| may_be_direction(name, reading)) {
             line("A reading that may be a direction has no mean.")?;
         }
+        warn_if_out_of_sight(&session, ", so figures from there are as they last came.")?;
         warn_if_stale(summary.stale, &summary.unheard)
     })
 }
