@@ -33,6 +33,19 @@ class DeadNodeTest(GatewayCase):
                 newcomer.expect_chat("No order stands")
 
 
+class UnitTest(GatewayCase):
+    def test_a_unit_gives_no_all_clear_for_its_parts(self) -> None:
+        self.start_all()
+        self.gateway("d1-s1")
+        handset = self.handset()
+        order = self.order("evacuate", "d1-s1", "Go south")
+        self.order("evacuate", CREW, "Go north")
+        handset.expect_chat("Go south")
+        self.run_verb("cancel", order)
+        for part in ["CANCELLED", "No order stands"]:
+            self.assertRegex(remarks(handset.expect_chat(part)), "for all of d1-s1.* Orders to parts of it")
+
+
 class SlowLinkTest(GatewayCase):
     kbps = 10
 

@@ -52,6 +52,23 @@ class CallersTest(GatewayCase):
         second.send(second.position((39.3, -120.9)))
         eventually(lambda: self.drawn() == [39.3, 39.1])
 
+    def test_no_other_handset_moves_a_mayday_that_was_raised_on_the_radio_itself(self) -> None:
+        holder, engine = self.alone(), self.handset("ENGINE")
+        holder.send(holder.position())
+        eventually(self.latitudes)
+        self.run_verb("emit", "--node", DEVICE, "--kind", "mayday", "--text", "Trapped")
+        engine.expect("b-a-o-tbl")
+        self.call(engine, NORTH)
+        self.assertEqual(self.drawn(), [39.5, 39.1])
+        holder.send(holder.position((39.2, -120.9)))
+        eventually(lambda: self.drawn() == [39.5, 39.2])
+        self.gateway()
+        engine = self.handset("ENGINE")
+        engine.send(engine.position(NORTH))
+        engine.expect_chat("Another handset")
+        self.run_verb("clear", self.maydays()[1]["id"], "--node", DEVICE)
+        eventually(lambda: engine.send(engine.position((39.6, -120.9))) or 39.6 in self.latitudes())
+
     def test_a_caller_with_no_name_moves_no_other_callers_mayday(self) -> None:
         first, beacon = self.alone(), self.nameless("BEACON")
         self.call(first, NORTH)

@@ -67,6 +67,18 @@ class OrderTest(GatewayCase):
         handset.send(handset.answer(handset.expect_chat("CUT OFF"), "unable 1234"))
         self.assertIn("may have missed one", remarks(handset.expect_chat("NOT PASSED ON")))
 
+    def test_a_handset_that_was_away_hears_that_contact_is_back(self) -> None:
+        away = self.alone()
+        away.expect_chat("CUT OFF")
+        self.stop(f"tak-{DEVICE}")
+        for unit in UNITS:
+            self.start(unit)
+        self.await_contact()
+        self.gateway()
+        back = self.nameless()
+        back.send(back.position())
+        back.expect_chat("In contact with command")
+
     def test_an_end_is_told_once_however_many_follow_it_and_whatever_restarts(self) -> None:
         away = self.in_contact()
         self.gateway(CREW, 8088)

@@ -209,7 +209,7 @@ impl Gateway {
     ) -> Result<()> {
         if let Err(error) = &attempt {
             warn!(%error, "waiting for the node");
-            self.feeds.reach.send_replace(Reach::NoNode);
+            self.feeds.reach.send_replace(Some(Reach::NoNode));
         }
         let status = loop {
             match attempt {

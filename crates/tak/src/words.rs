@@ -11,14 +11,18 @@ pub fn number(order: &Command) -> String {
     (1000 + u32::from_le_bytes(*head) % 9000).to_string()
 }
 
-pub const ALL_CLEAR: &str = "No order stands.";
-
-fn numbers_standing(book: &Book) -> String {
+pub fn numbers_standing(book: &Book) -> String {
     let numbers: Vec<_> = book.standing().map(number).collect();
+    let (whole, parts) = match &book.unit {
+        Some(unit) => (format!(" for all of {unit}"), " Orders to parts of it are not shown here."),
+        None => Default::default(),
+    };
     match numbers[..] {
-        [] if book.is_all_clear() => ALL_CLEAR.into(),
-        [] if book.is_current => "The radio knows of no standing order, but a new one may be on its way.".into(),
-        [] => "The radio knows of no standing order, but it may have missed one.".into(),
+        [] if book.is_all_clear() => format!("No order stands{whole}.{parts}"),
+        [] if book.is_current => {
+            format!("The radio knows of no standing order{whole}, but a new one may be on its way.{parts}")
+        }
+        [] => format!("The radio knows of no standing order{whole}, but it may have missed one.{parts}"),
         _ => format!("Standing orders: {}.", numbers.join(", ")),
     }
 }

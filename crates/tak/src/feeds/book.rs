@@ -60,6 +60,9 @@ pub struct Book {
     /// Whether it has every order but those that are on their way. That lasts only while the node answers.
     #[serde(skip)]
     pub is_current: bool,
+    /// The node, if that is a unit. The orders to its parts are not here.
+    #[serde(skip)]
+    pub unit: Option<String>,
     /// When it last learned of an end.
     #[serde(default)]
     pub last_end: Option<Moment>,

@@ -20,6 +20,8 @@ const ENDED_KEPT: usize = 2_000;
 const FOLLOW_S: f64 = 2.0;
 /// The list changes with each caller's every move, so it is not read more often than this.
 const PAUSE: Duration = Duration::from_millis(200);
+/// Longer than a handset with a fix waits between two reports.
+const TRACKED_WITHIN_MS: u64 = 60_000;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Open {
@@ -31,6 +33,14 @@ pub struct Open {
 }
 
 impl Open {
+    /// Whether its radio's position may have been kept up until the call, or since.
+    pub fn was_tracked(&self) -> bool {
+        let Mayday { age_ms, last_position_age_ms, .. } = self.mayday;
+        age_ms
+            .zip(last_position_age_ms)
+            .is_none_or(|(call, position)| position <= call.saturating_add(TRACKED_WITHIN_MS))
+    }
+
     /// Where the caller was last known to be, and how long ago.
     pub fn whereabouts(&self) -> (Option<Position>, Option<Duration>) {
         let Mayday { position, age_ms, last_position, last_position_age_ms, .. } = self.mayday;

@@ -25,9 +25,8 @@ use crate::server::Gateway;
 const STATUS_EVERY: Duration = Duration::from_secs(2);
 
 /// How far up the tree the node's words go.
-#[derive(Debug, Clone, Default, PartialEq)]
+#[derive(Debug, Clone, PartialEq)]
 pub enum Reach {
-    #[default]
     Command,
     /// The highest unit in reach.
     Only(Option<String>),
@@ -37,7 +36,8 @@ pub enum Reach {
 
 #[derive(Default)]
 pub struct Feeds {
-    pub reach: Sender<Reach>,
+    /// Unknown until the node has answered or failed to.
+    pub reach: Sender<Option<Reach>>,
     pub orders: Sender<Book>,
     pub maydays: Sender<Board>,
     pub markers: Sender<Markers>,
@@ -56,7 +56,7 @@ impl Feeds {
     }
 }
 
-async fn follow_reach(node: &Node, out: &Sender<Reach>) {
+async fn follow_reach(node: &Node, out: &Sender<Option<Reach>>) {
     loop {
         let status = ask!(node, Request::Status => Status);
         let reach = status.as_ref().map_or(Reach::NoNode, |status| match status.chain.last() {
@@ -66,13 +66,13 @@ async fn follow_reach(node: &Node, out: &Sender<Reach>) {
             }
             _ => Reach::Command,
         });
-        let was_lost = *out.borrow() == Reach::NoNode;
+        let was_lost = *out.borrow() == Some(Reach::NoNode);
         match status {
             Err(error) if !was_lost => warn!(%error, "lost the node"),
             Ok(_) if was_lost => info!("the node is back"),
             _ => {}
         }
-        publish(out, reach);
+        publish(out, Some(reach));
         sleep(STATUS_EVERY).await;
     }
 }

@@ -135,7 +135,7 @@ async fn read_unit(gateway: &Gateway, status: &Status, boot: &mut Option<String>
         let order = Order { repeat, arrived_in: arrived_in.clone(), ..command.clone().into() };
         book.take_before(order, later, &states.unordered);
     }
-    book.is_open = true;
+    (book.is_open, book.unit) = (true, Some(status.node.clone()));
     states.settle(book, gateway, status).await
 }
 

@@ -227,7 +227,8 @@ impl<'a> Listener<'a> {
             (None, _) => Fix::Repeated,
         });
         let (uplink, sample) = (&self.gateway.uplink, Sample { fix, is_by_hand, battery_pct: report.battery_pct });
-        let refusal = uplink.positions.report(&report.uid, sample, uplink.right_of(&report.uid), notes).err();
+        let refusal =
+            uplink.positions.report(&report.uid, sample, uplink.right_of(self.gateway, &report.uid), notes).err();
         notes.position(Err(match (refusal, outcome) {
             (Some(Refusal::Taken), _) => {
                 "Another handset gives this radio's position. Your emergencies are still sent."
@@ -252,8 +253,8 @@ impl<'a> Listener<'a> {
     fn claim(&self, uid: &String, alert: &Alert) -> bool {
         let gateway = self.gateway;
         let caller = match self.handset.uid() {
-            Some(_) if gateway.uplink.is_second(uid, &alert.uid) => return false,
-            None if gateway.uplink.may_be_second(uid, &alert.uid, self.number) => return false,
+            Some(_) if gateway.uplink.is_second(gateway, uid, &alert.uid) => return false,
+            None if gateway.uplink.may_be_second(gateway, uid, &alert.uid, self.number) => return false,
             Some(name) => Caller::Named(name),
             None => Caller::Unnamed { likely: uid.clone(), others: gateway.handsets.uids() },
         };

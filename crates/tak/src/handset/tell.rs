@@ -28,6 +28,8 @@ const STALL_MAX: Duration = Duration::from_secs(30);
 const ENDED_SHOWN: usize = 32;
 /// A connection that has died takes writes for a while, so one counts only if the handset is heard this long after it.
 const ARRIVAL_MAX: Duration = Duration::from_secs(3);
+/// In place of an id, for a handset that is owed the end of being cut off.
+const OUTAGE: &str = "outage";
 
 pub async fn tell(gateway: &Gateway, handset: &Handset, mut output: impl AsyncWrite + Unpin) -> io::Result<()> {
     let feeds = &gateway.feeds;
@@ -104,7 +106,7 @@ struct Told<'a> {
     /// The ends and letters that are about to go out, and those that may not have arrived yet.
     sending: Vec<String>,
     sent: Vec<(String, Instant)>,
-    reach: Reach,
+    reach: Option<Reach>,
     /// Of the markers, when the last pass began.
     generation: u64,
     pass: Option<Pass>,
@@ -176,8 +178,16 @@ impl<'a> Told<'a> {
 
     fn reach(&mut self) -> Vec<String> {
         let reach = self.gateway.feeds.reach.borrow().clone();
-        let is_news = std::mem::replace(&mut self.reach, reach) != self.reach && self.handset.uid().is_some();
-        Vec::from_iter(is_news.then(|| self.note(&words::reach(&self.reach))))
+        let Some(reach) = reach.filter(|_| self.handset.uid().is_some()) else { return Vec::new() };
+        let is_cut_off = reach != Reach::Command;
+        let is_news = match self.reach.replace(reach.clone()) {
+            Some(told) => told != reach,
+            None => is_cut_off || self.owed().ends.contains(OUTAGE),
+        };
+        if is_news {
+            self.track(OUTAGE, is_cut_off);
+        }
+        Vec::from_iter(is_news.then(|| self.note(&words::reach(&reach))))
     }
 
     /// They are direct chats, so they wait until the handset has named itself. What stands comes last, where a chat's
@@ -212,9 +222,10 @@ impl<'a> Told<'a> {
     }
 
     fn all_clear(&mut self) -> Vec<String> {
-        let is_due = self.awaits_all_clear && self.gateway.feeds.orders.borrow().is_all_clear();
+        let book = self.gateway.feeds.orders.borrow();
+        let is_due = self.awaits_all_clear && book.is_all_clear();
         self.awaits_all_clear &= !is_due;
-        Vec::from_iter(is_due.then(|| self.note(words::ALL_CLEAR)))
+        Vec::from_iter(is_due.then(|| self.note(&words::numbers_standing(&book))))
     }
 
     fn track(&mut self, id: &str, has_begun: bool) {

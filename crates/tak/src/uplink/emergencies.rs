@@ -271,7 +271,7 @@ impl Emergency {
     }
 }
 
-fn is_followed(Mayday { text, .. }: &Mayday) -> bool {
+pub fn is_followed(Mayday { text, .. }: &Mayday) -> bool {
     Apart::in_text(text).is_none() && Unplaced::in_text(text).is_none_or(|caller| caller.is_followed)
 }
 

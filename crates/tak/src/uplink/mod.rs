@@ -59,13 +59,17 @@ impl Uplink {
     }
 
     /// The right is with whoever called last, of those whose emergencies wait or whose maydays are open.
-    pub fn right_of(&self, handset: &String) -> Right {
-        self.holder().and_then(|alert| self.callers.right_of(handset, &alert)).unwrap_or(Right::Equal)
+    pub fn right_of(&self, gateway: &Gateway, handset: &String) -> Right {
+        match self.holder() {
+            Some(alert) => self.callers.right_of(handset, &alert).unwrap_or(Right::Equal),
+            None if self.is_kept_from(gateway, handset) => Right::None,
+            None => Right::Equal,
+        }
     }
 
     /// Whether a handset that sends this alert is another than the caller with that right.
-    pub fn is_second(&self, handset: &String, alert: &str) -> bool {
-        match self.right_of(handset) {
+    pub fn is_second(&self, gateway: &Gateway, handset: &String, alert: &str) -> bool {
+        match self.right_of(gateway, handset) {
             Right::Sole | Right::Equal => false,
             Right::Unproved => self.holder().is_some_and(|held| held != alert),
             Right::None => true,
@@ -73,9 +77,22 @@ impl Uplink {
     }
 
     /// Whether a caller that has not said who it is may be another than the one with that right.
-    pub fn may_be_second(&self, likely: &String, alert: &str, connection: u64) -> bool {
+    pub fn may_be_second(&self, gateway: &Gateway, likely: &String, alert: &str, connection: u64) -> bool {
         let is_anothers = |held: String| held != alert && !self.callers.came_by(&held, connection);
-        self.right_of(likely) != Right::Sole && self.holder().is_some_and(is_anothers)
+        self.right_of(gateway, likely) != Right::Sole
+            && self.holder().map_or_else(|| self.is_kept_from(gateway, likely), is_anothers)
+    }
+
+    /// A mayday that was raised on the radio itself is drawn at the radio's position too. So while one is open, that stays with the handset
+    /// that gave it, unless that one had gone long before the call.
+    fn is_kept_from(&self, gateway: &Gateway, handset: &String) -> bool {
+        let Some(carrier) = self.positions.carrier.borrow().clone().filter(|carrier| carrier != handset) else {
+            return false;
+        };
+        let (board, device) = (gateway.feeds.maydays.borrow(), gateway.node_name());
+        let own = board.open.iter().filter(|open| open.mayday.device == device && !open.mayday.revoked);
+        own.filter(|open| emergencies::is_followed(&open.mayday) && self.calls.find(&open.mayday.id).is_none())
+            .any(|open| open.was_tracked() || gateway.handsets.uids().contains(&carrier))
     }
 
     /// The alert that gives the right.
