@@ -32,7 +32,14 @@ impl Replicating<'_> {
             Item::Message { serial, message } => self.receive_message(origin, serial, message),
             Item::Command { id, header, dated, age, slack, signed } => {
                 let issued_by = built_by - age.least(slack);
-                let issued = self.date_command(origin, dated, age, issued_by);
+                let mut issued = self.date_command(origin, dated, age, issued_by);
+                if let Some(lasts) = self.expired_for_device(origin, id, &header, issued_by) {
+                    // It gave the command before this start. Until that proves the expiry, each comparison brings it again.
+                    if self.now < self.started_at + lasts {
+                        return Ok(());
+                    }
+                    issued = IssuedAt::Before(self.started_at);
+                }
                 self.receive_command(origin, id, header, issued, age, signed);
                 if self.incident.tree.is_unit(peer) {
                     self.replica.note_issued_by(id, issued_by);
@@ -131,6 +138,13 @@ impl Replicating<'_> {
 
     fn is_sharp(&self, origin: Origin) -> bool {
         origin.sharp || origin.built_by - origin.built_at <= IssuedAt::ERROR_MAX / 4
+    }
+
+    /// How long a command of ours stood, if we have lost it and a device says that it has expired.
+    fn expired_for_device(&self, origin: Origin, id: CommandId, header: &Header, issued_by: Time) -> Option<Time> {
+        let is_lost = id.issuer() == self.me && !self.replica.commands().contains_key(&id);
+        let lasts = Time::from(header.expires_s?) * SECOND;
+        (is_lost && self.incident.tree.is_device(origin.peer) && issued_by + lasts <= origin.built_by).then_some(lasts)
     }
 
     fn date_command(&self, origin: Origin, dated: Dating, age: Age, issued_by: Time) -> IssuedAt {

@@ -79,12 +79,12 @@ impl Replicating<'_> {
     }
 
     /// Queues a record that a comparison found the peer to lack.
-    pub(super) fn repair(&mut self, id: NodeId, key: Key) {
+    pub(super) fn repair(&mut self, to: NodeId, key: Key) {
         let is_device = self.is_device;
         // The link is not level until they have crossed.
         let class_up = if let Key::Receipts(id, _) = key { self.class_of_receipts_up(id) } else { Class::Roster };
         let class_up = class_up.min(Class::Roster);
-        let Some(peer) = self.peers.get_mut(&id) else { return };
+        let Some(peer) = self.peers.get_mut(&to) else { return };
         peer.wake();
         let Some(exchange) = &mut peer.exchange else { return };
         self.counters.resync_records += 1;
@@ -94,7 +94,8 @@ impl Replicating<'_> {
             {
                 // Until it has expired, a signed part goes in its place.
                 let entry = &self.replica.commands()[&id];
-                if entry.expired && part_for_issuer(entry, is_device) == Some(Part::Body) {
+                // Only the issuer can prove that a device's copy has expired.
+                if entry.expired && part_for_issuer(entry, is_device && to != id.issuer()) == Some(Part::Body) {
                     exchange.outbox.mark(Class::Backfill, Key::Command(id, Part::Body));
                 }
             }

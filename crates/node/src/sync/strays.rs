@@ -54,6 +54,11 @@ impl Interest {
     pub fn stray_part(&self, replica: &Replica, id: CommandId, entry: &Entry) -> Option<Part> {
         signed_part(entry).filter(|&part| !self.wants_part(replica, id, entry, part))
     }
+
+    /// Whether we hold an ended command's body, which this side does not need and a roll call above may.
+    fn has_stray_ended_body(&self, replica: &Replica, id: CommandId, entry: &Entry) -> bool {
+        !self.is_device() && entry.is_dead() && entry.body.is_some() && !self.wants_ended_body(replica, id)
+    }
 }
 
 impl Replicating<'_> {
@@ -108,8 +113,10 @@ impl Replicating<'_> {
         let Some(Peer { is_upstream, exchange: Some(exchange), .. }) = self.peers.get_mut(&id) else { return };
         let (strays, has_taken_all) = (&mut exchange.strays, exchange.resync.has_taken_all());
         let found = || {
-            let held = replica.commands().iter();
-            held.filter(|&(&id, entry)| interest.stray_part(replica, id, entry).is_some()).map(|(id, _)| id.stream)
+            let is_stray = |&(&id, entry): &(&CommandId, &Entry)| {
+                interest.stray_part(replica, id, entry).is_some() || interest.has_stray_ended_body(replica, id, entry)
+            };
+            replica.commands().iter().filter(is_stray).map(|(id, _)| id.stream)
         };
         if !std::mem::replace(&mut strays.is_surveyed, has_taken_all) && has_taken_all {
             strays.unasked.extend(found());
@@ -146,7 +153,7 @@ impl Replicating<'_> {
         // Whatever is left out, the peer sends.
         let mut room = Item::BYTES_MAX - 128;
         let stock = Stock {
-            bodies: numbers(|entry| entry.body.is_some() || entry.is_dead()).fitting(&mut room),
+            bodies: numbers(|entry| entry.body.is_some()).fitting(&mut room),
             cancels: numbers(|entry| entry.cancel.is_some()).fitting(&mut room),
         };
         let Some(exchange) = self.peers.exchange_mut(id) else { return };
@@ -181,9 +188,9 @@ impl Replicating<'_> {
             let stray = self.route.interest.stray_part(self.replica, id, entry);
             if let Some(part) = stray.filter(|&part| !held(part).contains(id.number)) {
                 exchange.queue_command(true, id, part);
-                if part == Part::Cancel && entry.body.is_some() && !self.is_device {
-                    exchange.queue_command_in(Class::Archive, id, Part::Body);
-                }
+            }
+            if self.route.interest.has_stray_ended_body(self.replica, id, entry) && !stock.bodies.contains(id.number) {
+                exchange.queue_command_in(Class::Archive, id, Part::Body);
             }
         }
     }

@@ -112,7 +112,7 @@ impl Section {
     pub const PICTURE: [Self; 2] = [Self::Orders, Self::Roster];
 }
 
-/// The numbers of one stream for which a node has no use for a body, and for a cancellation.
+/// The numbers of one stream for which a node has the body, and the cancellation. Those that it has swept count as both.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Stock {
     pub(crate) bodies: IdSet,

@@ -1,5 +1,6 @@
 //! An order that has ended comes back from no old copy, and its roll call can be read wherever it could have been before.
 
+mod last_copies;
 mod old_copies;
 
 use echelon_api::{Answer, CommandState, EntryType, NewCommand, Reply, Request, RollCallQuery};

@@ -1,0 +1,80 @@
+//! An order that has ended comes back to its issuer from whichever node has the last copy.
+
+use echelon_api::{Answer, CommandState, NewCommand, Reply, Request, RollCallQuery};
+use echelon_sim::{Cluster, SECOND, StartDisk};
+
+use crate::support::*;
+
+/// Its state and who is unable, if the node knows the order.
+fn roll(cluster: &mut Cluster, node: &str, id: &str) -> Option<(CommandState, Vec<String>)> {
+    match cluster.call(node, Request::RollCall { id: id.to_owned(), query: RollCallQuery::default() }) {
+        Ok(Reply::RollCall(roll)) => Some((roll.command.state, roll.unable)),
+        _ => None,
+    }
+}
+
+fn refuse(cluster: &mut Cluster, issuer: &str, order: NewCommand) -> String {
+    let id = cluster.at(issuer).issue(order);
+    cluster.expect_delivery(DEVICE, &id);
+    cluster.call(DEVICE, answer(&id, Answer::Unable)).unwrap();
+    id
+}
+
+/// A crew behind a ridge gives an order, and loses its disk once that has expired. One radio was off all along.
+fn expired_and_lost(expires_s: u32) -> (Cluster, String) {
+    let (mut cluster, sleeper) = (Cluster::ready("1x1x2x2", 1), "d1-s1-c1-u2");
+    cluster.kill(sleeper);
+    let ridge = cluster.cut(CREW);
+    let id = refuse(&mut cluster, CREW, NewCommand { expires_s: Some(expires_s), ..evacuation(CREW) });
+    cluster.run_for(u64::from(expires_s + 5) * SECOND);
+    cluster.restart(CREW, StartDisk::Empty);
+    cluster.start(sleeper, StartDisk::Kept);
+    cluster.mend(ridge);
+    (cluster, id)
+}
+
+#[test]
+fn a_radio_gives_an_expired_order_back_to_its_issuer_and_revives_it_nowhere() {
+    for expires_s in [20, 600] {
+        let (mut cluster, id) = expired_and_lost(expires_s);
+        for _ in 0..expires_s + 60 {
+            cluster.run_for(SECOND);
+            assert!(roll(&mut cluster, CREW, &id).is_none_or(|(state, _)| state == CommandState::Expired));
+        }
+        for node in [CREW, "ic"] {
+            assert_eq!(roll(&mut cluster, node, &id), Some((CommandState::Expired, vec![DEVICE.to_owned()])), "{node}");
+        }
+        assert_eq!(cluster.at("d1-s1-c1-u2").entries_for(&id), []);
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 141")]
+fn open_an_expired_order_that_only_radios_hold_is_back_within_a_minute() {
+    let (mut cluster, id) = expired_and_lost(600);
+    cluster.run_for(MINUTE);
+    assert!(roll(&mut cluster, CREW, &id).is_some(), "bug 141");
+}
+
+#[test]
+fn the_units_that_a_radio_has_left_give_back_its_ended_order() {
+    for (expires_s, state) in [(None, CommandState::Cancelled), (Some(20), CommandState::Expired)] {
+        for lost in [&["d1", "ic"][..], &[STRIKE, "d1", "ic"]] {
+            let mut cluster = Cluster::ready("2x1x2x2", 1);
+            let id = refuse(&mut cluster, "d1", NewCommand { expires_s, ..evacuation(DEVICE) });
+            if expires_s.is_none() {
+                cluster.call("d1", cancel(&id)).unwrap();
+            }
+            cluster.run_for(30 * SECOND);
+            cluster.walk(DEVICE, "d2-s1-c1");
+            cluster.call(DEVICE, place("d2-s1-c1")).unwrap();
+            cluster.run_for(20 * SECOND);
+            lost.iter().for_each(|node| cluster.kill(node));
+            lost.iter().for_each(|node| cluster.start(node, StartDisk::Empty));
+            cluster.run_for(100 * SECOND);
+            for node in ["d1", "ic"] {
+                assert_eq!(roll(&mut cluster, node, &id), Some((state, vec![DEVICE.to_owned()])), "{node}, {lost:?}");
+            }
+        }
+    }
+}
