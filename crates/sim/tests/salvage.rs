@@ -572,3 +572,63 @@ fn a_salvage_keeps_the_format_of_an_earlier_release() {
         assert_eq!(mended(&cluster, "ic", image.clone())[&key], left);
     }
 }
+
+/// The strike team's disk in records of this format, with a critical event that an earlier build saved as `May Day`.
+fn with_old_may_day(format: u8) -> (Cluster, Image) {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    cluster.at(DEVICE).emit(NewEvent { kind: Some("Hay Day".to_owned()), ..event(EventClass::Critical, None) });
+    cluster.run_for(MINUTE);
+    cluster.kill(STRIKE);
+    let mut image = cluster.disk(STRIKE);
+    let row = image.iter_mut().find(|(key, _)| key[0] == b'K').unwrap().1;
+    let at = row.windows(7).position(|window| window == b"Hay Day").unwrap();
+    row[at] = b'M';
+    image.insert(b"!".to_vec(), vec![format]);
+    (cluster, image)
+}
+
+/// Runs the strike team on that disk. Returns how many maydays `ic` then lists, and what has become of the disk.
+fn maydays_after(cluster: &mut Cluster, image: Image) -> (u64, Image) {
+    let mut team = Guest::start(cluster, STRIKE, cluster.id(STRIKE), image, 0).unwrap();
+    team.run_for(cluster, 2 * MINUTE);
+    let Ok(Reply::Maydays(list)) = cluster.call("ic", Request::Maydays(Default::default())) else { panic!() };
+    (list.total, team.image())
+}
+
+#[test]
+fn a_salvage_makes_no_mayday_of_an_earlier_builds_plain_event() {
+    for has_started in [false, true] {
+        let (mut cluster, mut image) = with_old_may_day(2);
+        if has_started {
+            image = maydays_after(&mut cluster, image).1;
+        }
+        for salvages in 1..=2 {
+            let (salvaged, listed);
+            salvaged = mended(&cluster, STRIKE, image);
+            (listed, image) = maydays_after(&mut cluster, salvaged);
+            assert_eq!(listed, 0, "{has_started}, {salvages}");
+        }
+    }
+}
+
+#[test]
+fn a_salvage_finds_a_later_may_day_again_whose_own_row_is_lost() {
+    let (mut cluster, image) = with_old_may_day(2);
+    cluster.cut(CREW);
+    let image = maydays_after(&mut cluster, image).1;
+    cluster.heal();
+    cluster.at(DEVICE).emit(NewEvent { kind: Some("May Day".to_owned()), ..event(EventClass::Critical, None) });
+    let mut image = maydays_after(&mut cluster, image).1;
+    image.retain(|key, _| key[0] != b'Y');
+    let mut team = Guest::start(&cluster, STRIKE, cluster.id(STRIKE), mended(&cluster, STRIKE, image), 0).unwrap();
+    assert!(matches!(team.call(Request::Maydays(Default::default())), Ok(Reply::Maydays(list)) if list.total == 1));
+}
+
+/// Such a disk is also that of a node which has lost the row of a true mayday.
+#[test]
+#[should_panic(expected = "bug 273")]
+fn open_a_salvage_makes_no_mayday_of_an_old_plain_event_that_came_after_the_upgrade() {
+    let (mut cluster, image) = with_old_may_day(3);
+    let image = mended(&cluster, STRIKE, image);
+    assert_eq!(maydays_after(&mut cluster, image).0, 0, "bug 273");
+}

@@ -9,6 +9,7 @@ mod layouts;
 mod lines;
 mod maydays;
 mod open_revocation;
+mod plain_events;
 mod priority;
 mod rebuilding;
 mod salvage;

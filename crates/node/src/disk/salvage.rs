@@ -15,6 +15,7 @@ use echelon_incident::{Amendment, Credentials, Incident, NodeId, Topology};
 use super::catalogue::{Entries, check_catalogue};
 use super::layouts::Stored;
 use super::maydays::{OpenRow, is_sound_mayday};
+use super::plain_events::mark_plain_events;
 use super::rebuilding::{Later, rank_own_starts};
 use super::schema::{
     CardParts, FORMAT_VERSION, InboxLine, Ledger, Logged, Meta, Row, Table, critical_key, decode, get, put,
@@ -72,6 +73,7 @@ pub fn mend_salvaged(
     mending.keep(Table::Clearings, |_, (id, clearing)| is_sound_clearing(incident, id, &clearing))?;
     // A mayday whose own row is lost is found again among the critical events.
     mending.keep(Table::MaydaysAdopted, |_, (): ()| false)?;
+    mending.writes.extend(mark_plain_events(disk, format)?);
     // Readers' cursors are places in the old numbering. With their starts unknown, they read from the oldest again.
     mending.keep(Table::Starts, |_, (): ()| false)?;
 

@@ -96,6 +96,7 @@ impl Saving<'_> {
         let OwnWrites { ledger, effects, acknowledgments, unsettled, .. } = &mut draft;
         if is_first {
             let Ledger { incarnation, counts, .. } = self.saver.meta.ledger;
+            writes.extend(self.saver.count_strict_events());
             writes.push(put(Table::Format.key(&[]), &FORMAT_VERSION));
             writes.push(put(Table::Starts.key(&incarnation), &counts));
             ledger.incarnation = self.incarnation;

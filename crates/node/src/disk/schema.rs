@@ -53,6 +53,8 @@ pub enum Table {
     Clearings = b'y',
     /// One row, once the maydays of older releases are in those two tables.
     MaydaysAdopted = b'Z',
+    /// How many critical events the disk had under records 2. After a salvage, those of them that only look like maydays.
+    PlainEvents = b'z',
     /// Telemetry history in order of arrival, in chunks: the start that saved each, and its entries.
     History = b'h',
     Inbox = b'I',

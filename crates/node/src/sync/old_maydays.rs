@@ -42,7 +42,11 @@ impl Replicating<'_> {
     }
 
     fn adopt_old_event(&mut self, id: EventId, event: &Sample) -> Result<(), DiskError> {
-        if is_mayday(event) && !self.replica.maydays.open().contains_key(&id) && !self.is_cleared(id)? {
+        if is_mayday(event)
+            && !self.saver.is_plain_event(id)?
+            && !self.replica.maydays.open().contains_key(&id)
+            && !self.is_cleared(id)?
+        {
             self.replica.maydays.raise(id, self.witnessed(id, Call { event: event.clone(), witness: None }));
             self.save_mayday_row(Row::Mayday(id));
         }
