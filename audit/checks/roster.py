@@ -84,8 +84,7 @@ def revoked_are_told(facts: Facts, verdict: Verdict) -> None:
 
 
 def their_events_stay(facts: Facts, verdict: Verdict) -> None:
-    """A revoked radio's critical event stays on each disk that had it, and reaches `ic` from there.
-    One that it may have saved after its revocation need go no further, unless it is a mayday."""
+    """A revoked radio's critical event stays on each disk that had it, and reaches `ic` from there."""
     holdings = {unit: held(facts, unit) for unit in facts.tree.units}
     for key, event in facts.writes.events.items():
         if event.node in facts.tree.retired and event.body["class"] == "critical":
@@ -95,6 +94,5 @@ def their_events_stay(facts: Facts, verdict: Verdict) -> None:
             )
             holders = {call.node for call in in_time if facts.disks.keeps(call)}
             holders.discard(event.node)
-            is_later = facts.radios.is_revoked(event.node, event.end) and event.body.get("kind") != "mayday"
-            for unit in holders if is_later else holders and holders | {"ic"}:
+            for unit in holders and holders | {"ic"}:
                 verdict.expect(key in holdings[unit], unit, "lacks", key, "of the revoked", event.node)

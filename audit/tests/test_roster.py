@@ -105,23 +105,6 @@ class Roster(Doctored):
         events[:] = [event for event in events if event["origin"] != self.device("revoke")]
         self.assertEqual(self.broken(), {"their_events_stay"})
 
-    def test_only_an_event_from_after_the_revocation_may_stop_short_of_ic(self) -> None:
-        radio = self.device("revoke") + OLD
-        events = self.facts.writes.saved(radio, "events")
-        event = next(e for e in events if e.body["class"] == "critical")
-        for call in self.facts.reads("events"):
-            if call.node == "ic":
-                call.reply["events"][:] = [e for e in call.reply["events"] if e["id"] != event.reply["id"]]
-        bodies = [call.body for call in self.record.calls if call.key == event.key]
-        for body in bodies:
-            body |= {"class": "critical", "kind": "spot_fire"}
-        self.assertIn("their_events_stay", self.broken())
-        self.postpone(event)
-        self.assertNotIn("their_events_stay", self.broken())
-        for body in bodies:
-            body["kind"] = "mayday"
-        self.assertIn("their_events_stay", self.broken())
-
     def show_under_a_code(self, node: str, after_s: float) -> set[str]:
         """The checks that break if `node` lists the enrolled radio's first telemetry under a code."""
         events = self.facts.writes.saved(self.device("enrol"), "events")

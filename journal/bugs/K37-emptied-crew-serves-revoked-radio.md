@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: open
 
 # K37: An emptied crew serves a revoked radio, and keeps its events
 
@@ -13,26 +13,19 @@ heal.
 The crew has nothing that tells this radio from an honest one. The nodes above it took any event of a revoked radio, as it may have been saved before the revocation and held up.
 
 ## Fix
-A node knows when it heard of a revocation, and an event's age gives the earliest that it can have been made. If that is later, the event is surely from after the revocation,
-and the node leaves it out. Of a critical event it keeps and passes on only the number, so that comparisons agree. A mayday still passes, and is listed as `revoked`, as the
-radio's holder may be in danger. So does its clearing.
+None. The one that we built lost honest events, and was undone.
 
 ## What failed
-Two parts are left, and neither can be fixed without withholding an honest radio's word.
+A node knows when it heard of a revocation, and an event's age gives the earliest that it can have been made. We had the first node with the news leave out each event that was surely later, except maydays and their clearings.
+That passed the first case. But `ic` also revokes or replaces a radio that it has given up for lost, and that radio may be behind a ridge with its crew. Its "spot fire" was confirmed, shown by the crew, and then dropped above it.
+The audit failed that, and had to be loosened to pass. Losing a firefighter's confirmed report is worse than keeping a thief's, so the change and the audit's excuse are both gone.
 
-- **The crew serves the radio, and shows its events.** A cut-off crew on an empty disk gets the same packets whether or not the radio has been revoked. If it has not, its mayday must be heard.
-- **An event with no age, or a false one, passes.** Take a radio that saves an event, is revoked, restarts and meets the crew, and one that saves the event after the revocation. They send the same
-  bytes. The first may have given that event to the crew's lost disk, before the revocation, so it must arrive. The same holds if every node above has restarted since the event was made.
-
-Having the crew say when it took each event fails for that reason too. It was not built.
+No node can tell those two histories apart. A cut-off crew gets the same packets whether it has lost the news or never had it, and the units above get the same events from it. Only a person knows who holds the radio.
+The change also stopped no thief who restarts the radio, as an event with no age looks like one from before the revocation.
 
 ## Cost
-A radio that was replaced while it was behind a ridge loses its other reports from then on, above the crew. A crew with the news would have refused them too.
-A critical event with an empty note now stands for one that was left out. No release wrote such a note.
+None, as nothing has changed.
 
 ## Test
-In `revoked_events`: `an_emptied_crew_passes_on_nothing_from_a_radio_that_was_revoked`, which is the first case unchanged, and
-`an_emptied_crew_passes_on_only_the_maydays_of_a_revoked_radio_and_what_it_saved_before`. Both fail without the fix.
-`open_bounds::open_an_emptied_crew_passes_on_no_undated_event_from_a_radio_that_was_revoked` is expected to fail.
-
-The audit required every critical event of a revoked radio to reach `ic` from any disk that had it. It still does, but for one that may be from after the revocation and is no mayday.
+`revoked_events::open_an_emptied_crew_passes_on_nothing_from_a_radio_that_was_revoked` is expected to fail.
+`what_a_radio_saves_behind_a_ridge_arrives_though_it_was_given_up_for_lost_meanwhile` failed with the change that was undone.

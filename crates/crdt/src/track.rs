@@ -97,15 +97,6 @@ pub struct Sample {
 }
 
 impl Sample {
-    /// Holds the place of a critical event that no one is to see. No client's event has a note that says nothing.
-    pub fn void() -> Self {
-        Self { note: Some(Box::default()), ..Self::default() }
-    }
-
-    pub fn is_void(&self) -> bool {
-        self.note.as_deref() == Some(&Note::default())
-    }
-
     pub fn text(&self) -> &str {
         self.note.as_ref().and_then(|note| note.text.as_deref()).unwrap_or_default()
     }

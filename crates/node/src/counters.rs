@@ -51,8 +51,6 @@ counters! {
     criticals_deferred,
     /// Critical events, maydays, clearings and starts that were refused, because their device is past its limits.
     records_over_limit,
-    /// Events that were left out, because their radio made them after it had been revoked or replaced.
-    events_after_revocation,
     /// Left for a later resync, because their device has too many receipts here for commands that are not.
     receipts_deferred,
     /// Left for a later resync, because too many starts of their device were waiting for the disk.

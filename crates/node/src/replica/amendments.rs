@@ -139,17 +139,10 @@ impl Replica {
     /// A time by which one of a device's stays had ended. None outlasts its radio's place on the roster, however late the card comes.
     pub fn stay_ended_by(&self, device: NodeId, visit: &Visit) -> Time {
         let ended_by = visit.ended_by(self.last_move(device).by);
-        self.retired_by(device).map_or(ended_by, |retired_by| ended_by.min(retired_by))
-    }
-
-    fn retired_by(&self, device: NodeId) -> Option<Time> {
-        let Amendments { retired, retired_by, .. } = &self.amendments;
-        retired.contains(device.0).then(|| retired_by.get(&device).copied().unwrap_or(self.started_at))
-    }
-
-    /// Whether the radio had surely been retired at a time which may be too early, as an event's is.
-    pub fn was_retired_at(&self, device: NodeId, at: Option<Time>) -> bool {
-        self.retired_by(device).is_some_and(|retired_by| at > Some(retired_by))
+        match self.amendments.retired.contains(device.0) {
+            true => ended_by.min(self.amendments.retired_by.get(&device).copied().unwrap_or(self.started_at)),
+            false => ended_by,
+        }
     }
 
     /// The devices now in a unit. A device is its own only member.

@@ -1,6 +1,5 @@
 //! Joins deltas of devices' tracks and their events, and passes on and saves what was new.
 
-use echelon_api::CLEAR_KIND;
 use echelon_crdt::{EventId, IdSet, SECOND, Sample, Snapshot, Time, Track, TrackId};
 
 use super::Replicating;
@@ -10,7 +9,6 @@ use crate::change::Change;
 use crate::change::Forgotten;
 use crate::disk::{Logged, Row};
 use crate::peer::{Class, Key, Source};
-use crate::replica::is_mayday;
 use crate::telemetry::{Received, Update};
 
 /// Past this many gaps in a track's whole events, the oldest are no longer filled in.
@@ -70,9 +68,7 @@ impl Replicating<'_> {
             if starts.any(|(&other, start)| other != id && start.rank >= track.rank) {
                 from.criticals = 0;
             }
-            if !self.replica.was_retired_at(id.device, from.at) {
-                self.saver.log(self.now, Logged::coarse(id, &from, &track));
-            }
+            self.saver.log(self.now, Logged::coarse(id, &from, &track));
         }
         // A sender that is behind on an earlier start has had a lost disk, or has heard from one that did.
         if before.as_ref().is_some_and(|before| before.standing() > track.snapshot.standing())
@@ -138,10 +134,7 @@ impl Replicating<'_> {
                 let counters = &mut self.counters;
                 *if number <= logged { &mut counters.telemetry_filled_in } else { &mut counters.telemetry_whole } += 1;
                 self.saver.mark(self.now, Row::Track(id));
-                match self.replica.was_retired_at(id.device, sample.at) {
-                    true => self.counters.events_after_revocation += 1,
-                    false => self.saver.log(self.now, Logged::whole(id, number, sample)),
-                }
+                self.saver.log(self.now, Logged::whole(id, number, sample));
             }
         }
     }
@@ -180,21 +173,10 @@ impl Replicating<'_> {
         self.replica.holdings_mut(id.track).1.insert(id.number)
     }
 
-    /// A crew that lacks the news of a revocation has to serve the radio, and the first node that knows better stops its events.
-    /// A mayday passes, as whoever holds the radio may be in danger, and so does the word that it is over.
-    fn is_void(&self, id: EventId, sample: &Sample) -> bool {
-        let kind = sample.note.as_ref().and_then(|note| note.kind.as_deref());
-        self.replica.was_retired_at(id.device(), sample.at) && !is_mayday(sample) && kind != Some(CLEAR_KIND)
-    }
-
     pub(crate) fn merge_critical(&mut self, id: EventId, sample: Sample, source: Source) {
-        // Its number is kept and passed on, or comparisons would never agree.
-        let is_void = source.is_some() && self.is_void(id, &sample);
-        let sample = if is_void { Sample::void() } else { sample };
         if !self.keep_critical(id, sample.clone(), source) {
             return;
         }
-        self.counters.events_after_revocation += u64::from(is_void);
         self.clear_by_event(id, &sample, source);
         let is_old = sample.at.is_some_and(|at| self.now - at > URGENT_FOR);
         let class = if is_old || self.state.floods.count(self.now, id.device(), &sample) {

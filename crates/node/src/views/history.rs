@@ -192,7 +192,7 @@ impl Search<'_> {
                     // Its place speaks for it from here on.
                     self.given.remove(id);
                 } else if self.is_wanted(id.track)
-                    && let Some(sample) = view.saver.critical(id)?.filter(|sample| !sample.is_void())
+                    && let Some(sample) = view.saver.critical(id)?
                 {
                     self.page.push(view.event(EventClass::Critical, Logged::whole(id.track, id.number, sample)));
                 }

@@ -3,10 +3,9 @@
 use echelon_crdt::{Card, Clearing, EventId, IdSet, OWN_MOVE, Receipts};
 use echelon_incident::NodeId;
 use echelon_node::wire::{Advert, Attachment, Item, Statement};
-use echelon_sim::{Cluster, StartDisk};
+use echelon_sim::Cluster;
 
 use crate::maydays::{critical, expect_open, list};
-use crate::revoked_events::with_emptied_crew;
 use crate::support::*;
 
 #[test]
@@ -82,19 +81,4 @@ fn open_a_captured_relay_cannot_clear_a_mayday_before_it_is_raised() {
     cluster.at(DEVICE).emit(critical("mayday", "injured"));
     relay.run_for(&mut cluster, MINUTE);
     assert_eq!(list(&mut cluster, "ic").total, 2, "bug K35");
-}
-
-/// Once it has restarted, the radio has no age for the event, just as for one that it saved before the revocation.
-#[test]
-#[should_panic(expected = "bug K37")]
-fn open_an_emptied_crew_passes_on_no_undated_event_from_a_radio_that_was_revoked() {
-    let (mut cluster, _) = with_emptied_crew();
-    let out_of_range = cluster.cut(DEVICE);
-    let event = cluster.at(DEVICE).emit_critical("false alarm");
-    cluster.restart(DEVICE, StartDisk::Kept);
-    cluster.mend(out_of_range);
-    cluster.run_for(2 * MINUTE);
-    cluster.heal();
-    cluster.run_for(2 * MINUTE);
-    assert!(!cluster.at("ic").has_critical(&event), "bug K37");
 }
