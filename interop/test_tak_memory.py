@@ -204,7 +204,6 @@ class RestartTest(GatewayCase):
 
     def test_an_unable_that_waited_overrides_no_accept_that_was_given_again_since(self) -> None:
         handset, order, chat = self.accepted()
-        time.sleep(3)  # The gateway reads the answers up to five times a second.
         self.withdraw(handset, chat)
         for reply in ["unable", "accepted"]:
             self.run_verb("reply", order, reply, "--node", DEVICE)
@@ -221,7 +220,6 @@ class RestartTest(GatewayCase):
 
     def test_an_unable_that_waited_overrides_no_accept_that_was_repeated_since(self) -> None:
         handset, order, chat = self.accepted()
-        time.sleep(3)
         self.withdraw(handset, chat)
         self.run_verb("reply", order, "accepted", "--node", DEVICE)
         self.assertIn("ACCEPTED stands", self.outcome())
@@ -229,7 +227,6 @@ class RestartTest(GatewayCase):
 
     def test_an_unable_that_waited_replaces_an_accept_that_was_repeated_before_it(self) -> None:
         handset, order, chat = self.accepted()
-        time.sleep(3)
         self.run_verb("reply", order, "accepted", "--node", DEVICE)
         time.sleep(3)
         self.withdraw(handset, chat)

@@ -33,6 +33,8 @@ that by itself to overrule a lost disk. That costs one more local read for such 
 An `accepted` that only repeated a first answer did not change the node's record, so it looked the same as 330. Now each later answer of the holder adds 2 to the version, whether or not it differs.
 A repeated first answer therefore crosses the links as a changed one does. The gateway keeps no version from a stale node, whose disk may have yet to get its later answers back.
 
+The version of the gateway's own ACCEPT was at first read only by its next poll, and the tests waited 3 s for that. A model that reviewed the tests found it. It is now read before the chat says `Saved`, and those waits are gone.
+
 With no version from before the UNABLE, or on a node of an earlier release, the two histories still look the same. The gateway then takes the safe answer, UNABLE, so that command does not count on a crew that may be unable.
 An answer at the node in the fifth of a second before it stops may go unread. It then counts as later than the UNABLE, and the handset is told to answer again.
 

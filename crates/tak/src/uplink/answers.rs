@@ -104,6 +104,8 @@ pub async fn save(order: &Command, reply: Answer, attempt: &Attempt<'_>) -> Resu
         _ = if reply == Answer::Accepted { accepted.insert(order.id.clone()) } else { accepted.remove(&order.id) }
     });
     gateway.uplink.accepted.1.send_modify(|versions| _ = versions.remove(&order.id));
+    // An UNABLE may follow at once, and needs this answer's version. If the read fails, it goes without.
+    _ = gateway.uplink.accepted.read(gateway).await;
     let word = if reply == Answer::Accepted { "ACCEPTED" } else { "UNABLE" };
     attempt.say(format!("Saved on the radio: {word} for order {number}."));
     Ok(())
