@@ -54,18 +54,22 @@ impl Replica {
     }
 
     /// A reassignment binds only those whom its issuer listed. It follows those whom an earlier one has taken away,
-    /// and those whom it has moved itself until they confirm it, as a failing disk may lose it after the move.
+    /// and a call sign that it has moved itself until that confirms it, as a failing disk may lose it after the move.
     pub fn binds_in(&self, id: CommandId, entry: &Entry, device: NodeId, crew: NodeId) -> bool {
         let (tree, is_within) = (self.tree(), self.is_within(id, entry, device, crew));
         if !entry.is_reassignment() {
             return is_within;
         }
-        let is_owed = |order| {
-            let crew = self.card(device).crew;
-            crew.awaits(&order)
-                || (crew == order && entry.asks_outcome() && !self.has_receipt(id, Receipts::APPLIED, device))
+        let follows = || {
+            let card = self.card_in_contest(device);
+            let has_confirmed = |radio| self.has_receipt(id, Receipts::APPLIED, radio);
+            let is_unconfirmed =
+                || entry.asks_outcome() && !self.amendments.with_predecessors(device).any(has_confirmed);
+            match self.move_for(id, entry, device) {
+                Some(order) => card.crew.awaits(&order) || (card.crew == order && is_unconfirmed()),
+                None => card.past.order == Some(id.mark()) && is_unconfirmed(),
+            }
         };
-        let follows = || self.move_for(id, entry, device).is_some_and(is_owed);
         self.listing_in(id, entry, device).is_some() && (is_within || (tree.contains(id.issuer(), crew) && follows()))
     }
 
@@ -253,7 +257,7 @@ impl Replica {
     /// The cancellations that must follow a device wherever it goes.
     pub fn cancelled_for(&self, device: NodeId) -> impl Iterator<Item = CommandId> + '_ {
         let concerns = move |id: &CommandId| {
-            [Receipts::APPLIED, Receipts::LISTED].iter().any(|&rung| self.has_receipt(*id, rung, device))
+            Receipts::MAY_HAVE.iter().any(|&rung| self.has_receipt(*id, rung, device))
                 || self.amendments.current_radio(self.commands[id].header.target) == device
         };
         self.cancelled().filter(concerns)

@@ -1,7 +1,9 @@
 //! The contest for a call sign's crew. It outlives a radio: a replacement takes it up where the last one left it.
 
+use std::cmp::Ordering;
+
 use echelon_crdt::{
-    Card, CommandId, Entry, IssuedAt, Mark, OWN_MOVE, Precedence, Receipts, Register, Span, Time, fingerprint,
+    Card, CommandId, Entry, IssuedAt, Mark, OWN_MOVE, Precedence, Receipts, Register, Span, Time, Values, fingerprint,
     load_version, store_version,
 };
 use echelon_incident::{Heritage, NodeId};
@@ -59,20 +61,48 @@ impl Replica {
         card
     }
 
-    /// Where an earlier radio's holder had taken it, if `ic` had not heard of that when it enrolled the next, and nothing has moved
+    /// Where an earlier radio had gone, by its holder's move or by an order that has ended, if `ic` had not heard of that when it enrolled the next, and nothing has moved
     /// the call sign since but an order which that move has overruled.
     pub fn unheard_crew_of_predecessor(&self, device: NodeId) -> Option<NodeId> {
         let mut heir = device;
         for &last in self.amendments.newcomer(device)?.replaces.iter().rev() {
-            let (card, left) = (self.card_in_contest(heir), self.card(last).crew);
+            let (card, left) = (self.card_in_contest(heir), self.card(last));
             let is_over = |id| heir == device && self.move_for(id, &self.commands[&id], heir).is_none();
             let has_moved = card.crew.version > 0 && !card.cause_in(&self.commands).is_some_and(is_over);
             if has_moved || card.past.order == Some(enrolment_mark(heir)) {
                 return None;
             }
             let heard = *self.amendments.newcomer(heir)?.moves.last()?;
-            if heard < u32::MAX && left.version / OWN_MOVE > load_version(heard.into()) / OWN_MOVE {
-                return Some(left.value).filter(|&crew| crew != self.crew_of(device));
+            let is_unheard = match (left.crew.version / OWN_MOVE).cmp(&(load_version(heard.into()) / OWN_MOVE)) {
+                Ordering::Equal => left.past.order.is_some_and(|mark| self.is_lost_to_heir(mark, heir, device)),
+                own_moves => own_moves.is_gt(),
+            };
+            if heard < u32::MAX && is_unheard {
+                return Some(left.crew.value).filter(|&crew| crew != self.crew_of(device));
+            }
+            heir = last;
+        }
+        None
+    }
+
+    /// Whether `ic` enrolled `heir` in ignorance of this reassignment, and it does not stand for the present radio to obey.
+    fn is_lost_to_heir(&self, mark: Mark, heir: NodeId, device: NodeId) -> bool {
+        let is_named = |heritage: &Heritage| heritage.decided_by == Some(mark) || heritage.overruled.contains(&mark);
+        let is_due = |id: CommandId| id.mark() == mark && self.binds(id, &self.commands[&id], device);
+        !self.amendments.heritage(heir).is_some_and(is_named) && !self.standing().any(is_due)
+    }
+
+    /// What an earlier radio last said that it can do, if `ic` passed on something else and no one has given a later word.
+    pub fn unheard_capabilities_of_predecessor(&self, device: NodeId) -> Option<Values> {
+        let mut heir = device;
+        for &last in self.amendments.newcomer(device)?.replaces.iter().rev() {
+            let is_named = |heritage: &Heritage| heritage.overruled.contains(&capabilities_mark(heir));
+            if self.card(heir).capabilities.version > 0 || self.amendments.heritage(heir).is_some_and(is_named) {
+                return None;
+            }
+            let Register { version, value } = self.card(last).capabilities;
+            if version > 0 {
+                return Some(value).filter(|value| *value != self.capabilities(device));
             }
             heir = last;
         }
@@ -100,6 +130,11 @@ impl Replica {
         if self.card(device).crew.version == 0 {
             self.note_move(device, LastMove::by(by));
         }
+    }
+
+    /// For a replacement whose capabilities are given. They are a later word than any earlier radio's.
+    pub fn overrule_capabilities(heritage: &mut Heritage, heir: NodeId) {
+        heritage.overruled.push(capabilities_mark(heir));
     }
 
     /// What `heir` takes over from these radios, with its `moves`. If its crew is named, that is a later word than all that
@@ -142,4 +177,9 @@ impl Replica {
 /// That of an enrolment that names a crew.
 fn enrolment_mark(device: NodeId) -> Mark {
     (fingerprint(&("enrolled", device)) as u32).to_le_bytes()
+}
+
+/// Among the marks of a replacement whose capabilities were given, and not taken from the last radio.
+fn capabilities_mark(device: NodeId) -> Mark {
+    (fingerprint(&("equipped", device)) as u32).to_le_bytes()
 }

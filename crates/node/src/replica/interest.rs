@@ -105,8 +105,14 @@ impl Interest {
     }
 
     /// A card also goes to the device's home division, where its absence would mean "at home".
-    pub fn wants_card(&self, tree: &Topology, device: NodeId, crew: NodeId) -> bool {
+    pub fn is_near(&self, tree: &Topology, device: NodeId, crew: NodeId) -> bool {
         self.wants_roster_of(tree, crew) || self.wants_roster_of(tree, device)
+    }
+
+    /// A new radio reads the cards of those that it has replaced, wherever they were.
+    pub fn wants_card(&self, replica: &Replica, device: NodeId, crew: NodeId) -> bool {
+        let tree = replica.tree();
+        self.is_near(tree, device, crew) || self.wants_roster_of(tree, replica.amendments.current_radio(device))
     }
 
     /// A unit's commands are held above and below it, and throughout its strike team.

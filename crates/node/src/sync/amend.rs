@@ -25,7 +25,7 @@ impl Interest {
     /// The section in which that side compares an amendment, if it needs it. Other divisions' revocations change no
     /// roster there, so no one waits for them to be caught up.
     pub fn section_of(&self, replica: &Replica, amendment: &Amendment) -> Option<Section> {
-        let is_near = |&device: &NodeId| self.wants_card(replica.tree(), device, replica.crew_of(device));
+        let is_near = |&device: &NodeId| self.is_near(replica.tree(), device, replica.crew_of(device));
         if is_near(&amendment.id().device) || amendment.retires().iter().any(is_near) {
             Some(Section::Roster)
         } else {
@@ -66,6 +66,9 @@ impl Replicating<'_> {
             },
             |outbox| outbox.mark(class, Key::Amendment(id)),
         );
+        if let Some(newcomer) = amendment.newcomer() {
+            newcomer.replaces.iter().for_each(|&radio| self.send_card_after_heir(radio));
+        }
         if amendment.newcomer().is_some() && source.is_none() && self.incident.tree.is_command(self.me) {
             self.note_late_enrolment(id.device);
         }
@@ -73,6 +76,16 @@ impl Replicating<'_> {
             // It becomes a member of its units, and its predecessors' commands follow it there.
             self.changes.push_back(Change::Placed(id.device));
         }
+    }
+
+    /// Towards a division that needs a retired radio's card only for its replacement.
+    fn send_card_after_heir(&mut self, radio: NodeId) {
+        let Some(crew) = self.replica.cards().get(&radio).map(|card| card.crew.value) else { return };
+        self.spread(
+            None,
+            |replica, side| side.wants_card(replica, radio, crew) && !side.is_near(replica.tree(), radio, crew),
+            |outbox| outbox.mark(Class::Roster, Key::Card(radio)),
+        );
     }
 
     /// Events, commands and receipts are passed on at once, so they can overtake their radio's enrolment. Whoever sent them is asked for it.

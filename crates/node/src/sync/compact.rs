@@ -56,9 +56,9 @@ impl Replicating<'_> {
 
     /// The rows of visitors who have left, and of units that we carried on a detour.
     fn drop_foreign_roster(&mut self) {
-        let (tree, interest) = (&self.incident.tree, &self.route.interest);
+        let (replica, interest) = (&*self.replica, &self.route.interest);
         let cards =
-            self.replica.cards().iter().filter(|(device, card)| !interest.wants_card(tree, *device, card.crew.value));
+            replica.cards().iter().filter(|(device, card)| !interest.wants_card(replica, *device, card.crew.value));
         let foreign = cards.map(|(id, _)| id).filter(|&id| self.is_at_rest(Row::Card(id), Key::Card(id)));
         foreign.collect::<Vec<_>>().into_iter().for_each(|device| self.disown(device));
         let (me, tree, interest) = (self.me, &self.incident.tree, &self.route.interest);

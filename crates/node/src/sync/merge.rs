@@ -53,7 +53,8 @@ impl Replicating<'_> {
         }
         // The old crews' divisions must hear that the device has left, and its home division where it is.
         let left = visits.iter().map(|visit| visit.crew);
-        let about: Vec<NodeId> = left.chain([self.replica.crew_of(device), from, device]).collect();
+        let heir = self.replica.amendments.current_radio(device);
+        let about: Vec<NodeId> = left.chain([self.replica.crew_of(device), from, device, heir]).collect();
         self.spread(
             source,
             |replica, side| about.iter().any(|&node| side.wants_roster_of(replica.tree(), node)),

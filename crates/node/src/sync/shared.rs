@@ -243,7 +243,7 @@ impl Listing<'_> {
         let divisions = tree.children(tree.command()).filter(|&division| interest.wants_roster_of(tree, division));
         let at_home = IdSet::union(divisions.map(|division| tree.listed_in(division)));
         for card in replica.cards().range(ids) {
-            let wanted = at_home.contains(card.id.0) || interest.wants_card(tree, card.id, card.unpack().crew.value);
+            let wanted = at_home.contains(card.id.0) || interest.wants_card(replica, card.id, card.unpack().crew.value);
             self.add(card.id.0.into(), Key::Card(card.id), || wanted.then(|| card.fingerprint()));
         }
     }

@@ -137,7 +137,13 @@ impl View<'_> {
         let (heirs, late) = (replica.amendments.successors_of(&confirmed), rung(Receipts::LATE));
         // One who came after the expiry is awaited only for an earlier stay, or for a radio before it that was awaited.
         if entry.expired && entry.cancel.is_none() && !late.is_empty() {
+            // One that has been outside the target came back for itself, and not in the last radio's place.
+            let has_stayed = |&heir: &u32| {
+                let visits = replica.card(NodeId(heir)).past.visits.0;
+                visits.iter().all(|visit| replica.binds_in(id, entry, NodeId(heir), visit.crew))
+            };
             let replacing = replica.amendments.successors_of(&replica.placed_in(target).minus(&late));
+            let replacing: IdSet = replacing.iter().filter(has_stayed).collect();
             let is_paid = |&heir: &u32| {
                 let radios = replica.amendments.with_predecessors(NodeId(heir));
                 let last = radios.filter(|radio| !late.contains(radio.0)).last();
@@ -162,8 +168,10 @@ impl View<'_> {
         } else {
             // One whose disk fails moves before it can confirm.
             let gone = named.minus(&bound).minus(&roll.applied);
-            let mark = entry.is_reassignment().then(|| id.mark());
-            let has_obeyed = |&device: &u32| mark.is_some() && replica.card(NodeId(device)).past.order == mark;
+            let has_obeyed = |&device: &u32| match entry.is_reassignment() {
+                true => replica.card_in_contest(NodeId(device)).past.order == Some(id.mark()),
+                false => replica.has_receipt(id, Receipts::SHOWN, NodeId(device)),
+            };
             let obeyed: IdSet = gone.iter().filter(has_obeyed).collect();
             roll.pending = IdSet::union([&bound.minus(&roll.applied), &undecided, &obeyed]);
             roll.left = IdSet::union([gone.minus(&obeyed), unmoved.minus(&undecided)]);

@@ -10,6 +10,7 @@ use super::Draft;
 use super::Drafting;
 use crate::client::{Outcome, bad_request};
 use crate::disk::{Effect, OpenRevocation, Row, Table, put};
+use crate::replica::Replica;
 use crate::{DiskError, Write};
 
 fn conflict(message: String) -> ApiError {
@@ -138,6 +139,9 @@ impl Drafting<'_> {
         };
         let radio = self.free_id(crew)?;
         let (moves, mut heritage) = self.replica.bequeath(&replaces, radio, new.crew.is_some(), self.now);
+        if last.is_some() && new.capabilities.is_some() {
+            Replica::overrule_capabilities(&mut heritage, radio);
+        }
         // A backup may bring one of these back as open, and it must then spare this radio.
         heritage.overruled.extend(replaces.iter().flat_map(|&radio| self.revocations_of(radio)));
         let newcomer = Newcomer {

@@ -43,6 +43,8 @@ pub struct OwnCard {
     pub(super) other_capabilities: Option<Values>,
     /// Whether the disk may have a row for those two. `None` until it has been read.
     pub(super) has_question_row: Option<bool>,
+    /// Those of its call sign's last radio, which `ic` had not heard of.
+    unheard_capabilities: Option<Values>,
 }
 
 impl OwnCard {
@@ -60,7 +62,7 @@ impl OwnCard {
     }
 
     pub fn maybe_capabilities(&self) -> Option<&Values> {
-        self.other_capabilities.as_ref()
+        self.other_capabilities.as_ref().or(self.unheard_capabilities.as_ref())
     }
 
     /// For each line of the inbox at a start. What came after the order that decided the crew is weighed again.
@@ -135,6 +137,7 @@ impl Writing<'_> {
             self.own.inbox_may_grow = true;
         }
         self.own.inbox_may_grow |= own.other_capabilities.take_if(|_| written.capabilities).is_some();
+        own.unheard_capabilities.take_if(|_| written.capabilities);
         self.sync.saver.meta.unsettled = self.sync.saver.meta.unsettled_after(written, self.sync.progress.may_apply);
         // A lost disk's card may have come during the fsync.
         let (mut card, held) = (card.clone(), self.sync.replica.card(self.sync.me));
@@ -226,6 +229,7 @@ impl Writing<'_> {
     pub(super) fn seek_proof(&mut self) {
         self.recall_questions();
         let replica = &self.sync.replica;
+        self.own.card.unheard_capabilities = replica.unheard_capabilities_of_predecessor(self.sync.me);
         let earlier = replica.amendments.with_predecessors(self.sync.me).filter(|&radio| radio != self.sync.me);
         let evidence = earlier
             .map(|radio| {

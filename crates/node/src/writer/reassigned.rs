@@ -84,7 +84,11 @@ impl Drafting<'_> {
         if replica.move_for(id, &replica.commands()[&id], self.me).is_none() {
             return;
         }
-        if !replica.has_receipt(id, Receipts::APPLIED, self.me) {
+        // One that was shown unsaved is weighed again, unless a restart has also lost the order that took its place.
+        let card = replica.card(self.me);
+        let has_lost_cause = card.past.order.is_some() && card.cause_in(replica.commands()).is_none();
+        let has_receipt = |rung| replica.has_receipt(id, rung, self.me);
+        if !(has_receipt(Receipts::APPLIED) || (has_receipt(Receipts::SHOWN) && has_lost_cause)) {
             self.own.card.undecided.insert(id);
         }
         let is_waiting = |other: CommandId| {

@@ -1,7 +1,7 @@
 //! A new radio takes up the contest for its call sign's crew where the last one left it.
 
 use crate::support::*;
-use echelon_api::NewDevice;
+use echelon_api::{Capabilities, NewCommand, NewDevice, Request};
 use echelon_incident::Credentials;
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
@@ -204,4 +204,70 @@ fn it_asks_about_none_of_any_number_of_orders_that_have_lost() {
     cluster.run_for(MINUTE);
     let credentials = replace(&mut cluster, None);
     assert_ends_in(&mut cluster, credentials, THIRD_CREW, None);
+}
+
+#[test]
+fn it_asks_about_a_reassignment_that_the_last_radio_obeyed_unheard_and_that_has_ended() {
+    for expires_s in [None, Some(20)] {
+        let mut cluster = Cluster::ready("1x1x2x1", 11);
+        cluster.cut(STRIKE);
+        let id = cluster.at(STRIKE).issue(NewCommand { expires_s, ..reassignment(DEVICE, SECOND_CREW) });
+        cluster.run_for(30 * SECOND);
+        if expires_s.is_none() {
+            cluster.call(STRIKE, cancel(&id)).unwrap();
+        }
+        cluster.kill(DEVICE);
+        let credentials = replace(&mut cluster, None);
+        cluster.heal();
+        assert_ends_in(&mut cluster, credentials, CREW, Some(SECOND_CREW));
+    }
+}
+
+#[test]
+fn a_visitor_s_replacement_hears_of_the_last_radio_s_way_home() {
+    const VISITED: &str = "d2-s1-c1";
+    for is_ordered in [false, true] {
+        let mut cluster = Cluster::ready("2x1x2x1", 12);
+        cluster.walk(DEVICE, VISITED);
+        cluster.at(DEVICE).call(place(VISITED)).unwrap();
+        cluster.run_for(MINUTE);
+        cluster.cut("d1");
+        cluster.walk(DEVICE, CREW);
+        cluster.at(DEVICE).call(place(CREW)).unwrap();
+        cluster.run_for(20 * SECOND);
+        cluster.kill(DEVICE);
+        if is_ordered {
+            reassign(&mut cluster, "ic", "d2-s1-c2");
+        }
+        let credentials = replace(&mut cluster, None);
+        cluster.heal();
+        cluster.run_for(20 * MINUTE);
+        let mut radio = switch_on(&cluster, credentials);
+        radio.run_for(&mut cluster, MINUTE);
+        let status = radio.status();
+        assert_eq!((status.parent.as_deref(), status.maybe_crew.as_deref()), (Some(VISITED), Some(CREW)));
+    }
+}
+
+#[test]
+fn it_asks_about_capabilities_that_ic_had_not_heard_of_unless_it_was_given_its_own() {
+    let medics = |count| Capabilities::from([("medic".to_owned(), count)]);
+    for (is_heard, given, asks_of) in
+        [(false, None, Some(medics(2))), (false, Some(medics(3)), None), (true, None, None)]
+    {
+        let mut cluster = Cluster::ready("1x1x1x1", 13);
+        if !is_heard {
+            cluster.cut(STRIKE);
+        }
+        cluster.at(DEVICE).call(Request::SetCapabilities(medics(2))).unwrap();
+        cluster.run_for(20 * SECOND);
+        cluster.kill(DEVICE);
+        let credentials = enrol(&mut cluster, NewDevice { capabilities: given, ..replacement(DEVICE) });
+        cluster.heal();
+        let mut radio = switch_on(&cluster, credentials);
+        radio.run_for(&mut cluster, MINUTE);
+        assert_eq!(radio.status().maybe_capabilities, asks_of);
+        radio.call(Request::SetCapabilities(medics(1))).unwrap();
+        assert_eq!(radio.status().maybe_capabilities, None);
+    }
 }

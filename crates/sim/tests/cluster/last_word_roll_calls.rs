@@ -308,7 +308,7 @@ fn a_second_replacement_does_not_confirm_an_expired_order_that_the_first_had_mis
 }
 
 /// `JOINER` is replaced before the issuer has heard that it has left `CREW`, whose evacuation is given before that or after.
-fn leavers_once_a_replaced_radio_s_move_is_heard_of(is_issued_first: bool, seed: u64) -> Vec<String> {
+fn leavers_once_a_replaced_radio_s_move_is_heard_of(is_issued_first: bool, restarts: bool, seed: u64) -> Vec<String> {
     const RELAY: &str = "d1-s1-c3";
     let mut cluster = Cluster::ready("1x1x3x1", seed);
     move_to(&mut cluster, JOINER, CREW);
@@ -324,6 +324,9 @@ fn leavers_once_a_replaced_radio_s_move_is_heard_of(is_issued_first: bool, seed:
     enrol(&mut cluster, NewDevice { crew: Some("d1-s1-c2".to_owned()), ..replacement(JOINER) });
     cluster.run_for(MINUTE);
     let id = first.unwrap_or_else(|| cluster.at(STRIKE).evacuate(CREW));
+    if restarts {
+        cluster.restart(STRIKE, StartDisk::Kept);
+    }
     cluster.start(RELAY, StartDisk::Kept);
     cluster.heal();
     cluster.run_for(MINUTE);
@@ -333,9 +336,15 @@ fn leavers_once_a_replaced_radio_s_move_is_heard_of(is_issued_first: bool, seed:
 #[test]
 fn a_replaced_radio_s_stay_makes_no_leaver_for_an_order_given_since() {
     for seed in 1..=4 {
-        assert_eq!(leavers_once_a_replaced_radio_s_move_is_heard_of(false, seed), [""; 0]);
-        assert_eq!(leavers_once_a_replaced_radio_s_move_is_heard_of(true, seed), [JOINER]);
+        assert_eq!(leavers_once_a_replaced_radio_s_move_is_heard_of(false, false, seed), [""; 0]);
+        assert_eq!(leavers_once_a_replaced_radio_s_move_is_heard_of(true, false, seed), [JOINER]);
     }
+}
+
+#[test]
+#[should_panic(expected = "bug 423")]
+fn open_a_replaced_radio_s_stay_makes_no_leaver_though_the_issuer_has_restarted() {
+    assert_eq!(leavers_once_a_replaced_radio_s_move_is_heard_of(false, true, 1), [""; 0], "bug 423");
 }
 
 #[test]
@@ -425,4 +434,23 @@ fn a_name_that_may_have_left_stays_when_its_radio_is_replaced() {
     assert_eq!(cluster.at("ic").roll_call(&id).maybe_left, [JOINER]);
     enrol(&mut cluster, replacement(JOINER));
     assert_eq!(cluster.at("ic").roll_call(&id).maybe_left, [JOINER]);
+}
+
+#[test]
+fn a_replacement_that_was_away_while_an_order_stood_is_not_pending_when_it_returns() {
+    let mut cluster = Cluster::ready("1x1x2x2", 21);
+    cluster.kill(DEVICE);
+    let credentials = enrol(&mut cluster, replacement(DEVICE));
+    let mut radio = switch_on(&cluster, credentials);
+    radio.run_for(&mut cluster, MINUTE);
+    radio.call(place("d1-s1-c2")).unwrap();
+    radio.run_for(&mut cluster, MINUTE);
+    let id = cluster.at("ic").issue(NewCommand { expires_s: Some(10), ..evacuation(CREW) });
+    radio.run_for(&mut cluster, MINUTE);
+    radio.call(place(CREW)).unwrap();
+    radio.run_for(&mut cluster, MINUTE);
+    for node in ["ic", CREW] {
+        let roll = cluster.at(node).roll_call(&id);
+        assert_eq!((roll.targets, roll.applied, roll.pending.len()), (1, 1, 0), "{node}");
+    }
 }

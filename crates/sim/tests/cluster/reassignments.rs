@@ -1,5 +1,7 @@
 //! A reassignment is one act, and nothing else but its holder moves a device.
 
+mod unsaved;
+
 use crate::support::*;
 use echelon_api::{NewCommand, Reply};
 use echelon_sim::{Cluster, SECOND, StartDisk};

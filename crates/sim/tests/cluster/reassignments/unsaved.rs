@@ -1,0 +1,87 @@
+//! Roll calls and questions after a radio has moved while its disk took no write.
+
+use echelon_api::NewCommand;
+use echelon_sim::{Cluster, SECOND, StartDisk};
+
+use crate::support::*;
+
+const CREWS: [&str; 2] = ["d1-s1-c2", "d1-s2-c1"];
+
+fn with_a_full_disk() -> Cluster {
+    let mut cluster = Cluster::ready("1x2x2x1", 1);
+    cluster.run_for(40 * SECOND);
+    cluster.set_disk_full(DEVICE, true);
+    cluster
+}
+
+#[test]
+fn the_first_of_two_unsaved_reassignments_is_settled_after_a_restart() {
+    for (issuer, expires_s) in ["ic", STRIKE].into_iter().flat_map(|issuer| [(issuer, None), (issuer, Some(50))]) {
+        let mut cluster = with_a_full_disk();
+        let first = cluster.at(issuer).issue(reassignment(DEVICE, CREWS[0]));
+        cluster.run_for(20 * SECOND);
+        let second = cluster.at("ic").issue(NewCommand { expires_s, ..reassignment(DEVICE, CREW) });
+        cluster.run_for(MINUTE);
+        if expires_s.is_none() {
+            cluster.call("ic", cancel(&second)).unwrap();
+            cluster.run_for(10 * SECOND);
+        }
+        cluster.restart(DEVICE, StartDisk::Kept);
+        cluster.run_for(MINUTE);
+        cluster.set_disk_full(DEVICE, false);
+        cluster.run_for(MINUTE);
+        let (status, roll) = (cluster.at(DEVICE).status(), cluster.at("ic").roll_call(&first));
+        assert_eq!((status.parent.as_deref(), status.maybe_crew), (Some(CREW), None), "{issuer} {expires_s:?}");
+        assert_eq!((roll.pending.len(), roll.left), (0, vec![DEVICE.to_owned()]));
+    }
+}
+
+#[test]
+fn the_replacement_of_a_radio_that_obeyed_unsaved_confirms_the_reassignment() {
+    for to in CREWS {
+        let mut cluster = with_a_full_disk();
+        let id = cluster.at("ic").issue(reassignment(CREW, to));
+        cluster.expect("it moves", |cluster| cluster.at("ic").member(DEVICE).crew == to);
+        cluster.kill(DEVICE);
+        let credentials = enrol(&mut cluster, replacement(DEVICE));
+        cluster.run_for(MINUTE);
+        let roll = cluster.at("ic").roll_call(&id);
+        assert_eq!((roll.pending, roll.left.len()), (vec![DEVICE.to_owned()], 0));
+
+        let mut radio = switch_on(&cluster, credentials);
+        radio.run_for(&mut cluster, MINUTE);
+        let roll = cluster.at("ic").roll_call(&id);
+        assert_eq!((roll.applied, roll.pending.len(), roll.left.len()), (1, 0, 0));
+        assert_eq!((radio.status().parent.as_deref(), radio.status().maybe_crew), (Some(to), None));
+    }
+}
+
+#[test]
+fn a_radio_that_has_shown_an_order_unsaved_and_moved_on_is_pending_until_it_confirms() {
+    for to in CREWS {
+        let mut cluster = with_a_full_disk();
+        let order = cluster.at("ic").evacuate(CREW);
+        cluster.expect_delivery(DEVICE, &order);
+        cluster.at("ic").issue(reassignment(DEVICE, to));
+        cluster.run_for(MINUTE);
+        for node in ["ic", STRIKE, CREW] {
+            let roll = cluster.at(node).roll_call(&order);
+            assert_eq!((roll.pending, roll.left.len()), (vec![DEVICE.to_owned()], 0), "{node}");
+        }
+        cluster.set_disk_full(DEVICE, false);
+        cluster.expect("it confirms", |cluster| cluster.at("ic").roll_call(&order).applied == 1);
+    }
+}
+
+#[test]
+fn any_number_of_cancellations_wait_for_a_radio_that_is_present_with_a_full_disk() {
+    let mut cluster = with_a_full_disk();
+    let ids: Vec<String> = (0..70).map(|_| cluster.at("ic").issue(notice(CREW))).collect();
+    cluster.run_for(2 * MINUTE);
+    ids.iter().for_each(|id| _ = cluster.call("ic", cancel(id)).unwrap());
+    cluster.run_for(2 * HOUR);
+    assert!(ids.iter().all(|id| cluster.at("ic").roll_call(id).pending == [DEVICE]));
+    cluster.set_disk_full(DEVICE, false);
+    cluster.run_for(MINUTE);
+    assert!(ids.iter().all(|id| cluster.at("ic").roll_call(id).pending.is_empty()));
+}
