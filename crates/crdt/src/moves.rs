@@ -133,6 +133,7 @@ impl Card {
     pub fn place(&mut self, crew: NodeId, start: Incarnation) {
         self.crew.place(crew);
         self.past.order = None;
+        self.past.raised_from.clear();
         self.past.moved_by.sign(start);
     }
 

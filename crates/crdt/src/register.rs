@@ -3,7 +3,7 @@
 use echelon_incident::{NodeId, Topology};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::{Incarnation, Join, Lineage, Mark, Values, Visits, raise};
+use crate::{Incarnation, Join, Lineage, Mark, OWN_MOVE, Values, Visits, raise};
 
 /// A writer on an old disk may use a version twice. The value breaks the tie, and a writer that sees its own record
 /// beaten writes it again above the winner.
@@ -48,15 +48,42 @@ pub struct Provenance {
     pub visits: Visits,
     /// The starts that set its capabilities.
     pub set_by: Lineage,
+    /// The counts of own moves that its crew's version had before it was raised with no move, since the last real one.
+    #[serde(skip)]
+    pub raised_from: Vec<u64>,
+}
+
+impl Provenance {
+    /// Only a card of a lost disk calls for a second raise. It keeps a card within one item, whatever a captured device sends.
+    const RAISES_MAX: usize = 16;
+}
+
+/// Few cards have been raised, and the others spend no byte on that.
+#[derive(Serialize, Deserialize)]
+enum Past<P, Raises> {
+    Blank,
+    Plain(P),
+    Raised(P, Raises),
 }
 
 fn unless_blank<S: Serializer>(past: &Provenance, serializer: S) -> Result<S::Ok, S::Error> {
-    (*past != Provenance::default()).then_some(past).serialize(serializer)
+    let form = match &past.raised_from[..] {
+        [] if *past == Provenance::default() => Past::Blank,
+        [] => Past::Plain(past),
+        raises => Past::Raised(past, raises),
+    };
+    form.serialize(serializer)
 }
 
 fn or_blank<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Provenance, D::Error> {
-    Option::deserialize(deserializer).map(Option::unwrap_or_default)
+    Ok(match Past::deserialize(deserializer)? {
+        Past::Blank => Provenance::default(),
+        Past::Plain(past) => past,
+        Past::Raised(past, raised_from) => Provenance { raised_from, ..past },
+    })
 }
+
+type CrewRank<'a> = (&'a Register<NodeId>, Option<[u8; 4]>, &'a Lineage, Option<Mark>, &'a Visits, &'a [u64]);
 
 impl Card {
     /// The card of a device that has never written one. It is never stored or sent.
@@ -70,16 +97,17 @@ impl Card {
     }
 
     pub fn fits(&self, tree: &Topology) -> bool {
-        let Provenance { moved_by, visits: Visits(visits), set_by, .. } = &self.past;
+        let Provenance { moved_by, visits: Visits(visits), set_by, raised_from, .. } = &self.past;
         tree.is_crew(self.crew.value)
+            && raised_from.len() <= Provenance::RAISES_MAX
             && [moved_by, set_by].iter().all(|lineage| lineage.starts.len() <= Lineage::STARTS_MAX)
             && visits.len() <= Visits::MAX
             && visits.iter().all(|visit| tree.is_crew(visit.crew))
     }
 
     /// The higher wins a join.
-    pub fn crew_rank(&self) -> (&Register<NodeId>, Option<[u8; 4]>, &Lineage, Option<Mark>, &Visits) {
-        (&self.crew, self.tag, &self.past.moved_by, self.past.order, &self.past.visits)
+    pub fn crew_rank(&self) -> CrewRank<'_> {
+        (&self.crew, self.tag, &self.past.moved_by, self.past.order, &self.past.visits, &self.past.raised_from)
     }
 
     pub fn capabilities_rank(&self) -> (&Register<Values>, &Lineage) {
@@ -89,18 +117,46 @@ impl Card {
     /// The device writes its crew again, above a card that it has ruled against.
     pub fn overrule_crew(&mut self, theirs: &Self, start: Incarnation) {
         self.past.visits = Visits(self.visits_beyond(theirs));
-        let crew = std::mem::replace(&mut self.crew, theirs.crew.clone()).value;
-        if crew == theirs.crew.value {
-            self.past.order = theirs.past.order;
+        let ours = std::mem::replace(&mut self.crew, theirs.crew.clone());
+        if ours.value != theirs.crew.value {
+            self.crew.place(ours.value);
+        }
+        // The reassignments that it has obeyed are still done with.
+        self.crew.version = self.crew.version.max(self.with_own_count(ours.version));
+        self.note_raise(ours.version);
+        if ours.value == theirs.crew.value {
+            self.past.order = self.past.order.or(theirs.past.order);
         } else {
-            self.crew.place(crew);
-            self.past.order = None;
             self.past.visits.leave(theirs.crew.value, self.crew.version, false);
         }
         self.past.visits.take_in(&theirs.past.visits);
         // It is still the move that a reassignment may name.
         let mover = self.past.moved_by.last().unwrap_or(start);
         self.past.moved_by = self.past.moved_by.after(&theirs.past.moved_by, mover);
+    }
+
+    /// Raises a move that others may have heard of clear of any that a lost disk may have made.
+    pub fn leap(&mut self) {
+        let before = self.crew.version;
+        self.crew.leap();
+        self.note_raise(before);
+    }
+
+    fn note_raise(&mut self, from: u64) {
+        let counts = &mut self.past.raised_from;
+        if from / OWN_MOVE != self.crew.version / OWN_MOVE {
+            counts.push(from / OWN_MOVE);
+            counts.drain(..counts.len().saturating_sub(Provenance::RAISES_MAX));
+        }
+    }
+
+    fn with_own_count(&self, version: u64) -> u64 {
+        self.crew.version / OWN_MOVE * OWN_MOVE + version % OWN_MOVE
+    }
+
+    /// The version that a reassignment stands for. A raise is no move, so an issuer that had not heard of it has missed nothing.
+    pub fn carry_over_raises(&self, version: u64) -> u64 {
+        if self.past.raised_from.contains(&(version / OWN_MOVE)) { self.with_own_count(version) } else { version }
     }
 
     pub fn overrule_capabilities(&mut self, theirs: &Self, start: Incarnation) {

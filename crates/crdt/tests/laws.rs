@@ -144,8 +144,14 @@ fn card() -> impl Strategy<Value = Card> {
         })
     };
     let visit = crew().prop_map(|crew| Visit { crew, version: 1, before_s: 0, is_exact: true });
-    let past = (lineage(), option::of(name()), vec(visit, 0..2).prop_map(Visits), lineage())
-        .prop_map(|(moved_by, order, visits, set_by)| Provenance { moved_by, order, visits, set_by });
+    let past = (lineage(), option::of(name()), vec(visit, 0..2).prop_map(Visits), lineage(), vec(0..2u64, 0..2))
+        .prop_map(|(moved_by, order, visits, set_by, raised_from)| Provenance {
+            moved_by,
+            order,
+            visits,
+            set_by,
+            raised_from,
+        });
     (register_of(crew()), register_of(values()), option::of(name()), past)
         .prop_map(|(crew, capabilities, tag, past)| Card { crew, capabilities, tag, past })
 }

@@ -36,7 +36,6 @@ layouts! { Stored:
     }
 
     struct Register<Values> { version: u64, value: Values }
-    struct Provenance { moved_by: Lineage, order: Option<[u8; 4]>, visits: Visits, set_by: Lineage }
     struct Visits { 0: Vec<Visit> }
     struct Visit { crew: NodeId, version: u64, before_s: u32, is_exact: bool }
     struct Stat { count: u32, sum: i64, min: i32, max: i32 }
@@ -157,6 +156,24 @@ impl Decode<Stored> for Receipts {
             }
         }
         Ok(receipts)
+    }
+}
+
+/// It ends its row, in its raises if it has any.
+impl Encode<Stored> for Provenance {
+    fn encode(&self, out: &mut Vec<u8>) {
+        Encode::<Stored>::encode(&(&self.moved_by, self.order, &self.visits, &self.set_by), out);
+        if !self.raised_from.is_empty() {
+            Encode::<Stored>::encode(&self.raised_from, out);
+        }
+    }
+}
+
+impl Decode<Stored> for Provenance {
+    fn decode(bytes: &mut &[u8]) -> Result<Self> {
+        let (moved_by, order, visits, set_by) = Decode::<Stored>::decode(bytes)?;
+        let raised_from = if bytes.is_empty() { Vec::new() } else { Decode::<Stored>::decode(bytes)? };
+        Ok(Self { moved_by, order, visits, set_by, raised_from })
     }
 }
 

@@ -19,6 +19,7 @@ impl Replica {
     pub fn move_for(&self, id: CommandId, entry: &Entry, device: NodeId) -> Option<Register<NodeId>> {
         let value = entry.body.as_ref()?.action.destination()?;
         let (radio, version) = self.listing_in(id, entry, device)?;
+        let version = self.cards().get(&radio).map_or(version, |card| card.carry_over_raises(version));
         if radio == device {
             return Some(Register { version, value });
         }

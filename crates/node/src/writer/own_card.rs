@@ -258,7 +258,7 @@ impl Writing<'_> {
         own.has_leapt = own.written;
         let mut card = self.sync.replica.card(self.sync.me);
         if leaps.crew {
-            card.crew.leap();
+            card.leap();
         }
         if leaps.capabilities {
             card.capabilities.version = card.capabilities.version.saturating_add(LOST_WRITES_MAX);

@@ -71,7 +71,13 @@ fn written_items(cluster: &Cluster, captured: &Captured, device: &str) -> Vec<It
     let visits = Visits(vec![Visit { crew: cluster.id(CREW), version: 1, before_s: 1, is_exact: true }]);
     let card = Card {
         tag: Some([1; 4]),
-        past: Provenance { moved_by: lineage.clone(), order: Some([3; 4]), visits, set_by: lineage },
+        past: Provenance {
+            moved_by: lineage.clone(),
+            order: Some([3; 4]),
+            visits,
+            set_by: lineage,
+            raised_from: vec![0],
+        },
         crew: Register { version: 1, value: crew },
         capabilities: Register { version: 1, value: [(0, 1)].into_iter().collect() },
     };

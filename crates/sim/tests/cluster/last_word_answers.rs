@@ -136,23 +136,3 @@ fn a_backup_s_first_unable_undoes_no_answer_given_many_starts_after_a_lost_disk(
         assert_stands(&mut cluster, &id, Accepted);
     }
 }
-
-/// The start that answers never hears of the one that said `unable`, so it can't name it.
-#[test]
-#[should_panic(expected = "bug 403")]
-fn open_a_backup_s_first_unable_undoes_no_answer_of_a_start_that_stopped_before_it_had_caught_up() {
-    let (mut cluster, id) = with_an_order();
-    say(&mut cluster, &id, Unable);
-    let backup = cluster.snapshot(DEVICE);
-    for disk in [vec![StartDisk::Kept; 20], vec![StartDisk::Empty]].concat() {
-        cluster.run_for(MINUTE);
-        cluster.restart(DEVICE, disk);
-    }
-    cluster.expect_delivery(DEVICE, &id);
-    cluster.at(DEVICE).call(answer(&id, Accepted)).unwrap();
-    cluster.restart(DEVICE, StartDisk::Kept);
-    assert_stands(&mut cluster, &id, Accepted);
-    cluster.restart(DEVICE, backup);
-    cluster.run_for(MINUTE);
-    assert_eq!(shown(&mut cluster, "ic", &id), Some(Accepted), "bug 403");
-}

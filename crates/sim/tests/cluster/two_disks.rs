@@ -1,5 +1,7 @@
 //! Which of a device's writes wins, when its disks have not heard of each other's.
 
+mod raised;
+
 use crate::support::*;
 use echelon_api::{Capabilities, Request};
 use echelon_sim::{Cluster, SECOND, StartDisk};
