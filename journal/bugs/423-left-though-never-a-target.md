@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # 423: A roll call listed as `left` a call sign that was never a target
 
@@ -24,3 +24,4 @@ By count, one time in memory for each radio that is retired during a start.
 
 ## Test
 `last_word_roll_calls::a_replaced_radio_s_stay_makes_no_leaver_for_an_order_given_since` failed before the fix. The scenario is in `scenarios/once-failed/`.
+`open_a_replaced_radio_s_stay_makes_no_leaver_though_the_issuer_has_restarted` shows what is left. Saving the time of each retirement would mend it for an issuer that keeps its disk, and has not been tried.

@@ -42,6 +42,7 @@ Every holder keeps the commands that a lost radio may have until it returns or i
 `sweeps.rs`: `an_order_stays_until_an_hour_after_those_who_have_it_confirm_its_cancellation` and `an_order_stays_for_a_radio_that_got_it_from_a_team_that_was_cut_off_since`, which both
 failed without the fix. `an_issuer_names_a_lost_radio_in_the_roll_call_of_every_order_that_it_may_have_and_keeps_no_others` failed under the first bound.
 `a_restarted_issuer_keeps_every_order_from_before_a_radio_fell_silent_and_few_others` failed without the saved times, and `every_order_stays_that_a_crew_took_behind_a_ridge_while_its_radios_were_off` without those of crews.
+`reassignments::unsaved::any_number_of_cancellations_wait_for_a_radio_that_is_present_with_a_full_disk` holds that the limit spares a radio which has shown its orders unsaved.
 `open_an_issuer_names_a_radio_that_came_back_unheard_in_any_number_of_roll_calls` shows what is left.
 
 One test required a lost radio that had applied 641 orders to keep only 64 in memory. It now requires that of a radio with no receipts and a restarted issuer, if the radio had been off for 15 minutes at the issue and its crew is in reach.
