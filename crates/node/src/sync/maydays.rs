@@ -35,6 +35,8 @@ const ENDED_MAX: usize = 8;
 pub struct MaydayWatch {
     follow_at: Time,
     strays_at: Time,
+    /// Whether this start has signed the clearings of release 0.2 that it had.
+    has_signed: bool,
     /// The last of this device's own maydays that a clearing has closed, each with when.
     ended: VecDeque<(Time, EventId, Clearing)>,
     /// Open maydays that there was no room for. A later comparison brings them again.
@@ -309,9 +311,12 @@ impl Replicating<'_> {
             callers.into_iter().for_each(|device| self.spread_location(device, None));
             self.ask_callers_of_other_crews();
         }
-        if self.progress.ready && self.now >= self.state.mayday_watch.strays_at {
+        let MaydayWatch { strays_at, has_signed, .. } = self.state.mayday_watch;
+        if self.progress.ready && (!has_signed || self.now >= strays_at) {
+            self.state.mayday_watch.has_signed = self.sign_old_clearings();
+        }
+        if self.progress.ready && self.now >= strays_at {
             self.state.mayday_watch.strays_at = self.now + STRAYS_PERIOD;
-            self.sign_old_clearings();
             self.clear_by_notices();
             self.review_stray_maydays();
             // A caller may still owe another crew the clearing.

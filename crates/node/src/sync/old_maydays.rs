@@ -55,15 +55,17 @@ impl Replicating<'_> {
     }
 
     /// Once this node has caught up. Any unit above may have opened the mayday again, by cancelling the notice.
-    pub(super) fn sign_old_clearings(&mut self) {
+    /// So it returns false until all of those have been heard.
+    pub(super) fn sign_old_clearings(&mut self) -> bool {
         if !self.replica.units_above().all(|unit| self.progress.heard.has(unit)) {
-            return;
+            return false;
         }
         let ours = old_clearings(self.replica).filter(|(notice, _)| notice.issuer() == self.me);
         let signed: Vec<_> = ours
             .map(|(_, (mayday, reason))| (mayday, sign_clearing(self.signing_key, self.me, mayday, reason)))
             .collect();
         signed.into_iter().for_each(|(mayday, clearing)| self.merge_clearing(mayday, clearing, None));
+        true
     }
 }
 

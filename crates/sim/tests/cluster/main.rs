@@ -44,6 +44,7 @@ mod many_orders;
 mod maydays;
 mod movers;
 mod old_clearings;
+mod old_reassignments;
 mod open_bounds;
 mod open_deadlines;
 mod others_orders;

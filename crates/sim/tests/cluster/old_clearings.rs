@@ -52,6 +52,24 @@ fn a_notice_of_an_older_release_clears_for_good_once_its_issuer_has_started() {
 }
 
 #[test]
+fn an_old_clearing_is_made_final_as_soon_as_its_issuer_has_heard_a_late_ic() {
+    let (mut cluster, ids) = with_maydays::<1>("2x1x1x1");
+    clear_as_release_0_2(&mut cluster, &ids, &[]);
+    cluster.expect("ic has the notice", |cluster| list(cluster, "ic").total == 0);
+    cluster.run_for(MINUTE);
+    cluster.kill("ic");
+    ["d1", "d2", CREW].iter().for_each(|node| cluster.restart(node, StartDisk::Kept));
+    cluster.start(STRIKE, StartDisk::Kept);
+    cluster.expect("it is ready", |cluster| cluster.at(STRIKE).is_ready());
+    cluster.run_for(MINUTE);
+    cluster.start("ic", StartDisk::Kept);
+    cluster.run_for(MINUTE);
+    move_to(&mut cluster, "d2-s1-c1");
+    cluster.run_for(MINUTE);
+    assert_eq!([DEVICE, "d2-s1-c1", "d2", "ic"].map(|node| list(&mut cluster, node).total), [0; 4]);
+}
+
+#[test]
 fn an_issuer_that_is_cut_off_closes_no_mayday_that_was_opened_again_above_it() {
     let (mut cluster, ids) = with_maydays::<1>("1x1x1x1");
     let (notice, header) = clear_as_release_0_2(&mut cluster, &ids, &[]).remove(0);
