@@ -24,4 +24,4 @@ One sweep more on each link towards a mover. No format changed.
 
 ## Test
 `sweeps.rs`: `a_disk_from_before_several_cancellations_gets_them_all_from_their_sweep`, `a_sweep_follows_a_radio_to_another_division`, and
-`a_lost_radio_keeps_few_orders_in_memory_and_gets_every_cancellation_if_it_returns` with 65 and 641 orders. Each failed without the fix.
+a test of a lost radio with 65 and 641 orders. Each failed without the fix. The last is now `sweeps::a_lost_radio_gets_the_cancellations_of_hundreds_of_orders_that_it_had_confirmed`.

@@ -22,12 +22,18 @@ impl Drafting<'_> {
         let may_clear = |radio: NodeId| {
             self.replica.placed_in(self.me).contains(radio.0) || self.replica.amendments.current_radio(radio) == self.me
         };
+        let is_listed = |id: &EventId| may_clear(id.device()) && maydays.open().contains_key(id);
+        let known = id.map(|id| self.saver.clearing(maydays, id)).transpose()?.flatten();
+        if !self.progress.ready && !self.is_device && known.is_none() && id.is_some_and(|id| !is_listed(&id)) {
+            let message =
+                format!("this node is catching up, and can't tell yet whether mayday {name:?} is its own; try again");
+            return Err(ApiError::new(ErrorCode::CatchingUp, message));
+        }
         // The answer must not depend on whether the mayday has got here yet.
         if let Some(caller) = id.map(|id| id.device()).filter(|&caller| !may_clear(caller)) {
             let message = format!("only {} or a unit above it can clear this mayday", self.name(caller));
             return Err(ApiError::new(ErrorCode::Forbidden, message));
         }
-        let known = id.map(|id| self.saver.clearing(maydays, id)).transpose()?.flatten();
         let Some(id) = id.filter(|id| known.is_some() || maydays.open().contains_key(id)) else {
             let message = format!("this node holds no mayday {name:?}; give an id from its list of maydays");
             return Err(ApiError::new(ErrorCode::NotFound, message));

@@ -147,8 +147,13 @@ impl Drafting<'_> {
         }
         let target = clearing.map_or_else(|| self.find_target(&command.target), |(radio, _)| Ok(radio))?;
         if !tree.contains(me, self.replica.unit_of(target)) {
-            let message =
-                format!("{} is not under {}; issue the command from a unit above it", command.target, self.name(me));
+            let (name, me) = (&command.target, self.name(me));
+            let message = match tree.is_device(target) && !self.progress.ready {
+                true => format!(
+                    "{me} is catching up, and can't tell yet whether {name} is under it; try again shortly, or give the order to a unit"
+                ),
+                false => format!("{name} is not under {me}; issue the command from a unit above it"),
+            };
             return Err(ApiError::new(ErrorCode::Forbidden, message));
         }
         let action = match (command.kind, &command.to) {

@@ -1,7 +1,8 @@
 //! A node that has lost its disk is not ready until it has what its neighbours hold, whatever interrupts it.
 
+use crate::maydays::{critical, list};
 use crate::support::*;
-use echelon_api::{EntryType, NewCommand, Request};
+use echelon_api::{ApiError, EntryType, ErrorCode, NewCommand, Request};
 use echelon_radio::LinkOverride;
 use echelon_scenario::CutDirection;
 use echelon_sim::{Cluster, MILLISECOND, Micros, SECOND, StartDisk};
@@ -200,4 +201,29 @@ fn a_card_goes_up_though_the_link_has_faded_the_other_way() {
         }
         assert_eq!(cluster.at(CREW).member(DEVICE).capabilities["medic"], 2, "seed {seed}");
     }
+}
+
+/// The errors of a crew, cut off on an empty disk, for an order to its newcomer and for clearing that radio's mayday.
+fn refusals_for_a_newcomer() -> [Option<ApiError>; 2] {
+    let (mut cluster, newcomer) = (Cluster::ready("1x1x2x1", 1), "d1-s1-c2-u1");
+    cluster.call(newcomer, place(CREW)).unwrap();
+    let id = cluster.at(newcomer).emit(critical("mayday", "trapped"));
+    cluster.expect("its crew lists it", |cluster| list(cluster, CREW).total == 1);
+    cluster.sever(|lower, upper| [lower, upper].contains(&CREW));
+    cluster.restart(CREW, StartDisk::Empty);
+    let clear = Request::ClearMayday { id, clearing: Default::default(), key: None };
+    [issue(evacuation(newcomer)), clear].map(|request| cluster.call(CREW, request).err())
+}
+
+#[test]
+fn a_crew_that_is_catching_up_does_not_deny_that_a_radio_is_its_own() {
+    let [order, clearing] = refusals_for_a_newcomer();
+    assert_eq!(clearing.unwrap().code, ErrorCode::CatchingUp);
+    assert!(order.is_none_or(|error| error.message.contains("can't tell yet")));
+}
+
+#[test]
+#[should_panic(expected = "bug 524")]
+fn open_a_crew_that_is_catching_up_takes_an_order_to_its_newcomer() {
+    assert_eq!(refusals_for_a_newcomer()[0], None, "bug 524");
 }
