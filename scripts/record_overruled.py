@@ -9,6 +9,7 @@ import sys
 import tarfile
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from record_release import FIRST, ROSTER, UNITS, Incident
@@ -47,15 +48,15 @@ def archive(home: Path, target: Path) -> None:
             file.add(entry, entry.name)
 
 
-def main() -> None:
+def record(story: Callable[[Incident], None]) -> None:
     with tempfile.TemporaryDirectory() as folder:
         incident = init(Path(sys.argv[1]).resolve(), Path(folder))
         try:
-            play(incident)
+            story(incident)
         finally:
             incident.kill(*incident.running)
         archive(incident.home, Path(sys.argv[2]))
 
 
 if __name__ == "__main__":
-    main()
+    record(play)

@@ -223,6 +223,23 @@ fn a_reassignment_that_had_lost_moves_no_radio_that_lost_its_disk_at_the_upgrade
     assert_eq!(settle(&mut incident, DEVICE)["parent"], THIRD_CREW);
 }
 
+/// Release 0.2.0's team has reassigned the device to the crew that it was in. `ic` has since reassigned it while it was off.
+#[test]
+fn an_old_reassignment_that_moved_no_one_holds_up_no_later_one() {
+    for is_replaced in [false, true] {
+        let (mut incident, _) = released(include_bytes!("releases/ffcb3ca-gathered.tar.gz"));
+        UNITS.into_iter().chain([THIRD_CREW]).for_each(|name| incident.start(name));
+        if is_replaced {
+            incident.until(&format!("enrol {DEVICE} --replace"), |_| true);
+        }
+        settle(&mut incident, DEVICE);
+        let status = incident.until(&format!("status --node {DEVICE}"), |status| {
+            status["parent"] == THIRD_CREW || status["maybe_crew"] == THIRD_CREW
+        });
+        assert_eq!((&status["parent"], &status["maybe_crew"]), (&json!(THIRD_CREW), &Value::Null), "{is_replaced}");
+    }
+}
+
 /// Release 0.2.0 has reassigned the third crew, and `resident` has obeyed and gone home. `DEVICE` has joined that crew under
 /// `5f514d1`. Gives the order's id too.
 fn upgraded_twice() -> (Incident, String) {

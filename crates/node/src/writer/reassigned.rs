@@ -110,6 +110,7 @@ impl Drafting<'_> {
 
     fn weigh_reassignments(&mut self, draft: &mut Draft, entering: Option<CommandId>) {
         let (replica, card) = (self.lookup.replica, self.replica.card_in_contest(self.me));
+        self.drop_settled_orders(&card);
         let is_in_time = |id| replica.commands()[&id].expires_at().is_none_or(|at| at > self.now);
         let shown = self.reassignments_in_inbox().filter(|&id| self.may_show(id) && is_in_time(id)).chain(entering);
         let orders = shown.filter_map(|id| Some((id, replica.move_for(id, &replica.commands()[&id], self.me)?)));
@@ -123,6 +124,15 @@ impl Drafting<'_> {
         self.own.card.rival = self.own.card.rival.or(replica.unheard_crew_of_predecessor(self.me));
         if draft.card.is_none() {
             self.tell_outcomes(draft, &card, entering);
+        }
+    }
+
+    /// An inbox that lacks the order which decided the crew can't say what came before that one. Receipts can.
+    fn drop_settled_orders(&mut self, card: &Card) {
+        let (replica, me) = (self.lookup.replica, self.me);
+        let is_in_inbox = |cause| self.own.inbox.has(cause);
+        if card.past.order.is_some() && !card.cause_in(replica.commands()).is_some_and(is_in_inbox) {
+            self.own.card.undecided.retain(|&id| !replica.has_receipt(id, Receipts::MOVED, me));
         }
     }
 
@@ -160,10 +170,11 @@ impl Drafting<'_> {
     pub(super) fn record_old_verdicts(&self, draft: &mut Draft) {
         let (replica, card) = (self.lookup.replica, self.replica.card(self.me));
         let format = self.saver.get::<u32>(&Table::Format.key(&[])).ok().flatten();
-        if card.crew.version == 0 || format.is_none_or(|format| format >= FORMAT_WITH_VERDICTS) {
+        if format.is_none_or(|format| format >= FORMAT_WITH_VERDICTS) {
             return;
         }
-        for id in replica.standing().filter(|&id| self.own.inbox.has(id)) {
+        let was_weighed = |id| card.crew.version > 0 || replica.was_obeyed_in_place(id, self.me);
+        for id in replica.standing().filter(|&id| self.own.inbox.has(id) && was_weighed(id)) {
             let order = replica.move_for(id, &replica.commands()[&id], self.me);
             if order.is_some_and(|order| self.is_open(id, &card, &order)) {
                 let mut receipts = replica.receipts.get(&id).cloned().unwrap_or_default();

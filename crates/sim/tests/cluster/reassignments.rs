@@ -333,3 +333,19 @@ fn one_whose_issuer_had_heard_of_the_last_needs_no_age() {
     assert_settles_in(&mut cluster, THIRD_CREW);
     assert_eq!(cluster.at(DEVICE).status().maybe_crew, None);
 }
+
+#[test]
+fn an_emptied_radio_asks_about_no_order_that_it_had_obeyed_when_it_restarts() {
+    const OTHER: &str = "d1-s1-c2";
+    let mut cluster = Cluster::ready("1x1x2x1", 1);
+    for (issuer, to) in [("d1", OTHER), (STRIKE, CREW), (CREW, OTHER)] {
+        cluster.at(issuer).issue(reassignment(DEVICE, to));
+        cluster.run_for(20 * SECOND);
+    }
+    for disk in [StartDisk::Empty, StartDisk::Kept, StartDisk::Kept] {
+        cluster.restart(DEVICE, disk);
+        cluster.run_for(MINUTE);
+        let status = cluster.at(DEVICE).status();
+        assert_eq!((status.parent.as_deref(), status.maybe_crew), (Some(OTHER), None));
+    }
+}

@@ -43,11 +43,20 @@ impl Replica {
         (tree.contains(unit, card.crew.value) && was_there()).then(|| card.crew.version.saturating_add(1))
     }
 
-    /// Whether one of these radios has had it, and has moved. Only an enrolment can tell the next radio so.
+    /// Whether a radio that has never moved has had it. Release 0.2 left no sign of a move to the crew that it was in.
+    pub fn was_obeyed_in_place(&self, id: CommandId, radio: NodeId) -> bool {
+        let (crew, action) = (self.card(radio).crew, self.commands[&id].body.as_ref().map(|body| &body.action));
+        matches!(action, Some(&Action::ReassignUnlisted { to, .. }) if to == crew.value)
+            && crew.version == 0
+            && self.has_receipt(id, Receipts::APPLIED, radio)
+    }
+
+    /// Whether one of these radios has had it, and has obeyed it. Only an enrolment can tell the next radio so.
     pub(in crate::replica) fn is_old_and_done(&self, id: CommandId, radios: &[NodeId]) -> bool {
         let is_done =
             |&radio: &NodeId| self.has_receipt(id, Receipts::APPLIED, radio) && self.card(radio).crew.version > 0;
-        self.names_no_one(&self.commands[&id]) && radios.iter().any(is_done)
+        (self.names_no_one(&self.commands[&id]) && radios.iter().any(is_done))
+            || radios.iter().any(|&radio| self.was_obeyed_in_place(id, radio))
     }
 
     /// At the first start on a disk of that release, lists the targets of this node's own. Returns those commands.
