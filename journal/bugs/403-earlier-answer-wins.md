@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # An earlier answer beat a later one, and the 32nd was refused
 
@@ -44,3 +44,5 @@ The model checks that each recorded answer is the person's word, and finds two m
 
 `last_word_answers::a_backup_s_unable_undoes_no_answer_of_five_later_starts` was an expected failure until lineages kept names.
 So was `a_backup_s_first_unable_undoes_no_answer_given_many_starts_after_a_lost_disk`, until answers named the lost starts.
+
+`open_a_backup_s_first_unable_undoes_no_answer_of_a_start_that_stopped_before_it_had_caught_up` shows what is left. The backup won in 12 of its 20 timings.

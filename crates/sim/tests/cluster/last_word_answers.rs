@@ -2,7 +2,7 @@
 
 use crate::support::*;
 use echelon_api::Answer::{self, Accepted, Unable};
-use echelon_sim::{Cluster, SECOND, StartDisk};
+use echelon_sim::{Cluster, Micros, SECOND, StartDisk};
 
 const ORDERS: [[Answer; 2]; 2] = [[Accepted, Unable], [Unable, Accepted]];
 
@@ -135,4 +135,34 @@ fn a_backup_s_first_unable_undoes_no_answer_given_many_starts_after_a_lost_disk(
         cluster.restart(DEVICE, backup);
         assert_stands(&mut cluster, &id, Accepted);
     }
+}
+
+/// The start that answers is cut off so long after the order has come back, and stops.
+fn stands_after_a_short_start(lasts: Micros) -> bool {
+    let (mut cluster, id) = with_an_order();
+    say(&mut cluster, &id, Unable);
+    let backup = cluster.snapshot(DEVICE);
+    for disk in [vec![StartDisk::Kept; 40], vec![StartDisk::Empty]].concat() {
+        cluster.run_for(MINUTE);
+        cluster.restart(DEVICE, disk);
+    }
+    while cluster.at(DEVICE).entries_for(&id).is_empty() {
+        cluster.run_for(SECOND / 100);
+    }
+    cluster.run_for(lasts);
+    cluster.cut(DEVICE);
+    say(&mut cluster, &id, Accepted);
+    cluster.restart(DEVICE, StartDisk::Kept);
+    assert_stands(&mut cluster, &id, Accepted);
+    cluster.restart(DEVICE, backup);
+    cluster.run_for(MINUTE);
+    shown(&mut cluster, "ic", &id) == Some(Accepted)
+}
+
+#[test]
+#[should_panic(expected = "bug 403")]
+fn open_a_backup_s_first_unable_undoes_no_answer_of_a_start_that_stopped_before_it_had_caught_up() {
+    let lost: Vec<Micros> =
+        (0..20).map(|step| step * SECOND / 10).filter(|&at| !stands_after_a_short_start(at)).collect();
+    assert!(lost.is_empty(), "bug 403: {lost:?}");
 }
