@@ -7,7 +7,7 @@ use echelon_sim::{Cluster, SECOND, StartDisk};
 const OTHER_TEAM: &str = "d1-s2-c1";
 const JOINER: &str = "d1-s1-c2-u1";
 
-fn move_to(cluster: &mut Cluster, device: &str, crew: &str) {
+pub fn move_to(cluster: &mut Cluster, device: &str, crew: &str) {
     cluster.at(device).call(place(crew)).unwrap();
     cluster.expect("the move", |cluster| {
         cluster.at("ic").roster(crew).members.iter().any(|member| member.device == device)

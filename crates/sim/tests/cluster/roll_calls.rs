@@ -1,5 +1,7 @@
 //! No target vanishes from a roll call, and none is added that was not one.
 
+mod visitors;
+
 use crate::support::*;
 use echelon_api::NewCommand;
 use echelon_sim::{Cluster, SECOND, StartDisk};
@@ -499,23 +501,4 @@ fn a_card_drops_the_old_stays_that_were_heard_of_in_any_division_and_start() {
     });
     // The last names three more starts than the first, and no more stays.
     assert!(sizes[3] <= sizes[0] + 3 * 4 + 4 && sizes[3] < sizes[2], "{sizes:?}");
-}
-
-#[test]
-#[should_panic(expected = "bug 440")]
-fn open_an_old_card_of_a_forgotten_visitor_makes_no_leaver() {
-    let (mut cluster, visitor) = (Cluster::ready("2x1x2x2", 1), "d2-s1-c1-u1");
-    cluster.walk(visitor, CREW);
-    cluster.call(visitor, place(CREW)).unwrap();
-    cluster.run_for(30 * SECOND);
-    cluster.kill(CREW);
-    leave(&mut cluster, visitor);
-    cluster.run_for(30 * SECOND);
-    cluster.restart(STRIKE, StartDisk::Kept);
-    cluster.run_for(11 * MINUTE);
-    let id = cluster.at("d1").evacuate("d1");
-    cluster.expect("all four have it", |cluster| cluster.at("d1").roll_call(&id).applied == 4);
-    cluster.start(CREW, StartDisk::Kept);
-    cluster.run_for(2 * MINUTE);
-    assert_eq!(cluster.at("d1").roll_call(&id).left, [""; 0], "bug 440");
 }

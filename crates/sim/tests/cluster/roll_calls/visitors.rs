@@ -1,0 +1,74 @@
+//! A radio of another division is a target only while it visits, whatever old cards turn up.
+
+use echelon_api::NewDevice;
+use echelon_sim::{Cluster, SECOND, StartDisk};
+
+use crate::last_word_roll_calls::move_to;
+use crate::support::*;
+
+const VISITOR: &str = "d2-s1-c1-u1";
+
+/// `CREW` goes off while it has the visitor, and the units above it lose their disks. It comes back after `d1`'s evacuation.
+fn with_an_old_card_of_a_visitor(goes_home_first: bool) -> (Cluster, String) {
+    let mut cluster = Cluster::ready("2x1x2x1", 22);
+    move_to(&mut cluster, VISITOR, CREW);
+    cluster.run_for(30 * SECOND);
+    cluster.kill(CREW);
+    if goes_home_first {
+        move_to(&mut cluster, VISITOR, "d2-s1-c1");
+    }
+    cluster.run_for(30 * SECOND);
+    ["d1", STRIKE].iter().for_each(|unit| cluster.kill(unit));
+    ["d1", STRIKE].iter().for_each(|unit| cluster.start(unit, StartDisk::Empty));
+    cluster.run_for(2 * MINUTE);
+    let id = cluster.at("d1").evacuate("d1");
+    cluster.run_for(MINUTE);
+    cluster.start(CREW, StartDisk::Kept);
+    cluster.run_for(3 * MINUTE);
+    (cluster, id)
+}
+
+#[test]
+fn an_old_card_of_a_visitor_who_had_gone_home_makes_no_target() {
+    for (goes_home_first, targets) in [(true, 2), (false, 3)] {
+        let (mut cluster, id) = with_an_old_card_of_a_visitor(goes_home_first);
+        for node in ["d1", "ic"] {
+            let roll = cluster.at(node).roll_call(&id);
+            assert_eq!((roll.targets, roll.left.len()), (targets, 0), "{node}");
+        }
+    }
+}
+
+#[test]
+fn a_silent_visitor_who_is_heard_of_late_stays_on_the_roll_call_when_it_is_replaced_elsewhere() {
+    let mut cluster = Cluster::ready("2x1x2x1", 23);
+    cluster.cut(CREW);
+    cluster.walk(VISITOR, CREW);
+    cluster.at(VISITOR).call(place(CREW)).unwrap();
+    cluster.run_for(30 * SECOND);
+    cluster.kill(VISITOR);
+    let id = cluster.at("d1").evacuate("d1");
+    cluster.run_for(2 * MINUTE);
+    cluster.heal();
+    cluster.expect("it is pending", |cluster| cluster.at("d1").roll_call(&id).pending == [VISITOR]);
+    enrol(&mut cluster, NewDevice { crew: Some("d2-s1-c1".to_owned()), ..replacement(VISITOR) });
+    cluster.run_for(2 * MINUTE);
+    assert_eq!(cluster.at("d1").roll_call(&id).left, [VISITOR]);
+}
+
+#[test]
+fn an_old_card_of_a_forgotten_visitor_makes_no_leaver() {
+    let mut cluster = Cluster::ready("2x1x2x2", 1);
+    move_to(&mut cluster, VISITOR, CREW);
+    cluster.run_for(30 * SECOND);
+    cluster.kill(CREW);
+    move_to(&mut cluster, VISITOR, "d2-s1-c1");
+    cluster.run_for(30 * SECOND);
+    cluster.restart(STRIKE, StartDisk::Kept);
+    cluster.run_for(11 * MINUTE);
+    let id = cluster.at("d1").evacuate("d1");
+    cluster.expect("all four have it", |cluster| cluster.at("d1").roll_call(&id).applied == 4);
+    cluster.start(CREW, StartDisk::Kept);
+    cluster.run_for(2 * MINUTE);
+    assert_eq!(cluster.at("d1").roll_call(&id).left, [""; 0]);
+}
