@@ -9,18 +9,34 @@ It is the journal's own.
 In [one run across machines](../hosts.md#open), positions at `ic` were 202 s old at p99, and 1,669 of 41,320 returns never had their picture. One
 division took 66 MiB, against 32.
 
+It shows in the simulator too. We played that run's four faults on `3x40x5x10`, and positions were 140 s old at p99. Then we played each by itself on `2x40x5x10`, with one seed.
+
+| fault | age of a position, p99 | promises |
+| --- | ---: | --- |
+| `ic`, `d1` and eight of its teams are dead for 34 s | 128 s | held, with a deadline extended for 53 kB |
+| a division is cut off for 80 s | 15 s | held |
+| eight teams are paused for 30 s | 15 s | held |
+| `d2` and eight of its teams are dead for 40 s, and start empty | 61 s | late: stale for over 60 s |
+
 ## Cause
-Not traced. The guess is that divisions which carry others' teams spend their uplinks on repair.
+We read the positions and the links' rates over time, and not the frames.
+
+In the first row, `d2` has stood in for both dead nodes, and has held two divisions. Once they are back, its uplink is full of critical events and of the comparison with `ic`, which both go ahead of readings.
+`ic` was ready after about 54 s. The positions of `d2`'s own devices began to come after 70 s, and all had come after 110 s. No promise gives a position a deadline while it is being reported.
+
+In the last row, the link from `ic` to the emptied division is full for over 60 s, and the division hears its parent's side only near the end of that. Its emptied teams wait for that word.
+With one division, or with half as many teams, no deadline was missed in four runs of 100 s.
+
+The 66 MiB were not looked into.
 
 ## Fix
 None yet.
 
 ## What failed
-That run has not been repeated on today's code, at any size. A simulation of `3x40x5x10` with dead divisions was stopped before its first fault, as a busy machine played 18 s of load in 132 s. We don't know whether it still shows.
+No change was tried.
 
 ## Cost
 None, as nothing has changed.
 
 ## Test
-None. It has shown only with tens of thousands of nodes, which no quick test can run, and with no cause there is no smaller fault to set up.
-[K30](K30-absent-on-a-long-detour.md) shows devices missing on a long detour, and may be a part of it.
+`open_deadlines::open_a_full_division_that_loses_a_fifth_of_its_disks_is_current_in_a_minute` is expected to fail. It is the last row.

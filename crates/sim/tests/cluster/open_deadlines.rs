@@ -1,5 +1,6 @@
 //! Deadlines that are still missed. Each test is expected to fail, and none rests on one draw of the losses.
 
+use echelon_incident::{Tier, Tree};
 use echelon_scenario::{CutDirection, Promise, Scenario};
 use echelon_sim::{Cluster, Options, SECOND, run};
 use rand::SeedableRng;
@@ -165,4 +166,25 @@ fn open_devices_on_a_long_detour_show_as_present_after_a_minute() {
             cluster.run_for(5 * SECOND);
         }
     }
+}
+
+#[test]
+#[should_panic(expected = "bug K23")]
+fn open_a_full_division_that_loses_a_fifth_of_its_disks_is_current_in_a_minute() {
+    let tree = Tree::from_shape("2x40x5x10".parse().unwrap());
+    let teams = (1..=8).map(|team| tree.find(&format!("d2-s{team}")).unwrap());
+    let tiers = [Tier::Strike, Tier::Crew, Tier::Device];
+    let below = teams.flat_map(|team| tiers.into_iter().flat_map(|tier| tree.below(team, tier)).collect::<Vec<_>>());
+    let lost: Vec<String> = below.map(|node| tree.name(node)).chain(["d2".to_owned()]).collect();
+    let scenario = format!(
+        r#"
+        shape = "2x40x5x10"
+        duration_s = 125
+        step = [
+            {{ at_s = 10, every_s = 20, times = 6, do = "command", kind = "evacuate", nodes = "ic" }},
+            {{ at_s = 20, do = "kill", nodes = {lost:?}, for_s = 40, disk = "empty" }},
+        ]
+        "#
+    );
+    assert_in_time("K23", Promise::CaughtUp, "after 60 s with every unit in reach", &scenario);
 }
