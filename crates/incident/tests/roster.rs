@@ -285,3 +285,14 @@ fn a_comma_in_a_name_shifts_no_column() {
     }
     read(format!("{HEADER},notes\nA,S,C,E1\nA,S,C,E2,tall\nA, S, C, E3, tall\nA,S,C,E4, \"tall\"")).unwrap();
 }
+
+#[test]
+fn a_row_that_lacks_a_middle_cell_makes_no_device_of_its_kind() {
+    let with = |row| format!("{HEADER},kind,medic\nAlpha,ST 1,Tahoe,Boss,handheld,yes\n{row}");
+    for row in ["Alpha,ST 1,Saw 2,handheld,", "Alpha,ST 1 Tahoe,Saw 2,Handheld,yes", "ST 1,Tahoe,Saw 2,handheld,,"] {
+        assert_refused(with(row), "a cell may be missing");
+    }
+    for row in ["Alpha,ST 1,Tahoe,Handheld,,", "Alpha,ST 1,Air,Handheld,handheld,", "Alpha,ST 1,Air,Drone,drone,"] {
+        read(with(row)).unwrap();
+    }
+}

@@ -4,6 +4,7 @@ mod columns;
 mod ditto;
 mod outline;
 mod sheet;
+mod shifted;
 
 use std::collections::{BTreeMap, HashMap};
 use std::net::SocketAddr;
@@ -68,6 +69,7 @@ impl Roster {
         for row in &sheet.rows {
             reader.take(row).unwrap_or_else(|problem| problems.add(row.number, problem));
         }
+        shifted::find(&sheet, &reader.columns, &mut problems);
         problems.refuse_any()?;
         let Reader { mut outline, columns, .. } = reader;
         let qualified = outline.qualify(&mut problems);
