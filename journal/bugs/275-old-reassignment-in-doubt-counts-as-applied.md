@@ -1,20 +1,28 @@
-Status: open
+Status: fixed
 
 # 275: After an upgrade from 0.2.0, a radio stays in doubt about a reassignment, and the roll call has it as applied
 
 ## Found by
 A model testing from outside, on real processes.
 
-## How it shows
-Under 0.2.0 a strike team reassigned a radio to the crew that it was in. Later, while the radio was off, `ic` reassigned it elsewhere. After the upgrade the radio stays, and asks its holder. The roll call has no one pending.
+## How it showed
+Under 0.2.0 a strike team reassigned a radio to the crew that it was in. Later, while the radio was off, `ic` reassigned it elsewhere. After the upgrade the radio stayed, and asked its holder. The roll call had no one pending.
 
 ## Cause
 By reading, the two orders give the card the same version, and neither names the other. The upgrade has lost their ages, so the radio can't tell which was later, and staying is the promised answer.
 
-The roll call is what is wrong. An earlier release's reassignment asks for no outcome, so it counts whoever has it in the inbox.
+The roll call is what was wrong. An earlier release's reassignment asks for no outcome, so it counted whoever had it in the inbox.
 
-## What was tried
-Nothing yet. A radio that is in doubt about such an order could say so with a receipt of its own, which the roll call would count as pending until an outcome follows.
+## Fix
+A radio that is in doubt about such an order says so with a receipt, and then owes an outcome as it does for any new reassignment. It is pending until its holder has settled the question.
+
+The radio still does not move by itself. Had `ic`'s order been the earlier one, and been held up behind a ridge, the radio would have the same card and the same two orders with no ages.
+
+## What failed
+Nothing.
+
+## Cost
+One more rung of receipts (38).
 
 ## Test
-`old_reassignments::open_an_old_reassignment_is_not_applied_by_a_radio_that_stays_in_doubt`.
+`old_reassignments::an_old_reassignment_is_pending_while_its_radio_asks_its_holder`.

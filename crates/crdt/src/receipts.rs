@@ -44,7 +44,9 @@ impl Receipts {
     pub const LATE: u8 = 36;
     /// Those who have shown the command while their disk failed. That confirms nothing, but they are owed word of a cancellation.
     pub const SHOWN: u8 = 37;
-    pub const RUNGS: u8 = 38;
+    /// Those who could not tell whether an earlier release's reassignment moves them. They owe an outcome, though it asks for none.
+    pub const DOUBTED: u8 = 38;
+    pub const RUNGS: u8 = 39;
     /// Whoever is on one of these may have the command.
     pub const MAY_HAVE: [u8; 3] = [Self::APPLIED, Self::LISTED, Self::SHOWN];
     /// What became of a reassignment. That is a matter of the call sign, so a new radio inherits it.

@@ -161,7 +161,12 @@ impl View<'_> {
         roll.applied.join(&inherited);
         roll.targets = IdSet::union([&own_targets, &inherited]);
         // To have a reassignment is not to have moved. A device that can't tell whether it should is still awaited.
-        let unmoved = if entry.asks_outcome() { roll.applied.minus(&rung(Receipts::MOVED)) } else { IdSet::default() };
+        let asked = if entry.asks_outcome() {
+            roll.applied.clone()
+        } else {
+            roll.applied.intersection(&rung(Receipts::DOUBTED))
+        };
+        let unmoved = asked.minus(&rung(Receipts::MOVED));
         let undecided = unmoved.minus(&rung(Receipts::OVERRULED)).minus(&inherited);
         if entry.cancel.is_some() {
             roll.pending = own_targets.minus(&rung(Receipts::ENDED));

@@ -156,10 +156,15 @@ impl Drafting<'_> {
 
     fn tell_outcome(&self, draft: &mut Draft, id: CommandId, rung: u8) {
         let is_told = [rung, Receipts::MOVED].iter().any(|&rung| self.own.has_outcome(self.replica, self.me, id, rung));
-        if self.replica.commands()[&id].asks_outcome() && !is_told {
+        if self.owes_outcome(id) && !is_told {
             draft.own.effects.push(Effect::Receipt(id, rung));
             draft.own.needs_meta = true;
         }
+    }
+
+    fn owes_outcome(&self, id: CommandId) -> bool {
+        self.replica.commands()[&id].asks_outcome()
+            || self.own.has_outcome(self.replica, self.me, id, Receipts::DOUBTED)
     }
 
     fn reassignments_in_inbox(&self) -> impl Iterator<Item = CommandId> {
@@ -213,7 +218,13 @@ impl Drafting<'_> {
                     draft.own.needs_meta = true;
                 }
             }
-            Precedence::Unknown if order.value != card.crew.value => _ = self.own.card.rival.get_or_insert(order.value),
+            Precedence::Unknown if order.value != card.crew.value => {
+                self.own.card.rival.get_or_insert(order.value);
+                if !self.owes_outcome(id) {
+                    draft.own.effects.push(Effect::Receipt(id, Receipts::DOUBTED));
+                    draft.own.needs_meta = true;
+                }
+            }
             Precedence::Unknown => {}
         }
     }

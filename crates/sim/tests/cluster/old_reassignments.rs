@@ -17,10 +17,11 @@ fn reassign_as_release_0_2(cluster: &mut Cluster, unit: &str, via: &str, to: &st
     cluster.run_for(MINUTE);
 }
 
-#[test]
-#[should_panic(expected = "bug 275")]
-fn open_an_old_reassignment_is_not_applied_by_a_radio_that_stays_in_doubt() {
-    let (mut cluster, to) = (Cluster::ready("1x1x2x1", 1), "d1-s1-c2");
+const OTHER_CREW: &str = "d1-s1-c2";
+
+/// Gives `ic`'s order too.
+fn in_doubt() -> (Cluster, String) {
+    let (mut cluster, to) = (Cluster::ready("1x1x2x1", 1), OTHER_CREW);
     reassign_as_release_0_2(&mut cluster, STRIKE, CREW, CREW);
     cluster.kill(DEVICE);
     reassign_as_release_0_2(&mut cluster, "ic", "d1", to);
@@ -30,6 +31,22 @@ fn open_an_old_reassignment_is_not_applied_by_a_radio_that_stays_in_doubt() {
     units.iter().chain([&DEVICE]).for_each(|node| cluster.start(node, StartDisk::Kept));
     cluster.run_for(2 * MINUTE);
     assert_eq!(cluster.at(DEVICE).entries_for(&order).len(), 1);
-    let has_moved = cluster.at("ic").member(DEVICE).crew == to;
-    assert!(has_moved || cluster.at("ic").roll_call(&order).pending == [DEVICE], "bug 275");
+    (cluster, order)
+}
+
+#[test]
+fn an_old_reassignment_is_pending_while_its_radio_asks_its_holder() {
+    for crew in [OTHER_CREW, CREW] {
+        let (mut cluster, order) = in_doubt();
+        assert_eq!(cluster.at(DEVICE).status().maybe_crew.as_deref(), Some(OTHER_CREW));
+        assert_eq!(cluster.at("ic").roll_call(&order).pending, [DEVICE]);
+
+        cluster.restart(DEVICE, StartDisk::Kept);
+        cluster.run_for(MINUTE);
+        assert_eq!(cluster.at("ic").roll_call(&order).pending, [DEVICE]);
+        cluster.call(DEVICE, place(crew)).unwrap();
+        cluster.run_for(MINUTE);
+        let call = cluster.at("ic").roll_call(&order);
+        assert_eq!((call.pending.len(), call.left.len()), (0, usize::from(crew == CREW)), "{crew}");
+    }
 }
