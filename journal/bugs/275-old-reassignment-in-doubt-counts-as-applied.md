@@ -16,7 +16,7 @@ The roll call is what was wrong. An earlier release's reassignment asks for no o
 ## Fix
 A radio that is in doubt about such an order says so with a receipt, and then owes an outcome as it does for any new reassignment. It is pending until its holder has settled the question.
 
-The radio still does not move by itself. Had `ic`'s order been the earlier one, and been held up behind a ridge, the radio would have the same card and the same two orders with no ages.
+With this and the other fixes of reassignments, the radio of the first case moved in three runs of three. Why it is no longer in doubt there was not traced. The test makes a doubt that stays.
 
 ## What failed
 Nothing.
