@@ -15,7 +15,7 @@ but confirms it in any case.
 
 ## Fix
 A radio that shows an order unsaved says so at once, on a new rung of the order's receipts. That confirms nothing, and no roll call counts it. It replicates like any receipt, so a restart gets it back from a neighbour.
-A radio that finds itself on that rung of a cancelled order is sent the order's words, shows the cancellation, and only then confirms it. After a start, it confirms no cancellation of an order that its inbox lacks until it has compared with a neighbour.
+A radio that finds itself on that rung of a cancelled order is sent the order's words, and shows the cancellation. After a start, it confirms no cancellation of an order that its inbox lacks until it has compared with a neighbour.
 The issuer takes the same rung as proof that a cancellation must be kept, as it does a receipt.
 
 ## What is left
@@ -23,7 +23,9 @@ A radio that stops before any neighbour has heard that it showed the order. Its 
 The only other answer is to show every radio that was off the cancellations of orders that it never had. Promise 5 says that those are skipped, and each would be an all-clear that its holder has no use for.
 
 ## What failed
-Nothing else was built.
+The first version sent the words only over the radio's own link, and only until it had confirmed. A tester showed that a radio which comes back beside another crew confirms before the rung reaches it, and that one in another division never gets the words.
+They now go to every side that serves such a radio, and it shows the cancellation whenever they come. So its confirmation can still come some seconds before the entry.
+`a_radio_that_lost_an_unsaved_order_shows_its_cancellation_wherever_it_comes_back` failed on that version.
 
 ## Cost
 By count, one more receipt on the air for each order that a radio shows unsaved, and none with a sound disk. After a start, some cancellations are confirmed one comparison later.

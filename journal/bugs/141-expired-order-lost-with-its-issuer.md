@@ -20,6 +20,8 @@ Until then the issuer leaves it with the device, whose comparisons offer it ever
 An order with a long expiry is missing from the units for that long after the issuer's start. It also stays missing while its only copies are on radios that have another upstream than the issuer, which has no test.
 
 ## What failed
+The first version also made a signed cancellation wait for that proof. A tester found it, and `a_cancelled_order_needs_no_proof_of_its_expiry` failed on it.
+
 Believing the device was ruled out on paper. A captured radio could then end an order that still stands, for all who have yet to get it, and the issuer can't tell that history from the honest one.
 
 ## Cost

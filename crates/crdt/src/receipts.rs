@@ -113,9 +113,9 @@ impl Receipts {
         Self::MAY_HAVE.iter().filter_map(|&rung| self.rung(rung)).any(|all| all.meets(devices))
     }
 
-    /// Whether the device has shown the command unsaved, and has yet to confirm a cancellation.
+    /// Whether the device has shown the command unsaved. Its holder must then see a cancellation, even one that has been confirmed.
     pub fn owes_holder_word(&self, device: NodeId) -> bool {
-        self.has(Self::SHOWN, device) && !self.has(Self::ENDED, device)
+        self.has(Self::SHOWN, device)
     }
 
     /// Returns the devices that are new on that rung.

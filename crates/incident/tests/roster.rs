@@ -271,6 +271,7 @@ fn punctuation_zeros_and_accents_make_no_second_unit() {
         assert_refused(format!("{HEADER}\nA,S,{first},E1\nA,S,{second},E2"), "in row 2; spell it one way");
     }
     read(format!("{HEADER}\nA,S,Crew 1,E1\nA,S,Crew 10,E2\nA,S,Crew 101,E3\nA,S,Crew 11,E4\nA,S,Crew,E5")).unwrap();
+    read(format!("{HEADER}\nA,S,C,E1\nÅ,S,C,E2\nÄ,S,C,E3\nDivision N,S,C,E4\nDivision Ñ,S,C,E5")).unwrap();
 }
 
 #[test]
@@ -284,6 +285,9 @@ fn a_comma_in_a_name_shifts_no_column() {
         assert_refused(format!("{HEADER},notes\n{rows}"), "put quotation marks around a cell with a comma");
     }
     read(format!("{HEADER},notes\nA,S,C,E1\nA,S,C,E2,tall\nA, S, C, E3, tall\nA,S,C,E4, \"tall\"")).unwrap();
+    assert_refused(format!("{HEADER},kind,notes\nA,S,C,E1,engine\nA,S,Tahoe, North,E2"), "may be one cell");
+    read(format!("{HEADER},kind,notes\nA, S, C, E1\nA, S, C, E2,, tall")).unwrap();
+    read(format!("{HEADER},notes\nA,S,C,E1\nA,S, C,E2,tall").replace(',', "\t")).unwrap();
 }
 
 #[test]

@@ -56,10 +56,10 @@ impl Roster {
             return Err(SettingError(format!("there are {count} rows under the header; list 1 to {most} devices")));
         }
         let columns = Columns::find(&sheet, &mut catalogue)?;
-        let shortest = sheet.rows.iter().map(|row| row.cells.len()).min().unwrap_or_default();
+        let is_ragged = sheet.rows.iter().any(|row| row.cells.len() < sheet.header.cells.len());
         let mut reader = Reader {
             header: &sheet.header,
-            shortest,
+            is_ragged,
             columns,
             port,
             outline: Outline::new(),
@@ -94,8 +94,8 @@ impl Roster {
 
 struct Reader<'a> {
     header: &'a Row,
-    /// The fewest cells in any row.
-    shortest: usize,
+    /// Whether any row leaves out its last cells.
+    is_ragged: bool,
     columns: Columns,
     port: u16,
     outline: Outline,
@@ -116,7 +116,7 @@ impl Reader<'_> {
         }
         // Where rows leave out their last empty cells, the count shows nothing.
         let moves_a_name = |&index: &usize| self.columns.tiers.iter().any(|tier| tier + 1 >= index);
-        match row.maybe_split().filter(moves_a_name).filter(|_| cells > self.shortest) {
+        match row.maybe_split().filter(moves_a_name).filter(|_| self.is_ragged) {
             Some(index) => {
                 let (start, rest) = (row.cell(index - 1), row.cell(index));
                 Err(format!("{start:?} and {rest:?} may be one cell; {ADVICE}, or remove the space between them"))

@@ -42,7 +42,12 @@ fn spoken(name: &str) -> String {
     };
     let mut spoken = String::new();
     let (mut is_after_break, mut digits) = (false, 0);
-    for c in name::fold(name).nfd().filter(|c| !matches!(c, '\u{300}'..='\u{36f}')) {
+    // A letter by itself, as in `Division Å`, is a place in its alphabet.
+    let unaccented = |word: &str| match word.nfc().count() {
+        1 => word.nfc().collect::<String>(),
+        _ => word.nfd().filter(|c| !matches!(c, '\u{300}'..='\u{36f}')).collect(),
+    };
+    for c in name::fold(name).split(' ').map(unaccented).collect::<Vec<_>>().join(" ").chars() {
         if is_silent(c) {
             is_after_break = true;
             continue;

@@ -17,9 +17,9 @@ pub struct Row {
     pub cells: Vec<String>,
     /// Whether a quotation mark that was meant as a ditto has opened a cell, or one that was meant to open a cell has not.
     has_stray_mark: bool,
-    /// Whether each delimiter has a space after it.
+    /// Whether each delimiter that has text after it has a space first.
     is_spaced: bool,
-    /// The first cell that has a space before it and no quotation marks.
+    /// The first cell that has a comma and a space before it, and no quotation marks.
     first_spaced: Option<usize>,
     /// If it has several lines, each as the row that it would be without quotation marks.
     lines: Vec<Vec<String>>,
@@ -156,9 +156,11 @@ fn rows(text: &str, delimiter: u8) -> impl Iterator<Item = Row> {
             number,
             cells: record.iter().map(tidy).collect(),
             has_stray_mark: record.iter().any(has_stray_mark),
-            is_spaced: record.iter().skip(1).all(|cell| cell.starts_with(' ')),
+            is_spaced: record.iter().skip(1).all(|cell| cell.is_empty() || cell.starts_with(' ')),
             first_spaced: (1..record.len()).find(|&index| {
-                record[index].starts_with(' ') && record[index].trim_start().starts_with(|first| first != '"')
+                delimiter == b','
+                    && record[index].starts_with(' ')
+                    && record[index].trim_start().starts_with(|first| first != '"')
             }),
             lines: lines.map(|line| line.split(border).map(tidy).collect()).collect(),
         }

@@ -33,7 +33,9 @@ impl Replicating<'_> {
             Item::Command { id, header, dated, age, slack, signed } => {
                 let issued_by = built_by - age.least(slack);
                 let mut issued = self.date_command(origin, dated, age, issued_by);
-                if let Some(lasts) = self.expired_for_device(origin, id, &header, issued_by) {
+                if let Some(lasts) =
+                    self.expired_for_device(origin, id, &header, issued_by).filter(|_| signed.cancel().is_none())
+                {
                     // It gave the command before this start. Until that proves the expiry, each comparison brings it again.
                     if self.now < self.started_at + lasts {
                         return Ok(());

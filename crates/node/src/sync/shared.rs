@@ -52,9 +52,9 @@ pub fn signed_part(entry: &Entry) -> Option<Part> {
 }
 
 /// An issuer that lost its disk takes no unsigned word of a command that it doesn't know, yet must name it and sweep it.
-/// So an expired body goes back too, but not from a device, which can't date it and would bring it back to life.
-pub fn part_for_issuer(entry: &Entry, is_device: bool) -> Option<Part> {
-    signed_part(entry).or((entry.body.is_some() && !is_device).then_some(Part::Body))
+/// So an expired body goes back too, unless the receiver could not date it, and would bring it back to life.
+pub fn part_for_issuer(entry: &Entry, would_revive: bool) -> Option<Part> {
+    signed_part(entry).or((entry.body.is_some() && !would_revive).then_some(Part::Body))
 }
 
 impl Interest {
@@ -69,17 +69,17 @@ impl Interest {
     }
 
     /// Whether it is cancelled or expired, we hold its body, and a unit on that side needs that to list it and give its roll call.
-    /// A device needs it only to tell its holder of the cancellation of an entry that it has lost.
     pub fn wants_ended_body(&self, replica: &Replica, id: CommandId) -> bool {
         let entry = replica.commands().get(&id).filter(|entry| entry.is_dead() && entry.body.is_some());
-        match self.is_device() {
-            true => {
-                let is_awaited =
-                    |all: &Receipts| self.members().iter().any(|radio| all.owes_holder_word(NodeId(radio)));
-                entry.is_some_and(|entry| entry.cancel.is_some()) && replica.receipts.get(&id).is_some_and(is_awaited)
-            }
-            false => entry.is_some_and(|entry| self.wants_body(replica, id, entry)),
-        }
+        entry.is_some_and(|entry| {
+            (!self.is_device() && self.wants_body(replica, id, entry)) || self.may_have_lost_entry(replica, id, entry)
+        })
+    }
+
+    /// Whether it is cancelled, and a device on that side had shown it unsaved. That device may need the words to tell its holder.
+    pub fn may_have_lost_entry(&self, replica: &Replica, id: CommandId, entry: &Entry) -> bool {
+        let shown = replica.receipts.get(&id).and_then(|all| all.rung(Receipts::SHOWN));
+        entry.cancel.is_some() && shown.is_some_and(|shown| self.served().any(|served| served.meets(shown)))
     }
 
     /// The fullest form of the command that it needs.

@@ -248,6 +248,39 @@ fn a_radio_that_lost_an_unsaved_order_shows_the_cancellation_that_it_confirms() 
     }
 }
 
+#[test]
+fn a_radio_that_lost_an_unsaved_order_shows_its_cancellation_wherever_it_comes_back() {
+    for (crew, joins, is_cancelled_first) in
+        [("d1-s1-c3", false, true), ("d2-s1-c1", true, true), ("d2-s1-c1", true, false)]
+    {
+        let mut cluster = Cluster::ready("2x1x4x1", 1);
+        cluster.run_for(15 * SECOND);
+        cluster.set_disk_full(DEVICE, true);
+        let id = cluster.at("ic").evacuate(CREW);
+        cluster.run_for(20 * SECOND);
+        cluster.kill(DEVICE);
+        if is_cancelled_first {
+            cluster.call("ic", cancel(&id)).unwrap();
+        }
+        cluster.run_for(10 * SECOND);
+        cluster.walk(DEVICE, crew);
+        cluster.sever(|lower, upper| lower == DEVICE && upper != crew);
+        cluster.set_disk_full(DEVICE, false);
+        cluster.start(DEVICE, StartDisk::Kept);
+        if joins {
+            cluster.call(DEVICE, place(crew)).unwrap();
+        }
+        cluster.run_for(15 * SECOND);
+        if !is_cancelled_first {
+            cluster.call("ic", cancel(&id)).unwrap();
+        }
+        cluster.expect(&format!("it is told in {crew}, {is_cancelled_first}"), |cluster| {
+            cluster.at(DEVICE).entries_for(&id) == [EntryType::Cancelled]
+                && cluster.at("ic").roll_call(&id).pending.is_empty()
+        });
+    }
+}
+
 /// No disk and no other node differs from a history in which the radio was off all along.
 #[test]
 #[should_panic(expected = "bug 140")]

@@ -49,6 +49,20 @@ fn a_radio_gives_an_expired_order_back_to_its_issuer_and_revives_it_nowhere() {
 }
 
 #[test]
+fn a_cancelled_order_needs_no_proof_of_its_expiry() {
+    let mut cluster = Cluster::ready("1x1x1x2", 1);
+    let ridge = cluster.cut(CREW);
+    let id = refuse(&mut cluster, CREW, NewCommand { expires_s: Some(120), ..evacuation(CREW) });
+    cluster.run_for(5 * SECOND);
+    cluster.call(CREW, cancel(&id)).unwrap();
+    cluster.run_for(130 * SECOND);
+    cluster.restart(CREW, StartDisk::Empty);
+    cluster.mend(ridge);
+    let expected = Some((CommandState::Cancelled, vec![DEVICE.to_owned()]));
+    cluster.expect("ic has it", |cluster| roll(cluster, "ic", &id) == expected);
+}
+
+#[test]
 #[should_panic(expected = "bug 141")]
 fn open_an_expired_order_that_only_radios_hold_is_back_within_a_minute() {
     let (mut cluster, id) = expired_and_lost(600);
