@@ -156,7 +156,7 @@ impl Drafting<'_> {
         for id in replica.cancelled() {
             let entry = &replica.commands()[&id];
             // Only a neighbour can say whether an earlier start showed an entry that it could not save.
-            if !self.own.inbox.has(id) && !self.own.has_compared {
+            if !self.own.inbox.has(id) && (!self.own.has_compared || self.own.awaits_crew_until.is_some()) {
                 continue;
             }
             let was_shown =

@@ -19,7 +19,7 @@ mod writes;
 use std::ops::Deref;
 
 use draft::Draft;
-use echelon_crdt::{Card, IdSet, Receipts};
+use echelon_crdt::{Card, IdSet, Receipts, SECOND, Time};
 use echelon_incident::{Credentials, NodeId};
 use ed25519_dalek::SigningKey;
 pub use own::Own;
@@ -29,6 +29,9 @@ use crate::client::Lookup;
 use crate::disk::Effect;
 use crate::sync::{Replicating, Replicator};
 use crate::wire::Section;
+
+/// A radio whose crew is out of reach is served by another, which has had time to fetch its receipts by then.
+const CREW_AWAITED_FOR: Time = 30 * SECOND;
 
 /// All that a draft is made from. It can change neither the replica nor the disk.
 pub struct Drafting<'a> {
@@ -96,6 +99,7 @@ impl Writing<'_> {
 
     pub fn tick(&mut self) {
         self.lose_patience();
+        self.own.inbox_may_grow |= self.own.awaits_crew_until.take_if(|until| *until <= self.sync.now).is_some();
         self.outrun_lost_cards();
         self.seek_proof();
         self.review_stays();
@@ -119,6 +123,8 @@ impl Writing<'_> {
             }
             Change::Compared(Section::Orders, _) | Change::OwnCardKnown if self.sync.progress.may_apply => {
                 self.own.has_compared = true;
+                let crew = self.sync.replica.crew_of(self.sync.me);
+                self.own.awaits_crew_until.take_if(|_| matches!(*change, Change::Compared(_, with) if with == crew));
                 self.settle_own_card();
                 self.sync.stand_by_first_answers();
             }
@@ -149,7 +155,8 @@ impl Writing<'_> {
         self.own.inbox_may_grow |= matches!(forgotten, Forgotten::Card);
         match *forgotten {
             Forgotten::Receipt(id) => self.sync.stand_by_first_answer(id, false),
-            Forgotten::Card | Forgotten::Events => {}
+            Forgotten::Card => self.own.awaits_crew_until = Some(self.sync.now + CREW_AWAITED_FOR),
+            Forgotten::Events => {}
         }
     }
 }

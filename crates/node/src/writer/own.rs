@@ -34,6 +34,8 @@ pub struct Own {
     pub inbox_may_grow: bool,
     /// It has compared commands with a unit in this start.
     pub(super) has_compared: bool,
+    /// A neighbour has brought back its card. Its receipts are with that crew, and it waits for them until then.
+    pub(super) awaits_crew_until: Option<Time>,
 
     /// On `ic`: whether the disk is known to have no open revocation, and whether a look at them is due.
     pub(super) has_no_open_revocation: bool,

@@ -1,6 +1,6 @@
 //! Roll calls and questions after a radio has moved while its disk took no write.
 
-use echelon_api::NewCommand;
+use echelon_api::{EntryType, NewCommand};
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
 use crate::support::*;
@@ -84,4 +84,28 @@ fn any_number_of_cancellations_wait_for_a_radio_that_is_present_with_a_full_disk
     cluster.set_disk_full(DEVICE, false);
     cluster.run_for(MINUTE);
     assert!(ids.iter().all(|id| cluster.at("ic").roll_call(id).pending.is_empty()));
+}
+
+#[test]
+fn a_radio_that_has_moved_unsaved_gets_the_cancellation_of_that_order_after_a_restart() {
+    let is_told = |seed: u64| {
+        let mut cluster = Cluster::ready("1x2x2x1", seed);
+        cluster.run_for(4 * SECOND);
+        cluster.set_disk_full(DEVICE, true);
+        let [_, id] = ["d1-s2-c1", "d1-s1-c2"].map(|crew| {
+            let id = cluster.at("ic").issue(reassignment(DEVICE, crew));
+            cluster.expect("it moves", |cluster| cluster.at("ic").member(DEVICE).crew == crew);
+            cluster.run_for(5 * SECOND);
+            id
+        });
+        cluster.call("ic", cancel(&id)).unwrap();
+        cluster.run_for(10 * SECOND);
+        cluster.kill(DEVICE);
+        cluster.set_disk_full(DEVICE, false);
+        cluster.start(DEVICE, StartDisk::Kept);
+        cluster.run_for(MINUTE);
+        cluster.at(DEVICE).entries_for(&id) == [EntryType::Cancelled]
+            && cluster.at("ic").roll_call(&id).pending.is_empty()
+    };
+    assert_eq!((0..60).filter(|&seed| !is_told(seed)).collect::<Vec<_>>(), [0; 0]);
 }
