@@ -31,11 +31,6 @@ class Call:
         return 200 <= self.status < 300
 
     @property
-    def answered(self) -> bool:
-        """A revocation that no other node has yet is neither confirmed nor refused, like a call with no reply."""
-        return self.status != 0 and (self.route, self.status) != ("/v1/revocations", 500)
-
-    @property
     def stale(self) -> bool:
         return self.ok and bool(self.reply.get("stale"))
 

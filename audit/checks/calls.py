@@ -4,7 +4,6 @@ from collections import Counter
 
 from audit.checks.verdict import Verdict
 from audit.model.facts import Facts
-from audit.model.paths import PATH_S
 from audit.record import Call
 
 NOISE_CHI_SQUARED = 450
@@ -42,18 +41,8 @@ def second_process_refused(facts: Facts, verdict: Verdict) -> None:
     verdict.expect(status == 1, "a second process on one folder ended with status", status)
 
 
-def _may_be_unconfirmed(facts: Facts, call: Call) -> bool:
-    """Only an `ic` with no steady path to any division may leave a revocation's outcome unknown."""
-    spans = (span for unit in facts.tree.of_tier("division") for span in facts.paths.with_path(unit, "ic"))
-    is_linked = any(start + PATH_S <= call.start and call.end <= end for start, end in spans)
-    return call.reply["error"]["code"] == "outcome_unknown" and not is_linked
-
-
 def writes_succeed(facts: Facts, verdict: Verdict) -> None:
     """A running node takes writes at once, even while it catches up, under ids that never collide."""
-    for call in facts.record.calls:
-        if call.status and not call.answered:
-            verdict.expect(_may_be_unconfirmed(facts, call), call, "was not confirmed:", call.reply)
     for call in facts.writes.answered:
         if call.status == 403 and facts.radios.is_revoked(call.node, call.end):
             continue
@@ -98,9 +87,11 @@ def writes_succeed(facts: Facts, verdict: Verdict) -> None:
 def retries_repeat(facts: Facts, verdict: Verdict) -> None:
     first = {call.key: call for call in facts.writes.answered}
     for call in facts.record.calls:
-        if call.purpose == "repeat" and call.answered:
+        if call.purpose == "repeat" and call.status:
             was = first[call.key]
-            same = (call.status, call.reply) == (was.status, was.reply)
+            # A revocation is repeated to learn whether it has left `ic` by now.
+            now = {"only_here": None} if call.route == "/v1/revocations" else {}
+            same = (call.status, {**call.reply, **now}) == (was.status, {**was.reply, **now})
             verdict.expect(same, call, "gave", call.reply, "after", was.reply)
 
 

@@ -74,7 +74,7 @@ class Writes:
             if call.purpose == "write":
                 self._first_boot.setdefault(call.key, call.boot)
                 first_attempt.setdefault(call.node, call.start)
-                if call.answered:
+                if call.status:
                     self.answered.append(replace(call, start=first_attempt.pop(call.node), body=_meant(call)))
         self._saved: dict[tuple[str, str], list[Call]] = defaultdict(list)
         for call in self.answered:

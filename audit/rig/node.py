@@ -206,7 +206,7 @@ class Node:
 
     async def insist(self, method: str, path: str, purpose: str, body: Json, key: str | None) -> Call:
         """Repeats a call under one key until it is answered, across restarts."""
-        while not (call := await self.call(method, path, purpose, body, key)).answered:
+        while (call := await self.call(method, path, purpose, body, key)).status == 0:
             await asyncio.sleep(0.1)
             self.raise_if_exited()
         return call

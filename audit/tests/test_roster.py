@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 from audit.model.facts import Facts
-from audit.record import Call, Fault, Json
+from audit.record import Call, Json
 from audit.tests.doctor import Doctored
 from audit.tree import OLD, parent
 
@@ -141,17 +141,6 @@ class Roster(Doctored):
             call = replace(self.facts.final["ic", "/v1/events?after="], node=node, start=self.facts.final_at)
             right = Facts(self.record).names_rightly(call, "x256", radio, event)
             self.assertEqual(right, node.startswith("d2"), node)
-
-    def test_only_a_cut_off_ic_may_leave_a_revocation_unconfirmed(self) -> None:
-        revocation = self.facts.radios.revocations[self.device("revoke") + OLD]
-        at, error = self.facts.final_at - 1, {"code": "outcome_unknown"}
-        repeat = replace(revocation, purpose="repeat", start=at, end=at, status=500, reply={"error": error})
-        self.record.calls.append(repeat)
-        self.assertEqual(self.broken(), {"writes_succeed"})
-        self.record.faults.append(Fault("pause", ["ic"], at - 2, at - 1, "kept"))
-        self.assertNotIn("writes_succeed", self.broken())
-        error["code"] = "storage"
-        self.assertIn("writes_succeed", self.broken())
 
     def test_a_repeated_enrolment_gives_another_key(self) -> None:
         calls = (c for c in self.record.calls if c.purpose == "repeat" and c.route == "/v1/enrolments")

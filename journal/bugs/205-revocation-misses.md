@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # 205: `revoke` says that a radio is shut out, and it is not
 
@@ -20,15 +20,16 @@ In K11 the only copy is destroyed.
 A revocation that is made before every unit has been heard takes effect at once, and stays *open* in a row of its own. While it is open, `ic` also revokes any
 radio of that name that turns up. No one is enrolled meanwhile, so such a radio can only be from a lost disk.
 
-For K11, the reply waits until a division has acknowledged the revocation, which it then saves at once (`node/revocations.rs`). After 5 s, or if no link is alive, it is not
-confirmed: the reply is the error `outcome_unknown`, and `revoke` fails. The revocation holds all the same, and a client repeats the call until it succeeds, as after a lost reply. An acknowledgment comes a sync ahead of the division's disk,
+For K11, the reply waits until a division has acknowledged the revocation, which it then saves at once (`node/revocations.rs`). After 5 s, or if no link is alive, the reply comes with
+`only_here`, and `revoke` prints `CUT OFF`. The revocation holds all the same, and repeating the call tells whether it has left. An acknowledgment comes a sync ahead of the division's disk,
 so a loss in silence now takes `ic`'s disk and a failure of that division too.
 
 ## What failed
 The first fix refused a revocation until the roster was current, as an enrolment is. A model that tested it from outside destroyed a crew's node, switched its stolen radio off,
 and rebooted the relays above. That crew could then be heard only through the stolen radio, so no radio could ever be revoked again. That was worse than the bug.
 
-The second fix answered with success and a flag, `only_here`. A client that went by the status or the exit code still took the radio to be shut out.
+The third version answered `outcome_unknown` in place of success with `only_here`, so that no confirmed revocation could be lost. It was undone. A cut-off `ic` could then confirm no revocation at all, which
+programs that follow the last release rely on, and an error had an effect, against promise 1.
 
 These were judged on paper.
 
@@ -39,12 +40,14 @@ These were judged on paper.
 - **For K11, judge by whether a link is up.** A link counts as up for 10 s after it is cut, and the API's reply said nothing.
 - **For K11, wait for a second disk with no limit.** A cut-off `ic` could then revoke no one, and the change would still be on its disk, neither made nor refused.
 
-K11 can't be repaired afterwards. With the disk gone, every node is in the state that it would have had if nothing had been revoked. So such a revocation must not be confirmed.
+K11 can't be repaired afterwards. With the disk gone, every node is in the state that it would have had if nothing had been revoked.
 
 ## Cost
 Records 3 has the table `V`, which `ic` reads once a second while it has rows. Those rows are on one disk, so they are lost as K11's revocation is.
-The first version caused bugs 229 and 230. A revocation's reply takes a round trip to a division, and up to 6 s if none answers. A cut-off `ic` confirms no revocation.
+The first version caused bugs 229 and 230. A revocation's reply takes a round trip to a division, and up to 6 s if none answers.
 
 ## Test
 `revoke::a_revocation_on_an_old_disk_shuts_out_the_replacement_that_it_had_lost`. For K11,
-`revoke::a_revocation_outlives_the_disk_of_ic_once_it_is_confirmed` and `revoke::a_client_that_repeats_a_revocation_until_it_is_confirmed_loses_none_with_the_disk_of_ic`.
+`revoke::a_revocation_outlives_the_disk_of_ic_unless_its_reply_says_that_it_is_only_there`.
+
+A reply that warns is no fix for the loss itself, so `revoke::open_a_revocation_outlives_the_disk_of_an_ic_that_is_cut_off` is still expected to fail.

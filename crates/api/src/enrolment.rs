@@ -38,4 +38,8 @@ pub struct Revocation {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Revoked {
     pub device: String,
+    /// No other node has confirmed that it has the revocation, so it may be lost with this node's disk. It holds, and goes
+    /// out once there is a link. Revoking again tells whether it has.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub only_here: bool,
 }

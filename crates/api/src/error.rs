@@ -25,7 +25,7 @@ pub enum ErrorCode {
     Busy,
     /// The disk refused. A write was not saved.
     Storage,
-    /// The disk failed, and a write may or may not have been saved. Or a revocation is on no other node yet.
+    /// The disk failed, and a write may or may not have been saved.
     OutcomeUnknown,
 }
 

@@ -103,7 +103,11 @@ pub struct RevokeArgs {
 pub fn revoke(args: RevokeArgs) -> Result<()> {
     let session = args.session.open()?;
     let request = Request::Revoke { revocation: Revocation { device: args.device }, key: args.key.key };
-    session.show(&call!(session, request => Revoked)?, |Revoked { device }| {
-        line(format_args!("Revoked {device}. It is off the roster, and is shut out wherever the news reaches."))
+    session.show(&call!(session, request => Revoked)?, |Revoked { device, only_here }| {
+        line(format_args!("Revoked {device}. It is off the roster, and is shut out wherever the news reaches."))?;
+        if *only_here {
+            line("CUT OFF: no division has confirmed it, so it may be on this node's disk alone. If that disk is lost first, revoke again.")?;
+        }
+        Ok(())
     })
 }

@@ -1,7 +1,7 @@
 //! A revocation has no roll call to show that it has spread, and one that is lost with `ic`'s disk lets a stolen radio work on.
-//! So it is confirmed only once another node has it. Until then it holds, and its outcome is unknown.
+//! So its reply waits until another node has it, or else says that none has.
 
-use echelon_api::{ApiError, ErrorCode, Reply, Revoked};
+use echelon_api::{Reply, Revoked};
 use echelon_crdt::{SECOND, Time};
 
 use super::Node;
@@ -18,13 +18,6 @@ pub(super) struct HeldRevocation {
     until: Time,
     /// How many sessions had opened when the records were last queued. A later session has never had them to deliver.
     queued_after: Option<u64>,
-}
-
-fn only_here(device: &str) -> ApiError {
-    let message = format!(
-        "{device} is revoked on this node, but no division has confirmed that, so it would be lost with this node's disk. It goes out once there is a link. Revoke again until that succeeds"
-    );
-    ApiError::new(ErrorCode::OutcomeUnknown, message)
 }
 
 impl Node {
@@ -60,8 +53,7 @@ impl Node {
             }
             if is_passed_on || !may_be {
                 let HeldRevocation { id, reply, .. } = self.revocations.remove(place);
-                let outcome = if is_passed_on { Ok(Reply::Revoked(reply)) } else { Err(only_here(&reply.device)) };
-                return Some(Output::Reply(id, outcome));
+                return Some(Output::Reply(id, Ok(Reply::Revoked(Revoked { only_here: !is_passed_on, ..reply }))));
             }
         }
         None

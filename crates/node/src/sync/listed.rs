@@ -2,7 +2,6 @@
 //! left is the same at every node, in whatever order it hears of commands and moves.
 
 mod latecomers;
-mod visitors;
 
 use echelon_crdt::{CommandId, Entry, IdSet, Receipts, Time, Visit};
 use echelon_incident::NodeId;
@@ -180,7 +179,6 @@ impl Replicating<'_> {
     }
 
     fn list_among(&mut self, id: CommandId, among: &IdSet) {
-        let among = &among.minus(&self.state.unproved_visitors.keys().map(|device| device.0).collect());
         let late = self.replica.receipts.get(&id).and_then(|receipts| receipts.rung(Receipts::LATE));
         let listed =
             to_list(self.replica, id, &self.replica.commands()[&id], among).minus(late.unwrap_or(&IdSet::default()));

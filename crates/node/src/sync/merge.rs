@@ -22,13 +22,13 @@ impl Replicating<'_> {
         let held = self.replica.card(device);
         let (from, is_later) = (held.crew.value, card.crew_rank() > held.crew_rank());
         let moves = is_later && card.crew.value != from;
+        // It may have been to other crews and back, unknown to this node.
+        let visits = if is_later { card.visits_beyond(&held) } else { Vec::new() };
         let bound_before: Vec<CommandId> =
             if moves && device == self.me { self.replica.standing_over(device).collect() } else { Vec::new() };
         if moves {
             self.list_leaver(device, moved.by);
         }
-        // It may have been to other crews and back, unknown to this node.
-        let visits = if is_later { self.new_visits(device, card, &held, moved) } else { Vec::new() };
         if is_later {
             self.replica.note_move(device, moved);
         }

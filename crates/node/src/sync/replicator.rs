@@ -47,8 +47,6 @@ pub struct Replicator {
     /// For each of this node's commands, those that a card has moved out of it before their crews were heard. A later card may
     /// yet bring them back.
     pub(super) possible_targets: BTreeMap<CommandId, IdSet>,
-    /// The visitors whose cards may be old, each with when that doubt ends.
-    pub(super) unproved_visitors: BTreeMap<NodeId, Time>,
     /// The last command that this start has issued.
     pub(super) last_issued: Option<CommandId>,
     /// The commands of its own that its disk held at the start.
@@ -79,7 +77,6 @@ impl Replicator {
             outstanding: Outstanding::default(),
             dates_due_at: BTreeMap::new(),
             possible_targets: BTreeMap::new(),
-            unproved_visitors: BTreeMap::new(),
             last_issued: None,
             issued_on_disk: replica.own_commands().map(|(&id, _)| id).collect(),
             recent,
@@ -161,7 +158,6 @@ impl Replicating<'_> {
         self.ask_for_awaited();
         self.review_hearsay();
         self.review_dates();
-        self.review_visitors(&[]);
         if self.progress.ready {
             self.mend_own_tracks();
         }

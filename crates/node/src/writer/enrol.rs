@@ -201,7 +201,7 @@ impl Drafting<'_> {
                 &OpenRevocation { radio: last, tag: Some(revocation.id().tag.to_be_bytes()) },
             ));
         }
-        Ok(Revoked { device: self.name(last) })
+        Ok(Revoked { device: self.name(last), only_here: false })
     }
 
     fn open_revocations(&self) -> Result<Vec<OpenRevocation>, DiskError> {

@@ -268,7 +268,7 @@ fn a_revocation_on_an_old_disk_shuts_out_the_replacement_that_it_had_lost() {
     ["d1", "d2"].into_iter().for_each(|division| _ = cluster.cut(division));
     cluster.restart("ic", old);
     cluster.expect("ic is ready", |cluster| cluster.at("ic").is_ready());
-    assert_eq!(cluster.at("ic").refusal(revocation(DEVICE)), ErrorCode::OutcomeUnknown);
+    revoke(&mut cluster, DEVICE);
     cluster.restart("ic", StartDisk::Kept);
 
     cluster.heal();
@@ -301,7 +301,7 @@ fn a_repeated_enrolment_gives_out_no_key_that_has_died_since() {
 }
 
 #[test]
-fn a_revocation_outlives_the_disk_of_ic_once_it_is_confirmed() {
+fn a_revocation_outlives_the_disk_of_ic_unless_its_reply_says_that_it_is_only_there() {
     for cut_for in [None, Some(0), Some(MINUTE)] {
         let mut cluster = cluster();
         if let Some(span) = cut_for {
@@ -310,14 +310,15 @@ fn a_revocation_outlives_the_disk_of_ic_once_it_is_confirmed() {
         }
         let request =
             Request::Revoke { revocation: Revocation { device: DEVICE.to_owned() }, key: Some("k".to_owned()) };
+        let reply = |only_here| Ok(Reply::Revoked(Revoked { device: DEVICE.to_owned(), only_here }));
+        assert_eq!(cluster.call("ic", request.clone()), reply(cut_for.is_some()));
         if cut_for.is_some() {
-            assert_eq!(cluster.at("ic").refusal(request.clone()), ErrorCode::OutcomeUnknown);
             cluster.restart("ic", StartDisk::Kept);
-            assert_eq!(cluster.at("ic").refusal(request.clone()), ErrorCode::OutcomeUnknown);
+            assert_eq!(cluster.call("ic", request.clone()), reply(true));
             cluster.heal();
             cluster.run_for(10 * SECOND);
+            assert_eq!(cluster.call("ic", request), reply(false));
         }
-        assert_eq!(cluster.call("ic", request), Ok(Reply::Revoked(Revoked { device: DEVICE.to_owned() })));
         cluster.restart("ic", StartDisk::Empty);
         cluster.expect("the radio is shut out", |cluster| cluster.at(DEVICE).status().revoked);
     }
@@ -395,7 +396,7 @@ fn a_second_revocation_on_an_old_disk_shuts_out_the_radio_that_followed_the_firs
     ["d1", "d2"].into_iter().for_each(|division| _ = cluster.cut(division));
     cluster.restart("ic", backup);
     cluster.expect("ic is ready", |cluster| cluster.at("ic").is_ready());
-    assert_eq!(cluster.at("ic").refusal(revocation(DEVICE)), ErrorCode::OutcomeUnknown);
+    revoke(&mut cluster, DEVICE);
     cluster.heal();
     cluster.run_for(2 * MINUTE);
     assert!(cluster.at("ic").roster("ic").members.iter().all(|member| member.device != DEVICE));
@@ -409,15 +410,13 @@ fn an_open_revocation_closes_on_a_disk_that_has_only_its_reserve() {
 
 /// The only copy is destroyed, so no later node can tell this history from one in which nothing was revoked.
 #[test]
-fn a_client_that_repeats_a_revocation_until_it_is_confirmed_loses_none_with_the_disk_of_ic() {
+#[should_panic(expected = "bug K11")]
+fn open_a_revocation_outlives_the_disk_of_an_ic_that_is_cut_off() {
     let mut cluster = cluster();
     ["d1", "d2"].into_iter().for_each(|division| _ = cluster.cut(division));
-    let mut is_confirmed = cluster.call("ic", revocation(DEVICE)).is_ok();
+    revoke(&mut cluster, DEVICE);
     cluster.restart("ic", StartDisk::Empty);
     cluster.heal();
-    for _ in 0..12 {
-        cluster.run_for(10 * SECOND);
-        is_confirmed = is_confirmed || cluster.call("ic", revocation(DEVICE)).is_ok();
-    }
-    assert!(is_confirmed && cluster.at(DEVICE).status().revoked);
+    cluster.run_for(2 * MINUTE);
+    assert!(cluster.at(DEVICE).status().revoked, "bug K11");
 }

@@ -39,7 +39,7 @@ impl Drafting<'_> {
                 // While its radio is the latest, doing it again changes nothing, and opens it again if need be.
                 let (found, latest) = marked(&revocation.device);
                 let earlier = found.map(|found| found.id().device).filter(|&radio| Some(radio) != latest);
-                Ok(earlier.map(|radio| Reply::Revoked(Revoked { device: self.name(radio) })))
+                Ok(earlier.map(|radio| Reply::Revoked(Revoked { device: self.name(radio), only_here: false })))
             }
             _ => Ok(None),
         }
