@@ -45,3 +45,7 @@ The swarm catches the planted bugs `dial-no-host` and `confirm-an-unsaved-entry`
 In `roll_calls`, `a_receipt_from_a_disk_that_had_no_room_for_the_entry_is_false` and `an_entry_that_was_confirmed_may_not_be_lost_although_the_disk_filled_as_it_came` cover the full disk.
 `a_disk_that_is_lost_after_an_unsaved_entry_excuses_no_name_from_before_that_entry` failed on the first version of that rule, which a later lost disk could switch off.
 `maydays::a_name_is_due_a_minute_after_its_code_was_shown` failed while the rule for codes did not see that history's.
+
+## A false alarm
+Swarm seeds 1101657 and 1102107 were called wrong for a radio that had obeyed a reassignment on a full disk, restarted, and named its disk's crew while it caught up. That is a start on an old disk, which promise 13 allows.
+The checker had taken the radio's earlier status as settled for good. It now holds only until a start that comes before the disk has had room. Both seeds are in `scenarios/once-failed/`.

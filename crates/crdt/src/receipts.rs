@@ -113,11 +113,6 @@ impl Receipts {
         Self::MAY_HAVE.iter().filter_map(|&rung| self.rung(rung)).any(|all| all.meets(devices))
     }
 
-    /// Whether the device has shown the command unsaved. Its holder must then see a cancellation, even one that has been confirmed.
-    pub fn owes_holder_word(&self, device: NodeId) -> bool {
-        self.has(Self::SHOWN, device)
-    }
-
     /// Returns the devices that are new on that rung.
     pub fn add(&mut self, rung: u8, devices: &IdSet) -> IdSet {
         match self.0.binary_search_by_key(&rung, |&(rung, _)| rung) {

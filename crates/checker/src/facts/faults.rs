@@ -57,6 +57,12 @@ impl NodeFaults {
         with_room.iter().find(|(from, to)| to - from >= LAG).map_or(NEVER, |(from, _)| from + LAG)
     }
 
+    /// The start that loses what a full disk had shown at `seen`, if it can't have been saved by then: or else [`NEVER`].
+    pub fn lost_unsaved_at(&self, seen: Micros) -> Micros {
+        let next = self.starts.iter().copied().find(|&start| start > seen);
+        next.filter(|&start| self.entry_saved_by(seen) > start).unwrap_or(NEVER)
+    }
+
     pub fn keeps(&self, saved: Micros) -> bool {
         self.lost_at(saved) == NEVER
     }

@@ -162,7 +162,8 @@ fn register(facts: &Facts, orders: &Orders, device: NodeId, moves: &[Move], stat
         let (sent, done) = (read.sent + 1, read.at + 1);
         let crews = register.candidates(sent, done);
         if let Some(value) = parent.filter(|crew| crews.len() > 1 && crews.contains(crew)) {
-            let settled = Version { sent, done, certain: true, lost: faults.lost_at(done), value };
+            let lost = faults.lost_at(done).min(faults.lost_unsaved_at(done));
+            let settled = Version { sent, done, certain: true, lost, value };
             // Proof may yet come for the move that it asks about.
             let open = maybe_crew
                 .filter(|&other| crews.contains(&other) && may_be_proved_later(orders, moves, done, value, other));

@@ -173,9 +173,8 @@ impl View<'_> {
         } else {
             // One whose disk fails moves before it can confirm.
             let gone = named.minus(&bound).minus(&roll.applied);
-            let has_obeyed = |&device: &u32| match entry.is_reassignment() {
-                true => replica.card_in_contest(NodeId(device)).past.order == Some(id.mark()),
-                false => replica.has_receipt(id, Receipts::SHOWN, NodeId(device)),
+            let has_obeyed = |&device: &u32| {
+                entry.is_reassignment() && replica.card_in_contest(NodeId(device)).past.order == Some(id.mark())
             };
             let obeyed: IdSet = gone.iter().filter(has_obeyed).collect();
             roll.pending = IdSet::union([&bound.minus(&roll.applied), &undecided, &obeyed]);

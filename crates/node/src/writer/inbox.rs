@@ -159,8 +159,7 @@ impl Drafting<'_> {
             if !self.own.inbox.has(id) && (!self.own.has_compared || self.own.awaits_crew_until.is_some()) {
                 continue;
             }
-            let was_shown =
-                self.own.inbox.has(id) || replica.receipts.get(&id).is_some_and(|all| all.owes_holder_word(self.me));
+            let was_shown = self.own.inbox.has(id) || replica.has_receipt(id, Receipts::SHOWN, self.me);
             if was_shown && !self.own.cancellations.contains(&id) {
                 // A salvage may have lost the command's own row. No receipt goes out until its holder can be told.
                 let held = entry.body.as_ref().map(|body| (body.action.clone(), body.text.clone()));

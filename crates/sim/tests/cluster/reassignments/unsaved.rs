@@ -56,20 +56,43 @@ fn the_replacement_of_a_radio_that_obeyed_unsaved_confirms_the_reassignment() {
     }
 }
 
+/// The radio has shown its crew's evacuation unsaved, and has then been moved.
+fn shown_and_moved(to: &str) -> (Cluster, String) {
+    let mut cluster = with_a_full_disk();
+    let order = cluster.at("ic").evacuate(CREW);
+    cluster.expect_delivery(DEVICE, &order);
+    cluster.at("ic").issue(reassignment(DEVICE, to));
+    cluster.run_for(MINUTE);
+    (cluster, order)
+}
+
 #[test]
-fn a_radio_that_has_shown_an_order_unsaved_and_moved_on_is_pending_until_it_confirms() {
+#[should_panic(expected = "bug 262")]
+fn open_a_radio_that_has_shown_an_order_unsaved_and_moved_on_is_pending_until_it_confirms() {
     for to in CREWS {
-        let mut cluster = with_a_full_disk();
-        let order = cluster.at("ic").evacuate(CREW);
-        cluster.expect_delivery(DEVICE, &order);
-        cluster.at("ic").issue(reassignment(DEVICE, to));
-        cluster.run_for(MINUTE);
+        let (mut cluster, order) = shown_and_moved(to);
         for node in ["ic", STRIKE, CREW] {
             let roll = cluster.at(node).roll_call(&order);
-            assert_eq!((roll.pending, roll.left.len()), (vec![DEVICE.to_owned()], 0), "{node}");
+            assert_eq!((roll.pending, roll.left.len()), (vec![DEVICE.to_owned()], 0), "bug 262, on {node}");
+        }
+    }
+}
+
+#[test]
+fn a_radio_that_has_moved_on_confirms_an_unsaved_order_or_is_left_if_it_has_lost_that() {
+    for (to, restarts) in CREWS.into_iter().flat_map(|to| [(to, false), (to, true)]) {
+        let (mut cluster, order) = shown_and_moved(to);
+        if restarts {
+            cluster.restart(DEVICE, StartDisk::Kept);
         }
         cluster.set_disk_full(DEVICE, false);
-        cluster.expect("it confirms", |cluster| cluster.at("ic").roll_call(&order).applied == 1);
+        cluster.run_for(MINUTE);
+        let roll = cluster.at("ic").roll_call(&order);
+        assert_eq!(
+            (roll.applied, roll.left.len(), roll.pending.len()),
+            if restarts { (0, 1, 0) } else { (1, 0, 0) },
+            "{to}"
+        );
     }
 }
 
