@@ -175,8 +175,14 @@ impl Maydays {
     /// came is certainly newer. It then takes that version over, so that it also wins where the other came later.
     fn newer(&self, device: NodeId, other: Location) -> Location {
         let order = |location: &Location| (location.version, location.fix.at);
+        // A rank may have been raised for a position that came ahead of its own start's later ones. Those have more events before
+        // them, and later times. An earlier start's can look so only after a pause, and only until the later start's track comes.
+        let follows =
+            |held: &Location| held.fix.at.is_some() && other.fix.at > held.fix.at && other.version.1 > held.version.1;
         match self.locations.get(&device).filter(|(held, _)| order(held) > order(&other)) {
-            Some(&(held, came_at)) if other.fix.at > Some(came_at) => Location { version: held.version, ..other },
+            Some(&(held, came_at)) if other.fix.at > Some(came_at) || follows(&held) => {
+                Location { version: held.version, ..other }
+            }
             Some(&(held, _)) => held,
             None => other,
         }

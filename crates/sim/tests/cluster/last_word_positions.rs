@@ -2,7 +2,8 @@
 
 use crate::support::*;
 use echelon_api::{EventClass, NewEvent, Reply, Request};
-use echelon_sim::{Cluster, MILLISECOND, SECOND, StartDisk};
+use echelon_scenario::{Promise, Scenario};
+use echelon_sim::{Cluster, MILLISECOND, Options, SECOND, StartDisk, run};
 
 const OLD: f64 = 39.0;
 const NEW: f64 = 40.0;
@@ -76,5 +77,16 @@ fn a_start_that_has_ended_unheard_is_put_after_any_number_of_lost_ones() {
             let shown = (cluster.at(node).latitude(DEVICE), callers_latitude(&mut cluster, node));
             assert_eq!(shown, (Some(NEW), Some(NEW)), "on {node}, after {lost} starts");
         }
+    }
+}
+
+/// A caller on an empty disk reports from behind paused crews, and then falls silent. Three draws in eight showed the fault.
+#[test]
+fn a_mayday_that_was_held_up_does_not_pin_its_caller_to_an_earlier_place() {
+    let scenario: Scenario = include_str!("../../../../scenarios/once-failed/1103038.toml").parse().unwrap();
+    for seed in 1..=8 {
+        let report = run(&Scenario { seed, ..scenario.clone() }, &Options::default()).unwrap();
+        let examples = &report.promises[&Promise::Critical].examples;
+        assert_eq!(examples.iter().find(|example| example.contains("as last at")), None, "seed {seed}");
     }
 }
