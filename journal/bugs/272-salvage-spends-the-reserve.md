@@ -14,11 +14,13 @@ The salvage gave up the whole reserve, and kept the telemetry if it merely fitte
 ## Fix
 A copy with telemetry is made while half of the reserve is held, and counts only once its log has been folded. Otherwise the salvage goes on without the telemetry.
 
+The vital rows alone can use up the reserve too, as a model testing from outside found. If there is no room for half of it once the new store is in place, the damaged store is deleted.
+
 ## What failed
 Asking for the whole reserve was ruled out on paper. The damaged store keeps its room, so on a full disk even a few reports would be dropped.
 
 ## Cost
-On a full disk, a salvage leaves out the telemetry of smaller stores than before. Those rows stay in the store that is set aside.
+On a full disk, a salvage leaves out the telemetry of smaller stores than before. If the damaged store is deleted, nothing more can be recovered from it by hand.
 
 ## Test
-`a_salvage_on_a_full_disk_leaves_room_for_maydays`, in `crates/cli/tests/failing_disks.rs`.
+`a_salvage_on_a_full_disk_leaves_room_for_maydays` and `a_salvage_of_vital_rows_alone_leaves_room_for_maydays_too`, in `crates/cli/tests/failing_disks.rs`.

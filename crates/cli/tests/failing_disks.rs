@@ -371,6 +371,30 @@ fn a_salvage_on_a_full_disk_leaves_room_for_maydays() {
 }
 
 #[test]
+fn a_salvage_of_vital_rows_alone_leaves_room_for_maydays_too() {
+    if !may_mount() {
+        return;
+    }
+    let mut incident = Incident::lone_device();
+    incident.stop(DEVICE, Signal::TERM);
+    let data = incident.folder(DEVICE).data();
+    fs::remove_dir_all(&data).unwrap();
+    mount_small_disk(&incident, DEVICE);
+    incident.start(DEVICE);
+    let report = format!(r#"{{"class": "critical", "text": "{}"}}"#, "spot".repeat(200));
+    for _ in 0..260 {
+        assert!(incident.http(DEVICE, "POST /v1/events", &[], &report).status().is_success());
+    }
+    incident.stop(DEVICE, Signal::TERM);
+    fs::File::options().write(true).open(data.join("store/node.sqlite")).unwrap().write_all(&[0; 16]).unwrap();
+    take_all_room(&incident, DEVICE);
+    incident.start(DEVICE);
+    for _ in 0..20 {
+        incident.ok(&format!("mayday trapped --node {DEVICE}"));
+    }
+}
+
+#[test]
 fn init_and_enrol_sync_every_key_and_each_folder_above_it() {
     let mut incident = Incident::whole();
     incident.stop(DEVICE, Signal::KILL);

@@ -139,7 +139,11 @@ impl Boot {
         let (salvage, lost) = copied?;
         warn!(damage, lost, "the store was damaged; neighbours will refill what they have");
         let aside = salvage.adopt().map_err(start_error)?;
-        warn!(moved_to = %aside.display(), "the damaged store has been set aside");
+        if aside.exists() {
+            warn!(moved_to = %aside.display(), "the damaged store has been set aside");
+        } else {
+            warn!("the damaged store has been deleted, as the disk is full");
+        }
         Ok(())
     }
 

@@ -632,3 +632,45 @@ fn open_a_salvage_makes_no_mayday_of_an_old_plain_event_that_came_after_the_upgr
     let image = mended(&cluster, STRIKE, image);
     assert_eq!(maydays_after(&mut cluster, image).0, 0, "bug 273");
 }
+
+#[test]
+fn a_relay_ranks_a_start_whose_track_is_lost_after_those_that_it_had_heard_before() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    cluster.at(DEVICE).emit(fix(39.0));
+    cluster.run_for(MINUTE);
+    cluster.cut(CREW);
+    cluster.restart(DEVICE, StartDisk::Kept);
+    cluster.run_for(MINUTE);
+    let last = cluster.at(DEVICE).emit(fix(39.3));
+    cluster.run_for(MINUTE);
+    [DEVICE, CREW].iter().for_each(|node| cluster.kill(node));
+    cluster.heal();
+    let start = u32::from_str_radix(last.split('.').nth(1).unwrap(), 16).unwrap().to_be_bytes();
+    let mut image = cluster.disk(CREW);
+    image.retain(|key, _| key[0] != b'T' || !key.ends_with(&start));
+    let mut crew = Guest::start(&cluster, CREW, cluster.id(CREW), mended(&cluster, CREW, image), 0).unwrap();
+    crew.run_for(&mut cluster, 2 * MINUTE);
+    assert_eq!([crew.latitude(DEVICE), cluster.at("ic").latitude(DEVICE)], [Some(39.3); 2]);
+}
+
+#[test]
+fn a_salvage_goes_by_the_whole_events_that_have_filled_in_a_range() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    cluster.at(DEVICE).emit(fix(39.0));
+    cluster.run_for(MINUTE);
+    cluster.cut(DEVICE);
+    for latitude in [39.1, 39.2] {
+        cluster.at(DEVICE).emit(NewEvent::mayday("trapped".to_owned(), fix(latitude).position));
+        cluster.run_for(4 * SECOND);
+    }
+    for _ in 0..10 {
+        cluster.run_for(SECOND);
+        cluster.at(DEVICE).emit(fix(39.3));
+    }
+    cluster.heal();
+    cluster.cut(CREW);
+    cluster.run_for(MINUTE);
+    cluster.kill(DEVICE);
+    let mut crew = without_tracks(&mut cluster, CREW, &[]);
+    assert_eq!([crew.latitude(DEVICE), cluster.at("ic").latitude(DEVICE)], [Some(39.3); 2]);
+}

@@ -50,7 +50,7 @@ pub fn convert_catalogue(
     if is_extended && (accepted.has_linked || converting.keys(Table::Originals)?.is_empty()) {
         return Ok(Conversion::default());
     }
-    converting.convert()?;
+    converting.convert(credentials.node)?;
     // The start then refuses the catalogue.
     let fits = converting.fits && !is_enrolled_from(disk, new.capabilities.len())?;
     Ok(if fits { converting.done } else { Conversion::default() })
@@ -67,12 +67,13 @@ struct Converting<'a> {
 }
 
 impl Converting<'_> {
-    fn convert(&mut self) -> Result<(), DiskError> {
+    fn convert(&mut self, me: NodeId) -> Result<(), DiskError> {
         // Summaries come again from the units that make them.
         let dropped = [self.keys(Table::Originals)?, self.keys(Table::Summaries)?].concat();
         self.done.writes = dropped.into_iter().map(|key| Write::Delete { key }).collect();
-        let (disk, inherited) = (self.disk, self.accepted.inherited.as_ref());
-        let is_old = |track| inherited.is_some_and(|old| old.has_events_of(disk, track));
+        let origins = self.accepted.inherited.as_ref().map(|found| found.on(self.disk, me)).transpose()?;
+        let inherited = origins.as_ref();
+        let is_old = |track| inherited.is_some_and(|origins| origins.is_old(track));
         self.table(Table::Criticals, |map, key, (_, event): &mut (Incarnation, Sample)| {
             map.is_inherited = parse_critical_key(key).is_some_and(|(track, _)| is_old(track));
             map.critical(event);
@@ -91,12 +92,12 @@ impl Converting<'_> {
             }
         })?;
         self.table(Table::Tracks, |map, _, (id, track): &mut (TrackId, Track)| {
-            map.is_inherited = inherited.is_some_and(|old| old.has_start(*id, track.rank));
+            map.is_inherited = is_old(*id);
             map.readings(&mut track.snapshot.readings);
             map.worst(&mut track.worst);
         })?;
         self.table(Table::Cards, |map, _, (device, card): &mut (NodeId, Card)| {
-            map.is_inherited = inherited.is_some_and(|old| old.has_capabilities(*device, card));
+            map.is_inherited = inherited.is_some_and(|old| old.has_old_capabilities(*device, card));
             // Until a device sets its capabilities they are the roster's, whose places are those of the right catalogue.
             if card.capabilities.version > 0 {
                 map.capabilities(&mut card.capabilities.value);

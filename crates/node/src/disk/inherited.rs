@@ -4,12 +4,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use echelon_crdt::{Card, TrackId};
+use echelon_crdt::{Card, Incarnation, Sample, Track, TrackId};
 use echelon_incident::NodeId;
 use echelon_incident::layout::{Decode, Encode, Result as Decoded, decode_list, encode_list};
 
 use super::layouts::Stored;
-use super::schema::{Questions, Row, Table, get};
+use super::maydays::OpenRow;
+use super::salvage::parse_critical_key;
+use super::schema::{Logged, Questions, Row, Table, decode, get};
 use crate::replica::Replica;
 use crate::{Disk, DiskError};
 
@@ -43,22 +45,63 @@ impl Inherited {
         })
     }
 
-    pub(super) fn has_start(&self, id: TrackId, rank: u32) -> bool {
-        self.callers.contains(&id) || self.ranks.get(&id.device).is_some_and(|&last| rank <= last)
+    /// Reads which of the starts that have come since are known to be this release's.
+    pub(super) fn on<'a>(&'a self, disk: &'a dyn Disk, me: NodeId) -> Result<Origins<'a>, DiskError> {
+        let mut dated = BTreeSet::new();
+        // A row that can't be decoded is damage, which is for others to find.
+        let mut scan = |table: Table, starts_in: &dyn Fn(&[u8], &[u8]) -> Option<Vec<TrackId>>| {
+            disk.scan(&table.key(&[]), &[table as u8 + 1], &mut |key, bytes| {
+                dated.extend(starts_in(key, bytes).into_iter().flatten());
+                true
+            })
+        };
+        scan(Table::Criticals, &|key, bytes| {
+            let (_, event): (Incarnation, Sample) = decode(bytes).ok()?;
+            event.at.and(parse_critical_key(key)).map(|(track, _)| vec![track])
+        })?;
+        scan(Table::History, &|_, bytes| {
+            let (_, chunk): (Incarnation, Vec<Logged>) = decode(bytes).ok()?;
+            Some(chunk.iter().filter_map(|entry| entry.sample.at.and(Some(entry.track))).collect())
+        })?;
+        scan(Table::Tracks, &|_, bytes| {
+            let (id, track): (TrackId, Track) = decode(bytes).ok()?;
+            track.snapshot.at.map(|_| vec![id])
+        })?;
+        scan(Table::Maydays, &|_, bytes| {
+            let (id, _, call, _): OpenRow = decode(bytes).ok()?;
+            call.event.at.map(|_| vec![id.track])
+        })?;
+        Ok(Origins { found: self, disk, me, dated })
+    }
+}
+
+/// A neighbour may bring old values after the upgrade. Those have no age, as its restart has lost it. So another device's
+/// values count as old unless their start has come with one.
+pub(super) struct Origins<'a> {
+    found: &'a Inherited,
+    disk: &'a dyn Disk,
+    me: NodeId,
+    dated: BTreeSet<TrackId>,
+}
+
+impl Origins<'_> {
+    /// By the rank that it has on the disk. One that can't be read counts as the lowest.
+    pub(super) fn is_old(&self, id: TrackId) -> bool {
+        let row = get::<(TrackId, u32)>(self.disk, &Row::Track(id).key());
+        let rank = row.ok().flatten().map_or(0, |(_, rank)| rank);
+        self.found.callers.contains(&id)
+            || self.found.ranks.get(&id.device).is_some_and(|&last| rank <= last)
+            || (id.device != self.me && !self.dated.contains(&id))
     }
 
-    /// By the rank that its start has on the disk. One that can't be read counts as the lowest.
-    pub(super) fn has_events_of(&self, disk: &dyn Disk, track: TrackId) -> bool {
-        let row = get::<(TrackId, u32)>(disk, &Row::Track(track).key());
-        self.has_start(track, row.ok().flatten().map_or(0, |(_, rank)| rank))
-    }
-
-    pub(super) fn has_capabilities(&self, device: NodeId, card: &Card) -> bool {
-        self.versions.get(&device).is_some_and(|&last| card.capabilities.version <= last)
+    pub(super) fn has_old_capabilities(&self, device: NodeId, card: &Card) -> bool {
+        let setter = card.past.set_by.last().map(|incarnation| TrackId { device, incarnation });
+        self.found.versions.get(&device).is_some_and(|&last| card.capabilities.version <= last)
+            || (device != self.me && setter.is_none_or(|start| self.is_old(start)))
     }
 
     pub(super) fn has_question(&self, version: u64) -> bool {
-        self.asked_version == Some(version)
+        self.found.asked_version == Some(version)
     }
 }
 

@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use echelon_api::Reply;
-use echelon_crdt::{Time, TrackId};
+use echelon_crdt::{IdSet, Join, Time, TrackId, Values};
+use echelon_incident::Catalogue;
 
 use super::Saver;
 use super::schema::{Logged, Row, Table, decode};
 use crate::Write;
 use crate::replica::Replica;
+use crate::telemetry::badness;
 
 /// So much history takes about the room that a range in its place would, as a store writes whole pages.
 const SHORT_BYTES: usize = 1_024;
@@ -93,16 +95,33 @@ impl Saver {
 
     /// For each track among `rows` whose history has been left to wait, one range that covers it meanwhile.
     pub(super) fn stand_ins(&self, rows: &BTreeSet<Row>, replica: &Replica) -> Vec<Logged> {
-        let mut firsts = BTreeMap::new();
+        let mut waiting = BTreeMap::<TrackId, Vec<&Logged>>::new();
         for entry in self.history.iter().filter(|entry| rows.contains(&Row::Track(entry.track))) {
-            let first = entry.folded.as_ref().map_or(entry.last, |&(first, _)| first);
-            firsts.entry(entry.track).and_modify(|least| *least = first.min(*least)).or_insert(first);
+            waiting.entry(entry.track).or_default().push(entry);
         }
-        let range = |(id, first): (TrackId, u32)| {
-            let mut range = Logged::all_of(id, replica.tracks().get(&id)?)?;
-            range.folded.iter_mut().filter(|_| !self.has_hole).for_each(|(from, _)| *from = first.min(range.last));
-            Some(range)
+        let range = |row: &Row| {
+            let &Row::Track(id) = row else { return None };
+            let entries = waiting.get(&id);
+            let all = Logged::all_of(id, replica.tracks().get(&id).filter(|_| self.has_hole || entries.is_some())?)?;
+            if self.has_hole { Some(all) } else { last_run(all, entries?, &replica.incident.settings.catalogue) }
         };
-        firsts.into_iter().filter_map(range).collect()
+        rows.iter().filter_map(range).collect()
     }
+}
+
+/// Narrows a track's range to the entries that lead up to its end. Any others only fill in what is saved.
+fn last_run(all: Logged, entries: &[&Logged], catalogue: &Catalogue) -> Option<Logged> {
+    let mut numbers = IdSet::default();
+    for entry in entries {
+        numbers.insert_run(entry.folded.as_ref().map_or(entry.last, |&(first, _)| first)..entry.last.saturating_add(1));
+    }
+    let run = numbers.runs().find(|run| run.contains(&all.last))?;
+    let mut worst = Values::default();
+    for entry in entries.iter().filter(|entry| run.contains(&entry.last)) {
+        match &entry.folded {
+            Some((_, folded)) => worst.join(folded),
+            None => worst.join(&badness(catalogue, &entry.sample.readings)),
+        };
+    }
+    Some(Logged { folded: Some((run.start, worst)), ..all })
 }

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use echelon_crdt::{Guess, Incarnation, SECOND, Snapshot, Time, Track, TrackId, Values};
+use echelon_crdt::{EventId, Guess, Incarnation, SECOND, Snapshot, Time, Track, TrackId, Values};
 use echelon_incident::NodeId;
 
 use super::schema::{Counts, Logged, Meta, Table, get};
@@ -35,6 +35,41 @@ pub fn rank_own_starts(disk: &dyn Disk, me: NodeId, tracks: &mut BTreeMap<TrackI
         of_all = of_all.max(track.rank);
         of_this_disk = of_this_disk.max(left.map_or(0, |_| track.rank));
     }
+}
+
+/// When each start last had an event, as far as a relay's history has its age. A backlog may have come in any order.
+#[derive(Default)]
+pub struct Heard(BTreeMap<TrackId, Time>);
+
+impl Heard {
+    pub fn note(&mut self, entry: &Logged) {
+        if let Some(at) = entry.sample.at {
+            self.0.entry(entry.track).and_modify(|last| *last = at.max(*last)).or_insert(at);
+        }
+    }
+
+    /// Another device's start whose rank is lost was above all those that had ended before its last event.
+    pub fn rank_starts(self, me: NodeId, tracks: &mut BTreeMap<TrackId, Track>) {
+        let is_lost = |id: &TrackId| id.device != me && tracks.get(id).is_some_and(|track| track.rank == 0);
+        let lost: BTreeSet<_> = self.0.iter().filter(|(id, _)| is_lost(id)).map(|(&id, &at)| (at, id)).collect();
+        for (at, id) in lost {
+            let others = self.0.range(TrackId::all_of(id.device));
+            let earlier = others.filter(|(_, last)| last.saturating_add(TIME_ERROR) < at);
+            let rank = earlier.filter_map(|(other, _)| Some(tracks.get(other)?.rank.saturating_add(1))).max();
+            tracks.entry(id).or_default().rank = rank.unwrap_or(0);
+        }
+    }
+}
+
+/// Puts the whole events in the place of each range that they have filled in. `entries` follow event `after`.
+pub fn unfold(entries: Vec<Saved>, mut after: u32, filled_in: &BTreeMap<EventId, Saved>) -> Vec<Saved> {
+    let mut unfolded = Vec::new();
+    for saved @ (_, Logged { track, last, .. }) in &entries {
+        let numbers = std::mem::replace(&mut after, *last).saturating_add(1)..=*last;
+        let whole: Option<Vec<&Saved>> = numbers.map(|number| filled_in.get(&track.event(number))).collect();
+        unfolded.extend(whole.filter(|_| saved.1.folded.is_some()).unwrap_or_else(|| vec![saved]).into_iter().cloned());
+    }
+    unfolded
 }
 
 /// How much the times of two events may be out against each other, if one start of a relay dated both.

@@ -16,7 +16,7 @@ use super::catalogue::{Entries, check_catalogue};
 use super::layouts::Stored;
 use super::maydays::{OpenRow, is_sound_mayday};
 use super::plain_events::mark_plain_events;
-use super::rebuilding::{Later, rank_own_starts};
+use super::rebuilding::{Heard, Later, rank_own_starts, unfold};
 use super::schema::{
     CardParts, FORMAT_VERSION, InboxLine, Ledger, Logged, Meta, Row, Table, critical_key, decode, get, put,
 };
@@ -163,11 +163,12 @@ impl Mending<'_> {
             is_sound
         })?;
         let (mut tracks, mut later) = (saved.clone(), BTreeMap::<TrackId, Vec<(Incarnation, Logged)>>::new());
-        let catalogue = &incident.settings.catalogue;
+        let (catalogue, mut filled_in, mut heard) = (&incident.settings.catalogue, BTreeMap::new(), Heard::default());
         self.keep(Table::History, |_, (by, chunk): (Incarnation, Vec<Logged>)| {
             let fits = |entry: &Logged| entry.sample.readings.fits(catalogue.readings.len());
             for entry in chunk.into_iter().filter(|entry| sound::logged(&incident.tree, entry) && fits(entry)) {
                 let track = tracks.entry(entry.track).or_default();
+                heard.note(&entry);
                 if let Some((_, worst)) = &entry.folded {
                     track.worst.join(worst);
                 } else if track.whole.insert(entry.last) {
@@ -176,15 +177,18 @@ impl Mending<'_> {
                 let known = later.get(&entry.track).and_then(|later| later.last());
                 if entry.last > known.map_or(track.snapshot.telemetry, |(_, known)| known.last) {
                     later.entry(entry.track).or_default().push((by, entry));
+                } else if entry.last > track.snapshot.telemetry && entry.folded.is_none() {
+                    filled_in.insert(entry.track.event(entry.last), (by, entry));
                 }
             }
             true
         })?;
         held.keys().for_each(|&id| _ = tracks.entry(id).or_default());
         rank_own_starts(self.disk, me, &mut tracks);
+        heard.rank_starts(me, &mut tracks);
         for (id, track) in &mut tracks {
             track.criticals = held.remove(id).unwrap_or_default();
-            let telemetry = &later.remove(id).unwrap_or_default();
+            let telemetry = &unfold(later.remove(id).unwrap_or_default(), track.snapshot.telemetry, &filled_in);
             if !telemetry.is_empty() || !saved.contains_key(id) {
                 let read = |number| get::<(Incarnation, Sample)>(self.disk, &critical_key(id.event(number))).ok()?;
                 let numbers = track.criticals.iter().filter(|&number| number > track.snapshot.criticals);

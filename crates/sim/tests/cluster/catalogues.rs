@@ -238,6 +238,44 @@ fn an_upgrade_under_a_wrong_catalogue_relabels_neither_the_old_values_nor_the_ne
     assert_eq!(cluster.at("ic").member(DEVICE).capabilities, [("sawyer".to_owned(), 2)].into());
 }
 
+/// A crew is upgraded, and then gets a wind of 80 from a start that it had not heard of. Gives that event's readings once
+/// the catalogue has been reversed, which puts the temperature in the place of the wind.
+fn reversed_on_an_upgraded_crew(radio_restarts_first: bool) -> echelon_api::Readings {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    cluster.run_for(MINUTE);
+    let mut image = cluster.disk(CREW);
+    image.remove(&b"L"[..]).unwrap();
+    let mut upgraded = start_node_under(&cluster, CREW, image, |_| ()).unwrap();
+    upgraded.drain();
+    cluster.cut(DEVICE);
+    cluster.restart(DEVICE, StartDisk::Kept);
+    cluster.at(DEVICE).emit(NewEvent { class: EventClass::Critical, ..reading("wind_kph", 80.0) });
+    if radio_restarts_first {
+        cluster.restart(DEVICE, StartDisk::Kept);
+    }
+    cluster.heal();
+    cluster.run_for(MINUTE);
+    let mut image = cluster.disk(CREW);
+    image.extend(upgraded.image().into_iter().filter(|(key, _)| key == b"L"));
+    let mut crew = start_node_under(&cluster, CREW, image, REVERSE_ALL).unwrap();
+    let Reply::Events(mut page) = call(&mut crew, Request::Events(EventsQuery::default())) else { panic!() };
+    page.events.remove(0).readings
+}
+
+#[test]
+fn a_crew_converts_only_the_values_that_it_knows_to_be_from_after_an_upgrade() {
+    assert_eq!(reversed_on_an_upgraded_crew(false), reading("wind_kph", 80.0).readings);
+    // The radio's restart was its upgrade, and the reversal puts back the catalogue of the earlier release.
+    assert_eq!(reversed_on_an_upgraded_crew(true), reading("temperature_c", 80.0).readings);
+}
+
+/// The crew's disk is that of the last test, but the radio had been upgraded before it saved the value.
+#[test]
+#[should_panic(expected = "bug 239")]
+fn open_a_crew_keeps_the_name_of_a_value_whose_radio_restarted_before_it_sent_it() {
+    assert_eq!(reversed_on_an_upgraded_crew(true), reading("wind_kph", 80.0).readings, "bug 239");
+}
+
 #[test]
 fn a_catalogue_that_is_too_short_for_what_an_upgrade_found_is_refused_at_later_starts_too() {
     let (cluster, image) = of_older_release();

@@ -66,6 +66,23 @@ fn a_mayday_takes_no_backlog_of_telemetry_into_the_reserve() {
 }
 
 #[test]
+fn a_range_that_stands_in_for_a_backlog_has_only_its_own_worst() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    cluster.at(DEVICE).emit(reading("wind_kph", 120.0));
+    cluster.run_for(MINUTE);
+    cluster.set_disk_only_reserve(CREW, true);
+    for number in 0..60 {
+        cluster.at(DEVICE).emit(reading("wind_kph", if number == 30 { 20.0 } else { 5.0 }));
+        cluster.run_for(SECOND);
+    }
+    cluster.run_for(10 * SECOND);
+    let mayday = raise(&mut cluster);
+    cluster.expect("it is shown", |cluster| cluster.at(CREW).has_critical(&mayday));
+    let range = cluster.at(CREW).page(EventClass::Telemetry, None).events.pop().unwrap();
+    assert_eq!((range.first, range.last, range.worst), (2, 61, reading("wind_kph", 20.0).readings));
+}
+
+#[test]
 fn a_full_disk_saves_a_mayday_in_its_reserve_before_it_is_listed() {
     assert_keeps_what_it_shows(|cluster| _ = raise(cluster), |cluster| list(cluster, CREW).total == 1);
 }

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use echelon_node::Write;
 use pages::Pages;
 
-use crate::reserve::Reserve;
+use crate::reserve::{Reserve, lacks_room};
 use crate::witness::LastCommit;
 use crate::{FILE, FOLDER, Load, Reader, Store, StoreError, format};
 
@@ -29,6 +29,7 @@ pub enum Keep {
 /// The damaged store is not touched until [`Self::adopt`].
 pub struct Salvage {
     data: PathBuf,
+    load: Load,
     store: Store,
     is_whole: bool,
 }
@@ -61,7 +62,7 @@ impl Salvage {
         })?;
         store.try_commit(&batch)?;
         let is_whole = last.is_some_and(|last| last.seal.total == store.seal.total);
-        Ok((Self { data: data.to_owned(), store, is_whole }, reader))
+        Ok((Self { data: data.to_owned(), load, store, is_whole }, reader))
     }
 
     /// Whether the copy is proved to have just the rows of the last commit.
@@ -79,14 +80,20 @@ impl Salvage {
     }
 
     /// Puts the new store in the place of the damaged one, and says where that went. Drop the reader first.
+    ///
+    /// The damaged one is deleted if there is otherwise no room for half of the reserve, as maydays need that more.
     pub fn adopt(self) -> Result<PathBuf, StoreError> {
-        let Self { data, store, .. } = self;
+        let Self { data, load, store, .. } = self;
         drop(store);
         let free = (1..).map(|number| data.join(format!("damaged-{number}"))).find(|path| !path.exists());
         let aside = free.expect("the numbers don't run out");
         File::open(&data)?.sync_all()?;
         fs::rename(data.join(FOLDER), &aside)?;
         finish_adoption(&data)?;
+        if Reserve::open(&data, load).map_or_else(|error| lacks_room(&error), |reserve| !reserve.refill_half()) {
+            File::open(&data)?.sync_all()?;
+            fs::remove_dir_all(&aside)?;
+        }
         Ok(aside)
     }
 }
