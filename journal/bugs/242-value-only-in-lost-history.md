@@ -20,6 +20,8 @@ A node that has both the guess and an older copy takes those others from whichev
 A value that only the damaged chunk had, and that no other node had heard, is gone with that chunk.
 
 ## What failed
+At first a guess with a gap beat one that had every event, as a model testing from outside found. `a_guess_with_every_event_beats_one_with_a_gap` tests that.
+
 Keeping no snapshot after a gap lost the last reports of every trimmed radio (240). A bare flag was ruled out on paper: it can't say whether the salvage or a neighbour has the later of two values from before the gap.
 
 ## Cost

@@ -22,7 +22,7 @@ fn bit(place: u8) -> u32 {
 
 impl Guess {
     /// Only the order of its events is in doubt.
-    pub const OF_ORDER: Self = Self { as_of: 0, has_later_fix: true, later_readings: u32::MAX };
+    pub const OF_ORDER: Self = Self { as_of: u32::MAX, has_later_fix: true, later_readings: u32::MAX };
 
     /// For a snapshot whose next events are missing.
     pub fn after(snapshot: &Snapshot) -> Self {

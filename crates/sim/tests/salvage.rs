@@ -674,3 +674,12 @@ fn a_salvage_goes_by_the_whole_events_that_have_filled_in_a_range() {
     let mut crew = without_tracks(&mut cluster, CREW, &[]);
     assert_eq!([crew.latitude(DEVICE), cluster.at("ic").latitude(DEVICE)], [Some(39.3); 2]);
 }
+
+#[test]
+fn a_guess_with_every_event_beats_one_with_a_gap() {
+    use echelon_crdt::{Guess, Join, Snapshot};
+    let guess = |guess| Snapshot { telemetry: 5, criticals: 1, guess: Some(Box::new(guess)), ..Snapshot::default() };
+    let mut joined = guess(Guess { as_of: 2, has_later_fix: false, later_readings: 0 });
+    joined.join(&guess(Guess::OF_ORDER));
+    assert_eq!(joined, guess(Guess::OF_ORDER));
+}
