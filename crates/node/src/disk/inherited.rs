@@ -15,6 +15,9 @@ use super::schema::{Logged, Questions, Row, Table, decode, get};
 use crate::replica::Replica;
 use crate::{Disk, DiskError};
 
+/// The starts that have an age in a row, from its key and value.
+type StartsIn<'a> = &'a dyn Fn(&[u8], &[u8]) -> Option<Vec<TrackId>>;
+
 /// How far each kind of record had got at the first start after the upgrade.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Inherited {
@@ -49,7 +52,7 @@ impl Inherited {
     pub(super) fn on<'a>(&'a self, disk: &'a dyn Disk, me: NodeId) -> Result<Origins<'a>, DiskError> {
         let mut dated = BTreeSet::new();
         // A row that can't be decoded is damage, which is for others to find.
-        let mut scan = |table: Table, starts_in: &dyn Fn(&[u8], &[u8]) -> Option<Vec<TrackId>>| {
+        let mut scan = |table: Table, starts_in: StartsIn| {
             disk.scan(&table.key(&[]), &[table as u8 + 1], &mut |key, bytes| {
                 dated.extend(starts_in(key, bytes).into_iter().flatten());
                 true
