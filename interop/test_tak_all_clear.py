@@ -1,11 +1,12 @@
-"""The gateway says that no order stands only when it can know that."""
+"""The gateway never says that no order stands, as one may be on its way."""
 
 import random
 import string
+import time
 
 from interop.gateway import GatewayCase
 from interop.handset import remarks
-from interop.rig import CREW, DEVICE
+from interop.rig import CREW, DEVICE, eventually
 
 # It takes seconds to cross the links, as nothing shortens it.
 LONG = "Go north " + "".join(random.Random(1).choices(string.ascii_letters + string.digits, k=980))
@@ -21,7 +22,7 @@ class DeadNodeTest(GatewayCase):
             handset.expect_chat("Go south")
         self.run_verb("cancel", order)
         for *_, handset in gateways:
-            handset.expect_chat("No order stands")
+            self.assertIn("may be on its way", remarks(handset.expect_chat("CANCELLED")))
         for node, port, handset in gateways:
             with self.subTest(node):
                 self.stop(node)
@@ -30,7 +31,26 @@ class DeadNodeTest(GatewayCase):
                 newcomer.send(newcomer.position())
                 self.assertIn("may have missed one", remarks(newcomer.expect_chat("CANCELLED")))
                 self.start(node)
-                newcomer.expect_chat("No order stands")
+        for _, port, _ in gateways:
+            eventually(lambda: "may be on its way" in self.end_for_newcomer(port))  # noqa: B023
+
+    def end_for_newcomer(self, port: int) -> str:
+        newcomer = self.nameless("NEWCOMER", port)
+        newcomer.send(newcomer.position())
+        with newcomer.socket:
+            return remarks(newcomer.expect_chat("CANCELLED"))
+
+    def test_no_length_of_quiet_gives_an_all_clear(self) -> None:
+        handset = self.in_contact()
+        order = self.order("evacuate", "ic", "Go south")
+        handset.expect_chat("Go south")
+        self.run_verb("cancel", order)
+        handset.expect_chat("CANCELLED")
+        time.sleep(70)  # Longer than an order takes when none is queued before it.
+        newcomer = self.handset("NEWCOMER")
+        self.assertIn("may be on its way", remarks(newcomer.expect_chat("CANCELLED")))
+        handset.settle()
+        self.assertNotIn("No order stands", str(handset.chats()))
 
 
 class UnitTest(GatewayCase):
@@ -42,8 +62,7 @@ class UnitTest(GatewayCase):
         self.order("evacuate", CREW, "Go north")
         handset.expect_chat("Go south")
         self.run_verb("cancel", order)
-        for part in ["CANCELLED", "No order stands"]:
-            self.assertRegex(remarks(handset.expect_chat(part)), "for all of d1-s1.* Orders to parts of it")
+        self.assertRegex(remarks(handset.expect_chat("CANCELLED")), "for all of d1-s1.* Orders to parts of it")
 
 
 class SlowLinkTest(GatewayCase):

@@ -113,6 +113,19 @@ class CallersTest(GatewayCase):
         # Its own fix may well be at that very point.
         eventually(lambda: caller.send(caller.position()) or self.drawn("ic") == [39.1, 39.1])
 
+    def test_a_caller_who_has_lost_its_fix_is_not_drawn_at_another_handset(self) -> None:
+        engine, caller = self.alone(), self.handset("SAW")
+        engine.send(engine.position())
+        eventually(self.latitudes)
+        lost = caller.position(NORTH, how="h-e", more='<precisionlocation geopointsrc="GPS"/>')
+        caller.send(caller.position(NORTH), lost)
+        self.call(caller, NORTH)
+        self.assertEqual(self.drawn(), [None])
+        self.assertIn("Was at 39.50000, -120.90000. Radio at 39.10000", self.texts()[0])
+        caller.send(caller.alert(at=NORTH, uid=caller.uid))
+        self.assertIn("open already", remarks(caller.expect_chat("stays up until")))
+        eventually(lambda: caller.send(caller.position((39.6, -120.9))) or self.drawn() == [39.6])
+
     def test_a_lone_caller_with_no_fix_is_drawn_at_its_last(self) -> None:
         caller = self.alone()
         caller.send(caller.position())

@@ -72,6 +72,50 @@ class CallTest(GatewayCase):
             self.assertIn(outcome, remarks(handset.expect_chat("stays up until")))
         self.assertEqual(["Trapped" in text for text in self.texts()], [True, False, True])
 
+    def test_an_alert_with_no_remarks_is_new_after_one_with_some(self) -> None:
+        handset = self.alone()
+        self.call(handset)
+        self.call(handset, "Safe")
+        handset.send(handset.alert())
+        self.assertIn("MAYDAY saved", remarks(handset.expect_chat("stays up until")))
+        self.assertEqual(["Safe" in text for text in self.texts()], [False, True, False])
+
+    def test_each_wording_beyond_the_limit_is_refused_in_chat(self) -> None:
+        handset = self.alone()
+        for air in range(8):
+            self.call(handset, f"air {air}")
+        for words in ["air 8", "Trapped"]:
+            handset.send(handset.alert(words))
+            handset.expect_chat("changed too often")
+
+    def test_words_that_were_lost_do_not_end_up_as_the_newest(self) -> None:
+        handset = self.alone()
+        self.call(handset, "Can wait")
+        self.lose_disk()
+        self.start(DEVICE)
+        self.call(handset, "Trapped")
+        for unit in UNITS:
+            self.start(unit)
+        eventually(lambda: "Can wait" in str(self.texts("ic")))
+        eventually(lambda: "Trapped" in self.texts("ic")[0])
+
+    def test_earlier_words_are_new_though_the_radio_cannot_date_its_maydays(self) -> None:
+        handset = self.in_contact()
+        for count in range(1, 5):
+            self.call(handset, f"words {count}")
+            eventually(lambda: len(self.maydays("ic")) == count)  # noqa: B023
+            self.lose_disk()
+            if count == 4:
+                for unit in UNITS:
+                    self.stop(unit)
+                for unit in UNITS:
+                    self.start(unit)
+            self.start(DEVICE)
+            self.await_contact()
+        first = next(count for text in self.texts() for count in "123" if f"words {count}" in text)
+        handset.send(handset.alert(f"words {first}"))
+        self.assertIn("MAYDAY saved", remarks(handset.expect_chat("stays up until")))
+
     def test_an_emergency_waits_across_a_restart_of_the_gateway_and_is_saved_once(self) -> None:
         self.gateway()
         handset = self.handset()

@@ -23,6 +23,8 @@ Nodes give such a mayday no `last_position` until the radio has a later one, by 
 
 The console still drew all the callers on one radio at one point, which is [516](516-console-merges-callers.md).
 
+An alert with a lost fix, or one that had waited for the node, had its point in the text but no mark, so it was still drawn at the other handset. A model found that from outside. It now gets the second mark too.
+
 ## What failed
 Leaving the position with the first caller, with no mark, only moves the error to the second. Clearing and raising again would tell command of a clearing
 that no one meant. A location for each caller, which would let a second one be followed, needs new wire and disk formats and was not attempted.
@@ -36,6 +38,10 @@ A second caller's mayday stays at its point, with that point's age. Its alert fr
 Once it can give the position, its next alert opens one more.
 A caller with no point on a shared radio is on no map until it has a fix, though the radio is, and the mayday's text has the radio's point.
 
+The same holds for one with a lost fix, whose own last point is in the text. To make room for both points, an emergency's words are cut 32 bytes sooner.
+
 ## Test
 `test_a_caller_keeps_the_position_with_no_new_fix_no_connection_and_a_new_gateway` in `interop/test_tak_places.py`, and `interop/test_tak_callers.py`.
 There, `test_a_caller_with_no_fix_is_not_drawn_at_another_handset` and `test_a_second_caller_with_no_fix_is_never_drawn_at_the_first` failed before the last fix.
+
+So did `test_a_caller_who_has_lost_its_fix_is_not_drawn_at_another_handset`.

@@ -13,13 +13,15 @@ A cancellation is short and may cross first, and a device's inbox takes it ahead
 
 ## Fix
 No node can tell a lone cancellation from one whose new order is still on its way, so the gateway takes the safe answer. The end's chat says that a new order may be on its way.
-`No order stands` follows in a chat of its own once 60 s, an order's deadline, have passed since the last end. That time is on the gateway's disk. It is also withheld while the node lists an order that the inbox lacks.
+It never says `No order stands`.
 
 ## What failed
 Holding a cancellation until earlier orders have crossed was rejected on paper. It would delay cancellations behind any flood, and the two can take different paths.
 
+The first fix gave the all-clear 60 s after the last end. A model testing from outside queued 110 or 170 long orders ahead of the new one, and got the all-clear at 65 s and the evacuation at 88 or 133 s.
+
 ## Cost
-The all-clear comes 60 to 65 s later than it did. The end itself is as prompt as before. A list from the node's API still lacks an order that is on its way, as it does for any new order.
+Handsets get no all-clear. The end itself is as prompt as before. A list from the node's API still lacks an order that is on its way, as it does for any new order.
 
 ## Test
-`test_a_cancellation_that_overtakes_a_newer_order_is_no_all_clear` in `interop/test_tak_all_clear.py` failed before the fix.
+`test_a_cancellation_that_overtakes_a_newer_order_is_no_all_clear` in `interop/test_tak_all_clear.py` failed before the first fix, and `test_no_length_of_quiet_gives_an_all_clear` before the second.

@@ -16,7 +16,7 @@ use crate::files;
 use crate::handset::{Addressees, Marks, Receptions};
 use crate::node::{Owner, RETRY};
 use crate::server::Gateway;
-use crate::uplink::{Call, Claim, Placing, Queue, SavedReport};
+use crate::uplink::{Call, Claim, Placing, Presence, Queue, SavedReport};
 
 const FORMAT: u32 = 1;
 /// The longest that anything waits for the gateway's disk.
@@ -39,6 +39,8 @@ pub struct Kept {
     pub receptions: Receptions,
     #[serde(default)]
     pub carrier: Option<String>,
+    #[serde(default)]
+    pub presence: Presence,
     #[serde(default)]
     pub placing: Placing,
     #[serde(default)]
@@ -94,12 +96,14 @@ impl Memory {
         let mut receptions = gateway.histories.receptions.subscribe();
         let (mut carrier, mut accepted) = (uplink.positions.carrier.subscribe(), uplink.accepted.0.subscribe());
         let (mut placing, mut givers) = (uplink.positions.placing.subscribe(), uplink.positions.givers.subscribe());
+        let mut presence = uplink.positions.presence.subscribe();
         let (mut asked, mut written, mut is_failing) = (self.asked.subscribe(), None, false);
         loop {
             tokio::select! {
                 _ = asked.changed() => {}
                 _ = receptions.changed() => {}
                 _ = carrier.changed() => {}
+                _ = presence.changed() => {}
                 _ = placing.changed() => {}
                 _ = givers.changed() => {}
                 _ = accepted.changed() => {}
@@ -126,6 +130,7 @@ impl Memory {
                 addressees: addressees.borrow_and_update().clone(),
                 receptions: receptions.borrow_and_update().clone(),
                 carrier: carrier.borrow_and_update().clone(),
+                presence: *presence.borrow_and_update(),
                 placing: *placing.borrow_and_update(),
                 givers: givers.borrow_and_update().clone(),
                 accepted: accepted.borrow_and_update().clone(),

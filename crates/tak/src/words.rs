@@ -11,6 +11,7 @@ pub fn number(order: &Command) -> String {
     (1000 + u32::from_le_bytes(*head) % 9000).to_string()
 }
 
+/// It never says that none stands. An end may overtake a new order by any time, and no node can tell that one is on its way.
 pub fn numbers_standing(book: &Book) -> String {
     let numbers: Vec<_> = book.standing().map(number).collect();
     let (whole, parts) = match &book.unit {
@@ -18,7 +19,6 @@ pub fn numbers_standing(book: &Book) -> String {
         None => Default::default(),
     };
     match numbers[..] {
-        [] if book.is_all_clear() => format!("No order stands{whole}.{parts}"),
         [] if book.is_current => {
             format!("The radio knows of no standing order{whole}, but a new one may be on its way.{parts}")
         }

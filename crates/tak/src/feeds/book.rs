@@ -1,16 +1,10 @@
 //! The orders that the gateway knows of.
 
 use std::collections::HashSet;
-use std::time::Duration;
 
 use echelon_api::{Command, CommandState, RepeatReason};
 use serde::{Deserialize, Serialize};
 
-use crate::moment::Moment;
-
-/// The time in which an order reaches a node that is in contact. An end may overtake the order that replaces it, and no node can
-/// tell that one is on its way.
-const ORDER_ARRIVES_WITHIN: Duration = Duration::from_secs(60);
 /// More than a node lists, so that none comes back as news. Those that a handset has yet to hear the end of come on top.
 const ENDED_KEPT: usize = 2_048;
 
@@ -63,9 +57,6 @@ pub struct Book {
     /// The node, if that is a unit. The orders to its parts are not here.
     #[serde(skip)]
     pub unit: Option<String>,
-    /// When it last learned of an end.
-    #[serde(default)]
-    pub last_end: Option<Moment>,
     /// The node's start, while it has not heard since then from those who could have cancelled an order.
     #[serde(skip)]
     pub stale_start: Option<String>,
@@ -78,12 +69,6 @@ impl Book {
 
     pub fn standing(&self) -> impl Iterator<Item = &Command> {
         self.orders.iter().filter(|order| order.stands()).map(|order| &order.command)
-    }
-
-    /// Whether a handset may be told that no order stands.
-    pub fn is_all_clear(&self) -> bool {
-        let has_settled = self.last_end.is_none_or(|at| at.least_age() > ORDER_ARRIVES_WITHIN);
-        self.is_current && has_settled && self.standing().next().is_none()
     }
 
     /// Whether the node has it from its disk, and would not know of a cancellation.
@@ -105,7 +90,6 @@ impl Book {
         }
         if !order.stands() {
             order.command.text.clear();
-            self.last_end = Some(Moment::now());
         }
         self.orders.push(order);
     }

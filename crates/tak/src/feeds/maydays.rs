@@ -20,8 +20,6 @@ const ENDED_KEPT: usize = 2_000;
 const FOLLOW_S: f64 = 2.0;
 /// The list changes with each caller's every move, so it is not read more often than this.
 const PAUSE: Duration = Duration::from_millis(200);
-/// Longer than a handset with a fix waits between two reports.
-const TRACKED_WITHIN_MS: u64 = 60_000;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Open {
@@ -33,14 +31,6 @@ pub struct Open {
 }
 
 impl Open {
-    /// Whether its radio's position may have been kept up until the call, or since.
-    pub fn was_tracked(&self) -> bool {
-        let Mayday { age_ms, last_position_age_ms, .. } = self.mayday;
-        age_ms
-            .zip(last_position_age_ms)
-            .is_none_or(|(call, position)| position <= call.saturating_add(TRACKED_WITHIN_MS))
-    }
-
     /// Where the caller was last known to be, and how long ago.
     pub fn whereabouts(&self) -> (Option<Position>, Option<Duration>) {
         let Mayday { position, age_ms, last_position, last_position_age_ms, .. } = self.mayday;
@@ -135,6 +125,7 @@ async fn read(gateway: &Gateway, after: Option<String>) -> Result<String, CallEr
     let before = out.borrow().open.clone();
     let wait = Some(if before.is_empty() { HOLD_S } else { FOLLOW_S });
     let listing = Listing::read(&gateway.node, MaydaysQuery { after, wait, ..MaydaysQuery::default() }).await?;
+    gateway.uplink.review_carrier(gateway, &listing);
     let take = |board: &mut Board| board.take(&listing, |id| gateway.uplink.calls.is_cancelled(id));
     // No alert waits for an inquiry, but those from the gateway's disk are not sent before the first.
     if out.borrow().is_loaded {

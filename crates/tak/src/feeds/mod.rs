@@ -19,7 +19,7 @@ pub use book::{Book, Order};
 pub use markers::Markers;
 pub use maydays::{Board, End};
 
-use crate::node::{Node, RETRY, ask};
+use crate::node::{RETRY, ask};
 use crate::server::Gateway;
 
 const STATUS_EVERY: Duration = Duration::from_secs(2);
@@ -48,7 +48,7 @@ impl Feeds {
     pub async fn follow(&self, gateway: &Gateway, status: &Status, unit: Option<String>) {
         let node = &gateway.node;
         tokio::join!(
-            follow_reach(node, &self.reach),
+            follow_reach(gateway),
             orders::follow(gateway, status),
             maydays::follow(gateway),
             markers::follow(node, unit, &self.markers),
@@ -56,7 +56,8 @@ impl Feeds {
     }
 }
 
-async fn follow_reach(node: &Node, out: &Sender<Option<Reach>>) {
+async fn follow_reach(gateway: &Gateway) {
+    let (node, out) = (&gateway.node, &gateway.feeds.reach);
     loop {
         let status = ask!(node, Request::Status => Status);
         let reach = status.as_ref().map_or(Reach::NoNode, |status| match status.chain.last() {
@@ -66,6 +67,9 @@ async fn follow_reach(node: &Node, out: &Sender<Option<Reach>>) {
             }
             _ => Reach::Command,
         });
+        if reach == Reach::NoNode {
+            orders::lose_sight(gateway);
+        }
         let was_lost = *out.borrow() == Some(Reach::NoNode);
         match status {
             Err(error) if !was_lost => warn!(%error, "lost the node"),

@@ -26,7 +26,7 @@ pub async fn follow(gateway: &Gateway, status: &Status) {
 }
 
 /// What was last read of a node says nothing of the orders since.
-fn lose_sight(gateway: &Gateway) {
+pub fn lose_sight(gateway: &Gateway) {
     gateway.feeds.orders.send_if_modified(|book| std::mem::take(&mut book.is_current));
 }
 

@@ -230,6 +230,9 @@ impl<'a> Listener<'a> {
         let refusal =
             uplink.positions.report(&report.uid, sample, uplink.right_of(self.gateway, &report.uid), notes).err();
         notes.position(Err(match (refusal, outcome) {
+            (Some(Refusal::Taken), _) if uplink.positions.present_carrier().is_none() => {
+                "The radio has a mayday open at a position of its own. Your emergencies are still sent."
+            }
             (Some(Refusal::Taken), _) => {
                 "Another handset gives this radio's position. Your emergencies are still sent."
             }

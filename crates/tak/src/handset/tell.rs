@@ -60,7 +60,7 @@ pub async fn tell(gateway: &Gateway, handset: &Handset, mut output: impl AsyncWr
             _ = post.changed() => told.letters(),
             _ = alerts_due.tick() => {
                 told.settle();
-                [told.maydays(true), told.all_clear()].concat()
+                told.maydays(true)
             }
             () = std::future::ready(()), if told.pass.is_some() => told.some_markers(),
             _ = markers_due.tick() => {
@@ -95,8 +95,6 @@ struct Told<'a> {
     handset: &'a Handset,
     /// None until the orders have gone out once.
     orders: Option<HashMap<String, (CommandState, Option<Unmoved>)>>,
-    /// Whether the last end that went out left it open whether any order stands.
-    awaits_all_clear: bool,
     /// The open maydays, each with where it was drawn.
     raised: HashMap<String, Option<Position>>,
     ended: HashMap<String, End>,
@@ -119,7 +117,6 @@ impl<'a> Told<'a> {
             gateway,
             handset,
             orders,
-            awaits_all_clear: false,
             raised,
             ended,
             letters,
@@ -206,7 +203,7 @@ impl<'a> Told<'a> {
         let is_news = |order: &&Order| told.get(&order.command.id) != Some(&state(order).1);
         let mut news: Vec<_> = book.orders.iter().filter(is_news).collect();
         news.sort_by_key(|order| order.stands());
-        let (mut chats, is_all_clear) = (Vec::new(), book.is_all_clear());
+        let mut chats = Vec::new();
         for order in news {
             let Command { id, state, unmoved, .. } = &order.command;
             // An app would take an order that stands again for the chat that it has already.
@@ -216,16 +213,8 @@ impl<'a> Told<'a> {
             let subject = format!("{id} {state:?}{unmoved}{again}");
             chats.push(self.chat(&subject, &words::order(order, &book, self.gateway.is_device())));
             self.track(id, order.stands());
-            self.awaits_all_clear = !order.stands() && !is_all_clear;
         }
         chats
-    }
-
-    fn all_clear(&mut self) -> Vec<String> {
-        let book = self.gateway.feeds.orders.borrow();
-        let is_due = self.awaits_all_clear && book.is_all_clear();
-        self.awaits_all_clear &= !is_due;
-        Vec::from_iter(is_due.then(|| self.note(&words::numbers_standing(&book))))
     }
 
     fn track(&mut self, id: &str, has_begun: bool) {

@@ -4,7 +4,7 @@
 //! that out, as any unit that ever held the mayday may be cut off with a clearing. So the repeat is held until the mayday ends, and raised
 //! after all if the clearing is the older of the two. A mayday that the radio has lost with its disk is raised again too.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use echelon_api::Position;
@@ -204,7 +204,10 @@ impl Calls {
             true => sight::notices(&gateway.node).await.unwrap_or_default(),
             false => Vec::new(),
         };
-        let mut due = Vec::new();
+        let (mut due, mut lost) = (Vec::new(), BTreeMap::new());
+        // Words that wait for the node are newer than any that it has lost, so they are saved first and then raised again below.
+        let waiting =
+            BTreeSet::from_iter(gateway.uplink.errands.0.borrow().emergencies().map(|each| each.alert.uid.clone()));
         // One that an errand has touched meanwhile waits for the next review.
         let is_as_read = |call: &Call| calls.iter().any(|read| (&read.id, read.serial) == (&call.id, call.serial));
         self.change(is_as_read, |call| {
@@ -223,7 +226,13 @@ impl Calls {
             if is_open && is_over {
                 call.end(State::Cleared);
             } else if is_open && fate == Some(&Fate::Missing) && has_caught_up && !is_called_off {
-                due.extend(call.take_alert());
+                if waiting.contains(&call.uid) {
+                    return;
+                }
+                if let Some(alert) = call.take_alert() {
+                    due.push(alert);
+                    lost.insert(call.uid.clone(), call.serial);
+                }
                 call.end(State::Lost);
                 gateway.feeds.maydays.send_modify(|board| board.end(&call.id, End::OutOfView));
             }
@@ -239,6 +248,12 @@ impl Calls {
             };
             due.extend(call.repeat.take().filter(|_| is_new_call && !is_called_off).map(|repeat| repeat.alert));
         });
+        // Command goes by the newest, so the caller's last words follow those that were lost.
+        for (uid, serial) in lost {
+            let later =
+                self.of_alert(&uid).into_iter().filter(|call| call.state == State::Open && call.serial > serial);
+            due.extend(later.max_by_key(|call| call.serial).and_then(|mut call| call.take_alert()));
+        }
         for Heard { emergency, handset, notes, heard_at } in due {
             gateway.uplink.errands.add_late(gateway, Errand::Raise(emergency), handset, notes, Some(heard_at));
         }

@@ -1,5 +1,6 @@
 //! Opens and clears the maydays of alerts. When in doubt, it opens one and clears none.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use echelon_api::{
@@ -22,8 +23,9 @@ use crate::sight::Listing;
 const LATE: Duration = Duration::from_secs(15);
 /// New words in an alert open another mayday, but a beacon whose words always change must not fill command's list.
 const OPEN_PER_ALERT_MAX: usize = 8;
-/// For the point and the tag at the end of the text.
-const ENDING_BYTES_MAX: usize = 64;
+/// For the points and the tag at the end of the text.
+const ENDING_BYTES_MAX: usize = 96;
+const TAG_START: &str = "(TAK ";
 const WAS_AT: &str = " Was at ";
 /// About 50 m, which is more than a receiver wanders while it stands still.
 const SAME_PLACE_DEGREES: f64 = 0.0005;
@@ -59,7 +61,11 @@ impl Emergency {
             || (mayday.position.is_none() && ending.starts_with(WAS_AT))
             || Apart::in_text(&mayday.text).is_some_and(|apart| rest == apart.ending(&tag(&self.alert.uid)))
             || Unplaced::in_text(&mayday.text).is_some_and(|caller| rest == caller.ending(&tag(&self.alert.uid)))
-            || (self.alert.remarks.is_empty() && rest.starts_with(": "))
+    }
+
+    /// Whether it is the alert of this mayday with the remarks left out.
+    fn is_bare_form_of(&self, mayday: &Mayday) -> bool {
+        self.alert.remarks.is_empty() && mayday.text.starts_with(&format!("{}: ", self.words().0))
     }
 
     fn is_here(&self, attempt: &Attempt) -> bool {
@@ -71,13 +77,12 @@ impl Emergency {
         Some(Apart { point, is_current: self.is_here(attempt) })
     }
 
-    /// For an alert with no point, if the radio's position is not its caller's.
-    async fn unplaced(
-        &self,
-        Attempt { gateway, waiting, device }: &Attempt<'_>,
-    ) -> Result<Option<Unplaced>, CallError> {
+    /// For an alert that can't say where its caller is now, if the radio's position is not its caller's.
+    async fn unplaced(&self, attempt: &Attempt<'_>) -> Result<Option<Unplaced>, CallError> {
+        let Attempt { gateway, waiting, device } = attempt;
         let is_anothers = self.is_passed_on || gateway.uplink.positions.may_be_anothers(waiting.handset.as_ref());
-        if self.alert.position.is_some() || !is_anothers {
+        let is_placed = self.alert.position.is_some() && (self.is_passed_on || self.is_here(attempt));
+        if is_placed || !is_anothers {
             return Ok(None);
         }
         let query = UnitQuery { unit: Some(device.clone()), stale: Some(Stale::Ok) };
@@ -113,8 +118,15 @@ impl Emergency {
             !is_here && self.alert.position.is_some_and(|at| is_far(at, apart.or(call.point)))
         };
         // Command goes by the newest, so earlier words or an earlier place are news again.
-        let same = open.first().filter(|(mayday, call)| self.is_said_by(mayday) && !is_elsewhere(mayday, call));
-        let Some((_, call)) = same.or(open.first().filter(|_| open.len() >= OPEN_PER_ALERT_MAX)) else {
+        let raised = calls.of_alert(uid);
+        let newest = open.first().filter(|_| is_first_newest(&open, &raised));
+        // An alert's first words are its call for help. Later ones may say that all is well.
+        let is_only = |mayday: &Mayday| open.len() == 1 && raised.iter().all(|call| call.id == mayday.id);
+        let is_said = |mayday| self.is_said_by(mayday) || (self.is_bare_form_of(mayday) && is_only(mayday));
+        let same = newest.filter(|(mayday, call)| is_said(mayday) && !is_elsewhere(mayday, call));
+        // What the gateway raises by itself has been confirmed already.
+        let is_full = open.len() >= OPEN_PER_ALERT_MAX && !waiting.is_late;
+        let Some((_, call)) = same.or(open.first().filter(|_| is_full)) else {
             return self.open(attempt, &own).await;
         };
         let known = calls.of_alert(uid).pop().map_or(call.point, |last| last.point);
@@ -132,14 +144,15 @@ impl Emergency {
         });
         if same.is_none() {
             let why = "your emergency's new words or place, as they have changed too often. Your mayday is open.";
-            waiting.refuse(gateway, &tag, why);
+            let place = self.alert.position.filter(|_| !is_here).map(coordinates);
+            waiting.refuse(gateway, &format!("{tag} {} {place:?}", self.words().0), why);
         } else if waiting.notes.mention(&tag) || waiting.has_waited() {
             attempt.say(format!("Your mayday is open already, and stays up until cleared.{}", self.words().1));
         }
         Ok(())
     }
 
-    /// The maydays of this alert that command can be relied on to have open, or to get. The newest is first.
+    /// The maydays of this alert that command can be relied on to have open, or to get. The last that it raised is first.
     fn open_calls<'a>(&self, attempt: &Attempt, own: &'a Listing) -> Vec<(&'a Mayday, Call)> {
         let (uplink, waiting, sight) = (&attempt.gateway.uplink, attempt.waiting, &own.sight);
         let (tag, cancel) = (tag(&self.alert.uid), uplink.errands.last_cancel(&self.alert.uid, waiting.serial));
@@ -160,17 +173,22 @@ impl Emergency {
             let may_be_from_old_disk = sight.is_stale && call.boot != sight.boot;
             (!(is_called_off || may_be_from_old_disk || call.may_be_cleared(sight))).then_some((mayday, call))
         });
-        open.collect()
+        let mut open = Vec::from_iter(open);
+        // The node's list is in no true order once it can't date them.
+        open.sort_by_key(|(_, call)| Reverse(call.serial));
+        open
     }
 
     async fn open(&self, attempt: &Attempt<'_>, own: &Listing) -> Result<(), CallError> {
         let (gateway, waiting, words) = (attempt.gateway, attempt.waiting, self.words().0);
         let tag = tag(&self.alert.uid);
-        let unplaced = self.unplaced(attempt).await?;
+        let unplaced = self.unplaced(attempt).await?.map(|unplaced| unplaced.ending(&tag));
         let (position, ending) = match (self.apart(attempt), self.alert.position) {
-            _ if let Some(unplaced) = unplaced => (None, unplaced.ending(&tag)),
             (Some(apart), _) => (None, apart.ending(&tag)),
-            (_, Some(point)) if !self.is_here(attempt) => (None, format!("{WAS_AT}{}. {tag}", coordinates(point))),
+            (_, Some(point)) if unplaced.is_some() || !self.is_here(attempt) => {
+                (None, format!("{WAS_AT}{}.{}", coordinates(point), unplaced.unwrap_or(format!(" {tag}"))))
+            }
+            _ if let Some(unplaced) = unplaced => (None, unplaced),
             (_, position) => (position, format!(" {tag}")),
         };
         let text = format!("{words}{ending}");
@@ -271,6 +289,20 @@ impl Emergency {
     }
 }
 
+/// Whether the first of an alert's `open` maydays is surely its newest. `raised` are all that the gateway has a record of, and one that
+/// it has none of has the serial 0.
+fn is_first_newest(open: &[(&Mayday, Call)], raised: &[Call]) -> bool {
+    let [(first, call), others @ ..] = open else { return false };
+    let is_older = |other: &Mayday| first.age_ms.zip(other.age_ms).map_or(call.serial > 0, |(age, other)| age <= other);
+    raised.iter().all(|other| other.serial <= call.serial)
+        && others.iter().all(|(other, call)| call.serial > 0 || is_older(other))
+}
+
+/// Whether some gateway raised it.
+pub fn is_of_an_alert(Mayday { text, .. }: &Mayday) -> bool {
+    text.ends_with(')') && text.contains(TAG_START)
+}
+
 pub fn is_followed(Mayday { text, .. }: &Mayday) -> bool {
     Apart::in_text(text).is_none() && Unplaced::in_text(text).is_none_or(|caller| caller.is_followed)
 }
@@ -340,5 +372,5 @@ pub async fn clear(node: &Node, id: &str) -> Result<(), CallError> {
 
 /// Ends the text of an alert's maydays, so that the node's own list says which are open. A phone number stays off the air.
 fn tag(uid: &str) -> String {
-    format!("(TAK {})", &fingerprint(uid)[..8])
+    format!("{TAG_START}{})", &fingerprint(uid)[..8])
 }

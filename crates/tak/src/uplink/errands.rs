@@ -98,7 +98,7 @@ pub struct Waiting {
     pub heard_at: Moment,
     /// Whether the gateway raises it by itself, for an alert that came earlier.
     #[serde(skip)]
-    is_late: bool,
+    pub is_late: bool,
     /// Whether it came before the gateway started.
     #[serde(skip, default = "yes")]
     pub is_from_disk: bool,

@@ -10,18 +10,19 @@ mod reports;
 
 use std::mem::take;
 
-use echelon_api::{Position, TEXT_BYTES_MAX};
+use echelon_api::{Mayday, Position, TEXT_BYTES_MAX};
 use tokio::sync::watch::Sender;
 
 pub use callers::{Caller, Claim, Right};
 pub use calls::Call;
 pub use emergencies::{Emergency, clear};
 pub use errands::{Errand, Queue};
-pub use positions::{Fix, Placing, Refusal, Sample};
+pub use positions::{Fix, Placing, Presence, Refusal, Sample};
 pub use reports::SavedReport;
 
 use crate::memory::Kept;
 use crate::server::Gateway;
+use crate::sight::Listing;
 
 pub struct Uplink {
     pub positions: positions::Positions,
@@ -46,7 +47,12 @@ impl Uplink {
         }
         Self {
             callers,
-            positions: positions::Positions::new(kept.carrier.take(), kept.placing, take(&mut kept.givers)),
+            positions: positions::Positions::new(
+                kept.carrier.take(),
+                kept.presence,
+                kept.placing,
+                take(&mut kept.givers),
+            ),
             errands: errands::Errands(Sender::new(errands)),
             calls: calls::Calls(Sender::new(calls)),
             reports: reports::Reports(Sender::new(take(&mut kept.reports))),
@@ -84,15 +90,30 @@ impl Uplink {
     }
 
     /// A mayday that was raised on the radio itself is drawn at the radio's position too. So while one is open, that stays with the handset
-    /// that gave it, unless that one had gone long before the call.
+    /// that gave it, unless that one had gone long before the call. With no such handset, a mayday that has a point of its own keeps it.
     fn is_kept_from(&self, gateway: &Gateway, handset: &String) -> bool {
-        let Some(carrier) = self.positions.carrier.borrow().clone().filter(|carrier| carrier != handset) else {
-            return false;
-        };
-        let (board, device) = (gateway.feeds.maydays.borrow(), gateway.node_name());
-        let own = board.open.iter().filter(|open| open.mayday.device == device && !open.mayday.revoked);
-        own.filter(|open| emergencies::is_followed(&open.mayday) && self.calls.find(&open.mayday.id).is_none())
-            .any(|open| open.was_tracked() || gateway.handsets.uids().contains(&carrier))
+        let board = gateway.feeds.maydays.borrow();
+        let calls = self.holders_calls(gateway, board.open.iter().map(|open| &open.mayday));
+        match self.positions.present_carrier() {
+            Some(carrier) => carrier != *handset && !calls.is_empty(),
+            None => calls.iter().any(|call| call.position.is_some() && !emergencies::is_of_an_alert(call)),
+        }
+    }
+
+    /// Those of the maydays that follow this radio, and that the gateway has no record of raising.
+    fn holders_calls<'a>(&self, gateway: &Gateway, maydays: impl Iterator<Item = &'a Mayday>) -> Vec<&'a Mayday> {
+        let device = gateway.node_name();
+        let own = maydays.filter(|mayday| mayday.device == device && !mayday.revoked);
+        own.filter(|mayday| emergencies::is_followed(mayday) && self.calls.find(&mayday.id).is_none()).collect()
+    }
+
+    /// For each list of maydays, as soon as it is read.
+    pub fn review_carrier(&self, gateway: &Gateway, Listing { list, sight }: &Listing) {
+        let calls = self.holders_calls(gateway, list.maydays.iter());
+        // A node that has not caught up may get an earlier call back.
+        if !(calls.is_empty() && sight.is_stale) {
+            self.positions.review_carrier(&calls, &gateway.handsets.uids());
+        }
     }
 
     /// The alert that gives the right.

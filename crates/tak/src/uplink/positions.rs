@@ -1,14 +1,16 @@
 //! Saves the device's position and battery, as one of its handsets gives them.
 
+mod presence;
 mod standing;
 
 use std::time::Duration;
 
-use echelon_api::{ErrorCode, EventClass, NewEvent, Position, Request};
+use echelon_api::{ErrorCode, EventClass, Mayday, NewEvent, Position, Request};
 use tokio::sync::watch::Sender;
 use tokio::time::{Instant, sleep};
 use tracing::{debug, warn};
 
+pub use self::presence::Presence;
 pub use self::standing::Placing;
 use self::standing::{Standing, Verdict};
 use super::Right;
@@ -64,6 +66,7 @@ pub struct Positions {
     /// A device is in one place, so one handset speaks for it. Once that has lost its fix, left or fallen silent, another takes
     /// over with a new fix.
     pub carrier: Sender<Option<String>>,
+    pub presence: Sender<Presence>,
     pub placing: Sender<Placing>,
     /// The handsets whose position the node may hold: the last whose was saved, and up to two that were tried since.
     pub givers: Sender<Vec<String>>,
@@ -73,9 +76,10 @@ pub struct Positions {
 }
 
 impl Positions {
-    pub fn new(carrier: Option<String>, placing: Placing, givers: Vec<String>) -> Self {
+    pub fn new(carrier: Option<String>, presence: Presence, placing: Placing, givers: Vec<String>) -> Self {
         Self {
             carrier: Sender::new(carrier),
+            presence: Sender::new(presence),
             placing: Sender::new(placing),
             givers: Sender::new(givers),
             ..Self::default()
@@ -104,6 +108,7 @@ impl Positions {
         }
         if matches!(fix, Some(Fix::New(_))) {
             publish(&self.placing, if is_by_hand { Placing::now() } else { Placing::default() });
+            self.change_presence(|presence| presence.is_by_hand = is_by_hand);
         }
         self.unsaved.send_modify(|unsaved| {
             if let Some(Fix::New(at) | Fix::Standing(at)) = fix {
@@ -136,7 +141,30 @@ impl Positions {
             publish(&self.placing, Placing::now());
         }
         publish(&self.carrier, Some(uid.to_owned()));
+        self.change_presence(Presence::hear);
         self.fixed.send_replace(has_fix.then(|| (notes.clone(), Instant::now())));
+    }
+
+    fn change_presence(&self, change: impl FnOnce(&mut Presence)) {
+        self.presence.send_if_modified(|presence| {
+            let before = *presence;
+            change(presence);
+            *presence != before
+        });
+    }
+
+    /// The carrier, unless it had gone long before any call of the radio's holder.
+    pub fn present_carrier(&self) -> Option<String> {
+        self.carrier.borrow().clone().filter(|_| !self.presence.borrow().is_gone)
+    }
+
+    /// `calls` are the holder's open maydays, and `connected` the handsets that are.
+    pub fn review_carrier(&self, calls: &[&Mayday], connected: &[String]) {
+        match self.present_carrier() {
+            Some(carrier) if connected.contains(&carrier) => self.change_presence(Presence::hear),
+            Some(_) => self.change_presence(|presence| presence.is_gone = presence.was_gone_at(calls)),
+            None => {}
+        }
     }
 
     pub fn is_carrier(&self, uid: &str) -> bool {
