@@ -62,7 +62,9 @@ class UnitTest(GatewayCase):
         self.order("evacuate", CREW, "Go north")
         handset.expect_chat("Go south")
         self.run_verb("cancel", order)
-        self.assertRegex(remarks(handset.expect_chat("CANCELLED")), "for all of d1-s1.* Orders to parts of it")
+        self.assertRegex(
+            remarks(handset.expect_chat("CANCELLED")), "for all of d1-s1.* Orders to parts of it"
+        )
 
 
 class SlowLinkTest(GatewayCase):
