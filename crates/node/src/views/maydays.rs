@@ -69,7 +69,14 @@ impl View<'_> {
         let shown = Vec::from_iter(open.iter().map(|&(id, _)| {
             let (device, is_dated) = (id.device(), self.replica.maydays.open()[&id].at.is_some());
             let point = self.replica.location(device).map(|location| location.fix.point);
-            (id, is_dated, self.crew_of_caller(device), point, self.replica.is_on_roster(device))
+            (
+                id,
+                is_dated,
+                (!is_dated).then(|| self.rank_of_start(id)),
+                self.crew_of_caller(device),
+                point,
+                self.replica.is_on_roster(device),
+            )
         }));
         let cleared_ids = Vec::from_iter(cleared.iter().map(|mayday| &mayday.id));
         let next = digest(fingerprint(&(shown, stale, &unheard, &partial, cleared_ids, is_cleared)));
@@ -127,7 +134,7 @@ impl View<'_> {
         (page.into_entries().into_iter().collect(), has_unread)
     }
 
-    /// `ids` are in order. One whose age is unknown keeps its place in the order of arrival.
+    /// `ids` are in order. One whose age is unknown keeps its place in the order of arrival, among those of other radios.
     fn newest_first(&self, ids: impl Iterator<Item = EventId>) -> Vec<EventId> {
         let (mut arrivals, mut dated) = (Vec::new(), Vec::<(Time, EventId)>::new());
         for id in ids {
@@ -140,7 +147,32 @@ impl View<'_> {
         arrivals.sort_unstable();
         dated.sort_unstable();
         let pick = |(_, id, is_dated)| if is_dated { dated.pop().map_or(id, |(_, newest)| newest) } else { id };
-        arrivals.into_iter().rev().map(pick).collect()
+        let mut list = Vec::from_iter(arrivals.into_iter().rev().map(pick));
+        self.order_undated_by_start(&mut list);
+        list
+    }
+
+    /// A radio's calls may arrive in any order. If one has no age, they share out their places by start and number.
+    fn order_undated_by_start(&self, list: &mut [EventId]) {
+        let mut places = BTreeMap::<NodeId, Vec<usize>>::new();
+        list.iter().enumerate().for_each(|(place, id)| places.entry(id.device()).or_default().push(place));
+        for places in places.into_values() {
+            let mut calls = Vec::from_iter(places.iter().map(|&place| list[place]));
+            if calls.iter().all(|id| self.replica.maydays.open()[id].at.is_some()) {
+                continue;
+            }
+            // Starts that their ranks don't tell apart stay as they are.
+            let is_ranked = calls.iter().all(|id| self.rank_of_start(*id).is_some());
+            let firsts = BTreeMap::from_iter(calls.iter().enumerate().rev().map(|(place, id)| (id.track, place)));
+            calls.sort_unstable_by_key(|&id| {
+                (Reverse(self.rank_of_start(id).filter(|_| is_ranked)), firsts[&id.track], Reverse(id.number))
+            });
+            places.into_iter().zip(calls).for_each(|(place, id)| list[place] = id);
+        }
+    }
+
+    fn rank_of_start(&self, id: EventId) -> Option<u32> {
+        self.replica.tracks().get(&id.track).map(|track| track.rank).filter(|&rank| rank > 0)
     }
 
     fn crew_of_caller(&self, device: NodeId) -> NodeId {
@@ -181,8 +213,7 @@ impl View<'_> {
             let mut earlier = self.saver.cleared_of(maydays, self.me).unwrap_or_default();
             earlier.retain(|id| last.iter().all(|(_, seen, _)| seen != id));
             // A clearing is saved with no time, so the others go by when they were raised.
-            let rank = |id: &EventId| self.replica.tracks().get(&id.track).map(|track| track.rank);
-            earlier.sort_unstable_by_key(|id| Reverse((rank(id), *id)));
+            earlier.sort_unstable_by_key(|id| Reverse((self.rank_of_start(*id), *id)));
             earlier.dedup();
             let read = |id| Some((None, id, self.saver.clearing(maydays, id).ok()??));
             last.extend(earlier.into_iter().take(CLEARED_MAX - last.len()).map_while(read));

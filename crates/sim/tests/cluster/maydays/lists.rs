@@ -267,3 +267,21 @@ fn a_read_by_id_tells_a_cleared_mayday_from_an_open_one_and_from_one_that_is_los
     }
     assert_eq!(cluster.at(DEVICE).refusal(by_id("7")), ErrorCode::BadRequest);
 }
+
+#[test]
+fn a_call_of_a_later_start_is_listed_ahead_of_undated_ones_that_came_after_it() {
+    for seed in 1..=6 {
+        let mut cluster = Cluster::ready("1x1x1x2", seed);
+        let ridge = cluster.cut(DEVICE);
+        ["one", "two", "three"].into_iter().for_each(|text| _ = cluster.at(DEVICE).emit(critical("mayday", text)));
+        cluster.restart(DEVICE, StartDisk::Kept);
+        cluster.run_for(5 * SECOND);
+        cluster.at(DEVICE).emit(critical("mayday", "trapped"));
+        cluster.mend(ridge);
+        cluster.run_for(60 * SECOND);
+        for node in [DEVICE, CREW, "ic"] {
+            let texts = Vec::from_iter(list(&mut cluster, node).maydays.into_iter().map(|mayday| mayday.text));
+            assert_eq!(texts, ["trapped", "three", "two", "one"], "{node}, seed {seed}");
+        }
+    }
+}
