@@ -17,10 +17,10 @@ Calls are grouped by radio and place, and are drawn only where the node's list h
 of more use. Each group is cleared by itself, and both pages show the words of the calls that are to be cleared.
 
 ## What failed
-Nothing.
+A tester then found that two handsets with no fix shared a card, as they had the same place: none. Calls are now grouped by the gateway's tag for their alert too.
 
 ## Cost
-A handset that is not followed and calls again from elsewhere has a second card. Two callers at the very same point share one.
+A handset that is not followed and calls again from elsewhere has a second card. So does a handset's second kind of alert.
 
 ## Test
-The first three of `callers.test.js`, which failed before the fix.
+The first three of `callers.test.js`, which failed before the fix. So did "two handsets with no fix each have a card".

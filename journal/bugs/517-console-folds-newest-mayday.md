@@ -15,7 +15,7 @@ The page sorted the node's list again by age, and took an unknown age for the ol
 The page keeps the node's order. If any of a caller's calls has no age, up to three different texts are unfolded, and the rest are "other calls".
 
 ## What failed
-Nothing.
+The node's order could be wrong, and three texts were too few. That is bug [347](347-earlier-starts-call-listed-as-newest.md).
 
 ## Cost
 Such a card is up to two lines longer.

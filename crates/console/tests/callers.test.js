@@ -90,3 +90,19 @@ test("a call of unknown age is not folded away as an earlier one", async () => {
     assert.match(await ic.getByRole("article", { name: "Mayday from Chen" }).innerText(), /Trapped/);
   }
 });
+
+test("no words are folded away while any of the calls may be the last", async () => {
+  const call = { device: "Chen", crew: "Hotshots", position: null, age_ms: null };
+  const maydays = ["One", "Two", "Three", "Trapped"].map((text) => ({ ...call, id: text, text }));
+  const ic = await open("ic", { "/v1/maydays": { maydays, total: 4 } });
+  assert.match(await ic.getByRole("article", { name: "Mayday from Chen" }).innerText(), /Trapped/);
+  await assertAccessible(ic);
+});
+
+test("two handsets with no fix each have a card", async () => {
+  const call = { device: "Chen", crew: "Hotshots", position: null, age_ms: 5000 };
+  const maydays = ["Ankle (TAK a41c4d81)", "Trapped (TAK de5a3013)"].map((text) => ({ ...call, id: text, text }));
+  const ic = await open("ic", { "/v1/maydays": { maydays, total: 2 } });
+  await see(ic, "2 open maydays from 1 device");
+  assert.equal(await ic.getByRole("article", { name: "Mayday from Chen" }).count(), 2);
+});

@@ -37,16 +37,28 @@ const radioOf = ({ revoked, device }) => `${Boolean(revoked)} ${device}`;
 /** @param {Mayday[]} maydays */
 export const countRadios = (maydays) => new Set(maydays.map(radioOf)).size;
 
+/** @param {Mayday} call */
+const placeOf = (call) => `${radioOf(call)} ${call.last_position?.lat} ${call.last_position?.lon}`;
+
+/** @param {Mayday[]} maydays */
+export const countPlaces = (maydays) => new Set(maydays.map(placeOf)).size;
+
 /**
- * The calls from each place, as handsets that share a radio may be far apart. They stay in the node's order, which is
- * newest first even where the ages can't show that.
+ * A gateway ends the calls of each handset's alert with its own tag.
+ * @param {Mayday} call
+ */
+const alertOf = ({ text }) => /\(TAK [0-9a-f]+\)$/.exec(text)?.[0];
+
+/**
+ * The calls from each place and alert, as handsets that share a radio may be far apart or have no fix. They stay in the
+ * node's order, which is newest first even where the ages can't show that.
  * @param {Mayday[]} maydays
  */
 export function byCaller(maydays) {
   /** @type {Map<string, [Mayday, ...Mayday[]]>} */
   const all = new Map();
   for (const call of maydays) {
-    const caller = `${radioOf(call)} ${call.last_position?.lat} ${call.last_position?.lon}`;
+    const caller = `${placeOf(call)} ${alertOf(call)}`;
     if (!all.get(caller)?.push(call)) all.set(caller, [call]);
   }
   return [...all.values()];

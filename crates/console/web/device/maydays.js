@@ -6,7 +6,7 @@ import { ask, heading, textField } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
 import { doubtNote } from "../doubt.js";
 import { Feed } from "../feed.js";
-import { byCaller, callerPosition, clear, countRadios, readMaydays, said, wordsOf } from "../maydays.js";
+import { byCaller, callerPosition, clear, countPlaces, countRadios, readMaydays, said, wordsOf } from "../maydays.js";
 import { ago, count, HOUR_MS, lastSeen } from "../words.js";
 
 /** @import { Contact } from "../contact.js" */
@@ -67,7 +67,7 @@ export class TeamMaydays {
   #others(open) {
     const { value, at } = this.#feed;
     const [callers, radios] = [byCaller(open), countRadios(open)];
-    const places = callers.length > radios && ` from ${callers.length} places`;
+    const places = countPlaces(open) > radios && ` from ${countPlaces(open)} places`;
     const card = (/** @type {[Mayday, ...Mayday[]]} */ [call, ...earlier]) =>
       h(
         "article",

@@ -3,7 +3,7 @@
 import { ask, heading, textField } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
 import { doubtNote, isWhole } from "../doubt.js";
-import { clear, countRadios, said, wordsOf } from "../maydays.js";
+import { clear, countPlaces, countRadios, said, wordsOf } from "../maydays.js";
 import { count, lastSeen, number } from "../words.js";
 import { compose } from "./compose.js";
 
@@ -13,8 +13,8 @@ import { compose } from "./compose.js";
 /** A page of cards stays quick to draw, however many are open. */
 const PAGE = 30;
 let shown = PAGE;
-/** Someone who keeps pressing the button must not push the next caller out of sight. */
-const UNFOLDED_MAX = 3;
+/** Someone who keeps pressing the button must not push the next caller out of sight, so more lines than this scroll. */
+const LINES_MAX = 4;
 
 /** @param {Desk} desk */
 export function maydays(desk) {
@@ -26,7 +26,8 @@ export function maydays(desk) {
     shown += PAGE;
   };
   const unlisted = list.total - list.maydays.length;
-  const sources = count(callers.length, countRadios(list.maydays) < callers.length ? "place" : "device");
+  const places = countPlaces(list.maydays);
+  const sources = count(places, countRadios(list.maydays) < places ? "place" : "device");
   return h(
     "section.maydays",
     { key: "maydays", "aria-label": "Open maydays" },
@@ -74,7 +75,7 @@ function card(desk, calls) {
   const [latest] = calls;
   // A call with no words must not hide what is wrong. Without their ages, any of the calls may be the last.
   const isOrdered = calls.every(({ age_ms }) => age_ms !== null);
-  const texts = [...new Set(calls.map(({ text }) => text).filter(Boolean))].slice(0, isOrdered ? 1 : UNFOLDED_MAX);
+  const texts = [...new Set(calls.map(({ text }) => text).filter(Boolean))].slice(0, isOrdered ? 1 : undefined);
   const unfolded = new Set([latest, ...texts.flatMap((words) => calls.find(({ text }) => text === words) ?? [])]);
   const folded = calls.filter((call) => !unfolded.has(call));
   const summary = count(folded.length, isOrdered ? "earlier call" : "other call");
@@ -94,7 +95,7 @@ function card(desk, calls) {
         h("small", {}, quoted(crew)),
         (revoked || isAbsent) && h("b.pill", {}, revoked ? "✕ radio revoked" : "✕ no contact"),
       ),
-      [...unfolded].map(say),
+      unfolded.size > LINES_MAX ? h("div.calls", { tabindex: 0 }, [...unfolded].map(say)) : [...unfolded].map(say),
       folded.length > 0 && h("details", {}, h("summary", {}, summary), folded.map(say)),
       h("small", {}, "Last position: ", lastSeen(desk.locateCaller(latest))),
     ),

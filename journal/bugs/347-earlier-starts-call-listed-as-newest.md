@@ -1,0 +1,26 @@
+Status: fixed
+
+# 347: A call of a radio's earlier start is listed as its newest
+
+## Found by
+A model testing from outside, on real processes, in 2 runs of 2. The fix of [517](517-console-folds-newest-mayday.md) made the console hide the newest call.
+
+## How it showed
+Behind a ridge a radio made three different calls, restarted, and called "TRAPPED". After the heal, command's card showed the three old calls and "1 other call".
+
+## Cause
+The calls of the earlier start had no age, so the list put them by arrival, and they usually arrived last. The console trusted that order, and unfolded three texts.
+
+## Fix
+If one of a radio's calls has no age, its calls share out their places in the list by the ranks of their starts, and by number within a start.
+A node may lack those ranks, so the console also shows every different text of such a caller. More than four lines scroll inside the card.
+
+## What failed
+Nothing.
+
+## Cost
+Such a card is longer. Starts whose ranks a node lacks still go by arrival there.
+
+## Test
+`a_call_of_a_later_start_is_listed_ahead_of_undated_ones_that_came_after_it`, and "no words are folded away while any of the calls may be the last" in `callers.test.js`.
+Both failed before the fix.
