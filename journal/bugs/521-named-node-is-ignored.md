@@ -15,10 +15,11 @@ The name only led to an address and a token, and was not looked at if both were 
 If a node is named as well, the verb checks that the token is its folder's, or else that the node at the address has that name. If not, it does nothing and says why.
 
 ## What failed
-Nothing. Letting an option beat a variable would leave the same mistake among three options, or three variables.
+The first fix left out `tak` and `tak-cert --revoke`, as a tester found. They now make the same check whenever a node first answers them.
+Letting an option beat a variable would leave the same mistake among three options, or three variables.
 
 ## Cost
 One more call, if all three are given and the folder is not at hand.
 
 ## Test
-`a_verb_refuses_an_address_that_is_not_that_of_the_node_named`, which failed before the fix.
+`a_verb_refuses_an_address_that_is_not_that_of_the_node_named`, which failed before the first fix. It now has a case for `tak`.

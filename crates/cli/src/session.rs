@@ -64,7 +64,7 @@ impl SessionArgs {
     pub fn open(&self) -> Result<Session> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let session = Session { client: self.target.client()?, runtime, json: self.json };
-        self.target.check_named(&session)?;
+        self.target.check_named(|| Ok(session.status()?.node))?;
         Ok(session)
     }
 }
@@ -84,12 +84,12 @@ impl Target {
     }
 
     /// An address and a token leave the name unused, and may be in the environment unnoticed.
-    fn check_named(&self, session: &Session) -> Result<()> {
+    pub fn check_named(&self, found: impl FnOnce() -> Result<String>) -> Result<()> {
         let (Some(named), Some(api), Some(token)) = (&self.node, self.api, &self.token) else { return Ok(()) };
         if self.folder().is_ok_and(|folder| folder.token().is_ok_and(|own| own == token.trim())) {
             return Ok(());
         }
-        let (named, found) = (named.to_string_lossy(), session.status()?.node);
+        let (named, found) = (named.to_string_lossy(), found()?);
         ensure!(
             name::fold(&named) == name::fold(&found),
             "the node at {api} is {found}, not {named}; nothing was done. To call {named}, leave out --api and --token, \

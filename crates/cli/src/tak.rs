@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 
 use anyhow::Result;
-use echelon_tak::{Certificates, Options, TCP_PORT, TLS_PORT};
+use echelon_tak::{Certificates, Find, Options, TCP_PORT, TLS_PORT};
 
 use crate::logging::LogArgs;
 use crate::output;
@@ -32,6 +32,16 @@ impl GatewayArgs {
     }
 }
 
+impl Find for Target {
+    fn access(&self) -> Result<(SocketAddr, String)> {
+        Self::access(self)
+    }
+
+    fn check_name(&self, found: &str) -> Result<()> {
+        self.check_named(|| Ok(found.to_owned()))
+    }
+}
+
 #[derive(clap::Args)]
 pub struct TakArgs {
     /// Where TAK apps connect. Beyond loopback they need TLS and a certificate from `tak-cert`
@@ -54,7 +64,7 @@ pub fn serve(TakArgs { listen, tls, unit, gateway, log }: TakArgs) -> Result<()>
     let _log = log.start();
     let listen = listen.unwrap_or((Ipv4Addr::LOCALHOST, if tls { TLS_PORT } else { TCP_PORT }).into());
     let certificates = (tls || !echelon_tak::is_local(listen)).then(|| gateway.certificates()).transpose()?;
-    let (folder, find_node) = (gateway.folder().ok(), Box::new(move || gateway.target.access()));
+    let (folder, find_node) = (gateway.folder().ok(), Box::new(gateway.target));
     echelon_tak::run(Options { listen, certificates, folder, unit, find_node })
 }
 
@@ -82,7 +92,7 @@ pub fn cert(CertArgs { name, host, port, out, gateway, .. }: CertArgs) -> Result
     let certificates = gateway.certificates()?;
     let Some(host) = host else {
         certificates.revoke(&name)?;
-        let is_saved = echelon_tak::save_revocations(&certificates, Box::new(move || gateway.target.access()))?;
+        let is_saved = echelon_tak::save_revocations(&certificates, Box::new(gateway.target))?;
         let caveat =
             if is_saved { "" } else { " The node has no record of it, so repeat this if you restore the folder." };
         return output::line(format_args!("Revoked {name}.{caveat}"));

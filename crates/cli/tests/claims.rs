@@ -292,7 +292,7 @@ fn an_empty_log_says_that_its_node_has_yet_to_catch_up() {
 fn a_verb_refuses_an_address_that_is_not_that_of_the_node_named() {
     let none = ("GET /v1/maydays", json!({"maydays": [], "total": 0, "next": "", "stale": false}));
     let at_ortiz = |line| run(line, &[none.clone(), ("GET /v1/status", device(true))]);
-    for line in ["maydays --node ic", "status ic", "mayday --node Baker"] {
+    for line in ["maydays --node ic", "status ic", "mayday --node Baker", "tak --node Baker --listen 127.0.0.1:0"] {
         let ran = at_ortiz(line);
         check(&ran, 1, &[], &["No mayday", "Saved"]);
         assert!(ran.err.contains("is Ortiz, not"), "{}", ran.err);

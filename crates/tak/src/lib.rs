@@ -20,6 +20,7 @@ mod tls;
 mod uplink;
 mod words;
 
+pub use node::Find;
 pub use revocations::save_revocations;
 pub use server::{Options, is_local, run};
 pub use tls::Certificates;

@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Result;
-use echelon_api::{ErrorCode, Reply, Request, Status};
+use echelon_api::{ApiError, ErrorCode, Reply, Request, Status};
 use echelon_daemon::{CallError, Client};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch::Sender;
@@ -18,8 +18,15 @@ const PATIENCE: Duration = Duration::from_secs(HOLD_S as u64 + 5);
 /// The pause after a call that failed.
 pub const RETRY: Duration = Duration::from_secs(1);
 
-/// Looks up the node's address and token.
-pub type Finder = Box<dyn Fn() -> Result<(SocketAddr, String)> + Send + Sync>;
+pub type Finder = Box<dyn Find + Send + Sync>;
+
+pub trait Find {
+    /// Looks up the node's address and token.
+    fn access(&self) -> Result<(SocketAddr, String)>;
+
+    /// Fails if the node that has answered there, with this name, is not the one that was asked for.
+    fn check_name(&self, found: &str) -> Result<()>;
+}
 
 /// Which node it is.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -93,6 +100,9 @@ impl Node {
     async fn check(&self, access: &Access) -> Result<(), CallError> {
         if !access.is_checked.load(Relaxed) {
             let status = echelon_api::body_of!(Status)(access.client.call_within(PATIENCE, Request::Status).await?);
+            let refuse =
+                |why: anyhow::Error| CallError::Refused(ApiError::new(ErrorCode::Unauthorized, why.to_string()));
+            self.find.check_name(&status.node).map_err(refuse)?;
             let found = Owner { name: status.node.clone(), token: access.token.clone() };
             if *self.owner.lock().expect("no holder panics").get_or_insert_with(|| found.clone()) != found {
                 self.successor.send_replace(Some((found, status)));
@@ -105,7 +115,7 @@ impl Node {
 }
 
 fn connect(find: &Finder) -> Result<Arc<Access>> {
-    let (api, token) = find()?;
+    let (api, token) = find.access()?;
     let (client, token) = (Client::new(api, &token), crate::fingerprint(&token));
     Ok(Arc::new(Access { client, token, is_checked: AtomicBool::new(false) }))
 }
