@@ -34,6 +34,9 @@ as of when they were sent. A client that may stall must keep its own clock, or u
 Refusing such a cursor would have broken clients that rely on going on from the last shared entry. Timing the whole page landed first, and gave a steady reader
 of 15 KB/s six `resync`s in 47 s. Each 8 KiB is now timed, which `a_reader_that_is_slow_but_steady_is_not_told_to_resync` shows.
 
+The `resync` was at first sent only once the reader had read on, so a local reader that was cut off after 60 s never got it, as a tester found. It is now sent 5 s into the stall.
+`a_reader_is_told_to_resync_while_it_is_still_stalled` failed before that. If the reader's buffer is full until it is cut off, nothing can be added to it.
+
 ## Cost
 
 Two system calls for each page of a stream, and six or more for a reader on the same machine, whose next page waits for a timer of 1 ms or more. Time was not measured.

@@ -12,7 +12,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::backlog::Account;
 use super::socket::Socket;
@@ -210,6 +210,15 @@ impl Stream {
 
     /// Failures are left to `open`, which ends the stream once its reader has gone.
     async fn send(&self, text: String) {
+        if self.write(text).await || !self.is_read_within(STALL).await {
+            // It can't wait until the reader is back, as the connection may be cut before then.
+            self.write(resync("slow_reader")).await;
+            self.is_read_within(Duration::MAX).await;
+        }
+    }
+
+    /// Returns whether the connection has stalled meanwhile.
+    async fn write(&self, text: String) -> bool {
         let (mut rest, mut has_stalled) = (self.account.hold(text.into()), false);
         while !rest.is_empty() {
             let start = Instant::now();
@@ -223,18 +232,19 @@ impl Stream {
             }
             has_stalled |= start.elapsed() >= STALL;
         }
+        has_stalled
+    }
+
+    /// Waits until a reader on this machine has read all, or has taken too long over one piece.
+    async fn is_read_within(&self, patience: Duration) -> bool {
         while let Some(socket) = self.socket.as_ref().filter(|_| self.is_local)
             && let Some(unread @ 1..) = socket.unread()
         {
-            let start = Instant::now();
-            if socket.read_down_to(unread.saturating_sub(PIECE_BYTES)).await.is_err() {
-                return;
+            if !matches!(timeout(patience, socket.read_down_to(unread.saturating_sub(PIECE_BYTES))).await, Ok(Ok(()))) {
+                return false;
             }
-            has_stalled |= start.elapsed() >= STALL;
         }
-        if has_stalled {
-            let _ = self.out.send(resync("slow_reader").into()).await;
-        }
+        true
     }
 }
 

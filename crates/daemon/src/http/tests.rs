@@ -428,6 +428,20 @@ async fn a_reader_whose_own_machine_takes_all_is_told_to_resync() {
     assert_eq!(fresh.matches("event: event\n").count(), 100, "no event is read from the node during the stall");
 }
 
+/// It may be cut off before it reads again, and nothing can be added then.
+#[tokio::test]
+async fn a_reader_is_told_to_resync_while_it_is_still_stalled() {
+    let mut socket = tokio::net::TcpStream::connect(listen(unit(1)).await).await.unwrap();
+    let request = format!("GET /v1/stream HTTP/1.0\r\nAuthorization: Bearer {TOKEN}\r\n\r\n");
+    socket.write_all(request.as_bytes()).await.unwrap();
+    let (mut unread, end) = ([0; 4096], tokio::time::Instant::now() + Duration::from_secs(20));
+    while !String::from_utf8_lossy(&unread).contains("slow_reader") {
+        assert!(tokio::time::Instant::now() < end, "it was not told");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        socket.peek(&mut unread).await.unwrap();
+    }
+}
+
 /// To the node, the tunnel is a reader that keeps up.
 #[tokio::test]
 #[should_panic(expected = "bug 506")]
