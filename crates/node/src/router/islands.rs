@@ -47,16 +47,16 @@ impl Routing<'_> {
             return Vec::new();
         }
         self.route.is_unsettled = true;
-        if now - *self.route.apart_since.get_or_insert(now) < APART_FOR {
-            return Vec::new();
-        }
+        let has_waited = now - *self.route.apart_since.get_or_insert(now) >= APART_FOR;
         let mut by_root = BTreeMap::new();
         for (id, top) in apart {
+            // A new link to a host would lapse before the wait is over, and the wait would begin again.
+            let is_needed = has_waited || self.is_strange(id);
             let peer = self.peers.get_mut(&id).expect("it is a neighbour");
-            if peer.watched_until < now + WATCHED_FOR / 2 {
+            if is_needed && peer.watched_until < now + WATCHED_FOR / 2 {
                 peer.watch(now);
             }
-            if peer.is_alive && (peer.is_upstream || !by_root.contains_key(&top)) {
+            if has_waited && peer.is_alive && (peer.is_upstream || !by_root.contains_key(&top)) {
                 by_root.insert(top, id);
             }
         }

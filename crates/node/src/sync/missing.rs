@@ -142,7 +142,9 @@ impl Replicating<'_> {
         let carriers = self.peers.iter().filter(|(_, peer)| peer.is_alive && peer.carries(issuer));
         let mut below = carriers.filter(|_| self.may_be_below(issuer));
         let root = |peer: &Peer| Some(self.incident.tree.precedence(peer.exchange.as_ref()?.root()?));
-        let above = self.peers.live_upstreams().min_by_key(|(_, peer)| root(peer));
+        // A device may send up into two parts of the incident, and the issuer may be in the lower.
+        let misses = |peer: &Peer| peer.advert().is_some_and(|advert| !advert.reach.contains(issuer.0));
+        let above = self.peers.live_upstreams().min_by_key(|(_, peer)| (misses(peer), root(peer)));
         below.next().map(|(&id, _)| id).or(above.map(|(id, _)| id)).filter(|_| issuer != self.me)
     }
 

@@ -137,3 +137,29 @@ fn a_radio_that_hears_every_team_dials_none_because_its_division_is_dead() {
     cluster.run_for(MINUTE);
     assert_eq!(cluster.at(DEVICE).counter("sessions_opened"), sessions);
 }
+
+#[test]
+fn radios_that_hear_other_divisions_too_get_their_cut_off_teams_order_in_time() {
+    for seed in 1..=8 {
+        let mut cluster = Cluster::ready("3x2x1x3", seed);
+        let radios = Vec::from_iter((1..=2).flat_map(|team| (1..=3).map(move |n| format!("d3-s{team}-c1-u{n}"))));
+        cluster.sever(|lower, upper| match radios.iter().any(|radio| radio == lower) {
+            true => lower[..5] == upper[..5],
+            false => lower.starts_with("d3") != upper.starts_with("d3"),
+        });
+        for radio in &radios {
+            let crews = ["d1-s1-c1", "d1-s2-c1", "d2-s1-c1", "d2-s2-c1", "d3-s1-c1", "d3-s2-c1"];
+            crews
+                .iter()
+                .filter(|&crew| !radio.starts_with(crew))
+                .for_each(|crew| _ = cluster.bring_in_range(radio, crew));
+        }
+        cluster.run_for(3 * SECOND);
+        let orders = ["d3-s1", "d3-s2"].map(|team| cluster.at(team).evacuate(team));
+        let have_it = |cluster: &mut Cluster| {
+            radios.iter().enumerate().all(|(n, radio)| cluster.at(radio).entries_for(&orders[n / 3]).len() == 1)
+        };
+        // It takes 10 s each to give up on its own crews, and to be sure that the two parts are apart. No wait begins again.
+        assert!(cluster.run_until(40 * SECOND, have_it), "seed {seed}");
+    }
+}
