@@ -149,10 +149,7 @@ fn radios_that_hear_other_divisions_too_get_their_cut_off_teams_order_in_time() 
         });
         for radio in &radios {
             let crews = ["d1-s1-c1", "d1-s2-c1", "d2-s1-c1", "d2-s2-c1", "d3-s1-c1", "d3-s2-c1"];
-            crews
-                .iter()
-                .filter(|&crew| !radio.starts_with(crew))
-                .for_each(|crew| _ = cluster.bring_in_range(radio, crew));
+            crews.iter().filter(|&crew| !radio.starts_with(crew)).for_each(|crew| cluster.bring_in_range(radio, crew));
         }
         cluster.run_for(3 * SECOND);
         let orders = ["d3-s1", "d3-s2"].map(|team| cluster.at(team).evacuate(team));

@@ -270,6 +270,16 @@ fn a_read_by_id_tells_a_cleared_mayday_from_an_open_one_and_from_one_that_is_los
 
 #[test]
 fn a_call_of_a_later_start_is_listed_ahead_of_undated_ones_that_came_after_it() {
+    assert_later_start_is_first(&[DEVICE, CREW, "ic"]);
+}
+
+#[test]
+#[should_panic(expected = "bug 347")]
+fn open_a_team_mate_lists_a_call_of_a_later_start_first() {
+    assert_later_start_is_first(&[MATE]);
+}
+
+fn assert_later_start_is_first(nodes: &[&str]) {
     for seed in 1..=6 {
         let mut cluster = Cluster::ready("1x1x1x2", seed);
         let ridge = cluster.cut(DEVICE);
@@ -279,9 +289,10 @@ fn a_call_of_a_later_start_is_listed_ahead_of_undated_ones_that_came_after_it() 
         cluster.at(DEVICE).emit(critical("mayday", "trapped"));
         cluster.mend(ridge);
         cluster.run_for(60 * SECOND);
-        for node in [DEVICE, CREW, "ic"] {
+        for &node in nodes {
             let texts = Vec::from_iter(list(&mut cluster, node).maydays.into_iter().map(|mayday| mayday.text));
-            assert_eq!(texts, ["trapped", "three", "two", "one"], "{node}, seed {seed}");
+            assert_eq!(texts.len(), 4);
+            assert_eq!(texts, ["trapped", "three", "two", "one"], "bug 347: {node}, seed {seed}");
         }
     }
 }
