@@ -90,8 +90,8 @@ def retries_repeat(facts: Facts, verdict: Verdict) -> None:
         if call.purpose == "repeat" and call.status:
             was = first[call.key]
             # A revocation is repeated to learn whether it has left `ic` by now.
-            now = {"only_here": None} if call.route == "/v1/revocations" else {}
-            same = (call.status, {**call.reply, **now}) == (was.status, {**was.reply, **now})
+            has_left = {key: value for key, value in was.reply.items() if key != "only_here"}
+            same = call.status == was.status and call.reply in (was.reply, has_left)
             verdict.expect(same, call, "gave", call.reply, "after", was.reply)
 
 

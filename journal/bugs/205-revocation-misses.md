@@ -28,8 +28,9 @@ so a loss in silence now takes `ic`'s disk and a failure of that division too.
 The first fix refused a revocation until the roster was current, as an enrolment is. A model that tested it from outside destroyed a crew's node, switched its stolen radio off,
 and rebooted the relays above. That crew could then be heard only through the stolen radio, so no radio could ever be revoked again. That was worse than the bug.
 
-The third version answered `outcome_unknown` in place of success with `only_here`, so that no confirmed revocation could be lost. It was undone. A cut-off `ic` could then confirm no revocation at all, which
-programs that follow the last release rely on, and an error had an effect, against promise 1.
+The third version answered `outcome_unknown` in place of success with `only_here`, so that no confirmed revocation could be lost. It was undone. A cut-off `ic` could then confirm no revocation at all.
+A client that follows the last release takes that for a failure and stops, and a case on real processes did. That needs only a ridge, where the loss needs a ridge and `ic`'s disk, and comes with a reply that warns of it.
+A repeat on an `ic` with no live link also says `only_here` of a revocation that has left, which errs on the safe side.
 
 These were judged on paper.
 

@@ -48,4 +48,4 @@ In `roll_calls`, `a_receipt_from_a_disk_that_had_no_room_for_the_entry_is_false`
 
 ## A false alarm
 Swarm seeds 1101657 and 1102107 were called wrong for a radio that had obeyed a reassignment on a full disk, restarted, and named its disk's crew while it caught up. That is a start on an old disk, which promise 13 allows.
-The checker had taken the radio's earlier status as settled for good. It now holds only until a start that comes before the disk has had room. Nor does any status after that start settle the matter, as a neighbour may bring the move back, which seed 1103727 showed. The three seeds are in `scenarios/once-failed/`.
+The checker had taken the radio's earlier status as settled for good. It now holds only until a start that comes before the disk has had room. After that start the lost move's crew stays possible, as a neighbour may bring it back, which seed 1103727 showed. No made-up history tests that this excuse goes no further. The three seeds are in `scenarios/once-failed/`.

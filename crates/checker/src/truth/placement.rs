@@ -155,11 +155,9 @@ fn may_be_proved_later(orders: &Orders, moves: &[Move], at: Micros, crew: NodeId
 fn register(facts: &Facts, orders: &Orders, device: NodeId, moves: &[Move], statuses: &[&Status]) -> Register<NodeId> {
     let (home, faults) = (facts.setup.tree.parent(device).expect("a device has a home crew"), facts.faults.of(device));
     let mut register = Register::new(home, moves.iter().map(|moved| moved.version));
-    // A start may have lost a move that a full disk had shown, and a neighbour may bring that back.
-    let ends = moves.iter().filter(|moved| matches!(moved.cause, Cause::Order(_))).map(|moved| moved.version.done);
-    let unsaved_until = ends.filter(|done| faults.starts.contains(done)).min().unwrap_or(NEVER);
-    let settles = |status: &&&Status| !faults.lost_disk_within(0, status.read.at) && status.read.at < unsaved_until;
-    for &&Status { read, parent, maybe_crew, .. } in statuses.iter().filter(settles) {
+    for &&Status { read, parent, maybe_crew, .. } in
+        statuses.iter().filter(|status| !faults.lost_disk_within(0, status.read.at))
+    {
         // The read was sent after all else that has the same time.
         let (sent, done) = (read.sent + 1, read.at + 1);
         let crews = register.candidates(sent, done);
@@ -170,6 +168,12 @@ fn register(facts: &Facts, orders: &Orders, device: NodeId, moves: &[Move], stat
             let open = maybe_crew
                 .filter(|&other| crews.contains(&other) && may_be_proved_later(orders, moves, done, value, other));
             register.versions.push(settled);
+            // A start may have lost a move that a full disk had shown, and a neighbour may bring that back.
+            let ordered =
+                moves.iter().filter(|moved| matches!(moved.cause, Cause::Order(_))).map(|moved| moved.version);
+            let unsaved = ordered.filter(|lost| faults.starts.contains(&lost.done) && lost.done <= read.at);
+            let may_return = unsaved.map(|lost| lost.value).filter(|&crew| crew != value && crews.contains(&crew));
+            register.versions.extend(may_return.map(|value| Version { sent: done, certain: false, value, ..settled }));
             register.versions.extend(open.map(|value| Version { sent: done, certain: false, value, ..settled }));
         }
     }
