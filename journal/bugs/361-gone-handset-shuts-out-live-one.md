@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # 361: A handset that is long gone shuts out the only live one
 
@@ -22,4 +22,4 @@ The gateway writes its memory every 5 s while a handset reports. Suppose that th
 That looks the same as a short reboot with the holder's handset still there, so the position stays with that handset.
 
 ## Test
-`test_a_handset_that_left_long_before_a_restart_shuts_out_no_other` in `interop/test_tak_holders.py` failed before the fix.
+`test_a_handset_that_left_long_before_a_restart_shuts_out_no_other` in `interop/test_tak_holders.py` failed before the fix. The case that is left has no test.

@@ -300,3 +300,10 @@ fn a_row_that_lacks_a_middle_cell_makes_no_device_of_its_kind() {
         read(with(row)).unwrap();
     }
 }
+
+#[test]
+#[should_panic(expected = "bug 289")]
+fn open_a_row_that_lacks_a_middle_cell_is_refused_though_its_kind_is_its_own() {
+    let roster = read(format!("{HEADER},kind,medic\nAlpha,ST 1,Tahoe,Boss,handheld,yes\nAlpha,Tahoe,E1,engine,"));
+    assert!(roster.is_err(), "bug 289");
+}
