@@ -6,7 +6,7 @@
 //! - `views`: clients' reads.
 //! - `writer`: clients' writes, and a device's inbox and card.
 //! - `client`: the names and errors that those two share.
-//! - `net`: frames in and out.
+//! - `frames`: when each link sends, and what goes in a frame.
 //! - `sync`: the replicator, which merges records and works out what each neighbour is owed.
 //! - `presence`: which devices have lately had a path to this node.
 //! - `recovery`: what this start has caught up with, and whom it has heard.
@@ -25,8 +25,8 @@ mod client;
 mod coding;
 mod counters;
 mod disk;
+mod frames;
 mod io;
-mod net;
 mod node;
 mod peer;
 mod presence;

@@ -9,7 +9,7 @@ const LAYERS: [&str; 20] = [
     "views",
     "writer",
     "client",
-    "net",
+    "frames",
     "sync",
     "presence",
     "recovery",

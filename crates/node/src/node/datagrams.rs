@@ -8,7 +8,7 @@ use echelon_link::{Incoming, Mismatch, Refusal};
 use super::Node;
 use crate::change::Change;
 use crate::coding::Malformed;
-use crate::net::Items;
+use crate::frames::Items;
 use crate::sync::Origin;
 use crate::wire::{Item, Message};
 use echelon_link::Frame;

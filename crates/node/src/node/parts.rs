@@ -5,7 +5,7 @@ use echelon_crdt::TrackId;
 use super::Node;
 use crate::client::Lookup;
 use crate::disk::Saving;
-use crate::net::Framing;
+use crate::frames::Framing;
 use crate::presence::Watching;
 use crate::recovery::Recovering;
 use crate::router::Routing;

@@ -17,8 +17,8 @@ use std::collections::{BTreeMap, VecDeque};
 use echelon_crdt::{CommandId, EventId, IdSet, Incarnation, MILLISECOND, Numbers, SECOND, Time};
 use echelon_incident::NodeId;
 
-use crate::net::Scheduler;
-use crate::net::Sent;
+use crate::frames::Scheduler;
+use crate::frames::Sent;
 use crate::presence::PresenceOnLink;
 use crate::recovery::Fence;
 use crate::replica::Interest;
