@@ -1,5 +1,6 @@
 //! The requests and replies of a node's public interface. The JSON of the HTTP API is these types.
 
+mod doubt;
 mod enrolment;
 mod error;
 mod mayday;
@@ -8,6 +9,7 @@ mod partial;
 mod reply;
 mod request;
 
+pub use doubt::Doubt;
 pub use enrolment::*;
 pub use error::{ApiError, ErrorCode};
 pub use mayday::*;

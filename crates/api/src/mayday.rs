@@ -3,7 +3,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{EventClass, NewEvent, Partial, Position};
+use crate::{Doubt, EventClass, NewEvent, Partial, Position};
 
 /// A mayday is an event of this `kind`, in any letter case and with any spaces or punctuation. It is critical, whatever `class` it was given.
 const MAYDAY_KIND: &str = "mayday";
@@ -139,6 +139,9 @@ pub struct Mayday {
     /// Whether the radio that called has been revoked or replaced, so that its position will not move.
     #[serde(default)]
     pub revoked: bool,
+    /// What the node can't know of it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub doubts: Vec<Doubt>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

@@ -6,8 +6,8 @@ use schemars::{JsonSchema, Schema, json_schema};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Answer, Capabilities, Cleared, CommandKind, Enrolled, EventClass, Maydays, Partial, Placement, Position, Readings,
-    Revoked, Summaries, Tallies, Whereabouts,
+    Answer, Capabilities, Cleared, CommandKind, Doubt, Enrolled, EventClass, Maydays, Partial, Placement, Position,
+    Readings, Revoked, Summaries, Tallies, Whereabouts,
 };
 
 /// The answer to a [`Request`](crate::Request). Over HTTP, the body is the value inside.
@@ -92,6 +92,9 @@ pub struct Status {
     /// Likewise, the capabilities that it has not taken. Setting them settles it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub maybe_capabilities: Option<Capabilities>,
+    /// What the node can't know of it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub doubts: Vec<Doubt>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -156,6 +159,9 @@ pub struct Event {
     pub worst: Readings,
     pub kind: Option<String>,
     pub text: Option<String>,
+    /// What the node can't know of it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub doubts: Vec<Doubt>,
 }
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, JsonSchema)]
@@ -181,6 +187,9 @@ pub struct Member {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub kind: Option<String>,
     pub capabilities: Capabilities,
+    /// What the node can't know of it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub doubts: Vec<Doubt>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -194,6 +203,9 @@ pub struct Roster {
     /// The units that this node has not heard from since it started. What lies behind them may be missing or old.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unheard: Vec<String>,
+    /// What the node can't know of it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub doubts: Vec<Doubt>,
 }
 
 /// A GeoJSON feature collection.
@@ -261,6 +273,9 @@ pub struct Summary {
     /// The units that this node has not heard from since it started. What lies behind them may be missing or old.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unheard: Vec<String>,
+    /// What the node can't know of it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub doubts: Vec<Doubt>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -303,6 +318,9 @@ pub struct Command {
     /// For a person, what its state does not say: what `unmoved` means, or that a cancelled reassignment moves no one back.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub note: Option<String>,
+    /// What the node can't know of it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub doubts: Vec<Doubt>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -320,6 +338,9 @@ pub struct Commands {
     /// Why it may lack something, even if it is not stale.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub partial: Option<Partial>,
+    /// What the node can't know of it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub doubts: Vec<Doubt>,
 }
 
 /// `targets` is `applied` plus `pending` plus `left`. Those who answered count as applied too, unless a `reassign` has
@@ -402,6 +423,9 @@ pub struct InboxEntry {
     pub kind: CommandKind,
     pub text: String,
     pub to: Option<String>,
+    /// What the node can't know of it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub doubts: Vec<Doubt>,
 }
 
 /// A cursor that this disk never gave out (it was replaced or restored) reads from the last entry that both share.

@@ -1,5 +1,6 @@
 //! The `echelon` command.
 
+mod doubts;
 mod heap;
 mod init;
 mod logging;

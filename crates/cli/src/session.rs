@@ -12,6 +12,7 @@ use echelon_incident::name;
 use serde::Serialize;
 use tokio::runtime::Runtime;
 
+use crate::doubts;
 use crate::{HAS_TEST_BENCH, output};
 
 /// The longest that a verb has the node hold a read, in seconds.
@@ -152,7 +153,10 @@ impl Session {
     /// Makes a call and shows its reply, as `show` does. JSON is passed on as it came, since it may be megabytes.
     pub fn call_and_show(&self, request: Request, for_people: impl FnOnce(Reply) -> Result<()>) -> Result<()> {
         if !self.json {
-            return for_people(self.call(request)?);
+            let reply = self.call(request)?;
+            let doubts = doubts::of(&reply)?;
+            for_people(reply)?;
+            return output::lines(doubts);
         }
         output::json_text(&self.run(takes_stale(&request), self.client.json_within(PATIENCE, request))?)
     }
@@ -189,6 +193,10 @@ impl Session {
 
     /// Prints a reply as JSON if that was asked for, and otherwise for people.
     pub fn show<T: Serialize>(&self, reply: &T, for_people: impl FnOnce(&T) -> Result<()>) -> Result<()> {
-        if self.json { output::json(reply) } else { for_people(reply) }
+        if self.json {
+            return output::json(reply);
+        }
+        for_people(reply)?;
+        output::lines(doubts::of(reply)?)
     }
 }

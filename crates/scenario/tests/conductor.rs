@@ -72,6 +72,7 @@ impl StandIns {
                 revoked: false,
                 unheard: Vec::new(),
                 stranger: (self.strayed == Some(node)).then(|| "d1-s1-c1".to_owned()),
+                doubts: Vec::new(),
             }),
             Request::Emit { .. } => {
                 Reply::Emitted(Emitted { id: unique.clone(), log: unique, number: 1, ignored: Vec::new() })
@@ -88,8 +89,16 @@ impl StandIns {
                     self.crews.insert(target, command.to.clone().unwrap());
                     let (id, issuer, kind, text, to) =
                         (unique.clone(), name.clone(), command.kind, command.text, command.to);
-                    let entries =
-                        vec![InboxEntry { entry_type: EntryType::Applied, id, issuer, kind, text, to, reason: None }];
+                    let entries = vec![InboxEntry {
+                        entry_type: EntryType::Applied,
+                        id,
+                        issuer,
+                        kind,
+                        text,
+                        to,
+                        reason: None,
+                        doubts: Vec::new(),
+                    }];
                     let inbox = Reply::Inbox(Inbox { entries, next: unique.clone(), rewound: false });
                     outcomes.push((self.inbox_polls.remove(&target).unwrap(), Outcome::Reply(inbox)));
                 }

@@ -193,8 +193,18 @@ fn a_target_goes_by_a_code_only_if_that_may_be_its_radio_and_only_before_the_che
         let issued = Reply::Issued(Issued { id: id.clone(), issuer: issuer.clone() });
         history.add(write(s(160), "ic", Request::Issue { command, key: None }, Outcome::Reply(issued)));
         let state = CommandState::Expired;
-        let command =
-            Command { id, issuer, kind, target: target.into(), text, to: None, state, unmoved: None, note: None };
+        let command = Command {
+            id,
+            issuer,
+            kind,
+            target: target.into(),
+            text,
+            to: None,
+            state,
+            unmoved: None,
+            note: None,
+            doubts: Vec::new(),
+        };
         for at in [s(200), s(220)] {
             history.read_again("d2", at, |reply| matches!(reply, Reply::Commands(_)));
         }

@@ -148,6 +148,7 @@ fn a_list_given_as_current_before_the_commands_are_back() {
         partial: None,
         stale: false,
         unheard: Vec::new(),
+        doubts: Vec::new(),
     };
     history.add([read(s(122), "d2-s1", Request::Commands(Default::default()), Reply::Commands(empty))]);
     history.breaks(&[CaughtUp], "as current without command o1");

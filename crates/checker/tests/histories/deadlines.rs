@@ -132,6 +132,7 @@ fn what_went_round_a_dead_unit_waits_below_it_and_not_on_its_uplink() {
                     worst: [].into(),
                     kind: None,
                     text: Some("x".repeat(940)),
+                    doubts: Vec::new(),
                 };
                 let query = EventsQuery { after: Some(String::new()), ..EventsQuery::default() };
                 history.add(is_shown_at_ic.then(|| events_page(at + s(1), "ic", query, vec![event])));

@@ -147,6 +147,7 @@ impl History {
             state: CommandState::Standing,
             unmoved: None,
             note: None,
+            doubts: Vec::new(),
         }
     }
 

@@ -52,6 +52,7 @@ pub fn entry(entry_type: EntryType, id: &str) -> InboxEntry {
         text: format!("text of {id}"),
         to: None,
         reason: (entry_type == EntryType::Repeat).then_some(RepeatReason::BeforeStart),
+        doubts: Vec::new(),
     }
 }
 
@@ -231,6 +232,7 @@ impl Model {
             worst,
             kind,
             text,
+            doubts: Vec::new(),
         };
         self.events.entry(device).or_default().push((at, event.clone()));
         event
@@ -269,6 +271,7 @@ impl Model {
             state: CommandState::Standing,
             unmoved: None,
             note: None,
+            doubts: Vec::new(),
         };
         for polled in [at + CROSSING / 2, at + 2 * CROSSING, RIDGE.end + 2 * CROSSING, CHECK + s(1)] {
             if polled < at + s(1) || target == "ic" {
@@ -335,6 +338,7 @@ impl Model {
             crew: self.tree.name(self.crew(device, at)),
             present: !self.is_hidden(device, at),
             capabilities: Self::capabilities(device),
+            doubts: Vec::new(),
         };
         let devices = self.members(unit, at);
         let digest = devices.iter().map(|device| 1u64 << device.0).sum::<u64>().to_string();
@@ -344,6 +348,7 @@ impl Model {
             members: devices.into_iter().map(member).collect(),
             stale: false,
             unheard: Vec::new(),
+            doubts: Vec::new(),
         }
     }
 
@@ -386,6 +391,7 @@ impl Model {
             commands_digest: inside.count().to_string(),
             stale: false,
             unheard: Vec::new(),
+            doubts: Vec::new(),
         }
     }
 
@@ -428,6 +434,7 @@ impl Model {
             maybe_crew: None,
             maybe_capabilities: None,
             cannot_save: false,
+            doubts: Vec::new(),
         };
         self.records.push(read(at, &name, Request::Status, Reply::Status(status)));
         let commands = Commands {
@@ -436,6 +443,7 @@ impl Model {
             partial: None,
             stale: false,
             unheard: Vec::new(),
+            doubts: Vec::new(),
         };
         self.records.push(read(at, &name, Request::Commands(CommandsQuery::default()), Reply::Commands(commands)));
         let crew = if tier == Tier::Device { self.crew(node, at) } else { node };

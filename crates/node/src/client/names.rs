@@ -144,7 +144,7 @@ impl Lookup<'_> {
         };
         let (issuer, target) = (self.name(id.issuer()), self.name(entry.header.target));
         let (id, text) = (self.command_name(id), body.text.clone());
-        api::Command { id, issuer, kind, target, text, to, state, unmoved: None, note }
+        api::Command { id, issuer, kind, target, text, to, state, unmoved: None, note, doubts: Vec::new() }
     }
 
     pub fn age_ms(&self, at: Option<Time>) -> Option<u64> {

@@ -63,7 +63,7 @@ impl View<'_> {
             let (kind, to) = self.describe_action(&line.action);
             let (id, issuer) = (self.command_name(line.id), self.name(line.id.issuer()));
             let (entry_type, reason) = line.kind.shown();
-            entries.push(InboxEntry { entry_type, id, issuer, kind, text: line.text, to, reason });
+            entries.push(InboxEntry { entry_type, id, issuer, kind, text: line.text, to, reason, doubts: Vec::new() });
             entries.has_room()
         })?;
         // No other start may take it for a place among the entries that this one has shown unsaved.
@@ -91,6 +91,7 @@ impl View<'_> {
             worst: worst.unwrap_or_default(),
             kind: note.kind,
             text: note.text,
+            doubts: Vec::new(),
         }
     }
 

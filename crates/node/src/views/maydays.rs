@@ -201,6 +201,7 @@ impl View<'_> {
             last_position,
             last_position_age_ms: self.age_ms(at),
             revoked: self.replica.amendments.retired().contains(device.0),
+            doubts: Vec::new(),
         })
     }
 

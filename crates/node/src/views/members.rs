@@ -33,7 +33,7 @@ impl Rows for RosterRows {
             let radio = view.incident.tree.is_spare(device).then(|| view.incident.tree.code(device));
             self.members.insert(
                 (view.name(device), device),
-                api::Member { device: String::new(), crew, present, radio, kind, capabilities },
+                api::Member { device: String::new(), crew, present, radio, kind, capabilities, doubts: Vec::new() },
             );
         }
     }
@@ -42,7 +42,14 @@ impl Rows for RosterRows {
         let member = |((device, _), member)| api::Member { device, ..member };
         let members = self.members.into_iter().map(member).collect();
         let (stale, unheard) = self.staleness;
-        Reply::Roster(Roster { unit: self.name, digest: digest(self.digest), members, stale, unheard })
+        Reply::Roster(Roster {
+            unit: self.name,
+            digest: digest(self.digest),
+            members,
+            stale,
+            unheard,
+            doubts: Vec::new(),
+        })
     }
 }
 

@@ -55,6 +55,7 @@ impl View<'_> {
             commands_digest: digest(totals.commands_digest),
             stale: stale || !is_known,
             unheard,
+            doubts: Vec::new(),
         })
     }
 
@@ -70,6 +71,7 @@ impl View<'_> {
             stale,
             unheard,
             partial: self.sight_of_commands(node),
+            doubts: Vec::new(),
         })
     }
 

@@ -134,7 +134,18 @@ pub mod tests {
 
     pub fn command(serial: u32, state: CommandState) -> Command {
         let (id, issuer, target, text) = (format!("ic.1.0.{serial}"), "ic".into(), "d1".into(), "Go".into());
-        Command { id, issuer, kind: CommandKind::Evacuate, target, text, to: None, state, unmoved: None, note: None }
+        Command {
+            id,
+            issuer,
+            kind: CommandKind::Evacuate,
+            target,
+            text,
+            to: None,
+            state,
+            unmoved: None,
+            note: None,
+            doubts: Vec::new(),
+        }
     }
 
     #[test]

@@ -211,7 +211,18 @@ async fn command_of(states: &States<'_>, entry: &InboxEntry, device: &str) -> Re
     match entry_type {
         EntryType::Cancelled => {
             let (target, state) = (device.into(), CommandState::Cancelled);
-            Ok(Some(Command { id, issuer, kind, target, text, to, state, unmoved: None, note: None }))
+            Ok(Some(Command {
+                id,
+                issuer,
+                kind,
+                target,
+                text,
+                to,
+                state,
+                unmoved: None,
+                note: None,
+                doubts: Vec::new(),
+            }))
         }
         EntryType::Applied | EntryType::Repeat => states.look_up(&id).await,
     }

@@ -1,0 +1,26 @@
+//! The one way in which a reply says what its node can't know.
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+/// Two histories look the same to the node, so it has taken the safe side. A client shows `text` whatever the `code` is.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, JsonSchema)]
+pub struct Doubt {
+    /// Which doubt it is, for programs. A later release may have more.
+    pub code: String,
+    /// Whole sentences for a person: what is in doubt, and what to do.
+    pub text: String,
+    /// The devices, units or ids that it concerns, besides the reply or row that has it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub names: Vec<String>,
+}
+
+impl Doubt {
+    pub fn new(code: &str, text: impl Into<String>) -> Self {
+        Self { code: code.to_owned(), text: text.into(), names: Vec::new() }
+    }
+
+    pub fn about(self, names: impl IntoIterator<Item = String>) -> Self {
+        Self { names: names.into_iter().collect(), ..self }
+    }
+}
