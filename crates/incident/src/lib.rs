@@ -25,7 +25,7 @@ pub use ranges::Ranges;
 pub use roster::Roster;
 pub use settings::{Duplex, Radio, SettingError, Settings, within};
 pub use shape::Shape;
-pub use topology::{Precedence, Topology};
+pub use topology::{Rank, Topology};
 pub use tree::{NodeId, Tier, Tree};
 
 /// Everything public about an incident. Every node holds the same one.

@@ -1,5 +1,9 @@
 //! Who is whose parent, standby and ancestor. This is all that a node knows of the incident's shape.
 //!
+//! Three questions that have the same answer in most incidents are kept apart. The *top* is the unit that contains all others.
+//! A *post* is a unit that may command all others. The *root* is the highest unit that a node reaches just now, which only its
+//! router knows. Likewise `contains` says where a node is, and `may_command` who has authority over it.
+//!
 //! An id is only a name: it says nothing of a node's tier, place or rank. Sets of ids are short on the air because
 //! `init` numbers neighbours consecutively, but nothing else may depend on that.
 
@@ -12,7 +16,7 @@ pub struct Topology(Arc<Tree>);
 
 /// The lower comes first in the chain of command. No two nodes have the same.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Precedence(Tier, NodeId);
+pub struct Rank(Tier, NodeId);
 
 const UNIT_TIERS: [Tier; 4] = [Tier::Ic, Tier::Division, Tier::Strike, Tier::Crew];
 
@@ -24,13 +28,22 @@ impl From<Arc<Tree>> for Topology {
 
 // What a node is.
 impl Topology {
-    /// The unit above all others.
-    pub fn command(&self) -> NodeId {
+    /// The unit that contains all others.
+    pub fn top(&self) -> NodeId {
         NodeId::IC
     }
 
-    pub fn is_command(&self, node: NodeId) -> bool {
-        node == self.command()
+    pub fn is_top(&self, node: NodeId) -> bool {
+        node == self.top()
+    }
+
+    /// The command posts, which may order anyone and change the roster.
+    pub fn posts(&self) -> IdSet {
+        IdSet::of(self.top().0)
+    }
+
+    pub fn is_post(&self, node: NodeId) -> bool {
+        self.is_top(node)
     }
 
     pub fn is_unit(&self, node: NodeId) -> bool {
@@ -64,8 +77,8 @@ impl Topology {
         self.0.tier(node)
     }
 
-    pub fn precedence(&self, node: NodeId) -> Precedence {
-        Precedence(self.tier(node), node)
+    pub fn rank(&self, node: NodeId) -> Rank {
+        Rank(self.tier(node), node)
     }
 }
 
@@ -99,6 +112,11 @@ impl Topology {
     /// Whether `node` is `unit` or below it. For a device, by its home crew.
     pub fn contains(&self, unit: NodeId, node: NodeId) -> bool {
         self.0.contains(unit, node)
+    }
+
+    /// Whether `unit` may give orders to `node`, and cancel those that `node` gave.
+    pub fn may_command(&self, unit: NodeId, node: NodeId) -> bool {
+        self.is_post(unit) || self.contains(unit, node)
     }
 
     /// The next unit under the same parent, round the ring. An only child has none.
@@ -208,11 +226,9 @@ mod tests {
             assert_eq!(tree.listed_in(unit), inside(&|node| tree.is_device(node) && tree.is_listed(node)));
             assert_eq!(tree.spares_in(unit), inside(&|node| !tree.is_listed(node)));
             assert_eq!(tree.child_set(unit), inside(&|node| tree.is_listed(node) && tree.parent(node) == Some(unit)));
-            assert!(
-                tree.lineage(unit).map(|above| tree.precedence(above)).is_sorted_by(|lower, higher| lower > higher)
-            );
+            assert!(tree.lineage(unit).map(|above| tree.rank(above)).is_sorted_by(|lower, higher| lower > higher));
         }
-        let units = tree.units_in(tree.command());
+        let units = tree.units_in(tree.top());
         assert!(tree.are_units(&units) && !tree.are_devices(&units) && !tree.are_units(&tree.devices()));
         assert!(tree.are_nodes(&tree.devices()) && !tree.are_nodes(&IdSet::of(founding.device_ids().end)));
     }

@@ -8,8 +8,8 @@ use echelon_incident::{Credentials, Incident, NodeId, Radio};
 
 use crate::channel::Channel;
 use crate::dismissal::{Piece, Pieces};
+use crate::hails::{Hails, Reach};
 use crate::handshake::Identity;
-use crate::knocks::{Knocks, Reach};
 use crate::link::{Dialling, Link};
 use crate::marks::{Mark, Marks, mark_of};
 use crate::offers::Offer;
@@ -58,8 +58,8 @@ pub enum Incoming {
     /// This unit asks to be dialled.
     Beckoned(NodeId),
     /// Someone who reaches only so far is looking for a crew. With the invitation to send, if we are of use.
-    Knocked(Reach, Transmit),
-    /// This crew has answered a knock.
+    Hailed(Reach, Transmit),
+    /// This crew has answered a hail.
     Invited(NodeId),
     /// So many packets have failed under this peer's key that its session has been ended. It takes a new handshake.
     WornOut(NodeId),
@@ -76,7 +76,7 @@ pub struct Endpoint<T> {
     radio: Radio,
     links: BTreeMap<NodeId, Link<T>>,
     retries: HandshakeRetries,
-    knocks: Knocks,
+    hails: Hails,
     terms: Terms,
     mismatch: Option<Mismatch>,
     /// How many resets each address has earned since its last hello.
@@ -93,7 +93,7 @@ impl<T> Endpoint<T> {
             radio,
             links: BTreeMap::new(),
             retries: HandshakeRetries::default(),
-            knocks: Knocks::default(),
+            hails: Hails::default(),
             mismatch: None,
             unheeding: BTreeMap::new(),
             dismissals: Pieces::default(),
@@ -164,18 +164,18 @@ impl<T> Endpoint<T> {
     }
 
     /// Asks these crews whether they reach what we don't, in place of any that have yet to be asked.
-    pub fn knock(&mut self, now: Time, crews: &[NodeId], reach: Reach) {
-        self.knocks = Knocks::new(now, crews, reach);
+    pub fn hail(&mut self, now: Time, crews: &[NodeId], reach: Reach) {
+        self.hails = Hails::new(now, crews, reach);
     }
 
     /// When [`Self::poll_retry`] next has something.
     pub fn retry_due(&self) -> Option<Time> {
-        self.retries.due().into_iter().chain(self.knocks.due()).min()
+        self.retries.due().into_iter().chain(self.hails.due()).min()
     }
 
-    /// An earlier answer that may have been lost, or a knock.
+    /// An earlier answer that may have been lost, or a hail.
     pub fn poll_retry(&mut self, now: Time) -> Option<Transmit> {
-        self.retries.poll(now).or_else(|| self.knocks.poll(now))
+        self.retries.poll(now).or_else(|| self.hails.poll(now))
     }
 
     pub fn receive(&mut self, now: Time, from: SocketAddr, bytes: &[u8]) -> Incoming {
@@ -190,9 +190,9 @@ impl<T> Endpoint<T> {
                 Incoming::Refused(Refusal::Stranger, None)
             }
             Packet::Beckon(unit) => Incoming::Beckoned(unit),
-            Packet::Knock(reach) => {
+            Packet::Hail(reach) => {
                 let invitation = self.hint(from, Packet::Invitation(self.identity.node), bytes);
-                invitation.map_or(Incoming::Ignored, |invitation| Incoming::Knocked(reach, invitation))
+                invitation.map_or(Incoming::Ignored, |invitation| Incoming::Hailed(reach, invitation))
             }
             Packet::Invitation(crew) => Incoming::Invited(crew),
             Packet::Terms(terms) => self.receive_terms(from, terms),

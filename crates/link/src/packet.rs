@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use echelon_incident::NodeId;
 
-use crate::knocks::Reach;
+use crate::hails::Reach;
 
 use crate::marks::Mark;
 use crate::{MILLISECOND, Time};
@@ -21,7 +21,7 @@ const WELCOME: u8 = 0xc1;
 const RESET: u8 = 0xc2;
 const BECKON: u8 = 0xc3;
 const DISMISSAL: u8 = 0xc4;
-const KNOCK: u8 = 0xc5;
+const HAIL: u8 = 0xc5;
 const INVITATION: u8 = 0xc6;
 
 /// What UDP and IP add to every packet to or from this address.
@@ -73,7 +73,7 @@ pub enum Packet<'a> {
     /// "I am this crew; dial me." For a device that has lost the disk that said where it was. Also only a hint.
     Beckon(NodeId),
     /// "Do you reach what I don't?" From a device that is looking for a crew.
-    Knock(Reach),
+    Hail(Reach),
     /// "I am this crew, and I do." Both are only hints.
     Invitation(NodeId),
     Terms(&'a [u8]),
@@ -100,7 +100,7 @@ impl<'a> Packet<'a> {
                 (&mark, welcome) => Self::Reset(mark, welcome.try_into().ok()?),
             },
             BECKON => Self::Beckon(node()?),
-            KNOCK => Self::Knock(Reach::parse(rest)?),
+            HAIL => Self::Hail(Reach::parse(rest)?),
             INVITATION => Self::Invitation(node()?),
             TERMS => Self::Terms(rest),
             DISMISSAL => Self::Dismissal(rest),
@@ -130,7 +130,7 @@ impl<'a> Packet<'a> {
             Self::Terms(terms) => join(&[TERMS], terms),
             Self::Dismissal(sealed) => join(&[DISMISSAL], sealed),
             Self::Beckon(node) => join(&[BECKON], &node.0.to_be_bytes()),
-            Self::Knock(ref reach) => join(&[KNOCK], &reach.to_bytes()),
+            Self::Hail(ref reach) => join(&[HAIL], &reach.to_bytes()),
             Self::Invitation(node) => join(&[INVITATION], &node.0.to_be_bytes()),
         }
     }

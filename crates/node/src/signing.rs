@@ -89,7 +89,7 @@ pub fn is_genuine(incident: &Incident, id: CommandId, entry: &Entry, known: Opti
     });
     let cancel_holds = cancel.as_ref().is_none_or(|part| {
         known.is_some_and(|known| known.cancel == *cancel)
-            || (incident.tree.contains(part.by, id.issuer())
+            || (incident.tree.may_command(part.by, id.issuer())
                 && Statement::Cancel(id, header).is_by(incident, part.by, &part.signature))
     });
     body_holds && cancel_holds

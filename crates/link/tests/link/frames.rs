@@ -154,7 +154,7 @@ proptest! {
         pair.sides[DEVICE].endpoint.dial(now, NODES[CREW]);
         for (packet, side) in packets.iter().flat_map(|packet| [(packet, DEVICE), (packet, CREW)]) {
             match pair.hand(side, packet) {
-                Incoming::Refused(_, Some(hint)) | Incoming::Knocked(_, hint) => prop_assert!(hint.bytes.len() <= packet.len()),
+                Incoming::Refused(_, Some(hint)) | Incoming::Hailed(_, hint) => prop_assert!(hint.bytes.len() <= packet.len()),
                 Incoming::Refused(_, None) | Incoming::Ignored | Incoming::Beckoned(_) | Incoming::Invited(_) => {}
                 accepted => prop_assert!(false, "{accepted:?}"),
             }

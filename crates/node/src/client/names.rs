@@ -65,7 +65,7 @@ impl Lookup<'_> {
     pub fn unknown_name(&self, name: &str) -> ApiError {
         // Units that share a name have their parents' before it.
         let (tree, ending) = (&self.incident.tree, format!("-{}", name::fold(name)));
-        let units = tree.units_in(tree.command());
+        let units = tree.units_in(tree.top());
         let units = units.iter().map_while(|unit| Some(tree.listing(NodeId(unit))?.name));
         let meant: Vec<&str> = units.filter(|unit| name::fold(unit).ends_with(&ending)).take(SUGGESTED_MAX).collect();
         let advice = match meant.as_slice() {

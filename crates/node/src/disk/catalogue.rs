@@ -183,7 +183,7 @@ fn has_amount_from(amounts: &Amounts, place: usize) -> bool {
 
 /// The roster that the incident began with has capabilities by their place too.
 fn is_listed_from(tree: &Topology, place: usize) -> bool {
-    let devices = tree.listed_in(tree.command());
+    let devices = tree.listed_in(tree.top());
     devices
         .iter()
         .filter_map(|id| tree.listing(NodeId(id)))

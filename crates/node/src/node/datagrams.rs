@@ -22,7 +22,7 @@ impl Node {
                 }
                 // Only now is the link shown as up.
                 self.changes.extend(is_first.then_some(Change::Link));
-                if self.replica.reach().contains(self.incident.tree.command().0) {
+                if self.replica.reach().meets(&self.incident.tree.posts()) {
                     self.saver.catalogue_was_accepted(self.now, &self.incident.settings.catalogue);
                 }
                 self.receive_frame(peer, frame);
@@ -37,12 +37,12 @@ impl Node {
                 self.framer().seek_new_session(peer);
             }
             Incoming::Beckoned(crew) => self.router().follow_beckon(crew),
-            Incoming::Knocked(reach, invitation) if self.router().leads_beyond(&reach) => {
-                // The next knock may be long in coming.
+            Incoming::Hailed(reach, invitation) if self.router().leads_beyond(&reach) => {
+                // The next hail may be long in coming.
                 [invitation.clone(), invitation].into_iter().for_each(|copy| self.framer().transmit(copy));
             }
             Incoming::Invited(crew) => self.router().follow_invitation(crew),
-            Incoming::Knocked(..) | Incoming::Ignored => {}
+            Incoming::Hailed(..) | Incoming::Ignored => {}
             Incoming::Refused(refusal, hint) => {
                 *match refusal {
                     Refusal::Malformed => &mut self.counters.packets_malformed,

@@ -15,7 +15,7 @@ pub use pieces::Pieces;
 use std::collections::{BTreeMap, VecDeque};
 
 use echelon_crdt::{CommandId, EventId, IdSet, Incarnation, MILLISECOND, Numbers, SECOND, Time};
-use echelon_incident::NodeId;
+use echelon_incident::{NodeId, Topology};
 
 use crate::frames::Scheduler;
 use crate::frames::Sent;
@@ -157,6 +157,11 @@ impl Exchange {
 }
 
 impl Peer {
+    /// Whether the root of its way up is a command post.
+    pub fn leads_to_post(&self, tree: &Topology) -> bool {
+        self.exchange.as_ref().and_then(|with| with.root()).is_some_and(|root| tree.is_post(root))
+    }
+
     pub fn advert(&self) -> Option<&Advert> {
         self.exchange.as_ref()?.advert()
     }

@@ -21,8 +21,8 @@ pub struct Heard {
 /// The units whose silence can make a read stale in this one: its division's, `ic`, and the other divisions as wholes.
 pub(super) fn view_of(tree: &Topology, unit: NodeId) -> IdSet {
     let mut view = tree.units_in(tree.division_of(unit));
-    view.insert(tree.command().0);
-    view.insert_all(&tree.child_set(tree.command()));
+    view.insert_all(&tree.posts());
+    view.insert_all(&tree.child_set(tree.top()));
     view
 }
 
@@ -69,13 +69,7 @@ impl Heard {
                 && children.minus(&self.nodes).minus(detoured).is_empty()
         };
         let silent = self.lacking(replica).minus(replica.reach());
-        silent
-            .iter()
-            .map(NodeId)
-            .filter(|&unit| unit != tree.command())
-            .filter(is_bypassed)
-            .map(|unit| unit.0)
-            .collect()
+        silent.iter().map(NodeId).filter(|&unit| !tree.is_post(unit)).filter(is_bypassed).map(|unit| unit.0).collect()
     }
 
     /// For a crew that has no one by our roster, which may be from before a return. A node that holds its strike team's roster

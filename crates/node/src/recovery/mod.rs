@@ -89,7 +89,7 @@ impl Watch {
 impl Progress {
     pub fn new(tree: &Topology, me: NodeId) -> Self {
         Self {
-            readiness: Readiness { informed: [tree.is_command(me); 2] },
+            readiness: Readiness { informed: [tree.is_top(me); 2] },
             heard: Heard::new(me),
             caught_up: IdSet::of(me.0),
             gathered: false,
@@ -182,13 +182,13 @@ impl Recovering<'_> {
         } else if now - self.started_at > ORDERS_HELD_FOR {
             self.set_readiness(Readiness { informed: [true, self.progress.readiness.can_answer(Section::Roster)] });
         }
-        let is_top = self.incident.tree.is_command(self.me) || (waited && !has_upstream && !self.route.wants_detour());
+        let is_root = !has_upstream && (self.incident.tree.is_post(self.me) || (waited && !self.route.wants_detour()));
         let may_show = self.saver.meta.filled || self.is_helped() || now - self.progress.watch.since > EMPTY_GRACE;
         let has_summaries = self
             .replica
             .units_above()
             .all(|unit| self.replica.summaries.contains_key(&unit) || !self.replica.reach().contains(unit.0));
-        if (is_level || is_top) && gathered && (has_summaries || waited) && may_show {
+        if (is_level || is_root) && gathered && (has_summaries || waited) && may_show {
             self.progress.ready = true;
             self.changes.push_back(Change::Ready);
             self.mark_if_filled();

@@ -6,7 +6,6 @@ use echelon_incident::NodeId;
 
 use super::{ORDERS_HELD_FOR, Progress, Recovering};
 use crate::change::Change;
-use crate::peer::Peer;
 
 impl Progress {
     /// Whether it has compared commands only with hosts that may lack its card.
@@ -33,8 +32,7 @@ impl Recovering<'_> {
         let inside = tree.units_in(division).minus(&IdSet::of(division.0));
         let mut told = self.peers.live_upstreams().filter_map(|(_, peer)| peer.own_level_advert());
         let has_word = told.any(|advert| advert.word.heard.meets(&inside));
-        let leads_to_ic = |peer: &Peer| peer.exchange.as_ref().and_then(|with| with.root()) == Some(tree.command());
-        let has_way = self.peers.live_upstreams().any(|(_, peer)| leads_to_ic(peer))
+        let has_way = self.peers.live_upstreams().any(|(_, peer)| peer.leads_to_post(tree))
             || self.replica.units_above().any(|unit| self.replica.reach().contains(unit.0));
         let since = if has_way { since } else { self.now };
         self.progress.host_awaited_since = Some(since);

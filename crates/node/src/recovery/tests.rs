@@ -35,7 +35,7 @@ impl Command {
         let authority = Authority::from_seed([1; 32]);
         let tree = Tree::from_shape("1x1x1x1".parse().unwrap());
         let incident = Arc::new(Incident::new(tree, Settings::default(), &authority).unwrap());
-        let me = incident.tree.command();
+        let me = incident.tree.top();
         let meta = Meta { filled, ..Meta::of_empty_disk(authority.credentials(me).certificate) };
         Self {
             progress: Progress::new(&incident.tree, me),
@@ -64,7 +64,7 @@ impl Command {
                 route: &Route::default(),
                 replica: &self.replica,
                 incident: &self.replica.incident,
-                me: self.replica.tree().command(),
+                me: self.replica.tree().top(),
                 is_device: false,
                 started_at: 0,
                 now: second * SECOND,

@@ -209,8 +209,8 @@ impl Recovering<'_> {
             }
             _ if !is_above || self.replica.parent() == Some(id) => ours.minus(in_touch),
             _ => {
-                let division = tree.ancestor(own, Tier::Division).filter(|_| advert.reach.contains(tree.command().0));
-                let out_of_reach = tree.units_in(division.unwrap_or(tree.command())).minus(&advert.reach);
+                let division = tree.ancestor(own, Tier::Division).filter(|_| advert.reach.meets(&tree.posts()));
+                let out_of_reach = tree.units_in(division.unwrap_or(tree.top())).minus(&advert.reach);
                 IdSet::union([out_of_reach, ours.minus(in_touch)])
             }
         };

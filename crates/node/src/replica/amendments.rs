@@ -118,7 +118,7 @@ impl Replica {
         }
         for &device in amendment.retires().iter().filter(|device| !self.amendments.retired.contains(device.0)) {
             // To its division's summary it is one more that has left.
-            self.borders.follow_move(&self.incident.tree, device, [self.crew_of(device), self.incident.tree.command()]);
+            self.borders.follow_move(&self.incident.tree, device, [self.crew_of(device), self.incident.tree.top()]);
         }
         self.amendments.insert(amendment.clone());
         self.moves += 1;
@@ -166,7 +166,7 @@ impl Replica {
     /// Leaves out those that have been retired, and those of whose enrolment this node has yet to hear.
     pub fn on_roster(&self, devices: &IdSet) -> IdSet {
         let Amendments { enrolled, retired, .. } = &self.amendments;
-        let unknown = self.tree().spares_in(self.incident.tree.command()).intersection(devices).minus(enrolled);
+        let unknown = self.tree().spares_in(self.incident.tree.top()).intersection(devices).minus(enrolled);
         devices.minus(&unknown).minus(retired)
     }
 
@@ -227,7 +227,7 @@ mod tests {
     fn a_replaced_radio_whose_enrolment_is_lost_has_the_name_of_its_replacement() {
         let (tree, authority) = (Tree::from_shape("1x1x1x1".parse().unwrap()), Authority::from_seed([1; 32]));
         let incident = Arc::new(Incident::new(tree, Settings::default(), &authority).unwrap());
-        let (command, first) = (incident.tree.command(), incident.tree.find("d1-s1-c1-u1").unwrap());
+        let (command, first) = (incident.tree.top(), incident.tree.find("d1-s1-c1-u1").unwrap());
         let [lost, latest] = [1, 2].map(|later| NodeId(first.0 + later));
         let newcomer = Newcomer {
             device: latest,

@@ -28,7 +28,7 @@ impl Replica {
     /// The unit that a command is aimed at. For a device that is its crew, for as long as it is under the issuer.
     pub fn scope(&self, issuer: NodeId, header: &Header) -> Option<NodeId> {
         Some(self.unit_of(self.amendments.current_radio(header.target)))
-            .filter(|&unit| self.tree().contains(issuer, unit))
+            .filter(|&unit| self.tree().may_command(issuer, unit))
     }
 
     pub fn binds(&self, id: CommandId, entry: &Entry, device: NodeId) -> bool {
@@ -70,7 +70,8 @@ impl Replica {
                 None => card.past.order == Some(id.mark()) && is_unconfirmed(),
             }
         };
-        self.listing_in(id, entry, device).is_some() && (is_within || (tree.contains(id.issuer(), crew) && follows()))
+        self.listing_in(id, entry, device).is_some()
+            && (is_within || (tree.may_command(id.issuer(), crew) && follows()))
     }
 
     /// All that it binds now.

@@ -237,7 +237,7 @@ mod tests {
         let device = incident.tree.find("d1-s1-c1-u1").unwrap();
         let mut random = ChaCha8Rng::seed_from_u64(1);
         for _ in 0..200 {
-            let [mut loaded, mut whole] = [(); 2].map(|()| Replica::new(incident.clone(), incident.tree.command(), 0));
+            let [mut loaded, mut whole] = [(); 2].map(|()| Replica::new(incident.clone(), incident.tree.top(), 0));
             for _ in 0..random.random_range(1..60) {
                 let fix = Fix { point: Point { lat: random.random_range(0..1_000), lon: 0 }, at: None };
                 let readings = (0..3).map(|place| (place, random.random())).filter(|(_, value)| value % 5 == 0);

@@ -51,7 +51,7 @@ impl Replica {
     /// `None` unless the unit is this node or below it.
     pub fn summarise(&self, unit: NodeId, now: Time) -> Option<Published> {
         let mut summary = self.summarise_rows(unit, now)?;
-        if !self.tree().is_command(unit) {
+        if !self.tree().is_top(unit) {
             return Some(summary.freshened(self.stand_in(unit, now)));
         }
         let divisions = self.incident.tree.children(unit);

@@ -18,7 +18,7 @@ impl Routing<'_> {
         let is_device = self.is_device;
         let above = self.peers.live_upstreams().find_map(|(_, peer)| peer.advert());
         let mut path = above.map(|advert| advert.path.clone()).unwrap_or_default();
-        let leads_down = path.first().is_some_and(|&root| tree.precedence(root) > tree.precedence(me));
+        let leads_down = path.first().is_some_and(|&root| tree.rank(root) > tree.rank(me));
         if path.contains(&me) || path.len() >= Advert::PATH_MAX || leads_down {
             path.clear();
         }
@@ -31,7 +31,7 @@ impl Routing<'_> {
             let Some(exchange) = &mut peer.exchange else { continue };
             let mut view = IdSet::default();
             for place in exchange.interest.places().filter(|_| is_attached) {
-                view.insert(tree.command().0);
+                view.insert_all(&tree.posts());
                 view.insert_all(&tree.units_in(tree.division_of(place)));
             }
             // Its own word, echoed back, could outlast what it has seen since.

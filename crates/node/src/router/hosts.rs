@@ -101,7 +101,7 @@ impl Routing<'_> {
             return;
         }
         let tree = &self.incident.tree;
-        let root = |peer: &Peer| Some(tree.precedence(islands::root(peer)?));
+        let root = |peer: &Peer| Some(tree.rank(islands::root(peer)?));
         let live = self.peers.iter().filter(|(_, peer)| peer.is_alive).map(|(&crew, peer)| (crew, peer));
         let (strange, own): (Vec<_>, Vec<_>) = live.partition(|&(crew, _)| self.is_strange(crew));
         let at_home_at = if own.is_empty() { self.route.hosts.at_home_at.max(self.started_at) } else { self.now };
@@ -118,15 +118,14 @@ impl Routing<'_> {
         };
         let mut dialled = self.route.hosts.dialled.clone();
         dialled.retain(|crew| !is_sought(crew) || is_found(crew));
-        let reaches_ic = strange.iter().any(|(_, peer)| root(peer) == Some(tree.precedence(tree.command())));
+        let reaches_post = strange.iter().any(|(_, peer)| peer.leads_to_post(tree));
         if let Some(best) = own.iter().filter_map(|(_, peer)| root(peer)).min() {
             // A host that has yet to answer again is given as long as the new team was.
             let leads_elsewhere = |crew: &NodeId| {
                 let may_answer = |peer: &&Peer| peer.is_alive || self.was_heard_within(*crew, 2 * LOST_AFTER);
                 self.peers.get(crew).filter(may_answer).is_some_and(|peer| {
                     let fills_gap = |top| peer.is_upstream || islands::may_hold(tree, top, self.units_missed());
-                    let is_of_use =
-                        |top| tree.precedence(top) < best || (tree.precedence(top) > best && fills_gap(top));
+                    let is_of_use = |top| tree.rank(top) < best || (tree.rank(top) > best && fills_gap(top));
                     islands::root(peer).is_some_and(is_of_use)
                 })
             };
@@ -134,7 +133,7 @@ impl Routing<'_> {
         } else if is_lost {
             let hosts = strange.iter().filter(|(crew, _)| !is_sought(crew) || is_found(crew));
             dialled.extend(hosts.flat_map(|&(crew, _)| self.crews_beside(crew)));
-            dialled.extend(self.earlier_crews().into_iter().filter(|_| !reaches_ic));
+            dialled.extend(self.earlier_crews().into_iter().filter(|_| !reaches_post));
         }
         let has_answered = |crew: NodeId| {
             self.endpoint.session(crew).is_some_and(|session| session.confirmed_at() >= at_home_at + LOST_AFTER)

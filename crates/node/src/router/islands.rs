@@ -18,7 +18,7 @@ pub(super) fn root(peer: &Peer) -> Option<NodeId> {
 
 /// Whether the part with this root may hold one of the units. A root is the highest unit of its part.
 pub(super) fn may_hold(tree: &Topology, root: NodeId, mut units: impl Iterator<Item = NodeId>) -> bool {
-    units.any(|unit| tree.precedence(root) <= tree.precedence(unit))
+    units.any(|unit| tree.rank(root) <= tree.rank(unit))
 }
 
 impl Routing<'_> {

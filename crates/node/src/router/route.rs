@@ -13,7 +13,7 @@ use crate::peer::Outbox;
 use crate::peer::{DEAD_AFTER, Peer, WATCHED_FOR};
 use crate::replica::{Guests, Interest};
 use crate::wire::{Advert, Section};
-use echelon_incident::Precedence;
+use echelon_incident::Rank;
 
 /// How long another way must look better before it is taken. When a unit dies, its other children notice at about
 /// the same time as we do, and until they have, their paths lead through it.
@@ -61,7 +61,7 @@ impl Route {
 /// Lower is better.
 #[derive(PartialEq, Eq, PartialOrd, Ord, Clone, Copy)]
 struct Offer {
-    root: Precedence,
+    root: Rank,
     is_to_lone_crew: bool,
     is_poor: bool,
     is_strange: bool,
@@ -122,7 +122,7 @@ impl Routing<'_> {
         let is_poor = self.is_poor(id) || self.is_losing_crew(id) || (*leads_to_poor && Some(id) != parent);
         let (tree, root) = (&self.incident.tree, *path.first()?);
         let offer = Offer {
-            root: tree.precedence(root),
+            root: tree.rank(root),
             is_to_lone_crew: tree.is_crew(root),
             is_poor,
             is_strange: self.is_strange(id),
@@ -132,7 +132,7 @@ impl Routing<'_> {
             hops: path.len(),
             via: id,
         };
-        let leads_up = offer.root < tree.precedence(self.me) && !path.contains(&self.me) && !peer.is_attached();
+        let leads_up = offer.root < tree.rank(self.me) && !path.contains(&self.me) && !peer.is_attached();
         (leads_up && path.len() < Advert::PATH_MAX).then_some(offer)
     }
 

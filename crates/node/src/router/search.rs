@@ -1,5 +1,5 @@
 //! A radio may be in range of a crew that its card does not name, and that has never heard it. So one whose crews have long
-//! failed to lead to some unit above it knocks at all the others. A crew answers if it leads further, and only then is it dialled.
+//! failed to lead to some unit above it hails all the others. A crew answers if it leads further, and only then is it dialled.
 
 use echelon_crdt::{IdSet, SECOND, Time};
 use echelon_incident::{NodeId, Tier};
@@ -14,14 +14,14 @@ const AT_ONCE: usize = 4;
 /// A slow link needs this long for a handshake.
 const DIALLED_FOR: Time = 10 * SECOND;
 
-/// Knocks in a tick, by a radio that hears no one or has a mayday open. They take about half of its air.
-const KNOCKS_IN_NEED: usize = 40;
-/// Each gap lengthens a knock, and so many fewer then fit in that air.
-const KNOCKS_PER_GAP: usize = 4;
+/// Hails in a tick, by a radio that hears no one or has a mayday open. They take about half of its air.
+const HAILS_IN_NEED: usize = 40;
+/// Each gap lengthens a hail, and so many fewer then fit in that air.
+const HAILS_PER_GAP: usize = 4;
 /// By one whose strike team is cut off.
-const KNOCKS_WITHOUT_DIVISION: usize = 16;
+const HAILS_WITHOUT_DIVISION: usize = 16;
 /// By one that reaches a division or `ic`. While a unit is dead, that is every radio under it.
-const KNOCKS_AT_LEISURE: usize = 8;
+const HAILS_AT_LEISURE: usize = 8;
 
 #[derive(Default)]
 pub struct Search {
@@ -31,7 +31,7 @@ pub struct Search {
     root: Option<NodeId>,
     /// Whether this device lacked a unit above it at the last tick.
     was_lacking: bool,
-    /// Where the next knocks begin, in its own division and in the others.
+    /// Where the next hails begin, in its own division and in the others.
     next: [u32; 2],
     /// The crews that have answered, each with until when it is dialled.
     pub(super) answered: Vec<(NodeId, Time)>,
@@ -49,17 +49,17 @@ impl Routing<'_> {
     fn present_root(&self) -> NodeId {
         let ways = self.peers.values().filter(|peer| peer.is_alive && (self.is_device || peer.is_upstream));
         let roots = ways.filter_map(|peer| peer.exchange.as_ref()?.root());
-        roots.chain([self.me]).min_by_key(|&root| self.incident.tree.precedence(root)).unwrap_or(self.me)
+        roots.chain([self.me]).min_by_key(|&root| self.incident.tree.rank(root)).unwrap_or(self.me)
     }
 
     fn present_reach(&self) -> Reach {
         let (tree, root) = (&self.incident.tree, self.present_root());
-        let gaps = self.units_missed().filter(|&unit| self.is_device && tree.precedence(root) < tree.precedence(unit));
+        let gaps = self.units_missed().filter(|&unit| self.is_device && tree.rank(root) < tree.rank(unit));
         Reach { root, gaps: gaps.collect() }
     }
 
     fn is_lacking(&self, reach: &Reach) -> bool {
-        self.is_device && !(self.incident.tree.is_command(reach.root) && reach.gaps.is_empty())
+        self.is_device && !(self.incident.tree.is_post(reach.root) && reach.gaps.is_empty())
     }
 
     fn has_root_settled(&self) -> bool {
@@ -85,23 +85,23 @@ impl Routing<'_> {
         }
         let is_searching = self.is_searching();
         self.route.hosts.search.answered.retain(|&(_, until)| is_searching && now < until);
-        let crews = if is_searching { self.crews_to_knock_at(&reach) } else { Vec::new() };
-        self.endpoint.knock(now, &crews, reach);
+        let crews = if is_searching { self.crews_to_hail(&reach) } else { Vec::new() };
+        self.endpoint.hail(now, &crews, reach);
     }
 
     /// Its own division gets three in four, if it has so many crews.
-    fn crews_to_knock_at(&mut self, &Reach { root, ref gaps }: &Reach) -> Vec<NodeId> {
+    fn crews_to_hail(&mut self, &Reach { root, ref gaps }: &Reach) -> Vec<NodeId> {
         let (tree, own) = (&self.incident.tree, self.replica.crew_of(self.me));
         let count = match tree.tier(root) {
-            _ if tree.is_command(root) => KNOCKS_AT_LEISURE,
+            _ if tree.is_post(root) => HAILS_AT_LEISURE,
             _ if root == self.me || self.replica.maydays.newest_of(self.me).is_some() => {
-                KNOCKS_IN_NEED - KNOCKS_PER_GAP * gaps.len()
+                HAILS_IN_NEED - HAILS_PER_GAP * gaps.len()
             }
-            Tier::Division => KNOCKS_AT_LEISURE,
-            _ => KNOCKS_WITHOUT_DIVISION,
+            Tier::Division => HAILS_AT_LEISURE,
+            _ => HAILS_WITHOUT_DIVISION,
         };
         let known: IdSet = self.peers.keys().map(|crew| crew.0).collect();
-        let unknown = tree.units_of_tier(tree.command(), Tier::Crew).minus(&known);
+        let unknown = tree.units_of_tier(tree.top(), Tier::Crew).minus(&known);
         let near = unknown.intersection(&tree.units_in(tree.division_of(own)));
         let far = unknown.minus(&near);
         let [next_near, next_far] = &mut self.route.hosts.search.next;
@@ -118,7 +118,7 @@ impl Routing<'_> {
     /// and must not draw their devices away.
     pub fn leads_beyond(&self, theirs: &Reach) -> bool {
         let tree = &self.incident.tree;
-        let is_higher = |root, unit| tree.is_unit(unit) && tree.precedence(root) < tree.precedence(unit);
+        let is_higher = |root, unit| tree.is_unit(unit) && tree.rank(root) < tree.rank(unit);
         let may_reach = |root, gap: NodeId| {
             // A crew is told nothing of other divisions.
             let is_unknown = || tree.tier(gap) == Tier::Division && gap != tree.division_of(self.me);

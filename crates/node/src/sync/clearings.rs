@@ -39,7 +39,7 @@ impl Replicating<'_> {
             Clearing::Own(witness) => {
                 // A radio also speaks for those that it replaces.
                 let heir = self.replica.amendments.current_radio(id.device());
-                !source.is_some_and(|from| from != heir && self.is_hearsay(id, from))
+                !source.is_some_and(|from| from != heir && self.is_from_bystander(id, from))
                     || self.is_witnessed(&Statement::ClearedOwn(id), witness.as_ref())
             }
             Clearing::ByUnit { unit, text, signature } => {

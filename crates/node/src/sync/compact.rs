@@ -20,7 +20,7 @@ impl Replicating<'_> {
             return;
         }
         self.state.compact_at = self.now + PERIOD;
-        let is_level = self.incident.tree.is_command(self.me) || self.peers.is_level_with_upstream();
+        let is_level = self.is_acting_post() || self.peers.is_level_with_upstream();
         self.fold_tracks(is_level);
         if is_level {
             self.drop_foreign_roster();

@@ -108,9 +108,14 @@ impl Custody {
 }
 
 impl Replicating<'_> {
+    /// Whether this node is a post and the present root, so that all that goes up ends here.
+    pub(super) fn is_acting_post(&self) -> bool {
+        self.incident.tree.is_post(self.me) && !self.peers.values().any(|peer| peer.is_upstream)
+    }
+
     /// Takes a record that has been queued for the upstream, unless it came from above or ends here.
     fn take_custody(&mut self, key: Key, source: Source) -> Option<&mut Held> {
-        let goes_up = !self.incident.tree.is_command(self.me) && !self.is_from_above(source);
+        let goes_up = !self.is_acting_post() && !self.is_from_above(source);
         goes_up.then(|| self.state.custody.take(self.now, key))?
     }
 
@@ -141,7 +146,7 @@ impl Replicating<'_> {
         if side.is_some_and(|side| !side.interest.wants_maydays_of(self.replica, id.device())) {
             self.answer_holder(to, Key::Card(id.device()));
         }
-        if self.incident.tree.is_command(self.me) {
+        if self.is_acting_post() {
             return self.answer_holder(to, Key::Confirmation(id));
         }
         self.send_for_confirmation(id, Some(to));
@@ -226,9 +231,10 @@ impl Replicating<'_> {
             .session(parent)
             .is_some_and(|session| WHILE_OVERDUE.contains(&session.overdue(now).min(now - session.heard_at())));
         // No confirmation is to be expected where `ic` is out of reach, and none soon for a flood.
-        let (reaches_ic, maydays) = (with.root() == Some(self.incident.tree.command()), &self.replica.maydays);
+        let (reaches_post, maydays) =
+            (with.root().is_some_and(|root| self.incident.tree.is_post(root)), &self.replica.maydays);
         let is_late = |key, held: &Held| {
-            matches!(key, Key::Mayday(id) if reaches_ic && !maydays.is_in_flood(id, now))
+            matches!(key, Key::Mayday(id) if reaches_post && !maydays.is_in_flood(id, now))
                 && now - held.since > CONFIRMED_WITHIN
         };
         let standby = self.incident.tree.ring_next(parent).and_then(|standby| self.peers.get_mut(&standby));

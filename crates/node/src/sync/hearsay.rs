@@ -179,7 +179,7 @@ impl Replicating<'_> {
             let is_needed = || replica.commands().get(&id).is_some_and(|entry| interest.wants_body(replica, id, entry));
             let list = match doubt.asked_at {
                 // Its issuer has no better copy, and a unit above may have cancelled it, which the first comparison tells.
-                _ if doubt.is_kept && !self.is_device && replica.tree().contains(self.me, id.issuer()) => &mut own,
+                _ if doubt.is_kept && !self.is_device && replica.tree().may_command(self.me, id.issuer()) => &mut own,
                 at if doubt.is_awaited && at.is_none_or(|at| self.now - at >= ASK_AGAIN_AFTER) => &mut awaited,
                 None if is_needed() => &mut needed,
                 _ => continue,

@@ -7,7 +7,7 @@ use super::listed::needs_list;
 use crate::replica::Replica;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Verdict {
+pub enum Departure {
     WasNoTarget,
     /// A restart has lost the time of the move, or of the issue.
     MayHaveLeft,
@@ -26,14 +26,14 @@ impl Leavers<'_> {
     pub fn answers_for(&self, id: CommandId, device: NodeId) -> bool {
         let (tree, issuer) = (self.replica.tree(), id.issuer());
         let is_near = |node| tree.contains(tree.division_of(issuer), node);
-        issuer == self.me || (tree.is_command(self.me) && !is_near(device) && !is_near(self.replica.crew_of(device)))
+        issuer == self.me || (tree.is_post(self.me) && !is_near(device) && !is_near(self.replica.crew_of(device)))
     }
 
     /// A unit drops the card of a visitor that has gone, and then can't tell which of its stays it had heard of.
     pub fn keeps_card_of(&self, device: NodeId) -> bool {
         let tree = self.replica.tree();
         !(self.replica.has_dropped(device) || self.replica.past_visitors.contains(device.0))
-            || tree.is_command(self.me)
+            || tree.is_post(self.me)
             || tree.contains(tree.division_of(self.me), device)
     }
 
@@ -41,7 +41,7 @@ impl Leavers<'_> {
         self.replica.commands()[&id].expires_at().is_none_or(|at| self.replica.stay_ended_by(device, visit) < at)
     }
 
-    pub fn judge(&self, id: CommandId, device: NodeId, visit: &Visit) -> Verdict {
+    pub fn judge(&self, id: CommandId, device: NodeId, visit: &Visit) -> Departure {
         let (replica, moved) = (self.replica, self.replica.last_move(device));
         let (entry, ended_by) = (&replica.commands()[&id], replica.stay_ended_by(device, visit));
         let was_bound =
@@ -49,20 +49,20 @@ impl Leavers<'_> {
         // What an earlier start issued is older than this one.
         let at_latest = if id.issuer() == self.me { self.started_at } else { self.now };
         if !was_bound || id.earliest(replica.commands(), self.now) > Some(ended_by) {
-            Verdict::WasNoTarget
+            Departure::WasNoTarget
         } else if !(moved.is_exact && visit.is_exact) || replica.issued_by(id, self.now).min(at_latest) > ended_by {
-            Verdict::MayHaveLeft
+            Departure::MayHaveLeft
         } else if self.ended_in_time(id, device, visit) {
-            Verdict::Left
+            Departure::Left
         } else {
-            Verdict::WasNoTarget
+            Departure::WasNoTarget
         }
     }
 
     /// The devices for which that is the most that can be said.
-    pub fn all(&self, id: CommandId, verdict: Verdict) -> IdSet {
+    pub fn all(&self, id: CommandId, departure: Departure) -> IdSet {
         let replica = self.replica;
-        let may_list = id.issuer() == self.me || replica.tree().is_command(self.me);
+        let may_list = id.issuer() == self.me || replica.tree().is_post(self.me);
         if !may_list || !needs_list(replica, id, &replica.commands()[&id]) {
             return IdSet::default();
         }
@@ -71,7 +71,7 @@ impl Leavers<'_> {
             let visits = || replica.card(device).past.visits.0.into_iter();
             earliest <= Some(replica.last_move(device).by)
                 && self.answers_for(id, device)
-                && visits().map(|visit| self.judge(id, device, &visit)).max() == Some(verdict)
+                && visits().map(|visit| self.judge(id, device, &visit)).max() == Some(departure)
         };
         replica.travelled().iter().map(NodeId).filter(fits).map(|device| device.0).collect()
     }

@@ -6,7 +6,7 @@ mod latecomers;
 use echelon_crdt::{CommandId, Entry, IdSet, Receipts, Time, Visit};
 use echelon_incident::NodeId;
 
-use super::leavers::{Leavers, Verdict};
+use super::leavers::{Departure, Leavers};
 use super::spread::Way;
 use super::{Replicating, Replicator};
 use crate::disk::Saver;
@@ -36,7 +36,7 @@ impl Replicating<'_> {
         if self.replica.commands().get(&id).is_none_or(|entry| entry.body.is_none()) || self.is_kept(id) {
             return;
         }
-        let leavers = self.leavers().all(id, Verdict::Left);
+        let leavers = self.leavers().all(id, Departure::Left);
         self.merge_receipts(id, Receipts::LISTED, &leavers, None);
         if id.issuer() != self.me {
             return;
@@ -85,12 +85,12 @@ impl Replicating<'_> {
         let has_left = |&id: &CommandId| {
             leavers.answers_for(id, device)
                 && visits.iter().any(|visit| match leavers.judge(id, device, visit) {
-                    Verdict::Left => true,
+                    Departure::Left => true,
                     // For a command that it has lost, it may have heard of this stay before, and known better.
-                    Verdict::MayHaveLeft => {
+                    Departure::MayHaveLeft => {
                         self.is_kept(id) && leavers.keeps_card_of(device) && leavers.ended_in_time(id, device, visit)
                     }
-                    Verdict::WasNoTarget => false,
+                    Departure::WasNoTarget => false,
                 })
         };
         for id in self.replica.commands().keys().copied().filter(has_left).collect::<Vec<_>>() {
@@ -153,7 +153,7 @@ impl Replicating<'_> {
     }
 
     fn speaks_for_heirs(&self, id: CommandId) -> bool {
-        id.issuer() == self.me || self.incident.tree.is_command(self.me)
+        id.issuer() == self.me || self.incident.tree.is_post(self.me)
     }
 
     /// Receipts that came ahead of their command could not be sent to its target, which was not known.
@@ -191,7 +191,7 @@ impl Replicating<'_> {
 /// No one can leave the incident, so `ic` needs no list for the main order, nor for one to a device.
 pub fn needs_list(replica: &Replica, id: CommandId, entry: &Entry) -> bool {
     let (tree, target) = (replica.tree(), entry.header.target);
-    !tree.is_command(id.issuer()) || (!tree.is_command(target) && tree.is_unit(target))
+    !tree.is_post(id.issuer()) || (!tree.is_top(target) && tree.is_unit(target))
 }
 
 /// Those of `placed`, whose crews are known, that a command binds. One to a device lists whichever radio has that name,

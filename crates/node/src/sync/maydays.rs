@@ -70,7 +70,8 @@ fn raised(id: EventId, event: &Sample) -> Statement<'static> {
 }
 
 impl Replicating<'_> {
-    pub(super) fn is_hearsay(&self, id: EventId, from: NodeId) -> bool {
+    /// Whether a device hands over a mayday that is not its own.
+    pub(super) fn is_from_bystander(&self, id: EventId, from: NodeId) -> bool {
         from != id.device() && self.incident.tree.is_device(from)
     }
 
@@ -97,7 +98,7 @@ impl Replicating<'_> {
         if is_cleared {
             self.answer_source(Some(from), Key::Clearing(id), true);
         }
-        if self.is_hearsay(id, from) {
+        if self.is_from_bystander(id, from) {
             if !self.is_witnessed(&raised(id, &call.event), call.witness.as_ref()) {
                 return;
             }

@@ -111,7 +111,7 @@ impl Replicating<'_> {
 
     /// Any other node may yet get an upstream that lacks these events.
     fn is_last_stop(&self, links: &Links) -> bool {
-        self.incident.tree.is_command(self.me) && links.is_empty()
+        self.is_acting_post() && links.is_empty()
     }
 
     /// Those up to `logged` were counted as coarsened before.

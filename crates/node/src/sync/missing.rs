@@ -141,7 +141,7 @@ impl Replicating<'_> {
     pub(crate) fn way_to(&self, issuer: NodeId) -> Option<NodeId> {
         let carriers = self.peers.iter().filter(|(_, peer)| peer.is_alive && peer.carries(issuer));
         let mut below = carriers.filter(|_| self.may_be_below(issuer));
-        let root = |peer: &Peer| Some(self.incident.tree.precedence(peer.exchange.as_ref()?.root()?));
+        let root = |peer: &Peer| Some(self.incident.tree.rank(peer.exchange.as_ref()?.root()?));
         // A device may send up into two parts of the incident, and the issuer may be in the lower.
         let misses = |peer: &Peer| peer.advert().is_some_and(|advert| !advert.reach.contains(issuer.0));
         let above = self.peers.live_upstreams().min_by_key(|(_, peer)| (misses(peer), root(peer)));
@@ -153,7 +153,7 @@ impl Replicating<'_> {
     pub(crate) fn may_be_below(&self, unit: NodeId) -> bool {
         let mut paths = self.peers.live_upstreams().filter_map(|(_, peer)| Some(&peer.advert()?.path));
         let tree = &self.incident.tree;
-        let is_higher = |&root: &NodeId| tree.precedence(root) < tree.precedence(unit);
+        let is_higher = |&root: &NodeId| tree.rank(root) < tree.rank(unit);
         !tree.contains(unit, self.me) || paths.any(|path| path.first().is_some_and(is_higher) && !path.contains(&unit))
     }
 

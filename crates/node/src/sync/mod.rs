@@ -46,7 +46,7 @@ pub use custody::Custody;
 pub use dates::dates_item;
 pub use gaps::GapsOwed;
 pub use hearsay::Hearsay;
-pub use leavers::{Leavers, Verdict};
+pub use leavers::{Departure, Leavers};
 pub use listed::to_list;
 pub use mayday_ages::mayday_ages_item;
 pub use old_maydays::cleared_by_old_notices;

@@ -46,7 +46,7 @@ impl Replicating<'_> {
     /// Whether a unit above the device, `ic` aside, is not on our side of the upstream link.
     fn has_ancestor_beyond(&self, device: NodeId) -> bool {
         let mut above = self.incident.tree.lineage(self.replica.crew_of(device));
-        above.any(|unit| unit != self.incident.tree.command() && !self.route.below.contains(unit.0))
+        above.any(|unit| !self.incident.tree.is_post(unit) && !self.route.below.contains(unit.0))
     }
 
     /// A unit that has attached gets the recent events of those of its devices that still go round it.
@@ -78,8 +78,8 @@ impl Replicating<'_> {
         let mut freed = Links::new();
         for (&id, peer) in self.peers.iter_mut().filter(|(_, peer)| peer.is_upstream) {
             let Some(exchange) = &mut peer.exchange else { continue };
-            let is_confined = tree.tier(self.me) == Tier::Division
-                && exchange.root().is_some_and(|root| root != self.incident.tree.command());
+            let is_confined =
+                tree.tier(self.me) == Tier::Division && exchange.root().is_some_and(|root| !tree.is_post(root));
             if std::mem::replace(&mut exchange.telemetry.is_confined, is_confined) && !is_confined {
                 freed.push(id);
             }

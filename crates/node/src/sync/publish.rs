@@ -81,7 +81,7 @@ impl Replicating<'_> {
 
     fn send_summaries(&mut self, goes_up: bool) {
         let now = self.now;
-        let divisions = self.route.below.intersection(&self.incident.tree.child_set(self.incident.tree.command()));
+        let divisions = self.route.below.intersection(&self.incident.tree.child_set(self.incident.tree.top()));
         let is_poor = |&id: &NodeId| self.endpoint.session(id).is_some_and(|session| session.estimate().is_poor());
         let poor: Vec<NodeId> = self.peers.keys().copied().filter(is_poor).collect();
         self.each_onward(None, |replica, peer, way, exchange| {

@@ -213,7 +213,7 @@ impl Replicating<'_> {
     /// Takes a comparison with a live upstream as far as it can go for now.
     pub fn drive_round(&mut self, id: NodeId) {
         self.ask_again_if_stalled(id);
-        let reaches_ic = self.is_device && self.all_upstreams_reach_ic();
+        let reaches_ic = self.is_device && self.all_upstreams_reach_a_post();
         let Some(Peer { is_upstream: true, is_alive: true, exchange: Some(exchange), .. }) = self.peers.get_mut(&id)
         else {
             return;
@@ -304,15 +304,13 @@ impl Replicating<'_> {
     }
 
     /// A device may have two. Its own crew, while cut off, can know of moves that the other does not.
-    fn all_upstreams_reach_ic(&self) -> bool {
-        self.peers
-            .live_upstreams()
-            .all(|(_, peer)| peer.exchange.as_ref().and_then(|with| with.root()) == Some(self.incident.tree.command()))
+    fn all_upstreams_reach_a_post(&self) -> bool {
+        self.peers.live_upstreams().all(|(_, peer)| peer.leads_to_post(&self.incident.tree))
     }
 
     pub(crate) fn receive_verdict(&mut self, id: NodeId, verdict: Verdict) {
         let is_device = self.is_device;
-        let reaches_ic = self.all_upstreams_reach_ic();
+        let reaches_ic = self.all_upstreams_reach_a_post();
         let (tree, interest) = (&self.incident.tree, &self.route.interest);
         let is_visitor = |device: NodeId| !interest.wants_roster_of(tree, device);
         let Some(exchange) = self.peers.exchange_mut(id) else { return };
@@ -386,7 +384,7 @@ impl Replicating<'_> {
         for key in lacked {
             // An issuer below us stands between us and its targets, and knows its own sweeps.
             if let Key::Command(id, Part::Body) = key
-                && (id.issuer() == self.me || !self.incident.tree.contains(self.me, id.issuer()))
+                && (id.issuer() == self.me || !self.incident.tree.may_command(self.me, id.issuer()))
                 && round.unvouched.insert(id.stream)
             {
                 exchange.strays.add(id.stream);

@@ -240,7 +240,7 @@ impl Listing<'_> {
         let id = |place: u64| NodeId(place.min(u32::MAX.into()) as u32);
         let ids = id(self.places.start)..id(self.places.end);
         // Nearly every card is of a device whose home division is wanted, and need not be looked into.
-        let divisions = tree.children(tree.command()).filter(|&division| interest.wants_roster_of(tree, division));
+        let divisions = tree.children(tree.top()).filter(|&division| interest.wants_roster_of(tree, division));
         let at_home = IdSet::union(divisions.map(|division| tree.listed_in(division)));
         for card in replica.cards().range(ids) {
             let wanted = at_home.contains(card.id.0) || interest.wants_card(replica, card.id, card.unpack().crew.value);

@@ -94,7 +94,7 @@ impl Replicating<'_> {
         let is_for_us = self.replica.scope(id.issuer(), &entry.header).is_some() && part != Part::Cancel;
         let class_up = if is_issuer_below && is_for_us { Class::Archive } else { Class::Roster };
         let is_stray = self.route.interest.stray_part(self.replica, id, &entry) == Some(part);
-        let is_from_ancestor = !self.is_device && self.replica.tree().contains(id.issuer(), me);
+        let is_from_ancestor = !self.is_device && self.replica.tree().may_command(id.issuer(), me);
         if is_from_ancestor {
             self.state.recent_commands.add(now, id);
         }

@@ -74,7 +74,7 @@ impl View<'_> {
         let (tree, node) = (&self.incident.tree, self.own_or_below(query.unit.as_deref(), "positions")?);
         let units = tree.units_in(self.replica.unit_of(node));
         let mut top_down: Vec<NodeId> = units.iter().map(NodeId).collect();
-        top_down.sort_by_key(|&unit| tree.precedence(unit));
+        top_down.sort_by_key(|&unit| tree.rank(unit));
         let (ids, places) =
             (IdSet::union([units, self.replica.members(node)]), top_down.into_iter().zip(0..).collect());
         let (stale, unheard) = self.staleness(node);

@@ -11,7 +11,7 @@ use super::View;
 use super::listing::{Lane, Read, Rows};
 use crate::client::Outcome;
 use crate::client::digest;
-use crate::sync::{Leavers, Verdict};
+use crate::sync::{Departure, Leavers};
 
 #[derive(Default, Serialize)]
 pub(super) struct Roll {
@@ -206,7 +206,7 @@ impl View<'_> {
         let leavers = Leavers { replica: self.replica, me: self.me, started_at: self.started_at, now: self.now };
         let is_kept = id.issuer() == self.me && self.replicator.has_kept(id, self.saver);
         let is_unknown = |&radio: &NodeId| !is_kept || !leavers.keeps_card_of(radio);
-        let radios = leavers.all(id, Verdict::MayHaveLeft);
+        let radios = leavers.all(id, Departure::MayHaveLeft);
         let current =
             radios.iter().map(NodeId).filter(is_unknown).map(|radio| self.replica.amendments.current_radio(radio).0);
         let devices = self.replica.on_roster(&current.collect()).minus(&roll.targets);

@@ -99,7 +99,7 @@ impl Item {
         let from_unit = tree.is_unit(sender);
         match self {
             Self::Command { id, header, signed, .. } => {
-                (tree.is_device(header.target) || tree.contains(id.issuer(), header.target))
+                (tree.is_device(header.target) || tree.may_command(id.issuer(), header.target))
                     && (from_unit || *signed != Signed::Nothing)
             }
             _ if from_unit => true,

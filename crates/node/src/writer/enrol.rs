@@ -94,7 +94,7 @@ impl Drafting<'_> {
 
     /// Every radio that has had a name, with the latest last. Only a caught-up `ic` knows them all.
     fn radios_named(&self, name: &str) -> Outcome<Vec<NodeId>> {
-        if !self.incident.tree.is_command(self.me) {
+        if !self.incident.tree.is_post(self.me) {
             return Err(ApiError::new(ErrorCode::WrongTier, "only incident command changes the roster; call `ic`"));
         }
         if !self.progress.ready {

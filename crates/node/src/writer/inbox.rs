@@ -118,8 +118,8 @@ impl Drafting<'_> {
     /// a neighbour, who knows which moves came before.
     pub(super) fn surely_binds(&self, id: CommandId) -> bool {
         let entry = &self.replica.commands()[&id];
-        let binds_anywhere = id.issuer() == self.incident.tree.command()
-            && [self.incident.tree.command(), self.me].contains(&entry.header.target);
+        let binds_anywhere = self.incident.tree.is_post(id.issuer())
+            && [self.incident.tree.top(), self.me].contains(&entry.header.target);
         let was_placed = self.own.card.decided().earliest.is_some();
         (binds_anywhere || was_placed) && !entry.is_reassignment()
     }

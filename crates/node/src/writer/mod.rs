@@ -104,7 +104,7 @@ impl Writing<'_> {
         self.seek_proof();
         self.review_stays();
         self.own.reviews_revocations =
-            self.sync.incident.tree.is_command(self.sync.me) && !self.own.has_no_open_revocation;
+            self.sync.incident.tree.is_post(self.sync.me) && !self.own.has_no_open_revocation;
     }
 
     /// Every arm that does not return has the inbox looked at again, and the empty ones do no more than that.

@@ -146,7 +146,7 @@ impl Drafting<'_> {
             ));
         }
         let target = clearing.map_or_else(|| self.find_target(&command.target), |(radio, _)| Ok(radio))?;
-        if !tree.contains(me, self.replica.unit_of(target)) {
+        if !tree.may_command(me, self.replica.unit_of(target)) {
             let (name, me) = (&command.target, self.name(me));
             let message = match tree.is_device(target) && !self.progress.ready {
                 true => format!(
@@ -230,8 +230,8 @@ impl Drafting<'_> {
 
     fn draft_cancel(&self, draft: &mut Draft, name: &str) -> Outcome<Reply> {
         let (id, entry, body) = self.find_command(name)?;
-        if !self.incident.tree.contains(self.me, id.issuer()) {
-            let above = if id.issuer() == self.incident.tree.command() { "" } else { " or a unit above it" };
+        if !self.incident.tree.may_command(self.me, id.issuer()) {
+            let above = if self.incident.tree.is_post(id.issuer()) { "" } else { " or a unit above it" };
             let message = format!("only {}{above} can cancel this command", self.name(id.issuer()));
             return Err(ApiError::new(ErrorCode::Forbidden, message));
         }

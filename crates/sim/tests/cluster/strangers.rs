@@ -36,10 +36,10 @@ fn so_does_a_recorded_hello() {
 }
 
 #[test]
-fn so_does_the_shortest_knock() {
+fn so_does_the_shortest_hail() {
     let mut cluster = Cluster::ready("1x1x1x1", 1);
     // It says that its sender reaches no unit, so the crew invites it.
-    let knock = [&[0xc5][..], &cluster.id(DEVICE).0.to_be_bytes()].concat();
-    let drawn = drawn_by(&mut cluster, &knock);
-    assert!((1..=3 * knock.len()).contains(&drawn), "{} B drew {drawn} B", knock.len());
+    let hail = [&[0xc5][..], &cluster.id(DEVICE).0.to_be_bytes()].concat();
+    let drawn = drawn_by(&mut cluster, &hail);
+    assert!((1..=3 * hail.len()).contains(&drawn), "{} B drew {drawn} B", hail.len());
 }

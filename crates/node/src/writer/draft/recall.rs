@@ -33,7 +33,7 @@ impl Drafting<'_> {
         };
         match request {
             Request::Issue { command, .. } => self.recall_order(command, mark).transpose(),
-            _ if !self.incident.tree.is_command(self.me) => Ok(None),
+            _ if !self.incident.tree.is_post(self.me) => Ok(None),
             Request::Enrol { device, .. } => Ok(marked(&device.device).0.and_then(|found| self.reply_to(found))),
             Request::Revoke { revocation, .. } => {
                 // While its radio is the latest, doing it again changes nothing, and opens it again if need be.

@@ -1,4 +1,4 @@
-//! A device that is looking for a crew knocks at many. A knock takes a sixth of a hello's air, and leaves no state at either end.
+//! A device that is looking for a crew hails many. A hail takes a sixth of a hello's air, and leaves no state at either end.
 
 use std::collections::VecDeque;
 
@@ -37,17 +37,17 @@ impl Reach {
 }
 
 #[derive(Default)]
-pub(crate) struct Knocks {
+pub(crate) struct Hails {
     /// Those that have yet to go: when, and to which crew.
     waiting: VecDeque<(Time, NodeId)>,
     packet: Vec<u8>,
 }
 
-impl Knocks {
+impl Hails {
     pub(crate) fn new(now: Time, crews: &[NodeId], reach: Reach) -> Self {
         let at = |index: usize| now + (index / BUNCH) as Time * BUNCH_PERIOD;
         let waiting = crews.iter().enumerate().map(|(index, &crew)| (at(index), crew)).collect();
-        Self { waiting, packet: Packet::Knock(reach).to_bytes() }
+        Self { waiting, packet: Packet::Hail(reach).to_bytes() }
     }
 
     pub(crate) fn due(&self) -> Option<Time> {
