@@ -13,13 +13,14 @@ const THIRD_CREW: &str = "d1-s1-c3";
 /// The release never ran it.
 const NEWCOMER: &str = "d1-s1-c2-u2";
 /// These follow the clock or the links, last for one start, or are opaque.
-const FLEETING: [&str; 10] = [
+const FLEETING: [&str; 11] = [
     "age_ms",
     "last_position_age_ms",
     "cleared",
     "oldest_ms",
     "present",
     "stale",
+    "partial",
     "digest",
     "roster_digest",
     "commands_digest",
@@ -47,7 +48,8 @@ test_releases!(
     v0_2_0: "releases/0.2.0.tar.gz",
     ffcb3ca: "releases/ffcb3ca.tar.gz",
     ffcb3ca_reassigned: "releases/ffcb3ca-reassigned.tar.gz",
-    at_5f514d1: "releases/5f514d1.tar.gz"
+    at_5f514d1: "releases/5f514d1.tar.gz",
+    ab17874: "releases/ab17874.tar.gz"
 );
 
 /// The incident, with nothing running, and what the release answered just before its nodes were killed.
