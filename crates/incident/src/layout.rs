@@ -134,6 +134,24 @@ impl<F, T: Decode<F>> Decode<F> for Option<T> {
     }
 }
 
+/// What a later version has added to the end of a record. It takes no bytes while it has its default, so an older record reads
+/// as having that. Several additions share one tail, as a tuple.
+pub struct Tail<T>(pub T);
+
+impl<F, T: Encode<F> + Default + PartialEq> Encode<F> for Tail<T> {
+    fn encode(&self, out: &mut Vec<u8>) {
+        if self.0 != T::default() {
+            self.0.encode(out);
+        }
+    }
+}
+
+impl<F, T: Decode<F> + Default> Decode<F> for Tail<T> {
+    fn decode(bytes: &mut &[u8]) -> Result<Self> {
+        if bytes.is_empty() { Ok(Self(T::default())) } else { T::decode(bytes).map(Self) }
+    }
+}
+
 pub fn encode_list<F>(length: usize, items: impl Iterator<Item: Encode<F>>, out: &mut Vec<u8>) {
     Encode::<F>::encode(&length, out);
     items.for_each(|item| item.encode(out));

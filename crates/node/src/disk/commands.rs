@@ -1,7 +1,7 @@
 //! A command's row: its id, all that is known of it, and a last byte if a unit has it only by hearsay.
 
 use echelon_crdt::{CommandId, Entry};
-use echelon_incident::layout::{Decode, Result};
+use echelon_incident::layout::{Decode, Encode, Result, Tail};
 
 use super::layouts::Stored;
 use super::{Row, put};
@@ -14,14 +14,20 @@ pub struct CommandRow {
     pub is_secondhand: bool,
 }
 
+impl Encode<Stored> for CommandRow {
+    fn encode(&self, out: &mut Vec<u8>) {
+        Encode::<Stored>::encode(&(self.id, &self.entry, Tail(self.is_secondhand)), out);
+    }
+}
+
 impl Decode<Stored> for CommandRow {
     fn decode(bytes: &mut &[u8]) -> Result<Self> {
-        let (id, entry) = Decode::<Stored>::decode(bytes)?;
-        Ok(Self { id, entry, is_secondhand: !bytes.is_empty() })
+        let (id, entry, Tail(is_secondhand)) = Decode::<Stored>::decode(bytes)?;
+        Ok(Self { id, entry, is_secondhand })
     }
 }
 
 pub(super) fn write_command(replica: &Replica, id: CommandId) -> Option<Write> {
-    let (key, entry) = (Row::Command(id).key(), replica.commands().get(&id)?);
-    Some(if replica.secondhand.contains(&id) { put(key, &(id, entry, true)) } else { put(key, &(id, entry)) })
+    let entry = replica.commands().get(&id)?.clone();
+    Some(put(Row::Command(id).key(), &CommandRow { id, entry, is_secondhand: replica.secondhand.contains(&id) }))
 }

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use echelon_api::Request;
 use echelon_crdt::*;
 use echelon_incident::layout::{Decode, Encode};
-use echelon_incident::{Amendment, Change, Newcomer, NodeId};
+use echelon_incident::{Amendment, Catalogue, Change, Heritage, Newcomer, NodeId, ReadingKind, Worst};
 use ed25519_dalek::Signature;
 use proptest::collection::vec;
 use proptest::prelude::{any, prop_assert, prop_assert_eq};
 
+use super::catalogue::{Accepted, Entries, put_catalogue};
 use super::layouts::Stored;
 use super::schema::decode;
 use super::*;
@@ -61,9 +62,15 @@ struct Dump(String);
 impl Dump {
     /// Also checks that the row, read as a `T`, is written again the same, and that no shorter row passes for one.
     fn add<T: Encode<Stored> + Decode<Stored>>(&mut self, write: Write) {
+        let Write::Put { value, .. } = &write else { panic!("a deletion") };
+        assert!((0..value.len()).all(|length| decode::<T>(&value[..length]).is_err()));
+        self.add_with_tail::<T>(write);
+    }
+
+    /// For a row whose beginning is a row too.
+    fn add_with_tail<T: Encode<Stored> + Decode<Stored>>(&mut self, write: Write) {
         let Write::Put { key, value } = &write else { panic!("a deletion") };
         assert_eq!(put(key.clone(), &decode::<T>(value).unwrap()), write);
-        assert!((0..value.len()).all(|length| decode::<T>(&value[..length]).is_err()));
         let value = hex::encode(value).replace(&hex::encode(signature().to_bytes()), "<signature>");
         self.0 += &format!("{} {}: {value}\n", char::from(key[0]), hex::encode(&key[1..]));
     }
@@ -172,6 +179,53 @@ impl Dump {
         }
     }
 
+    fn cards_of_records_3(&mut self) {
+        let lineage = Lineage { forgotten: 3, starts: vec![TRACK.incarnation], keeping: 1 };
+        let visits = Visits(vec![Visit { crew: NodeId(8), version: 1, before_s: 600, is_exact: true }]);
+        let (moved_by, set_by) = (lineage.clone(), lineage);
+        let past = Provenance { moved_by, order: Some([4, 3, 2, 1]), visits, set_by, ..Provenance::default() };
+        let raised = Provenance { raised_from: vec![2], ..past.clone() };
+        let (crew, capabilities) =
+            (Register { version: 1, value: NodeId(7) }, Register { version: 2, value: values() });
+        for past in [Provenance::default(), past, raised] {
+            let card = Card { crew: crew.clone(), capabilities: capabilities.clone(), tag: Some([1, 1, 2, 2]), past };
+            self.add_with_tail::<(NodeId, Card)>(put(Row::Card(TRACK.device).key(), &(TRACK.device, card)));
+        }
+        self.put::<Questions>(Table::Questions.key(&[]), (Some(crew), Some(capabilities)));
+        self.put(Table::HeardStays.key(&[]), vec![(NodeId(8), 1_u64)]);
+    }
+
+    fn others_of_records_3(&mut self) {
+        let header = Header { target: NodeId(6), expires_s: None, after: [].into() };
+        let body = Body { action: Action::LiteralNotice, text: "Go".into(), signature: signature() };
+        let entry = Entry { body: Some(body.into()), ..Entry::new(header, IssuedAt::Known(1)) };
+        let secondhand = CommandRow { id: COMMAND, entry, is_secondhand: true };
+        self.add_with_tail::<CommandRow>(put(Row::Command(COMMAND).key(), &secondhand));
+        let void = InboxLine { kind: LineKind::Void, id: COMMAND, at: 8, action: Action::Notice, text: "Go".into() };
+        self.put(Table::Inbox.nth(1), void);
+        self.put(Row::Silences.key(), vec![(70_000_i64, set())]);
+
+        let guess = Some(Guess { as_of: 150, has_later_fix: true, later_readings: 2 }.into());
+        let snapshot = Snapshot { telemetry: 200, criticals: 9, guess, ..Snapshot::default() };
+        let track = Track { rank: 2, snapshot, worst: values(), ..Track::default() };
+        let row = TrackRow { record: (TRACK, track), peaks: vec![(100, 1, -5), (200, 1, -9)] };
+        self.add_with_tail::<TrackRow>(put(Row::Track(TRACK).key(), &row));
+
+        let (name, kind) = ("Engine 12".into(), "engine".into());
+        let (capabilities, replaces, moves) = Default::default();
+        let newcomer = Newcomer { device: NodeId(400), name, kind, capabilities, replaces, moves };
+        let heritage = Heritage { decided_by: Some([1, 1, 2, 2]), overruled: vec![[4, 3, 2, 1]] };
+        let amendment = Amendment { change: Change::Replace(newcomer.into(), heritage.into()), signature: signature() };
+        self.put(Row::Amendment(amendment.id()).key(), amendment);
+        self.put(Table::OpenRevocations.nth(9), (NodeId(9), [0x5a_u8; 4]));
+
+        let catalogue = Catalogue {
+            capabilities: vec!["medic".into()],
+            readings: vec![ReadingKind { name: "wind".into(), resolution: 0.5, worst: Worst::Highest }],
+        };
+        self.add_with_tail::<(Entries, Accepted)>(put_catalogue(&catalogue, &Accepted::all_of(&catalogue)));
+    }
+
     /// A row of `Replies` holds one of these, and a request that is repeated after an upgrade must match it.
     fn hashes_of_requests(&mut self) {
         for request in [
@@ -200,6 +254,8 @@ fn every_kind_of_row_has_its_released_bytes() {
     dump.maydays();
     dump.hashes_of_requests();
     dump.amendments();
+    dump.cards_of_records_3();
+    dump.others_of_records_3();
     let released = include_str!("released-rows.txt");
     for (now, released) in dump.0.lines().zip(released.lines()) {
         assert_eq!(now, released);

@@ -1,7 +1,7 @@
 //! A track's row: its id, the track, and when its worst readings came, if that says more than the track does.
 
 use echelon_crdt::{Track, TrackId};
-use echelon_incident::layout::{Decode, Result};
+use echelon_incident::layout::{Decode, Encode, Result, Tail};
 
 use super::layouts::Stored;
 use super::{Row, put};
@@ -11,6 +11,12 @@ use crate::telemetry::{Peaks, SavedPeaks};
 pub struct TrackRow {
     pub record: (TrackId, Track),
     pub peaks: SavedPeaks,
+}
+
+impl Encode<Stored> for TrackRow {
+    fn encode(&self, out: &mut Vec<u8>) {
+        Encode::<Stored>::encode(&(&self.record, Tail(self.peaks.clone())), out);
+    }
 }
 
 impl Decode<Stored> for TrackRow {
