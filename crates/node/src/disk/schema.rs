@@ -12,8 +12,8 @@ use ed25519_dalek::Signature;
 use super::layouts::Stored;
 use crate::{Disk, DiskError, Write};
 
-/// Version 2 adds variants and tables to version 1, so both are read alike.
-pub const FORMAT_VERSION: u32 = 3;
+/// Each version only adds variants, tables and the ends of rows to the one before, so all are read alike.
+pub const FORMAT_VERSION: u32 = 4;
 
 /// `G`, `H` and `U` are taken: older disks have rows there that nothing reads.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
