@@ -1,6 +1,7 @@
 //! Feeds a node its datagrams, calls, commits and time, and carries out what it asks.
 
 mod radio;
+mod socket;
 
 use std::collections::HashMap;
 use std::future::poll_fn;
@@ -154,9 +155,10 @@ impl Driver {
 
     /// A datagram that can't leave is, to the node, one more that the radio lost.
     fn send(&mut self, peer: NodeId, heard_at: Option<SocketAddr>, bytes: &[u8]) {
-        let sent = match heard_at.or_else(|| self.addresses.get(peer)) {
-            Some(address) => self.radio.send(address, bytes),
-            None => Err(io::Error::other("it has no address in addresses.txt")),
+        let sent = match (heard_at, self.addresses.get(peer)) {
+            (Some(address), _) => self.radio.answer(address, bytes),
+            (None, Some(address)) => self.radio.dial(address, bytes),
+            (None, None) => Err(io::Error::other("it has no address in addresses.txt")),
         };
         if let Err(error) = sent {
             self.unsent += 1;

@@ -1,7 +1,7 @@
 //! The node's UDP sockets. The node runs without them for as long as the radio's address is not up.
 
 use std::io::{self, ErrorKind};
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::task::{Context, Poll};
 
 use echelon_node::Micros;
@@ -10,18 +10,20 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tracing::{info, warn};
 
+use super::socket::Socket;
+
 const RETRY_EVERY: Micros = 1_000_000;
 /// How many datagrams are taken from a socket before the node may send again.
 const RECEIVES_MAX: usize = 16;
 
 /// Not tokio's own socket type, which would also wake the process after each send.
-type Socket = AsyncFd<UdpSocket>;
+type Watched = AsyncFd<Socket>;
 
 pub struct Radio {
     address: SocketAddr,
-    listening: Option<Socket>,
+    listening: Option<Watched>,
     /// Dials the units whose addresses are of the other family. They answer to wherever a dial came from.
-    dialling: Option<Socket>,
+    dialling: Option<Watched>,
     retry_at: Micros,
 }
 
@@ -35,9 +37,8 @@ fn canonical(address: SocketAddr) -> SocketAddr {
     if let ip @ IpAddr::V4(_) = address.ip().to_canonical() { (ip, address.port()).into() } else { address }
 }
 
-fn bind(address: SocketAddr) -> io::Result<Socket> {
-    let socket = UdpSocket::bind(address)?;
-    socket.set_nonblocking(true)?;
+fn bind(address: SocketAddr) -> io::Result<Watched> {
+    let socket = Socket::bind(address)?;
     // SAFETY: the socket owns its descriptor, and is never closed or replaced while it is registered.
     Ok(unsafe { AsyncFd::register_with_interest(socket, Interest::READABLE) }?)
 }
@@ -58,8 +59,8 @@ impl Radio {
         Ok(radio)
     }
 
-    fn listen_on(&mut self, socket: Socket) {
-        self.address = socket.get_ref().local_addr().unwrap_or(self.address);
+    fn listen_on(&mut self, socket: Watched) {
+        self.address = socket.get_ref().address().unwrap_or(self.address);
         self.listening = Some(socket);
     }
 
@@ -80,14 +81,24 @@ impl Radio {
         true
     }
 
-    pub fn send(&mut self, to: SocketAddr, bytes: &[u8]) -> io::Result<()> {
+    /// Sends to a configured address.
+    pub fn dial(&mut self, to: SocketAddr, bytes: &[u8]) -> io::Result<()> {
+        self.socket_for(to)?.dial(to, bytes)
+    }
+
+    /// Sends to where a datagram came from, and from where it arrived.
+    pub fn answer(&mut self, to: SocketAddr, bytes: &[u8]) -> io::Result<()> {
+        self.socket_for(to)?.answer(to, bytes)
+    }
+
+    fn socket_for(&mut self, to: SocketAddr) -> io::Result<&mut Socket> {
         let socket = if to.is_ipv4() == self.address.is_ipv4() {
-            self.listening.as_ref().ok_or_else(|| io::Error::other("the radio's address is not up"))?
+            self.listening.as_mut().ok_or_else(|| io::Error::other("the radio's address is not up"))?
         } else {
             let socket = self.dialling.take().map_or_else(|| bind((self.other_family(), 0).into()), Ok)?;
             self.dialling.insert(socket)
         };
-        socket.get_ref().send_to(bytes, to).map(drop)
+        Ok(socket.get_mut())
     }
 
     /// A node that listens on loopback stays there.
@@ -109,13 +120,13 @@ impl Radio {
     ) -> Poll<()> {
         let mut outcome = Poll::Pending;
         for place in [&mut self.listening, &mut self.dialling] {
-            let Some(Poll::Ready(ready)) = place.as_ref().map(|socket| socket.poll_read_ready(context)) else {
+            let Some(Poll::Ready(ready)) = place.as_mut().map(|socket| socket.poll_read_ready_mut(context)) else {
                 continue;
             };
             outcome = Poll::Ready(());
             let drained = ready.and_then(|mut ready| {
                 for _ in 0..RECEIVES_MAX {
-                    let Ok(received) = ready.try_io(|socket| socket.get_ref().recv_from(buffer)) else { break };
+                    let Ok(received) = ready.try_io(|socket| socket.get_mut().receive(buffer)) else { break };
                     let (length, from) = received?;
                     take(from, &buffer[..length]);
                 }
@@ -149,10 +160,10 @@ mod tests {
     async fn it_listens_once_its_address_can_be_had() {
         let mut holder = Radio::open("127.0.0.1:0".parse().unwrap()).unwrap();
         let mut radio = Radio { address: holder.address(), listening: None, dialling: None, retry_at: 0 };
-        assert!(!radio.retry(0) && radio.send(holder.address(), b"lost").is_err());
+        assert!(!radio.retry(0) && radio.dial(holder.address(), b"lost").is_err());
         holder = Radio::open("127.0.0.1:0".parse().unwrap()).unwrap();
         assert!(radio.retry(RETRY_EVERY));
-        holder.send(radio.address(), b"hello").unwrap();
+        holder.dial(radio.address(), b"hello").unwrap();
         assert_eq!(receive(&mut radio).await, (holder.address(), b"hello".to_vec()));
     }
 }
