@@ -4,7 +4,7 @@ use echelon_incident::{Duplex, Radio, SettingError, Settings, within};
 use serde::{Deserialize, Serialize};
 
 /// An hour, which keeps every sum of times far from overflow.
-const WAIT_MS_MAX: f64 = 3_600_000.0;
+pub(crate) const WAIT_MS_MAX: f64 = 3_600_000.0;
 
 /// The default is the reference link.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]

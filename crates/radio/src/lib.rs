@@ -1,4 +1,5 @@
-//! A model of one two-way radio link, with no IO or clock of its own. The same seed and calls give the same packets.
+//! Models of a two-way radio [`Link`], and of the shared [`Medium`] of nets. They have no IO or clock of their own, and the
+//! same seed and calls give the same packets.
 //!
 //! ```
 //! use echelon_radio::{Direction, Link, LinkConditions};
@@ -13,9 +14,13 @@
 mod conditions;
 mod fade;
 mod link;
+mod net;
+mod noise;
 
 pub use conditions::{LinkConditions, LinkOverride};
-pub use link::{Arrival, Direction, Link, Loss};
+pub use link::{Direction, Link};
+pub use net::{Access, Medium, NetConditions, RadioId, Reception, Role, Transceiver, Tuning, Uplink, Use, Voice};
+pub use noise::{Arrival, Loss};
 
 /// Microseconds on the driver's clock.
 pub type Micros = u64;

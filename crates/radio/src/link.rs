@@ -6,33 +6,14 @@ use echelon_incident::Duplex;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::SplitMix64;
 
-use crate::fade::is_faded;
-use crate::{HEADER_BYTES, LinkConditions, Micros};
+use crate::noise::{air_time, cross, size};
+use crate::{Arrival, LinkConditions, Loss, Micros};
 
 /// `Up` leaves the lower node, which in a ring is the one that names the other as next.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Direction {
     Up,
     Down,
-}
-
-/// Why a packet never arrives.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub enum Loss {
-    /// Over the MTU. It used no air time.
-    TooLarge,
-    /// It used no air time.
-    QueueFull,
-    /// It used its air time.
-    Cut,
-    /// Lost by chance or in a fade. It used its air time.
-    Noise,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Arrival {
-    pub at: Micros,
-    pub bytes: Vec<u8>,
 }
 
 /// The radio at one end.
@@ -91,32 +72,14 @@ impl Link {
         conditions: &LinkConditions,
         direction: Direction,
         now: Micros,
-        mut bytes: Vec<u8>,
+        bytes: Vec<u8>,
     ) -> Result<impl Iterator<Item = Arrival> + use<>, Loss> {
-        let size = u16::try_from(bytes.len() + HEADER_BYTES).ok().filter(|&size| size <= conditions.mtu);
-        let (start, end) = self.take_air(conditions, direction, now, size.ok_or(Loss::TooLarge)?.into())?;
+        let (start, end) = self.take_air(conditions, direction, now, size(conditions, &bytes)?)?;
         let Sender { rng, cut, .. } = &mut self.senders[direction as usize];
         if *cut {
             return Err(Loss::Cut);
         }
-        // One instant decides, so that the share lost is `loss` for packets of any size.
-        let lost = if conditions.fade_ms > 0.0 {
-            is_faded(self.fade_seed, conditions, start.midpoint(end))
-        } else {
-            rng.random_bool(conditions.loss)
-        };
-        if lost {
-            return Err(Loss::Noise);
-        }
-        if rng.random_bool(conditions.corrupt) {
-            flip_bits(rng, &mut bytes);
-        }
-        let copy = rng.random_bool(conditions.duplicate).then(|| bytes.clone());
-        let mut arrive = |bytes| {
-            let delay_ms = conditions.delay_ms + conditions.jitter_ms * rng.random::<f64>();
-            Arrival { at: end + (delay_ms * 1e3) as Micros, bytes }
-        };
-        Ok(std::iter::once(arrive(bytes)).chain(copy.map(arrive)))
+        cross(conditions, rng, self.fade_seed, start..end, bytes)
     }
 
     /// Books the next free stretch of air, and returns its start and end.
@@ -141,18 +104,8 @@ impl Link {
             queue.push_back(Queued { on_air_at: free_at, bytes });
         }
         let start = free_at.max(now);
-        sender.busy_until = start + (f64::from(bytes) * 8e3 / conditions.kbps).ceil() as Micros;
+        sender.busy_until = start + air_time(conditions, bytes);
         sender.air_bytes += u64::from(bytes);
         Ok((start, sender.busy_until))
-    }
-}
-
-/// Flips one bit or three. An odd number can't cancel out.
-fn flip_bits(rng: &mut impl Rng, bytes: &mut [u8]) {
-    if bytes.is_empty() {
-        return;
-    }
-    for _ in 0..if rng.random() { 1 } else { 3 } {
-        bytes[rng.random_range(0..bytes.len())] ^= 1 << rng.random_range(0..8);
     }
 }

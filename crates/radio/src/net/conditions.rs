@@ -1,0 +1,78 @@
+//! What a net is like: the `[net]` table of a scenario, and the voice of a `busy` step.
+
+use echelon_incident::{SettingError, within};
+use serde::Deserialize;
+
+use crate::conditions::WAIT_MS_MAX;
+use crate::noise::air_time;
+use crate::{LinkConditions, Micros};
+
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub struct NetConditions {
+    /// Between each pair of stations. `duplex` means nothing here.
+    pub pair: LinkConditions,
+    /// The dead air before each transmission, during which no one senses it.
+    pub key_up_ms: f64,
+    /// The share of pairs of children that neither hear nor sense each other.
+    pub hidden: f64,
+    /// The share of children that are hidden from the standby too.
+    pub standby_hidden: f64,
+}
+
+impl Default for NetConditions {
+    fn default() -> Self {
+        Self::beside(LinkConditions::default())
+    }
+}
+
+impl NetConditions {
+    pub const MTU_MIN: u16 = 200;
+
+    /// The usual net of an incident that has these links.
+    pub fn beside(link: LinkConditions) -> Self {
+        Self { pair: LinkConditions { mtu: 256, ..link }, key_up_ms: 10.0, hidden: 0.3, standby_hidden: 0.0 }
+    }
+
+    /// [`Medium`](crate::Medium) must only be given conditions that pass.
+    pub fn validate(&self) -> Result<(), SettingError> {
+        LinkConditions { mtu: u16::MAX, ..self.pair }.validate()?;
+        within("mtu", self.pair.mtu.into(), Self::MTU_MIN.into()..=u16::MAX.into())?;
+        within("queue_bytes", self.pair.queue_bytes.into(), self.pair.mtu.into()..=u32::MAX.into())?;
+        within("key_up_ms", self.key_up_ms, 0.0..=WAIT_MS_MAX)?;
+        within("hidden", self.hidden, 0.0..=1.0)?;
+        within("standby_hidden", self.standby_hidden, 0.0..=1.0)
+    }
+
+    /// The rate that is left for frames, if each is of the largest size and has its own key-up.
+    pub fn useful_kbps(&self, voice: Option<Voice>) -> f64 {
+        let frame_us = air_time(&self.pair, self.pair.mtu.into()) as f64;
+        let quiet = 1.0 - voice.map_or(0.0, |voice| voice.share);
+        self.pair.kbps * quiet * frame_us / (frame_us + self.key_up() as f64)
+    }
+
+    pub(super) fn key_up(&self) -> Micros {
+        (self.key_up_ms * 1e3) as Micros
+    }
+}
+
+/// People talking on a channel. Radios sense them and wait. They wait for no one, and destroy what they overlap.
+#[derive(Debug, Clone, Copy, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Voice {
+    /// Of the time.
+    pub share: f64,
+    /// The mean length of a burst.
+    #[serde(default = "usual_burst_ms")]
+    pub burst_ms: f64,
+}
+
+fn usual_burst_ms() -> f64 {
+    3000.0
+}
+
+impl Voice {
+    pub fn validate(&self) -> Result<(), SettingError> {
+        within("share", self.share, 0.0..=0.99)?;
+        within("burst_ms", self.burst_ms, 1.0..=WAIT_MS_MAX)
+    }
+}

@@ -1,0 +1,126 @@
+//! Who hears whom. That follows from two radios' tunings and the seed, so a move or a cut changes one tuning for each radio.
+
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::SplitMix64;
+
+use super::{NetConditions, Voice};
+use crate::LinkConditions;
+use crate::fade::{Spells, mix};
+
+/// What a radio is to its net.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Role {
+    Child,
+    Head,
+    /// It belongs to the next unit in the head's ring.
+    Standby,
+}
+
+/// A station has at most one radio in each role.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct RadioId {
+    pub station: u32,
+    pub role: Role,
+}
+
+/// Where a radio is, and what troubles it there.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub struct Tuning {
+    /// The station that heads its net.
+    pub net: u32,
+    /// Several nets may have the same one.
+    pub channel: u32,
+    /// The innermost cut around it. Only radios with the same one hear each other.
+    pub ridge: Option<u32>,
+    pub uplink: Uplink,
+    /// The same for all radios on a channel.
+    pub voice: Option<Voice>,
+}
+
+/// The faults between a child and its head.
+#[derive(Debug, Clone, Copy, Default, PartialEq)]
+pub struct Uplink {
+    pub cut_up: bool,
+    pub cut_down: bool,
+    pub loss: Option<f64>,
+    pub fade_ms: Option<f64>,
+}
+
+impl Tuning {
+    /// On a channel of the net's own, with no fault.
+    pub fn to(net: u32) -> Self {
+        Self { net, channel: net, ridge: None, uplink: Uplink::default(), voice: None }
+    }
+}
+
+/// A radio as it is tuned.
+pub(super) type Tuned = (RadioId, Tuning);
+
+/// All that the seed decides before anyone sends.
+#[derive(Debug, Clone, Copy)]
+pub(super) struct Terrain {
+    pub(super) seed: u64,
+    pub(super) conditions: NetConditions,
+}
+
+/// Keeps the draws for one purpose apart from the others'.
+pub(super) enum Draw {
+    Hidden = 1,
+    Fades,
+    Voice,
+    Persistence,
+    Noise,
+}
+
+pub(super) fn seed_for(seed: u64, draw: Draw, which: u64) -> u64 {
+    let seed = SplitMix64::seed_from_u64(mix(seed, draw as u64)).random();
+    SplitMix64::seed_from_u64(mix(seed, which)).random()
+}
+
+/// The same both ways round.
+fn pair(one: RadioId, other: RadioId) -> u64 {
+    u64::from(one.station.min(other.station)) << 32 | u64::from(one.station.max(other.station))
+}
+
+impl NetConditions {
+    /// Whether two radios on a channel never hear or sense each other.
+    pub fn is_hidden(&self, seed: u64, one: RadioId, other: RadioId) -> bool {
+        let share = match (one.role.min(other.role), one.role.max(other.role)) {
+            (Role::Child, Role::Child) => self.hidden,
+            (Role::Child, Role::Standby) => self.standby_hidden,
+            _ => return false,
+        };
+        SplitMix64::seed_from_u64(seed_for(seed, Draw::Hidden, pair(one, other))).random_bool(share)
+    }
+}
+
+/// The faults that lie between two radios, if they are a child and its own head.
+fn uplink_between(one: &Tuned, other: &Tuned) -> Uplink {
+    match (one.0.role, other.0.role) {
+        _ if one.1.net != other.1.net => Uplink::default(),
+        (Role::Child, Role::Head) => one.1.uplink,
+        (Role::Head, Role::Child) => other.1.uplink,
+        _ => Uplink::default(),
+    }
+}
+
+impl Terrain {
+    /// For two radios on one channel: whether the second hears and senses the first.
+    pub(super) fn carries(&self, from: &Tuned, to: &Tuned) -> bool {
+        let uplink = uplink_between(from, to);
+        let is_cut = if from.0.role == Role::Child { uplink.cut_up } else { uplink.cut_down };
+        from.1.ridge == to.1.ridge && !is_cut && !self.conditions.is_hidden(self.seed, from.0, to.0)
+    }
+
+    /// The conditions between two radios, and the seed of their fades.
+    pub(super) fn between(&self, from: &Tuned, to: &Tuned) -> (LinkConditions, u64) {
+        let (Uplink { loss, fade_ms, .. }, usual) = (uplink_between(from, to), self.conditions.pair);
+        let (loss, fade_ms) = (loss.unwrap_or(usual.loss), fade_ms.unwrap_or(usual.fade_ms));
+        (LinkConditions { loss, fade_ms, ..usual }, seed_for(self.seed, Draw::Fades, pair(from.0, to.0)))
+    }
+
+    pub(super) fn voice(&self, tuning: &Tuning) -> Option<Spells> {
+        let seed = seed_for(self.seed, Draw::Voice, tuning.channel.into());
+        tuning.voice.map(|Voice { share, burst_ms }| Spells::new(seed, share, burst_ms))
+    }
+}
