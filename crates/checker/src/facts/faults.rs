@@ -128,8 +128,11 @@ impl Faults {
         node.losses.last().copied()
     }
 
+    /// A node that is resumed and paused again at one moment runs in between, and what it sends then is news.
     pub fn pause(&mut self, node: NodeId, at: Micros, paused: bool) {
-        self.nodes[node.0 as usize].paused.switch(at, paused);
+        let spans = &mut self.nodes[node.0 as usize].paused;
+        let has_just_resumed = paused && spans.iter().any(|(_, resumed)| resumed == at);
+        spans.switch(at + Micros::from(has_just_resumed), paused);
     }
 
     pub fn fill_disk(&mut self, node: NodeId, at: Micros, full: bool) {
