@@ -133,6 +133,11 @@ impl Snapshot {
         self.fix = self.fix.map(|fix| Fix { at: None, ..fix });
     }
 
+    /// Whether joining it to another copy would change that one's values.
+    pub fn is_ahead_of(&self, other: &Self) -> bool {
+        self.content() > other.content()
+    }
+
     /// A point off the grid can't have been rounded, so the exact position wins with no mark to tell it by.
     fn content(&self) -> impl Ord + '_ {
         (self.standing(), self.fix.map(|fix| (!fix.point.is_on_grid(), fix.point)), &self.readings)
@@ -141,7 +146,7 @@ impl Snapshot {
 
 impl Join for Snapshot {
     fn join(&mut self, other: &Self) -> bool {
-        if other.content() > self.content() {
+        if other.is_ahead_of(self) {
             self.clone_from(other);
             return true;
         }

@@ -72,7 +72,7 @@ fn main() {
     let mut random = ChaCha8Rng::seed_from_u64(1);
     let replica = ic_after_two_hours(&mut random);
     let interest = Interest::of_units(&replica, vec![NodeId(1)]);
-    let list = |section| shared(&replica, &interest, section, 0..u64::MAX);
+    let list = |section| shared(&replica, &interest, None, section, 0..u64::MAX);
     println!("listing one division's records among {} commands", replica.commands().len());
     for section in Section::ALL {
         let time = median_time(|| drop(black_box(list(section))));

@@ -19,6 +19,7 @@ use super::repair::MANY_STARTS;
 use super::shared::{Record, shared};
 use crate::change::Change;
 use crate::peer::{Class, Exchange, Key, Part, Peer};
+use crate::telemetry::Carriage;
 use crate::wire::{Message, Section, Verdict};
 
 const PERIOD: Range<Time> = 40 * SECOND..50 * SECOND;
@@ -268,7 +269,8 @@ impl Replicating<'_> {
         while round.asked.len() < probes_max(trip)
             && let Some((section, start, end, split)) = round.unasked.extract_if(.., |range| may_ask(range.0)).next()
         {
-            let records = shared(self.replica, &self.route.interest, section, start..end);
+            let link = Carriage { out: &exchange.telemetry, back: &exchange.readings };
+            let records = shared(self.replica, &self.route.interest, Some(link), section, start..end);
             let probe = Probe::new(section, start..end, &records, split);
             if split && probe.is_worth_skipping(trip) {
                 round.unasked.extend(probe.ranges().map(|range| (section, range.start, range.end, true)));
@@ -315,6 +317,7 @@ impl Replicating<'_> {
         let is_visitor = |device: NodeId| !interest.wants_roster_of(tree, device);
         let Some(exchange) = self.peers.exchange_mut(id) else { return };
         let is_first = !exchange.resync.is_level;
+        let link = Carriage { out: &exchange.telemetry, back: &exchange.readings };
         let Some(round) = &mut exchange.resync.round else { return };
         let Some(probe) = round.asked.remove(&verdict.probe) else { return };
         exchange.resync.stall.end();
@@ -322,7 +325,7 @@ impl Replicating<'_> {
             return;
         }
         let is_early = round.is_early;
-        let records = shared(self.replica, &self.route.interest, probe.section, probe.span());
+        let records = shared(self.replica, &self.route.interest, Some(link), probe.section, probe.span());
         let (mut lacked, mut disowned) = (Vec::new(), Vec::new());
         for finding in probe.findings(verdict) {
             let range = finding.range;
@@ -399,7 +402,8 @@ impl Replicating<'_> {
             self.counters.items_unauthorised += 1;
             return;
         }
-        let records = shared(self.replica, &exchange.interest, probe.section, probe.span());
+        let link = Carriage { out: &exchange.telemetry, back: &exchange.readings };
+        let records = shared(self.replica, &exchange.interest, Some(link), probe.section, probe.span());
         let (verdict, mut owed) = probe.answer(serial, &records);
         let is_early = !exchange.ours.1.readiness.can_answer(Section::Orders);
         owed.retain(|record| !(is_early && may_be_cancelled(probe.section, record.key)));

@@ -4,13 +4,14 @@ use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use echelon_crdt::{CommandId, Entry, EventId, IdSet, Receipts, StreamId, fingerprint};
+use echelon_crdt::{CommandId, Entry, EventId, IdSet, Receipts, Snapshot, StreamId, fingerprint};
 use echelon_incident::NodeId;
 
 use super::dates::lacks_date;
 use super::mayday_ages::block_of;
 use crate::peer::{Key, Part};
 use crate::replica::{Interest, Replica};
+use crate::telemetry::Carriage;
 use crate::wire::Section;
 
 #[derive(Debug, Clone, Copy)]
@@ -92,13 +93,20 @@ impl Interest {
 struct Listing<'a> {
     replica: &'a Replica,
     interest: &'a Interest,
+    link: Option<Carriage<'a>>,
     places: Range<u64>,
     records: Vec<Record>,
 }
 
-/// Sorted by place.
-pub fn shared(replica: &Replica, interest: &Interest, section: Section, places: Range<u64>) -> Vec<Record> {
-    let mut listing = Listing { replica, interest, places, records: Vec::new() };
+/// Sorted by place. Without a `link`, no track has been carried.
+pub fn shared(
+    replica: &Replica,
+    interest: &Interest,
+    link: Option<Carriage>,
+    section: Section,
+    places: Range<u64>,
+) -> Vec<Record> {
+    let mut listing = Listing { replica, interest, link, places, records: Vec::new() };
     match section {
         Section::Orders => {
             // A device or a crew shares nearly all that it holds, and a list that doubles as it grows would set its peak of memory.
@@ -297,8 +305,10 @@ impl Listing<'_> {
                 && let Some((id, track)) = replica.tracks_in_order(device).pop()
             {
                 if !is_holdings {
-                    // The latest changes all the time, and reaches every ancestor by itself.
-                    self.add(place, Key::Track(id), || Some(fingerprint(&(id, track.rank))));
+                    let Snapshot { telemetry, criticals, fix, guess, .. } = &track.snapshot;
+                    let is_carried = self.link.is_some_and(|link| link.sees_to(id, &track.snapshot));
+                    let state = (!is_carried).then(|| (telemetry, criticals, fix.map(|fix| fix.point), guess));
+                    self.add(place, Key::Track(id), || Some(fingerprint(&(id, track.rank, state))));
                 } else if !track.criticals.is_empty() {
                     self.add(place, Key::Holdings(id, false), || Some(fingerprint(&(id, &track.criticals))));
                 }

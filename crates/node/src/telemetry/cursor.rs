@@ -16,7 +16,7 @@ pub struct Cursor {
     parity: bool,
     pub incarnation: Incarnation,
     /// The state that the peer has acknowledged, and the worst readings since.
-    base: Option<Base>,
+    pub(super) base: Option<Base>,
     worst: Values,
     /// The last event that `worst` covers. Events that came while the peer didn't need them leave it behind.
     covered: u32,

@@ -1,5 +1,6 @@
 //! How readings cross a link: newest first, coded against what the peer has acknowledged, whole where there is room.
 
+mod carriage;
 mod codec;
 mod cursor;
 mod owed;
@@ -13,6 +14,7 @@ mod summaries;
 mod tests;
 mod watermark;
 
+pub use carriage::Carriage;
 pub use codec::{decode_samples, encode_samples};
 use echelon_crdt::Values;
 use echelon_incident::Catalogue;

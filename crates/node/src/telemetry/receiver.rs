@@ -62,6 +62,12 @@ pub struct Receiver {
 }
 
 impl Receiver {
+    /// The last state of any of a device's tracks that the peer has sent.
+    pub(super) fn last_of(&self, device: NodeId) -> Option<&Base> {
+        let known = self.devices.get(&device)?;
+        known.latest.as_ref().or(known.base.as_ref())
+    }
+
     /// `only` is the sender, if it is a device. For an item in pieces, `frame` is any that carried one: the sender had given
     /// up on each earlier entry before it cut them, and sends no later one until all have crossed.
     pub fn decode(

@@ -11,7 +11,7 @@ use echelon_crdt::{MILLISECOND, SECOND, Sample, Time, Track, TrackId};
 use echelon_incident::NodeId;
 use rustc_hash::FxHashMap;
 
-use super::codec::{Coder, RUN_EVENTS_MAX};
+use super::codec::{Base, Coder, RUN_EVENTS_MAX};
 use super::cursor::Cursor;
 use super::owed::Owed;
 use super::summaries::SummarySender;
@@ -128,6 +128,11 @@ impl Sender {
 
     pub fn is_pending(&self, id: TrackId) -> bool {
         self.news.contains_key(&id) || self.is_in_flight(id)
+    }
+
+    /// The last state of any of a device's tracks that the peer has acknowledged.
+    pub(super) fn acknowledged(&self, device: NodeId) -> Option<&Base> {
+        self.cursors.get(&device)?.base.as_ref()
     }
 
     pub fn is_in_flight(&self, id: TrackId) -> bool {

@@ -1,5 +1,6 @@
 //! What is urgent does not wait for routes to be found again.
 
+mod behind;
 mod detours;
 
 use crate::support::*;
