@@ -45,6 +45,10 @@ pub struct Whereabouts {
     pub unheard: Vec<String>,
 }
 
+fn is_zero(count: &u64) -> bool {
+    *count == 0
+}
+
 /// A command with the counts of its roll call.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 pub struct Tally {
@@ -64,11 +68,17 @@ pub struct Tally {
     pub unable: u64,
     pub pending: u64,
     pub left: u64,
+    /// How many of its targets have been revoked. They count as applied or left too.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub released: u64,
+    /// How many devices may have been targets, and have moved away. They are in no other count.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub maybe_left: u64,
     /// On a device that has answered, a number that rises by 2 each time that its holder answers again. It also rises when the
     /// device overrules the answer of a lost disk.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub answer_version: Option<u32>,
-    /// Why the counts are not those of the whole roll call.
+    /// Why the counts may not be those of the whole roll call.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub partial: Option<Partial>,
 }

@@ -282,6 +282,9 @@ pub struct Summary {
 pub struct Issued {
     pub id: String,
     pub issuer: String,
+    /// How many devices it is for, as far as the issuer knows. Only a repeat of a call to an earlier release lacks it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub devices: Option<u64>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -356,6 +359,9 @@ pub struct RollCall {
     pub unable: Vec<String>,
     pub pending: Vec<String>,
     pub left: Vec<String>,
+    /// The targets that have since been revoked, and not replaced. Each still counts as applied or left, and is never pending.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub released: Vec<Released>,
     /// Devices that have left the target, where restarts have lost whether that was before the issue. They are not in `targets`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub maybe_left: Vec<String>,
@@ -374,6 +380,19 @@ pub struct RollCall {
     /// Why it may lack something, even if it is not stale.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub partial: Option<Partial>,
+}
+
+/// What is known of a target that has left the roster.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Released {
+    pub device: String,
+    /// Whether it had confirmed the order.
+    pub had_order: bool,
+    /// Its holder's last answer.
+    pub reply: Option<Answer>,
+    /// Whether it had saved the order's cancellation.
+    #[serde(default, skip_serializing_if = "is_false")]
+    pub had_cancellation: bool,
 }
 
 /// But for `crews`, each list has a place for every name in `unable`, then in `left`, then in `pending`.

@@ -109,6 +109,36 @@ fn a_wait_outlasts_a_stale_roll_call_but_not_the_order() {
 }
 
 #[test]
+fn a_wait_outlasts_a_unit_that_is_out_of_reach_or_behind_and_does_not_succeed_past_it() {
+    for (key, words) in [("out_of_reach", "can't reach Ridge"), ("behind", "still catching up with Ridge")] {
+        let calls = [json!({"partial": {key: ["Ridge"]}}), json!({})].map(|it| ("GET /v1/commands/A", roll_call(it)));
+        check(&run("order evacuate ic --wait", &calls), 0, &["Waiting, as", words], &["PARTIAL"]);
+        check(&run("orders A --wait --timeout 0", &calls), 3, &["that this node knows of", "PARTIAL", words], &[]);
+    }
+}
+
+#[test]
+fn a_revoked_target_is_named_apart_and_counts_only_for_what_it_confirmed() {
+    let wait = |line, changes| run(line, &[("GET /v1/commands/A", roll_call(changes))]);
+    let baker = |changes| json!({"released": [with(json!({"device": "Baker", "had_order": true}), changes)]});
+    let missed = with(baker(json!({"had_order": false})), json!({"applied": 1, "left": ["Baker"]}));
+    check(&wait("orders A --wait", missed), 3, &["1 of 2", "Baker", "NEVER CONFIRMED the order"], &["Left before"]);
+    check(&wait("orders A --wait", baker(json!({"reply": "unable"}))), 0, &["Baker", "had the order", "unable"], &[]);
+    let cancelled = |changes| wait("cancel A --wait", with(baker(changes), json!({"state": "cancelled"})));
+    check(&cancelled(json!({})), 3, &["NEVER CONFIRMED the cancellation"], &["no device is missing"]);
+    check(&cancelled(json!({"had_cancellation": true})), 0, &["no device is missing"], &["NEVER"]);
+}
+
+#[test]
+fn an_order_for_no_one_says_so() {
+    let order = |devices| {
+        run("order evacuate Ridge", &[("POST /v1/commands", json!({"id": "A", "issuer": "ic", "devices": devices}))])
+    };
+    check(&order(0), 0, &["ic issued A", "NO ONE", "no device in Ridge"], &[]);
+    check(&order(2), 0, &["ic issued A"], &["NO ONE"]);
+}
+
+#[test]
 fn a_cancellation_is_waited_for_by_name() {
     let cancelled = |pending| ("GET /v1/commands/A", roll_call(json!({"state": "cancelled", "pending": pending})));
     let calls = [cancelled(json!(["Baker", "Ortiz"])), cancelled(json!(["Baker"])), cancelled(json!([]))];

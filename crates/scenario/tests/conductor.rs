@@ -102,7 +102,7 @@ impl StandIns {
                     let inbox = Reply::Inbox(Inbox { entries, next: unique.clone(), rewound: false });
                     outcomes.push((self.inbox_polls.remove(&target).unwrap(), Outcome::Reply(inbox)));
                 }
-                Reply::Issued(Issued { id: unique, issuer: name })
+                Reply::Issued(Issued { id: unique, issuer: name, devices: None })
             }
             Request::Enrol { device, .. } => {
                 let (device, crew, key) = (device.device, "d1-s2-c1".to_owned(), "secret".to_owned());

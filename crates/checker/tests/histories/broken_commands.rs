@@ -159,7 +159,8 @@ fn a_refused_command_that_took_effect() {
 #[test]
 fn a_command_id_used_twice() {
     let mut history = History::new();
-    *history.write_at(s(150)).1 = Outcome::Reply(Reply::Issued(Issued { id: "o1".into(), issuer: "ic".into() }));
+    *history.write_at(s(150)).1 =
+        Outcome::Reply(Reply::Issued(Issued { id: "o1".into(), issuer: "ic".into(), devices: None }));
     history.breaks(&[CaughtUp, Saved], "the used id o1");
 }
 
@@ -190,7 +191,7 @@ fn a_target_goes_by_a_code_only_if_that_may_be_its_radio_and_only_before_the_che
         history.add(write(s(155), "ic", Request::Enrol { device, key: None }, Outcome::Unknown));
         let InboxEntry { id, issuer, kind, text, .. } = entry(Applied, "o5");
         let command = NewCommand { kind, target: target.into(), text: text.clone(), to: None, expires_s: Some(30) };
-        let issued = Reply::Issued(Issued { id: id.clone(), issuer: issuer.clone() });
+        let issued = Reply::Issued(Issued { id: id.clone(), issuer: issuer.clone(), devices: None });
         history.add(write(s(160), "ic", Request::Issue { command, key: None }, Outcome::Reply(issued)));
         let state = CommandState::Expired;
         let command = Command {

@@ -98,7 +98,7 @@ fn commands_that_expired_behind_a_cut_extend_no_link_beyond_it() {
         for number in 1..=70 {
             let (kind, team, text) = (CommandKind::Evacuate, "d1-s1", "x".repeat(870));
             let command = NewCommand { kind, target: team.into(), text, to: None, expires_s: Some(expires_s) };
-            let issued = Reply::Issued(Issued { id: format!("x{number}"), issuer: team.into() });
+            let issued = Reply::Issued(Issued { id: format!("x{number}"), issuer: team.into(), devices: None });
             history.add(write(s(110) + number, team, Request::Issue { command, key: None }, Outcome::Reply(issued)));
         }
         extended_links(&history).contains(&"d1".to_owned())
@@ -189,7 +189,7 @@ fn other_peoples_commands_extend_a_deadline_only_on_links_that_they_cross() {
         for number in 1..=100 {
             let (kind, text) = (CommandKind::Notice, "x".repeat(870));
             let command = NewCommand { kind, target: target.into(), text, to: None, expires_s: Some(5) };
-            let issued = Reply::Issued(Issued { id: format!("x{number}"), issuer: "ic".into() });
+            let issued = Reply::Issued(Issued { id: format!("x{number}"), issuer: "ic".into(), devices: None });
             history.add(write(s(149) + number, "ic", Request::Issue { command, key: None }, Outcome::Reply(issued)));
         }
         history.report().promises[&Promise::Delivered].late > 0

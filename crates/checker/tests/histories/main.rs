@@ -135,7 +135,7 @@ impl History {
         let InboxEntry { id, issuer, kind, text, to, .. } = entry.clone();
         let command =
             NewCommand { kind, target: target.into(), text: text.clone(), to: to.clone(), expires_s: Some(expires_s) };
-        let issued = Reply::Issued(Issued { id: id.clone(), issuer: issuer.clone() });
+        let issued = Reply::Issued(Issued { id: id.clone(), issuer: issuer.clone(), devices: None });
         self.add(model::write(at, &issuer, Request::Issue { command, key: None }, Outcome::Reply(issued)));
         Command {
             id,

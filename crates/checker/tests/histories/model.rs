@@ -258,7 +258,7 @@ impl Model {
             at,
             "ic",
             Request::Issue { command, key: None },
-            Reply::Issued(Issued { id: id.clone(), issuer: issuer.clone() }),
+            Reply::Issued(Issued { id: id.clone(), issuer: issuer.clone(), devices: None }),
         );
         self.deliver(at, target, &applied);
         let command = Command {
@@ -301,6 +301,7 @@ impl Model {
         };
         let accepted = Vec::from_iter((command.id == "o1" && at > s(26)).then(|| WITNESS.to_owned()));
         let roll = RollCall {
+            released: Vec::new(),
             maybe_left: Vec::new(),
             partial: None,
             command: command.clone(),

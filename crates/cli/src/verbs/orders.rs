@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::slice;
 
 use anyhow::{Context, Result};
-use echelon_api::{Command, CommandKind, CommandState, CommandsQuery, NewCommand, Request, StateFilter};
+use echelon_api::{Command, CommandKind, CommandState, CommandsQuery, Issued, NewCommand, Request, StateFilter};
 
 use super::caveats::{ORDERS_MAY_BE_MISSING, warn_if_isolated, warn_if_partial, warn_if_stale, within};
 use super::roll_call::{self, Goal, WaitArgs};
@@ -37,13 +37,19 @@ pub struct OrderArgs {
 
 pub fn order(args: OrderArgs) -> Result<ExitCode> {
     let session = args.session.open()?;
-    let (kind, text) = (args.kind, args.text.text());
-    let command = NewCommand { kind, target: args.target, text, to: args.to, expires_s: args.expires };
+    let (kind, target, text) = (args.kind, args.target, args.text.text());
+    let command = NewCommand { kind, target: target.clone(), text, to: args.to, expires_s: args.expires };
     let issued = call!(session, Request::Issue { command, key: args.key.key } => Issued)?;
     let id = &issued.id;
     // A program that waits gets one JSON value: the roll call, which has the id too.
     if !(args.wait.wait && session.json) {
-        session.show(&issued, |issued| line(format_args!("{} issued {id}", issued.issuer)))?;
+        session.show(&issued, |Issued { issuer, devices, .. }| {
+            line(format_args!("{issuer} issued {id}"))?;
+            if *devices == Some(0) {
+                line(format_args!("NO ONE gets it now: {issuer} knows of no device in {target}."))?;
+            }
+            Ok(())
+        })?;
     }
     if !args.wait.wait {
         return Ok(ExitCode::SUCCESS);

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use echelon_api::{CommandKind, CommandState, LastSeen, Request, RollCall, RollCallQuery, Stale, Status};
+use echelon_api::{CommandKind, CommandState, LastSeen, Released, Request, RollCall, RollCallQuery, Stale, Status};
 
 use super::caveats::{warn_if_isolated, warn_if_stale, why_stale};
 use crate::output::{last_position, line, lines, table, word, yes_or_no};
@@ -50,17 +50,32 @@ pub enum Goal {
 
 impl Goal {
     fn is_met(self, roll_call: &RollCall) -> bool {
-        let is_known = is_settled(roll_call) && roll_call.maybe_left.is_empty() && roll_call.partial.is_none();
+        let is_cancelled = roll_call.command.state == CommandState::Cancelled;
+        let is_known = is_settled(roll_call)
+            && roll_call.maybe_left.is_empty()
+            && roll_call.partial.is_none()
+            && (!is_cancelled || roll_call.released.iter().all(|released| released.had_cancellation));
         match self {
             Self::Delivery => is_known && roll_call.targets > 0 && roll_call.applied == roll_call.targets,
-            Self::End => is_known && roll_call.command.state == CommandState::Cancelled,
+            Self::End => is_known && is_cancelled,
         }
     }
 }
 
-/// A stale roll call may not know of every target.
 fn is_settled(roll_call: &RollCall) -> bool {
-    roll_call.pending.is_empty() && !roll_call.stale
+    roll_call.pending.is_empty() && why_unsure(roll_call).is_none()
+}
+
+/// Why the node may yet learn of more targets.
+fn why_unsure(roll_call: &RollCall) -> Option<String> {
+    if roll_call.stale { Some(why_stale(&roll_call.unheard)) } else { blind_spots(roll_call).next() }
+}
+
+fn blind_spots(roll_call: &RollCall) -> impl Iterator<Item = String> {
+    let all = roll_call.partial.iter();
+    let all = all
+        .flat_map(|partial| [("can't reach", &partial.out_of_reach), ("is still catching up with", &partial.behind)]);
+    all.filter(|(_, units)| !units.is_empty()).map(|(why, units)| format!("this node {why} {}", units.join(", ")))
 }
 
 pub fn follow(session: &Session, id: &str, goal: Goal, args: &WaitArgs) -> Result<ExitCode> {
@@ -98,12 +113,12 @@ struct Progress {
     applied: HashSet<String>,
     /// Who had yet to confirm its cancellation at the last read.
     unaware: Vec<String>,
-    has_told_of_stale: bool,
+    has_told_why: bool,
 }
 
 impl Progress {
     fn new() -> Self {
-        Self { start: Instant::now(), applied: HashSet::new(), unaware: Vec::new(), has_told_of_stale: false }
+        Self { start: Instant::now(), applied: HashSet::new(), unaware: Vec::new(), has_told_why: false }
     }
 
     fn show(&mut self, roll_call: &RollCall) -> Result<()> {
@@ -124,27 +139,55 @@ impl Progress {
                 print(format!("{}/{}", self.applied.len(), roll_call.targets), names)?;
             }
         }
-        if roll_call.stale && roll_call.pending.is_empty() && !std::mem::replace(&mut self.has_told_of_stale, true) {
-            line(format_args!("Waiting, as {} and there may be more devices.", why_stale(&roll_call.unheard)))?;
+        if let Some(why) = why_unsure(roll_call).filter(|_| roll_call.pending.is_empty() && !self.has_told_why) {
+            self.has_told_why = true;
+            line(format_args!("Waiting, as {why} and there may be more devices."))?;
         }
         Ok(())
     }
 }
 
-/// The lists that name anyone, in the order of `last_seen`.
-fn sought(roll_call: &RollCall) -> impl Iterator<Item = (&str, &Vec<String>)> {
+/// A name, and its place in `last_seen`.
+type Sought<'a> = (&'a str, usize);
+
+/// Those whom someone may have to find, under a title that says why.
+fn sought(roll_call: &RollCall) -> impl Iterator<Item = (&str, Vec<Sought<'_>>)> {
     let is_cancelled = roll_call.command.state == CommandState::Cancelled;
     let (left, pending) = match roll_call.command.kind {
         CommandKind::Reassign => ("Not moved by it, as another move holds", "MISSING, or asking whether to move"),
         _ => ("Left before it came", "MISSING"),
     };
     let pending = if is_cancelled { "MISSING the cancellation, so they may still obey the order" } else { pending };
+    let released: HashSet<&str> = roll_call.released.iter().map(|released| &*released.device).collect();
+    let mut places = 0..;
     let lists = [("Unable", &roll_call.unable), (left, &roll_call.left), (pending, &roll_call.pending)];
+    let lists = lists.map(|(title, names)| {
+        let all = names.iter().map(String::as_str).zip(&mut places);
+        (title, Vec::from_iter(all.filter(|(name, _)| !released.contains(name))))
+    });
     lists.into_iter().filter(|(_, names)| !names.is_empty())
 }
 
+fn list_released(roll_call: &RollCall) -> Result<()> {
+    if roll_call.released.is_empty() {
+        return Ok(());
+    }
+    let is_cancelled = roll_call.command.state == CommandState::Cancelled;
+    let row = |Released { device, had_order, reply, had_cancellation }: &Released| {
+        let state = match (had_order, is_cancelled && !had_cancellation) {
+            (_, true) => "NEVER CONFIRMED the cancellation",
+            (false, false) => "NEVER CONFIRMED the order",
+            (true, false) => "had the order",
+        };
+        [device.clone(), state.to_owned(), reply.as_ref().map(word).unwrap_or_default()]
+    };
+    line("")?;
+    line(format_args!("Revoked since the order was given ({}):", roll_call.released.len()))?;
+    table(["DEVICE", "STATE", "ANSWER"], roll_call.released.iter().map(row))
+}
+
 pub fn report(roll_call: &RollCall, status: &Status) -> Result<()> {
-    let RollCall { applied, targets, accepted, command, pending, .. } = roll_call;
+    let RollCall { applied, targets, accepted, command, pending, released, .. } = roll_call;
     let known = if roll_call.stale || roll_call.partial.is_some() { " that this node knows of" } else { "" };
     let have = if command.state == CommandState::Standing { "have" } else { "had" };
     let deed = if command.kind == CommandKind::Reassign { "obeyed " } else { "" };
@@ -157,7 +200,7 @@ pub fn report(roll_call: &RollCall, status: &Status) -> Result<()> {
     }
     match command.state {
         CommandState::Standing => {}
-        CommandState::Cancelled if pending.is_empty() => {
+        CommandState::Cancelled if pending.is_empty() && released.iter().all(|it| it.had_cancellation) => {
             line(format_args!("The order is cancelled, and no device{known} is missing the cancellation."))?;
         }
         state => line(format_args!("The order no longer stands: it is {}.", word(state)))?,
@@ -165,19 +208,22 @@ pub fn report(roll_call: &RollCall, status: &Status) -> Result<()> {
     if let Some(whole_on) = roll_call.partial.as_ref().and_then(|partial| partial.whole_on.as_ref()) {
         line(format_args!("This counts only {}; the whole roll call is on {whole_on}.", status.node))?;
     }
-    let mut places = 0..;
     for (title, names) in sought(roll_call) {
         line("")?;
         line(format_args!("{title} ({}):", names.len()))?;
         match &roll_call.last_seen {
-            Some(seen) => table(HEAD, names.iter().zip(&mut places).map(|(name, at)| row(name, seen, at)))?,
-            None => lines(names.iter().cloned())?,
+            Some(seen) => table(HEAD, names.iter().map(|&(name, at)| row(name, seen, at)))?,
+            None => lines(names.iter().map(|&(name, _)| name.to_owned()))?,
         }
     }
+    list_released(roll_call)?;
     if !roll_call.maybe_left.is_empty() {
         line("")?;
         line(format_args!("Moved away, perhaps before the order was given ({}):", roll_call.maybe_left.len()))?;
         lines(roll_call.maybe_left.iter().cloned())?;
+    }
+    for why in blind_spots(roll_call) {
+        line(format_args!("PARTIAL: {why}, so the order may be for more devices, and any answer may be old."))?;
     }
     warn_if_isolated(status, ", so a cancellation from there may be missing.")?;
     warn_if_stale(roll_call.stale, &roll_call.unheard)

@@ -26,6 +26,8 @@ pub struct Amendments {
     retired_by: BTreeMap<NodeId, Time>,
     /// On `ic`, the radios that this start has enrolled, each with when.
     pub enrolled_here: Vec<(Time, NodeId)>,
+    /// On `ic`, the radios that this start has revoked.
+    pub revoked_here: IdSet,
     /// The radios whose events came ahead of their enrolment: when first, and when we last asked for it.
     pub awaited: BTreeMap<NodeId, (Time, Time)>,
     /// The radios whose maydays or commands were on the disk without their enrolment. Their wait began at the start.
@@ -47,6 +49,11 @@ impl Amendments {
 
     pub fn retired(&self) -> &IdSet {
         &self.retired
+    }
+
+    /// Whether it has been revoked, and no later radio has its name.
+    pub fn is_released(&self, radio: NodeId) -> bool {
+        self.retired.contains(radio.0) && !self.successors.contains_key(&radio)
     }
 
     /// Those that enrol or revoke this very id.

@@ -215,14 +215,18 @@ impl Interest {
     }
 
     /// The others keep their own devices' receipts, to give back after a loss. Of those listed they need only the ones that
-    /// have left, whom a cancellation must follow.
+    /// have left, whom a cancellation must follow, and the revoked, whom `ic` may have listed nowhere else.
     pub fn share_of_receipts(&self, replica: &Replica, id: CommandId, rung: u8, devices: &IdSet) -> IdSet {
         if self.holds_roll_call(replica, id) {
             return devices.clone();
         }
         let here = IdSet::union(self.served().map(|served| devices.intersection(served)));
         match replica.commands().get(&id).filter(|_| rung == Receipts::LISTED) {
-            Some(entry) => here.iter().filter(|&device| !replica.plainly_binds(id, entry, NodeId(device))).collect(),
+            Some(entry) => {
+                let has_gone =
+                    |radio| !replica.plainly_binds(id, entry, radio) || replica.amendments.is_released(radio);
+                here.iter().filter(|&radio| has_gone(NodeId(radio))).collect()
+            }
             None => here,
         }
     }

@@ -48,6 +48,7 @@ impl Replicating<'_> {
         self.answer_source(source, Key::Amendment(id), false);
         let class =
             if self.replica.amendments.awaited.contains_key(&id.device) { Class::Urgent } else { Class::Roster };
+        self.list_released(amendment, source);
         self.replica.date_retirements(amendment, self.now);
         if !self.replica.join_amendment(amendment) {
             return;

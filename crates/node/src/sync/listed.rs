@@ -2,9 +2,11 @@
 //! left is the same at every node, in whatever order it hears of commands and moves.
 
 mod latecomers;
+mod released;
 
 use echelon_crdt::{CommandId, Entry, IdSet, Receipts, Time, Visit};
 use echelon_incident::NodeId;
+pub use released::to_list_on_release;
 
 use super::leavers::{Departure, Leavers};
 use super::spread::Way;
@@ -41,6 +43,7 @@ impl Replicating<'_> {
         if id.issuer() != self.me {
             return;
         }
+        self.list_released_meanwhile(id);
         // A crew counts as heard to itself from its start, but learns from above who has left.
         if self.replica.parent().is_none_or(|parent| self.progress.heard.has(parent)) {
             self.list_among(id, &self.progress.heard.members(self.replica));
@@ -188,7 +191,7 @@ impl Replicating<'_> {
     }
 }
 
-/// No one can leave the incident, so `ic` needs no list for the main order, nor for one to a device.
+/// No one can move out of the incident, so `ic` needs no list for the main order, nor for one to a device. It lists only the revoked.
 pub fn needs_list(replica: &Replica, id: CommandId, entry: &Entry) -> bool {
     let (tree, target) = (replica.tree(), entry.header.target);
     !tree.is_post(id.issuer()) || (!tree.is_top(target) && tree.is_unit(target))

@@ -47,7 +47,7 @@ pub use dates::dates_item;
 pub use gaps::GapsOwed;
 pub use hearsay::Hearsay;
 pub use leavers::{Departure, Leavers};
-pub use listed::to_list;
+pub use listed::{to_list, to_list_on_release};
 pub use mayday_ages::mayday_ages_item;
 pub use old_maydays::cleared_by_old_notices;
 pub use receive::Origin;

@@ -13,6 +13,7 @@ mod page;
 mod picture;
 mod revisions;
 mod roll_call;
+mod roll_reply;
 mod sight;
 mod status;
 

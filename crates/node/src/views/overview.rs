@@ -135,6 +135,8 @@ impl View<'_> {
                 unable: roll.unable.len(),
                 pending: roll.pending.len(),
                 left: roll.left.len(),
+                released: roll.released.len(),
+                maybe_left: roll.maybe_left.len(),
                 answer_version: said.map(|said| said.version),
                 partial: self.sight_of_roll_call(id, entry),
             }

@@ -61,7 +61,7 @@ impl Revising {
     /// Looks for what no change names. Readings change all the time, but seldom a caller's position.
     pub fn review(&mut self, sources: &Sources) {
         let replica = sources.replica;
-        let reach = fingerprint(&(replica.reach(), &sources.progress.caught_up));
+        let reach = sources.horizon();
         let points = replica.maydays.callers().map(|caller| replica.location(caller).map(|at| at.fix.point));
         let own_cleared = replica.maydays.cleared().get(&sources.me).map(|cleared| cleared.digest);
         let callers = fingerprint(&(
@@ -80,6 +80,7 @@ impl Revising {
         let cannot_save = sources.saver.cannot_save;
         self.counts.status += u64::from(std::mem::replace(&mut self.cannot_save, cannot_save) != cannot_save);
         self.counts.commands += u64::from(has_new_reach);
+        self.counts.roll_calls += u64::from(has_new_reach);
         self.counts.maydays += u64::from(has_new_reach || has_moved);
     }
 }

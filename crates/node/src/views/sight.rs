@@ -1,10 +1,17 @@
 //! How far a reply sees: what this node does not hold, and whom it can't hear now.
 
 use echelon_api::Partial;
-use echelon_crdt::{CommandId, Entry, IdSet};
+use echelon_crdt::{CommandId, Entry, IdSet, fingerprint};
 use echelon_incident::NodeId;
 
-use super::View;
+use super::{Sources, View};
+
+impl Sources<'_> {
+    /// Changes whenever the units that are in reach, or behind, do.
+    pub(super) fn horizon(&self) -> u64 {
+        fingerprint(&(self.replica.reach(), &self.progress.caught_up))
+    }
+}
 
 impl View<'_> {
     fn is_out_of_reach(&self, unit: NodeId) -> bool {
@@ -76,10 +83,28 @@ impl View<'_> {
     }
 
     /// A node that does not hold a roll call counts its own devices, which is everyone only if the order is for one of them.
+    ///
+    /// Any unit in the target may have a newcomer of which only it knows, and the issuer names those who have left. Only an
+    /// order to one device and a reassignment can gain no one.
     pub(super) fn sight_of_roll_call(&self, id: CommandId, entry: &Entry) -> Option<Partial> {
+        let (tree, issuer) = (&self.incident.tree, id.issuer());
         let target = self.replica.amendments.current_radio(entry.header.target);
         let is_whole = self.replica.own_interest().holds_roll_call(self.replica, id)
-            || (self.incident.tree.is_device(target) && self.replica.members(self.me).contains(target.0));
-        (!is_whole).then(|| Partial { whole_on: Some(self.name(id.issuer())), ..Partial::default() })
+            || (tree.is_device(target) && self.replica.members(self.me).contains(target.0));
+        if !is_whole {
+            return Some(Partial { whole_on: Some(self.name(issuer)), ..Partial::default() });
+        }
+        let (mut sources, mut lost) = (IdSet::default(), Vec::new());
+        if tree.is_unit(target) {
+            sources.insert(issuer.0);
+            lost.extend(self.is_out_of_reach(issuer).then_some(issuer));
+        }
+        if tree.is_unit(target) && !entry.is_reassignment() {
+            sources.insert_all(&tree.units_in(target));
+            lost.extend((target != issuer && self.is_out_of_reach(target)).then_some(target));
+            lost.extend(self.lost_within(target));
+        }
+        let out_of_reach = lost.into_iter().map(|unit| self.name(unit)).collect();
+        Partial { out_of_reach, behind: self.behind(&sources), ..Partial::default() }.if_any()
     }
 }

@@ -3,14 +3,15 @@
 use std::sync::Arc;
 
 use echelon_api::{ApiError, Enrolled, ErrorCode, NewDevice, Reply, Revocation, Revoked};
-use echelon_crdt::fingerprint;
+use echelon_crdt::{Receipts, fingerprint};
 use echelon_incident::{Amendment, AmendmentId, Change, Credentials, Heritage, Newcomer, NodeId, name};
 
 use super::Draft;
 use super::Drafting;
 use crate::client::{Outcome, bad_request};
-use crate::disk::{Effect, OpenRevocation, Row, Table, put};
+use crate::disk::{Effect, OpenRevocation, Row, Table, put, put_receipts};
 use crate::replica::Replica;
+use crate::sync::to_list_on_release;
 use crate::{DiskError, Write};
 
 fn conflict(message: String) -> ApiError {
@@ -240,7 +241,21 @@ impl Drafting<'_> {
         let amendment = Arc::new(Amendment::sign_marked(change, self.credentials, mark));
         draft.own.writes.push(put(Row::Amendment(amendment.id()).key(), &amendment));
         draft.own.effects.push(Effect::Amendment(amendment.clone()));
+        if let Change::Revoke(radio) = amendment.change {
+            self.keep_on_roll_calls(draft, radio);
+        }
         draft.amends = true;
         amendment
+    }
+
+    /// In the batch that revokes it, so that no crash can drop its name.
+    fn keep_on_roll_calls(&self, draft: &mut Draft, radio: NodeId) {
+        for (id, radios) in to_list_on_release(self.replica, radio) {
+            let held = || self.replica.receipts.get(&id).cloned().unwrap_or_default();
+            let receipts = draft.receipts.entry(id).or_insert_with(held);
+            receipts.add(Receipts::LISTED, &radios);
+            draft.own.writes.push(put_receipts(id, receipts));
+            draft.own.effects.push(Effect::Listed(id, radios));
+        }
     }
 }

@@ -182,12 +182,18 @@ impl Drafting<'_> {
         let entry = Entry { body, ..Entry::new(header, IssuedAt::Known(self.now)) };
         let mut receipts = Receipts::default();
         let listed = receipts.add(Receipts::LISTED, &self.first_listed(id, &entry));
+        let issued = self.issued(id, &entry);
         draft.add_entry(id, entry);
         if !listed.is_empty() {
             draft.own.writes.push(put_receipts(id, &receipts));
         }
         draft.own.effects.push(Effect::Listed(id, listed));
-        Ok(Issued { id: self.command_name(id), issuer: self.name(me) })
+        Ok(issued)
+    }
+
+    pub(super) fn issued(&self, id: CommandId, entry: &Entry) -> Issued {
+        let devices = Some(self.replica.bound_by(id, entry).len());
+        Issued { id: self.command_name(id), issuer: self.name(self.me), devices }
     }
 
     /// Each device that is in the target now, with a version above its card's and above every reassignment known of it.

@@ -31,7 +31,7 @@ fn gets_in(cluster: &mut Cluster, crew: &str) -> bool {
 }
 
 #[test]
-fn a_revoked_radio_loses_its_sessions_and_leaves_the_counts_and_roll_calls() {
+fn a_revoked_radio_loses_its_sessions_and_leaves_the_counts_and_later_roll_calls() {
     let mut cluster = cluster();
     let before = cluster.at("ic").evacuate(CREW);
     cluster.expect("both have it", |cluster| cluster.at("ic").roll_call(&before).applied == 2);
@@ -48,9 +48,10 @@ fn a_revoked_radio_loses_its_sessions_and_leaves_the_counts_and_roll_calls() {
     cluster.run_for(MINUTE);
 
     assert!(cluster.at(DEVICE).entries_for(&after).is_empty() && cluster.at(CREW).criticals().is_empty());
-    for order in [before, after] {
+    for (order, targets) in [(before, vec![DEVICE, MATE]), (after, vec![MATE])] {
         let roll_call = cluster.at("ic").roll_call(&order);
-        assert_eq!((roll_call.targets, roll_call.applied_names.unwrap()), (1, vec![MATE.to_owned()]));
+        assert_eq!((roll_call.targets, roll_call.released.len()), (targets.len() as u64, targets.len() - 1));
+        assert_eq!(roll_call.applied_names.unwrap(), targets);
     }
     for node in ["ic", "d1", MATE, "d1-s2-c2-u2"] {
         let summary = cluster.at(node).summary("d1");

@@ -1,5 +1,7 @@
 //! No target vanishes from a roll call, and none is added that was not one.
 
+mod released;
+mod sight;
 mod visitors;
 
 use crate::support::*;

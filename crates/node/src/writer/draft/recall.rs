@@ -3,7 +3,7 @@
 //! A keyed order, enrolment or revocation is [signed under a mark](echelon_incident::sign_marked) that follows from its key. So the
 //! record carries its key at no cost in bytes, and its signer can test it against a key.
 
-use echelon_api::{ApiError, Issued, NewCommand, Reply, Request, Revoked};
+use echelon_api::{ApiError, NewCommand, Reply, Request, Revoked};
 use echelon_crdt::{CommandId, fingerprint};
 use echelon_incident::{NodeId, name};
 
@@ -61,7 +61,6 @@ impl Drafting<'_> {
             == (self.describe_action(&body.action).0, &body.text, entry.header.expires_s)
             && is_named(&order.target, entry.header.target)
             && order.to.as_deref().map(|to| self.find(to).ok()) == body.action.destination().map(Some);
-        let first = Issued { id: self.command_name(id), issuer: self.name(self.me) };
-        Some(if is_same { Ok(Reply::Issued(first)) } else { Err(reused_key()) })
+        Some(if is_same { Ok(Reply::Issued(self.issued(id, entry))) } else { Err(reused_key()) })
     }
 }

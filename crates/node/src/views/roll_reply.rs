@@ -1,0 +1,158 @@
+//! The reply that says who has a command, by name.
+
+use std::collections::BTreeMap;
+
+use echelon_api::{Answer, LastSeen, Released, Reply, RollCall, RollCallQuery};
+use echelon_crdt::{CommandId, IdSet, Join, Receipts, fingerprint};
+use echelon_incident::NodeId;
+
+use super::View;
+use super::listing::{Lane, Read, Rows};
+use super::roll_call::Roll;
+use crate::client::Outcome;
+use crate::client::digest;
+
+/// How many of a roll call's lists, from the first, name devices that someone may have to find.
+const SOUGHT_LISTS: usize = 3;
+
+/// A roll call whose counts are set, and whose lists are being named.
+struct RollRows {
+    call: RollCall,
+    /// The unable, left, pending, applied and accepted. Each name has its place in `sightings`, if it is there.
+    lists: [(IdSet, BTreeMap<String, usize>); 5],
+    has_all_names: bool,
+    sightings: Option<Sightings>,
+}
+
+impl Rows for RollRows {
+    fn add(&mut self, view: &View, device: NodeId) {
+        let lists = self.lists.iter_mut().enumerate().filter(|(_, (devices, _))| devices.contains(device.0));
+        for (list, (_, names)) in lists {
+            let sightings = self.sightings.as_mut().filter(|_| list < SOUGHT_LISTS);
+            names.insert(view.name(device), sightings.map_or(0, |sightings| sightings.add(view, device)));
+        }
+    }
+
+    fn finish(self: Box<Self>) -> Reply {
+        let sought = self.lists[..SOUGHT_LISTS].iter().flat_map(|(_, names)| names.values().copied());
+        let last_seen = self.sightings.map(|sightings| Box::new(sightings.in_order(&Vec::from_iter(sought))));
+        let [unable, left, pending, applied, accepted] = self.lists.map(|(_, names)| names.into_keys().collect());
+        let [applied_names, accepted_names] = [applied, accepted].map(|names| self.has_all_names.then_some(names));
+        Reply::RollCall(RollCall { unable, pending, left, applied_names, accepted_names, last_seen, ..self.call })
+    }
+}
+
+/// In the order of the devices' ids, in which a crew's come together.
+#[derive(Default)]
+struct Sightings {
+    columns: LastSeen,
+    last_crew: Option<NodeId>,
+}
+
+impl Sightings {
+    /// Returns the device's place.
+    fn add(&mut self, view: &View, device: NodeId) -> usize {
+        let (columns, crew) = (&mut self.columns, view.replica.crew_of(device));
+        let is_below = device == view.me || view.incident.tree.contains(view.me, crew);
+        if is_below && self.last_crew.replace(crew) != Some(crew) {
+            columns.crews.push(view.name(crew));
+        }
+        let (point, age_ms) = if is_below { view.last_position(device) } else { (None, None) };
+        columns.crew.push(is_below.then(|| columns.crews.len() as u32 - 1));
+        columns.present.push(is_below && view.replica.is_present(device));
+        columns.lat.push(point.map(|point| point.lat));
+        columns.lon.push(point.map(|point| point.lon));
+        columns.age_ms.push(age_ms);
+        columns.crew.len() - 1
+    }
+
+    fn in_order(self, places: &[usize]) -> LastSeen {
+        fn pick<T: Copy>(column: Vec<T>, places: &[usize]) -> Vec<T> {
+            places.iter().map(|&place| column[place]).collect()
+        }
+        let LastSeen { crews, crew, present, lat, lon, age_ms } = self.columns;
+        let (crew, present, age_ms) = (pick(crew, places), pick(present, places), pick(age_ms, places));
+        LastSeen { crews, crew, present, lat: pick(lat, places), lon: pick(lon, places), age_ms }
+    }
+}
+
+impl View<'_> {
+    fn sorted_names(&self, devices: &IdSet) -> Vec<String> {
+        let mut names = Vec::from_iter(devices.iter().map(|device| self.name(NodeId(device))));
+        names.sort();
+        names
+    }
+
+    fn show_released(&self, id: CommandId, roll: &Roll) -> Vec<Released> {
+        let answers = [(&roll.accepted, Answer::Accepted), (&roll.unable, Answer::Unable)];
+        let show = |radio: NodeId| {
+            let has = |rung| self.replica.has_receipt(id, rung, radio);
+            Released {
+                device: self.name(radio),
+                had_order: roll.applied.contains(radio.0) || has(Receipts::APPLIED),
+                reply: answers.iter().find_map(|(devices, answer)| devices.contains(radio.0).then_some(*answer)),
+                had_cancellation: has(Receipts::ENDED),
+            }
+        };
+        let mut released = Vec::from_iter(roll.released.iter().map(NodeId).map(show));
+        released.sort_by(|a, b| a.device.cmp(&b.device));
+        released
+    }
+
+    /// Changes whenever the roll call may have, and costs far less.
+    pub(super) fn roll_call_trigger(&self, name: &str) -> u64 {
+        let id = self.parse_command_id(name);
+        let receipts = id.and_then(|id| self.replica.receipts.get(&id));
+        let answers = receipts.into_iter().flat_map(Receipts::later_answers);
+        // An answer can also lose to another of its own version.
+        let answers: u64 = answers.map(|(_, said)| 2 * u64::from(said.version) + u64::from(said.is_unable)).sum();
+        let receipts = receipts.into_iter().flat_map(Receipts::rungs);
+        let entry = id.and_then(|id| self.replica.commands().get(&id));
+        let state = entry.map_or(0, |entry| u64::from(entry.expired) + u64::from(entry.cancel.is_some()));
+        let receipts: u64 = receipts.map(|(_, devices)| devices.len()).sum();
+        fingerprint(&(self.replica.moves, self.revisions.status, state, answers, receipts, self.horizon()))
+    }
+
+    /// With `may_wait`, gives `None` while it is the same as that of `query.after`, which it sets if there is none.
+    pub(super) fn roll_call(&self, name: &str, query: &mut RollCallQuery, may_wait: bool) -> Outcome<Option<Read>> {
+        self.require_ready(query.stale)?;
+        let (id, entry, body) = self.find_command(name)?;
+        let roll = self.roll(id, entry);
+        let command = self.show_command((id, entry, body));
+        let (stale, unheard) = self.staleness(self.replica.scope(id.issuer(), &entry.header).unwrap_or(id.issuer()));
+        let released = self.show_released(id, &roll);
+        let partial = self.sight_of_roll_call(id, entry);
+        let next = digest(fingerprint(&(&roll, &released, command.state, stale, &unheard, &partial)));
+        if may_wait
+            && (query.after.is_some() || !roll.pending.is_empty())
+            && *query.after.get_or_insert(next.clone()) == next
+        {
+            return Ok(None);
+        }
+        let call = RollCall {
+            command,
+            targets: roll.targets.len(),
+            applied: roll.applied.len(),
+            accepted: roll.accepted.len(),
+            unable: Vec::new(),
+            pending: Vec::new(),
+            left: Vec::new(),
+            released,
+            maybe_left: self.sorted_names(&roll.maybe_left),
+            applied_names: None,
+            accepted_names: None,
+            last_seen: None,
+            next,
+            stale,
+            unheard,
+            partial,
+        };
+        let has_all_names = query.names.unwrap_or(false);
+        let [applied, accepted] = if has_all_names { [roll.applied, roll.accepted] } else { Default::default() };
+        let lists = [roll.unable, roll.left, roll.pending, applied, accepted].map(|devices| (devices, BTreeMap::new()));
+        let mut named = IdSet::default();
+        lists.iter().for_each(|(devices, _)| _ = named.join(devices));
+        let sightings = (query.last_seen == Some(true)).then(Sightings::default);
+        Ok(Some(Read::listing(Lane::RollCall, named, RollRows { call, lists, has_all_names, sightings })))
+    }
+}

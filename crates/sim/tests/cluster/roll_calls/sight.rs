@@ -1,0 +1,90 @@
+//! A roll call never says "everyone" past a unit that it can't reach, and an order says how many it is for.
+
+use echelon_api::{CommandsQuery, Partial, Reply, Request, RollCallQuery};
+use echelon_sim::{Cluster, SECOND};
+
+use crate::last_word_roll_calls::move_to;
+use crate::support::*;
+
+const RIDGE: &str = "d1-s1-c2";
+const NEWCOMER: &str = "d1-s2-c1-u1";
+
+fn out_of_reach(unit: &str) -> Option<Partial> {
+    Some(Partial { out_of_reach: vec![unit.to_owned()], ..Partial::default() })
+}
+
+/// Only the relay and its newcomer are behind the ridge, so no device is known to be missing.
+fn with_a_newcomer_behind_a_ridge() -> Cluster {
+    let mut cluster = Cluster::ready("1x2x2x1", 1);
+    cluster.walk("d1-s1-c2-u1", CREW);
+    move_to(&mut cluster, "d1-s1-c2-u1", CREW);
+    cluster.cut(RIDGE);
+    cluster.walk(NEWCOMER, RIDGE);
+    cluster.at(NEWCOMER).call(place(RIDGE)).unwrap();
+    cluster.run_for(80 * SECOND);
+    cluster
+}
+
+#[test]
+fn no_roll_call_is_whole_until_it_names_the_newcomer_of_a_crew_that_was_cut_off() {
+    for (issuer, target) in [("ic", STRIKE), ("ic", RIDGE), (STRIKE, STRIKE)] {
+        let mut cluster = with_a_newcomer_behind_a_ridge();
+        let id = cluster.at(issuer).evacuate(target);
+        cluster.run_for(20 * SECOND);
+        for node in ["ic", STRIKE] {
+            let roll = cluster.at(node).roll_call(&id);
+            assert_eq!((roll.pending.len(), roll.partial), (0, out_of_reach(RIDGE)), "{target} on {node}");
+            let Ok(Reply::Tallies(all)) = cluster.call(node, Request::Tallies(CommandsQuery::default())) else {
+                panic!()
+            };
+            assert_eq!(all.tallies[0].partial, out_of_reach(RIDGE));
+        }
+        let known = cluster.at(issuer).roll_call(&id).targets;
+        cluster.heal();
+        cluster.expect("it is whole", |cluster| cluster.at(issuer).roll_call(&id).partial.is_none());
+        assert_eq!(cluster.at(issuer).roll_call(&id).targets, known + 1);
+    }
+}
+
+#[test]
+fn a_ridge_leaves_whole_the_roll_calls_that_can_gain_no_one_behind_it() {
+    let mut cluster = with_a_newcomer_behind_a_ridge();
+    for order in [evacuation(CREW), evacuation("d1-s1-c2-u1"), reassignment(STRIKE, CREW)] {
+        let id = cluster.at("ic").issue(order);
+        assert_eq!(cluster.at("ic").roll_call(&id).partial, None);
+    }
+}
+
+#[test]
+fn a_unit_that_can_t_reach_the_issuer_may_not_know_who_has_left() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    let id = cluster.at("ic").evacuate(CREW);
+    cluster.expect_delivery(DEVICE, &id);
+    cluster.cut(CREW);
+    cluster.run_for(MINUTE);
+    assert_eq!(cluster.at(CREW).roll_call(&id).partial, out_of_reach("ic"));
+}
+
+#[test]
+fn a_held_roll_call_wakes_when_a_far_unit_goes_out_of_reach() {
+    let mut cluster = Cluster::ready("1x1x2x1", 1);
+    let id = cluster.at("ic").evacuate("ic");
+    cluster.run_for(MINUTE);
+    let query =
+        RollCallQuery { after: Some(cluster.at("ic").roll_call(&id).next), wait: Some(300.0), ..Default::default() };
+    let held = cluster.begin_call("ic", Request::RollCall { id, query });
+    cluster.cut(CREW);
+    cluster.expect("it wakes", |cluster| cluster.take_outcome(held).is_some());
+}
+
+#[test]
+fn an_order_says_how_many_devices_it_is_for() {
+    let mut cluster = Cluster::ready("1x1x2x1", 1);
+    move_to(&mut cluster, DEVICE, RIDGE);
+    let orders = [evacuation(CREW), evacuation("ic"), notice(DEVICE), reassignment(RIDGE, CREW)];
+    let devices = orders.map(|order| match cluster.call("ic", issue(order)) {
+        Ok(Reply::Issued(issued)) => issued.devices,
+        other => panic!("{other:?}"),
+    });
+    assert_eq!(devices, [0, 2, 1, 2].map(Some));
+}
