@@ -1,5 +1,7 @@
 //! Nodes with the only copy of a mayday or a key, on disks that fail their reads, are damaged, fill up or lose power.
 
+#[path = "failing_disks/at_boot.rs"]
+mod at_boot;
 mod common;
 
 use std::fs;

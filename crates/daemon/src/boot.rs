@@ -1,5 +1,6 @@
-//! Starts a node on its store, and salvages the store if it is damaged.
+//! Starts a node on its store, and salvages the store if it is damaged. If the disk allows neither, the node starts all the same.
 
+mod stopgap;
 #[cfg(test)]
 mod tests;
 
@@ -8,13 +9,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use echelon_incident::{Credentials, Incident};
-use echelon_node::{Conversion, Node, StartError, Write};
+use echelon_node::{Conversion, Disk, Node, StartError, Write};
 use echelon_store::{Keep, Load, Reader, Salvage, Store, StoreError};
 use tracing::warn;
 
 use crate::clock;
-use crate::folder::{At, FolderError, random_bytes};
-use crate::writer::{Losses, Writer};
+use crate::folder::{At, FolderError, make_data_folder, random_bytes};
+use crate::writer::{Losses, Storage, Writer};
+pub use stopgap::{Opened, Stopgap};
 
 /// A read that fails looks like damage, so a start is tried this often.
 const TRIES: u32 = 3;
@@ -25,34 +27,45 @@ const DISK_PATIENCE: Duration = Duration::from_secs(20);
 const CHECK_PATIENCE: Duration = Duration::from_secs(5);
 
 /// What it takes to start the node, which happens again if its store is found damaged.
+#[derive(Clone)]
 pub struct Boot {
     pub incident: Arc<Incident>,
     pub credentials: Credentials,
     pub data: PathBuf,
 }
 
-fn start_error(error: StoreError) -> StartError {
-    match error {
-        StoreError::Damaged(damage) => StartError::Damaged(damage),
-        other => StartError::Refused(other.to_string()),
+#[derive(Debug, thiserror::Error)]
+enum BootError {
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Node(#[from] StartError),
+}
+
+impl BootError {
+    /// Whether the data is sound but not for this node, which only a person can put right.
+    fn is_refusal(&self) -> bool {
+        matches!(self, Self::Store(StoreError::Format { .. }) | Self::Node(StartError::Refused(_)))
     }
 }
 
 impl Boot {
-    pub fn start(&self) -> Result<(Node, Writer), FolderError> {
+    pub fn start(&self) -> Result<(Node, Storage), FolderError> {
         self.start_within(Some(CHECK_PATIENCE))
     }
 
-    fn start_within(&self, patience: Option<Duration>) -> Result<(Node, Writer), FolderError> {
-        let (node, store, losses) = self.recover(self.open_patiently(patience)).at(&self.data)?;
-        let writer = Writer::start(store, losses).map_err(|error| format!("can't start a thread: {error}"));
-        Ok((node, writer.at(&self.data)?))
+    fn start_within(&self, patience: Option<Duration>) -> Result<(Node, Storage), FolderError> {
+        match self.recover(self.open_patiently(patience)) {
+            Ok((node, store, losses)) => Ok((node, Storage::Open(Writer::start(store, losses).at(&self.data)?))),
+            Err(error) if error.is_refusal() => Err(error).at(&self.data),
+            Err(cause) => self.start_with_stopgap(&cause).at(&self.data),
+        }
     }
 
     /// Salvages the store if it was found damaged, and tells of whatever it has lost.
-    fn recover(&self, opened: Result<(Node, Store), StartError>) -> Result<(Node, Store, Losses), StartError> {
+    fn recover(&self, opened: Result<(Node, Store), BootError>) -> Result<(Node, Store, Losses), BootError> {
         let ((node, store), salvages) = match opened {
-            Err(StartError::Damaged(damage)) => {
+            Err(BootError::Store(StoreError::Damaged(damage)) | BootError::Node(StartError::Damaged(damage))) => {
                 (self.salvage(&damage).and_then(|()| self.open(Some(CHECK_PATIENCE)))?, 1)
             }
             opened => (opened?, 0),
@@ -68,7 +81,7 @@ impl Boot {
     }
 
     /// For a store that failed its checks while the node ran.
-    pub fn start_again(&self, damage: &str) -> Result<(Node, Writer), FolderError> {
+    pub fn start_again(&self, damage: &str) -> Result<(Node, Storage), FolderError> {
         warn!(damage, "the store seems damaged; starting again to check it");
         self.start_within(None)
     }
@@ -77,11 +90,11 @@ impl Boot {
         if self.incident.founding.is_device(self.credentials.node) { Load::Device } else { Load::Unit }
     }
 
-    fn open_patiently(&self, patience: Option<Duration>) -> Result<(Node, Store), StartError> {
+    fn open_patiently(&self, patience: Option<Duration>) -> Result<(Node, Store), BootError> {
         let (since, mut failures) = (Instant::now(), 0);
         loop {
             let opened = self.open(patience);
-            if opened.is_ok() {
+            if matches!(opened, Ok(_) | Err(BootError::Store(StoreError::ReadOnly))) {
                 return opened;
             }
             let may_recover = since.elapsed() < DISK_PATIENCE && Store::has_unreadable_part(&self.data);
@@ -93,8 +106,9 @@ impl Boot {
         }
     }
 
-    fn open(&self, patience: Option<Duration>) -> Result<(Node, Store), StartError> {
-        let (mut store, reader) = Store::open_within(&self.data, self.load(), patience).map_err(start_error)?;
+    fn open(&self, patience: Option<Duration>) -> Result<(Node, Store), BootError> {
+        make_data_folder(&self.data).map_err(StoreError::from)?;
+        let (mut store, reader) = Store::open_within(&self.data, self.load(), patience)?;
         self.convert(&reader, |batch| store.commit(batch))?;
         Ok((self.node_on(reader)?, store))
     }
@@ -104,7 +118,7 @@ impl Boot {
         &self,
         reader: &Reader,
         commit: impl FnOnce(&[Write]) -> Result<(), StoreError>,
-    ) -> Result<(), CopyError> {
+    ) -> Result<(), BootError> {
         let conversion = echelon_node::convert_catalogue(&self.incident, &self.credentials, reader);
         let Conversion { writes, set_aside } = conversion.map_err(StartError::from)?;
         if !writes.is_empty() {
@@ -117,20 +131,20 @@ impl Boot {
         Ok(())
     }
 
-    fn node_on(&self, reader: Reader) -> Result<Node, StartError> {
-        Node::new(self.incident.clone(), self.credentials.clone(), Box::new(reader), random_bytes(), clock::now())
+    fn node_on(&self, disk: impl Disk + 'static) -> Result<Node, StartError> {
+        Node::new(self.incident.clone(), self.credentials.clone(), Box::new(disk), random_bytes(), clock::now())
     }
 
     /// Rows are left out only if there is no room for them, or the node can't start on them. Any other failure leaves
     /// the store as it is, for a later start.
-    fn salvage(&self, damage: &str) -> Result<(), StartError> {
+    fn salvage(&self, damage: &str) -> Result<(), BootError> {
         let mut copied = self.copy(Keep::Everything).map(|salvage| {
             let lost = if salvage.is_whole() { "nothing" } else { "any row that the damage has touched" };
             (salvage, lost)
         });
         let lesser = [(Keep::Vital, "telemetry"), (Keep::LastResort, "all but critical events and clearings")];
         for (keep, lost) in lesser {
-            if let Err(error @ (CopyError::Store(StoreError::Full) | CopyError::Node(StartError::Damaged(_)))) = &copied
+            if let Err(error @ (BootError::Store(StoreError::Full) | BootError::Node(StartError::Damaged(_)))) = &copied
             {
                 warn!(%error, "not all of the damaged store can be salvaged");
                 copied = self.copy(keep).map(|salvage| (salvage, lost));
@@ -138,7 +152,7 @@ impl Boot {
         }
         let (salvage, lost) = copied?;
         warn!(damage, lost, "the store was damaged; neighbours will refill what they have");
-        let aside = salvage.adopt().map_err(start_error)?;
+        let aside = salvage.adopt()?;
         if aside.exists() {
             warn!(moved_to = %aside.display(), "the damaged store has been set aside");
         } else {
@@ -148,7 +162,7 @@ impl Boot {
     }
 
     /// Gives only a copy that the node has been seen to start on.
-    fn copy(&self, keep: Keep) -> Result<Salvage, CopyError> {
+    fn copy(&self, keep: Keep) -> Result<Salvage, BootError> {
         let (mut salvage, reader) = Salvage::copy(&self.data, self.load(), keep)?;
         self.convert(&reader, |batch| salvage.commit(batch))?;
         salvage.commit(&echelon_node::mend_salvaged(&self.incident, &self.credentials, &reader)?)?;
@@ -157,22 +171,5 @@ impl Boot {
             salvage.settle()?;
         }
         Ok(salvage)
-    }
-}
-
-#[derive(Debug, thiserror::Error)]
-enum CopyError {
-    #[error(transparent)]
-    Store(#[from] StoreError),
-    #[error(transparent)]
-    Node(#[from] StartError),
-}
-
-impl From<CopyError> for StartError {
-    fn from(error: CopyError) -> Self {
-        match error {
-            CopyError::Store(error) => start_error(error),
-            CopyError::Node(error) => error,
-        }
     }
 }

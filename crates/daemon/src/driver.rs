@@ -11,25 +11,25 @@ use std::sync::Arc;
 
 use echelon_api::{Reply, Request};
 use echelon_incident::{Incident, NodeId};
-use echelon_node::{DiskError, Node, Output, RequestId};
+use echelon_node::{Disk, DiskError, Node, Output, RequestId};
 use echelon_store::StoreError;
 pub use radio::{Radio, is_not_up};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tracing::{info, warn};
 
+use crate::boot::Opened;
 use crate::clock::{Timer, now};
 use crate::folder::AddressBook;
 use crate::handle::{Message, Responder};
 use crate::monitor::{self, MismatchLog, Monitor};
-
-use crate::writer::{Losses, Writer};
+use crate::writer::{Losses, News, Storage};
 
 /// Clients' requests are numbered from zero.
 const MONITORS_REQUEST: RequestId = RequestId::MAX;
 
 pub struct Driver {
     radio: Radio,
-    /// Told where the radio listens, if it begins to only later.
+    /// Told where the radio listens, if it begins to only later, or the disk begins to take writes.
     announce: Box<dyn Fn(SocketAddr)>,
     incident: Arc<Incident>,
     addresses: AddressBook,
@@ -72,9 +72,10 @@ impl Driver {
     }
 
     /// Runs until the store proves damaged, and returns what is wrong with it. The store is closed by then.
-    pub async fn drive(&mut self, mut node: Node, mut writer: Writer) -> io::Result<String> {
-        self.losses.salvages += writer.losses.salvages;
-        self.losses.commits += writer.losses.commits;
+    pub async fn drive(&mut self, mut node: Node, mut storage: Storage) -> io::Result<String> {
+        self.count_losses(&storage);
+        // `Reader::open_alone` says why this is kept.
+        let mut _first_reader;
         let mut buffer = vec![0; usize::from(u16::MAX)];
         loop {
             if self.monitor.wants_status(now()) {
@@ -83,7 +84,7 @@ impl Driver {
             if self.radio.retry(now()) {
                 (self.announce)(self.radio.address());
             }
-            self.carry_out(&mut node, &writer);
+            self.carry_out(&mut node, &storage);
             let timeout = node.poll_timeout();
             tokio::select! {
                 () = poll_fn(|context| self.radio.poll_receive(context, &mut buffer, |from, bytes| {
@@ -91,20 +92,49 @@ impl Driver {
                     node.take_mismatch().into_iter().for_each(|found| self.mismatches.log(now(), &self.incident, found));
                 })) => {}
                 Some(message) = self.messages.recv() => self.handle_message(&mut node, message),
-                result = writer.committed() => {
-                    if let Err(StoreError::Damaged(damage)) = result {
+                news = storage.news() => match news {
+                    News::Committed(Err(StoreError::Damaged(damage))) => {
                         self.waiting.clear();
                         return Ok(damage);
                     }
-                    self.count_commit(&result);
-                    match result {
-                        Err(error @ StoreError::Unsure(_)) => node.handle_unsure(now(), DiskError(error.to_string())),
-                        result => node.handle_persisted(now(), result.map_err(|error| DiskError(error.to_string()))),
+                    News::Committed(Err(StoreError::Unsure(cause))) => {
+                        let error = DiskError(cause);
+                        self.count_commit(Some(&error));
+                        node.handle_unsure(now(), error);
                     }
-                }
+                    News::Committed(result) => {
+                        self.finish_batch(&mut node, result.map_err(|error| DiskError(error.to_string())));
+                    }
+                    News::Opened(opened) => (storage, _first_reader) = self.take_store(&mut node, *opened),
+                },
                 fired = self.timer.sleep_until(timeout) => fired?,
             }
         }
+    }
+
+    /// Gives back what the node has read from until now.
+    fn take_store(&mut self, node: &mut Node, opened: Opened) -> (Storage, Box<dyn Disk>) {
+        let (former, storage) = (node.replace_disk(Box::new(opened.reader)), Storage::Open(opened.writer));
+        if let Some(successor) = opened.successor {
+            warn!("the store has opened; starting again on it");
+            self.waiting.clear();
+            *node = successor;
+        }
+        self.count_losses(&storage);
+        (self.announce)(self.radio.address());
+        (storage, former)
+    }
+
+    fn count_losses(&mut self, storage: &Storage) {
+        if let Storage::Open(writer) = storage {
+            self.losses.salvages += writer.losses.salvages;
+            self.losses.commits += writer.losses.commits;
+        }
+    }
+
+    fn finish_batch(&mut self, node: &mut Node, result: Result<(), DiskError>) {
+        self.count_commit(result.as_ref().err());
+        node.handle_persisted(now(), result);
     }
 
     fn handle_message(&mut self, node: &mut Node, message: Message) {
@@ -122,26 +152,33 @@ impl Driver {
     }
 
     /// Logs only the changes, as the log may be on the disk that is full.
-    fn count_commit(&mut self, result: &Result<(), StoreError>) {
-        match result {
-            Err(error) if !self.disk_failing => warn!(%error, "writes are refused"),
-            Ok(()) if self.disk_failing => info!("writes are saved again"),
+    fn count_commit(&mut self, error: Option<&DiskError>) {
+        match error {
+            Some(error) if !self.disk_failing => warn!(%error, "writes are refused"),
+            None if self.disk_failing => info!("writes are saved again"),
             _ => {}
         }
-        self.disk_failing = result.is_err();
+        self.disk_failing = error.is_some();
         self.commits += 1;
-        self.commits_failed += u64::from(result.is_err());
+        self.commits_failed += u64::from(error.is_some());
     }
 
-    fn carry_out(&mut self, node: &mut Node, writer: &Writer) {
+    fn carry_out(&mut self, node: &mut Node, storage: &Storage) {
         while let Some(output) = node.poll_output(now()) {
             match output {
                 Output::Send { peer, heard_at, bytes } => self.send(peer, heard_at, &bytes),
-                Output::Persist(batch) => writer.submit(batch),
+                Output::Persist(batch) => {
+                    if let Err(refusal) = storage.submit(batch) {
+                        self.finish_batch(node, Err(refusal));
+                    }
+                }
                 Output::Reply(MONITORS_REQUEST, Ok(Reply::Status(status))) => self.monitor.look(status),
                 Output::Reply(id, mut reply) => {
                     if let Ok(Reply::Status(status)) = &mut reply {
                         status.counters.extend(self.counters().map(|(name, count)| (name.to_owned(), count)));
+                        if let Storage::Awaited(stopgap) = storage {
+                            status.doubts.extend(stopgap.doubt());
+                        }
                     }
                     reply.iter().for_each(monitor::log_reply);
                     if let Some(responder) = self.waiting.remove(&id) {

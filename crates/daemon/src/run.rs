@@ -79,7 +79,7 @@ async fn serve(folder: &NodeFolder, overrides: &Overrides) -> Result<(), RunErro
 
     let name = credentials.name(&incident.founding);
     let boot = Boot { incident: Arc::new(incident), credentials, data: folder.data() };
-    let (mut node, mut writer) = boot.start()?;
+    let (mut node, mut storage) = boot.start()?;
     let (handle, messages) = Handle::new();
     let announced_in = folder.clone();
     let announce = move |listen| {
@@ -105,10 +105,10 @@ async fn serve(folder: &NodeFolder, overrides: &Overrides) -> Result<(), RunErro
     });
     loop {
         let damage = tokio::select! {
-            damage = driver.drive(node, writer) => damage?,
+            damage = driver.drive(node, storage) => damage?,
             _ = &mut stop => break,
         };
-        (node, writer) = boot.start_again(&damage)?;
+        (node, storage) = boot.start_again(&damage)?;
     }
     info!(node = %name, "stopped");
     Ok(())

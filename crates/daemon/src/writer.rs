@@ -1,12 +1,14 @@
-//! Commits batches on a thread of their own.
+//! Commits batches on a thread of their own, or refuses them while there is no store to write.
 
 use std::sync::mpsc::RecvTimeoutError;
 use std::time::Duration;
 use std::{io, thread};
 
-use echelon_node::Write;
+use echelon_node::{DiskError, Write};
 use echelon_store::{Store, StoreError};
 use tokio::sync::mpsc;
+
+use crate::boot::{Opened, Stopgap};
 
 /// Long enough for the writes that one order causes to be over, and shorter than the gap between a device's events.
 const LULL: Duration = Duration::from_millis(400);
@@ -18,6 +20,37 @@ const LOOK_PERIOD: Duration = Duration::from_secs(2);
 pub struct Losses {
     pub salvages: u64,
     pub commits: u64,
+}
+
+/// Where a node's batches go.
+pub enum Storage {
+    Open(Writer),
+    Awaited(Stopgap),
+}
+
+pub enum News {
+    Committed(Result<(), StoreError>),
+    Opened(Box<Opened>),
+}
+
+impl Storage {
+    /// Gives the cause if it refuses the batch at once.
+    pub fn submit(&self, batch: Vec<Write>) -> Result<(), DiskError> {
+        match self {
+            Self::Open(writer) => {
+                writer.batches.send(batch).expect("the store's thread is running");
+                Ok(())
+            }
+            Self::Awaited(stopgap) => Err(DiskError(stopgap.cause.clone())),
+        }
+    }
+
+    pub async fn news(&mut self) -> News {
+        match self {
+            Self::Open(writer) => News::Committed(writer.committed().await),
+            Self::Awaited(stopgap) => News::Opened(stopgap.opened().await.into()),
+        }
+    }
 }
 
 /// Dropping it finishes the batch that is out and closes the store.
@@ -52,10 +85,6 @@ impl Writer {
             }
         })?;
         Ok(Self { batches, results, _thread: JoinOnDrop(Some(thread)), losses })
-    }
-
-    pub fn submit(&self, batch: Vec<Write>) {
-        self.batches.send(batch).expect("the store's thread is running");
     }
 
     /// Damage may also be reported while no batch is out.

@@ -1,14 +1,13 @@
 //! The check of every row at a start. On a season's store it takes minutes, so there it goes on behind a running node.
 
-use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use rusqlite::InterruptHandle;
+use rusqlite::{Connection, InterruptHandle};
 
-use crate::{Load, StoreError, format, rows};
+use crate::{StoreError, rows};
 
 /// A smaller store is checked sooner than a thread is worth.
 pub const STORE_BYTES_MIN: u64 = 8 << 20;
@@ -21,8 +20,7 @@ pub struct Audit {
 
 impl Audit {
     /// Gives the verdict if it comes within `patience`. A later one that is bad makes the store suspect.
-    pub fn begin(path: &Path, load: Load, patience: Duration, is_suspect: Arc<AtomicBool>) -> Result<Self, StoreError> {
-        let db = format::connect(path, load)?;
+    pub fn begin(db: Connection, patience: Duration, is_suspect: Arc<AtomicBool>) -> Result<Self, StoreError> {
         let (interrupt, (sender, verdict)) = (db.get_interrupt_handle(), mpsc::channel());
         let thread = thread::Builder::new().name("audit".into()).spawn(move || {
             let result = rows::verify(&db);

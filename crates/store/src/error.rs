@@ -16,6 +16,9 @@ pub enum StoreError {
     /// The data may be sound. Nothing changed.
     #[error("the disk fails to read the store; check the disk")]
     Unreadable,
+    /// Nothing changed.
+    #[error("the disk is read-only")]
+    ReadOnly,
     /// Nothing changed, and the same call may succeed later.
     #[error("{0}; check that the disk has room and can be written")]
     Disk(String),
@@ -26,7 +29,10 @@ pub enum StoreError {
 
 impl From<std::io::Error> for StoreError {
     fn from(error: std::io::Error) -> Self {
-        Self::Disk(error.to_string())
+        match error.kind() {
+            std::io::ErrorKind::ReadOnlyFilesystem => Self::ReadOnly,
+            _ => Self::Disk(error.to_string()),
+        }
     }
 }
 

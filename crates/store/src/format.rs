@@ -76,8 +76,20 @@ pub fn connect(path: &Path, load: Load) -> Result<Connection, StoreError> {
     // This VFS locks the file once for the whole process and keeps the log's index on the heap, off the flash.
     let db = Connection::open_with_flags_and_vfs(std::path::absolute(path)?, flags, "unix-excl")?;
     if db.is_readonly(MAIN_DB)? {
-        return Err(StoreError::Disk(format!("{} is read-only", path.display())));
+        return Err(StoreError::ReadOnly);
     }
+    tune(db, load)
+}
+
+/// It takes no lock, and keeps the log's index on the heap.
+pub fn connect_to_read(path: &Path, load: Load) -> Result<Connection, StoreError> {
+    let flags = OpenFlags::SQLITE_OPEN_READ_ONLY | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+    let db = Connection::open_with_flags_and_vfs(std::path::absolute(path)?, flags, "unix-none")?;
+    db.pragma_update(None, "locking_mode", "EXCLUSIVE")?;
+    tune(db, load)
+}
+
+fn tune(db: Connection, load: Load) -> Result<Connection, StoreError> {
     // Closing would fold the log into the main file and delete it, even in a store that is about to be salvaged.
     db.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
     let (cache_kib, log_bytes_kept) = (load.cache_kib(), 2 * LOG_PAGES_MAX * load.page_bytes());
@@ -93,11 +105,16 @@ pub fn connect(path: &Path, load: Load) -> Result<Connection, StoreError> {
 
 /// Writes nothing to a store that exists, so a node starts on a full disk.
 pub fn create_or_check(db: &mut Connection, load: Load) -> Result<(), StoreError> {
+    if is_blank(db)? { create(db, load) } else { Ok(()) }
+}
+
+/// Fails unless it is that, or has our format.
+pub fn is_blank(db: &Connection) -> Result<bool, StoreError> {
     let number = |name| db.pragma_query_value(None, name, |row| row.get::<_, i32>(0));
     match (number("application_id")?, number("user_version")?) {
-        (0, 0) => create(db, load),
+        (0, 0) => Ok(true),
         (id, found) if id != MAGIC.wrapping_add(found) => Err(StoreError::Damaged("its header is not ours".into())),
-        (_, VERSION) => Ok(()),
+        (_, VERSION) => Ok(false),
         (_, found) => Err(StoreError::Format { found, known: VERSION }),
     }
 }

@@ -13,6 +13,7 @@ mod blocks;
 mod error;
 mod format;
 mod log;
+mod read_only;
 mod reserve;
 mod rows;
 mod salvage;
@@ -29,7 +30,7 @@ use audit::Audit;
 use echelon_node::{Disk, DiskError, Visit, Write};
 pub use error::StoreError;
 pub use format::Load;
-use log::{End, Log};
+use log::End;
 use reserve::{BLOCK_BYTES, Reserve, lacks_room};
 use rows::Seal;
 use rusqlite::{Connection, ErrorCode, ffi};
@@ -62,7 +63,18 @@ pub struct Store {
 /// The reading half. It never waits for a commit.
 pub struct Reader {
     db: Connection,
+    opened_at: Seal,
     is_suspect: Arc<AtomicBool>,
+}
+
+/// Tells one set of rows from another. The default is that of no rows.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Contents(i64);
+
+impl Reader {
+    pub fn first_contents(&self) -> Contents {
+        Contents(self.opened_at.total)
+    }
 }
 
 impl Store {
@@ -96,32 +108,23 @@ impl Store {
         File::open(folder.join(".."))?.sync_all()?;
         let path = folder.join(FILE);
         let last = LastCommit::read(folder);
-        if let Some(file) = log::open(&path)? {
-            // A process that was killed may have written a commit and not synced it. SQLite would read that as saved, and
-            // a power cut could still take it back.
-            file.sync_all()?;
-            let log = Log::read(&file, load, last.map(|last| last.end))?;
-            if log.is_broken {
-                return Err(StoreError::Damaged("its log is spoilt, and has saved commits beyond that".into()));
-            }
-            // SQLite would take it for a new store, and delete the log.
-            if !log.frames.is_empty() && (!path.try_exists()? || path.metadata()?.len() < load.page_bytes().into()) {
-                return Err(StoreError::Damaged("its main file is empty or gone, and its log is not".into()));
-            }
-        }
+        // A process that was killed may have written a commit and not synced it. SQLite would read that as saved, and
+        // a power cut could still take it back.
+        log::check(&path, load, last)?.iter().try_for_each(File::sync_all)?;
         let mut db = format::connect(&path, load)?;
         format::create_or_check(&mut db, load)?;
         let is_suspect = Arc::<AtomicBool>::default();
         let audit = match patience {
             Some(patience) if path.metadata()?.len() >= audit::STORE_BYTES_MIN => {
-                Some(Audit::begin(&path, load, patience, is_suspect.clone())?)
+                Some(Audit::begin(format::connect(&path, load)?, patience, is_suspect.clone())?)
             }
             _ => rows::verify(&db).map(|()| None)?,
         };
+        rows::check_writable(&db)?;
         let seal = rows::read_seal(&db)?;
         let is_behind = |last: &LastCommit| last.seal.commits > seal.commits && last.seal.total != seal.total;
         let commits_lost = last.filter(is_behind).map_or(0, |last| last.seal.commits.abs_diff(seal.commits));
-        let reader = Reader { db: format::connect(&path, load)?, is_suspect: is_suspect.clone() };
+        let reader = Reader { db: format::connect(&path, load)?, opened_at: seal, is_suspect: is_suspect.clone() };
         let (log, witness, reserve) = (None, None, None);
         Ok((
             Self {
@@ -139,6 +142,15 @@ impl Store {
             },
             reader,
         ))
+    }
+
+    pub fn contents(&self) -> Contents {
+        Contents(self.seal.total)
+    }
+
+    /// Another reading half.
+    pub fn reader(&self, load: Load) -> Result<Reader, StoreError> {
+        Ok(Reader { db: format::connect(&self.path, load)?, opened_at: self.seal, is_suspect: self.is_suspect.clone() })
     }
 
     /// How many of its last commits the store was found to lack, with nothing of them left to salvage. What it has is
@@ -247,10 +259,10 @@ impl Store {
 
     fn check(&self) -> Result<(), StoreError> {
         format::empty_cache(&self.db)?;
-        match read_again(&self.db, || rows::verify(&self.db).and_then(|()| rows::read_seal(&self.db))) {
+        match read_again(&self.db, || rows::verify(&self.db).and_then(|()| rows::check_writable(&self.db))) {
             // Only the log is tried, as closing the main file would give up SQLite's lock on it.
             Err(_) if log::open(&self.path)?.as_ref().is_some_and(blocks::all_fail) => Err(StoreError::Unreadable),
-            result => result.map(drop),
+            result => result,
         }
     }
 

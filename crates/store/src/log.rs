@@ -7,8 +7,10 @@ use std::fs::File;
 use std::io;
 use std::path::Path;
 
+use crate::StoreError;
 use crate::blocks::{self, number_at, read_at};
 use crate::format::{Load, log_of};
+use crate::witness::LastCommit;
 
 const HEADER_BYTES: usize = 32;
 const FRAME_HEADER_BYTES: usize = 24;
@@ -19,11 +21,30 @@ fn pair_at(bytes: &[u8], at: usize) -> Pair {
     [at, at + 4].map(|at| number_at(bytes, at).expect("the header is whole"))
 }
 
-fn checksum(from: Pair, bytes: &[u8]) -> Pair {
+/// Reads a word as the machine that wrote the log does.
+type ByteOrder = fn([u8; 4]) -> u32;
+
+fn checksum(word: ByteOrder, from: Pair, bytes: &[u8]) -> Pair {
     bytes.as_chunks().0.as_chunks().0.iter().fold(from, |[first, second], &[even, odd]| {
-        let first = first.wrapping_add(u32::from_ne_bytes(even)).wrapping_add(second);
-        [first, second.wrapping_add(u32::from_ne_bytes(odd)).wrapping_add(first)]
+        let first = first.wrapping_add(word(even)).wrapping_add(second);
+        [first, second.wrapping_add(word(odd)).wrapping_add(first)]
     })
+}
+
+/// The log's header and its byte order, unless that is spoilt.
+fn sound_header(log: &File) -> Option<(Vec<u8>, ByteOrder)> {
+    let header = read_at(log, 0, HEADER_BYTES)?;
+    let word: ByteOrder = if header[3] & 1 == 1 { u32::from_be_bytes } else { u32::from_le_bytes };
+    let is_sound = checksum(word, [0; 2], &header[..24]) == pair_at(&header, 24) && pair_at(&header, 16) != [0; 2];
+    is_sound.then_some((header, word))
+}
+
+/// That of the store at `path`, which may have been made on another tier. Only if both headers are spoilt does it go by `load`.
+pub fn page_bytes(path: &Path, load: Load) -> u32 {
+    let in_log = File::open(log_of(path)).ok().and_then(|log| number_at(&sound_header(&log)?.0, 8));
+    let in_main = || Some(number_at(&read_at(&File::open(path).ok()?, 16, 4)?, 0)? >> 16);
+    let is_ours = |bytes: &u32| [Load::Device, Load::Unit].map(Load::page_bytes).contains(bytes);
+    in_log.filter(is_ours).or_else(|| in_main().filter(is_ours)).unwrap_or(load.page_bytes())
 }
 
 /// Where a commit ends.
@@ -62,10 +83,10 @@ impl Log {
     /// A bad frame is usually the end, where a power cut tore a commit or a refused one was written over. But a commit is
     /// only ever continued once it has been synced, so one that is continued beyond a bad frame proves damage. So does a
     /// bad frame before `witnessed`, the end of a commit that is known to have succeeded.
-    pub fn read(file: &File, load: Load, witnessed: Option<End>) -> io::Result<Self> {
-        let header = read_at(file, 0, HEADER_BYTES);
-        let sound_header = header.as_ref().filter(|header| checksum([0; 2], &header[..24]) == pair_at(header, 24));
-        let mut salt = sound_header.map(|header| pair_at(header, 16)).filter(|&salt| salt != [0; 2]);
+    pub fn read(file: &File, page_bytes: u32, witnessed: Option<End>) -> io::Result<Self> {
+        let (header, sound_header) = (read_at(file, 0, HEADER_BYTES), sound_header(file));
+        let word = sound_header.as_ref().map_or(u32::from_ne_bytes as ByteOrder, |&(_, word)| word);
+        let mut salt = sound_header.map(|(header, _)| pair_at(&header, 16));
         let mut last_checksum = header.as_ref().map(|header| pair_at(header, 24));
         let witnessed = witnessed.filter(|end| end.frames > 0).unwrap_or_default();
         // Counts of frames: up to the last that succeeded, up to where SQLite stops, and up to the present commit.
@@ -73,7 +94,7 @@ impl Log {
         let (mut is_past_bad, mut is_proved, mut follows_commit) = (salt.is_none(), false, false);
         let (mut follows_ours, mut is_commit_whole) = (salt.is_some(), true);
 
-        let frame_bytes = FRAME_HEADER_BYTES + load.page_bytes() as usize;
+        let frame_bytes = FRAME_HEADER_BYTES + page_bytes as usize;
         for index in 0..file.metadata()?.len().saturating_sub(HEADER_BYTES as u64) / frame_bytes as u64 {
             let start = HEADER_BYTES as u64 + index * frame_bytes as u64;
             let Some(bytes) = read_at(file, start, frame_bytes) else {
@@ -83,8 +104,8 @@ impl Log {
             };
             let ([page, pages_if_commit], own_salt, own_checksum) =
                 (pair_at(&bytes, 0), pair_at(&bytes, 8), pair_at(&bytes, 16));
-            let expected =
-                last_checksum.map(|last| checksum(checksum(last, &bytes[..8]), &bytes[FRAME_HEADER_BYTES..]));
+            let expected = last_checksum
+                .map(|last| checksum(word, checksum(word, last, &bytes[..8]), &bytes[FRAME_HEADER_BYTES..]));
             let is_chained = page != 0 && expected == Some(own_checksum);
             let is_witnessed = |salt| salt == witnessed.salt && index < witnessed.frames;
             if is_chained || is_witnessed(own_salt) {
@@ -120,4 +141,19 @@ impl Log {
 /// The log of the store at `path`, if it has one.
 pub fn open(path: &Path) -> io::Result<Option<File>> {
     blocks::open(&log_of(path))
+}
+
+/// Gives the log of the closed store at `path`, unless SQLite would lose commits of it.
+pub fn check(path: &Path, load: Load, last: Option<LastCommit>) -> Result<Option<File>, StoreError> {
+    let Some(file) = open(path)? else { return Ok(None) };
+    let page_bytes = page_bytes(path, load);
+    let log = Log::read(&file, page_bytes, last.map(|last| last.end))?;
+    if log.is_broken {
+        return Err(StoreError::Damaged("its log is spoilt, and has saved commits beyond that".into()));
+    }
+    // SQLite would take it for a new store, and delete the log.
+    if !log.frames.is_empty() && (!path.try_exists()? || path.metadata()?.len() < page_bytes.into()) {
+        return Err(StoreError::Damaged("its main file is empty or gone, and its log is not".into()));
+    }
+    Ok(Some(file))
 }

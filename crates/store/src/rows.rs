@@ -61,9 +61,12 @@ fn step_past(next: &mut Vec<u8>, key: &[u8]) {
     next.splice(.., key.iter().copied().chain([0]));
 }
 
-/// Also checks that the store can be written, as a spoilt header can forbid writes and allow reads.
+/// A spoilt header can forbid writes and allow reads.
+pub fn check_writable(db: &Connection) -> Result<(), StoreError> {
+    Ok(db.execute_batch("DELETE FROM seal WHERE FALSE")?)
+}
+
 pub fn read_seal(db: &Connection) -> Result<Seal, StoreError> {
-    db.execute_batch("DELETE FROM seal WHERE FALSE")?;
     let commits = db.query_row("SELECT total FROM seal WHERE rowid = 2", [], |row| row.get(0)).optional()?;
     Ok(Seal { total: sealed_total(db)?, commits: commits.unwrap_or(0) })
 }

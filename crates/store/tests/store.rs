@@ -173,3 +173,33 @@ fn a_newer_format_is_refused_and_left_alone() {
     assert_eq!(Store::open(data.path(), Load::Device).err(), Some(StoreError::Format { found: 2, known: 1 }));
     assert_eq!(fs::read(file(data.path())).unwrap(), before);
 }
+
+/// SQLite marks a log with the byte order of its checksums, and reads either.
+#[test]
+fn the_log_of_a_machine_of_the_other_byte_order_is_sound() {
+    let data = TempDir::new().unwrap();
+    let (mut store, reader) = open(data.path());
+    (0..5).for_each(|number| store.commit(&[put(number)]).unwrap());
+    let (rows, copy) = (all(&reader), snapshot(data.path()));
+    let mut bytes = fs::read(log(copy.path())).unwrap();
+    bytes[3] ^= 1;
+    let word = if bytes[3] & 1 == 1 { u32::from_be_bytes } else { u32::from_le_bytes };
+    let mut sum = [0u32; 2];
+    let mut add = |part: &[u8]| {
+        for &[even, odd] in part.as_chunks().0.as_chunks().0 {
+            sum[0] = sum[0].wrapping_add(word(even)).wrapping_add(sum[1]);
+            sum[1] = sum[1].wrapping_add(word(odd)).wrapping_add(sum[0]);
+        }
+        sum.map(u32::to_be_bytes).concat()
+    };
+    let (header, frames) = bytes.split_at_mut(32);
+    let of_header = add(&header[..24]);
+    header[24..].copy_from_slice(&of_header);
+    for frame in frames.chunks_exact_mut(24 + 1024).take_while(|frame| frame[8..16] == header[16..24]) {
+        add(&frame[..8]);
+        let of_frame = add(&frame[24..]);
+        frame[16..24].copy_from_slice(&of_frame);
+    }
+    fs::write(log(copy.path()), bytes).unwrap();
+    assert_eq!(all(&open(copy.path()).1), rows);
+}

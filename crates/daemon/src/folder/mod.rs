@@ -19,8 +19,8 @@ pub use addresses::AddressBook;
 pub use files::FolderError;
 pub(crate) use files::{At, random_bytes};
 pub use incident_dir::{BASE_PORT_DEFAULT, DIR_DEFAULT, IncidentDir, fresh_authority};
-pub(crate) use node_folder::metrics_token;
 pub use node_folder::{Bound, Endpoints, NodeFolder};
+pub(crate) use node_folder::{make_data_folder, metrics_token};
 pub use spare::SpareFolder;
 
 #[cfg(test)]

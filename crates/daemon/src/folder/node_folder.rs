@@ -1,7 +1,7 @@
 //! One node's folder.
 
 use std::fs::{self, File, TryLockError};
-use std::io::Write;
+use std::io::{self, Write};
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
@@ -47,6 +47,15 @@ fn folder_name(name: &str) -> String {
 /// Opens `/metrics` and nothing else, so that a monitoring server need not be able to issue orders.
 pub fn metrics_token(token: &str) -> String {
     blake3::Hash::from_bytes(blake3::derive_key("echelon 1 metrics token", token.as_bytes())).to_hex().to_string()
+}
+
+/// Makes a node's `data/`, unless it is there.
+pub fn make_data_folder(data: &Path) -> io::Result<()> {
+    if !data.is_dir() {
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(data)?;
+        File::open(data.join(".."))?.sync_all()?;
+    }
+    Ok(())
 }
 
 /// The path of a node's folder. Each method reads only the files that it needs.
@@ -139,7 +148,7 @@ impl NodeFolder {
         Ok(api)
     }
 
-    /// Claims the folder until the file is dropped, and makes `data/`. The lock is on the folder itself, so that it
+    /// Claims the folder until the file is dropped, and makes `data/` if the disk allows. The lock is on the folder itself, so that it
     /// holds even if `data/` is removed.
     pub fn claim(&self) -> Result<File, FolderError> {
         let lock = File::open(&self.0).at(&self.0)?;
@@ -147,8 +156,8 @@ impl NodeFolder {
             Err(TryLockError::WouldBlock) => Err("another process is running this node; stop it first").at(&self.0),
             result => result.at(&self.0),
         }?;
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(self.data()).at(&self.data())?;
-        lock.sync_all().at(&self.0)?;
+        // Whatever needs it reports the lack of it.
+        let _ = make_data_folder(&self.data());
         Ok(lock)
     }
 

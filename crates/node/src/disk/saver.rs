@@ -78,6 +78,10 @@ impl Saver {
         }
     }
 
+    pub fn replace_disk(&mut self, disk: Box<dyn Disk>) -> Box<dyn Disk> {
+        std::mem::replace(&mut self.disk, disk)
+    }
+
     pub fn due(&self) -> Option<Time> {
         self.out.is_none().then(|| if self.may_use_reserve() { self.due } else { self.due.max(self.retry_at) })
     }

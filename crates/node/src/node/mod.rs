@@ -143,6 +143,16 @@ impl Node {
         self.forget_revocation(id);
     }
 
+    /// For a start on a disk that is known to take no write. The node says `cannot_save` until a batch is saved.
+    pub fn expect_refusals(&mut self) {
+        (self.saver.is_failing, self.saver.cannot_save) = (true, true);
+    }
+
+    /// `disk` must have the same rows as the one that this gives back.
+    pub fn replace_disk(&mut self, disk: Box<dyn Disk>) -> Box<dyn Disk> {
+        self.saver.replace_disk(disk)
+    }
+
     /// An error means that nothing of the batch was written.
     pub fn handle_persisted(&mut self, now: Micros, result: Result<(), DiskError>) {
         let refusal = |error| {

@@ -3,6 +3,7 @@
 mod pages;
 
 use std::fs::{self, File};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use echelon_node::Write;
@@ -44,7 +45,7 @@ impl Salvage {
         if folder.exists() {
             fs::remove_dir_all(&folder)?;
         }
-        if keep == Keep::Everything && !Reserve::open(data, load).is_ok_and(Reserve::refill_half) {
+        if keep == Keep::Everything && !has_half_a_reserve(data, load)? {
             return Err(StoreError::Full);
         }
         let (mut store, reader) = Store::open_folder(&folder, load, None)?;
@@ -90,11 +91,18 @@ impl Salvage {
         File::open(&data)?.sync_all()?;
         fs::rename(data.join(FOLDER), &aside)?;
         finish_adoption(&data)?;
-        if Reserve::open(&data, load).map_or_else(|error| lacks_room(&error), |reserve| !reserve.refill_half()) {
+        if has_half_a_reserve(&data, load).is_ok_and(|has_it| !has_it) {
             File::open(&data)?.sync_all()?;
             fs::remove_dir_all(&aside)?;
         }
         Ok(aside)
+    }
+}
+
+fn has_half_a_reserve(data: &Path, load: Load) -> io::Result<bool> {
+    match Reserve::open(data, load) {
+        Err(error) if lacks_room(&error) => Ok(false),
+        reserve => reserve.map(Reserve::refill_half),
     }
 }
 

@@ -39,13 +39,14 @@ impl Pages {
         {
             return Err(StoreError::Unreadable);
         }
-        let log = log_file.as_ref().map(|file| Log::read(file, load, witnessed)).transpose()?.unwrap_or_default();
+        let page_bytes = log::page_bytes(path, load);
+        let log = log_file.as_ref().map(|file| Log::read(file, page_bytes, witnessed)).transpose()?.unwrap_or_default();
         let (mut newest, mut before_damage) = (BTreeMap::new(), BTreeSet::new());
         for frame in log.frames.iter().filter(|frame| frame.is_sound) {
             let replaced = newest.insert(frame.page, frame.offset);
             before_damage.extend((!frame.is_of_whole_commit).then_some((frame.page, replaced)));
         }
-        Ok(Self { page_bytes: load.page_bytes() as usize, main, log_file, log, newest, before_damage })
+        Ok(Self { page_bytes: page_bytes as usize, main, log_file, log, newest, before_damage })
     }
 
     /// Visits the rows of every version of every page, older versions first. A row that is not *current* is from a page

@@ -1,0 +1,110 @@
+//! Stands in for a store that can't be opened for writing, as on a card that is read-only, full, missing or unreadable.
+//!
+//! The node starts on the store's rows if those can be read, and otherwise as on an empty disk. Every batch is refused, so it
+//! relays as any node with a failing disk does, and confirms nothing. Meanwhile a thread tries a whole start again and again.
+//! Once one works, the node carries on with that store if it has the rows that the node began with. If not, that start takes over.
+
+use std::thread;
+use std::time::{Duration, Instant};
+
+use echelon_api::Doubt;
+use echelon_node::{Disk, DiskError, Node, Visit};
+use echelon_store::{Contents, Reader, StoreError};
+use tokio::sync::oneshot;
+use tracing::warn;
+
+use super::{Boot, BootError, CHECK_PATIENCE};
+use crate::writer::{Storage, Writer};
+
+const PAUSE_MIN: Duration = Duration::from_secs(1);
+/// A try may copy the whole store, so the pause after it is this many times as long as it took, up to `PAUSE_MAX`.
+const PAUSE_PER_TRY: u32 = 10;
+const PAUSE_MAX: Duration = Duration::from_secs(30);
+
+pub struct Stopgap {
+    /// Why the store can't be written.
+    pub cause: String,
+    /// Whether the node runs without the store's rows.
+    is_unread: bool,
+    opened: oneshot::Receiver<Opened>,
+}
+
+/// The store, once the disk allows.
+pub struct Opened {
+    pub writer: Writer,
+    pub reader: Reader,
+    /// It takes the running node's place, as the store has other rows than that one began with.
+    pub successor: Option<Node>,
+}
+
+struct NoRows;
+
+impl Disk for NoRows {
+    fn scan(&self, _: &[u8], _: &[u8], _: Visit<'_>) -> Result<(), DiskError> {
+        Ok(())
+    }
+}
+
+impl Stopgap {
+    pub async fn opened(&mut self) -> Opened {
+        (&mut self.opened).await.expect("the thread tries for as long as anyone waits")
+    }
+
+    pub fn doubt(&self) -> Option<Doubt> {
+        let text = format!(
+            "This node can't open its store ({}), so it runs as on an empty disk. Whatever only that store holds, \
+             such as a mayday that had yet to leave, is missing until it can. Check the disk.",
+            self.cause
+        );
+        self.is_unread.then(|| Doubt::new("store_unread", text))
+    }
+}
+
+impl Boot {
+    pub(super) fn start_with_stopgap(&self, cause: &BootError) -> Result<(Node, Storage), BootError> {
+        let (mut node, contents) = match self.open_to_read() {
+            Ok((node, contents)) => (node, Some(contents)),
+            Err(error) if error.is_refusal() => return Err(error),
+            Err(error) => {
+                warn!(%error, "the store can't be used; the node runs as on an empty disk until it can");
+                (self.node_on(NoRows)?, None)
+            }
+        };
+        warn!(error = %cause, "the store can't be written; the node relays, and saves nothing until it can");
+        node.expect_refusals();
+        let (boot, (sender, opened)) = (self.clone(), oneshot::channel());
+        let retry = move || boot.open_when_able(contents.unwrap_or_default(), sender);
+        thread::Builder::new().name("reopen".into()).spawn(retry).map_err(StoreError::from)?;
+        Ok((node, Storage::Awaited(Stopgap { cause: cause.to_string(), is_unread: contents.is_none(), opened })))
+    }
+
+    fn open_to_read(&self) -> Result<(Node, Contents), BootError> {
+        let reader = Reader::open_alone(&self.data, self.load(), CHECK_PATIENCE)?;
+        self.convert(&reader, |_| Err(StoreError::Disk("its values can't be converted to the new catalogue".into())))?;
+        let contents = reader.first_contents();
+        Ok((self.node_on(reader)?, contents))
+    }
+
+    fn open_when_able(&self, began_with: Contents, sender: oneshot::Sender<Opened>) {
+        let mut pause = PAUSE_MIN;
+        loop {
+            thread::sleep(pause);
+            if sender.is_closed() {
+                return;
+            }
+            let since = Instant::now();
+            if let Ok(opened) = self.open_again(began_with) {
+                // No one listens once the node is stopping.
+                let _ = sender.send(opened);
+                return;
+            }
+            pause = (PAUSE_PER_TRY * since.elapsed()).clamp(PAUSE_MIN, PAUSE_MAX);
+        }
+    }
+
+    fn open_again(&self, began_with: Contents) -> Result<Opened, BootError> {
+        let (node, store, losses) = self.recover(self.open_patiently(Some(CHECK_PATIENCE)))?;
+        let (reader, successor) = (store.reader(self.load())?, (store.contents() != began_with).then_some(node));
+        Ok(Opened { writer: Writer::start(store, losses).map_err(StoreError::from)?, reader, successor })
+    }
+}

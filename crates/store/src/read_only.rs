@@ -1,0 +1,33 @@
+//! Reads a store on a disk that takes no write, such as a card that has come up read-only.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::audit::Audit;
+use crate::witness::LastCommit;
+use crate::{FILE, FOLDER, Load, Reader, StoreError, format, log, rows};
+
+impl Reader {
+    /// Opens the store in `data` and writes nothing. It checks every row first, for as long as `patience`.
+    ///
+    /// It is right only until the store is next written. Keep it all the same for as long as this process has the store open for
+    /// writing, as closing any handle of a file gives up all of a process's locks on it.
+    pub fn open_alone(data: &Path, load: Load, patience: Duration) -> Result<Self, StoreError> {
+        let folder = data.join(FOLDER);
+        let (path, last) = (folder.join(FILE), LastCommit::read(&folder));
+        let synced = log::check(&path, load, last)?.map_or(Ok(()), |log| log.sync_all());
+        let connect = || format::connect_to_read(&path, load);
+        let db = connect()?;
+        if format::is_blank(&db)? {
+            return Err(StoreError::Disk("the store has yet to be made".into()));
+        }
+        Audit::begin(connect()?, patience, Arc::default())?;
+        let seal = rows::read_seal(&db)?;
+        // Only a commit that has been synced is witnessed.
+        if last.is_none_or(|last| last.seal.commits < seal.commits) {
+            synced?;
+        }
+        Ok(Self { db, opened_at: seal, is_suspect: Arc::default() })
+    }
+}
