@@ -49,7 +49,7 @@ impl Framing<'_> {
             } else if !item.is_authorised(self.incident, origin.peer) {
                 self.counters.items_unauthorised += 1;
             } else if !self.has_come_before(origin.peer, &item) {
-                self.peers.exchange_mut(origin.peer).into_iter().for_each(|with| with.resync.stall.note(&item));
+                self.peers.exchange_mut(origin.peer).into_iter().for_each(|with| with.resync.note_item(&item));
                 return Some(item);
             }
         }

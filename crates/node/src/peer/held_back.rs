@@ -49,7 +49,7 @@ impl Peers {
         };
         // Only a comparison tells a device which of its maydays a crew lacks. Its own crew counts it as present in any case.
         if replica.is_of_device() {
-            let has_all = |with: &Exchange| with.resync.is_level && !with.owes_old_mayday(replica, now);
+            let has_all = |with: &Exchange| with.resync.is_level() && !with.owes_old_mayday(replica, now);
             let must_have_all = peer.is_upstream || id == replica.crew_of(me);
             let mut upstreams = self.live_upstreams().filter(|&(up, _)| up == id || !must_have_all);
             return replica.maydays.open_of(me).next().is_some()

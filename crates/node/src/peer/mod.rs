@@ -4,11 +4,13 @@
 //! parts above it.
 
 mod backlog;
+mod cue;
 mod held_back;
 mod key;
 mod outbox;
 mod pieces;
 
+pub use cue::Cue;
 pub use key::{Class, Key, Part};
 pub use outbox::Outbox;
 pub use pieces::Pieces;
@@ -112,7 +114,7 @@ impl Exchange {
 
     /// On a half-duplex link, backfill would take the air from the records that a comparison is bringing.
     pub fn may_backfill(&self, is_upstream: bool) -> bool {
-        if is_upstream { self.resync.is_level } else { !self.resync.is_answering() }
+        if is_upstream { self.resync.is_level() } else { !self.resync.is_answering() }
     }
 
     pub fn is_pending(&self, key: Key) -> bool {
@@ -243,7 +245,7 @@ impl Peers {
     }
 
     pub fn is_level_with_upstream(&self) -> bool {
-        self.live_upstreams().any(|(_, peer)| peer.exchange.as_ref().is_some_and(|with| with.resync.is_level))
+        self.live_upstreams().any(|(_, peer)| peer.exchange.as_ref().is_some_and(|with| with.resync.is_level()))
     }
 
     /// When a link next has something to do.

@@ -53,14 +53,14 @@ impl Recovering<'_> {
             let tops = side.tops().iter().chain(side.guests().keys());
             // What a stranger needs from above comes by a wider comparison.
             let mut above = self.peers.live_upstreams().flat_map(|(_, peer)| &peer.exchange);
-            let is_widening = above.any(|with| !with.resync.is_current);
+            let is_widening = above.any(|with| !with.resync.is_current());
             if is_widening && !tops.clone().all(|&top| tree.contains(self.me, top)) {
                 caught_up = caught_up.intersection(&tree.units_in(self.me));
             }
             let view =
                 |&top: &NodeId| [tree.units_in(tree.team_of(top)), tree.lineage(top).map(|unit| unit.0).collect()];
             caught_up = caught_up.intersection(&IdSet::union(tops.flat_map(view)));
-        } else if !with.resync.is_current {
+        } else if !with.resync.is_current() {
             caught_up = caught_up.intersection(&tree.units_in(self.me));
         }
         let as_of = with.advert().map_or(0, |advert| advert.word.returns);

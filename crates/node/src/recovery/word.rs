@@ -22,13 +22,13 @@ fn proved_by(id: NodeId, advert: &Advert) -> IdSet {
 impl Peer {
     /// Its advert, if the link is level for our own unit.
     pub(super) fn own_level_advert(&self) -> Option<&Advert> {
-        let is_level = self.has_given_all() || (self.is_upstream && self.exchange.as_ref()?.resync.is_level);
+        let is_level = self.has_given_all() || (self.is_upstream && self.exchange.as_ref()?.resync.is_level());
         self.advert().filter(|_| self.is_alive && is_level)
     }
 
     /// Its advert, if the link is level for all that we carry as well.
     fn level_advert(&self) -> Option<&Advert> {
-        let is_current = self.has_given_all() || self.exchange.as_ref()?.resync.is_current;
+        let is_current = self.has_given_all() || self.exchange.as_ref()?.resync.is_current();
         self.own_level_advert().filter(|_| is_current)
     }
 }
@@ -98,8 +98,8 @@ impl Recovering<'_> {
             Some(with) if peer.is_attached() && self.may_vouch_for(&with.interest) => {
                 self.with_caught_up(id, peer, self.word_down(id, peer, &with.interest))
             }
-            Some(with) if peer.is_upstream && with.resync.is_level && self.progress.gathered => {
-                self.with_caught_up(id, peer, self.word_up(id, with.resync.is_current))
+            Some(with) if peer.is_upstream && with.resync.is_level() && self.progress.gathered => {
+                self.with_caught_up(id, peer, self.word_up(id, with.resync.is_current()))
             }
             _ => Word::default(),
         }

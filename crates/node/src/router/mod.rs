@@ -17,7 +17,7 @@ pub use route::Route;
 
 use crate::change::{Change, Changes};
 use crate::counters::Counters;
-use crate::peer::{Peers, Sessions};
+use crate::peer::{Cue, Peers, Sessions};
 use crate::replica::Replica;
 use echelon_crdt::Incarnation;
 
@@ -74,7 +74,7 @@ impl Routing<'_> {
         for exchange in self.peers.exchanges_mut() {
             exchange.interest.follow_move(tree, device, crew);
             if is_known_newcomer {
-                exchange.resync.soon(self.now);
+                exchange.resync.note(self.now, Cue::MayDiffer);
             }
         }
     }

@@ -6,7 +6,7 @@ use rand::Rng;
 
 use super::Routing;
 use crate::change::Change;
-use crate::peer::{DEAD_AFTER, Exchange, Peer};
+use crate::peer::{Cue, DEAD_AFTER, Exchange, Peer};
 use crate::replica::Interest;
 
 /// A neighbour that is not ours to keep is dropped after this much silence. If it comes back, it dials again.
@@ -80,7 +80,7 @@ impl Routing<'_> {
         self.route.is_stale = true;
         self.changes.push_back(Change::Link);
         if let Some(exchange) = peer.exchange.as_mut().filter(|_| is_alive) {
-            exchange.resync.resume(self.now);
+            exchange.resync.note(self.now, Cue::LinkRevived);
             // What an outage held back must not hold up the picture, or the next critical event.
             exchange.outbox.demote_backlog();
         }
@@ -98,7 +98,7 @@ impl Routing<'_> {
         self.counters.sessions_opened += 1;
         let interest = Interest::of_bystander(id, self.replica.unit_of(id));
         let mut exchange = Exchange { interest, ..Exchange::default() };
-        exchange.resync.restart();
+        exchange.resync.note(self.now, Cue::NewRole);
         let peer = self.peers.entry(id).or_default();
         let last = peer.exchange.take();
         last.iter().filter(|_| peer.is_upstream).for_each(|last| exchange.outbox.inherit(&last.outbox));

@@ -9,7 +9,7 @@ use echelon_link::Session;
 use super::Routing;
 use super::hosts::Hosts;
 use crate::change::Change;
-use crate::peer::Outbox;
+use crate::peer::{Cue, Outbox};
 use crate::peer::{DEAD_AFTER, Peer, WATCHED_FOR};
 use crate::replica::{Guests, Interest};
 use crate::wire::{Advert, Section};
@@ -89,7 +89,7 @@ impl Routing<'_> {
                     left.inherit(&exchange.outbox);
                 }
                 exchange.drop_records();
-                exchange.resync.restart();
+                exchange.resync.note(self.now, Cue::NewRole);
                 fresh.extend(peer.is_upstream.then_some(id));
             }
         }
@@ -155,7 +155,7 @@ impl Routing<'_> {
         let level = self
             .peers
             .live_upstreams()
-            .filter_map(|(_, peer)| peer.exchange.as_ref().filter(|with| with.resync.is_level));
+            .filter_map(|(_, peer)| peer.exchange.as_ref().filter(|with| with.resync.is_level()));
         for with in level {
             let is_told = with.advert().is_some_and(|advert| !advert.word.heard.is_empty());
             let until = if is_told { self.now } else { self.now + DEAD_AFTER };
@@ -247,9 +247,9 @@ impl Routing<'_> {
         side.set_guests(guests);
         for exchange in self.peers.exchanges_mut() {
             if has_grown {
-                exchange.resync.widen();
+                exchange.resync.note(self.now, Cue::SideGrew);
             } else if has_newcomers {
-                exchange.resync.again();
+                exchange.resync.note(self.now, Cue::SideChanged);
             }
         }
     }
@@ -274,13 +274,12 @@ impl Routing<'_> {
             let has_grown = !tops.iter().all(|&top| self.route.interest.has_over(tree, top));
             self.route.interest =
                 if is_device { Interest::of_device(me, tops[0]) } else { Interest::of_units(self.replica, tops) };
-            for exchange in self.peers.exchanges_mut() {
-                match (is_device, has_grown) {
-                    (true, _) => exchange.resync.restart(),
-                    (false, true) => exchange.resync.widen(),
-                    (false, false) => exchange.resync.again(),
-                }
-            }
+            let cue = match (is_device, has_grown) {
+                (true, _) => Cue::NewRole,
+                (false, true) => Cue::SideGrew,
+                (false, false) => Cue::SideChanged,
+            };
+            self.peers.exchanges_mut().for_each(|exchange| exchange.resync.note(self.now, cue));
         }
         self.review_guests();
         let tree = &self.incident.tree;

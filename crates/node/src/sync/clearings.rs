@@ -185,7 +185,7 @@ impl Replicating<'_> {
     }
 
     fn offer_unlisted_clearings(&mut self) {
-        let first = |(&id, peer): (&NodeId, &Peer)| Some((id, *peer.exchange.as_ref()?.resync.unlisted.first()?));
+        let first = |(&id, peer): (&NodeId, &Peer)| Some((id, peer.exchange.as_ref()?.resync.next_unlisted()?));
         for (peer, device) in self.peers.iter().filter_map(first).collect::<Vec<_>>() {
             let Ok(keys) = self.clearing_keys(device) else { continue };
             keys.iter().for_each(|&key| self.repair(peer, key));

@@ -5,7 +5,7 @@ use echelon_incident::{NodeId, Tier};
 
 use super::Replicating;
 use super::shared::{part_for_issuer, signed_part};
-use crate::peer::{Class, Key, Part};
+use crate::peer::{Class, Cue, Key, Part};
 use crate::replica::Cleared;
 use crate::wire::Item;
 
@@ -58,7 +58,7 @@ impl Replicating<'_> {
             return Vec::new();
         }
         if !is_holdings && !self.replica.past_differs(device, self.now) {
-            exchange.resync.soon(self.now);
+            exchange.resync.note(self.now, Cue::MayDiffer);
         } else if !self.unfold_tracks(device) || self.replica.has_past(device) {
             self.peers.exchange_mut(peer).into_iter().for_each(|exchange| exchange.starts.owe_all(device, is_holdings));
         }

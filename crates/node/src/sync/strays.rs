@@ -12,7 +12,7 @@ use super::shared::signed_part;
 use crate::change::Change;
 use crate::peer::{Class, Key, Part, Peer};
 use crate::replica::{Interest, Replica};
-use crate::wire::{Item, Message, Stock};
+use crate::wire::{Item, Message, Section, Stock};
 
 /// With more streams than this, asking about them before the link is level would hold up the comparison.
 const EARLY_STREAMS_MAX: usize = 32;
@@ -105,7 +105,7 @@ impl Replicating<'_> {
 
     pub(crate) fn offer_strays(&mut self, id: NodeId) {
         let Some(exchange) = self.peers.exchange_mut(id) else { return };
-        let is_current = exchange.resync.is_current;
+        let is_current = exchange.resync.is_current();
         if !std::mem::replace(&mut exchange.strays.has_offered_maydays, is_current) && is_current {
             self.offer_stray_maydays(id);
         }
@@ -167,7 +167,7 @@ impl Replicating<'_> {
         // The asker may hold commands that were swept while it was off, and must drop them before it vouches for them.
         if self.replica.sweeps().contains_key(&stream) {
             exchange.outbox.mark(Class::Roster, Key::Sweep(stream));
-            exchange.resync.answer_after(Key::Sweep(stream), Message::Stock(stream, stock));
+            exchange.resync.answer_after(Section::Orders, vec![Key::Sweep(stream)], Message::Stock(stream, stock));
         } else {
             exchange.outbox.post(self.now, Class::Roster, Message::Stock(stream, stock));
         }

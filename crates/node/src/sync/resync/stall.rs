@@ -13,7 +13,7 @@ const FOR_EACH_RECORD: Time = 700 * MILLISECOND;
 const DOUBLINGS_MAX: u32 = 5;
 
 #[derive(Default)]
-pub struct Stall {
+pub(super) struct Stall {
     /// While a question is open, since when nothing has come.
     since: Option<Time>,
     /// How often it has asked again since the last answer.
@@ -32,12 +32,12 @@ impl Stall {
     }
 
     /// An answer has come in time to be of use.
-    pub(super) fn end(&mut self) {
+    pub fn end(&mut self) {
         *self = Self::default();
     }
 
     /// Whether to ask again now. `is_waiting` is whether the peer has had a question, and owes the answer.
-    pub(super) fn review(&mut self, now: Time, is_waiting: bool) -> bool {
+    pub fn review(&mut self, now: Time, is_waiting: bool) -> bool {
         self.since = is_waiting.then(|| self.since.map_or(now, |since| since.min(now)));
         let has_stalled = self.since.take_if(|since| now - *since > PATIENCE << self.repeats).is_some();
         self.repeats = (self.repeats + u32::from(has_stalled)).min(DOUBLINGS_MAX);

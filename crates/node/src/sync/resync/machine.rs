@@ -1,0 +1,314 @@
+//! The comparison on one link, as a state machine that knows nothing of the node around it.
+//!
+//! | input | output |
+//! | --- | --- |
+//! | [`Resync::note`], for what has happened to the link or to our side | |
+//! | [`Resync::tick`] | probes, and the [`Step`]s that it has made |
+//! | [`Resync::take_verdict`] | what the upstream lacks |
+//! | the `await_*` methods, for what the caller has queued about that | |
+//! | [`Resync::answer_after`], on the upper node | each answer, from [`Resync::release_answers`] |
+
+mod round;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use echelon_crdt::{SECOND, StreamId, Time};
+use echelon_incident::NodeId;
+use rand::Rng;
+use round::Round;
+
+use super::sections::{rules, sections_where};
+use super::stall::Stall;
+use crate::peer::{Cue, Key};
+use crate::sync::probe::Probe;
+use crate::sync::shared::Record;
+use crate::wire::{Item, Message, Readiness, Section, Verdict};
+
+const PERIOD: Range<Time> = 40 * SECOND..50 * SECOND;
+const BACKLOG_PATIENCE: Time = 300 * SECOND;
+/// Time for what an outage held back to cross, or to show as a backlog.
+const SETTLING: Time = 5 * SECOND;
+
+/// How things stand with the upstream at a tick.
+#[derive(Default)]
+pub struct Conditions {
+    pub readiness: Readiness,
+    pub round_trip: Time,
+    /// The upstream has yet to learn what this side needs, and can't compare until it has.
+    pub is_side_changing: bool,
+    /// A routine round would find little but a backlog that is already on its way, or the link has no air for one.
+    pub is_busy: bool,
+    pub is_device: bool,
+    /// Whether this is a device whose upstreams all lead to a command post.
+    pub reaches_post: bool,
+}
+
+impl Conditions {
+    /// Whether the upstream still lacks from above what a unit may compare early.
+    fn is_uninformed(&self) -> bool {
+        sections_where(|rules| rules.may_be_early).any(|section| !self.readiness.can_answer(section))
+    }
+}
+
+/// What a round needs of the link and of our records.
+pub trait Upstream {
+    /// Our records in these places, sorted.
+    fn shared(&self, section: Section, places: Range<u64>) -> Vec<Record>;
+    /// Sends a probe, and returns the number that its verdict will quote.
+    fn ask(&mut self, probe: &Probe) -> u32;
+    /// Empties the list once all of it is delivered.
+    fn drop_delivered(&self, keys: &mut Vec<Key>);
+    /// Whether it has yet to say what it holds of a stream.
+    fn owes_stock(&self, stream: StreamId) -> bool;
+    /// Whether many devices' readings are still on their way to it for the first time.
+    fn is_being_introduced(&self) -> bool;
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Step {
+    Began,
+    /// See [`Resync::is_level`].
+    Level,
+    /// See [`Resync::is_current`].
+    Current,
+    Compared(Section),
+}
+
+/// What one verdict shows the upstream to lack.
+pub struct Difference {
+    pub section: Section,
+    /// Whether the upstream had yet to catch up on commands.
+    pub is_early: bool,
+    pub lacked: Vec<(Key, Lack)>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Lack {
+    /// Our record is still the one that was asked about.
+    Sure,
+    /// It has changed since.
+    Likely,
+    /// It has changed since, most likely by the upstream's own answer.
+    Overtaken,
+}
+
+#[derive(Default)]
+pub struct Resync {
+    // On the lower node.
+    round: Option<Round>,
+    /// When the next routine round is. A round clears it, and sets it as it ends.
+    due: Option<Time>,
+    /// Whether the next round expects differences.
+    urgent: bool,
+    /// Whether a round has left the tracks out, as most of what differs was still on its way.
+    owes_tracks: bool,
+    /// Whether a device has found rows that its crew lacks, and will drop them if a crew that reaches a post still does.
+    awaits_post: bool,
+    is_level: bool,
+    is_current: bool,
+    /// Whether our side has grown since this round began to compare commands and roster.
+    is_wider: bool,
+    stall: Stall,
+
+    // On the upper node.
+    /// A leaf's verdict waits until the records that it calls for are delivered, and so vouches for them.
+    answers: Vec<(Section, Message, Vec<Key>)>,
+
+    // On both.
+    /// The devices whose clearings the peer may lack, and the disk has failed to list.
+    pub unlisted: BTreeSet<NodeId>,
+}
+
+// How far it has come.
+impl Resync {
+    /// Whether a round has brought commands and roster level, both ways.
+    pub fn is_level(&self) -> bool {
+        self.is_level
+    }
+
+    /// Whether that was since our side last grew.
+    pub fn is_current(&self) -> bool {
+        self.is_current
+    }
+
+    /// Whether we have the upstream's commands and roster, though it may not yet have ours.
+    pub fn has_taken_all(&self) -> bool {
+        self.is_level || self.round.as_ref().is_some_and(Round::has_taken_all)
+    }
+}
+
+// When rounds run.
+impl Resync {
+    pub fn note(&mut self, now: Time, cue: Cue) {
+        match cue {
+            Cue::NewRole => (self.round, self.urgent, self.is_level, self.is_current) = (None, true, false, false),
+            Cue::SideGrew => (self.urgent, self.is_current, self.is_wider) = (true, false, true),
+            Cue::SideChanged => self.urgent = true,
+            Cue::MayDiffer => self.start_by(now + SETTLING),
+            Cue::LinkRevived => self.due = Some(now + SETTLING),
+        }
+    }
+
+    pub fn widen(&mut self) {
+        self.note(0, Cue::SideGrew);
+    }
+
+    pub fn soon(&mut self, now: Time) {
+        self.note(now, Cue::MayDiffer);
+    }
+
+    /// Takes the comparison with a live upstream as far as it can go for now.
+    pub fn tick(
+        &mut self,
+        now: Time,
+        conditions: &Conditions,
+        upstream: &mut impl Upstream,
+        random: &mut impl Rng,
+    ) -> Vec<Step> {
+        self.urgent |= conditions.reaches_post && std::mem::take(&mut self.awaits_post);
+        let mut steps = Vec::new();
+        if self.round.is_none() && !conditions.is_side_changing && self.is_due(now, conditions, upstream) {
+            self.begin(now, conditions, upstream);
+            steps.push(Step::Began);
+        }
+        let Some(round) = &mut self.round else { return steps };
+        // The rest of a round can take long, and commands and the roster must not wait for it.
+        if self.is_wider && round.is_level() && !conditions.is_side_changing {
+            self.is_wider = false;
+            round.compare_picture_again();
+        }
+        let ended = round.advance(conditions, upstream);
+        if round.is_level() && self.unlisted.is_empty() {
+            steps.extend((!std::mem::replace(&mut self.is_level, true)).then_some(Step::Level));
+            if !self.is_wider {
+                steps.extend((!std::mem::replace(&mut self.is_current, true)).then_some(Step::Current));
+            }
+            if let Some(round) = self.round.take_if(|round| round.is_finished()) {
+                // What it compared first may have differed ever since, however long the rest took.
+                self.start_by((round.began_at + random.random_range(PERIOD)).max(now + SETTLING));
+            }
+        }
+        steps.extend(ended.into_iter().map(Step::Compared));
+        steps
+    }
+
+    fn is_due(&self, now: Time, conditions: &Conditions, upstream: &impl Upstream) -> bool {
+        let patience = if conditions.is_busy { BACKLOG_PATIENCE } else { 0 };
+        self.urgent
+            || self.due.is_some_and(|due| now >= due + patience)
+            || (self.owes_tracks && !upstream.is_being_introduced())
+    }
+
+    fn begin(&mut self, now: Time, conditions: &Conditions, upstream: &impl Upstream) {
+        let split = std::mem::take(&mut self.urgent) && !self.is_level;
+        (self.due, self.is_wider, self.owes_tracks) = (None, false, upstream.is_being_introduced());
+        let sections = sections_where(|rules| !(self.owes_tracks && rules.waits_for_introductions));
+        self.round = Some(Round::new(now, sections, split, !conditions.is_device && conditions.is_uninformed()));
+    }
+
+    fn start_by(&mut self, at: Time) {
+        self.due = Some(self.due.map_or(at, |due| due.min(at)));
+    }
+
+    /// For each item that the peer sends.
+    pub fn note_item(&mut self, item: &Item) {
+        self.stall.note(item);
+    }
+
+    /// Whatever has become of a question or its answer, the comparison goes on. If it has stalled, the next tick probes
+    /// again, and this returns the streams whose ages must be asked for again.
+    pub fn review_stall(&mut self, now: Time, has_peer_all_questions: impl FnOnce() -> bool) -> Option<Vec<StreamId>> {
+        let is_waiting = self.round.as_ref().is_some_and(Round::awaits_answers) && has_peer_all_questions();
+        let has_stalled = self.stall.review(now, is_waiting);
+        let round = self.round.as_mut().filter(|_| has_stalled)?;
+        round.take_back_probes();
+        Some(round.undated.iter().copied().collect())
+    }
+}
+
+// What a round finds, and then waits for.
+impl Resync {
+    /// `shared` lists our records as they are now. `None` unless the verdict is on a probe that is out.
+    pub fn take_verdict(
+        &mut self,
+        verdict: Verdict,
+        shared: impl FnOnce(Section, Range<u64>) -> Vec<Record>,
+    ) -> Option<Difference> {
+        let difference = self.round.as_mut()?.take_verdict(verdict, shared)?;
+        self.stall.end();
+        Some(difference)
+    }
+
+    /// The link is not level until these have crossed, and any ages that they ask for have come.
+    pub fn await_delivery(&mut self, keys: &[Key]) {
+        let Some(round) = &mut self.round else { return };
+        let asks_dates = |key: &Key| if let Key::Dates(stream, _) = *key { Some(stream) } else { None };
+        round.undated.extend(keys.iter().filter_map(asks_dates));
+        round.pushed.extend(keys);
+    }
+
+    pub fn dates_have_come(&mut self, stream: StreamId) {
+        self.round.iter_mut().for_each(|round| _ = round.undated.remove(&stream));
+    }
+
+    /// Nor until the upstream has had its chance to answer a visitor's card with a later one.
+    pub fn await_later_cards(&mut self) {
+        self.round.iter_mut().for_each(|round| round.awaits_cards = true);
+    }
+
+    /// Nor until the upstream has said what it holds of a stream. Returns whether that has yet to be asked.
+    pub fn await_stock(&mut self, stream: StreamId) -> bool {
+        self.round.as_mut().is_some_and(|round| round.unvouched.insert(stream))
+    }
+
+    /// Another round is to run once this device reaches a command post.
+    pub fn await_post(&mut self) {
+        self.awaits_post = true;
+    }
+
+    /// The peer may lack a device's clearings, which the disk has failed to list. Returns whether that is news.
+    #[cfg(test)]
+    pub fn await_listing(&mut self, device: NodeId) -> bool {
+        self.unlisted.insert(device)
+    }
+
+    pub fn next_unlisted(&self) -> Option<NodeId> {
+        self.unlisted.first().copied()
+    }
+
+    /// A device's clearings have been queued after all, and what waited for their names now waits for them to cross.
+    pub fn have_been_listed(&mut self, device: NodeId, keys: &[Key]) {
+        self.unlisted.remove(&device);
+        let answers = self.answers.iter_mut().filter(|(section, ..)| rules(*section).has_clearings);
+        let pushed = self.round.iter_mut().map(|round| &mut round.pushed);
+        answers.map(|(.., owed)| owed).chain(pushed).for_each(|awaited| awaited.extend(keys));
+    }
+}
+
+// On the upper node.
+impl Resync {
+    /// Holds an answer until those records have crossed.
+    pub fn answer_after(&mut self, section: Section, keys: Vec<Key>, answer: Message) {
+        self.answers.push((section, answer, keys));
+    }
+
+    /// The answers that need wait no longer. `drop_delivered` is as for [`Upstream`].
+    pub fn release_answers(&mut self, drop_delivered: impl Fn(&mut Vec<Key>)) -> Vec<Message> {
+        let is_ready = |(section, _, owed): &mut (Section, Message, Vec<Key>)| {
+            drop_delivered(owed);
+            owed.is_empty() && (self.unlisted.is_empty() || !rules(*section).has_clearings)
+        };
+        self.answers.extract_if(.., is_ready).map(|(_, answer, _)| answer).collect()
+    }
+
+    pub fn answers_waiting(&self) -> usize {
+        self.answers.len()
+    }
+
+    pub fn is_answering(&self) -> bool {
+        !self.answers.is_empty()
+    }
+}

@@ -1,0 +1,263 @@
+use std::collections::{BTreeMap, VecDeque};
+
+use echelon_crdt::fingerprint;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+
+/// One end's records: in each section, the places that it holds.
+#[derive(Default, Clone, PartialEq, Debug)]
+struct Records(BTreeMap<Section, BTreeSet<u32>>);
+
+impl Records {
+    fn of(section: Section, places: impl IntoIterator<Item = u32>) -> Self {
+        Self([(section, places.into_iter().collect())].into())
+    }
+
+    fn list(&self, section: Section, places: Range<u64>) -> Vec<Record> {
+        let held = self.0.get(&section).into_iter().flatten().filter(|&&place| places.contains(&place.into()));
+        held.map(|&place| Record { place: place.into(), hash: fingerprint(&place), key: Key::Card(NodeId(place)) })
+            .collect()
+    }
+
+    fn add(&mut self, section: Section, key: Key) {
+        let Key::Card(NodeId(place)) = key else { panic!("{key:?} is none of these records") };
+        self.0.entry(section).or_default().insert(place);
+    }
+}
+
+#[derive(Default)]
+struct Link {
+    ours: Records,
+    theirs: Records,
+    /// The probes that have yet to be answered, as the upstream reads them.
+    probes: VecDeque<(u32, Probe)>,
+    probes_sent: u32,
+    /// While this holds, nothing that we push counts as delivered.
+    is_clogged: bool,
+    is_introducing: bool,
+}
+
+impl Upstream for Link {
+    fn shared(&self, section: Section, places: Range<u64>) -> Vec<Record> {
+        self.ours.list(section, places)
+    }
+
+    fn ask(&mut self, probe: &Probe) -> u32 {
+        let Message::Probe { section, leaf, from, ranges } = probe.to_wire() else { panic!("it is no probe") };
+        self.probes_sent += 1;
+        self.probes.push_back((self.probes_sent, Probe::from_wire(section, leaf, from, ranges)));
+        self.probes_sent
+    }
+
+    fn drop_delivered(&self, keys: &mut Vec<Key>) {
+        keys.retain(|_| self.is_clogged);
+    }
+
+    fn owes_stock(&self, _: StreamId) -> bool {
+        false
+    }
+
+    fn is_being_introduced(&self) -> bool {
+        self.is_introducing
+    }
+}
+
+struct Bench {
+    resync: Resync,
+    link: Link,
+    conditions: Conditions,
+    now: Time,
+}
+
+impl Bench {
+    /// A new session with an upstream that has caught up.
+    fn new(ours: Records, theirs: Records) -> Self {
+        let conditions = Conditions { readiness: Readiness { informed: [true; 2] }, ..Conditions::default() };
+        let mut resync = Resync::default();
+        resync.note(0, Cue::NewRole);
+        Self { resync, link: Link { ours, theirs, ..Link::default() }, conditions, now: 0 }
+    }
+
+    fn empty() -> Self {
+        Self::new(Records::default(), Records::default())
+    }
+
+    fn level() -> Self {
+        let mut bench = Self::empty();
+        assert!(bench.settle().contains(&Step::Current));
+        bench
+    }
+
+    fn tick(&mut self) -> Vec<Step> {
+        self.resync.tick(self.now, &self.conditions, &mut self.link, &mut ChaCha8Rng::seed_from_u64(1))
+    }
+
+    fn answer(&mut self, serial: u32, probe: &Probe) -> Option<()> {
+        let Link { ours, theirs, .. } = &mut self.link;
+        let (verdict, owed) = probe.answer(serial, &theirs.list(probe.section, probe.span()));
+        owed.iter().for_each(|record| ours.add(probe.section, record.key));
+        let difference = self.resync.take_verdict(verdict, |section, places| ours.list(section, places))?;
+        let keys: Vec<Key> = difference.lacked.iter().map(|&(key, _)| key).collect();
+        keys.iter().for_each(|&key| theirs.add(probe.section, key));
+        self.resync.await_delivery(&keys);
+        Some(())
+    }
+
+    /// Answers the probes of these sections until no more come.
+    fn settle_only(&mut self, sections: &[Section]) -> Vec<Step> {
+        let mut steps = self.tick();
+        while let Some(at) = self.link.probes.iter().position(|(_, probe)| sections.contains(&probe.section)) {
+            let (serial, probe) = self.link.probes.remove(at).unwrap();
+            self.answer(serial, &probe);
+            steps.extend(self.tick());
+        }
+        steps
+    }
+
+    fn settle(&mut self) -> Vec<Step> {
+        self.settle_only(&Section::ALL)
+    }
+
+    fn begins_at(&mut self, now: Time) -> bool {
+        self.now = now;
+        self.settle().contains(&Step::Began)
+    }
+}
+
+#[test]
+fn a_round_leaves_both_ends_with_all_that_either_had() {
+    let mut random = ChaCha8Rng::seed_from_u64(7);
+    for case in 0..200 {
+        let (size, section) = (random.random_range(1..600), Section::ALL[case % 4]);
+        let [ours, theirs] = [(); 2].map(|()| {
+            let share = [0.0, 0.1, 0.9, 1.0][random.random_range(0..4)];
+            (0..size).filter(|&place| place == 0 || random.random_bool(share)).collect::<Vec<u32>>()
+        });
+        let all = Records::of(section, ours.iter().chain(&theirs).copied());
+        let mut bench = Bench::new(Records::of(section, ours), Records::of(section, theirs));
+        bench.conditions.round_trip = random.random_range(0..2 * SECOND);
+        bench.settle();
+        assert_eq!((&bench.link.ours, &bench.link.theirs), (&all, &all), "case {case}");
+        assert!(bench.resync.is_level() && bench.resync.is_current(), "case {case}");
+    }
+}
+
+#[test]
+fn it_is_level_before_history_is_compared_and_says_so_once() {
+    let mut bench = Bench::empty();
+    let [orders, roster, history, tracks] = Section::ALL.map(Step::Compared);
+    assert_eq!(bench.settle_only(&Section::PICTURE), [Step::Began, orders, Step::Level, Step::Current, roster]);
+    assert_eq!(bench.settle(), [history, tracks]);
+}
+
+#[test]
+fn it_is_not_level_until_what_the_upstream_lacked_has_crossed() {
+    let mut bench = Bench::new(Records::of(Section::Orders, [3]), Records::default());
+    bench.link.is_clogged = true;
+    bench.settle();
+    assert!(bench.resync.has_taken_all() && !bench.resync.is_level());
+    bench.link.is_clogged = false;
+    assert_eq!(bench.tick(), [Step::Level, Step::Current]);
+}
+
+#[test]
+fn a_routine_round_costs_one_probe_for_each_section_and_waits_for_a_backlog() {
+    let records = Records::of(Section::Roster, 0..500);
+    let mut bench = Bench::new(records.clone(), records);
+    bench.settle();
+    assert!(!bench.begins_at(PERIOD.start - 1));
+    bench.conditions.is_busy = true;
+    assert!(!bench.begins_at(PERIOD.start + BACKLOG_PATIENCE - 1));
+    let before = bench.link.probes_sent;
+    assert!(bench.begins_at(PERIOD.end + BACKLOG_PATIENCE));
+    assert_eq!(bench.link.probes_sent - before, 4);
+}
+
+#[test]
+fn each_cue_says_when_the_next_round_is_and_what_the_last_still_counts_for() {
+    let cases = [
+        (Cue::NewRole, 0, false, false),
+        (Cue::SideGrew, 0, true, false),
+        (Cue::SideChanged, 0, true, true),
+        (Cue::MayDiffer, SETTLING, true, true),
+        (Cue::LinkRevived, SETTLING, true, true),
+    ];
+    for (cue, wait, is_level, is_current) in cases {
+        let mut bench = Bench::level();
+        bench.resync.note(SECOND, cue);
+        assert_eq!((bench.resync.is_level(), bench.resync.is_current()), (is_level, is_current), "{cue:?}");
+        assert!(wait == 0 || !bench.begins_at(SECOND + wait - 1), "{cue:?}");
+        assert!(bench.begins_at(SECOND + wait) && bench.resync.is_current(), "{cue:?}");
+    }
+}
+
+#[test]
+fn no_round_begins_until_the_upstream_knows_our_side() {
+    let mut bench = Bench::empty();
+    bench.conditions.is_side_changing = true;
+    assert!(!bench.begins_at(PERIOD.end));
+}
+
+#[test]
+fn a_side_that_grows_in_a_round_is_compared_again_without_waiting_for_history() {
+    let mut bench = Bench::empty();
+    bench.settle_only(&[Section::Orders]);
+    bench.link.theirs = Records::of(Section::Orders, [9]);
+    bench.resync.note(0, Cue::SideGrew);
+    bench.settle_only(&[Section::Roster]);
+    assert!(bench.resync.is_level() && !bench.resync.is_current());
+    assert!(bench.settle_only(&Section::PICTURE).contains(&Step::Current));
+    assert_eq!(bench.link.ours, bench.link.theirs);
+}
+
+#[test]
+fn an_early_comparison_counts_for_nothing_and_a_device_makes_none() {
+    for is_device in [false, true] {
+        let mut bench = Bench::new(Records::of(Section::Orders, [1]), Records::default());
+        (bench.conditions.readiness, bench.conditions.is_device) = (Readiness::default(), is_device);
+        assert!(!bench.settle().contains(&Step::Compared(Section::Orders)));
+        assert_eq!(bench.link.theirs == bench.link.ours, !is_device);
+        bench.link.theirs.add(Section::Orders, Key::Card(NodeId(2)));
+        bench.conditions.readiness.informed = [true; 2];
+        assert!(bench.settle().contains(&Step::Level));
+        assert_eq!(bench.link.ours, Records::of(Section::Orders, [1, 2]));
+    }
+}
+
+#[test]
+fn tracks_that_were_left_out_are_compared_once_the_readings_have_crossed() {
+    let mut bench = Bench::new(Records::default(), Records::of(Section::Tracks, [4]));
+    bench.link.is_introducing = true;
+    bench.settle();
+    assert!(!bench.begins_at(SECOND) && bench.link.ours != bench.link.theirs);
+    bench.link.is_introducing = false;
+    assert!(bench.begins_at(SECOND) && bench.link.ours == bench.link.theirs);
+}
+
+#[test]
+fn lost_probes_are_asked_again_and_late_verdicts_on_them_are_ignored() {
+    let mut bench = Bench::empty();
+    bench.tick();
+    let (serial, lost) = std::mem::take(&mut bench.link.probes).pop_front().unwrap();
+    let stalls_at = (0..60).find(|seconds| bench.resync.review_stall(seconds * SECOND, || true).is_some());
+    assert_eq!(stalls_at, Some(21));
+    assert_eq!(bench.answer(serial, &lost), None);
+    assert!(bench.settle().contains(&Step::Level));
+}
+
+#[test]
+fn an_answer_waits_for_its_records_and_for_clearings_that_the_disk_could_not_list() {
+    let (mut resync, device) = (Resync::default(), NodeId(5));
+    let [card, clearing] = [Key::Card(device), Key::Cleared(device, None)];
+    let deliver = |resync: &mut Resync, key| resync.release_answers(|owed| owed.retain(|&other| other != key)).len();
+    resync.answer_after(Section::Orders, vec![card], Message::WhoIs(device));
+    resync.answer_after(Section::Roster, vec![card], Message::WhoIs(device));
+    assert_eq!(deliver(&mut resync, Key::Advert), 0);
+    resync.await_listing(device);
+    assert_eq!(deliver(&mut resync, card), 1);
+    resync.have_been_listed(device, &[clearing]);
+    assert_eq!(deliver(&mut resync, card), 0);
+    assert_eq!((deliver(&mut resync, clearing), resync.is_answering()), (1, false));
+}
