@@ -148,7 +148,16 @@ fn is_witness(truth: &Truth, earlier: Read, start: Micros, read: Read) -> bool {
     };
     let stand_ins = below.into_iter().chain(tree.parent(witness)).filter(|&other| other != node);
     let is_only_child = tree.contains(witness, node) && tree.children(witness).count() == 1;
+    // A team or division that everyone has left keeps no one stale while it is out of reach.
+    let parted = in_reach.latest(start).unwrap_or(0);
+    let has_stayed = |&device: &NodeId| truth.placements.surely_in(device, witness).covers(parted, read.at);
+    let is_deserted = !tree.is_crew(witness)
+        && tree.parent(witness) == Some(node)
+        && !truth.placements.visitors(&witness).iter().any(has_stayed);
     alone.iter().all(|(from, until)| {
-        !is_only_child && tree.is_unit(node) && stand_ins.clone().all(|other| !truth.has_news(other, node, from, until))
+        !is_only_child
+            && !is_deserted
+            && tree.is_unit(node)
+            && stand_ins.clone().all(|other| !truth.has_news(other, node, from, until))
     })
 }

@@ -1,6 +1,9 @@
 //! Whose records this start has had. Any start may be from an old disk, so until it has heard from a unit, what it
 //! shows of that unit is stale. No timeout changes that.
 //!
+//! A unit that has no one in it keeps no one stale, as its relays may have gone home. What it may still hold is told by a
+//! list's `partial`, for as long as it is out of reach.
+//!
 //! Neighbours pass on whom they have heard: see [`Word`](crate::wire::Word).
 
 use echelon_crdt::{IdSet, Join};
@@ -72,15 +75,29 @@ impl Heard {
         silent.iter().map(NodeId).filter(|&unit| !tree.is_post(unit)).filter(is_bypassed).map(|unit| unit.0).collect()
     }
 
-    /// For a crew that has no one by our roster, which may be from before a return. A node that holds its strike team's roster
-    /// and commands must have been heard: the team, or a crew of it that has devices. If that is this node, so must one above.
+    /// For a crew that has no one by our roster, which may be from before a return. So another node must have been heard that
+    /// would know of one, to the crew or to a unit above it that has no one either.
     fn is_surely_empty(&self, replica: &Replica, crew: NodeId) -> bool {
-        let (tree, team) = (replica.tree(), replica.tree().team_of(crew));
+        let mut empty = replica.tree().lineage(crew).take_while(|&unit| replica.members(unit).is_empty());
+        empty.any(|unit| self.has_witness(replica, unit))
+    }
+
+    /// That is the unit's parent, or another child of it that has devices. If it is this node, one above must have been heard.
+    fn has_witness(&self, replica: &Replica, unit: NodeId) -> bool {
+        let tree = replica.tree();
+        let Some(parent) = tree.parent(unit) else { return false };
         let is_witness = |unit: NodeId| match unit == self.me {
             true => tree.lineage(unit).skip(1).any(|above| self.has(above)),
             false => self.has(unit),
         };
-        is_witness(team) || tree.children(team).any(|other| is_witness(other) && !replica.members(other).is_empty())
+        // One division does not hold another's roster, so those who have left must speak for themselves.
+        let are_all_elsewhere = || {
+            let from_there = replica.on_roster(&IdSet::union([tree.listed_in(unit), tree.spares_in(unit)]));
+            from_there.iter().all(|device| replica.is_present(NodeId(device)))
+        };
+        is_witness(parent)
+            || (tree.children(parent).any(|other| is_witness(other) && !replica.members(other).is_empty())
+                && (!tree.is_top(parent) || are_all_elsewhere()))
     }
 
     /// This node's devices whose crews have been heard.

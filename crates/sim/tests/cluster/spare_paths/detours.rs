@@ -27,8 +27,8 @@ fn after_leaving(shape: &str, dead: &[&str]) -> (Cluster, Vec<String>) {
 }
 
 #[test]
-fn a_dead_crew_that_everyone_has_left_leaves_no_one_stale() {
-    for (shape, dead) in [("1x2x1x2", &[CREW][..]), ("1x2x2x2", &[CREW, STRIKE])] {
+fn a_dead_crew_or_team_that_everyone_has_left_leaves_no_one_stale() {
+    for (shape, dead) in [("1x2x1x2", &[CREW][..]), ("1x2x2x2", &[CREW, STRIKE]), ("1x2x1x2", &[CREW, STRIKE])] {
         let (mut cluster, live) = after_leaving(shape, dead);
         for node in &live {
             cluster.expect(node, |cluster| is_current(cluster, node, "d1"));
@@ -38,22 +38,55 @@ fn a_dead_crew_that_everyone_has_left_leaves_no_one_stale() {
 }
 
 #[test]
-#[should_panic(expected = "bug 111")]
-fn open_a_dead_team_that_everyone_has_left_leaves_no_one_stale() {
-    let (mut cluster, _) = after_leaving("1x2x1x2", &[CREW, STRIKE]);
-    cluster.expect("ic is ready", |cluster| cluster.at("ic").is_ready());
-    assert!(cluster.run_until(2 * MINUTE, |cluster| is_current(cluster, "ic", "d1")), "bug 111");
+fn a_dead_division_that_everyone_has_left_leaves_no_one_stale() {
+    let mut cluster = Cluster::ready("2x1x1x2", 1);
+    revoke(&mut cluster, MATE);
+    cluster.at(DEVICE).call(place("d2-s1-c1")).unwrap();
+    cluster.walk(DEVICE, "d2-s1-c1");
+    cluster.run_for(MINUTE);
+    [MATE, CREW, STRIKE, "d1"].into_iter().for_each(|node| cluster.kill(node));
+    ["ic", "d2"].into_iter().for_each(|node| cluster.restart(node, StartDisk::Kept));
+    cluster.expect("ic is current", |cluster| is_current(cluster, "ic", "ic"));
+    cluster.expect("so is the other division", |cluster| cluster.at("d2").status().unheard.is_empty());
+}
+
+/// It can't be told from one that has gone home.
+#[test]
+fn a_cut_off_team_whose_last_device_has_left_is_named_by_every_list_that_lacks_its_order() {
+    let mut cluster = Cluster::ready("1x2x1x1", 2);
+    let ridge = cluster.cut(STRIKE);
+    cluster.at(DEVICE).call(place("d1-s2-c1")).unwrap();
+    cluster.walk(DEVICE, "d1-s2-c1");
+    let order = cluster.at(STRIKE).evacuate(STRIKE);
+    cluster.restart("d1", StartDisk::Kept);
+    let has_order = |cluster: &mut Cluster| {
+        let Ok(Reply::Commands(list)) = cluster.call("d1", Request::Commands(Default::default())) else { return false };
+        let has_order = list.commands.iter().any(|command| command.id == order);
+        let lacking = list.partial.into_iter().flat_map(|partial| [partial.out_of_reach, partial.behind]).flatten();
+        assert!(has_order || list.unheard.into_iter().chain(lacking).any(|unit| unit.starts_with(STRIKE)));
+        has_order
+    };
+    assert!(!cluster.run_until(2 * MINUTE, has_order) && is_current(&mut cluster, "d1", "d1"));
+    cluster.mend(ridge);
+    cluster.expect("the order", has_order);
 }
 
 #[test]
-fn a_cut_off_team_is_not_heard_because_its_last_device_has_left() {
-    let mut cluster = Cluster::ready("1x2x1x1", 2);
-    cluster.cut(STRIKE);
-    cluster.at(DEVICE).call(place("d1-s2-c1")).unwrap();
-    cluster.walk(DEVICE, "d1-s2-c1");
-    cluster.at(STRIKE).evacuate(STRIKE);
-    cluster.restart("d1", StartDisk::Kept);
-    assert!(!cluster.run_until(2 * MINUTE, |cluster| is_current(cluster, "d1", "d1")));
+fn a_team_or_division_that_only_an_old_disk_has_as_empty_stays_unheard() {
+    for (shape, unit, parent, away) in [("1x2x1x1", STRIKE, "d1", "d1-s2-c1"), ("2x1x1x1", "d1", "ic", "d2-s1-c1")] {
+        let mut cluster = Cluster::ready(shape, 3);
+        let join = |cluster: &mut Cluster, crew| {
+            cluster.at(DEVICE).call(place(crew)).unwrap();
+            cluster.walk(DEVICE, crew);
+            cluster.run_for(MINUTE);
+        };
+        join(&mut cluster, away);
+        let old = cluster.snapshot(parent);
+        join(&mut cluster, CREW);
+        cluster.cut(unit);
+        cluster.restart(parent, old);
+        assert!(!cluster.run_until(2 * MINUTE, |cluster| is_current(cluster, parent, parent)), "{unit}");
+    }
 }
 
 #[test]
