@@ -1,17 +1,19 @@
 //! A person's last answer to a command.
 //!
-//! A first answer is a place in a set, as thousands give one. Any later one is a register, ordered like those of a card: a
+//! A first "accepted" is a place in a set, as thousands give one. Any other answer is a register, ordered like those of a card: a
 //! write that knew of another beats it, and of two that knew nothing of each other the one on the surviving disk does.
+//!
+//! Where that can't be told, "unable" stands. So even a first one names its start, and whatever follows it can prove that it did.
 
 use echelon_incident::NodeId;
 use serde::{Deserialize, Serialize};
 
-use crate::{IdSet, Incarnation, Lineage, Receipts};
+use crate::{Incarnation, Lineage, Receipts};
 
 /// The higher wins a join, so "unable" wins a tie.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Said {
-    /// 0 for a first answer. Only its device keeps that, to know which start gave it.
+    /// 0 for a place in a set. Only its device keeps that, to know which start gave it.
     pub version: u32,
     pub is_unable: bool,
     pub by: Lineage,
@@ -20,9 +22,17 @@ pub struct Said {
 impl Said {
     /// What each later answer of the holder adds to the version, even if it is the same. A device that says one again by itself adds 1.
     const HOLDERS_STEP: u32 = 2;
+    /// That of a first "unable".
+    const FIRST_REGISTER: u32 = 1;
 
+    /// Whether it is a first answer that has only a place in a set.
     pub fn is_first(&self) -> bool {
         self.version == 0
+    }
+
+    /// That is a first answer of either kind.
+    pub fn follows_no_other(&self) -> bool {
+        self.is_first() || (self.version == Self::FIRST_REGISTER && self.by.forgotten == 0)
     }
 
     /// The rung of a first answer.
@@ -75,20 +85,23 @@ impl Receipts {
         said.keep_unable();
         if self.said(device).is_some() || self.has_rival(device, &said) {
             said.version = said.version.saturating_add(Said::HOLDERS_STEP);
+        } else if is_unable {
+            said.version = Said::FIRST_REGISTER;
         }
         said
     }
 
-    /// Whether an answer of this start follows a first "unable" whose start it may not name. A copy of that disk would stand by it.
-    pub fn follows_unnamed_unable(&self, device: NodeId, said: &Said, start: Incarnation) -> bool {
-        let is_unable =
-            |(rung, devices): (u8, &IdSet)| Self::answer_on(rung) == Some(true) && devices.contains(device.0);
-        said.by.last() == Some(start) && said.by.forgotten > 0 && self.ladder().any(is_unable)
-    }
-
     /// A device's first answer again, if a lost disk has given another.
-    pub fn say_again(&self, device: NodeId, start: Incarnation, earlier: &[Incarnation]) -> Option<Said> {
-        let first = self.said(device).filter(|said| said.is_first() && self.has_rival(device, said))?;
+    pub fn say_again(
+        &self,
+        device: NodeId,
+        start: Incarnation,
+        earlier: &[Incarnation],
+        has_run: impl Fn(Incarnation) -> bool,
+    ) -> Option<Said> {
+        let is_own = |said: &&Said| said.is_first() || said.by.last().is_some_and(&has_run);
+        let first =
+            self.said(device).filter(|said| said.follows_no_other() && self.has_rival(device, said)).filter(is_own)?;
         Some(first.above(&Said { by: Lineage::unnamed(earlier), ..first.clone() }, start))
     }
 

@@ -83,13 +83,6 @@ impl Lineage {
         self.last().into_iter().for_each(|start| self.add(start, true));
     }
 
-    /// Keeps the names of these, which all came before its last start.
-    pub fn keep_earlier(&mut self, earlier: &[Incarnation]) {
-        let unnamed = earlier.iter().filter(|start| !self.starts.contains(start)).map(|&start| (start, true));
-        let named = self.names().into_iter().map(|(start, is_kept)| (start, is_kept || earlier.contains(&start)));
-        self.set_names(unnamed.chain(named).collect(), self.recent(), Self::RECENT);
-    }
-
     /// For a write that is not worth the bytes of a name.
     pub fn forget(&mut self) {
         self.set_names(self.names(), self.recent(), 0);

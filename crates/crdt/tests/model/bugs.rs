@@ -19,7 +19,6 @@ pub enum Bug {
     ConfirmsOnArrival,
     ConfirmsAnEndUnseen,
     ForgetsItsAnswer,
-    KeepsItsAnswerInMemory,
     StandsByAnyAnswer,
     ReassignmentsAlwaysMove,
     RepeatsNeverMove,

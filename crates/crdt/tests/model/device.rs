@@ -118,7 +118,7 @@ impl Device {
             }
             Delta::Receipts(id, _) => {
                 self.was_old |= self.store.rung(id) > had.get(&id).and_then(|had| had.highest(DEVICE));
-                self.stand_by_first_answer(id, false, bug);
+                self.stand_by_first_answer(id, false);
             }
             Delta::Place(_) => self.was_old = true,
         }
@@ -134,7 +134,7 @@ impl Device {
         }
         (self.may_apply, self.is_caught_up, self.is_unsettled) = (true, true, false);
         self.unconfirmed.clear();
-        self.lines.clone().into_iter().for_each(|id| self.stand_by_first_answer(id, true, bug));
+        self.lines.clone().into_iter().for_each(|id| self.stand_by_first_answer(id, true));
     }
 
     /// `is_top` says that the issuer is `ic`, whose orders to all bind a device wherever it is.
@@ -341,13 +341,17 @@ impl Device {
         }
     }
 
-    fn stand_by_first_answer(&mut self, id: CommandId, has_compared: bool, bug: Option<Bug>) {
+    fn stand_by_first_answer(&mut self, id: CommandId, has_compared: bool) {
         let Some(receipts) = self.store.receipts.get(&id) else { return };
         let is_of_this_start = receipts.said(DEVICE).is_some_and(|said| said.by.last() == Some(self.start));
-        let is_due = is_of_this_start || (has_compared && bug != Some(Bug::KeepsItsAnswerInMemory));
-        if let Some(again) = receipts.say_again(DEVICE, self.start, &[]).filter(|_| is_due) {
+        let is_due = is_of_this_start || has_compared;
+        if let Some(again) = self.say_again(receipts).filter(|_| is_due) {
             self.put_answer(id, again);
         }
+    }
+
+    fn say_again(&self, receipts: &Receipts) -> Option<Said> {
+        receipts.say_again(DEVICE, self.start, &[], |start| self.movers.contains(&start))
     }
 
     fn put_answer(&mut self, id: CommandId, said: Said) {
@@ -360,6 +364,6 @@ impl Device {
 
     /// Whether it has yet to answer a lost disk's first answer.
     pub fn owes_an_answer(&self) -> bool {
-        self.store.receipts.values().any(|receipts| receipts.say_again(DEVICE, self.start, &[]).is_some())
+        self.store.receipts.values().any(|receipts| self.say_again(receipts).is_some())
     }
 }

@@ -150,7 +150,6 @@ fn planted_bugs_are_found() {
         (Bug::ConfirmsOnArrival, ANSWERS, Broken::FalseReceipt),
         (Bug::ConfirmsAnEndUnseen, ROLL_CALLS, Broken::FalseReceipt),
         (Bug::ForgetsItsAnswer, ANSWERS, Broken::RollCallIsBehind),
-        (Bug::KeepsItsAnswerInMemory, ANSWERS, Broken::RollCallIsBehind),
         (Bug::StandsByAnyAnswer, ANSWERS, Broken::RollCallIsBehind),
         (Bug::ReassignmentsAlwaysMove, MOVES, Broken::UndidAnOwnMove),
         (Bug::RepeatsNeverMove, OVERTAKING, Broken::DidNotMove),

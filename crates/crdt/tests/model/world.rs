@@ -126,8 +126,7 @@ impl World {
                 work.push(Step::Send(link, delta));
             }
         }
-        let compares_again = rules.bug != Some(Bug::KeepsItsAnswerInMemory) && self.device.owes_an_answer();
-        work.extend((!self.device.is_caught_up || compares_again).then_some(Step::CatchUp));
+        work.extend((!self.device.is_caught_up || self.device.owes_an_answer()).then_some(Step::CatchUp));
         match self.device.next(self.now, rules.issuer_is_top(), rules.bug) {
             Next::Enters(id, doubt) => work.push(Step::Enter(id, doubt)),
             Next::Waits(numbers) => {

@@ -1,8 +1,6 @@
-//! Merges and spreads the answers that follow a first one, and keeps a device's last answer on top of its lost disks'.
+//! Merges and spreads the answers that are registers, and keeps a device's last answer on top of its lost disks'.
 
-use std::collections::BTreeSet;
-
-use echelon_crdt::{CommandId, IdSet, Lineage, Receipts, Said};
+use echelon_crdt::{CommandId, IdSet, Receipts, Said};
 use echelon_incident::NodeId;
 
 use super::Replicating;
@@ -38,6 +36,8 @@ impl Replicating<'_> {
 
     /// It is worked out again, as a lost disk's answer may have come during the fsync.
     pub(crate) fn own_answer_was_saved(&mut self, id: CommandId, is_unable: bool) {
+        // An entry that was shown unsaved has no receipt yet.
+        self.merge_receipts(id, Receipts::APPLIED, &IdSet::of(self.me.0), None);
         let Some(receipts) = self.replica.receipts.get(&id) else { return };
         let said = receipts.say(self.me, is_unable, self.incarnation, &self.replica.earlier_starts(self.own_track));
         self.put_own_answer(id, said);
@@ -47,9 +47,10 @@ impl Replicating<'_> {
     /// one that followed it.
     pub(crate) fn stand_by_first_answer(&mut self, id: CommandId, has_compared: bool) {
         let Some(receipts) = self.replica.receipts.get(&id) else { return };
-        let Some(first) = receipts.said(self.me).filter(|said| said.is_first()) else { return };
+        let Some(first) = receipts.said(self.me).filter(|said| said.follows_no_other()) else { return };
         if has_compared || first.by.last() == Some(self.incarnation) {
-            let again = receipts.say_again(self.me, self.incarnation, &self.replica.earlier_starts(self.own_track));
+            let (earlier, has_run) = (self.replica.earlier_starts(self.own_track), |start| self.saver.has_run(start));
+            let again = receipts.say_again(self.me, self.incarnation, &earlier, has_run);
             again.into_iter().for_each(|again| self.put_own_answer(id, again));
         }
     }
@@ -60,41 +61,7 @@ impl Replicating<'_> {
         answered.map(|(&id, _)| id).collect::<Vec<_>>().into_iter().for_each(|id| self.stand_by_first_answer(id, true));
     }
 
-    /// After a comparison of history, which may have brought starts that an answer did not know of.
-    pub(super) fn name_lost_starts_in_answers(&mut self) {
-        let own =
-            self.replica.receipts.iter().filter_map(|(&id, receipts)| Some((id, receipts.said(self.me)?.clone())));
-        for (id, said) in own.collect::<Vec<_>>() {
-            let named = self.naming_lost_starts(id, said.clone());
-            if named != said {
-                self.put_own_answer(id, Said { version: said.version.saturating_add(1), ..named });
-            }
-        }
-    }
-
-    /// Any earlier start may have given a lost disk's first answer, and all are earlier than this one.
-    fn naming_lost_starts(&mut self, id: CommandId, mut said: Said) -> Said {
-        if self
-            .replica
-            .receipts
-            .get(&id)
-            .is_some_and(|all| all.follows_unnamed_unable(self.me, &said, self.incarnation))
-        {
-            let mut starts = BTreeSet::new();
-            let read =
-                self.saver.each_track(self.me, |start, track| _ = starts.insert((track.rank, start.incarnation)));
-            self.counters.disk_errors += u64::from(read.is_err());
-            let in_memory = self.replica.earlier_starts(self.own_track);
-            let on_disk = starts.into_iter().map(|(_, start)| start);
-            let on_disk = on_disk.filter(|start| *start != self.incarnation && !in_memory.contains(start));
-            let earlier: Vec<_> = on_disk.chain(in_memory.iter().copied()).collect();
-            said.by.keep_earlier(&earlier[earlier.len().saturating_sub(Lineage::STARTS_MAX - 1)..]);
-        }
-        said
-    }
-
     fn put_own_answer(&mut self, id: CommandId, said: Said) {
-        let said = self.naming_lost_starts(id, said);
         let first_rung = said.is_first().then(|| said.rung());
         self.replica.receipts.entry(id).or_default().record(self.me, said);
         match first_rung {

@@ -205,10 +205,7 @@ impl Replicating<'_> {
                 self.ask_about_hearsay_afresh();
             }
             Change::Readiness | Change::Link => self.ask_about_hearsay(),
-            Change::Compared(Section::History, id) => {
-                self.survey_stray_criticals(id);
-                self.name_lost_starts_in_answers();
-            }
+            Change::Compared(Section::History, id) => self.survey_stray_criticals(id),
             Change::Swept(_, ref ended) => ended.iter().for_each(|(id, _)| _ = self.state.possible_targets.remove(id)),
             Change::Heard => self.list_heard_targets(),
             Change::Ready => self.recall_uncounted_criticals(),

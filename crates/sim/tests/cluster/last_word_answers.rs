@@ -115,7 +115,6 @@ fn a_backup_s_unable_undoes_no_answer_of_five_later_starts() {
     assert_eq!(shown(&mut cluster, "ic", &id), Some(Accepted));
 }
 
-/// Only its own disk knows which start gave a first answer.
 #[test]
 fn a_backup_s_first_unable_undoes_no_answer_given_many_starts_after_a_lost_disk() {
     // In the last, the answer is given before the lost disk's starts have come back.
@@ -160,9 +159,30 @@ fn stands_after_a_short_start(lasts: Micros) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "bug 403")]
-fn open_a_backup_s_first_unable_undoes_no_answer_of_a_start_that_stopped_before_it_had_caught_up() {
+fn a_backup_s_first_unable_undoes_no_answer_of_a_start_that_stopped_before_it_had_caught_up() {
     let lost: Vec<Micros> =
         (0..20).map(|step| step * SECOND / 10).filter(|&at| !stands_after_a_short_start(at)).collect();
-    assert!(lost.is_empty(), "bug 403: {lost:?}");
+    assert!(lost.is_empty(), "{lost:?}");
+}
+
+/// The emptied disk has the order back before its receipts, so the holder's `unable` is a first answer there.
+#[test]
+fn a_backup_s_first_accepted_undoes_no_unable_that_was_given_before_it_had_come_back() {
+    let (mut cluster, id) = with_an_order();
+    cluster.cut(DEVICE);
+    say(&mut cluster, &id, Accepted);
+    let backup = cluster.snapshot(DEVICE);
+    cluster.heal();
+    cluster.run_for(MINUTE);
+    cluster.restart(DEVICE, StartDisk::Empty);
+    while cluster.at(DEVICE).entries_for(&id).is_empty() {
+        cluster.run_for(SECOND / 100);
+    }
+    cluster.cut(DEVICE);
+    say(&mut cluster, &id, Unable);
+    cluster.restart(DEVICE, StartDisk::Kept);
+    assert_stands(&mut cluster, &id, Unable);
+    cluster.run_for(MINUTE);
+    cluster.restart(DEVICE, backup);
+    assert_stands(&mut cluster, &id, Unable);
 }
