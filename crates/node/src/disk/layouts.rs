@@ -61,7 +61,10 @@ layouts! { Stored:
     struct Said { version: u32, is_unable: bool, by: Lineage }
     struct Sweep { numbers: IdSet, signature: Signature }
     struct InboxLine { kind: LineKind, id: CommandId, at: i64, action: Action, text: String }
-    enum LineKind { 0 = Applied, 1 = Repeat, 2 = Cancelled, 3 = BeforeStart, 4 = OrderUnknown, 5 = AgeUnknown, 6 = Void }
+    enum LineKind {
+        0 = Applied, 1 = Repeat, 2 = Cancelled, 3 = BeforeStart, 4 = OrderUnknown, 5 = AgeUnknown, 6 = Void,
+        7 = CancelledAlone,
+    }
 
     struct TrackId { device: NodeId, incarnation: [u8; 4] }
     struct EventId { track: TrackId, number: u32 }

@@ -308,18 +308,20 @@ pub enum LineKind {
     AgeUnknown,
     /// The place of an entry whose order ended before it could be shown. Cursors count it, and no reader gets it.
     Void,
+    /// The cancellation of an order that this inbox lacks, and that an earlier start may have shown.
+    CancelledAlone,
 }
 
 impl LineKind {
     /// Whether it tells its holder to obey.
     pub fn is_order(self) -> bool {
-        !matches!(self, Self::Cancelled | Self::Void)
+        self.shown().0 != EntryType::Cancelled
     }
 
     pub fn shown(self) -> (EntryType, Option<RepeatReason>) {
         match self {
             Self::Applied => (EntryType::Applied, None),
-            Self::Cancelled | Self::Void => (EntryType::Cancelled, None),
+            Self::Cancelled | Self::CancelledAlone | Self::Void => (EntryType::Cancelled, None),
             Self::Repeat => (EntryType::Repeat, None),
             Self::BeforeStart => (EntryType::Repeat, Some(RepeatReason::BeforeStart)),
             Self::OrderUnknown => (EntryType::Repeat, Some(RepeatReason::OrderUnknown)),

@@ -132,9 +132,9 @@ impl Records<'_> {
             may_lead_to_issuer
                 || !(exchange.interest.is_device() || exchange.outbox.is_queued(Class::Orders, Key::Command(id, part)))
         };
-        let needs_ended_body = || {
-            (part == Part::Body && !exchange.interest.is_device())
-                || exchange.interest.may_have_lost_entry(self.replica, id, entry)
+        let needs_ended_body = || match (part, &exchange.interest) {
+            (Part::Cancel, side) => side.wants_words_with_cancel(self.replica, id, entry),
+            (_, side) => !side.is_device() || side.may_have_lost_entry(self.replica, id, entry),
         };
         let signed = match part {
             Part::Header => Signed::Nothing,

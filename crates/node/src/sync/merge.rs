@@ -245,8 +245,7 @@ impl Replicating<'_> {
             .get(&id)
             .filter(|entry| entry.cancel.is_some() && Receipts::MAY_HAVE.contains(&rung))
         {
-            // One that has shown it unsaved may have had the cancellation already, but without the words.
-            let is_owed = |device: &NodeId| rung == Receipts::SHOWN || !self.replica.plainly_binds(id, entry, *device);
+            let is_owed = |device: &NodeId| !self.replica.plainly_binds(id, entry, *device);
             for device in new.iter().map(NodeId).filter(is_owed).collect::<Vec<_>>() {
                 self.send_after(device, id, Part::Cancel);
             }

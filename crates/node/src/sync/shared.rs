@@ -69,7 +69,7 @@ impl Interest {
         }
     }
 
-    /// Whether it is cancelled or expired, we hold its body, and a unit on that side needs that to list it and give its roll call.
+    /// Whether it is cancelled or expired, we hold its body, and that side needs it for a roll call or an inbox.
     pub fn wants_ended_body(&self, replica: &Replica, id: CommandId) -> bool {
         let entry = replica.commands().get(&id).filter(|entry| entry.is_dead() && entry.body.is_some());
         entry.is_some_and(|entry| {
@@ -77,10 +77,30 @@ impl Interest {
         })
     }
 
-    /// Whether it is cancelled, and a device on that side had shown it unsaved. That device may need the words to tell its holder.
+    /// Whether it is cancelled, and a device on that side has shown it or has yet to confirm that it will not. A start may have
+    /// lost the entry, and the device then needs the words to tell its holder.
     pub fn may_have_lost_entry(&self, replica: &Replica, id: CommandId, entry: &Entry) -> bool {
-        let shown = replica.receipts.get(&id).and_then(|all| all.rung(Receipts::SHOWN));
-        entry.cancel.is_some() && shown.is_some_and(|shown| self.served().any(|served| served.meets(shown)))
+        let rung = |rung| replica.receipts.get(&id).and_then(|all| all.rung(rung));
+        let is_on = |number, devices: &IdSet| rung(number).is_some_and(|all| all.meets(devices));
+        let is_bound = |device| replica.binds_in(id, entry, NodeId(device), self.tops()[0]);
+        let may_have_shown = |served: &IdSet| {
+            let unconfirmed = || rung(Receipts::ENDED).map_or_else(|| served.clone(), |ended| served.minus(ended));
+            is_on(Receipts::APPLIED, served)
+                || is_on(Receipts::SHOWN, served)
+                || (is_on(Receipts::LISTED, served) && is_on(Receipts::LISTED, &unconfirmed()))
+                || (self.is_device() && unconfirmed().iter().any(is_bound))
+        };
+        entry.cancel.is_some() && self.served().any(may_have_shown)
+    }
+
+    /// Whether a cancellation takes its order's words along. It does only after a device that has left, as all other sides have
+    /// had the order, or get it in the comparison that follows a start.
+    pub fn wants_words_with_cancel(&self, replica: &Replica, id: CommandId, entry: &Entry) -> bool {
+        let has_had_it = match self.members().iter().next().filter(|_| self.is_device()) {
+            Some(device) => replica.binds(id, entry, NodeId(device)),
+            None => self.wants_body(replica, id, entry),
+        };
+        !has_had_it && self.may_have_lost_entry(replica, id, entry)
     }
 
     /// The fullest form of the command that it needs.

@@ -63,7 +63,8 @@ impl View<'_> {
             let (kind, to) = self.describe_action(&line.action);
             let (id, issuer) = (self.command_name(line.id), self.name(line.id.issuer()));
             let (entry_type, reason) = line.kind.shown();
-            entries.push(InboxEntry { entry_type, id, issuer, kind, text: line.text, to, reason, doubts: Vec::new() });
+            let doubts = self.doubts_of_entry(&line);
+            entries.push(InboxEntry { entry_type, id, issuer, kind, text: line.text, to, reason, doubts });
             entries.has_room()
         })?;
         // No other start may take it for a place among the entries that this one has shown unsaved.

@@ -2,10 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use echelon_api::{Command, Unmoved};
+use echelon_api::{Command, Doubt, Unmoved};
 use echelon_crdt::{Body, CommandId, Entry, turns};
 
 use super::View;
+use crate::disk::{InboxLine, LineKind};
 
 pub(super) type Listed<'a> = (CommandId, &'a Entry, &'a Body);
 
@@ -51,6 +52,12 @@ impl View<'_> {
             }
         };
         Command { unmoved: Some(unmoved), note: Some(note), ..command }
+    }
+
+    pub(super) fn doubts_of_entry(&self, line: &InboxLine) -> Vec<Doubt> {
+        let text = "This radio may have shown this order before it last started, and it has been cancelled. \
+                    If you never saw this order, ignore this.";
+        Vec::from_iter((line.kind == LineKind::CancelledAlone).then(|| Doubt::new("maybe_unseen", text)))
     }
 
     /// Of a standing reassignment that names this device or a unit of its, and leads to a crew that it is not in.

@@ -1,6 +1,6 @@
 //! What a device adds to its inbox in the next batch.
 
-use echelon_crdt::{Action, Body, CommandId, Doubt, Entry, Holdings, IdSet, Next, Numbers, Receipts, StreamId};
+use echelon_crdt::{Body, CommandId, Doubt, Entry, Holdings, IdSet, Next, Numbers, Receipts, StreamId};
 use echelon_incident::NodeId;
 
 use super::Draft;
@@ -147,53 +147,12 @@ impl Drafting<'_> {
         draft.own.effects.push(Effect::Receipt(id, Receipts::APPLIED));
     }
 
-    fn draft_cancellations(&self, draft: &mut Draft) {
-        let replica = &self.replica;
-        let was_for_us = |id, entry| {
-            replica.binds(id, entry, self.me)
-                || replica.receipts.get(&id).is_some_and(|all| all.concerns(&IdSet::of(self.me.0)))
-        };
-        for id in replica.cancelled() {
-            let entry = &replica.commands()[&id];
-            // Only a neighbour can say whether an earlier start showed an entry that it could not save.
-            if !self.own.inbox.has(id) && (!self.own.has_compared || self.own.awaits_crew_until.is_some()) {
-                continue;
-            }
-            let was_shown = self.own.inbox.has(id) || replica.has_receipt(id, Receipts::SHOWN, self.me);
-            if was_shown && !self.own.cancellations.contains(&id) {
-                // A salvage may have lost the command's own row. No receipt goes out until its holder can be told.
-                let held = entry.body.as_ref().map(|body| (body.action.clone(), body.text.clone()));
-                let Some((action, text)) = held.or_else(|| self.as_entered(id)) else { continue };
-                self.draft_words(
-                    draft,
-                    InboxLine { kind: LineKind::Cancelled, id, at: replica.issued_by(id, self.now), action, text },
-                );
-            }
-            if was_for_us(id, entry) && !replica.has_receipt(id, Receipts::ENDED, self.me) {
-                // The cancellation is saved with the rest of the replica.
-                draft.own.needs_meta = true;
-                draft.own.effects.push(Effect::Receipt(id, Receipts::ENDED));
-            }
-        }
-        self.own.ended_unseen.iter().for_each(|(&id, body)| self.draft_line(draft, LineKind::Cancelled, id, body));
-    }
-
-    /// What the inbox says of a command, if the disk can be read.
-    fn as_entered(&self, id: CommandId) -> Option<(Action, String)> {
-        let mut found = None;
-        let look = |line: InboxLine| {
-            found = (line.id == id).then_some((line.action, line.text));
-            found.is_none()
-        };
-        self.saver.scan_inbox(0, look).ok().and(found)
-    }
-
-    fn draft_line(&self, draft: &mut Draft, kind: LineKind, id: CommandId, body: &Body) {
+    pub(super) fn draft_line(&self, draft: &mut Draft, kind: LineKind, id: CommandId, body: &Body) {
         let at = self.replica.issued_by(id, self.now);
         self.draft_words(draft, InboxLine { kind, id, at, action: body.action.clone(), text: body.text.clone() });
     }
 
-    fn draft_words(&self, draft: &mut Draft, line: InboxLine) {
+    pub(super) fn draft_words(&self, draft: &mut Draft, line: InboxLine) {
         draft.own.writes.push(put(Table::Inbox.nth(draft.own.ledger.counts.inbox), &line));
         draft.own.effects.push(Effect::Inbox(line));
         draft.own.ledger.counts.inbox += 1;

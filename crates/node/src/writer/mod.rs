@@ -3,6 +3,7 @@
 //!
 //! [`Drafting`] works them out for the next batch, and [`Writing`] gives them effect once that is saved.
 
+mod cancellations;
 mod clearings;
 mod draft;
 mod enrol;
@@ -19,7 +20,7 @@ mod writes;
 use std::ops::Deref;
 
 use draft::Draft;
-use echelon_crdt::{Card, IdSet, Receipts, SECOND, Time};
+use echelon_crdt::{Card, IdSet, Receipts};
 use echelon_incident::{Credentials, NodeId};
 use ed25519_dalek::SigningKey;
 pub use own::Own;
@@ -29,9 +30,6 @@ use crate::client::Lookup;
 use crate::disk::Effect;
 use crate::sync::{Replicating, Replicator};
 use crate::wire::Section;
-
-/// A radio whose crew is out of reach is served by another, which has had time to fetch its receipts by then.
-const CREW_AWAITED_FOR: Time = 30 * SECOND;
 
 /// All that a draft is made from. It can change neither the replica nor the disk.
 pub struct Drafting<'a> {
@@ -99,7 +97,6 @@ impl Writing<'_> {
 
     pub fn tick(&mut self) {
         self.lose_patience();
-        self.own.inbox_may_grow |= self.own.awaits_crew_until.take_if(|until| *until <= self.sync.now).is_some();
         self.outrun_lost_cards();
         self.seek_proof();
         self.review_stays();
@@ -123,12 +120,10 @@ impl Writing<'_> {
             }
             Change::Compared(Section::Orders, _) | Change::OwnCardKnown if self.sync.progress.may_apply => {
                 self.own.has_compared = true;
-                let crew = self.sync.replica.crew_of(self.sync.me);
-                self.own.awaits_crew_until.take_if(|_| matches!(*change, Change::Compared(_, with) if with == crew));
                 self.settle_own_card();
                 self.sync.stand_by_first_answers();
             }
-            Change::DiskWasOld(ref forgotten) => return self.stand_by(forgotten),
+            Change::DiskWasOld(ref forgotten) => self.stand_by(forgotten),
             Change::Reminded(ref card, by) => return self.check_reminder(card, by),
             _ => return,
         }
@@ -151,12 +146,8 @@ impl Writing<'_> {
     /// What this start has written comes after all that its disk had forgotten.
     fn stand_by(&mut self, forgotten: &Forgotten) {
         self.own_disk_was_old();
-        // A reassignment may have been waiting for a lost move.
-        self.own.inbox_may_grow |= matches!(forgotten, Forgotten::Card);
-        match *forgotten {
-            Forgotten::Receipt(id) => self.sync.stand_by_first_answer(id, false),
-            Forgotten::Card => self.own.awaits_crew_until = Some(self.sync.now + CREW_AWAITED_FOR),
-            Forgotten::Events => {}
+        if let Forgotten::Receipt(id) = *forgotten {
+            self.sync.stand_by_first_answer(id, false);
         }
     }
 }

@@ -34,8 +34,6 @@ pub struct Own {
     pub inbox_may_grow: bool,
     /// It has compared commands with a unit in this start.
     pub(super) has_compared: bool,
-    /// A neighbour has brought back its card. Its receipts are with that crew, and it waits for them until then.
-    pub(super) awaits_crew_until: Option<Time>,
 
     /// On `ic`: whether the disk is known to have no open revocation, and whether a look at them is due.
     pub(super) has_no_open_revocation: bool,
@@ -67,7 +65,7 @@ impl Own {
     pub fn enter(&mut self, line: &InboxLine) {
         match line.kind {
             LineKind::Cancelled if self.ended_unseen.remove(&line.id).is_some() => {}
-            LineKind::Cancelled => _ = self.cancellations.insert(line.id),
+            LineKind::Cancelled | LineKind::CancelledAlone => _ = self.cancellations.insert(line.id),
             _ => self.inbox.enter(line.id, line.at),
         }
     }

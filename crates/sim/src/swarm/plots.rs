@@ -134,6 +134,23 @@ pub(super) fn guest(draft: &mut Draft) {
     order(draft, then_s, NodeId::IC);
 }
 
+/// A device shows an order, and is off while that is cancelled. It comes back without the entry, and perhaps elsewhere.
+pub(super) fn lost_entry(draft: &mut Draft) {
+    let (at_s, device) = (draft.quiet_moment() / 2.0, draft.device(NodeId::IC));
+    let target = above(draft, device);
+    let issuers: Vec<_> = draft.tree.lineage(target).filter(|&node| node != device).collect();
+    let (issuer, shown_s) = (draft.pick(&issuers), draft.pick(&[2.0, 8.0]));
+    draft.step_on(at_s, "command", &[target]);
+    draft.word("issuer", &draft.tree.name(issuer));
+    draft.key("cancel_after_s", shown_s + 1.0);
+    if draft.rng.random_bool(0.3) {
+        walk(draft, at_s + shown_s / 2.0, device);
+    }
+    draft.step_on(at_s + shown_s, "kill", &[device]);
+    draft.some(&[("for_s", &["2", "10"])], 1.0);
+    draft.some(LOST_DISK, 1.0);
+}
+
 /// The device, or a unit above its home.
 fn above(draft: &mut Draft, device: NodeId) -> NodeId {
     let lineage: Vec<_> = draft.tree.lineage(device).collect();

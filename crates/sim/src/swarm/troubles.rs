@@ -14,6 +14,7 @@ const TROUBLES_MAX: u32 = 12;
 /// A plot's steps cost more than others, and get in each other's way.
 const PLOTS_MAX: usize = 3;
 const GUEST_CHANCE: f64 = 0.25;
+const LOST_ENTRY_CHANCE: f64 = 0.15;
 
 const LINK_STEP: Choices =
     &[("kbps", &["2.4", "9.6"]), ("loss", &["0.6", "0.95"]), ("delay_ms", &["300", "2000"]), ("fade_ms", &["3000"])];
@@ -59,7 +60,11 @@ pub fn scenario_text(seed: u64) -> String {
     for _ in 0..draft.rng.random_range(0..=PLOTS_MAX) {
         draft.pick(&plots::ALL)(&mut draft);
     }
-    // It has numbers of its own, so that a seed without it draws what it always has.
+    // These have numbers of their own, so that a seed without them draws what it always has.
+    draft.rng = generator(seed, "swarm lost entries", 0);
+    if draft.rng.random_bool(LOST_ENTRY_CHANCE) {
+        plots::lost_entry(&mut draft);
+    }
     draft.rng = generator(seed, "swarm guests", 0);
     if draft.rng.random_bool(GUEST_CHANCE) {
         plots::guest(&mut draft);

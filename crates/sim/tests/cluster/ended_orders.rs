@@ -1,6 +1,7 @@
 //! An order that has ended comes back from no old copy, and its roll call can be read wherever it could have been before.
 
 mod last_copies;
+mod lost_entries;
 mod old_copies;
 
 use echelon_api::{Answer, CommandState, EntryType, NewCommand, Reply, Request, RollCallQuery};
@@ -104,7 +105,7 @@ fn join_with_an_old_copy(is_cancelled: bool) -> (Cluster, String) {
 
 #[test]
 fn a_radio_shows_its_own_copy_of_an_order_only_once_a_unit_has_another() {
-    for (is_cancelled, entries) in [(true, &[][..]), (false, &[EntryType::Repeat])] {
+    for (is_cancelled, entries) in [(true, [EntryType::Cancelled]), (false, [EntryType::Repeat])] {
         let (mut cluster, id) = join_with_an_old_copy(is_cancelled);
         assert_eq!(cluster.at(DEVICE).entries_for(&id), []);
         cluster.start(STRIKE, StartDisk::Kept);
@@ -210,81 +211,4 @@ fn entries_beside_an_old_disk(crews_disk: StartDisk) -> Vec<EntryType> {
 fn open_a_crew_that_has_lost_its_sweeps_passes_on_no_ended_order() {
     assert_eq!(entries_beside_an_old_disk(StartDisk::Kept), []);
     assert_eq!(entries_beside_an_old_disk(StartDisk::Empty), [], "bug 116");
-}
-
-/// What the inbox has of an order that was shown on a full disk, and cancelled while the radio was off, once it has confirmed that.
-fn after_a_lost_entry(order: NewCommand, is_heard: bool, then: fn(&mut Cluster)) -> Vec<EntryType> {
-    let mut cluster = Cluster::ready("2x1x1x1", 1);
-    cluster.run_for(15 * SECOND);
-    cluster.set_disk_full(DEVICE, true);
-    let id = cluster.at("ic").issue(order);
-    while cluster.at(DEVICE).entries_for(&id).is_empty() {
-        cluster.run_for(SECOND / 1_000);
-    }
-    if is_heard {
-        cluster.run_for(10 * SECOND);
-    }
-    then(&mut cluster);
-    cluster.kill(DEVICE);
-    cluster.at("ic").call(cancel(&id)).unwrap();
-    cluster.run_for(10 * SECOND);
-    cluster.set_disk_full(DEVICE, false);
-    cluster.start(DEVICE, StartDisk::Kept);
-    cluster.expect("no one is pending", |cluster| cluster.at("ic").roll_call(&id).pending.is_empty());
-    let confirmed = cluster.at(DEVICE).entries_for(&id);
-    cluster.restart(DEVICE, StartDisk::Kept);
-    cluster.run_for(MINUTE);
-    assert_eq!(cluster.at(DEVICE).entries_for(&id), confirmed);
-    confirmed
-}
-
-#[test]
-fn a_radio_that_lost_an_unsaved_order_shows_the_cancellation_that_it_confirms() {
-    let events: [fn(&mut Cluster); 2] = [|_| (), |cluster| cluster.restart(CREW, StartDisk::Empty)];
-    for order in [evacuation(DEVICE), evacuation(CREW), evacuation("ic"), reassignment(DEVICE, "d2-s1-c1")] {
-        for then in events {
-            assert_eq!(after_a_lost_entry(order.clone(), true, then), [EntryType::Cancelled], "{order:?}");
-        }
-    }
-}
-
-#[test]
-fn a_radio_that_lost_an_unsaved_order_shows_its_cancellation_wherever_it_comes_back() {
-    for (crew, joins, is_cancelled_first) in
-        [("d1-s1-c3", false, true), ("d2-s1-c1", true, true), ("d2-s1-c1", true, false)]
-    {
-        let mut cluster = Cluster::ready("2x1x4x1", 1);
-        cluster.run_for(15 * SECOND);
-        cluster.set_disk_full(DEVICE, true);
-        let id = cluster.at("ic").evacuate(CREW);
-        cluster.run_for(20 * SECOND);
-        cluster.kill(DEVICE);
-        if is_cancelled_first {
-            cluster.call("ic", cancel(&id)).unwrap();
-        }
-        cluster.run_for(10 * SECOND);
-        cluster.walk(DEVICE, crew);
-        cluster.sever(|lower, upper| lower == DEVICE && upper != crew);
-        cluster.set_disk_full(DEVICE, false);
-        cluster.start(DEVICE, StartDisk::Kept);
-        if joins {
-            cluster.call(DEVICE, place(crew)).unwrap();
-        }
-        cluster.run_for(15 * SECOND);
-        if !is_cancelled_first {
-            cluster.call("ic", cancel(&id)).unwrap();
-        }
-        cluster.expect(&format!("it is told in {crew}, {is_cancelled_first}"), |cluster| {
-            cluster.at(DEVICE).entries_for(&id) == [EntryType::Cancelled]
-                && cluster.at("ic").roll_call(&id).pending.is_empty()
-        });
-    }
-}
-
-/// No disk and no other node differs from a history in which the radio was off all along.
-#[test]
-#[should_panic(expected = "bug 140")]
-fn open_a_radio_that_stops_unheard_with_an_unsaved_order_shows_the_cancellation_that_it_confirms() {
-    let cut_off = |cluster: &mut Cluster| cluster.restart(CREW, StartDisk::Kept);
-    assert_eq!(after_a_lost_entry(evacuation(DEVICE), false, cut_off), [EntryType::Cancelled], "bug 140");
 }

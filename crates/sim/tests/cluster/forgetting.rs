@@ -230,5 +230,5 @@ fn a_radio_s_home_learns_that_an_order_to_it_was_cancelled_after_it_left() {
     cluster.walk(DEVICE, CREW);
     cluster.start(DEVICE, StartDisk::Empty);
     cluster.run_for(2 * MINUTE);
-    assert_eq!(cluster.at(DEVICE).entries_for(&id), [], "bug 128");
+    assert_eq!(cluster.at(DEVICE).entries_for(&id), [EntryType::Cancelled], "bug 128");
 }

@@ -2,7 +2,7 @@
 
 use crate::long_items::long_text;
 use crate::support::*;
-use echelon_api::{CommandsQuery, NewCommand, RepeatReason, Reply, Request};
+use echelon_api::{CommandsQuery, EntryType, NewCommand, RepeatReason, Reply, Request};
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
 #[test]
@@ -87,7 +87,9 @@ fn obeys_after_a_mass_cancellation(is_cancelled_too: bool) -> bool {
     cluster.run_for(10 * SECOND);
     rest.iter().for_each(|node| cluster.start(node, StartDisk::Kept));
     cluster.run_for(170 * SECOND);
-    !cluster.at(DEVICE).entries_for(&moves).is_empty()
+    let is_shown = cluster.at(DEVICE).entries_for(&moves).iter().any(|&entry| entry != EntryType::Cancelled);
+    assert_eq!(cluster.at(DEVICE).status().parent.as_deref() != Some(CREW), is_shown);
+    is_shown
 }
 
 #[test]

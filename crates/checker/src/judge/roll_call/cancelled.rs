@@ -29,6 +29,9 @@ impl Replay<'_> {
             findings.check(Promise::TrueAcknowledgments, !is_known || self.may_have_saved(roll, device), || {
                 format!("{}, though it can't have said that it has that", what())
             });
+            findings.check(Promise::TrueAcknowledgments, !is_known || self.may_have_told_holder(roll, device), || {
+                format!("{}, though it had shown the command and not its end", what())
+            });
         } else if roll.read.is_final && order.end == End::Gone {
             let has_it = self.deeds.cancelled.get(&(order.id, device)).is_some_and(|entry| entry.lost == NEVER);
             let is_owed = truth.is_owed(order, device) && truth.placements.ends_in(device, truth.reach(order));
@@ -38,19 +41,26 @@ impl Replay<'_> {
 
     /// Whether the device can have saved the cancellation, and word of that can have come back.
     fn may_have_saved(&self, roll: &Roll, device: NodeId) -> bool {
-        let (truth, order, key) = (self.truth, self.order, (self.order.id, device));
+        let (truth, order) = (self.truth, self.order);
         let spoke = truth.news(device, roll.read.node, roll.read.at);
         let mut calls = truth.facts.commands.cancels.iter().filter(|cancel| cancel.value == order.id);
-        let may_have_heard = calls.any(|cancel| {
+        calls.any(|cancel| {
             let has_reached = |node, at| truth.has_news(cancel.call.node, node, cancel.call.sent, at);
             // A device that moves hands on the cancellations that it holds.
             let mut carriers = truth.devices().filter(|&other| !truth.placements.of(other).moves.is_empty());
             has_reached(device, spoke)
                 || carriers.any(|carrier| has_reached(carrier, truth.news(carrier, device, spoke)))
-        });
-        // If the command is in its inbox, the cancellation is there too.
-        let is_witnessed = !truth.facts.faults.of(device).lost_disk_within(order.sent, NEVER);
-        let follows = self.deeds.cancelled.get(&key).is_some_and(|entry| entry.earliest <= roll.read.at);
-        may_have_heard && (follows || !is_witnessed || !self.deeds.taken.contains_key(&key))
+        })
+    }
+
+    /// Whoever has been shown the command, on any disk, is shown its cancellation before that is confirmed.
+    fn may_have_told_holder(&self, roll: &Roll, device: NodeId) -> bool {
+        let key = (self.order.id, device);
+        let shown = self.deeds.cancelled.get(&key);
+        // It may have shown the cancellation and lost its disk before any client looked.
+        let unseen = self.order.cancel_sent..=shown.map_or(NEVER, |entry| entry.seen);
+        !self.deeds.taken.contains_key(&key)
+            || shown.is_some_and(|entry| entry.earliest <= roll.read.at)
+            || self.truth.facts.faults.of(device).losses.iter().any(|loss| unseen.contains(&loss.killed))
     }
 }

@@ -1,0 +1,63 @@
+//! Which cancellations a device shows, and when it confirms one.
+//!
+//! A confirmation says that the holder no longer obeys the order. So it follows an entry in the inbox whenever the holder may
+//! have seen that order, and an inbox that lacks it proves nothing: any start may be from an old disk, or follow one that could
+//! save nothing. Only a cancellation of an order that is proved to be younger than this start is confirmed unseen.
+
+use echelon_crdt::{Action, CommandId, IdSet, Receipts};
+
+use super::{Draft, Drafting};
+use crate::disk::{Effect, InboxLine, LineKind};
+
+impl Drafting<'_> {
+    pub(super) fn draft_cancellations(&self, draft: &mut Draft) {
+        let replica = &self.replica;
+        // A neighbour may know that an earlier start has shown the cancellation, and that this device was elsewhere.
+        for id in replica.cancelled().filter(|&id| self.own.has_compared || self.own.inbox.has(id)) {
+            let entry = &replica.commands()[&id];
+            let is_to_confirm = !replica.has_receipt(id, Receipts::ENDED, self.me)
+                && (replica.binds(id, entry, self.me)
+                    || replica.receipts.get(&id).is_some_and(|all| all.concerns(&IdSet::of(self.me.0))));
+            if !self.own.cancellations.contains(&id)
+                && let Some(kind) = self.line_for_cancellation(id, is_to_confirm)
+            {
+                // No receipt goes out until its holder can be told which order it was.
+                let Some((action, text)) = self.words_of(id) else { continue };
+                self.draft_words(draft, InboxLine { kind, id, at: replica.issued_by(id, self.now), action, text });
+            }
+            if is_to_confirm {
+                // The cancellation is saved with the rest of the replica.
+                draft.own.needs_meta = true;
+                draft.own.effects.push(Effect::Receipt(id, Receipts::ENDED));
+            }
+        }
+        self.own.ended_unseen.iter().for_each(|(&id, body)| self.draft_line(draft, LineKind::Cancelled, id, body));
+    }
+
+    /// `None` if its holder need not be told.
+    fn line_for_cancellation(&self, id: CommandId, is_to_confirm: bool) -> Option<LineKind> {
+        if self.own.inbox.has(id) {
+            return Some(LineKind::Cancelled);
+        }
+        let was_shown =
+            [Receipts::APPLIED, Receipts::SHOWN].into_iter().any(|rung| self.replica.has_receipt(id, rung, self.me));
+        let is_of_this_start = || id.earliest(self.replica.commands(), self.now) > Some(self.started_at);
+        (was_shown || (is_to_confirm && !is_of_this_start())).then_some(LineKind::CancelledAlone)
+    }
+
+    /// A salvage may have lost the command's own row, and kept its entry.
+    fn words_of(&self, id: CommandId) -> Option<(Action, String)> {
+        let held = self.replica.commands()[&id].body.as_ref().map(|body| (body.action.clone(), body.text.clone()));
+        held.or_else(|| self.own.inbox.has(id).then(|| self.as_entered(id)).flatten())
+    }
+
+    /// What the inbox says of a command, if the disk can be read.
+    fn as_entered(&self, id: CommandId) -> Option<(Action, String)> {
+        let mut found = None;
+        let look = |line: InboxLine| {
+            found = (line.id == id).then_some((line.action, line.text));
+            found.is_none()
+        };
+        self.saver.scan_inbox(0, look).ok().and(found)
+    }
+}
