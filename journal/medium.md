@@ -1,6 +1,7 @@
 # The shared medium, and judging runs on it
 
-> Shared channels were never finished, and their code is not in the product. This entry is kept for what was measured and learned.
+> The first code for this was lost. The model has been built again from this entry, and [the last section](#the-second-build) says what
+> differs. The figures before that section, and all that they say of a protocol for nets, are of the lost code.
 
 ## The problem
 
@@ -92,3 +93,46 @@ One guess was wrong: a summary that stayed inexact under fades was put down to b
 Of 900 further seeds, four had a wrong result that no wait could mend. One was the watermark. In the other three a roll call named a device that had moved
 away, in the two that were traced 61 and 64 s before. The checker takes 60 s with a steady path as proof that the issuer has heard. A link has a minute to spare
 on that, and a busy net has none, so on nets that verdict is now late for a further 60 s, and wrong after that.
+
+## The second build
+
+`crates/radio/src/net/` follows "The model" above, and passes the same five checks against arithmetic, to within 1 point for carrier sense.
+These things are new or different.
+
+**The bench had to be tested before any node could use a net.** There were three ways.
+
+| way | why not, or why |
+| --- | --- |
+| test each part alone, and join them when the protocol comes | the protocol would then be tuned on wiring that had never run |
+| a small stand-in node that speaks on a net | a second protocol to keep, and the checker could not judge it |
+| **send today's datagrams as frames, by carrier sense alone** | chosen. It is 40 lines of `sim/src/nets.rs`, and real nodes go from the file to the report |
+
+It paid at once. The conductor gave out its first links before it had a recorder, which does no harm while every link starts whole. On a net
+most pairs start with no path, so the checker believed in paths that the medium did not have, and would have called a right protocol late.
+The parts' own tests passed. `a_dead_heads_children_have_a_path_only_if_they_hear_its_standby` failed.
+
+It also gives the figure that a protocol has to beat. This is `1x2x2x4` with nets on both tiers, the default load for 120 s and seven evacuations, on seed 1.
+Links and nets have the same rate, radios keep the defaults of KISS, and each row is one run.
+
+| kbps | a crew's net: busy, collided | applied p50 / p99, ms | confirmed p50 / p99, ms | promises |
+| ---: | ---: | ---: | ---: | --- |
+| 20 | 97%, 36% | 5,067 / never | never | broken |
+| 128 | 46%, 11% | 619 / 2,637 | 2,153 / 6,359 | held |
+| 1,000 | 13%, 0.8% | 610 / 1,363 | 1,443 / 3,480 | held |
+
+So a crew of four already chokes a channel of 20 kbps.
+
+**The checker knows no more of nets than it must.** The conductor records each pair that no path joins as a link that is down, and gives the
+others the net's goodput as their conditions. Paths, presence and ages then need no new code. A test draws cuts and moves, and requires that those
+paths are exactly the pairs that the medium carries. Only the queues and the room for telemetry know that a channel is shared.
+
+**Persistence and noise have a generator each,** so that when a radio sends does not depend on who listens. Several hosts need that.
+
+**Not built yet:**
+
+- The larger graph of who may overhear whom. No node uses what it overhears, so the checker would call a relay that repeats a sibling's receipt a liar.
+- A medium for each band of channels. One thread runs them all in `sim`. `Medium::take` and `put` move a radio between media, and are tested.
+- The KISS ports of `drill` and `up`. A drill refuses a scenario that has nets.
+- Nets in the swarm.
+
+Two nets that share a channel each keep their whole goodput in the checker, which is the strict reading.

@@ -43,7 +43,7 @@
 //! whether or not they have a link just then, so when a device moves, record which of its new links are down.
 
 use echelon_api::{ApiError, Command, Reply, Request};
-use echelon_incident::{Catalogue, Duplex, Shape};
+use echelon_incident::{Catalogue, Duplex, Shape, Tier};
 use serde::{Deserialize, Serialize};
 
 /// A time or a span, in microseconds.
@@ -141,11 +141,29 @@ pub struct Header {
     /// Whether ring and standby links exist.
     pub neighbours: bool,
     pub link: LinkConditions,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub nets: Option<Nets>,
     pub catalogue: Catalogue,
     pub telemetry_cap_kib: u32,
     pub seed: u64,
     #[serde(default)]
     pub clocks: Clocks,
+}
+
+/// Nets take the place of their children's links. Record a pair that no path of a net joins as a link that is down, and
+/// record the conditions of the others.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Nets {
+    /// Each unit of these runs a net.
+    pub tiers: Vec<Tier>,
+    /// A net with no fault. Its rate leaves out the key-ups.
+    pub link: LinkConditions,
+}
+
+impl Header {
+    pub fn runs_net(&self, tier: Tier) -> bool {
+        self.nets.as_ref().is_some_and(|nets| nets.tiers.contains(&tier))
+    }
 }
 
 /// How far the history's times may be from those that the nodes keep. On one machine they are the same.
@@ -254,9 +272,28 @@ pub struct Usage {
     pub air_up_bytes: u64,
     /// Air bytes sent to it on the same links.
     pub air_down_bytes: u64,
+    /// If it has a radio on a net.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub net: Option<NetUsage>,
     /// Peak private memory. This and what follows come only from real processes.
     pub memory_kib: Option<u64>,
     pub cpu_us: Option<Micros>,
     /// Bytes that it made the disk write.
     pub write_bytes: Option<u64>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NetUsage {
+    /// What its radios sent, with key-ups counted as bytes.
+    pub sent_bytes: u64,
+    /// The net that it heads.
+    pub own: Option<ChannelUsage>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChannelUsage {
+    /// While some radio was sending.
+    pub busy_us: Micros,
+    /// While two were, with no ridge between them.
+    pub collided_us: Micros,
 }

@@ -113,6 +113,16 @@ pub struct Arrived {
 pub struct AirRate {
     pub up: f64,
     pub down: f64,
+    /// By its radios on nets, with key-ups counted as bytes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sent: Option<f64>,
+}
+
+/// Shares of the load's time, for the mean net.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct NetShares {
+    pub busy: f64,
+    pub collided: f64,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -152,6 +162,9 @@ pub struct Report {
     pub whole_telemetry: Option<f64>,
     pub extensions: Vec<Extension>,
     pub air_bytes_per_s: BTreeMap<Tier, AirRate>,
+    /// By the tier of their heads.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub nets: BTreeMap<Tier, NetShares>,
     /// The largest node's peak.
     pub memory_kib: BTreeMap<Tier, u64>,
     /// The mean share of one core.

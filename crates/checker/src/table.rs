@@ -74,6 +74,13 @@ impl Report {
         }
         writeln!(f, "\n\nevents: {} saved, {} refused", self.events.saved, self.events.refused)?;
         writeln!(f, "repeats: {}, of which {} needless", self.repeats.all, self.repeats.needless)?;
+        for (tier, net) in &self.nets {
+            let (busy, collided) = (net.busy * 100.0, net.collided * 100.0);
+            writeln!(f, "a {} net: busy {busy:.1}% of the time, collided {collided:.1}%", tier.name())?;
+        }
+        for (tier, sent) in self.air_bytes_per_s.iter().filter_map(|(tier, air)| Some((tier, air.sent?))) {
+            writeln!(f, "a {} sends on nets: {sent:.0} B/s", tier.name())?;
+        }
         if let Some(share) = self.whole_telemetry {
             writeln!(f, "reachable devices' telemetry whole at their division: {:.2}%", share * 100.0)?;
         }

@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use echelon_daemon::folder::{BASE_PORT_DEFAULT, DIR_DEFAULT, IncidentDir};
 use echelon_incident::{NodeId, Radio, Settings, Shape, Tree};
 use echelon_radio::LinkConditions;
-use echelon_scenario::{Conductor, Endless, Load, ProgressView, Share, Stage, print};
+use echelon_scenario::{Conductor, Endless, Load, ProgressView, START_UP_USUAL, Share, Stage, print};
 
 use crate::field::Field;
 use crate::rig::{LOGS, RigArgs, Site, Turn};
@@ -94,6 +94,8 @@ fn serve(args: &UpArgs, site: Site, dir: &IncidentDir, seed: u64) -> Result<()> 
         tree: tree.clone(),
         neighbours: settings.neighbours,
         link: LinkConditions { kbps, mtu, duplex, ..LinkConditions::default() },
+        net: None,
+        start_up: START_UP_USUAL,
         load: (!args.no_traffic).then(|| sample_load(tree)),
         seed,
     };

@@ -4,7 +4,7 @@ use std::fmt;
 
 use echelon_api::Request;
 use echelon_incident::NodeId;
-use echelon_radio::LinkConditions;
+use echelon_radio::{LinkConditions, RadioId, Tuning};
 
 use crate::Phase;
 
@@ -32,6 +32,11 @@ pub enum Action {
     Link {
         ends: LinkEnds,
         state: Option<LinkState>,
+    },
+    /// A radio appears on a net, or its tuning changes. It is a box of its own, so it outlives a kill of its node.
+    Tune {
+        radio: RadioId,
+        tuning: Tuning,
     },
     /// The node is running or paused.
     Kill {

@@ -9,7 +9,7 @@ use echelon_incident::{Settings, Shape, Tree};
 use echelon_radio::LinkConditions;
 use serde::Deserialize;
 
-use crate::{Deed, Error, Fault, Step};
+use crate::{Error, Fault, Micros, Nets, SECOND, START_UP_USUAL, Step, micros};
 
 /// Ten years, which keeps every sum of times far from overflow.
 pub(crate) const SECONDS: RangeInclusive<f64> = 0.0..=315_360_000.0;
@@ -19,6 +19,8 @@ const QUIET_S_MIN: f64 = 60.0;
 #[derive(Debug, Clone, PartialEq)]
 pub struct Scenario {
     pub shape: Shape,
+    /// The most that the load waits for the nodes to be ready.
+    pub startup_s: f64,
     pub duration_s: f64,
     /// The least time between the heal and the check.
     pub quiet_s: f64,
@@ -26,6 +28,7 @@ pub struct Scenario {
     /// Whether ring and standby links exist.
     pub neighbours: bool,
     pub link: LinkConditions,
+    pub net: Option<Nets>,
     pub load: Load,
     pub steps: Vec<Step>,
 }
@@ -87,11 +90,13 @@ pub(crate) fn within(key: &str, value: f64, range: RangeInclusive<f64>) -> Resul
 struct TopLevel {
     shape: Shape,
     duration_s: f64,
+    startup_s: Option<f64>,
     quiet_s: Option<f64>,
     seed: Option<u64>,
     neighbours: Option<bool>,
     #[serde(default)]
     link: LinkConditions,
+    net: Option<toml::Table>,
     #[serde(default)]
     load: Load,
     #[serde(default)]
@@ -108,43 +113,63 @@ impl Scenario {
         Tree::from_shape(self.shape)
     }
 
-    /// All that the nodes are told.
-    pub fn settings(&self) -> Settings {
-        Settings { neighbours: self.neighbours, radio: self.link.radio(), ..Settings::default() }
+    pub fn start_up(&self) -> Micros {
+        micros(self.startup_s)
     }
 
-    /// Whether a link ever loses over 75%, or runs at under a third of its rate. A deadline is then partly chance.
+    /// All that the nodes are told.
+    pub fn settings(&self) -> Settings {
+        let mtu = self.net.as_ref().map_or(self.link.mtu, |nets| nets.conditions.pair.mtu.min(self.link.mtu));
+        Settings {
+            neighbours: self.neighbours,
+            radio: LinkConditions { mtu, ..self.link }.radio(),
+            ..Settings::default()
+        }
+    }
+
+    /// Whether a link ever loses over 75%, or runs at under a third of its rate, or a net is as bad. A deadline is then partly chance.
     pub fn has_bad_link(&self) -> bool {
-        let changed = self.steps.iter().filter_map(|step| match &step.deed {
-            Deed::Fault { fault: Fault::Link(changes), .. } => Some(self.link.with(changes)),
+        let changed = self.steps.iter().filter_map(|step| match step.fault()? {
+            Fault::Link(changes) => Some(self.link.with(&changes)),
             _ => None,
         });
         changed.chain([self.link]).any(|link| link.loss > 0.75 || link.kbps * 3.0 < self.link.kbps)
+            || self.net.as_ref().is_some_and(|nets| nets.is_ever_bad(&self.steps))
     }
 
     /// The first record of a history, for nodes with this setting.
     pub fn header(&self, telemetry_cap_kib: u32) -> Header {
         let &Self { shape, neighbours, seed, .. } = self;
         let (link, catalogue) = (goodput_terms(&self.link), self.settings().catalogue);
-        Header { shape, neighbours, link, catalogue, telemetry_cap_kib, seed, clocks: history::Clocks::default() }
+        let nets = self.net.as_ref().map(Nets::terms);
+        Header { shape, neighbours, link, nets, catalogue, telemetry_cap_kib, seed, clocks: history::Clocks::default() }
     }
 
     /// Parsing does this already. It is for a scenario that was built or changed in code.
     pub fn validate(&self) -> Result<(), Error> {
         within("duration_s", self.duration_s, SECONDS).map_err(Error::Scenario)?;
         within("quiet_s", self.quiet_s, QUIET_S_MIN..=*SECONDS.end()).map_err(Error::Scenario)?;
-        let link = self.link.validate().and_then(|()| self.settings().validate());
+        within("startup_s", self.startup_s, SECONDS).map_err(Error::Scenario)?;
+        let link =
+            self.link.validate().and_then(|()| Settings { radio: self.link.radio(), ..Settings::default() }.validate());
         link.map_err(|error| Error::Scenario(format!("[link]: {error}")))?;
+        self.net.iter().try_for_each(Nets::validate).map_err(in_net)?;
         self.load.validate().map_err(|error| Error::Scenario(format!("[load]: {error}")))?;
         let tree = self.tree();
         let mut steps = self.steps.iter().enumerate();
-        steps.try_for_each(|(index, step)| step.validate(&tree, self.duration_s).map_err(in_step(index)))
+        steps.try_for_each(|(index, step)| {
+            step.validate(&tree, self.net.as_ref(), self.duration_s).map_err(in_step(index))
+        })
     }
 }
 
 pub(crate) fn goodput_terms(link: &LinkConditions) -> history::LinkConditions {
     let &LinkConditions { kbps, loss, corrupt, duplex, .. } = link;
     history::LinkConditions { kbps, loss, corrupt, duplex }
+}
+
+fn in_net(error: String) -> Error {
+    Error::Scenario(format!("[net]: {error}"))
 }
 
 fn in_step(index: usize) -> impl FnOnce(String) -> Error {
@@ -159,11 +184,13 @@ impl FromStr for Scenario {
         let steps = top.step.into_iter().enumerate();
         let scenario = Self {
             shape: top.shape,
+            startup_s: top.startup_s.unwrap_or((START_UP_USUAL / SECOND) as f64),
             duration_s: top.duration_s,
             quiet_s: top.quiet_s.unwrap_or(QUIET_S_MIN),
             seed: top.seed.unwrap_or(1),
             neighbours: top.neighbours.unwrap_or(true),
             link: top.link,
+            net: top.net.map(|keys| Nets::from_keys(keys, top.link)).transpose().map_err(in_net)?,
             load: top.load,
             steps: steps
                 .map(|(index, keys)| Step::from_keys(keys).map_err(in_step(index)))

@@ -1,11 +1,13 @@
 //! Which pairs of nodes have a link right now, and in what state.
 
+mod nets;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use echelon_incident::{NodeId, Tier, Tree};
-use echelon_radio::LinkConditions;
+use echelon_radio::{LinkConditions, RadioId, Tuning};
 
-use crate::{CutDirection, Fault, HostId, LinkEnds, LinkState, Share, Whereabouts};
+use crate::{Fault, HostId, LinkEnds, LinkState, Nets, Share, Whereabouts};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct FaultId(pub u64);
@@ -35,6 +37,14 @@ pub struct LinkGraph {
     faults: Vec<Vec<(FaultId, Fault)>>,
     /// For each node, the links of which it is the lower end, as last given out.
     given: Vec<Vec<(NodeId, LinkState)>>,
+    nets: Option<Nets>,
+    /// It decides which pairs on a net are hidden.
+    seed: u64,
+    /// The heads that each `share_channel` has put on one channel.
+    shared_channels: BTreeMap<FaultId, Vec<NodeId>>,
+    tunings: BTreeMap<RadioId, Tuning>,
+    /// Those that have yet to be given out.
+    retuned: Vec<(RadioId, Tuning)>,
 }
 
 impl LinkGraph {
@@ -49,7 +59,42 @@ impl LinkGraph {
         let whereabouts = Whereabouts::new(tree);
         let planned = (!share.is_whole()).then(|| whereabouts.clone());
         let (silent, severed, added, stays) = Default::default();
-        Self { share, whereabouts, planned, silent, severed, added, stays, neighbours, conditions, faults, given }
+        let (nets, seed, shared_channels, tunings, retuned) = Default::default();
+        Self {
+            share,
+            whereabouts,
+            planned,
+            silent,
+            severed,
+            added,
+            stays,
+            neighbours,
+            conditions,
+            faults,
+            given,
+            nets,
+            seed,
+            shared_channels,
+            tunings,
+            retuned,
+        }
+    }
+
+    /// Puts nets in the place of the links that they replace. `seed` is that of their medium.
+    #[must_use]
+    pub fn with_nets(self, nets: Option<Nets>, seed: u64) -> Self {
+        Self { nets, seed, ..self }
+    }
+
+    /// As they were last given out.
+    pub(crate) fn links(&self) -> impl Iterator<Item = (LinkEnds, LinkState)> + '_ {
+        let nodes = self.whereabouts.tree().nodes().zip(&self.given);
+        nodes.flat_map(|(lower, links)| links.iter().map(move |&(upper, state)| (LinkEnds { lower, upper }, state)))
+    }
+
+    /// Whether the pair was among the links that were last given out.
+    pub(crate) fn has_link(&self, ends: LinkEnds) -> bool {
+        self.given[ends.lower.0 as usize].iter().any(|&(upper, _)| upper == ends.upper)
     }
 
     pub(crate) fn share(&self) -> &Share {
@@ -102,11 +147,14 @@ impl LinkGraph {
         self.faults[node.0 as usize].push((id, fault));
         if fault == (Fault::Stay {}) {
             self.stays.entry(node).or_insert(self.whereabouts.unit(node));
+        } else if fault == (Fault::ShareChannel {}) {
+            self.shared_channels.entry(id).or_default().push(node);
         }
     }
 
     pub fn end(&mut self, node: NodeId, id: FaultId) {
         self.faults[node.0 as usize].retain(|&(other, _)| other != id);
+        self.shared_channels.remove(&id);
         if !self.faults(node).any(|fault| fault == Fault::Stay {}) {
             self.stays.remove(&node);
         }
@@ -152,6 +200,7 @@ impl LinkGraph {
     }
 
     fn changes_at(&mut self, lower: NodeId) -> Vec<LinkChange> {
+        self.retune(lower);
         let links: Vec<_> = self.uppers(lower).into_iter().map(|upper| (upper, self.state(lower, upper))).collect();
         let given = &mut self.given[lower.0 as usize];
         let gone = given.iter().filter(|(old, _)| links.iter().all(|(upper, _)| upper != old));
@@ -185,13 +234,13 @@ impl LinkGraph {
         for fault in self.faults(lower).filter(|_| self.whereabouts.parent(lower) == Some(upper)) {
             match fault {
                 Fault::CutUplink { direction } => {
-                    state.cut_up |= direction != CutDirection::Down;
-                    state.cut_down |= direction != CutDirection::Up;
+                    state.cut_up |= direction.cuts_up();
+                    state.cut_down |= direction.cuts_down();
                 }
                 Fault::Link(changes) => state.conditions = state.conditions.with(&changes),
                 _ => {}
             }
         }
-        state
+        self.state_on_net(lower, upper, state).unwrap_or(state)
     }
 }

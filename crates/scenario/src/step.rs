@@ -2,12 +2,14 @@
 
 use echelon_api::{CommandKind, EventClass, TEXT_BYTES_MAX};
 use echelon_incident::{NodeId, Tier, Tree};
-use echelon_radio::LinkOverride;
+use echelon_radio::{LinkOverride, Voice};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use toml::{Table, Value};
 
+use crate::Nets;
 use crate::file::{SECONDS, within};
+use crate::nets::validate_fault;
 
 /// In place of a crew's name: one drawn at random.
 pub const ANY_CREW: &str = "any";
@@ -63,6 +65,10 @@ pub enum Fault {
         direction: CutDirection,
     },
     Link(LinkOverride),
+    /// The nets that the step's nodes head are on one channel.
+    ShareChannel {},
+    /// People talk on the net that the node heads.
+    Busy(Voice),
     /// The radio stays where it stands, whichever crew it joins.
     Stay {},
     Kill {
@@ -90,6 +96,16 @@ pub enum CutDirection {
     Both,
     Up,
     Down,
+}
+
+impl CutDirection {
+    pub(crate) fn cuts_up(self) -> bool {
+        self != Self::Down
+    }
+
+    pub(crate) fn cuts_down(self) -> bool {
+        self != Self::Up
+    }
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Deserialize)]
@@ -177,11 +193,11 @@ fn minute() -> f64 {
     60.0
 }
 
-fn parse<T: DeserializeOwned>(value: impl Into<Value>) -> Result<T, String> {
+pub(crate) fn parse<T: DeserializeOwned>(value: impl Into<Value>) -> Result<T, String> {
     value.into().try_into().map_err(|error: toml::de::Error| error.to_string().trim().replace('\n', " "))
 }
 
-fn take<T: DeserializeOwned>(keys: &mut Table, key: &str) -> Result<Option<T>, String> {
+pub(crate) fn take<T: DeserializeOwned>(keys: &mut Table, key: &str) -> Result<Option<T>, String> {
     keys.remove(key).map(|value| parse(value).map_err(|error| format!("{key}: {error}"))).transpose()
 }
 
@@ -216,21 +232,26 @@ impl Step {
                 Some(key) => return Err(format!("a replace takes no `{key}`")),
                 None => Deed::Replace,
             },
-            "cut" | "cut_uplink" | "link" | "stay" | "kill" | "pause" | "clock" | "disk_full" | "disk_unreadable" => {
+            "cut" | "cut_uplink" | "link" | "share_channel" | "busy" | "stay" | "kill" | "pause" | "clock"
+            | "disk_full" | "disk_unreadable" => {
                 let for_s = take(&mut keys, "for_s")?;
                 Deed::Fault { fault: parse(Table::from_iter([(verb, keys.into())]))?, for_s }
             }
             _ => {
                 return Err(format!(
-                    "do = {verb:?} is unknown; give cut, cut_uplink, link, stay, kill, pause, clock, disk_full, \
-                     disk_unreadable, command, move, burst, clear or replace"
+                    "do = {verb:?} is unknown; give cut, cut_uplink, link, share_channel, busy, stay, kill, pause, clock, \
+                     disk_full, disk_unreadable, command, move, burst, clear or replace"
                 ));
             }
         };
         Ok(Self { at_s, every_s, times, nodes, deed })
     }
 
-    pub(crate) fn validate(&self, tree: &Tree, duration_s: f64) -> Result<(), String> {
+    pub fn fault(&self) -> Option<Fault> {
+        if let Deed::Fault { fault, .. } = self.deed { Some(fault) } else { None }
+    }
+
+    pub(crate) fn validate(&self, tree: &Tree, nets: Option<&Nets>, duration_s: f64) -> Result<(), String> {
         within("at_s", self.at_s, 0.0..=duration_s).map_err(|error| error + ", which is duration_s")?;
         within("every_s", self.every_s, SECONDS)?;
         within("times", self.times.into(), 1.0..=1e6)?;
@@ -238,6 +259,7 @@ impl Step {
         match &self.deed {
             Deed::Fault { fault, for_s } => {
                 for_s.iter().try_for_each(|&for_s| within("for_s", for_s, SECONDS))?;
+                tiers.iter().try_for_each(|&tier| validate_fault(nets, fault, tier))?;
                 fault.validate(&tiers)
             }
             Deed::Command(command) => command.validate(tree),
@@ -269,11 +291,14 @@ impl Fault {
                 Err("nodes has ic, which has no uplink; name the divisions instead".to_owned())
             }
             Self::Link(changes) => changes.validate().map_err(|error| error.0),
+            Self::Busy(voice) => voice.validate().map_err(|error| error.0),
             Self::Kill { old_by_s, .. } => within("old_by_s", old_by_s, SECONDS),
             Self::Stay {} => only_devices(tiers, "stay"),
             Self::DiskUnreadable { share } => within("share", share, 0.0..=1.0),
             Self::Clock { offset_s } => within("offset_s", offset_s as f64, -1e10..=1e10),
-            Self::Cut {} | Self::CutUplink { .. } | Self::Pause {} | Self::DiskFull {} => Ok(()),
+            Self::Cut {} | Self::CutUplink { .. } | Self::ShareChannel {} | Self::Pause {} | Self::DiskFull {} => {
+                Ok(())
+            }
         }
     }
 }

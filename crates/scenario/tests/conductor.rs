@@ -9,8 +9,8 @@ use echelon_api::{
 use echelon_checker::history::{Disk, Entry};
 use echelon_incident::{NodeId, Tree};
 use echelon_scenario::{
-    Action, CallId, Conductor, Endless, LinkState, Load, Micros, Outcome, Phase, Recording, Report, SECOND, Scenario,
-    Share, StartDisk,
+    Action, CallId, Conductor, Endless, LinkState, Load, Micros, Outcome, Phase, Recording, Report, SECOND,
+    START_UP_USUAL, Scenario, Share, StartDisk,
 };
 
 /// They pass nothing to each other, except that a `reassign` goes straight to its target's inbox.
@@ -353,7 +353,15 @@ fn the_history_file_gives_the_same_report_and_the_seed_decides_it() {
 fn an_endless_run_without_a_load_only_follows_devices_that_others_move() {
     let Scenario { link, .. } = scenario(&[]);
     let mut nodes = StandIns::new(scenario(&[]).tree());
-    let endless = Endless { tree: nodes.tree.clone(), neighbours: true, link, load: None, seed: 1 };
+    let endless = Endless {
+        tree: nodes.tree.clone(),
+        neighbours: true,
+        link,
+        net: None,
+        start_up: START_UP_USUAL,
+        load: None,
+        seed: 1,
+    };
     let mut conductor = Conductor::endless(endless, Share::whole(&nodes.tree), 0);
     nodes.drive(&mut conductor, 1001 * SECOND);
     nodes.crews.insert(nodes.id(DEVICE), "d1-s2-c1".to_owned());

@@ -7,6 +7,7 @@ mod air;
 mod cluster;
 mod command;
 mod disk;
+mod nets;
 mod play;
 mod read_errors;
 mod running;

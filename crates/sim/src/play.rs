@@ -4,7 +4,8 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
-use echelon_incident::{Settings, Tree};
+use echelon_incident::{NodeId, Settings, Tree};
+use echelon_radio::Use;
 use echelon_scenario::{Action, Conductor, Micros, Phase, ProgressView, Recording, Report, Scenario, Usage};
 
 use crate::Error;
@@ -62,6 +63,7 @@ fn play(
     let [telemetry_cap_kib, upper_cap_kib] =
         options.telemetry_cap_kib.map_or_else(|| default_caps_kib(scenario, &tree, &settings), |cap| [cap; 2]);
     let mut world = World::new(tree, Settings { telemetry_cap_kib, ..settings }, upper_cap_kib, scenario.seed)?;
+    scenario.net.iter().for_each(|nets| world.add_nets(nets.clone(), scenario.seed));
     world.captured = trace.is_some().then(Vec::new);
     let mut conductor = Conductor::new(scenario, Recording { telemetry_cap_kib, history: options.history.as_deref() })?;
     let mut meter = AirMeter::default();
@@ -73,8 +75,10 @@ fn play(
             now = conductor.poll_timeout().max(now);
             while let Some(action) = conductor.poll_action(now) {
                 match action {
-                    Action::Phase(Phase::Load) => meter = AirMeter::start(&world, now),
-                    Action::Phase(Phase::Heal) => meter.read(&world, now).for_each(|used| conductor.handle_usage(used)),
+                    Action::Phase(Phase::Load) => meter = AirMeter::start(&mut world, now),
+                    Action::Phase(Phase::Heal) => {
+                        meter.read(&mut world, now).into_iter().for_each(|used| conductor.handle_usage(used))
+                    }
                     action => world.apply(now, action),
                 }
             }
@@ -115,26 +119,35 @@ fn default_caps_kib(scenario: &Scenario, tree: &Tree, settings: &Settings) -> [u
     [SMALL_CAP_KIB, SMALL_UPPER_CAP_KIB]
 }
 
-/// The air bytes as they stood when the load began.
+/// What had been used of the air when the load began.
 #[derive(Default)]
 struct AirMeter {
     since: Micros,
     bytes: Vec<[u64; 2]>,
+    /// Empty if there are no nets.
+    radios: Vec<[Option<Use>; 3]>,
 }
 
 impl AirMeter {
-    fn start(world: &World, now: Micros) -> Self {
-        Self { since: now, bytes: world.air_bytes() }
+    fn start(world: &mut World, now: Micros) -> Self {
+        let (nodes, window_began) = (world.incident().founding.nodes(), world.now());
+        let radios = world.nets.as_mut().map(|nets| nodes.map(|node| nets.used(window_began, node)).collect());
+        Self { since: now, bytes: world.air_bytes(), radios: radios.unwrap_or_default() }
     }
 
-    fn read(&self, world: &World, now: Micros) -> impl Iterator<Item = Usage> {
-        let tree = &world.incident().founding;
-        tree.nodes().zip(world.air_bytes()).zip(&self.bytes).map(move |((node, [up, down]), before)| Usage {
-            node: tree.name(node),
-            over_us: now - self.since,
-            air_up_bytes: up - before[0],
-            air_down_bytes: down - before[1],
-            ..Usage::default()
-        })
+    fn read(&self, world: &mut World, now: Micros) -> Vec<Usage> {
+        let (last, tree) = (Self::start(world, now), &world.incident().founding);
+        let usage = |node: NodeId| {
+            let at = node.0 as usize;
+            Usage {
+                node: tree.name(node),
+                over_us: now - self.since,
+                air_up_bytes: last.bytes[at][0] - self.bytes[at][0],
+                air_down_bytes: last.bytes[at][1] - self.bytes[at][1],
+                net: world.nets.as_ref().and_then(|nets| nets.usage(self.radios[at], last.radios[at])),
+                ..Usage::default()
+            }
+        };
+        tree.nodes().map(usage).collect()
     }
 }

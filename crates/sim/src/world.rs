@@ -8,13 +8,14 @@ use std::sync::Arc;
 
 use echelon_incident::{Authority, Incident, NodeId, Settings, Tree};
 use echelon_radio::HEADER_BYTES;
-use echelon_scenario::{Action, CallId, MILLISECOND, Micros, Outcome, Phase, StartDisk, generator};
+use echelon_scenario::{Action, CallId, MILLISECOND, Micros, Nets, Outcome, Phase, StartDisk, generator};
 use rand::Rng;
 use rayon::prelude::*;
 
 use crate::Error;
 use crate::air::{Air, Packet};
 use crate::disk::Pages;
+use crate::nets::NetAir;
 use crate::seating::{Seat, Seating};
 use crate::shard::Shard;
 use crate::station::{Event, Provision, Station};
@@ -49,6 +50,7 @@ pub(crate) struct World {
     shards: Vec<Shard>,
     /// The links between shards.
     air: Air,
+    pub(crate) nets: Option<NetAir>,
     now: Micros,
     window: Micros,
     pub(crate) captured: Option<Vec<Datagram>>,
@@ -68,6 +70,7 @@ impl World {
             provision: Provision { incident: incident.into(), upper_incident: upper_incident.into(), authority },
             shards: seating.shards.iter().map(shard).collect(),
             air: Air::new(seed),
+            nets: None,
             now: 0,
             window: if seating.shards.len() == 1 { WINDOW_MAX } else { SHARED_WINDOW_MAX },
             seating,
@@ -75,6 +78,12 @@ impl World {
         };
         world.incident().founding.nodes().for_each(|node| world.schedule(0, node, Event::Start(StartDisk::Empty)));
         Ok(world)
+    }
+
+    /// Before the first window.
+    pub(crate) fn add_nets(&mut self, nets: Nets, seed: u64) {
+        let nets = self.nets.insert(NetAir::new(nets, seed));
+        self.window = self.window.min(nets.delay()).max(WINDOW_MIN);
     }
 
     pub(crate) fn incident(&self) -> &Arc<Incident> {
@@ -92,7 +101,12 @@ impl World {
 
     /// The end of the next window. It begins with the first thing that happens, inside the world or at `outside`.
     pub(crate) fn window_end(&self, outside: Micros) -> Micros {
-        let first = self.shards.iter().map(Shard::next_event).fold(outside, Micros::min);
+        let first = self
+            .shards
+            .iter()
+            .map(Shard::next_event)
+            .chain(self.nets.as_ref().map(NetAir::next_event))
+            .fold(outside, Micros::min);
         first.max(self.now).saturating_add(self.window)
     }
 
@@ -119,6 +133,14 @@ impl World {
                 };
                 return air.changes.push_back((at, ends, state));
             }
+            Action::Tune { radio, tuning } => {
+                return self
+                    .nets
+                    .as_mut()
+                    .expect("only a world with nets has radios on them")
+                    .retunings
+                    .push_back((at, radio, tuning));
+            }
             Action::Phase(Phase::Check) => return self.window = self.window.min(CHECK_WINDOW_MAX),
             // A node is never told the wall clock, so there is none to set.
             Action::Clock { .. } | Action::Phase(_) => return,
@@ -134,10 +156,12 @@ impl World {
     /// Runs the next window, up to `end` at most as [`window_end`](Self::window_end) gave it.
     pub(crate) fn step(&mut self, end: Micros) -> Result<(), Error> {
         let is_capturing = self.captured.is_some();
+        let tree = &self.provision.incident.founding;
+        let is_on_net = |packet: &Packet| self.nets.as_ref().is_some_and(|nets| nets.carries(tree, packet));
         let run = |shard: &mut Shard| {
             shard.run(end, &self.provision);
             let captured = shard.effects.sent.iter().take_while(|_| is_capturing).map(Datagram::from).collect();
-            shard.carry(end, &self.seating);
+            shard.carry(end, &self.seating, is_on_net);
             captured
         };
         let captured: Vec<Vec<Datagram>> = self.shards.par_iter_mut().with_max_len(1).map(run).collect();
@@ -150,6 +174,10 @@ impl World {
         self.now = end;
 
         self.shards.iter_mut().for_each(|shard| self.air.sent.append(&mut shard.effects.sent));
+        if let Some(nets) = &mut self.nets {
+            nets.sent = self.air.sent.extract_if(.., |packet| nets.carries(tree, packet)).collect();
+            self.air.arrivals.extend(nets.carry(end));
+        }
         self.air.carry(end);
         for Packet { at, from, to, bytes, .. } in std::mem::take(&mut self.air.arrivals) {
             self.schedule(at.max(end), to, Event::Datagram { from, bytes });

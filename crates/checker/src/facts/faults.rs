@@ -3,7 +3,7 @@
 use echelon_incident::NodeId;
 use rustc_hash::FxHashMap;
 
-use crate::history::{Disk, LinkConditions, Micros};
+use crate::history::{Disk, Header, LinkConditions, Micros};
 use crate::spans::{NEVER, Spans};
 
 /// A start from an old or empty disk.
@@ -91,6 +91,8 @@ pub struct Faults {
     nodes: Vec<NodeFaults>,
     links: FxHashMap<(NodeId, NodeId), OneWay>,
     usual: LinkConditions,
+    /// The goodput of a link or a net that has no fault, whichever is less.
+    least_usual: f64,
 }
 
 /// Bytes a second that get through, headers included.
@@ -99,8 +101,10 @@ pub fn goodput(link: LinkConditions) -> f64 {
 }
 
 impl Faults {
-    pub fn new(nodes: usize, usual: LinkConditions) -> Self {
-        Self { nodes: vec![NodeFaults::default(); nodes], links: FxHashMap::default(), usual }
+    pub fn new(nodes: usize, header: &Header) -> Self {
+        let usual = header.link;
+        let least_usual = header.nets.iter().map(|nets| goodput(nets.link)).fold(goodput(usual), f64::min);
+        Self { nodes: vec![NodeFaults::default(); nodes], links: FxHashMap::default(), usual, least_usual }
     }
 
     pub fn of(&self, node: NodeId) -> &NodeFaults {
@@ -150,7 +154,7 @@ impl Faults {
     pub fn set_conditions(&mut self, from: NodeId, to: NodeId, at: Micros, link: LinkConditions) {
         let way = self.links.entry((from, to)).or_default();
         way.useless.switch(at, goodput(link) <= 0.0);
-        way.degraded.switch(at, goodput(link) < goodput(self.usual));
+        way.degraded.switch(at, goodput(link) < self.least_usual);
         way.conditions.push((at, link));
     }
 

@@ -97,7 +97,7 @@ impl Facts {
             check: NEVER,
             now: 0,
             last_write: 0,
-            faults: faults::Faults::new(nodes, header.link),
+            faults: faults::Faults::new(nodes, &header),
             stays: stays::Stays::default(),
             events: events::Events::new(nodes),
             shown: shown::Shown::default(),

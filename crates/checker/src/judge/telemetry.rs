@@ -77,7 +77,9 @@ fn has_room(truth: &Truth, node: NodeId, traffic: &Traffic) -> bool {
     let (Some(parent), faults) = (truth.tree.parent(node), &truth.facts.faults) else { return false };
     let goodput = faults.condition_changes(node, parent).chain([0]).map(|at| faults.goodput(node, parent, at));
     let room = goodput.fold(f64::INFINITY, f64::min) / 2.0 * (STRETCH / SECOND) as f64;
-    traffic[node.0 as usize].values().all(|&events| (events * AIR_BYTES_PER_EVENT) as f64 <= room)
+    // A net's children share it.
+    let sharers = if truth.facts.setup.header.runs_net(truth.tree.tier(parent)) { parent } else { node };
+    traffic[sharers.0 as usize].values().all(|&events| (events * AIR_BYTES_PER_EVENT) as f64 <= room)
 }
 
 /// That no range goes beyond what was saved is checked as entries are read.

@@ -4,7 +4,7 @@ use echelon_incident::Tier;
 
 use crate::facts::Facts;
 use crate::history::Usage;
-use crate::report::{AirRate, Report};
+use crate::report::{AirRate, NetShares, Report};
 use crate::time::SECOND;
 
 pub fn measure(facts: &Facts, report: &mut Report) {
@@ -22,7 +22,13 @@ pub fn measure(facts: &Facts, report: &mut Report) {
             (!rates.is_empty()).then(|| rates.iter().sum::<f64>() / rates.len() as f64)
         };
         let air = mean_per_s(|usage| Some(usage.air_up_bytes)).zip(mean_per_s(|usage| Some(usage.air_down_bytes)));
-        report.air_bytes_per_s.extend(air.map(|(up, down)| (tier, AirRate { up, down })));
+        let sent = mean_per_s(|usage| Some(usage.net?.sent_bytes));
+        report.air_bytes_per_s.extend(air.map(|(up, down)| (tier, AirRate { up, down, sent })));
+        let own = mean_per_s(|usage| Some(usage.net?.own?.busy_us))
+            .zip(mean_per_s(|usage| Some(usage.net?.own?.collided_us)));
+        let shares =
+            |(busy, collided): (f64, f64)| NetShares { busy: busy / SECOND as f64, collided: collided / SECOND as f64 };
+        report.nets.extend(own.map(|own| (tier, shares(own))));
         report.cpu_percent.extend(mean_per_s(|usage| usage.cpu_us).map(|busy| (tier, busy / SECOND as f64 * 100.0)));
         report.memory_kib.extend(nodes.iter().filter_map(|usage| usage.memory_kib).max().map(|kib| (tier, kib)));
         if tier == Tier::Device && facts.events.saved > 0 {

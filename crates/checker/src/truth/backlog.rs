@@ -3,7 +3,9 @@
 //! A backlog above 30 s of a link's goodput extends the 60 s by the time that the excess needs at half the goodput,
 //! which comes to this: the deadline is when all of it has crossed at half the goodput. So each uplink is modelled as a
 //! queue that drains at that rate. If it ever holds more than 30 s of goodput, what waits there is due when it is empty.
-//! A critical event is due sooner, when its own [turn](super::turns) is over.
+//! A critical event is due sooner, when its own [turn](super::turns) is over. A net is one more queue, for all of its children.
+
+mod channels;
 
 use std::collections::BTreeMap;
 
@@ -20,6 +22,7 @@ use crate::history::Micros;
 use crate::report::Direction;
 use crate::spans::{NEVER, Spans};
 use crate::time::{GRACE, SECOND};
+use channels::{Channels, is_on_net};
 
 const CRITICAL_BYTES: u64 = 60;
 const COMMAND_BYTES: u64 = 130;
@@ -55,11 +58,12 @@ struct Load {
 }
 
 pub fn backlogs(truth: &Truth) -> Backlogs {
-    let mut backlogs = Backlogs::default();
+    let (mut backlogs, mut channels) = (Backlogs::default(), Channels::default());
     for (node, upward) in truth.tree.nodes().zip(upward_loads(truth)).skip(1) {
         let open = open(truth, node);
         let [mut up, mut down] = arrivals(truth, node, &open, [upward, downward_loads(truth, node)]);
-        if truth.facts.setup.header.link.duplex == Duplex::Half {
+        channels.add(truth, node, &open, &up, &down);
+        if truth.facts.setup.header.link.duplex == Duplex::Half || is_on_net(truth, node) {
             up.append(&mut down);
             down = up.clone();
         }
@@ -67,24 +71,35 @@ pub fn backlogs(truth: &Truth) -> Backlogs {
             let parents = parents(truth, node);
             let changes = parents.iter().flat_map(|&parent| truth.facts.faults.condition_changes(node, parent));
             arrivals.extend(open.edges().chain(changes).map(|at| (at, 0, Flow::Shared)));
-            arrivals.sort_unstable();
-            let goodput = |at| if open.contains(at) { goodput(truth, node, at) } else { 0.0 };
-            let congestions = drain(&arrivals, goodput);
-            if congestions.is_empty() {
-                continue;
+            let (congestions, turns) =
+                queue(arrivals, |at| if open.contains(at) { goodput(truth, node, at) } else { 0.0 });
+            for (flow, turn) in turns.into_iter().filter(|_| direction == Direction::Up) {
+                backlogs.turns.entry((node, flow)).or_default().push(turn);
             }
-            if direction == Direction::Up {
-                let turns = turns(&arrivals, |at| bytes_per_us(goodput(at)));
-                for Turn { flow, from, until } in turns.into_iter().filter(|turn| turn.until - turn.from > GRACE) {
-                    let whole = congestions.iter().find(|whole| (whole.from..whole.until).contains(&from));
-                    let part = whole.map(|whole| Congestion { from, until: until.min(whole.until), ..*whole });
-                    backlogs.turns.entry((node, flow)).or_default().extend(part);
-                }
+            if !congestions.is_empty() {
+                backlogs.links.insert((node, direction), congestions);
             }
-            backlogs.links.insert((node, direction), congestions);
         }
     }
+    channels.extend(truth, &mut backlogs);
     backlogs
+}
+
+/// The congestions of one queue, and the parts of them that hold a flow up for longer than usual.
+fn queue(mut arrivals: Vec<Arrival>, goodput: impl Fn(Micros) -> f64) -> (Vec<Congestion>, Vec<(Flow, Congestion)>) {
+    arrivals.sort_unstable();
+    let congestions = drain(&arrivals, &goodput);
+    if congestions.is_empty() {
+        return Default::default();
+    }
+    let long =
+        turns(&arrivals, |at| bytes_per_us(goodput(at))).into_iter().filter(|turn| turn.until - turn.from > GRACE);
+    let part = |Turn { flow, from, until }| {
+        let whole = congestions.iter().find(|whole| (whole.from..whole.until).contains(&from))?;
+        Some((flow, Congestion { from, until: until.min(whole.until), ..*whole }))
+    };
+    let parts = long.filter_map(part).collect();
+    (congestions, parts)
 }
 
 /// By node: the critical events and commands that start at it or below it. Each waits there from when it has a path

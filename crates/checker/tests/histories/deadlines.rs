@@ -4,7 +4,8 @@ use std::ops::RangeInclusive;
 
 use echelon_api::{CommandKind, Emitted, Event, EventClass, EventsQuery, Issued, NewCommand, NewEvent, Reply, Request};
 use echelon_checker::Promise;
-use echelon_checker::history::{Disk, Entry, Micros, Outcome, Phase};
+use echelon_checker::history::{Disk, Entry, LinkConditions, Micros, Nets, Outcome, Phase};
+use echelon_incident::Tier;
 
 use crate::model::{CHECK, HIDDEN, WITNESS, events_page, s, write};
 use crate::{History, alter, coarsen, with_inbox};
@@ -72,6 +73,52 @@ fn backlogs_add_up_on_a_shared_link_only_if_they_meet_there() {
     // The first 40 kB are behind the ridge until 200 s, and a link takes 52.5 kB without an extension.
     assert_eq!(links(s(201)), ["d1"]);
     assert_eq!(links(s(122)), [""; 0]);
+}
+
+/// The story up to its heal, with nets on one tier that carry as much as a link.
+fn on_nets_of(tier: Tier) -> History {
+    let mut history = until_the_heal();
+    let Entry::Header(header) = &mut history.0[0].entry else { panic!("a history starts with its header") };
+    header.nets = Some(Nets { tiers: vec![tier], link: LinkConditions::default() });
+    history
+}
+
+#[test]
+fn the_backlogs_of_a_nets_children_add_up_on_its_channel() {
+    let links = |mut history, kilobytes| {
+        emit_kilobytes(&mut history, "d1-s2-c1-u1", s(121), 1..=kilobytes);
+        emit_kilobytes(&mut history, "d1-s2-c1-u2", s(122), 1..=kilobytes);
+        extended_links(&history).into_iter().filter(|node| node.contains("-u")).collect::<Vec<_>>()
+    };
+    assert_eq!(links(until_the_heal(), 30), [""; 0]);
+    assert_eq!(links(on_nets_of(Tier::Crew), 20), [""; 0]);
+    assert_eq!(links(on_nets_of(Tier::Crew), 30), ["d1-s2-c1-u1", "d1-s2-c1-u1", "d1-s2-c1-u2", "d1-s2-c1-u2"]);
+}
+
+#[test]
+fn a_mayday_counts_on_each_crews_net_of_its_team() {
+    let holds_up_the_next_crew = |kind| {
+        let mut history = on_nets_of(Tier::Crew);
+        emit_kilobytes_of(kind, &mut history, "d1-s2-c1-u1", s(121), 1..=60);
+        extended_links(&history).contains(&"d1-s2-c2-u1".to_owned())
+    };
+    assert!(holds_up_the_next_crew(Some("mayday")));
+    assert!(!holds_up_the_next_crew(None));
+}
+
+#[test]
+fn an_order_counts_once_on_a_net_however_many_of_its_children_need_it() {
+    let is_extended = |kilobytes| {
+        let mut history = on_nets_of(Tier::Strike);
+        for number in 1..=kilobytes {
+            let (kind, team, text) = (CommandKind::Evacuate, "d1-s2", "x".repeat(870));
+            let command = NewCommand { kind, target: team.into(), text, to: None, expires_s: Some(3600) };
+            let issued = Reply::Issued(Issued { id: format!("x{number}"), issuer: team.into(), devices: Some(4) });
+            history.add(write(s(110) + number, team, Request::Issue { command, key: None }, Outcome::Reply(issued)));
+        }
+        extended_links(&history).contains(&"d1-s2-c1".to_owned())
+    };
+    assert!(!is_extended(45) && is_extended(60));
 }
 
 #[test]

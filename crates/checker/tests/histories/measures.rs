@@ -54,6 +54,7 @@ fn usage_is_the_mean_or_the_peak_of_a_tier() {
             over_us: s(100),
             air_up_bytes: 10_000 * scale,
             air_down_bytes: 5_000 * scale,
+            net: None,
             memory_kib: Some(1000 * scale),
             cpu_us: Some(s(scale)),
             write_bytes: Some(802 * 1024 * scale),
@@ -61,7 +62,7 @@ fn usage_is_the_mean_or_the_peak_of_a_tier() {
         history.note(CHECK, Entry::Usage(usage));
     }
     let report = history.report();
-    assert_eq!(report.air_bytes_per_s, [(Tier::Device, AirRate { up: 200.0, down: 100.0 })].into());
+    assert_eq!(report.air_bytes_per_s, [(Tier::Device, AirRate { up: 200.0, down: 100.0, sent: None })].into());
     assert_eq!((report.memory_kib[&Tier::Device], report.cpu_percent[&Tier::Device]), (3000, 2.0));
     assert_eq!(report.flash_kib_per_event, Some(4.0));
 }

@@ -109,6 +109,7 @@ pub fn story() -> Vec<Record> {
         shape,
         neighbours: true,
         link,
+        nets: None,
         catalogue,
         telemetry_cap_kib: 1024,
         seed: 1,

@@ -62,11 +62,15 @@ pub fn run(args: &DrillArgs) -> Result<ExitCode> {
     if scenario.steps.iter().any(|step| matches!(step.deed, Deed::Fault { fault: Fault::DiskUnreadable { .. }, .. })) {
         bail!("a drill can't make a real disk fail its reads; run a scenario with disk_unreadable in `echelon sim`");
     }
+    if scenario.net.is_some() {
+        bail!("a node can't use a net's radio yet, so run a scenario with [net] in `echelon sim`");
+    }
     let (tree, settings) = (scenario.tree(), scenario.settings());
     if tree.nodes().any(|node| may_jump(&scenario, &tree, node)) {
         FakeClock::prove(&args.libfaketime)?;
     }
-    if let Some(hosts) = args.rig.hosts.resolve(&tree, &(&scenario, args.quiet_s))? {
+    if let Some(mut hosts) = args.rig.hosts.resolve(&tree, &(&scenario, args.quiet_s))? {
+        hosts.start_up = scenario.start_up();
         return spread::run(args, &scenario, &hosts).map(|()| ExitCode::SUCCESS);
     }
     let site = Site::prepare(&args.rig, &tree, scenario.seed, None)?;

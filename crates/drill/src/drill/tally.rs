@@ -35,6 +35,7 @@ impl Tally {
             over_us: self.at - start.at,
             air_up_bytes: self.air_bytes[index][0] - start.air_bytes[index][0],
             air_down_bytes: self.air_bytes[index][1] - start.air_bytes[index][1],
+            net: None,
             memory_kib,
             cpu_us: Some(self.spent[index].cpu_us - start.spent[index].cpu_us),
             write_bytes: Some(self.spent[index].write_bytes - start.spent[index].write_bytes),

@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use echelon_daemon::folder::{AddressBook, Endpoints, IncidentDir};
 use echelon_incident::{Authority, Settings, Tree};
-use echelon_scenario::{HostId, Share};
+use echelon_scenario::{HostId, Micros, START_UP_USUAL, Share};
 pub(crate) use mesh::{Mesh, Radio};
 pub(crate) use pulse::{Pulse, Run, Standing, UNNOTED_MAX};
 pub(crate) use timekeeper::{Reading, Timekeeper};
@@ -42,6 +42,8 @@ pub struct HostsArgs {
 /// This host's place among the others.
 pub(crate) struct Hosts {
     pub share: Share,
+    /// The most that the load waits for the nodes to be ready.
+    pub start_up: Micros,
     addresses: Vec<SocketAddr>,
     listen: SocketAddr,
     secret: Vec<u8>,
@@ -71,7 +73,8 @@ impl HostsArgs {
         );
         let plan = blake3::hash(format!("{} {count} {plan:?}", env!("CARGO_PKG_VERSION")).as_bytes());
         let plan = u64::from_le_bytes(*plan.as_bytes().first_chunk().expect("a hash has 32 bytes"));
-        Ok(Some(Hosts { share: Share::deal(tree, count as HostId, index), addresses, listen, secret, plan }))
+        let share = Share::deal(tree, count as HostId, index);
+        Ok(Some(Hosts { share, start_up: START_UP_USUAL, addresses, listen, secret, plan }))
     }
 }
 

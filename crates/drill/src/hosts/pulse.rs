@@ -9,7 +9,7 @@ use std::sync::mpsc::{Receiver, Sender};
 use std::thread;
 
 use anyhow::{Result, anyhow};
-use echelon_scenario::{HostId, MILLISECOND, Micros, SECOND, START_UP_MAX};
+use echelon_scenario::{HostId, MILLISECOND, Micros, SECOND};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -95,7 +95,17 @@ impl Pulse {
         pulse.watch(LEADER);
         let (mesh, clock, state) = (pulse.mesh.clone(), pulse.clock.clone(), pulse.state.clone());
         let keeper = Timekeeper::default();
-        let heart = Heart { mesh, clock, events, notes, keeper, ticked: 0, noted: 0, all_starting: None };
+        let heart = Heart {
+            mesh,
+            clock,
+            events,
+            notes,
+            keeper,
+            ticked: 0,
+            noted: 0,
+            all_starting: None,
+            start_up: hosts.start_up,
+        };
         thread::Builder::new().name("pulse".to_owned()).spawn(move || heart.beat(&state, &beacons))?;
         Ok(pulse)
     }
@@ -131,6 +141,7 @@ struct Heart {
     events: Sender<Event>,
     notes: Sender<Note>,
     keeper: Timekeeper,
+    start_up: Micros,
     ticked: Micros,
     noted: Micros,
     /// When the last host began to start its nodes.
@@ -259,7 +270,7 @@ impl Heart {
         let mut others = 1..self.mesh.host_count();
         let least = others.clone().map(standing).fold(state.standing, Standing::min);
         let waited = (least >= Standing::Starting).then(|| now - *self.all_starting.get_or_insert(now));
-        if least >= Standing::Ready || waited >= Some(START_UP_MAX) {
+        if least >= Standing::Ready || waited >= Some(self.start_up) {
             run.load_at.get_or_insert(now + LOAD_NOTICE);
         }
         run.is_over |=

@@ -117,6 +117,7 @@ impl Conductor {
                 Fault::DiskUnreadable { share } => unreadable = share.max(unreadable),
                 Fault::Clock { offset_s: more } => offset_s += more,
                 Fault::Cut {} | Fault::CutUplink { .. } | Fault::Link(_) | Fault::Stay {} => {}
+                Fault::ShareChannel {} | Fault::Busy(_) => {}
             }
         }
         let paused = paused && !killed;

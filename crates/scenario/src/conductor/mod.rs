@@ -24,8 +24,8 @@ use echelon_radio::LinkConditions;
 
 use crate::load::{Stream, Traffic};
 use crate::{
-    Action, CallId, Error, FaultId, Generator, LinkChange, LinkGraph, Load, Micros, Outcome, Report, Scenario, Share,
-    Stage, Usage, Whereabouts, generator, micros,
+    Action, CallId, Error, FaultId, Generator, LinkChange, LinkGraph, Load, Micros, Nets, Outcome, Report, Scenario,
+    Share, Stage, Usage, Whereabouts, generator, micros,
 };
 use disks::Disks;
 use faults::{Health, Outage};
@@ -35,7 +35,7 @@ use observers::{Poll, Sample};
 use recorder::Recorder;
 pub use recorder::Recording;
 use replacements::Replacement;
-pub use stages::START_UP_MAX;
+pub use stages::START_UP_USUAL;
 use steps::{Burst, Round, Script};
 use writes::Write;
 
@@ -45,6 +45,9 @@ pub struct Endless {
     pub tree: Tree,
     pub neighbours: bool,
     pub link: LinkConditions,
+    pub net: Option<Nets>,
+    /// The most that the load waits for the nodes to be ready.
+    pub start_up: Micros,
     /// Without it, the conductor writes nothing to any node.
     pub load: Option<Load>,
     pub seed: u64,
@@ -142,14 +145,15 @@ pub struct Conductor {
 impl Conductor {
     pub fn new(scenario: &Scenario, recording: Recording<'_>) -> Result<Self, Error> {
         let mut conductor = Self::scripted(scenario, Share::whole(&scenario.tree()), 0, recording.telemetry_cap_kib)?;
-        conductor.recorder = Some(Recorder::new(scenario, recording)?);
+        conductor.begin_recording(Recorder::new(scenario, recording)?);
         Ok(conductor)
     }
 
     fn scripted(scenario: &Scenario, share: Share, now: Micros, telemetry_cap_kib: u32) -> Result<Self, Error> {
         scenario.validate()?;
         let &Scenario { neighbours, link, load, seed, .. } = scenario;
-        let endless = Endless { tree: scenario.tree(), neighbours, link, load: Some(load), seed };
+        let (net, start_up) = (scenario.net.clone(), scenario.start_up());
+        let endless = Endless { tree: scenario.tree(), neighbours, link, net, start_up, load: Some(load), seed };
         let mut conductor = Self::endless(endless, share, now);
         conductor.script = Some(Script {
             seed,
@@ -163,7 +167,8 @@ impl Conductor {
     }
 
     /// For all of the nodes or some, with start-up beginning at `now`.
-    pub fn endless(Endless { tree, neighbours, link, load, seed }: Endless, share: Share, now: Micros) -> Self {
+    pub fn endless(endless: Endless, share: Share, now: Micros) -> Self {
+        let Endless { tree, neighbours, link, net, start_up, load, seed } = endless;
         let mut conductor = Self {
             now,
             stage: Stage::StartUp,
@@ -179,14 +184,14 @@ impl Conductor {
             serial: (u64::from(share.host()) << 52) + (now << 4),
             contacts: tree.nodes().map(|node| Contact { name: tree.name(node), ..Contact::default() }).collect(),
             traffic: load.map(|load| Traffic::new(&tree, &share, load, seed)),
-            graph: LinkGraph::shared(share, tree, neighbours, link),
+            graph: LinkGraph::shared(share, tree, neighbours, link).with_nets(net, seed),
             script: None,
             recorder: None,
             outages: BTreeMap::new(),
             finals: Finals::default(),
             rng: generator(seed, "observers", 0),
         };
-        conductor.begin_start_up();
+        conductor.begin_start_up(start_up);
         conductor
     }
 
@@ -320,8 +325,17 @@ impl Conductor {
             if let (Some(recorder), Some(state)) = (&mut self.recorder, state) {
                 recorder.record_link(at, self.graph.whereabouts().tree(), ends, state);
             }
-            self.actions.push_back(Action::Link { ends, state });
+            if !self.graph.is_on_net(ends) {
+                self.actions.push_back(Action::Link { ends, state });
+            }
         }
+        self.actions.extend(self.graph.retunings().into_iter().map(|(radio, tuning)| Action::Tune { radio, tuning }));
+    }
+
+    /// A history takes every link to be whole at first, which those that a net replaces are not.
+    fn begin_recording(&mut self, mut recorder: Recorder) {
+        self.graph.links().for_each(|(ends, state)| recorder.record_link(self.now, self.tree(), ends, state));
+        self.recorder = Some(recorder);
     }
 
     fn record(&mut self, at: Micros, entry: Entry) {

@@ -9,7 +9,7 @@ use echelon_incident::Tree;
 
 use super::judge::{Batch, Judge};
 use crate::file::goodput_terms;
-use crate::{Error, LinkEnds, LinkState, MILLISECOND, Micros, SECOND, Scenario};
+use crate::{Error, LinkEnds, LinkGraph, LinkState, MILLISECOND, Micros, SECOND, Scenario};
 
 /// How long a record is held, so that one stamped earlier can still go before it.
 pub(super) const HOLD: Micros = SECOND;
@@ -95,9 +95,9 @@ impl Recorder {
     }
 
     /// At the heal, for the pairs whose link went away while it was faulty.
-    pub(super) fn record_all_links_whole(&mut self, at: Micros, tree: &Tree) {
-        while let Some((&ends, _)) = self.faulty_links.first_key_value() {
-            self.record_link(at, tree, ends, self.whole_link);
+    pub(super) fn record_lost_links_whole(&mut self, at: Micros, graph: &LinkGraph) {
+        for ends in Vec::from_iter(self.faulty_links.keys().copied().filter(|&ends| !graph.has_link(ends))) {
+            self.record_link(at, graph.whereabouts().tree(), ends, self.whole_link);
         }
     }
 

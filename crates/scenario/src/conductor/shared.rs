@@ -22,7 +22,7 @@ impl Conductor {
             return Err(Error::Scenario(problem.to_owned()));
         }
         let mut conductor = Self::scripted(scenario, share, now, scenario.settings().telemetry_cap_kib)?;
-        conductor.recorder = Some(Recorder::unjudged(scenario));
+        conductor.begin_recording(Recorder::unjudged(scenario));
         conductor.script().fixed_quiet = Some(quiet.max(conductor.script().quiet_min));
         Ok(conductor)
     }

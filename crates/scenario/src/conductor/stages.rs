@@ -10,7 +10,7 @@ use super::{Conductor, Purpose, Task};
 use crate::load::Stream;
 use crate::{Action, MILLISECOND, Micros, Outcome, Phase, Progress, SECOND, Stage};
 
-pub const START_UP_MAX: Micros = 120 * SECOND;
+pub const START_UP_USUAL: Micros = 120 * SECOND;
 const GREET_EVERY: Micros = 500 * MILLISECOND;
 
 impl Conductor {
@@ -26,7 +26,7 @@ impl Conductor {
         Progress { stage: self.stage, done, total, late_nodes }
     }
 
-    pub(super) fn begin_start_up(&mut self) {
+    pub(super) fn begin_start_up(&mut self, at_most: Micros) {
         let links = self.graph.changes();
         self.change_links(self.now, links);
         for node in self.share().nodes() {
@@ -35,7 +35,7 @@ impl Conductor {
             self.contact(node).equipped = self.traffic.is_none() || self.tree().is_unit(node) || is_listed;
             self.schedule(self.now, Task::Greet(node));
         }
-        self.schedule(self.now + if self.is_ready() { 0 } else { START_UP_MAX }, Task::StartUpOver);
+        self.schedule(self.now + if self.is_ready() { 0 } else { at_most }, Task::StartUpOver);
     }
 
     pub(super) fn awaits_other_hosts(&self) -> bool {
@@ -107,7 +107,7 @@ impl Conductor {
         self.graph.end_silences();
         self.end_faults(self.outages.keys().copied().collect());
         if let Some(recorder) = &mut self.recorder {
-            recorder.record_all_links_whole(self.now, self.graph.whereabouts().tree());
+            recorder.record_lost_links_whole(self.now, &self.graph);
         }
         let fixed_end = self.script().fixed_quiet.map(|quiet| due + quiet);
         let soonest_end = self.now + self.script().quiet_min;

@@ -1,0 +1,62 @@
+//! Scenarios on nets, from the file to the report. Nodes take a channel by carrier sense alone, so these radios are fast.
+
+use echelon_incident::Tier;
+use echelon_scenario::{Report, Scenario};
+use echelon_sim::{Options, run};
+
+const ORDER: &str = "{ at_s = 30, do = 'command', nodes = 'ic', label = 'everyone' }";
+
+fn play(net: &str, steps: &[&str]) -> Report {
+    let (top, steps) = ("shape = '1x2x2x3'\nduration_s = 100\nload = { moves_per_h = 0 }", steps.join(", "));
+    let text = format!("{top}\nstep = [{ORDER}, {steps}]\nnet = {{ tiers = ['crew', 'strike'], kbps = 1000, {net} }}");
+    let report = run(&text.parse::<Scenario>().unwrap(), &Options::default()).unwrap();
+    assert!(report.ok, "{report}");
+    report
+}
+
+/// How many devices had the order at once, and how many only when a path came back.
+fn reached(report: &Report) -> (u64, u64) {
+    let order = &report.orders["everyone"];
+    (order.applied_ms.n, order.late_applied_ms.n)
+}
+
+#[test]
+fn an_order_crosses_both_nets_and_nothing_goes_by_the_links_that_they_replace() {
+    let report = play("hidden = 1", &[]);
+    assert_eq!(reached(&report), (12, 0));
+    for tier in [Tier::Device, Tier::Crew] {
+        let air = report.air_bytes_per_s[&tier];
+        assert!(air.up + air.down == 0.0 && air.sent.unwrap() > 0.0, "{report}");
+    }
+    assert!(report.air_bytes_per_s[&Tier::Strike].up > 0.0 && report.air_bytes_per_s[&Tier::Division].sent.is_none());
+    assert_eq!(Vec::from_iter(report.nets.keys().copied()), [Tier::Strike, Tier::Crew]);
+    assert!(
+        report.nets.values().all(|net| 0.0 < net.collided && net.collided < net.busy && net.busy < 1.0),
+        "{report}"
+    );
+}
+
+#[test]
+fn a_dead_heads_children_have_a_path_only_if_they_hear_its_standby() {
+    let kill = "{ at_s = 5, do = 'kill', nodes = 'd1-s1-c1' }";
+    assert_eq!(reached(&play("standby_hidden = 0", &[kill])), (12, 0));
+    assert_eq!(reached(&play("standby_hidden = 1", &[kill])), (9, 3));
+}
+
+#[test]
+fn a_mover_is_served_on_its_new_net_and_one_that_stays_on_its_old() {
+    let ridge = "{ at_s = 20, do = 'cut', nodes = 'd1-s1' }";
+    let walk = "{ at_s = 5, do = 'move', nodes = 'd1-s1-c1-u1', to = 'd1-s2-c2' }";
+    assert_eq!(reached(&play("hidden = 0.3", &[walk, ridge])), (7, 5));
+    assert_eq!(
+        reached(&play("hidden = 0.3", &["{ at_s = 1, do = 'stay', nodes = 'd1-s1-c1-u1' }", walk, ridge])),
+        (6, 6)
+    );
+}
+
+#[test]
+fn crews_that_share_a_channel_find_it_busier() {
+    let shared = "{ at_s = 0, do = 'share_channel', nodes = { tier = 'crew', count = 4 } }";
+    let [apart, together] = [&[][..], &[shared]].map(|steps| play("key_up_ms = 1", steps).nets[&Tier::Crew].busy);
+    assert!(together > 3.0 * apart, "{apart} apart, and {together} together");
+}
