@@ -195,7 +195,7 @@ test("on a phone, a unit's roll call comes into view when its order is sent, and
   await assertAccessible(page);
   await page.context().setOffline(true);
   await button(page, "Not updating").tap();
-  assert.ok(await page.getByText("This page has lost its node").evaluate(isUncovered));
+  assert.ok(await page.locator(".banner").getByText("This page has lost its node").evaluate(isUncovered));
   await page.close();
 });
 
@@ -255,7 +255,7 @@ test("a team behind a ridge knows that it is cut off, and command lists it as mi
   await mate.close();
 
   await ic.reload();
-  await ic.getByRole("treeitem", { name: "<i>Ridge, 2 missing" }).waitFor();
+  await ic.getByRole("treeitem", { name: "<i>Ridge, 2 missing" }).click();
   await ic.getByRole("tab", { name: "Missing" }).click();
   await ic.getByRole("option", { name: "Baker" }).filter({ hasText: "no contact" }).click();
   await see(ic.getByRole("region", { name: "Chosen device" }), "39.71234, -121.54321");
@@ -272,6 +272,7 @@ test("a team behind a ridge knows that it is cut off, and command lists it as mi
 
 test("when the team comes back it is confirmed, and its mayday arrives", async () => {
   await ic.getByRole("tab", { name: "Orders" }).click();
+  await button(ic, "All orders").click();
   await button(ic, /Evacuate everyone.*2 missing it/).click();
   await see(ic.getByRole("listbox", { name: "Missing it" }), "Baker");
   await button(field, "Bring back").click();

@@ -1,6 +1,6 @@
 // Calls to the server that this page came from, and the token that they need.
 
-import { keep, recall } from "./storage.js";
+import { inBrowser } from "./storage.js";
 
 const TOKEN = "echelon token";
 const PATIENCE_MS = 10_000;
@@ -27,12 +27,12 @@ export function takeTokenFromLink() {
  * Drops what no token has, such as a line break that was copied with it.
  * @param {string} token
  */
-export const keepToken = (token) => keep(TOKEN, token.replace(/[^!-~]/g, ""));
+export const keepToken = (token) => inBrowser.keep(TOKEN, token.replace(/[^!-~]/g, ""));
 
-export const hasToken = () => recall(TOKEN) !== null;
+export const hasToken = () => inBrowser.recall(TOKEN) !== null;
 
 export function signOut() {
-  keep(TOKEN, null);
+  inBrowser.keep(TOKEN, null);
   location.reload();
 }
 
@@ -42,9 +42,10 @@ export function signOut() {
  * @param {Record<string, string>} headers
  */
 async function call(path, request, headers = {}) {
-  const authorization = `Bearer ${recall(TOKEN)}`;
+  const authorization = `Bearer ${inBrowser.recall(TOKEN)}`;
   const signal = AbortSignal.timeout(PATIENCE_MS);
-  const response = await fetch(path, { ...request, signal, headers: { ...headers, authorization } });
+  // Relative to the page, which a proxy may serve under any path.
+  const response = await fetch(`.${path}`, { ...request, signal, headers: { ...headers, authorization } });
   const body = await response.json();
   if (!response.ok)
     throw body.error.code === "outcome_unknown" ? new Error(body.error.message) : new Refusal(body.error);

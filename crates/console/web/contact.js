@@ -1,9 +1,11 @@
 // Whether this page has its node, and whether the node has the units above it.
 
+import { Alarm } from "./alarm.js";
 import { get, Refusal, signOut } from "./api.js";
 import { button, h, quoted } from "./dom.js";
-import { names, whyStale } from "./doubt.js";
+import { doubtKey, doubtWords, isOfEvacuation, names, whyStale } from "./doubt.js";
 import { Feed, LOST_AFTER_MS, Moment } from "./feed.js";
+import { headline } from "./news.js";
 import { age, ago, atLeast, number } from "./words.js";
 
 /** @import { Child } from "./dom.js" */
@@ -16,6 +18,7 @@ export class Contact {
   );
   /** @type {Moment | undefined} When the node was first seen to be cut off, this time. */
   #lostCommand;
+  #alarm = new Alarm();
 
   /** @param {Status} status */
   constructor(status) {
@@ -25,7 +28,13 @@ export class Contact {
   async #read() {
     this.status = await get("/v1/status");
     this.#lostCommand = this.isCutOff ? (this.#lostCommand ?? new Moment()) : undefined;
+    this.#alarm.check(this.doubtedEvacuations.map(doubtKey));
     return this.status;
+  }
+
+  /** Each page shows these as it shows an evacuation. */
+  get doubtedEvacuations() {
+    return this.status.doubts?.filter(isOfEvacuation) ?? [];
   }
 
   get isLost() {
@@ -45,7 +54,7 @@ export class Contact {
    * @param {string} whileCutOff What still works.
    */
   warnings(whileCutOff) {
-    const { chain, state, unheard, clashes, revoked } = this.status;
+    const { chain, state, unheard, clashes, revoked, doubts = [] } = this.status;
     const trouble = Feed.trouble();
     const highest = chain.findLast((above) => above.in_reach);
     const since = this.#lostCommand ? `For over ${atLeast(this.#lostCommand.elapsed)}. ` : "";
@@ -92,6 +101,9 @@ export class Contact {
             ": the position and answers shown may be either radio's. Tell the radio technician.",
           )
         : null,
+      ...doubts
+        .filter((doubt) => !isOfEvacuation(doubt))
+        .map((doubt) => keyedBanner(doubtKey(doubt), "warn", "In doubt", doubtWords(doubt))),
     ];
   }
 
@@ -100,8 +112,14 @@ export class Contact {
     const { parent, links, revoked } = this.status;
     if (this.isLost || this.isCutOff || this.isStale || revoked || this.status.cannot_save) return null;
     const silences = links.flatMap(({ role, silent_ms }) => (role === "child" ? [] : (silent_ms ?? [])));
-    const last = parent && silences.length > 0 && ` · radio heard ${ago(this.#feed.at.aged(Math.min(...silences)))}`;
-    return h("span.badge", {}, h("span", { role: "status" }, "✓ ", parent ? "Path to command" : "Live"), last);
+    const last = parent && silences.length > 0 && `radio heard ${ago(this.#feed.at.aged(Math.min(...silences)))}`;
+    return h(
+      "span.badge",
+      {},
+      h("span", { role: "status" }, "✓ ", parent ? "Path to command" : "Live"),
+      " ",
+      last && h("span", {}, last),
+    );
   }
 
   links() {
@@ -118,12 +136,21 @@ export class Contact {
  * @param {string} title
  * @param {Child[]} words
  */
-export function banner(tone, title, ...words) {
+export const banner = (tone, title, ...words) => keyedBanner(title, tone, title, words);
+
+/**
+ * @param {string} key
+ * @param {string} tone
+ * @param {string} title
+ * @param {Child[]} words
+ */
+function keyedBanner(key, tone, title, words) {
+  const story = headline({ key, title, isGrave: tone === "grave", mayRecur: true });
   // Only the title is an alert, or a screen reader would repeat the words each time that an age in them grows.
   return h(
     "div.banner",
-    { key: title, class: tone },
-    h("strong", { role: "alert" }, "⚠ ", title),
+    { key, class: tone },
+    h("strong", { role: "alert", ...story }, "⚠ ", title),
     h("span", {}, words),
   );
 }

@@ -89,6 +89,9 @@ function update(element, tag) {
 /** @type {() => Child[]} */
 let view = () => [];
 let isDue = false;
+let mustDrawAgain = () => false;
+/** In one frame. */
+const DRAWINGS_MAX = 4;
 
 /** Draws the page before the next frame. */
 export function redraw() {
@@ -100,7 +103,16 @@ export function redraw() {
 function drawIfDue() {
   if (!isDue) return;
   isDue = false;
-  watchingMoves(() => render(/** @type {Element} */ (document.getElementById("page")), view()));
+  watchingMoves(() => {
+    let drawings = 0;
+    do render(/** @type {Element} */ (document.getElementById("page")), view());
+    while (mustDrawAgain() && ++drawings < DRAWINGS_MAX);
+  });
+}
+
+/** @param {() => boolean} look Looks at the page as it was laid out, and says whether it must be drawn again. */
+export function afterEachDrawing(look) {
+  mustDrawAgain = look;
 }
 
 // Keys may come faster than frames, and each must act on the page as the one before left it.

@@ -3,7 +3,7 @@
 import { h, quoted } from "./dom.js";
 import { count, number } from "./words.js";
 
-/** @import { Doubt, Sight, Tallies, Tally } from "./types.js" */
+/** @import { Caveats, Doubt, Sight, Tallies, Tally } from "./types.js" */
 
 const NAMES_MAX = 8;
 
@@ -13,7 +13,7 @@ export function names(all) {
   return [...shown, all.length > NAMES_MAX && ` and ${number(all.length - NAMES_MAX)} more`];
 }
 
-/** @param {Doubt} reply */
+/** @param {Caveats} reply */
 export const whyStale = ({ unheard }) =>
   unheard?.length
     ? ["This node has not heard from ", ...names(unheard), " since it started."]
@@ -21,9 +21,42 @@ export const whyStale = ({ unheard }) =>
 
 /**
  * Only such a reply shows that there is none, or that everyone has it.
- * @param {Doubt} reply
+ * @param {Caveats} reply
  */
-export const isWhole = ({ stale, partial }) => !stale && !partial;
+export const isWhole = ({ stale, partial, doubts }) => !stale && !partial && !doubts?.length;
+
+/**
+ * The node's own words, whatever the code is, and then any names that those leave out.
+ * @param {Doubt} doubt
+ */
+export function doubtWords({ text, names: all = [] }) {
+  const unnamed = all.filter((name) => !text.includes(name));
+  return [quoted(text), ...(unnamed.length > 0 ? [" (", ...names(unnamed), ")"] : [])];
+}
+
+/**
+ * What the node can't know of these replies or rows, each doubt once. It may go inside a button.
+ * @param {({doubts?: Doubt[]} | undefined)[]} holders
+ */
+export function doubtsOf(...holders) {
+  const all = new Map(
+    holders.flatMap((it) => it?.doubts ?? []).map((doubt) => [`${doubt.text} ${doubt.names}`, doubt]),
+  );
+  const line = (/** @type {Doubt} */ doubt) => h("span.doubt", {}, "⚠ ", h("b", {}, "In doubt: "), doubtWords(doubt));
+  return all.size > 0 && h("span.doubts", { key: "doubts" }, [...all.values()].map(line));
+}
+
+/**
+ * Such a doubt in a node's status may be all that its reader is ever shown of that evacuation.
+ * @param {Doubt} doubt
+ */
+export const isOfEvacuation = ({ code, text }) => /evacuat/i.test(`${code} ${text}`);
+
+/**
+ * It stays the same while figures in its text change.
+ * @param {Doubt} doubt
+ */
+export const doubtKey = ({ code, text, names }) => `doubt ${code} ${names ?? ""} ${text.replace(/\s+|\d+/g, " ")}`;
 
 /** @param {Sight} sight */
 const whyPartial = ({ whole_on, out_of_reach = [], behind = [], absent }) => [
@@ -34,19 +67,17 @@ const whyPartial = ({ whole_on, out_of_reach = [], behind = [], absent }) => [
 ];
 
 /**
- * @param {Doubt | undefined} reply
- * @param {string} meaning What follows for the reader.
+ * All that is wrong with a reply: what it may lack, and its doubts.
+ * @param {Caveats | undefined} reply
+ * @param {string} meaning What follows for the reader if it lacks something.
  */
-export const doubtNote = (reply, meaning) =>
-  reply &&
-  !isWhole(reply) &&
-  h(
-    "p.doubt",
-    { key: "doubt" },
-    ["⚠ ", h("b", {}, meaning)],
-    reply.stale && [" ", ...whyStale(reply)],
-    reply.partial && whyPartial(reply.partial),
-  );
+export function doubtNote(reply, meaning) {
+  if (!reply || isWhole(reply)) return null;
+  const { stale, partial } = reply;
+  const why = [...(stale ? [" ", ...whyStale(reply)] : []), ...(partial ? whyPartial(partial) : [])];
+  const lack = why.length > 0 && h("p.doubt", {}, "⚠ ", h("b", {}, meaning), why);
+  return h("div.doubts", { key: "caveats" }, lack, doubtsOf(reply));
+}
 
 /**
  * What a list of orders had no room for.

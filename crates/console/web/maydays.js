@@ -3,7 +3,8 @@
 import { AlreadySaved, get, isConflict } from "./api.js";
 import { h, quoted } from "./dom.js";
 import { HOLD_S } from "./feed.js";
-import { ago } from "./words.js";
+import { headline } from "./news.js";
+import { ago, callersWords } from "./words.js";
 
 /** @import { Moment } from "./feed.js" */
 /** @import { Mayday, Maydays } from "./types.js" */
@@ -78,7 +79,14 @@ export const callerPosition = (call, at) =>
  * @param {Moment} at When it was read.
  */
 export const said = ({ text, age_ms }, at) =>
-  h("p", {}, h("b", {}, ago(at.aged(age_ms))), text && [" · ", quoted(text)]);
+  h("p.words", {}, h("b", {}, ago(at.aged(age_ms))), text && [" · ", quoted(callersWords(text))]);
+
+/**
+ * For the heading of a caller's card.
+ * @param {Mayday} call The latest.
+ */
+export const callerHeadline = ({ id, device, text }) =>
+  headline({ key: `mayday ${id}`, title: `Mayday from ${device}`, words: callersWords(text), isGrave: true });
 
 /**
  * For the question whether to clear them.
@@ -88,7 +96,7 @@ export const wordsOf = (calls) =>
   h(
     "div.reach.calls",
     { tabindex: 0 },
-    calls.map(({ text }) => h("p", {}, text ? quoted(text) : "(no text)")),
+    calls.map(({ text }) => h("p.words", {}, text ? quoted(callersWords(text)) : "(no text)")),
   );
 
 /**

@@ -4,9 +4,10 @@
  * @typedef {{lat: number, lon: number}} Position
  * @typedef {"evacuate" | "reassign" | "notice"} Kind
  * @typedef {{whole_on?: string, out_of_reach?: string[], behind?: string[], absent: number}} Sight
- * @typedef {{stale?: boolean, unheard?: string[], partial?: Sight}} Doubt
- * @typedef {"before_start" | "order_unknown" | "age_unknown"} RepeatReason
- * @typedef {{entries: {id: string, type: string, reason?: RepeatReason}[], next: string}} Inbox
+ * @typedef {{code: string, text: string, names?: string[]}} Doubt
+ * @typedef {{stale?: boolean, unheard?: string[], partial?: Sight, doubts?: Doubt[]}} Caveats
+ * @typedef {"before_start" | "order_unknown" | "age_unknown" | "unconfirmed"} RepeatReason
+ * @typedef {{entries: {id: string, type: string, reason?: RepeatReason, doubts?: Doubt[]}[], next: string}} Inbox
  *
  * @typedef {object} Link
  * @property {string} peer
@@ -22,6 +23,7 @@
  * @typedef {object} Status
  * @property {string} node
  * @property {string} tier
+ * @property {string} fingerprint
  * @property {string | null} parent
  * @property {"catching_up" | "ready"} state
  * @property {{unit: string, in_reach: boolean}[]} chain
@@ -34,6 +36,7 @@
  * @property {string} [stranger]
  * @property {string} [maybe_crew]
  * @property {Record<string, number>} [maybe_capabilities]
+ * @property {Doubt[]} [doubts]
  *
  * @typedef {object} Summary
  * @property {string} unit
@@ -45,6 +48,7 @@
  * @property {Record<string, {count: number, sum: number, min: number, max: number}>} readings
  * @property {boolean} [stale]
  * @property {string[]} [unheard]
+ * @property {Doubt[]} [doubts]
  *
  * @typedef {{name: string, tier: string, parent: number | null}} Unit
  *
@@ -56,7 +60,7 @@
  * @property {(number | null)[]} lon
  * @property {(number | null)[]} age_ms
  *
- * @typedef {{units: Unit[], devices: Columns} & Doubt} Whereabouts
+ * @typedef {{units: Unit[], devices: Columns} & Caveats} Whereabouts
  *
  * @typedef {object} Command
  * @property {string} id
@@ -68,11 +72,14 @@
  * @property {"standing" | "cancelled" | "expired"} state
  * @property {"overruled" | "undecided" | "not_for_it"} [unmoved]
  * @property {string} [note]
+ * @property {Doubt[]} [doubts]
  * @property {number} applied
  * @property {number} accepted
  *
- * @typedef {Command & {age_ms: number | null, unordered?: boolean, expires_s: number | null, clears: string | null, unable: number, pending: number, left: number, partial?: Sight}} Tally
- * @typedef {{tallies: Tally[], total: number, standing: number} & Doubt} Tallies
+ * @typedef {Command & {age_ms: number | null, unordered?: boolean, expires_s: number | null, clears: string | null, unable: number, pending: number, left: number, released?: number, maybe_left?: number, maybe_targets?: number, partial?: Sight}} Tally
+ * @typedef {{tallies: Tally[], total: number, standing: number} & Caveats} Tallies
+ *
+ * @typedef {{device: string, had_order: boolean, reply: "accepted" | "unable" | null, had_cancellation?: boolean}} Released
  *
  * @typedef {object} Names
  * @property {string} next
@@ -80,10 +87,13 @@
  * @property {string[]} pending
  * @property {string[]} unable
  * @property {string[]} left
+ * @property {Released[]} [released]
+ * @property {string[]} [shown_unsaved]
  * @property {string[]} [maybe_left]
+ * @property {string[]} [maybe_targets]
  * @property {string[]} [applied_names]
  * @property {string[]} [accepted_names]
- * @typedef {Command & Names & Doubt} RollCall
+ * @typedef {Command & Names & Caveats} RollCall
  *
  * @typedef {object} Mayday
  * @property {string} id
@@ -95,8 +105,9 @@
  * @property {Position | null} last_position
  * @property {number | null} last_position_age_ms
  * @property {boolean} [revoked]
+ * @property {Doubt[]} [doubts]
  * @typedef {{id: string, by: string, text: string, learned_ms: number}} Cleared
- * @typedef {{maydays: Mayday[], total: number, next: string, rest?: string, cleared?: Cleared[]} & Doubt} Maydays
+ * @typedef {{maydays: Mayday[], total: number, next: string, rest?: string, cleared?: Cleared[], is_cleared?: boolean} & Caveats} Maydays
  *
  * @typedef {object} Report
  * @property {string} id
@@ -106,6 +117,8 @@
  * @property {string | null} text
  * @property {Position | null} position
  * @property {Record<string, number>} readings
+ * @property {boolean} [revoked]
+ * @property {Doubt[]} [doubts]
  *
  * @typedef {{events: Report[], next: string}} Events
  */

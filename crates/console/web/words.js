@@ -58,7 +58,19 @@ export function atLeast(ms) {
 }
 
 /** @param {number | null} ms */
-export const ago = (ms) => (ms === null ? "time unknown" : `${age(ms)} ago`);
+export const ago = (ms) => (ms === null ? "at an unknown time" : `${age(ms)} ago`);
+
+/**
+ * A mayday's words, without the tag by which a TAK gateway knows it.
+ * @param {string} text
+ */
+export const callersWords = (text) => text.replace(/\s*\(TAK [0-9a-f]+\)$/, "");
+
+/**
+ * The reason that a clearing's notice or event gives, without the id by which nodes know the mayday.
+ * @param {string} text
+ */
+export const reasonForClearing = (text) => text.replace(/^Mayday [0-9a-f]+\.\d+ is cleared\.\s*/, "");
 
 /** @param {Position} position */
 export const place = ({ lat, lon }) => `${lat.toFixed(5)}, ${lon.toFixed(5)}`;

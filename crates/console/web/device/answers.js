@@ -1,7 +1,7 @@
 // Saves a person's answers to orders, so that the last one given is the one that stands.
 
 import { commandPath, explain, isConflict, newKey, post } from "../api.js";
-import { keep, recall } from "../storage.js";
+import { inBrowser } from "../storage.js";
 
 /**
  * An answer that the node never confirmed may still be on its way, even after a reload, and would undo a later one.
@@ -12,19 +12,19 @@ import { keep, recall } from "../storage.js";
 async function save(id, reply) {
   const path = `${commandPath(id)}/reply`;
   const slot = `echelon unconfirmed ${path}`;
-  const unconfirmed = recall(slot);
+  const unconfirmed = inBrowser.recall(slot);
   if (unconfirmed)
     await post(path, { reply }, unconfirmed).catch((error) => isConflict(error) || Promise.reject(error));
   const key = newKey();
-  keep(slot, key);
+  inBrowser.keep(slot, key);
   await post(path, { reply }, key);
-  if (recall(slot) === key) keep(slot, null);
+  if (inBrowser.recall(slot) === key) inBrowser.keep(slot, null);
 }
 
 export class Answers {
   /** @type {Map<string, string>} By order, the last answer given, until the node has dealt with it. */
   #unsaved = new Map();
-  /** @type {Map<string, string>} By order, why its last answer was not saved. */
+  /** @type {Map<string, {why: string, answer?: string}>} By order, why its last answer may not have been saved. */
   #problems = new Map();
   #onSaved;
 
@@ -38,9 +38,14 @@ export class Answers {
     return this.#unsaved.get(id);
   }
 
-  /** @param {string} id */
-  problem(id) {
-    return this.#problems.get(id);
+  /**
+   * An answer whose reply was lost is no problem once the node shows that it stands.
+   * @param {string} id
+   * @param {string | undefined} standing
+   */
+  problem(id, standing) {
+    const problem = this.#problems.get(id);
+    return standing && problem?.answer === standing ? undefined : problem?.why;
   }
 
   /**
@@ -48,7 +53,7 @@ export class Answers {
    * @param {string} why
    */
   refuse(id, why) {
-    this.#problems.set(id, why);
+    this.#problems.set(id, { why });
   }
 
   /**
@@ -64,7 +69,7 @@ export class Answers {
     for (let reply; reply !== this.#unsaved.get(id); ) {
       reply = this.#unsaved.get(id);
       this.#problems.delete(id);
-      await save(id, reply).catch((error) => this.refuse(id, explain(error)));
+      await save(id, reply).catch((error) => this.#problems.set(id, { why: explain(error), answer: reply }));
     }
     this.#unsaved.delete(id);
     this.#onSaved();

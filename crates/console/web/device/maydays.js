@@ -1,16 +1,29 @@
-// The holder's own maydays, and those of the strike team. They sit beside the button, so that they push no order away.
+// The holder's own maydays, and those of the strike team. They have a pane of their own, so that they push no order away.
 
 import { Alarm } from "../alarm.js";
 import { AlreadySaved } from "../api.js";
 import { ask, heading, textField } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
-import { doubtNote } from "../doubt.js";
+import { doubtNote, doubtsOf } from "../doubt.js";
 import { Feed } from "../feed.js";
-import { byCaller, callerPosition, clear, countPlaces, countRadios, readMaydays, said, wordsOf } from "../maydays.js";
+import {
+  byCaller,
+  callerHeadline,
+  callerPosition,
+  clear,
+  countPlaces,
+  countRadios,
+  readMaydays,
+  said,
+  wordsOf,
+} from "../maydays.js";
+import { headline } from "../news.js";
 import { ago, count, HOUR_MS, lastSeen } from "../words.js";
 
 /** @import { Contact } from "../contact.js" */
 /** @import { Mayday, Maydays } from "../types.js" */
+
+export const CLEARED = "A mayday of yours was cleared";
 
 export class TeamMaydays {
   #alarm = new Alarm();
@@ -33,12 +46,11 @@ export class TeamMaydays {
   }
 
   /**
-   * The radio that this one replaced had the same name.
+   * The radio that this one replaced had the same name and the same holder, and this one can clear its maydays.
    * @param {Mayday} call
    */
-  #isOwn({ device, revoked }) {
-    const { status } = this.contact;
-    return device === status.node && (!revoked || status.revoked);
+  #isOwn({ device }) {
+    return device === this.contact.status.node;
   }
 
   /** @param {(id: string) => boolean} hasNotice Whether the orders on show tell of this mayday's clearing. */
@@ -54,8 +66,8 @@ export class TeamMaydays {
         cleared &&
         h(
           "p.cleared",
-          { key: "cleared" },
-          h("b", { role: "alert" }, "A mayday of yours was cleared"),
+          { key: "cleared", tabindex: 0 },
+          h("b", { role: "alert", ...headline({ key: `cleared ${cleared.id}`, title: CLEARED }) }, CLEARED),
           [" by ", quoted(cleared.by), ` (heard ${ago(at.aged(cleared.learned_ms))})`],
           cleared.text && [": ", quoted(cleared.text)],
           ". If you still need help, send a new one.",
@@ -72,9 +84,15 @@ export class TeamMaydays {
       h(
         "article",
         { key: call.id, "aria-label": `Mayday from ${call.device}` },
-        h("h3", {}, quoted(call.device), h("small", {}, quoted(call.crew), call.revoked && " · radio revoked")),
+        h(
+          "h3",
+          callerHeadline(call),
+          quoted(call.device),
+          h("small", {}, quoted(call.crew), call.revoked && " · radio revoked"),
+        ),
         [call, ...earlier.filter(({ text }) => text)].map((it) => said(it, at)),
         h("p", {}, "Last position: ", lastSeen(callerPosition(call, at))),
+        doubtsOf(call, ...earlier),
       );
     return h(
       "section.team-maydays",
@@ -87,10 +105,11 @@ export class TeamMaydays {
   /** @param {[Mayday, ...Mayday[]][]} callers Several, if handsets share this radio. */
   #own(callers) {
     const { contact } = this;
+    const { revoked } = contact.status;
     const { at } = this.#feed;
     // The node does not say how far a mayday has got, and it may have got through before contact was lost.
     const passage =
-      contact.isCutOff || contact.status.revoked
+      contact.isCutOff || revoked
         ? "This radio is cut off, and can't tell whether command has your mayday. Call it in by voice if you can."
         : "This radio has a path to command, but that does not mean that a person has seen it.";
     const row = (/** @type {[Mayday, ...Mayday[]]} */ calls) => [
@@ -98,10 +117,18 @@ export class TeamMaydays {
         "div",
         {},
         h("b", { role: "alert" }, callers.length > 1 ? "▲ A mayday of this radio is up" : "▲ Your mayday is up"),
-        h("p.note", {}, `Raised ${ago(at.aged(calls[0].age_ms))}`),
+        h(
+          "p.note",
+          {},
+          `Raised ${ago(at.aged(calls[0].age_ms))}`,
+          calls[0].revoked && !revoked && ", on the radio that this one replaced",
+        ),
         callers.length > 1 && h("p.note", {}, lastSeen(callerPosition(calls[0], at))),
+        doubtsOf(...calls),
       ),
-      button("", "Clear…", () => askToClear(calls), { "aria-label": "Clear my mayday" }),
+      revoked
+        ? h("p", {}, "Clear it on your new radio, or ask your crew boss to.")
+        : button("", "Clear…", () => askToClear(calls), { "aria-label": "Clear my mayday" }),
     ];
     return h(
       "section.own-mayday",

@@ -4,6 +4,7 @@ import { put } from "../api.js";
 import { banner } from "../contact.js";
 import { ask, dialog, heading } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
+import { News } from "../news.js";
 import { askToSignOut } from "../sign-in.js";
 import { sendMayday, TeamMaydays } from "./maydays.js";
 import { Orders } from "./orders.js";
@@ -12,43 +13,40 @@ import { Orders } from "./orders.js";
 export function devicePage(contact) {
   const orders = new Orders(contact);
   const maydays = new TeamMaydays(contact);
+  const news = new News(contact.status);
   return () => {
     const { node, parent, revoked } = contact.status;
+    const bar = h(
+      "header.bar",
+      {},
+      h("div.who", {}, h("h1", {}, quoted(node)), h("small", {}, "Crew ", quoted(parent ?? ""))),
+      contact.badge(),
+    );
+    const warnings = h(
+      "div.warnings",
+      { tabindex: 0 },
+      contact.warnings("Orders and cancellations may not be reaching you. What you send goes when contact returns."),
+      !contact.isLost && strangeCrew(contact.status),
+      !contact.isLost && whichCrew(contact.status),
+      contact.status.maybe_capabilities &&
+        banner("warn", "Check your capabilities", "Your radio can't tell which were set last. Set them again."),
+    );
+    const main = h(
+      "main",
+      {},
+      orders.view(),
+      h("details", {}, h("summary", {}, "Radio links"), contact.links(), button("small", "Sign out", askToSignOut)),
+    );
+    const calls = maydays.view((id) => orders.tellsOfClearing(id));
+    const call = revoked
+      ? h("p.problem", {}, "This radio can't send a mayday. Call it in by voice.")
+      : button("danger mayday-button", "▲ MAYDAY", sendMayday);
     return [
       h(
         "div.device",
         { class: contact.isLost && "lost" },
-        h(
-          "header.bar",
-          {},
-          h("div.who", {}, h("h1", {}, quoted(node)), h("small", {}, "Crew ", quoted(parent ?? ""))),
-          contact.badge(),
-        ),
-        h(
-          "div.warnings",
-          { tabindex: 0 },
-          contact.warnings(
-            "Orders and cancellations may not be reaching you. What you send goes when contact returns.",
-          ),
-          !contact.isLost && strangeCrew(contact.status),
-          !contact.isLost && whichCrew(contact.status),
-          contact.status.maybe_capabilities &&
-            banner("warn", "Check your capabilities", "Your radio can't tell which were set last. Set them again."),
-        ),
-        h(
-          "main",
-          {},
-          orders.view(),
-          h("details", {}, h("summary", {}, "Radio links"), contact.links(), button("small", "Sign out", askToSignOut)),
-        ),
-        h(
-          "footer",
-          {},
-          maydays.view((id) => orders.tellsOfClearing(id)),
-          revoked
-            ? h("p.problem", {}, "This radio can't send a mayday. Call it in by voice.")
-            : button("danger mayday-button", "▲ MAYDAY", sendMayday),
-        ),
+        h("div.reading", {}, bar, warnings, main, news.view()),
+        h("div.calling", {}, h("div.callers", {}, calls), h("footer", {}, call)),
       ),
       dialog(),
     ];

@@ -7,6 +7,12 @@ export const METRES_PER_DEGREE = 111_320;
 const SCALES = { least: 1, most: 2 * METRES_PER_DEGREE };
 const MARGIN = 70;
 
+/**
+ * The same longitude, or the same turn, from -180 to 180.
+ * @param {number} degrees
+ */
+export const wrapped = (degrees) => degrees - 360 * Math.round(degrees / 360);
+
 export class Camera {
   lat = 0;
   lon = 0;
@@ -21,7 +27,8 @@ export class Camera {
 
   /** @param {Position} position */
   toScreen({ lat, lon }) {
-    return { x: this.width / 2 + (lon - this.lon) * this.across, y: this.height / 2 - (lat - this.lat) * this.scale };
+    const x = this.width / 2 + wrapped(lon - this.lon) * this.across;
+    return { x, y: this.height / 2 - (lat - this.lat) * this.scale };
   }
 
   /**
@@ -38,7 +45,7 @@ export class Camera {
    */
   pan(right, down) {
     const { lat, lon } = this.toEarth(this.width / 2 + right, this.height / 2 + down);
-    Object.assign(this, { lat: Math.max(-90, Math.min(90, lat)), lon });
+    Object.assign(this, { lat: Math.max(-90, Math.min(90, lat)), lon: wrapped(lon) });
   }
 
   /**
@@ -52,7 +59,7 @@ export class Camera {
     this.pan(moved.x - x, moved.y - y);
   }
 
-  /** @param {{south: number, north: number, west: number, east: number}} box */
+  /** @param {{south: number, north: number, west: number, east: number}} box Across 180, a side is beyond it. */
   fit({ south, north, west, east }) {
     Object.assign(this, { lat: (south + north) / 2, lon: (west + east) / 2, scale: 1 });
     const room = (/** @type {number} */ pixels) => Math.max(pixels / 2, pixels - 2 * MARGIN);

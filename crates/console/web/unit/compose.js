@@ -40,6 +40,8 @@ function statement(desk, target) {
     "div.reach",
     {},
     h("p.figure", {}, "It goes to ", h("b", {}, count(devices, "device"))),
+    devices === 0 &&
+      h("p.bad", {}, h("b", {}, "⚠ No one would get it now."), " No device is known to be in this unit."),
     present > 0 && h("p", {}, `✓ ${number(present)} ${heard(at)}`),
     devices > present &&
       h("p.bad", {}, h("b", {}, `✕ ${number(devices - present)} out of contact`), ", who get it when contact returns"),
@@ -139,9 +141,7 @@ export function compose(desk, target, first) {
       /** @type {{id: string}} */
       const { id } =
         (before && (await savedAlready(desk, order, before))) ?? (await writer.post("/v1/commands", order));
-      desk.openOrder(id);
-      // On a narrow screen the roll call is below the map.
-      document.getElementById("tab-panel")?.scrollIntoView({ block: "nearest" });
+      desk.showOrder(id);
     },
   });
 }

@@ -2,22 +2,28 @@
 
 import { Alarm } from "../alarm.js";
 import { commandPath, get, Refusal } from "../api.js";
-import { Feed, Moment } from "../feed.js";
+import { redraw } from "../dom.js";
+import { Feed } from "../feed.js";
 import { Lapsed } from "../lapsed.js";
 import { byCaller, callerPosition, MAYDAYS_AT_ONCE, readMaydays } from "../maydays.js";
+import { News } from "../news.js";
+import { inTab } from "../storage.js";
+import { BANNERS_MAX, storyOf } from "./above.js";
+import { endedBadly } from "./orders.js";
 import { Picture } from "./picture.js";
 import { remembered } from "./remembered.js";
+import { Reports } from "./reports.js";
 
 /** @import { Contact } from "../contact.js" */
-/** @import { Events, Mayday, Maydays, Report, RollCall, Summary, Tallies, Tally } from "../types.js" */
+/** @import { Story } from "../news.js" */
+/** @import { Mayday, Maydays, RollCall, Summary, Tallies, Tally } from "../types.js" */
+/** @import { Part } from "./roll-call.js" */
 
-const REPORTS_KEPT = 200;
 /** The tree starts with a second tier on show, if that has no more units than this. */
 const UNFOLDED_MAX = 12;
 const EVEN_IF_STALE = { stale: "ok" };
 
 /** @typedef {"orders" | "missing" | "reports" | "links"} Tab */
-/** @typedef {"pending" | "unable" | "silent" | "left"} Part Of a roll call. The silent have the order and have not answered. */
 
 const callers = remembered((/** @type {Maydays | undefined} */ list) => byCaller(list?.maydays ?? []));
 
@@ -36,12 +42,15 @@ export class Desk {
 
   /** @type {Tally[]} Standing evacuations from the units above, those of this whole unit first. */
   fromAbove = [];
-  /** Cancelled orders that some device may have been obeying when they were last listed. */
-  lapsed = new Lapsed(({ state, pending }) => state === "cancelled" && pending > 0);
+  lapsed = new Lapsed(endedBadly);
+  /** @type {Set<string>} The units whose rows the tree has drawn from a search. */
+  found = new Set();
 
   #alarms = { maydays: new Alarm(), orders: new Alarm() };
   #maydaysWanted = MAYDAYS_AT_ONCE;
-  #reportsCursor = `recent:${REPORTS_KEPT}`;
+  /** @type {(Story & {id: string})[]} What this unit must be told of orders. */
+  #stories = [];
+  #slot;
   /** @type {string | undefined} The mayday that the reader is looking at. */
   #call;
 
@@ -71,19 +80,40 @@ export class Desk {
     // In a flood the node would do nothing but list them.
     (list) => (list && list.total > 100 ? 1000 : 0),
   );
-  /** @type {Feed<(Report & {at: Moment})[]>} Newest first. */
-  reports = new Feed(
-    (last) => this.#readReports(last ?? []),
-    () => 1000,
-  );
+  reports = new Reports(this);
 
   /** @param {Contact} contact */
   constructor(contact) {
     this.contact = contact;
     this.me = contact.status.node;
+    this.news = new News(contact.status);
     /** The unit that the reader has chosen. */
     this.unit = this.me;
     this.expanded = new Set([this.me]);
+    this.#slot = `echelon view ${contact.status.fingerprint} ${this.me}`;
+    const { expanded = [], ...choices } = JSON.parse(inTab.recall(this.#slot) ?? "{}");
+    Object.assign(this, choices, { expanded: new Set([this.me, ...expanded]) });
+  }
+
+  /** Keeps the reader's choices through a reload, and above all whom **Evacuate** is for. */
+  keepChoices() {
+    const { unit, device, order, part, tab } = this;
+    inTab.keep(this.#slot, JSON.stringify({ unit, device, order, part, tab, expanded: [...this.expanded] }));
+  }
+
+  /** The news that has no heading on the page. */
+  get unheaded() {
+    const banners = new Set(this.fromAbove.slice(0, BANNERS_MAX).map(({ id }) => id));
+    const orders = this.#stories.filter(({ id }) => !banners.has(id));
+    return [
+      ...orders.map(({ id, ...story }) => ({ ...story, open: () => this.showOrder(id) })),
+      ...this.reports.unread,
+    ];
+  }
+
+  /** Whether the roll call on show could not be read again. */
+  get isRollCallOld() {
+    return this.contact.isLost || this.#rollCall.error !== undefined;
   }
 
   get rollCall() {
@@ -92,7 +122,8 @@ export class Desk {
 
   /** Whom the next order goes to: the device that is highlighted, or else the unit. */
   get target() {
-    return this.picture.value?.device(this.device ?? "")?.name ?? this.unit;
+    const picture = this.picture.value;
+    return (picture ? picture.device(this.device ?? "")?.name : this.device) ?? this.unit;
   }
 
   /** The open maydays of each caller. */
@@ -166,6 +197,27 @@ export class Desk {
     this.#rollCall.refresh();
   }
 
+  /** @param {string | undefined} id Without one, the list of orders is shown. */
+  showOrder(id) {
+    this.openOrder(id);
+    this.showTab("orders");
+  }
+
+  /**
+   * On a narrow screen the tabs are below the map. The button that was pressed may go away, so the focus goes there too.
+   * @param {Tab} tab
+   * @param {string} within The id of what is to be in view.
+   */
+  showTab(tab, within = "tab-panel") {
+    this.tab = tab;
+    redraw();
+    requestAnimationFrame(() => {
+      document.querySelector(".side")?.scrollIntoView({ block: "nearest" });
+      document.getElementById("tab-panel")?.scrollTo(0, 0);
+      document.getElementById(within)?.focus();
+    });
+  }
+
   /** @param {Picture | undefined} last */
   async #readPicture(last) {
     if (last && document.hidden) return last;
@@ -187,7 +239,11 @@ export class Desk {
     const orders = all.tallies.filter(({ issuer, state }) => state === "standing" && above.includes(issuer));
     const bindsAll = (/** @type {Tally} */ order) => Number(this.bindsAll(order));
     this.fromAbove = orders.filter(({ kind }) => kind === "evacuate").sort((a, b) => bindsAll(b) - bindsAll(a));
-    this.#alarms.orders.check(this.fromAbove.map(({ id }) => id));
+    this.#stories = all.tallies.flatMap((order) => {
+      const story = storyOf(order, above.includes(order.issuer));
+      return story ? { ...story, id: order.id } : [];
+    });
+    this.#alarms.orders.check(this.#stories.map(({ key }) => key));
     return all.total > all.tallies.length && this.unit !== this.me ? read(this.unit) : all;
   }
 
@@ -195,7 +251,9 @@ export class Desk {
     const picture = this.picture.value;
     const isOnShow = (/** @type {string} */ unit) =>
       (picture?.lineage(unit) ?? []).every(({ name, tier }) => this.expanded.has(name) && tier !== "crew");
-    const units = new Set([this.me, this.unit, ...[...this.expanded].filter(isOnShow)]);
+    // One read gives a unit and all that are directly below it.
+    const aboveFound = [...this.found].map((unit) => picture?.lineage(unit)[1]?.name ?? this.me);
+    const units = new Set([this.me, this.unit, ...[...this.expanded].filter(isOnShow), ...aboveFound]);
     /** @type {Map<string, Summary>} */
     const all = new Map();
     for (const unit of units) {
@@ -214,13 +272,13 @@ export class Desk {
       const read = (/** @type {boolean} */ names) =>
         get(commandPath(order), { names: String(names), ...EVEN_IF_STALE });
       /** @type {RollCall} */
-      let call = await read(part === "silent");
+      let call = await read(part === "silent" || part === "accepted");
       // One who has not moved may have answered, so only the names give the count of those who have not.
       if (call.kind === "reassign" && !call.applied_names) call = await read(true);
       const last = this.#rollCall.value;
       // Keeping the last one spares all that was worked out from it.
       const mark = (/** @type {RollCall} */ it) =>
-        JSON.stringify([it.id, it.next, !it.applied_names, it.stale, it.unheard, it.partial]);
+        JSON.stringify([it.id, it.next, !it.applied_names, it.stale, it.unheard, it.partial, it.doubts]);
       return last && mark(last) === mark(call) ? last : call;
     } catch (error) {
       // An order is forgotten an hour after it ends.
@@ -236,16 +294,5 @@ export class Desk {
     this.#alarms.maydays.check(list.maydays.map(({ id }) => id));
     document.title = `${list.total > 0 ? `MAYDAY (${list.total}) · ` : ""}${this.me} · Echelon`;
     return list;
-  }
-
-  /** @param {(Report & {at: Moment})[]} last */
-  async #readReports(last) {
-    /** @type {Events} */
-    const page = await get("/v1/events", { class: "critical", after: this.#reportsCursor });
-    this.#reportsCursor = page.next;
-    const at = new Moment();
-    const known = new Set(last.map(({ id }) => id));
-    const news = page.events.filter(({ id }) => !known.has(id)).map((report) => ({ ...report, at }));
-    return [...news.reverse(), ...last].slice(0, REPORTS_KEPT);
   }
 }

@@ -2,7 +2,7 @@
 
 import { button, h, redraw } from "../dom.js";
 import { age, count } from "../words.js";
-import { Camera, METRES_PER_DEGREE } from "./camera.js";
+import { Camera, METRES_PER_DEGREE, wrapped } from "./camera.js";
 import { MARKS, sprite } from "./marks.js";
 import { Painter } from "./paint.js";
 import { STALE_AFTER_MS } from "./picture.js";
@@ -44,8 +44,11 @@ function boxAround({ devices }, places) {
 function widen(box, lat, lon) {
   box.south = Math.min(box.south, lat);
   box.north = Math.max(box.north, lat);
-  box.west = Math.min(box.west, lon);
-  box.east = Math.max(box.east, lon);
+  // The box grows the short way round, which may be across longitude 180.
+  const middle = box.west <= box.east ? (box.west + box.east) / 2 : lon;
+  const near = middle + wrapped(lon - middle);
+  box.west = Math.min(box.west, near);
+  box.east = Math.max(box.east, near);
 }
 
 /**

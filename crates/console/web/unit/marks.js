@@ -1,5 +1,7 @@
 // The marks on the map. Each state of a device has a shape of its own, so that colour is never the only sign.
 
+import { wrapped } from "./camera.js";
+
 /** @import { Columns } from "../types.js" */
 /** @import { Camera } from "./camera.js" */
 
@@ -72,7 +74,7 @@ export class Layer {
     const lat = this.devices.lat[place];
     const lon = this.devices.lon[place];
     if (lat == null || lon == null) return;
-    const x = camera.width / 2 + (lon - camera.lon) * this.across;
+    const x = camera.width / 2 + wrapped(lon - camera.lon) * this.across;
     const y = camera.height / 2 - (lat - camera.lat) * camera.scale;
     if (x < 0 || y < 0 || x >= camera.width || y >= camera.height) return;
     const at = Math.floor((y - corner.y) / cell) * this.columns + Math.floor((x - corner.x) / cell);

@@ -2,8 +2,8 @@
 
 import { ask, heading, textField } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
-import { doubtNote, isWhole } from "../doubt.js";
-import { clear, countPlaces, countRadios, said, wordsOf } from "../maydays.js";
+import { doubtNote, doubtsOf, isWhole } from "../doubt.js";
+import { callerHeadline, clear, countPlaces, countRadios, said, wordsOf } from "../maydays.js";
 import { count, lastSeen, number } from "../words.js";
 import { compose } from "./compose.js";
 
@@ -57,7 +57,7 @@ function none({ maydays, me, contact }) {
   const line = (/** @type {import("../dom.js").Child[]} */ ...words) => h("p.no-maydays", { key: "none" }, words);
   const list = maydays.value;
   if (!list) return line("Looking for maydays…");
-  if (list.stale || list.partial?.whole_on || list.partial?.out_of_reach || list.partial?.behind) {
+  if (list.stale || list.doubts || list.partial?.whole_on || list.partial?.out_of_reach || list.partial?.behind) {
     return doubtNote(list, "There may be maydays that are not known here.");
   }
   if (maydays.error || contact.isLost) return line("The list of maydays is not updating.");
@@ -90,7 +90,7 @@ function card(desk, calls) {
       {},
       h(
         "h3",
-        {},
+        callerHeadline(latest),
         quoted(name),
         h("small", {}, quoted(crew)),
         (revoked || isAbsent) && h("b.pill", {}, revoked ? "✕ radio revoked" : "✕ no contact"),
@@ -98,10 +98,15 @@ function card(desk, calls) {
       unfolded.size > LINES_MAX ? h("div.calls", { tabindex: 0 }, [...unfolded].map(say)) : [...unfolded].map(say),
       folded.length > 0 && h("details", {}, h("summary", {}, summary), folded.map(say)),
       h("small", {}, "Last position: ", lastSeen(desk.locateCaller(latest))),
+      doubtsOf(...calls),
     ),
-    button("small", "Locate", () => desk.chooseCaller(latest)),
-    !revoked && button("small", "Reply…", () => compose(desk, name, "notice")),
-    button("small", "Clear…", () => askToClear(name, calls)),
+    h(
+      "footer",
+      {},
+      button("small", "Locate", () => desk.chooseCaller(latest)),
+      !revoked && button("small", "Reply…", () => compose(desk, name, "notice")),
+      button("small", "Clear…", () => askToClear(name, calls)),
+    ),
   );
 }
 

@@ -3,18 +3,20 @@
 import { get } from "../api.js";
 import { dialog } from "../dialog.js";
 import { button, h, quoted } from "../dom.js";
+import { doubtsOf } from "../doubt.js";
 import { Feed } from "../feed.js";
 import { askToSignOut } from "../sign-in.js";
 import { count, heard, label, lastSeen, reading, tier, whom } from "../words.js";
+import { evacuationsFromAbove } from "./above.js";
 import { compose } from "./compose.js";
 import { Desk } from "./desk.js";
 import { MapView } from "./map.js";
 import { maydays } from "./maydays.js";
-import { evacuationsFromAbove } from "./orders.js";
 import { side } from "./side.js";
 import { tree } from "./tree.js";
 
 /** @import { Contact } from "../contact.js" */
+/** @import { Doubt } from "../types.js" */
 /** @import { Picture } from "./picture.js" */
 
 /** @param {Contact} contact */
@@ -25,6 +27,7 @@ export function unitPage(contact) {
   return () => {
     const picture = desk.picture.value;
     const { target } = desk;
+    desk.keepChoices();
     return [
       h(
         "div.unit",
@@ -41,17 +44,22 @@ export function unitPage(contact) {
             {},
             button("danger", ["Evacuate ", quoted(whom(target)), "…"], () => compose(desk, target, "evacuate")),
             button("", ["Other order to ", quoted(whom(target)), "…"], () => compose(desk, target, "notice")),
-            button("quiet", "Sign out", askToSignOut),
           ),
+          button("quiet", "Sign out", askToSignOut),
         ),
-        contact.warnings("You can still order and count those who are in reach."),
-        evacuationsFromAbove(desk),
+        desk.news.view(desk.unheaded),
         h(
-          "main",
+          "div.desk",
           {},
-          picture && tree(desk, picture),
-          h("div.middle", {}, maydays(desk), picture && map.view(picture, card(picture))),
-          picture && side(desk, picture),
+          h("div.warnings", { tabindex: 0 }, contact.warnings("You can still order and count those who are in reach.")),
+          evacuationsFromAbove(desk),
+          h(
+            "main",
+            {},
+            picture && tree(desk, picture),
+            h("div.middle", {}, maydays(desk), picture && map.view(picture, card(picture))),
+            picture && side(desk, picture),
+          ),
         ),
       ),
       dialog(),
@@ -75,13 +83,17 @@ function reminder(desk) {
       (desk.bindsAll(fromAbove[0])
         ? "Ordered to evacuate"
         : `${count(fromAbove.length, "evacuation")} within this unit`),
+    contact.doubtedEvacuations.length > 0 && "Evacuation in doubt",
     open > 0 && count(open, "mayday"),
   ].filter(Boolean);
-  return words.length > 0 && button("small reminder", `⚠ ${words.join(" · ")}`, () => scrollTo(0, 0));
+  return (
+    words.length > 0 &&
+    button("small reminder", `⚠ ${words.join(" · ")}`, () => document.querySelector(".desk")?.scrollTo(0, 0))
+  );
 }
 
 /**
- * @typedef {{device: string, capabilities?: Record<string, number>, readings?: Record<string, number>}} Facts
+ * @typedef {{device: string, capabilities?: Record<string, number>, readings?: Record<string, number>, doubts?: Doubt[]}} Facts
  * @param {Desk} desk
  */
 function deviceCard(desk) {
@@ -91,20 +103,23 @@ function deviceCard(desk) {
       const device = desk.picture.value?.device(desk.device ?? "");
       if (!device) return undefined;
       const query = { unit: device.crew, stale: "ok" };
-      /** @type {[{members: Facts[]}, {features: {properties: Facts}[]}]} */
-      const [{ members }, { features }] = [await get("/v1/roster", query), await get("/v1/positions", query)];
+      /** @type {[{members: Facts[], doubts?: Doubt[]}, {features: {properties: Facts}[]}]} */
+      const [{ members, doubts = [] }, { features }] = [
+        await get("/v1/roster", query),
+        await get("/v1/positions", query),
+      ];
       const own = [...members, ...features.map(({ properties }) => properties)].filter(
         (it) => it.device === device.name,
       );
-      return Object.assign({}, ...own);
+      return Object.assign({}, ...own, { doubts: [...doubts, ...own.flatMap((it) => it.doubts ?? [])] });
     },
     () => 1000,
   );
   return (/** @type {Picture} */ picture) => {
     const device = picture.device(desk.device ?? "");
     if (!device) return null;
-    const known = facts.value?.device === device.name ? { ...facts.value.capabilities, ...facts.value.readings } : {};
-    const chips = Object.entries(known).map(([name, value]) =>
+    const known = facts.value?.device === device.name ? facts.value : undefined;
+    const chips = Object.entries({ ...known?.capabilities, ...known?.readings }).map(([name, value]) =>
       h("li", {}, label(name), " ", h("b", {}, reading(value))),
     );
     return h(
@@ -113,6 +128,7 @@ function deviceCard(desk) {
       h("h2", {}, quoted(device.name), h("small", {}, "Crew ", quoted(device.crew))),
       device.present ? h("p.good", {}, `✓ Radio ${heard(picture.at)}`) : h("p", {}, h("b.bad", {}, "✕ No contact")),
       h("p", {}, lastSeen(device), device.position && device.isStale && h("span.tag", {}, "stale")),
+      doubtsOf(known),
       h("ul.chips", {}, chips),
       h(
         "footer",

@@ -1,7 +1,7 @@
 // Draws the map.
 
 import { number } from "../words.js";
-import { METRES_PER_DEGREE } from "./camera.js";
+import { METRES_PER_DEGREE, wrapped } from "./camera.js";
 import { colour, Layer, MARKS, penOf, Sheet, sprite } from "./marks.js";
 import { STALE_AFTER_MS } from "./picture.js";
 import { remembered } from "./remembered.js";
@@ -113,9 +113,9 @@ export class Painter {
       if (y > LONGITUDES_HEIGHT) pen.fillText(`${lat.toFixed(digits)}°`, 6, y - 4);
     }
     for (let lon = Math.ceil(first.lon / step) * step; lon < last.lon; lon += step) {
-      const x = Math.round(camera.toScreen({ lat: 0, lon }).x) + 0.5;
+      const x = Math.round((lon - first.lon) * camera.across) + 0.5;
       pen.stroke(new Path2D(`M${x} 0V${camera.height}`));
-      pen.fillText(`${lon.toFixed(digits)}°`, x + 4, 14);
+      pen.fillText(`${wrapped(lon).toFixed(digits)}°`, x + 4, 14);
     }
   }
 

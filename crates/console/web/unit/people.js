@@ -1,12 +1,12 @@
 // Lists of devices by name, each with where it last was and how long ago.
 
 import { h, quoted } from "../dom.js";
-import { count, heard, lastSeen } from "../words.js";
+import { ago, count, heard, place } from "../words.js";
 import { LongList } from "./long-list.js";
 import { remembered } from "./remembered.js";
 
 /** @import { Desk } from "./desk.js" */
-/** @import { Picture } from "./picture.js" */
+/** @import { Device, Picture } from "./picture.js" */
 
 /**
  * Puts each strike team's devices under its name, in the roster's order. Those who are not in the picture go last.
@@ -35,6 +35,17 @@ function byTeam(picture, devices) {
   return { names: names.concat(strangers), teams };
 }
 
+/**
+ * The age is the first sign that a team has gone quiet, so it is the last thing to give way in a narrow row.
+ * @param {Device} device
+ */
+function whereabouts({ position, age, crew }) {
+  const where = position
+    ? [h("span", {}, place(position)), h("span.age", {}, ` · ${ago(age)}`)]
+    : ["No position known"];
+  return [...where, h("span.crew", { title: crew }, quoted(crew))];
+}
+
 export class People {
   #arrange = remembered(byTeam);
   /** @type {{name: string, journeys: number} | undefined} The heading that the keys are on, until more is chosen. */
@@ -50,16 +61,19 @@ export class People {
    * @param {Picture} picture
    * @param {string} label
    * @param {string[]} devices
+   * @param {Map<string, string>} [remarks] By name, what matters more than whether it is in contact.
    */
-  view(desk, picture, label, devices) {
+  view(desk, picture, label, devices, remarks) {
     const { names, teams } = this.#arrange(picture, devices);
     const row = (/** @type {string} */ name) => {
       const size = teams.get(name);
       if (size) return { props: { class: "team" }, cells: [quoted(name), h("span", {}, count(size, "device"))] };
       const device = picture.device(name);
-      const contact = device?.present ? h("span.faint", {}, heard(picture.at)) : h("b.bad", {}, "✕ no contact");
-      const cells = [h("b", { title: name }, quoted(name)), device ? contact : h("span.faint", {}, "not in this unit")];
-      if (device) cells.push(h("small", {}, lastSeen(device)), h("small", {}, quoted(device.crew)));
+      const remark = remarks?.get(name);
+      let state = h("span.faint", {}, device ? heard(picture.at) : "not in this unit");
+      if (device && (remark || !device.present)) state = h("b.bad", { title: remark }, remark ?? "✕ no contact");
+      const below = device ? whereabouts(device) : [remark && h("b.bad", {}, remark)];
+      const cells = [h("span", {}, h("b", { title: name }, quoted(name)), state), h("small", {}, below)];
       return { props: { class: "person" }, cells };
     };
     const choose = (/** @type {string} */ name) => {

@@ -24,9 +24,10 @@ export class Picture {
    * @param {Whereabouts} whereabouts
    * @param {Picture} [last] Its indexes are used again if they still fit.
    */
-  constructor({ units, devices, stale, unheard }, last) {
+  constructor({ units, devices, stale, unheard, doubts }, last) {
     this.stale = stale;
     this.unheard = unheard;
+    this.doubts = doubts;
     this.units = units;
     this.devices = devices;
     /** @type {Map<string, number>} */

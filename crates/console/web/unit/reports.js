@@ -1,36 +1,153 @@
 // The latest critical events, each in full. Choosing one goes to its device.
 
+import { Alarm } from "../alarm.js";
+import { get } from "../api.js";
 import { button, h, quoted } from "../dom.js";
-import { ago, label, place, reading } from "../words.js";
+import { doubtsOf } from "../doubt.js";
+import { Feed, Moment } from "../feed.js";
+import { ago, callersWords, label, place, reading, reasonForClearing } from "../words.js";
 
-/** @import { Moment } from "../feed.js" */
-/** @import { Report } from "../types.js" */
+/** @import { Item, Story } from "../news.js" */
+/** @import { Events, Maydays, Report } from "../types.js" */
 /** @import { Desk } from "./desk.js" */
 
-/** @param {Desk} desk */
-export function reports(desk) {
-  const all = desk.reports.value;
-  if (!all?.length)
-    return [h("p.empty", { key: "quiet" }, all ? "No critical report has reached this node" : "Looking for reports…")];
-  const cards = all.map((report) => card(desk, report));
-  return [h("div.scroll", { key: "reports" }, cards)];
-}
+/** @typedef {Report & {at: Moment}} Dated */
+
+const KEPT = 200;
+/** After each read, the node is asked about this many maydays that it no longer lists. */
+const ASKED_AT_ONCE = 10;
+/** The kinds that tell of someone who is trapped or hurt. */
+const GRAVE = /entrap|burnover|casevac|medevac|injur/i;
+
+/** @param {Report} report */
+const isMayday = ({ kind }) => kind?.toLowerCase().replace(/[^\p{L}\p{N}]/gu, "") === "mayday";
+
+/** @param {Report} report */
+const isClearing = ({ kind, text }) => kind === "clear" && reasonForClearing(text ?? "") !== (text ?? "");
 
 /**
- * @param {Desk} desk
- * @param {Report & {at: Moment}} report
+ * Maydays have a pane of their own.
+ * @param {Report} report
+ * @returns {Story[]}
  */
-function card(desk, { id, origin, kind, text, position, readings, age_ms, at }) {
-  const title =
-    kind?.toLowerCase().replace(/[^\p{L}\p{N}]/gu, "") === "mayday"
-      ? h("b.kind.mayday", {}, "▲ mayday")
-      : h("b.kind", {}, quoted(label(kind ?? "report")));
-  const figures = Object.entries(readings).map(([name, value]) => `${label(name)} ${reading(value)}`);
-  const lines = [
-    h("span", {}, title, " ", quoted(origin)),
-    text && h("span.words", {}, quoted(text)),
-    figures.length > 0 && h("span", {}, figures.join(" · ")),
-    h("small", {}, position && `${place(position)} · `, ago(at.aged(age_ms))),
-  ];
-  return button("order report", lines, () => desk.choose(origin), { key: id });
+function storyOf(report) {
+  if (isMayday(report) || isClearing(report)) return [];
+  const { id, kind, origin, text } = report;
+  const title = `${label(kind ?? "report")} from ${origin}`;
+  return [{ key: `report ${id}`, title, words: text ?? "", isGrave: GRAVE.test(kind ?? "") }];
+}
+
+export class Reports {
+  #alarm = new Alarm();
+  #cursor = `recent:${KEPT}`;
+  /** @type {Map<string, {isCleared: boolean, list: string}>} What the node said of a mayday, and its list's `next` then. */
+  #fates = new Map();
+  /** @type {Feed<Dated[]>} Newest first. */
+  #feed = new Feed(
+    (last) => this.#read(last ?? []),
+    () => 1000,
+  );
+
+  /** @param {Desk} desk */
+  constructor(desk) {
+    this.desk = desk;
+    new Feed(
+      () => this.#askFates(),
+      () => 1000,
+    );
+  }
+
+  /** @param {Dated[]} last */
+  async #read(last) {
+    /** @type {Events} */
+    const page = await get("/v1/events", { class: "critical", after: this.#cursor });
+    this.#cursor = page.next;
+    const at = new Moment();
+    const known = new Set(last.map(({ id }) => id));
+    const fresh = page.events.filter(({ id }) => !known.has(id)).map((report) => ({ ...report, at }));
+    const all = [...fresh.reverse(), ...last];
+    const grave = (/** @type {Report} */ report) => storyOf(report).filter(({ isGrave }) => isGrave);
+    // No run of lesser reports pushes out a grave one before it is read.
+    const owed = all.slice(KEPT).filter((report) => grave(report).some((story) => this.desk.news.isUnread(story)));
+    const kept = [...all.slice(0, KEPT), ...owed.slice(0, KEPT)];
+    this.#alarm.check(kept.flatMap(grave).map(({ key }) => key));
+    return kept;
+  }
+
+  /** A mayday that the list lacks may be cleared, or may only have left with its caller. */
+  async #askFates() {
+    const list = this.desk.maydays.value;
+    if (!list || this.desk.tab !== "reports") return;
+    const open = this.#openMaydays();
+    const calls = this.#feed.value?.filter(isMayday).map(({ id }) => id) ?? [];
+    this.#fates = new Map([...this.#fates].filter(([id]) => calls.includes(id)));
+    const isSettled = (/** @type {string} */ id) =>
+      open.has(id) || this.#fates.get(id)?.isCleared || this.#fates.get(id)?.list === list.next;
+    for (const id of calls.filter((id) => !isSettled(id)).slice(0, ASKED_AT_ONCE)) {
+      /** @type {Maydays} */
+      const { is_cleared } = await get("/v1/maydays", { id });
+      this.#fates.set(id, { isCleared: is_cleared === true, list: list.next });
+    }
+  }
+
+  #openMaydays() {
+    return new Set(this.desk.maydays.value?.maydays.map(({ id }) => id));
+  }
+
+  /** @returns {Item[]} */
+  get unread() {
+    const open = (/** @type {string} */ key) => () => this.desk.showTab("reports", key);
+    const stories = (this.#feed.value ?? []).flatMap(storyOf).filter((story) => this.desk.news.isUnread(story));
+    return stories.map((story) => ({ ...story, open: open(story.key) }));
+  }
+
+  view() {
+    const all = this.#feed.value;
+    if (!all?.length)
+      return [
+        h("p.empty", { key: "quiet" }, all ? "No critical report has reached this node" : "Looking for reports…"),
+      ];
+    const open = this.#openMaydays();
+    const cards = all.map((report) => this.#card(report, open.has(report.id)));
+    return [h("div.scroll", { key: "reports" }, cards)];
+  }
+
+  /**
+   * @param {Report} report
+   * @param {boolean} isOpen
+   */
+  #kind(report, isOpen) {
+    if (isClearing(report)) return h("b.kind", {}, "mayday cleared by");
+    if (!isMayday(report)) {
+      return h("b.kind", { class: GRAVE.test(report.kind ?? "") && "grave" }, quoted(label(report.kind ?? "report")));
+    }
+    const isCleared = !isOpen && this.#fates.get(report.id)?.isCleared;
+    return isCleared ? h("b.kind", {}, "mayday, now cleared:") : h("b.kind.grave", {}, "▲ mayday");
+  }
+
+  /**
+   * @param {Dated} report
+   * @param {boolean} isOpen
+   */
+  #card(report, isOpen) {
+    const { id, origin, position, readings, age_ms, at, revoked } = report;
+    const { desk } = this;
+    const text = (isClearing(report) ? reasonForClearing : callersWords)(report.text ?? "");
+    const figures = Object.entries(readings).map(([name, value]) => `${label(name)} ${reading(value)}`);
+    const unread = storyOf(report).filter((story) => desk.news.isUnread(story));
+    const marks = [revoked && h("b.pill", {}, "✕ radio revoked"), unread.length > 0 && h("b.new", {}, "New")];
+    const lines = [
+      h("span", {}, this.#kind(report, isOpen), " ", quoted(origin), " ", marks),
+      text && h("span.words", {}, quoted(text)),
+      figures.length > 0 && h("span", {}, figures.join(" · ")),
+      h("small", {}, position && `${place(position)} · `, ago(at.aged(age_ms))),
+      doubtsOf(report),
+    ];
+    const choose = () => {
+      desk.news.markRead(unread);
+      // The name may be another radio's by now.
+      if (!revoked) desk.choose(origin);
+    };
+    return button("order report", lines, choose, { key: id, id: `report ${id}` });
+  }
 }

@@ -3,11 +3,12 @@
 import { button, h, quoted, redraw } from "../dom.js";
 import { doubtNote } from "../doubt.js";
 import { heard, number } from "../words.js";
-import { orderList, rollCall } from "./orders.js";
+import { orderList } from "./orders.js";
 import { People } from "./people.js";
 import { remembered } from "./remembered.js";
-import { reports } from "./reports.js";
+import { rollCall } from "./roll-call.js";
 
+/** @import { Child } from "../dom.js" */
 /** @import { Desk, Tab } from "./desk.js" */
 /** @import { Picture } from "./picture.js" */
 
@@ -24,12 +25,15 @@ const absentees = remembered((/** @type {Picture} */ picture, /** @type {string}
 export function side(desk, picture) {
   const absent = absentees(picture, desk.unit);
   const down = desk.contact.status.links.filter((link) => !link.up).length;
-  /** @type {[Tab, string, number, () => import("../dom.js").Child[]][]} With how many are wrong. */
+  const wrong = (/** @type {number} */ amount) => amount > 0 && h("b.pill", {}, "✕ ", number(amount));
+  const unread = desk.reports.unread.length;
+  const fresh = unread > 0 && h("b.new", { title: "Not yet read" }, number(unread));
+  /** @type {[Tab, string, Child, () => Child[]][]} With a count of what needs a look. */
   const tabs = [
-    ["orders", "Orders", 0, () => (desk.order ? rollCall(desk, picture) : orderList(desk))],
-    ["missing", "Missing", absent.length, () => missing(desk, picture, absent)],
-    ["reports", "Reports", 0, () => reports(desk)],
-    ["links", "Links", down, () => [h("div.scroll", { key: "links", tabindex: 0 }, desk.contact.links())]],
+    ["orders", "Orders", null, () => (desk.order ? rollCall(desk, picture) : orderList(desk))],
+    ["missing", "Missing", wrong(absent.length), () => missing(desk, picture, absent)],
+    ["reports", "Reports", fresh, () => desk.reports.view()],
+    ["links", "Links", wrong(down), () => [h("div.scroll", { key: "links", tabindex: 0 }, desk.contact.links())]],
   ];
   const current = tabs.findIndex(([tab]) => tab === desk.tab);
   const onkeydown = (/** @type {KeyboardEvent} */ event) => {
@@ -40,7 +44,7 @@ export function side(desk, picture) {
     document.getElementById(`tab-${tab}`)?.focus();
     redraw();
   };
-  const heads = tabs.map(([tab, title, wrong], place) => {
+  const heads = tabs.map(([tab, title, badge], place) => {
     const props = {
       id: `tab-${tab}`,
       role: "tab",
@@ -50,7 +54,7 @@ export function side(desk, picture) {
     const choose = () => {
       desk.tab = tab;
     };
-    return button("", [title, wrong > 0 && h("b.pill", {}, "✕ ", number(wrong))], choose, props);
+    return button("", [title, badge], choose, props);
   });
   return h(
     "section.panel.side",

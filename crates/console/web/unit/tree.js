@@ -2,7 +2,7 @@
 
 import { h, quoted, redraw } from "../dom.js";
 import { doubtNote } from "../doubt.js";
-import { age, ago, label, mayBeDirection, mean, number, reading, tier } from "../words.js";
+import { age, label, mayBeDirection, mean, number, reading, tier } from "../words.js";
 import { LongList } from "./long-list.js";
 import { remembered } from "./remembered.js";
 
@@ -46,12 +46,14 @@ export function tree(desk, picture) {
   const oninput = (/** @type {Event} */ event) => {
     desk.search = /** @type {HTMLInputElement} */ (event.target).value;
     redraw();
+    requestAnimationFrame(() => desk.summaries.refresh());
   };
   const onkeydown = (/** @type {KeyboardEvent} */ event) => {
     const [first] = desk.search.trim() ? matches(picture, desk.search.trim()) : [];
     if (event.key === "Enter" && first) desk.choose(first);
     redraw();
   };
+  desk.found.clear();
   const find = "Find a unit or device";
   return h(
     "section.panel.units",
@@ -108,6 +110,7 @@ function row(desk, picture, name, isFlat) {
   const twisty = h("span.twisty", { "aria-hidden": true, onclick: isOpen === null ? null : onclick });
   const title = h("span.name", { title: name, style: `--level: ${level}` }, twisty, quoted(name));
   const summary = desk.summaries.value?.get(name);
+  if (isFlat && !device) desk.found.add(name);
   const figures = device
     ? { present: device.present ? "✓" : "", missing: device.present ? 0 : 1, age: device.age }
     : summary && {
@@ -124,10 +127,10 @@ function row(desk, picture, name, isFlat) {
   ];
   const said =
     figures &&
-    `${name}, ${figures.missing} missing, ${summary?.stale ? "which may be wrong" : `as of ${ago(figures.age)}`}`;
+    `${name}, ${figures.missing} missing, ${summary?.stale ? "which may be wrong" : `figures' age ${age(figures.age)}`}`;
   return {
     props: { "aria-level": level, "aria-expanded": isOpen, "aria-label": said },
-    cells: [title, ...(cells ?? [])],
+    cells: [title, ...(cells ?? ["…", "…", "…"].map((wait) => h("span.faint", {}, wait)))],
   };
 }
 
@@ -160,7 +163,11 @@ function totals(desk, picture) {
     props,
     title,
     h("p.figure", {}, h("b", {}, number(summary.present)), ` of ${number(summary.devices)} present`),
-    h("p.note", {}, `As of ${ago(at.aged(summary.age_ms))}. Longest unheard: ${age(at.aged(summary.oldest_ms))}.`),
+    h(
+      "p.note",
+      {},
+      `Age of these figures: ${age(at.aged(summary.age_ms))}. Longest unheard: ${age(at.aged(summary.oldest_ms))}.`,
+    ),
     doubtNote(summary, "These figures may be wrong."),
     h("h3", {}, "Capabilities, present or not"),
     capabilities.length > 0 ? h("ul.chips", {}, capabilities) : h("p.note", {}, "None known"),

@@ -1,0 +1,146 @@
+// Every doubt is shown with its reply or row, whatever its code, and no roll call that is in doubt looks like an all-clear.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { assertUnsaid, find, json, open, rig, useIncident } from "./incident.js";
+import { assertAccessible, button, see } from "./rig.js";
+import { LAPTOP, LONG, PHONES, seeInView } from "./screens.js";
+
+/** @import { Page } from "playwright-core" */
+/** @import { Changes } from "./incident.js" */
+
+const ROLL_CALL = "/v1/commands/[^/]+";
+
+useIncident();
+
+/** @param {string} what */
+const doubting = (what) => ({ doubts: [{ code: "of_a_later_release", text: `Check <the> ${what}.`, names: ["Zed"] }] });
+/** @param {string} what */
+const said = (what) => `In doubt: Check <the> ${what}. (Zed)`;
+
+/** @type {(list: string, fields: object, whole?: object) => Changes[string]} */
+const onRows = (list, fields, whole) => (reply) => ({
+  ...whole,
+  [list]: reply[list].map((/** @type {object} */ row) => ({ ...row, ...fields })),
+});
+
+/** @param {Page} page */
+const barShare = (page) =>
+  page.locator(".meter > *").evaluateAll((all) => all.reduce((sum, it) => sum + Number.parseFloat(it.style.width), 0));
+
+test("a roll call is no all-clear while it is stale, partial or in doubt, or a revoked radio lacked the order", async () => {
+  const { id } = json("order", "evacuate", "ic", "Clear or not", "--wait");
+  /** @type {Changes} */
+  const changes = { [ROLL_CALL]: {} };
+  const ic = await open("ic", changes);
+  await button(ic, /Clear or not/).click();
+  const gone = { device: "Gone", had_order: false, reply: null };
+  for (const [words, change] of Object.entries({
+    "still catching up.": { stale: true },
+    "no path to Valley": { partial: { out_of_reach: ["Valley"], absent: 0 } },
+    "still catching up with Alpha": { partial: { behind: ["Alpha"], absent: 0 } },
+    [said("roll call")]: doubting("roll call"),
+    "Joined, perhaps after the order expired": { maybe_targets: ["Late"], next: "joined" },
+    "Shown on a radio whose disk failed": { targets: 4, left: ["Gone"], shown_unsaved: ["Gone"], next: "unsaved" },
+    "Radio revoked: 1 never confirmed it": { targets: 4, left: ["Gone"], released: [gone], next: "released" },
+    "1 of 3 devices may still obey it": { state: "cancelled", released: [{ ...gone, had_order: true }], next: "end" },
+  })) {
+    changes[ROLL_CALL] = {};
+    await see(ic, "✓ No one is missing this order");
+    assert.equal(await barShare(ic), 100);
+    changes[ROLL_CALL] = change;
+    await see(ic.locator("#tab-panel"), words);
+    await assertUnsaid(ic, /No one is missing|moved away never/);
+    assert.ok((await barShare(ic)) < 100, `the bar is full with ${words}`);
+  }
+  await button(ic, "1 Radio revoked").click();
+  await see(ic.getByRole("option", { name: "Gone" }), "Revoked: may still obey it");
+  await assertAccessible(ic);
+
+  changes[ROLL_CALL] = {};
+  await button(ic, "Missing").first().click();
+  await see(ic, "✓ No one is missing this order");
+  await ic.route("**/v1/commands/*", (route) => route.abort());
+  await see(ic, "This roll call is not updating");
+  await assertUnsaid(ic, /No one is missing/);
+  rig.run("cancel", id);
+});
+
+test("a doubt of any code is shown with its reply or row, on both pages", async () => {
+  const order = json("order", "evacuate", "ic", "Doubted", "--wait");
+  const mayday = json("mayday", "Doubted call", "--node", "Chen");
+  /** @type {Changes} */
+  const changes = {
+    "/v1/status": doubting("status"),
+    "/v1/tallies": onRows("tallies", doubting("order"), doubting("list")),
+    [ROLL_CALL]: doubting("roll call"),
+    "/v1/inbox": onRows("entries", doubting("entry")),
+    "/v1/maydays": onRows("maydays", doubting("mayday")),
+    "/v1/events": onRows("events", { ...doubting("event"), revoked: true }),
+    "/v1/roster": onRows("members", doubting("member"), doubting("roster")),
+    "/v1/summaries": onRows("summaries", doubting("summary")),
+  };
+  const [ortiz, chen] = [await open("Ortiz", changes), await open("Chen", changes)];
+  const alpha = await open("Alpha", changes);
+  for (const page of [ortiz, alpha]) {
+    await see(page.locator(".banner"), "Check <the> status. (Zed)");
+    await see(page.getByRole("article", { name: "Mayday from Chen" }), said("mayday"));
+    await see(page, said("list"));
+  }
+  for (const what of ["order", "entry"]) await see(ortiz.locator("article.evacuate"), said(what));
+  await see(chen.locator(".own-mayday"), said("mayday"));
+  await see(alpha.locator(".totals"), said("summary"));
+  for (const part of [alpha.locator(".banner"), button(alpha, /Doubted/)]) await see(part, said("order"));
+  await Promise.all([ortiz, alpha].map(assertAccessible));
+  await button(alpha, /Doubted/).click();
+  await see(alpha.locator(".roll-call"), said("roll call"));
+  await alpha.getByRole("tab", { name: "Reports" }).click();
+  for (const words of [said("event"), "radio revoked"]) await see(alpha.locator(".report"), words);
+  await button(alpha, "Evacuate Alpha").click();
+  await see(alpha.getByRole("dialog"), said("summary"));
+  await alpha.keyboard.press("Escape");
+  await find(alpha, "Baker");
+  for (const what of ["member", "roster"]) await see(alpha.locator(".chosen"), said(what));
+  rig.run("cancel", order.id);
+  rig.run("clear", mayday.id, "Over");
+});
+
+test("a doubt in the status about an evacuation is in view, and sounds, as an order does", async () => {
+  const { id } = json("order", "evacuate", "Ortiz", LONG, "--wait");
+  /** @type {Changes} */
+  const changes = { "/v1/status": {} };
+  const pages = [await open("Engine 7", changes, LAPTOP)];
+  for (const phone of PHONES) pages.push(await open("Ortiz", changes, phone));
+  for (const page of pages) {
+    await see(page, "Leave now");
+    await page.getByRole("heading", { level: 1 }).click();
+    await page.evaluate(() => {
+      navigator.vibrate = () => document.body.toggleAttribute("data-buzzed", true);
+    });
+  }
+  const text = "This radio has an evacuation that no one in reach can vouch for: Go east.";
+  changes["/v1/status"] = { doubts: [{ code: "unvouched", text }] };
+  for (const page of pages) {
+    await seeInView(page, /Evacuation in/);
+    await see(page.locator("article.evacuate, .banner.grave"), text);
+    await page.locator("body[data-buzzed]").waitFor();
+  }
+  rig.run("cancel", id);
+  const ortiz = await open("Ortiz", changes);
+  await see(ortiz, "Cancelled: Evacuate");
+  await seeInView(ortiz, /This radio has an evacuation/, "article.evacuate");
+  assert.match(await ortiz.title(), /^EVACUATE/);
+  await assertUnsaid(ortiz, /No standing orders/);
+});
+
+test("an order to a unit that has no devices is said to be for no one, before and after it is sent", async () => {
+  json("order", "reassign", "Chen", "--to", "Engine 7", "--wait");
+  const ic = await open("ic");
+  await find(ic, "Hotshots");
+  await button(ic, "Evacuate Hotshots…").click();
+  await see(ic.getByRole("dialog"), "No one would get it now");
+  await button(ic, "Send evacuation").click();
+  await see(ic.locator(".figure.bad"), /no device.*in its target/);
+  await button(ic, "All orders").click();
+  await button(ic, /Evacuate Hotshots.*No device is known to be in its target/).waitFor();
+});

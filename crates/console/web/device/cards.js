@@ -1,0 +1,124 @@
+// One order on a phone, with its answers.
+
+import { button, h, quoted, warning } from "../dom.js";
+import { doubtKey, doubtsOf, doubtWords, unorderedNote } from "../doubt.js";
+import { headline } from "../news.js";
+import { wasAimed } from "../taps.js";
+import { ago, reasonForClearing, whom } from "../words.js";
+import { CLEARED } from "./maydays.js";
+
+/** @import { Moment } from "../feed.js" */
+/** @import { Doubt, Inbox, RepeatReason, Status, Tally } from "../types.js" */
+/** @import { Answers } from "./answers.js" */
+
+/** @typedef {Tally & {isOfFormerUnit: boolean}} Order */
+
+/** @type {Record<RepeatReason, string>} What the radio could not prove of an order. It binds all the same. */
+const REPEATS = {
+  before_start: "Act on it, unless you already have. It may date from before this radio started.",
+  order_unknown: "Act on it, but its sender's orders may have come out of order.",
+  age_unknown: "Act on it, but this radio can't tell its age, so it may have expired.",
+  unconfirmed: "Act on it, but it may have been cancelled.",
+};
+
+/**
+ * It changes whenever the holder must look at the order again.
+ * @param {Tally} order
+ */
+export const version = ({ id, state, unmoved }) => `${id} ${state} ${unmoved}`;
+
+/**
+ * @param {Order} order
+ * @param {Inbox["entries"][number] | undefined} entry The inbox's last about it.
+ * @param {{status: Status, at: Moment, answers: Answers}} setting
+ */
+export function orderCard(order, entry, { status, at, answers }) {
+  const { id, kind, state, issuer, target, clears, note, unmoved } = order;
+  const title = clears
+    ? CLEARED
+    : { evacuate: "Evacuate", notice: "Notice", reassign: `Reassign to ${order.to}` }[kind];
+  const text = clears ? reasonForClearing(order.text) : order.text;
+  const end = { standing: unmoved === "overruled" && "Overruled", cancelled: "Cancelled", expired: "Expired" }[state];
+  const isStanding = !end;
+  const isFormer = isStanding && order.isOfFormerUnit;
+  const mark = end || (unmoved && "In doubt") || (isFormer && "Your former unit's");
+  const lead = mark ? `${mark}: ` : "";
+  const given = order.accepted > 0 ? "accepted" : order.unable > 0 ? "unable" : undefined;
+  const [problem, reason] = [answers.problem(id, given), entry?.reason];
+  const isGrave = kind === "evacuate" && !isFormer;
+  // An order that has its answer has been read, if only on another screen.
+  const isNews = isStanding ? !given || unmoved : state !== "expired" || kind === "evacuate";
+  return h(
+    "article.card.order",
+    { key: id, class: isFormer ? "former" : isStanding ? kind : "ended" },
+    h(
+      "h2",
+      isNews ? headline({ key: version(order), title: lead + title, words: text, isGrave }) : {},
+      isStanding ? h("span", { role: isGrave && "alert" }, lead, title) : [lead, h("s", {}, title)],
+    ),
+    isFormer &&
+      h(
+        "p.repeat",
+        { key: "former" },
+        ["You are no longer with ", quoted(target), ". "],
+        "If you are still where they are, or this differs from your crew's orders, ask your crew boss now.",
+      ),
+    text && h("p.words", { key: "words" }, quoted(text)),
+    reason && isStanding && !unmoved && !isFormer && h("p.repeat", { key: "repeat" }, REPEATS[reason]),
+    isStanding && reason !== "order_unknown" && unorderedNote(order),
+    note && h("p", { key: "note" }, h("b", {}, note)),
+    doubtsOf(order, entry),
+    clears && h("p", { key: "again" }, "If you still need help, send a new mayday."),
+    h(
+      "p.note",
+      {},
+      ["From ", quoted(issuer), " to ", target === status.node ? "you" : quoted(whom(target))],
+      // On an order that has ended, a bare age would read as that of its end.
+      ` · issued ${ago(at.aged(order.age_ms))}`,
+    ),
+    isStanding &&
+      (status.revoked
+        ? h("p", { key: "mute" }, h("b", {}, "This radio can't send an answer. Answer by voice."))
+        : h(
+            "div.answers",
+            { role: "group", "aria-label": "Your answer" },
+            answerButton(answers, id, "accepted", "Accepted", given),
+            answerButton(answers, id, "unable", "Unable", given),
+          )),
+    problem && warning(problem),
+  );
+}
+
+/**
+ * @param {Answers} answers
+ * @param {string} id
+ * @param {string} reply
+ * @param {string} label
+ * @param {string | undefined} given
+ */
+function answerButton(answers, id, reply, label, given) {
+  const give = (/** @type {MouseEvent} */ click) =>
+    wasAimed(click)
+      ? answers.give(id, reply)
+      : answers.refuse(id, "The orders moved just as you tapped, so that answer was not saved. Tap again.");
+  const mark = given === reply && h("span", { "aria-hidden": true }, "✓ ");
+  return button("", [mark, label, answers.unsaved(id) === reply && "…"], give, {
+    "aria-pressed": given === reply,
+    "data-instant": true,
+  });
+}
+
+/**
+ * The radio's status tells of an evacuation that is not in its inbox, so there is nothing to answer.
+ * @param {Doubt} doubt
+ */
+export function doubtedEvacuationCard(doubt) {
+  const [key, title] = [doubtKey(doubt), "Evacuation in doubt"];
+  const story = headline({ key, title, words: doubt.text, isGrave: true, mayRecur: true });
+  return h(
+    "article.card.order.evacuate",
+    { key },
+    h("h2", story, h("span", { role: "alert" }, title)),
+    h("p.words", {}, doubtWords(doubt)),
+  );
+}

@@ -1,0 +1,226 @@
+// One order's roll call: who has it, who has answered, and who is missing it.
+
+import { commandPath } from "../api.js";
+import { ask, heading } from "../dialog.js";
+import { button, h, quoted } from "../dom.js";
+import { doubtNote, isWhole } from "../doubt.js";
+import { ago, count, number, reasonForClearing } from "../words.js";
+import { MOVES_NO_ONE_BACK } from "./compose.js";
+import { People } from "./people.js";
+import { meter, title } from "./progress.js";
+import { remembered } from "./remembered.js";
+
+/** @import { Command, Released, RollCall } from "../types.js" */
+/** @import { Desk } from "./desk.js" */
+/** @import { Picture } from "./picture.js" */
+
+const people = new People("roll-call");
+
+/** The lists that every roll call has. The silent have the order and have not answered. */
+const PARTS = {
+  pending: { title: "Missing it", none: "✓ No one is missing this order." },
+  unable: { title: "Unable", none: "No answer of “unable” has reached this node." },
+  silent: { title: "No answer", none: "No one has the order without having answered." },
+  accepted: { title: "Accepted", none: "No answer of “accepted” has reached this node." },
+  left: { title: "Moved away", none: "No one moved away before it came." },
+};
+
+/** The lists that are shown only if someone is in them. */
+const RARE_PARTS = {
+  released: "Radio revoked",
+  shown_unsaved: "Shown on a radio whose disk failed, and not confirmed",
+  maybe_left: "Moved away, perhaps before it was given",
+  maybe_targets: "Joined, perhaps after the order expired",
+};
+
+/** @typedef {keyof typeof PARTS | keyof typeof RARE_PARTS} Part */
+
+/** Once an order is cancelled, those pending are those who have not confirmed its end. */
+const UNAWARE = { title: "Missing the cancellation", none: "✓ No one is missing the cancellation." };
+
+/** A device can have a reassignment and stay, while it asks its holder or because another move holds. */
+const UNMOVED = {
+  ...PARTS,
+  pending: { title: "Yet to move", none: "✓ No one has yet to move." },
+  left: { title: "Overruled", none: "No other move has overruled it." },
+};
+const NO_ONE_KNOWN = "This node knows of no one.";
+
+/**
+ * @param {Command} order
+ * @param {Part} part
+ */
+function wordsFor({ kind, state }, part) {
+  if (state === "cancelled" && part === "pending") return UNAWARE;
+  if (part in RARE_PARTS) return { title: RARE_PARTS[/** @type {keyof RARE_PARTS} */ (part)], none: NO_ONE_KNOWN };
+  return (kind === "reassign" ? UNMOVED : PARTS)[/** @type {keyof PARTS} */ (part)];
+}
+
+/**
+ * Whether a revoked radio never had the last word on this order. No one can tell it now.
+ * @param {Command} order
+ * @param {Released} radio
+ */
+const wasUntold = ({ state }, radio) => (state === "cancelled" ? !radio.had_cancellation : !radio.had_order);
+
+/**
+ * @param {Command} order
+ * @param {Released} radio
+ */
+function fate(order, radio) {
+  if (wasUntold(order, radio)) return order.state === "cancelled" ? "may still obey it" : "never confirmed it";
+  return order.state === "cancelled" ? "had the cancellation" : `had it, ${radio.reply ?? "no answer"}`;
+}
+
+/** Each list's names, if the reply has them, and what is to be said beside some of those. */
+const sorted = remembered((/** @type {RollCall} */ call) => {
+  const { released = [], shown_unsaved = [], maybe_left = [], maybe_targets = [] } = call;
+  const remarks = new Map(shown_unsaved.map((name) => [name, "Shown, but its disk failed"]));
+  for (const radio of released) remarks.set(radio.device, `Revoked: ${fate(call, radio)}`);
+  const answered = new Set(call.unable.concat(call.accepted_names ?? []));
+  /** @type {Record<Part, string[] | undefined>} */
+  const lists = {
+    pending: call.pending,
+    unable: call.unable,
+    silent: call.applied_names?.filter((name) => !answered.has(name)),
+    accepted: call.accepted_names,
+    left: call.left.filter((name) => !remarks.has(name)),
+    released: released.map(({ device }) => device),
+    shown_unsaved,
+    maybe_left,
+    maybe_targets,
+  };
+  return { lists, remarks, untold: released.filter((radio) => wasUntold(call, radio)).length };
+});
+
+/**
+ * @param {Desk} desk
+ * @param {Picture} picture
+ */
+export function rollCall(desk, picture) {
+  const call = desk.rollCall;
+  const back = button("small", "← All orders", () => desk.showOrder(undefined));
+  if (!call) return [h("div.roll-call", { key: "call" }, h("nav", {}, back))];
+  const tally = desk.orders.value?.tallies.find(({ id }) => id === call.id);
+  const text = tally?.clears ? `Mayday cleared. ${reasonForClearing(call.text)}` : call.text;
+  const { lists, remarks, untold } = sorted(call);
+  const isSure = isWhole(call) && !call.maybe_left && !call.maybe_targets && !desk.isRollCallOld;
+  const { whole_on, ...sight } = call.partial ?? { absent: 0 };
+  const isBlind = sight.out_of_reach || sight.behind || sight.absent > 0;
+  // Only its issuer and the units above that may cancel an order.
+  const mayCancel = picture.unit(call.issuer) !== undefined && call.state === "standing";
+  const names = lists[desk.part];
+  return [
+    h(
+      "div.roll-call",
+      { key: "call" },
+      h("nav", {}, back, mayCancel && button("small", "Cancel order…", () => askToCancel(call, text, tally?.clears))),
+      h("h2", {}, title(call)),
+      text && h("p.words", { key: "words", tabindex: 0 }, quoted(text)),
+      h("p.note", {}, "From ", quoted(call.issuer), tally && ` · issued ${ago(desk.orders.at.aged(tally.age_ms))}`),
+      call.note && h("p", { key: "note" }, h("b", {}, call.note)),
+      figure(call, untold, isSure),
+      whole_on &&
+        h(
+          "p",
+          { key: "part" },
+          ["This counts only ", quoted(desk.me), ". "],
+          ["The whole roll call is on ", quoted(whole_on), "."],
+        ),
+      desk.isRollCallOld && h("p.doubt", { key: "old" }, "⚠ ", h("b", {}, "This roll call is not updating.")),
+      doubtNote({ ...call, partial: isBlind ? sight : undefined }, "It may be for others too."),
+      h("div.parts", { role: "group", "aria-label": "Whom to list" }, partButtons(desk, call)),
+    ),
+    names?.length === 0 && h("p.empty", { key: "none" }, whyEmpty(call, desk.part, isSure)),
+    names && names.length > 0 && people.view(desk, picture, wordsFor(call, desk.part).title, names, remarks),
+  ];
+}
+
+/**
+ * @param {Desk} desk
+ * @param {RollCall} call
+ */
+function partButtons(desk, call) {
+  const { lists, untold } = sorted(call);
+  const unnamed = { silent: Math.max(0, call.applied - call.accepted - call.unable.length), accepted: call.accepted };
+  return /** @type {Part[]} */ (Object.keys(lists)).map((part) => {
+    const isRare = part in RARE_PARTS;
+    const size = lists[part]?.length ?? unnamed[/** @type {keyof unnamed} */ (part)];
+    if (isRare && size === 0) return null;
+    const isBad = part === "released" ? untold > 0 : size > 0 && (isRare || part === "pending" || part === "unable");
+    const lack = call.state === "cancelled" ? "may still obey it" : "never confirmed it";
+    const label = [wordsFor(call, part).title, part === "released" && untold > 0 && `: ${number(untold)} ${lack}`];
+    return button(
+      ["part", part, isRare && "rare", isBad && "bad"].filter(Boolean).join(" "),
+      [h("b", {}, number(size)), " ", ...label],
+      () => desk.openOrder(call.id, part),
+      { key: part, "aria-pressed": desk.part === part },
+    );
+  });
+}
+
+/**
+ * An empty list is an all-clear only if no one can be missing from it.
+ * @param {RollCall} call
+ * @param {Part} part
+ * @param {boolean} isSure
+ */
+function whyEmpty(call, part, isSure) {
+  const { lists, untold } = sorted(call);
+  const words = wordsFor(call, part);
+  // Anyone who is pending may belong in another list, and a cancelled order names no one who has left.
+  const isUnsettled = part !== "pending" && (call.pending.length > 0 || call.state === "cancelled");
+  if (!isSure || call.targets === 0 || isUnsettled) return NO_ONE_KNOWN;
+  if (part !== "pending") return words.none;
+  if (untold > 0) return `No one else, but ${count(untold, "revoked radio")} never confirmed it.`;
+  if (call.left.length === 0) return words.none;
+  if (call.kind === "reassign") return "No one else, but some have not moved.";
+  return lists.left?.length ? "No one else, but those who moved away never got it." : NO_ONE_KNOWN;
+}
+
+/**
+ * @param {RollCall} call
+ * @param {number} untold
+ * @param {boolean} isSure
+ */
+function figure(call, untold, isSure) {
+  const { state, targets, applied, accepted, pending, unable } = call;
+  if (targets === 0 && !isSure) return [h("p.figure.bad", {}, "This node knows of no device in its target.")];
+  if (targets === 0)
+    return [h("p.figure.bad", {}, h("b", {}, "No one"), " has it: no device is known to be in its target.")];
+  const had = state === "standing" ? "have it" : "had it";
+  const unaware = pending.length + untold;
+  const [amount, words, counts] =
+    state === "cancelled"
+      ? [unaware, "may still obey it", { applied: targets - unaware, accepted: 0, unable: 0 }]
+      : [applied, call.kind === "reassign" ? "have moved" : had, { applied, accepted, unable: unable.length }];
+  const limit = call.partial?.whole_on ? " here" : !isSure && ", as far as this node knows";
+  return [
+    h("p.figure", {}, h("b", {}, number(amount)), ` of ${count(targets, "device")} ${words}`, limit),
+    meter({ all: targets, ...counts }, isSure),
+  ];
+}
+
+/**
+ * @param {RollCall} call
+ * @param {string} text
+ * @param {string | null | undefined} clearedMayday
+ */
+function askToCancel(call, text, clearedMayday) {
+  ask({
+    body: () => [
+      heading("Cancel this order?"),
+      h("div.reach", {}, h("p", {}, title(call)), h("p.words", {}, quoted(text))),
+      h(
+        "p",
+        {},
+        "Those who have it are told that it is cancelled. Any who are out of contact go on obeying it until contact returns.",
+      ),
+      call.kind === "reassign" && h("p", {}, h("b", {}, MOVES_NO_ONE_BACK)),
+      clearedMayday && h("p", {}, h("b", {}, "The mayday stays cleared.")),
+    ],
+    yes: () => "Cancel the order",
+    isGrave: true,
+    act: (writer) => writer.post(`${commandPath(call.id)}/cancel`),
+  });
+}
