@@ -57,7 +57,7 @@ test("a banner keeps its order's line breaks", async () => {
 test("a roll call shows each position's age at any width", async () => {
   rig.run("emit", "--node", "Ortiz", "--position", "-39.71234,-121.54321");
   json("order", "evacuate", "Ortiz", "Ages", "--wait");
-  for (const width of [320, 768, 1024, 1280, 1366]) {
+  for (const width of [1366, 1280, 1024, 768, 320]) {
     const page = await open("ic", {}, screen(width, 900));
     await button(page, /Evacuate Ortiz Ages/).click();
     await button(page, "No answer").press("Enter");
@@ -193,7 +193,9 @@ test("a search gives the counts of a unit that is under a folded one", async () 
 test("a device's card opens in view, wherever its row is", async () => {
   for (const size of [SMALL_LAPTOP, screen(768, 1024), ...PHONES]) {
     const page = await open("ic", {}, size);
-    await find(page, "Baker");
+    await page.getByRole("searchbox").fill("Baker");
+    await page.locator(".totals").scrollIntoViewIfNeeded();
+    await page.getByRole("treeitem", { name: "Baker" }).click();
     await seeInView(page, /Baker/, ".chosen");
   }
 });

@@ -14,7 +14,9 @@ const ROLL_CALL = "/v1/commands/[^/]+";
 useIncident();
 
 /** @param {string} what */
-const doubting = (what) => ({ doubts: [{ code: "of_a_later_release", text: `Check <the> ${what}.`, names: ["Zed"] }] });
+const doubting = (what) => ({
+  doubts: [{ code: "of_a_later_release", text: `Check <the> ${what}.`, names: ["Zed", "ic.1.0123abcd.7"] }],
+});
 /** @param {string} what */
 const said = (what) => `In doubt: Check <the> ${what}. (Zed)`;
 

@@ -6,6 +6,8 @@ import { count, number } from "./words.js";
 /** @import { Caveats, Doubt, Sight, Tallies, Tally } from "./types.js" */
 
 const NAMES_MAX = 8;
+/** The id of an order or an event has a start's eight hex digits. It means nothing to a person. */
+const ID = /\.[0-9a-f]{8}\./;
 
 /** @param {string[]} all */
 export function names(all) {
@@ -30,7 +32,7 @@ export const isWhole = ({ stale, partial, doubts }) => !stale && !partial && !do
  * @param {Doubt} doubt
  */
 export function doubtWords({ text, names: all = [] }) {
-  const unnamed = all.filter((name) => !text.includes(name));
+  const unnamed = all.filter((name) => !text.includes(name) && !ID.test(name));
   return [quoted(text), ...(unnamed.length > 0 ? [" (", ...names(unnamed), ")"] : [])];
 }
 
