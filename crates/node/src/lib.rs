@@ -44,6 +44,7 @@ mod writer;
 pub use disk::{Conversion, convert_catalogue, mend_salvaged};
 pub use io::*;
 pub use node::Node;
+pub use replica::{Breach, Invariant};
 pub use views::page_bytes;
 
 /// For the benchmark of comparisons.

@@ -1,5 +1,6 @@
 //! Hands each input to the part that owns it, and passes each part's changes to the others.
 
+mod check;
 mod datagrams;
 mod parts;
 mod revocations;
@@ -36,6 +37,7 @@ const TICK: Time = SECOND;
 
 /// After any `handle_*` call, and when the time from `poll_timeout` comes, call `poll_output` until it gives `None`.
 pub struct Node {
+    /// The replica's, for lending to the parts that also borrow the replica to change it.
     incident: Arc<Incident>,
     me: NodeId,
     incarnation: Incarnation,

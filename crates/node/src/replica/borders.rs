@@ -34,6 +34,16 @@ impl Borders {
         }
     }
 
+    /// With the digests of these moves alone. No record says who crossed last, so that stays as it is.
+    pub fn recounted(&self, tree: &Topology, crossings: impl Iterator<Item = (NodeId, [NodeId; 2])>) -> Self {
+        let mut fresh = Self::default();
+        crossings.for_each(|(device, crews)| fresh.follow_move(tree, device, crews));
+        for (&division, border) in &self.0 {
+            fresh.0.entry(division).or_default().recent.clone_from(&border.recent);
+        }
+        fresh
+    }
+
     /// A digest of who is in a division, which is 0 while all are at home, and for any other unit.
     pub fn digest(&self, unit: NodeId) -> u32 {
         self.0.get(&unit).map_or(0, |border| border.digest)

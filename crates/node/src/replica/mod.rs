@@ -2,6 +2,7 @@
 
 mod amendments;
 mod borders;
+mod check;
 mod commands;
 mod contest;
 mod interest;
@@ -9,6 +10,7 @@ pub mod limits;
 mod mayday_text;
 mod maydays;
 mod past;
+mod retree;
 mod silences;
 mod start_order;
 mod summary;
@@ -20,6 +22,7 @@ use std::sync::Arc;
 use amendments::Amendments;
 pub use amendments::NAME_WAIT;
 use borders::Borders;
+pub use check::{Breach, Invariant};
 use echelon_crdt::{
     Card, CommandId, CommandLog, Gaps, IdSet, Join, Member, PackedMap, Receipts, Rollup, SECOND, Snapshot, Sweeps,
     Time, Track, TrackId, Values,
@@ -62,6 +65,7 @@ impl LastMove {
 }
 
 pub struct Replica {
+    /// With the tree as this node knows it. Only `retree` replaces it.
     pub incident: Arc<Incident>,
     me: NodeId,
     pub amendments: Amendments,
@@ -357,21 +361,26 @@ impl Replica {
 
     /// Brings one device's part in the totals up to date.
     fn recount(&mut self, device: NodeId) {
-        if !self.is_on_roster(device) {
-            return self.rollup.get_mut().remove(&self.incident.tree, device);
+        let row = self.row(device, &self.rollup.borrow());
+        match row {
+            Some(member) => self.rollup.get_mut().set(&self.incident.tree, device, member),
+            None => self.rollup.get_mut().remove(&self.incident.tree, device),
         }
-        let crew = self.crew_of(device);
-        let old = self.rollup.get_mut().member(device).map(|old| (old.present, old.heard));
-        if old.is_none() && !self.rollup.get_mut().holds(crew) {
-            return;
+    }
+
+    /// A device's part in the totals, if it has one. Only when it was last heard depends on the rows `before`.
+    fn row(&self, device: NodeId, before: &Rollup) -> Option<Member> {
+        let crew = self.is_on_roster(device).then(|| self.crew_of(device))?;
+        if !self.tree().contains(self.me, crew) {
+            return None;
         }
+        let old = before.member(device).map(|old| (old.present, old.heard));
         let present = self.is_present(device);
         let (events, Snapshot { at, readings, .. }) = self.latest(device);
         let last_present =
             old.filter(|&(was_present, _)| was_present && !present).map(|_| self.reviewed_at - PRESENCE_LAG);
         let heard = at.max(last_present).max(old.and_then(|(_, heard)| heard));
-        let member = Member { crew, present, capabilities: self.capabilities(device), events, readings, heard };
-        self.rollup.get_mut().set(&self.incident.tree, device, member);
+        Some(Member { crew, present, capabilities: self.capabilities(device), events, readings, heard })
     }
 
     /// Whether this device is now in another strike team than that crew's.

@@ -4,6 +4,7 @@ mod adverts;
 mod hosts;
 mod islands;
 mod neighbours;
+mod retree;
 mod route;
 mod search;
 mod summaries;

@@ -1,0 +1,93 @@
+//! The invariants of a node, and the check of those that are the replica's.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Debug;
+
+use echelon_crdt::IdSet;
+use echelon_incident::NodeId;
+
+use super::Replica;
+use super::retree::Recount;
+
+/// What holds of a node whenever it has no more output to give.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Invariant {
+    /// Every part goes by the replica's tree.
+    OneTree,
+    /// The lists of who is away, and who has travelled, are those of the cards.
+    Whereabouts,
+    /// The lists of standing and of cancelled commands are those of the log.
+    Standing,
+    /// Each command that is yet to expire is due once, at its time.
+    Expiries,
+    /// Every row, and every unit's totals, equal a recount.
+    Totals,
+    /// Each division's digest is that of the devices which are across its border, or retired.
+    Borders,
+    /// The units and members of our side, and of each side below, are those that the tree and the cards give.
+    Sides,
+    /// The parent is dialled, no retired radio is a neighbour, a unit has one upstream at most, and the top has none.
+    Neighbours,
+    /// An order or an event that this start has made is on its disk before it is in the replica, and so before any link has it.
+    SavedFirst,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the invariant {invariant:?} is broken: {detail}")]
+pub struct Breach {
+    pub invariant: Invariant,
+    pub detail: String,
+}
+
+impl Invariant {
+    pub(crate) fn require(self, holds: bool, detail: impl FnOnce() -> String) -> Result<(), Breach> {
+        if holds { Ok(()) } else { Err(Breach { invariant: self, detail: detail() }) }
+    }
+
+    pub(crate) fn agree<T: PartialEq + Debug>(self, what: impl Debug, kept: T, truth: T) -> Result<(), Breach> {
+        self.require(kept == truth, || format!("{what:?} is kept as {kept:?}, but comes to {truth:?}"))
+    }
+}
+
+impl Replica {
+    pub fn check(&self) -> Result<(), Breach> {
+        self.check_whereabouts()?;
+        let Recount { mut rollup, borders, standing } = self.recount_all();
+        Invariant::Standing.agree("standing", &self.standing, &standing)?;
+        self.check_ends()?;
+        // A read would tighten the extremes, and a check must change nothing.
+        let (tree, mut kept) = (self.tree(), self.rollup.borrow().clone());
+        for device in self.members(self.me).iter().map(NodeId) {
+            Invariant::Totals.agree(device, kept.member(device), rollup.member(device))?;
+        }
+        for unit in tree.units_in(self.me).iter().map(NodeId) {
+            Invariant::Totals.agree(unit, kept.totals(tree, unit), rollup.totals(tree, unit))?;
+        }
+        let agree =
+            |division| Invariant::Borders.agree(division, self.borders.digest(division), borders.digest(division));
+        tree.children(tree.top()).try_for_each(agree)
+    }
+
+    fn check_whereabouts(&self) -> Result<(), Breach> {
+        let (mut away, mut travelled) = (BTreeMap::new(), IdSet::default());
+        for (device, card) in self.cards.iter() {
+            away.extend((card.crew.value != self.home_crew(device)).then_some((device, card.crew.value)));
+            if !card.past.visits.0.is_empty() {
+                travelled.insert(device.0);
+            }
+        }
+        Invariant::Whereabouts.agree("away", &self.away, &away)?;
+        Invariant::Whereabouts.agree("travelled", &self.travelled, &travelled)
+    }
+
+    fn check_ends(&self) -> Result<(), Breach> {
+        let cancelled = self.commands.iter().filter(|(_, entry)| entry.cancel.is_some()).map(|(&id, _)| id);
+        Invariant::Standing.agree("cancelled", self.cancelled().collect::<Vec<_>>(), cancelled.collect())?;
+        let unexpired = self.commands.iter().filter(|(_, entry)| !entry.expired);
+        let expiries: BTreeSet<_> = unexpired.filter_map(|(&id, entry)| Some((entry.expires_at()?, id))).collect();
+        Invariant::Expiries.agree("expiries", &self.expiries, &expiries)
+    }
+}
+
+#[cfg(test)]
+mod tests;
