@@ -1,4 +1,4 @@
-"""Runs the examples in the manual. docs/testing.md says how a page marks them."""
+"""Runs the examples in the manual. docs/dev/testing.md says how a page marks them."""
 
 import os
 import re

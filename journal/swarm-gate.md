@@ -97,7 +97,7 @@ could have passed without the lie being heard.
 ## New troubles
 
 Steps that are drawn one by one seldom hit the same node in the same few seconds, and most faults that were found from outside
-needed just that. So a seed now has up to three plots beside its steps ([scenarios](../docs/scenarios.md#swarms)).
+needed just that. So a seed now has up to three plots beside its steps ([scenarios](../docs/dev/scenarios.md#swarms)).
 
 - **Floods are short,** at most 500 events, and a node starts at most 60 times. The known faults took 9,000 and 1,040, which
   cost minutes each. Those sizes have tests of their own.

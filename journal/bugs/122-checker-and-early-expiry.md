@@ -9,7 +9,7 @@ A model testing from outside, in the simulator.
 Four lists lacked a notice that stood for an hour. Each was read between 30 and 55 ms before the notice's expiry.
 
 ## Cause
-The checker was wrong. A node counts from the greatest age that a command can have, so that it never applies one late, and so may expire it a little early. `docs/checker.md` lets lists differ for 60 s around
+The checker was wrong. A node counts from the greatest age that a command can have, so that it never applies one late, and so may expire it a little early. `docs/dev/checker.md` lets lists differ for 60 s around
 an expiry, and the other rules on lists did. The rule on current lists allowed nothing. Shorter runs never reach the expiry of the background notices.
 
 ## Fix
