@@ -1,6 +1,8 @@
 """A mayday that is raised on the radio itself stays with whoever held the radio then."""
 
+import json
 import time
+from pathlib import Path
 
 from interop.gateway import GatewayCase
 from interop.rig import DEVICE, eventually
@@ -30,6 +32,30 @@ class HolderTest(GatewayCase):
         new = self.handset("NEW")
         new.expect("b-a-o-tbl")
         eventually(lambda: new.send(new.position(NORTH)) or self.drawn() == [39.5])
+
+    def test_command_gets_both_points_if_a_boot_hides_whether_the_first_handset_had_gone(self) -> None:
+        old = self.alone()
+        old.send(old.position())
+        file = Path(self.memory) / "memory-8087.json"
+        eventually(lambda: self.latitudes() and json.loads(file.read_text())["carrier"])
+        self.stop_all()
+        memory = json.loads(file.read_text())
+        memory["presence"]["heard_at"]["boot"] ^= 1
+        file.write_text(json.dumps(memory))
+        self.start(DEVICE)
+        self.gateway()
+        self.call()
+        new = self.handset("NEW")
+        new.expect("b-a-o-tbl")
+        new.send(new.position(NORTH))
+        new.expect_chat("Command is sent your position")
+        eventually(lambda: self.drawn() == [39.5, 39.1])
+        self.assertRegex(self.texts()[0], "from before the radio restarted, and may be old.* Is at 39.50000")
+        new.send(new.position((39.6, -120.9)))
+        time.sleep(2)
+        new.settle()
+        self.assertEqual(self.drawn(), [39.5, 39.1])
+        self.assertNotIn("MAYDAY saved", str(new.chats()))
 
     def test_a_holder_who_was_placed_long_ago_keeps_the_mayday_while_disconnected(self) -> None:
         holder = self.alone()

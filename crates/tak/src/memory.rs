@@ -1,14 +1,18 @@
 //! Keeps on disk what the gateway owes to handsets and to the node. A disk that fails or stalls stops nothing.
+//!
+//! The gateway runs on while its node's folder is restored, so that handsets can still call. It then writes its file into the new folder.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, io};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch::Sender;
-use tokio::time::{sleep, timeout};
+use tokio::task::spawn_blocking;
+use tokio::time::{MissedTickBehavior, interval, timeout};
 use tracing::{info, warn};
 
 use crate::feeds::{Board, Book};
@@ -98,6 +102,8 @@ impl Memory {
         let (mut placing, mut givers) = (uplink.positions.placing.subscribe(), uplink.positions.givers.subscribe());
         let mut presence = uplink.positions.presence.subscribe();
         let (mut asked, mut written, mut is_failing) = (self.asked.subscribe(), None, false);
+        let (mut checks, mut left_as) = (interval(RETRY), None);
+        checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             tokio::select! {
                 _ = asked.changed() => {}
@@ -115,7 +121,13 @@ impl Memory {
                 _ = orders.changed() => {}
                 _ = maydays.changed() => {}
                 _ = addressees.changed() => {}
-                () = sleep(RETRY), if is_failing => {}
+                _ = checks.tick() => {
+                    let file = file.clone();
+                    if !is_failing && spawn_blocking(move || stamp(&file)).await.expect("it never panics") == left_as {
+                        continue;
+                    }
+                    written = None;
+                }
             }
             let serial = *asked.borrow_and_update();
             let kept = Kept {
@@ -140,14 +152,15 @@ impl Memory {
             let bytes = serde_json::to_vec(&kept).expect("it has only text for keys");
             let hash = Some(blake3::hash(&bytes));
             if hash != written {
-                let file = file.clone();
-                let result = tokio::task::spawn_blocking(move || write(&file, &bytes)).await.expect("it never panics");
+                let (file, is_first) = (file.clone(), left_as.is_none());
+                let result = spawn_blocking(move || write(&file, &bytes, is_first)).await.expect("it never panics");
                 match &result {
                     Err(error) if !is_failing => warn!(error = format!("{error:#}"), "a restart would lose what waits"),
-                    Ok(()) if is_failing => info!("the gateway's memory is on disk again"),
+                    Ok(_) if is_failing => info!("the gateway's memory is on disk again"),
                     _ => {}
                 }
                 (written, is_failing) = (hash.filter(|_| result.is_ok()), result.is_err());
+                left_as = result.ok().or(left_as);
             }
             self.tried.send_replace(serial);
         }
@@ -163,7 +176,18 @@ fn read(file: &Path) -> Result<Kept> {
     Ok(kept)
 }
 
-fn write(file: &Path, bytes: &[u8]) -> Result<()> {
-    file.parent().map_or(Ok(()), files::make_folder)?;
-    files::replace(file, bytes)
+/// Tells a file from another that has taken its place: its inode, and when that last changed.
+type Stamp = (u64, i64, i64);
+
+fn stamp(file: &Path) -> Option<Stamp> {
+    fs::metadata(file).ok().map(|file| (file.ino(), file.ctime(), file.ctime_nsec()))
+}
+
+/// Only the first write makes the node's folder. Later, one that is missing has been moved aside for a restore.
+fn write(file: &Path, bytes: &[u8], is_first: bool) -> Result<Stamp> {
+    let folder = std::path::absolute(file)?.with_file_name("");
+    ensure!(is_first || folder.parent().is_none_or(Path::exists), "the folder above {} has gone", folder.display());
+    files::make_folder(&folder)?;
+    files::replace(file, bytes)?;
+    stamp(file).with_context(|| format!("{} has gone", file.display()))
 }

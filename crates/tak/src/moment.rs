@@ -1,4 +1,6 @@
-//! A time that outlasts a restart of the gateway. It is by the machine's uptime, as a radio's wall clock may jump.
+//! The gateway's clock, for every age. It is the machine's uptime, as a radio's wall clock may jump, and it counts time asleep.
+//!
+//! Tokio's clock stands still while the machine sleeps. It is only for waiting: for pauses, and for how long a running node is given.
 
 use std::sync::LazyLock;
 use std::time::Duration;
@@ -13,15 +15,23 @@ static FIRST: LazyLock<Moment> = LazyLock::new(|| {
     Moment { boot, uptime: uptime() }
 });
 
-/// The default is one of an unknown boot.
+/// A time that outlasts a restart of the gateway. The default is one of an unknown boot.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct Moment {
     boot: u64,
     uptime: Duration,
 }
 
+#[cfg(not(test))]
 fn uptime() -> Duration {
     Duration::from_micros(echelon_daemon::uptime_micros())
+}
+
+/// Tests move tokio's clock by hand.
+#[cfg(test)]
+fn uptime() -> Duration {
+    static BOOT: LazyLock<std::time::Instant> = LazyLock::new(|| std::time::Instant::now() - Duration::from_secs(1000));
+    tokio::time::Instant::from_std(*BOOT).elapsed()
 }
 
 impl Moment {
@@ -38,6 +48,11 @@ impl Moment {
     /// Whether it is in the `span` up to `end`, as far as one boot's clock shows.
     pub fn is_shortly_before(self, end: Self, span: Duration) -> bool {
         self.boot == end.boot && end.uptime.checked_sub(self.uptime).is_some_and(|gap| gap < span)
+    }
+
+    /// How long after `earlier` it is, as far as one boot's clock shows.
+    pub fn since(self, earlier: Self) -> Duration {
+        if self.boot == earlier.boot { self.uptime.saturating_sub(earlier.uptime) } else { Duration::ZERO }
     }
 
     pub fn is_surely_within(self, span: Duration) -> bool {

@@ -6,7 +6,8 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
 use tokio::sync::Notify;
-use tokio::time::Instant;
+
+use crate::moment::Moment;
 
 /// A handset that stands still reports every three minutes.
 pub const SILENCE_MAX: Duration = Duration::from_secs(200);
@@ -28,7 +29,7 @@ pub struct Place {
 #[derive(Clone)]
 struct Holder {
     uid: Option<String>,
-    heard_at: Instant,
+    heard_at: Moment,
 }
 
 impl Places {
@@ -42,7 +43,7 @@ impl Places {
         if held.len() >= self.most {
             held.remove(least_needed(&held)).lost.notify_one();
         }
-        let holder = Mutex::new(Holder { uid: None, heard_at: Instant::now() });
+        let holder = Mutex::new(Holder { uid: None, heard_at: Moment::now() });
         let place = Arc::new(Place { source, holder, lost: Notify::new() });
         *taken = held.iter().chain([&place]).map(Arc::downgrade).collect();
         place
@@ -66,7 +67,7 @@ fn least_needed(held: &[Arc<Place>]) -> usize {
     }
     let ranked = holders.iter().enumerate().max_by_key(|&(index, (source, holder))| {
         let twins = by_handset[&(source, &holder.uid)];
-        let is_silent = holder.heard_at.elapsed() > SILENCE_MAX;
+        let is_silent = holder.heard_at.least_age() > SILENCE_MAX;
         (by_source[source], twins, is_silent, (twins > 1).then_some(Reverse(index)), index)
     });
     ranked.map_or(0, |(index, _)| index)
@@ -78,7 +79,7 @@ impl Place {
     }
 
     pub fn heard(&self, uid: Option<String>) {
-        *self.holder() = Holder { uid, heard_at: Instant::now() };
+        *self.holder() = Holder { uid, heard_at: Moment::now() };
     }
 
     /// Its holder has hung up.
@@ -86,7 +87,7 @@ impl Place {
         self.holder().uid = None;
     }
 
-    pub fn heard_at(&self) -> Instant {
+    pub fn heard_at(&self) -> Moment {
         self.holder().heard_at
     }
 

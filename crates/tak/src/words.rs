@@ -139,6 +139,9 @@ pub fn reach(reach: &Reach) -> String {
     }
 }
 
+pub const EXERCISE: &str = "Your app marks this emergency as an EXERCISE, and command is told so. If it is real, switch that \
+    off and call again, or use voice.";
+
 /// ATAK sends an emergency once, to the connections that are up at that moment, and shows it as on regardless.
 pub const GREETING: &str = "Connected to the radio. What you sent while not connected has not arrived. If your \
     emergency is on and this chat has not confirmed it, switch it off and on again.";

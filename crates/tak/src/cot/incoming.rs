@@ -10,6 +10,8 @@ pub struct Incoming {
     pub time: Option<Timestamp>,
     pub uid: Option<String>,
     pub sender: Option<Sender>,
+    /// Whether it says that it is of an exercise or a simulation.
+    pub is_exercise: bool,
     /// Empty only for what an app sends by itself, and expects nothing of.
     pub messages: Vec<Message>,
 }
@@ -25,7 +27,7 @@ pub struct Sender {
 /// How well an event shows that its sender is the handset itself, from worst to best.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Evidence {
-    /// It made a marker, which anyone may pass on.
+    /// It made a marker, which anyone may pass on, or is named in an exercise, which may have made it up.
     Maker,
     /// It wrote a chat or an alert, or reported a friendly unit that is not anyone's marker.
     Author,
@@ -48,6 +50,8 @@ pub enum Message {
         text: String,
     },
     Item(Item),
+    /// Anything of an exercise but an emergency, its cancel or a ping.
+    Exercise,
     Unreadable,
 }
 
@@ -65,6 +69,8 @@ pub struct Report {
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub enum NoPosition {
     NoFix,
+    /// By its own account it may be far off.
+    Rough,
     Unreadable,
 }
 
@@ -87,6 +93,9 @@ pub struct Alert {
     pub callsign: Option<String>,
     pub remarks: String,
     pub position: Option<Position>,
+    /// Whether its point may be far off. Its remarks then begin by saying so.
+    #[serde(default)]
+    pub is_rough: bool,
     /// Whether any of it could not be read.
     pub is_damaged: bool,
 }

@@ -11,6 +11,8 @@ use super::{Alert, Evidence, Frame, Incoming, Item, ItemClass, Message, NoPositi
 /// Longer uids and call signs are cut, so that what is kept and echoed stays small.
 const NAME_BYTES_MAX: usize = 200;
 const CANCEL: &str = "b-a-o-can";
+/// A receiver under trees or in a canyon does better than this, and a cell tower does worse.
+const ERROR_M_MAX: f64 = 250.0;
 
 /// Of a frame that is not whole, only a call for help is acted on.
 pub fn read(frame: &Frame) -> Incoming {
@@ -30,7 +32,26 @@ pub fn read(frame: &Frame) -> Incoming {
         _ if !frame.is_whole => messages.push(Message::Unreadable),
         content => messages.extend(content),
     }
-    Incoming { time: event.time("time"), uid: event.uid(), sender: event.sender(), messages }
+    let (mut sender, is_exercise) = (event.sender(), event.is_exercise());
+    if is_exercise {
+        messages = messages.into_iter().map(of_exercise).collect();
+        sender.iter_mut().for_each(|sender| sender.evidence = Evidence::Maker);
+    }
+    Incoming { time: event.time("time"), uid: event.uid(), sender, is_exercise, messages }
+}
+
+/// Its emergency is raised, with a mark, as a handset in real trouble may have been left in that mode. It goes under a uid
+/// of its own, so that an exercise neither repeats nor cancels a real one.
+fn of_exercise(message: Message) -> Message {
+    let own = |uid: &String| format!("{uid} exercise");
+    match message {
+        Message::Alert(alert) => {
+            Message::Alert(Alert { uid: own(&alert.uid), what: format!("EXERCISE: {}", alert.what), ..alert })
+        }
+        Message::Cancel(uids) => Message::Cancel(uids.iter().map(own).collect()),
+        Message::Ping | Message::Unreadable => message,
+        _ => Message::Exercise,
+    }
 }
 
 struct Event<'a> {
@@ -62,6 +83,16 @@ impl Event<'_> {
         self.root.get("how").unwrap_or_default().trim()
     }
 
+    /// `opex` starts with `e` for an exercise, `s` for a simulation and `o` for operations.
+    fn is_exercise(&self) -> bool {
+        self.root.get("opex").is_some_and(|opex| opex.trim().starts_with(['e', 'E', 's', 'S']))
+    }
+
+    /// A drone's track may have all that marks a handset's own report, but no one is aboard.
+    fn is_drone(&self) -> bool {
+        matches!(Vec::from_iter(self.kind.split('-'))[..], ["a", _, "a", _, "f" | "h", "q", ..])
+    }
+
     fn callsign(&self) -> Option<String> {
         self.attribute("contact", "callsign").and_then(name)
     }
@@ -82,6 +113,7 @@ impl Event<'_> {
             ("t-x-c-t", _) => (name(self.uid()?.strip_suffix("-ping")?)?, Evidence::Ping),
             (kind, Some(maker)) if kind == "b-t-f" || kind.starts_with("b-a-o") => (maker, Evidence::Author),
             (_, Some(maker)) => (maker, Evidence::Maker),
+            (_, None) if self.is_drone() => return None,
             (kind, None) if kind.starts_with("a-") && is_app => (self.uid()?, Evidence::App),
             (_, None) if self.is_member() => (self.uid()?, Evidence::Author),
             _ => return None,
@@ -134,8 +166,9 @@ impl Event<'_> {
             uid: self.uid().or_else(|| self.maker()).or_else(bare_uid).unwrap_or_default(),
             what: what.unwrap_or_else(|| "Emergency".into()),
             callsign: either(callsign, label),
-            remarks: joined([words.to_owned(), self.remarks()]),
+            remarks: joined([self.roughness(), words.to_owned(), self.remarks()]),
             position: self.position().ok(),
+            is_rough: self.rough_error_m().is_some(),
             is_damaged: self.is_damaged || !self.has_type(),
         }
     }
@@ -169,7 +202,7 @@ impl Event<'_> {
     fn report(&self, uid: String) -> Report {
         Report {
             uid,
-            position: self.position(),
+            position: if self.rough_error_m().is_some() { Err(NoPosition::Rough) } else { self.position() },
             source: self.source(),
             start: self.time("start"),
             stale: self.time("stale"),
@@ -199,7 +232,7 @@ impl Event<'_> {
             class,
             kind: self.root.get("type").and_then(name).unwrap_or_default(),
             name: self.callsign(),
-            remarks: joined([self.remarks()].into_iter().chain(fields)),
+            remarks: joined([self.roughness(), self.remarks()].into_iter().chain(fields)),
             position: self.position().ok(),
             is_damaged: self.is_damaged,
         }
@@ -207,6 +240,20 @@ impl Event<'_> {
 
     fn remarks(&self) -> String {
         joined(self.root.all("remarks").map(|remarks| remarks.text.trim().to_owned()))
+    }
+
+    /// How far off a measured point says that it may be, if that is too far. Programs write a row of nines for the unknown.
+    fn rough_error_m(&self) -> Option<u32> {
+        let error_m = self.attribute("point", "ce").and_then(number)?;
+        let is_known = error_m < 99_999.0 && ![999.0, 9_999.0].contains(&error_m);
+        let is_measured = self.position().is_ok() && self.source() != Source::Hand;
+        (is_known && is_measured && error_m > ERROR_M_MAX).then_some(error_m as u32)
+    }
+
+    /// In whole kilometres, so that a beacon's words seldom change for it.
+    fn roughness(&self) -> String {
+        let km = self.rough_error_m().map(|error_m| error_m.div_ceil(1000));
+        km.map(|km| format!("the point may be {km} km off")).unwrap_or_default()
     }
 
     /// 0,0 is how a receiver says that it has no fix, and 9999999 is the unknown.

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use echelon_api::{Command, CommandState, RepeatReason};
+use echelon_api::{Command, CommandState, Doubt, RepeatReason};
 use serde::{Deserialize, Serialize};
 
 /// More than a node lists, so that none comes back as news. Those that a handset has yet to hear the end of come on top.
@@ -13,6 +13,9 @@ pub struct Order {
     pub command: Command,
     /// What the device could not prove, if it took the order as a repeat.
     pub repeat: Option<RepeatReason>,
+    /// Those of its inbox entries since it last began or ended.
+    #[serde(default)]
+    pub doubts: Vec<Doubt>,
     /// On a unit, the later order of its issuer that came first.
     #[serde(default)]
     pub overtaken_by: Option<String>,
@@ -27,7 +30,15 @@ pub struct Order {
 
 impl From<Command> for Order {
     fn from(command: Command) -> Self {
-        Self { command, repeat: None, overtaken_by: None, arrived_in: None, is_missing: false, is_unheld: false }
+        Self {
+            command,
+            repeat: None,
+            doubts: Vec::new(),
+            overtaken_by: None,
+            arrived_in: None,
+            is_missing: false,
+            is_unheld: false,
+        }
     }
 }
 
@@ -79,11 +90,16 @@ impl Book {
     pub fn take(&mut self, mut order: Order) {
         if let Some(index) = self.orders.iter().position(|known| known.command.id == order.command.id) {
             let known = &mut self.orders[index];
-            if known.stands() && order.stands() {
-                (known.command.unmoved, known.command.note) = (order.command.unmoved, order.command.note);
+            if known.stands() == order.stands() {
+                order.doubts.retain(|doubt| !known.doubts.contains(doubt));
+                known.doubts.extend(order.doubts);
+                known.command.doubts = order.command.doubts;
+                if known.stands() {
+                    (known.command.unmoved, known.command.note) = (order.command.unmoved, order.command.note);
+                }
                 return;
             }
-            if known.stands() == order.stands() || !(known.stands() || known.is_missing) {
+            if !(known.stands() || known.is_missing) {
                 return;
             }
             self.orders.remove(index);

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use echelon_api::{Feature, Position, Positions, Request, UnitQuery};
 use tokio::sync::watch::Sender;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::or_pause;
+use crate::moment::Moment;
 use crate::node::{Node, ask};
 
 /// The pause between reads, and what each device adds to it: 12 s in all at 40,000, about as often as news of one comes.
@@ -21,13 +22,13 @@ pub struct Marker {
     pub battery_pct: Option<f64>,
     /// The generation in which it last changed.
     pub generation: u64,
-    asked_at: Instant,
+    asked_at: Moment,
     age_then: Option<Duration>,
 }
 
 impl Marker {
     pub fn age(&self) -> Option<Duration> {
-        self.age_then.map(|age| age.saturating_add(self.asked_at.elapsed()))
+        self.age_then.map(|age| age.saturating_add(self.asked_at.least_age()))
     }
 
     fn is_same_fix(&self, other: &Self) -> bool {
@@ -47,7 +48,7 @@ pub struct Markers {
 }
 
 impl Markers {
-    fn update(&mut self, positions: Positions, asked_at: Instant) {
+    fn update(&mut self, positions: Positions, asked_at: Moment) {
         self.generation += 1;
         let mut before = std::mem::take(&mut self.by_device);
         for Feature { geometry, properties } in positions.features {
@@ -68,7 +69,7 @@ impl Markers {
 pub async fn follow(node: &Node, unit: Option<String>, out: &Sender<Markers>) {
     loop {
         if out.receiver_count() > 0 {
-            let (asked_at, query) = (Instant::now(), UnitQuery { unit: unit.clone(), stale: None });
+            let (asked_at, query) = (Moment::now(), UnitQuery { unit: unit.clone(), stale: None });
             if let Some(positions) = or_pause(ask!(node, Request::Positions(query) => Positions)).await {
                 out.send_modify(|markers| markers.update(positions, asked_at));
             }

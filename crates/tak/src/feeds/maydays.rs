@@ -6,9 +6,10 @@ use std::time::Duration;
 use echelon_api::{Mayday, MaydaysQuery, Position};
 use echelon_daemon::CallError;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use super::or_pause;
+use crate::moment::Moment;
 use crate::node::{HOLD_S, may_pass};
 use crate::server::Gateway;
 use crate::sight::{Fate, Listing};
@@ -24,8 +25,8 @@ const PAUSE: Duration = Duration::from_millis(200);
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Open {
     pub mayday: Mayday,
-    #[serde(skip, default = "Instant::now")]
-    read_at: Instant,
+    #[serde(skip, default = "Moment::now")]
+    read_at: Moment,
     /// The start of the node that last held it.
     boot: String,
 }
@@ -35,7 +36,10 @@ impl Open {
     pub fn whereabouts(&self) -> (Option<Position>, Option<Duration>) {
         let Mayday { position, age_ms, last_position, last_position_age_ms, .. } = self.mayday;
         let age_ms = if last_position.is_some() { last_position_age_ms } else { age_ms };
-        (last_position.or(position), age_ms.map(|ms| Duration::from_millis(ms).saturating_add(self.read_at.elapsed())))
+        (
+            last_position.or(position),
+            age_ms.map(|ms| Duration::from_millis(ms).saturating_add(self.read_at.least_age())),
+        )
     }
 }
 
@@ -76,7 +80,7 @@ impl Board {
     /// For one that the gateway has just raised: it may be cleared before any list has it.
     pub fn add(&mut self, mayday: Mayday, boot: String) {
         if self.open.iter().all(|open| open.mayday.id != mayday.id) {
-            self.open.insert(0, Open { mayday, read_at: Instant::now(), boot });
+            self.open.insert(0, Open { mayday, read_at: Moment::now(), boot });
         }
     }
 
@@ -90,7 +94,7 @@ impl Board {
     /// Those that the list lacks stay open.
     fn take(&mut self, Listing { list, sight }: &Listing, is_cancelled: impl Fn(&str) -> bool) {
         let listed = list.maydays.iter().filter(|mayday| !is_cancelled(&mayday.id));
-        let open = |mayday: &Mayday| Open { mayday: mayday.clone(), read_at: Instant::now(), boot: sight.boot.clone() };
+        let open = |mayday: &Mayday| Open { mayday: mayday.clone(), read_at: Moment::now(), boot: sight.boot.clone() };
         let before = std::mem::replace(&mut self.open, listed.map(open).collect());
         let listed: HashSet<_> = self.open.iter().map(|open| open.mayday.id.clone()).collect();
         self.open.extend(before.into_iter().filter(|open| !listed.contains(&open.mayday.id)));

@@ -5,9 +5,10 @@ mod markers;
 mod maydays;
 mod orders;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use echelon_api::{Request, Status};
+use echelon_api::{Doubt, Request, Status};
 use echelon_daemon::CallError;
 use tokio::sync::watch::Sender;
 use tokio::time::sleep;
@@ -34,8 +35,17 @@ pub enum Reach {
     Revoked,
 }
 
+/// A reply that has doubts of its own, besides those of its rows.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Doubter {
+    Orders,
+    Status,
+}
+
 #[derive(Default)]
 pub struct Feeds {
+    /// Each with a number for its present spell, so that one which ends and comes back is news again.
+    pub doubts: Sender<BTreeMap<(Doubter, Doubt), u64>>,
     /// Unknown until the node has answered or failed to.
     pub reach: Sender<Option<Reach>>,
     pub orders: Sender<Book>,
@@ -54,6 +64,13 @@ impl Feeds {
             markers::follow(node, unit, &self.markers),
         );
     }
+
+    fn set_doubts(&self, doubter: Doubter, doubts: &[Doubt]) {
+        let mut all = self.doubts.borrow().clone();
+        all.retain(|(other, doubt), _| *other != doubter || doubts.contains(doubt));
+        doubts.iter().for_each(|doubt| _ = all.entry((doubter, doubt.clone())).or_insert_with(rand::random));
+        publish(&self.doubts, all);
+    }
 }
 
 async fn follow_reach(gateway: &Gateway) {
@@ -69,6 +86,9 @@ async fn follow_reach(gateway: &Gateway) {
         });
         if reach == Reach::NoNode {
             orders::lose_sight(gateway);
+        }
+        if let Ok(status) = &status {
+            gateway.feeds.set_doubts(Doubter::Status, &status.doubts);
         }
         let was_lost = *out.borrow() == Some(Reach::NoNode);
         match status {

@@ -4,13 +4,13 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use echelon_api::{
-    Command, CommandKind, CommandState, CommandsQuery, CursorQuery, EntryType, ErrorCode, InboxEntry, NodeState,
+    Command, CommandKind, CommandState, CommandsQuery, CursorQuery, Doubt, EntryType, ErrorCode, InboxEntry, NodeState,
     RepeatReason, Request, RollCallQuery, Stale, StateFilter, Status,
 };
 use echelon_daemon::CallError;
 use tokio::time::{Instant, sleep};
 
-use super::{Book, Order, or_pause, publish};
+use super::{Book, Doubter, Order, or_pause, publish};
 use crate::node::{HOLD_S, Node, ask, code};
 use crate::server::Gateway;
 use crate::sight::{self, Sight};
@@ -45,6 +45,7 @@ struct States<'a> {
     /// Each issuer's are oldest first, but for those whose place is a guess.
     listed: Vec<Command>,
     unordered: Vec<String>,
+    doubts: Vec<Doubt>,
     sight: Sight,
 }
 
@@ -52,7 +53,7 @@ impl<'a> States<'a> {
     async fn read(node: &'a Node, stale: Option<Stale>) -> Result<Self, CallError> {
         let query = CommandsQuery { unit: None, state: Some(StateFilter::All), stale };
         let (list, sight) = sight::commands(node, Request::Commands(query)).await?;
-        Ok(Self { node, listed: list.commands, unordered: list.unordered, sight })
+        Ok(Self { node, listed: list.commands, unordered: list.unordered, doubts: list.doubts, sight })
     }
 
     /// The list lacks an order to a unit that the device has left, and all but the newest that have ended. The node
@@ -96,6 +97,7 @@ impl<'a> States<'a> {
         book.stale_start = self.sight.is_stale.then(|| self.sight.boot.clone());
         book.trim(&gateway.post.owed_to_any());
         publish(&gateway.feeds.orders, book);
+        gateway.feeds.set_doubts(Doubter::Orders, &self.doubts);
         result
     }
 }
@@ -180,7 +182,12 @@ impl Inbox {
             if !entries[index + 1..].iter().any(is_its_end)
                 && let Some(command) = command_of(&states, entry, &status.node).await?
             {
-                book.take(Order { repeat: entry.reason, arrived_in: arrived_in.clone(), ..command.into() });
+                book.take(Order {
+                    repeat: entry.reason,
+                    doubts: entry.doubts.clone(),
+                    arrived_in: arrived_in.clone(),
+                    ..command.into()
+                });
             }
         }
         let bound = states.listed.iter().filter(|order| !states.sight.is_stale && binds(&status, order));

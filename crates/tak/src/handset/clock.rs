@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use jiff::{SignedDuration, Timestamp};
-use tokio::time::Instant;
 
 use crate::cot::write::later;
+use crate::moment::Moment;
 
 /// Smaller differences are delays, and following them would make times go back and forth.
 pub const SLACK: SignedDuration = SignedDuration::from_secs(2);
@@ -13,7 +13,7 @@ pub const SLACK: SignedDuration = SignedDuration::from_secs(2);
 const TICK: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy)]
-pub struct Clock(Timestamp, Instant);
+pub struct Clock(Timestamp, Moment);
 
 impl Default for Clock {
     fn default() -> Self {
@@ -23,11 +23,11 @@ impl Default for Clock {
 
 impl Clock {
     pub fn reading(time: Timestamp) -> Self {
-        Self(time, Instant::now())
+        Self(time, Moment::now())
     }
 
     pub fn now(&self) -> Timestamp {
-        later(self.0, self.1.elapsed())
+        later(self.0, self.1.least_age())
     }
 
     pub fn agrees(&self, time: Timestamp) -> bool {
@@ -40,12 +40,12 @@ impl Clock {
     }
 
     pub fn has_run_for(&self, duration: Duration) -> bool {
-        self.1.elapsed() >= duration
+        self.1.least_age() >= duration
     }
 
     /// Whether `time`, which agrees with it, shows a clock that has run since this one was read.
     pub fn has_run_to(&self, time: Timestamp) -> bool {
-        time > self.0 && self.1.elapsed() >= TICK
+        time > self.0 && self.1.least_age() >= TICK
     }
 
     pub fn follow(&mut self, time: Timestamp) {

@@ -67,6 +67,7 @@ impl Histories {
 #[derive(Debug, Clone, Copy, PartialEq)]
 pub enum Trouble {
     NoFix,
+    Rough,
     Unreadable,
     Old,
 }
@@ -125,6 +126,7 @@ impl History {
         let is_late = self.hear(time);
         let position = report.position.map_err(|why| match why {
             NoPosition::NoFix => Trouble::NoFix,
+            NoPosition::Rough => Trouble::Rough,
             NoPosition::Unreadable => Trouble::Unreadable,
         })?;
         self.last = Some(position);
@@ -156,12 +158,13 @@ impl History {
         Ok((is_elsewhere || is_measured_again).then_some(position))
     }
 
-    /// Whether an alert's point is old: an alert carries whatever point the app has. If it only seems late, which a wrong
-    /// clock would explain, and the handset has given no fix, it is kept. The caller would otherwise be on no map.
-    pub fn doubts(&mut self, point: Position, time: Option<Timestamp>) -> bool {
+    /// Whether an alert's point is no fix to go by: an alert carries whatever point the app has. If it is rough or only seems
+    /// late, which a wrong clock would explain, and the handset has given no fix, it is kept. The caller would otherwise be on no map.
+    pub fn doubts(&mut self, point: Position, is_rough: bool, time: Option<Timestamp>) -> bool {
         let is_lost =
             (self.is_in_trouble && self.last == Some(point)) || self.reception == Some(Reception::LostAt(point));
-        if self.hear(time) { self.counted.is_some() } else { is_lost }
+        let has_given_fix = self.counted.is_some() || self.reception == Some(Reception::Good);
+        if self.hear(time) { self.counted.is_some() } else { is_lost || (is_rough && has_given_fix) }
     }
 }
 
@@ -240,7 +243,7 @@ mod tests {
         {
             let (clock, counted) = (Clock::reading(now), has_had_fix.then_some(point));
             let mut history = History { clock, last: Some(point), counted, is_in_trouble, ..History::default() };
-            assert_eq!(history.doubts(point, Some(time)), is_doubted);
+            assert_eq!(history.doubts(point, false, Some(time)), is_doubted);
         }
     }
 }

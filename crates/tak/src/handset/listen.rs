@@ -15,7 +15,7 @@ use super::history::Trouble;
 use super::sequence::{Line, Mark};
 use crate::cot::{self, Alert, Evidence, Frame, Framer, Incoming, Item, ItemClass, Message, Report, Sender, Source};
 use crate::server::Gateway;
-use crate::uplink::{Caller, Emergency, Errand, Fix, Refusal, Sample};
+use crate::uplink::{self, Caller, Emergency, Errand, Fix, Refusal, Sample};
 use crate::words;
 
 /// How long the end of an event, or of a comment with events in it, is waited for.
@@ -102,7 +102,7 @@ impl<'a> Listener<'a> {
     }
 
     fn take(&mut self, frame: &Frame) {
-        let Incoming { time, uid, sender, messages } = cot::read(frame);
+        let Incoming { time, uid, sender, is_exercise, messages } = cot::read(frame);
         if uid.is_some_and(|uid| cot::write::is_own_uid(&uid, &self.gateway.node_name())) {
             return self.handset.notes.refuse("", "what came from Echelon, and was sent back to it.");
         }
@@ -122,7 +122,7 @@ impl<'a> Listener<'a> {
 
         let is_emergency = matches!(messages.first(), Some(Message::Alert(_) | Message::Cancel(_)));
         // An alert's point is judged as that of the report that it comes in. That of a casualty or a marker is not the handset's.
-        let (mut is_own, mut outcome) = (is_own != Some(false), Ok(None));
+        let (mut is_own, mut outcome) = (is_own != Some(false) && !is_exercise, Ok(None));
         match messages.last() {
             Some(Message::Unit(report, _)) if self.handset.uid().as_ref() == Some(&report.uid) => {
                 outcome = self.gateway.histories.with(&report.uid, |past| past.report(report, time));
@@ -144,6 +144,9 @@ impl<'a> Listener<'a> {
                 Message::Unreadable => {
                     self.handset.notes.refuse(&frame.xml, "something that you sent was broken or too long.")
                 }
+                Message::Exercise => {
+                    self.handset.notes.refuse("", "what your app marks as an exercise or a simulation.")
+                }
                 Message::Unit(report, _) if self.handset.uid().as_ref() == Some(&report.uid) => {
                     self.report(report, outcome, is_emergency)
                 }
@@ -151,6 +154,9 @@ impl<'a> Listener<'a> {
                 _ if !self.gateway.is_device() => self.refuse_on_unit(message, frame),
                 Message::Unit(_, item) | Message::Item(item) => self.item(item),
                 Message::Alert(alert) => {
+                    if is_exercise && self.handset.notes.mention(&alert.uid) {
+                        self.handset.notes.say(words::EXERCISE);
+                    }
                     self.first_part = (!frame.is_whole).then(|| (frame.xml.clone(), alert.uid.clone()));
                     // It is raised even if a cancel has overtaken it.
                     self.gateway.marks.send_modify(|marks| marks.note(&alert.uid, mark, now));
@@ -180,6 +186,7 @@ impl<'a> Listener<'a> {
             Some(known) if known.evidence >= sender.evidence => false,
             _ => {
                 info!(uid = sender.uid, callsign = sender.callsign, "a handset named itself");
+                self.gateway.uplink.positions.rename(&sender.uid, &self.handset.notes);
                 *known = Some(sender.clone());
                 true
             }
@@ -229,6 +236,11 @@ impl<'a> Listener<'a> {
         let (uplink, sample) = (&self.gateway.uplink, Sample { fix, is_by_hand, battery_pct: report.battery_pct });
         let refusal =
             uplink.positions.report(&report.uid, sample, uplink.right_of(self.gateway, &report.uid), notes).err();
+        if let (Some(Refusal::Taken), Ok(_), Ok(point)) = (&refusal, outcome, report.position)
+            && let Some(contact) = self.handset.contact()
+        {
+            uplink::raise_other_point(self.gateway, &contact, point, notes);
+        }
         notes.position(Err(match (refusal, outcome) {
             (Some(Refusal::Taken), _) if uplink.positions.present_carrier().is_none() => {
                 "The radio has a mayday open at a position of its own. Your emergencies are still sent."
@@ -243,6 +255,9 @@ impl<'a> Listener<'a> {
                 "Another handset gave this radio's position last. Place yourself again to give it."
             }
             (_, Err(Trouble::NoFix)) => "your handset has no fix. If it can't get one, place yourself on the map.",
+            (_, Err(Trouble::Rough)) => {
+                "your handset says that its fix may be far off. If it can't do better, place yourself on the map."
+            }
             (_, Err(Trouble::Unreadable)) => "its latitude or longitude can't be read.",
             (_, Err(Trouble::Old)) => "that fix is not a new one, by its date.",
             // The uplink says how saving it went.
@@ -267,7 +282,9 @@ impl<'a> Listener<'a> {
     }
 
     fn is_at_point(&self, uid: &str, alert: &Alert, time: Option<Timestamp>) -> bool {
-        alert.position.is_some_and(|point| !self.gateway.histories.with(uid, |past| past.doubts(point, time)))
+        alert
+            .position
+            .is_some_and(|point| !self.gateway.histories.with(uid, |past| past.doubts(point, alert.is_rough, time)))
     }
 
     fn item(&self, item: Item) {

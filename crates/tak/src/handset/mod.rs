@@ -1,6 +1,7 @@
 //! One TAK app's connection. Reading never waits for writing, nor for the node, so a handset can always call for help.
 
 mod clock;
+mod doubts;
 mod history;
 mod listen;
 mod notes;

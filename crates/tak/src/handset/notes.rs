@@ -4,9 +4,9 @@ use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
 use tokio::sync::watch;
-use tokio::time::Instant;
 
 use crate::fingerprint;
+use crate::moment::Moment;
 
 /// Only a handset that reads nothing has this many waiting, and it is about to be dropped.
 const UNSAID_MAX: usize = 512;
@@ -19,7 +19,7 @@ const REFUSALS_MAX: usize = 32;
 pub struct State {
     unsaid: VecDeque<String>,
     /// The subjects of the last while, each with when it was spoken of.
-    recent: HashMap<String, Instant>,
+    recent: HashMap<String, Moment>,
     position_trouble: Option<String>,
 }
 
@@ -42,7 +42,7 @@ impl Notes {
         self.quietly(|state| {
             is_new = !state.recent.contains_key(&subject);
             if is_new && state.recent.len() < UNSAID_MAX {
-                state.recent.insert(subject, Instant::now());
+                state.recent.insert(subject, Moment::now());
             }
         });
         is_new
@@ -93,7 +93,7 @@ impl Notes {
 
     fn quietly(&self, change: impl FnOnce(&mut State)) {
         self.0.send_if_modified(|state| {
-            state.recent.retain(|_, at| at.elapsed() < QUIET);
+            state.recent.retain(|_, at| at.least_age() < QUIET);
             change(state);
             false
         });

@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
-use tokio::time::Instant;
 
 use super::clock::{Clock, SLACK};
 use crate::fingerprint;
+use crate::moment::Moment;
 
 const SUBJECTS_KEPT: usize = 1024;
 
@@ -20,18 +20,18 @@ pub struct Mark {
     connection: u64,
     /// By the handset's clock.
     time_ms: Option<i64>,
-    #[serde(skip, default = "Instant::now")]
-    arrived_at: Instant,
+    #[serde(skip, default = "Moment::now")]
+    arrived_at: Moment,
     /// How long it was held up at least, if earlier events on its connection show that, and since when those have agreed.
     #[serde(skip)]
-    delay: Option<(Duration, Instant)>,
+    delay: Option<(Duration, Moment)>,
 }
 
 /// One connection.
 pub struct Line {
     connection: u64,
     /// By its promptest event. A backlog does not set it back. With when it last leapt ahead, as it does while a backlog drains.
-    clock: Option<(Clock, Instant)>,
+    clock: Option<(Clock, Moment)>,
 }
 
 impl Line {
@@ -43,7 +43,7 @@ impl Line {
         self.clock = Some(match self.clock {
             Some((clock, since)) if clock.now() > time => (clock, since),
             Some((clock, since)) if clock.agrees(time) => (Clock::reading(time), since),
-            _ => (Clock::reading(time), Instant::now()),
+            _ => (Clock::reading(time), Moment::now()),
         });
     }
 
@@ -55,7 +55,7 @@ impl Line {
         Mark {
             connection: self.connection,
             time_ms: time.map(Timestamp::as_millisecond),
-            arrived_at: Instant::now(),
+            arrived_at: Moment::now(),
             delay,
         }
     }
@@ -68,12 +68,12 @@ impl Mark {
             _ if self.connection == other.connection => false,
             // The clock may have been set back between the two, so a later date alone proves nothing.
             Some((own, other_ms)) if self.connection < other.connection => {
-                let gap = self.arrived_at - other.arrived_at;
+                let gap = self.arrived_at.since(other.arrived_at);
                 let is_of_one_clock =
                     Duration::from_millis(own.abs_diff(other_ms)).abs_diff(gap) <= SLACK.unsigned_abs();
                 own <= other_ms
                     || match self.delay {
-                        Some((delay, since)) if since <= other.arrived_at || delay > gap => delay > gap,
+                        Some((delay, since)) if since.since(other.arrived_at).is_zero() || delay > gap => delay > gap,
                         // What it is measured against may have stalled along with it.
                         _ => !is_of_one_clock,
                     }

@@ -7,12 +7,14 @@ use std::time::Duration;
 
 use echelon_api::{Command, CommandState, Position, Unmoved};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
-use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
+use tokio::time::{MissedTickBehavior, interval, timeout};
 
 use super::Handset;
+use super::doubts::Voiced;
 use super::post::{Letter, Owed};
 use crate::cot::write::{self, Contact};
 use crate::feeds::{End, Order, Reach};
+use crate::moment::Moment;
 use crate::server::Gateway;
 use crate::words;
 
@@ -37,6 +39,7 @@ pub async fn tell(gateway: &Gateway, handset: &Handset, mut output: impl AsyncWr
     let (mut reach, mut markers) = (feeds.reach.subscribe(), feeds.markers.subscribe());
     let (mut sender, mut role) = (handset.sender.subscribe(), gateway.role.subscribe());
     let (mut unsaid, mut post) = (handset.notes.subscribe(), gateway.post.0.subscribe());
+    let mut doubts = feeds.doubts.subscribe();
     sender.mark_changed();
     unsaid.mark_changed();
     let [mut alerts_due, mut markers_due] = [ALERTS_EVERY, ALL_MARKERS_EVERY].map(|period| {
@@ -53,8 +56,9 @@ pub async fn tell(gateway: &Gateway, handset: &Handset, mut output: impl AsyncWr
                 markers_due.reset();
                 told.everything()
             }
-            _ = orders.changed() => told.orders(),
-            _ = maydays.changed() => told.maydays(false),
+            _ = orders.changed() => [told.orders(), told.doubts()].concat(),
+            _ = maydays.changed() => [told.maydays(false), told.doubts()].concat(),
+            _ = doubts.changed() => told.doubts(),
             _ = unsaid.changed() => handset.notes.take().iter().map(|note| told.note(note)).collect(),
             _ = reach.changed() => told.reach(),
             _ = post.changed() => told.letters(),
@@ -80,7 +84,7 @@ pub async fn tell(gateway: &Gateway, handset: &Handset, mut output: impl AsyncWr
             timeout(STALL_MAX, output.write_all(event.as_bytes())).await??;
         }
         timeout(STALL_MAX, output.flush()).await??;
-        told.sent.extend(told.sending.drain(..).map(|id| (id, Instant::now())));
+        told.sent.extend(told.sending.drain(..).map(|id| (id, Moment::now())));
     }
 }
 
@@ -95,6 +99,9 @@ struct Told<'a> {
     handset: &'a Handset,
     /// None until the orders have gone out once.
     orders: Option<HashMap<String, (CommandState, Option<Unmoved>)>>,
+    /// Those of them that it has been sent.
+    shown: HashSet<String>,
+    doubts: Voiced,
     /// The open maydays, each with where it was drawn.
     raised: HashMap<String, Option<Position>>,
     ended: HashMap<String, End>,
@@ -103,7 +110,7 @@ struct Told<'a> {
     begun: Vec<String>,
     /// The ends and letters that are about to go out, and those that may not have arrived yet.
     sending: Vec<String>,
-    sent: Vec<(String, Instant)>,
+    sent: Vec<(String, Moment)>,
     reach: Option<Reach>,
     /// Of the markers, when the last pass began.
     generation: u64,
@@ -112,11 +119,13 @@ struct Told<'a> {
 
 impl<'a> Told<'a> {
     fn new(gateway: &'a Gateway, handset: &'a Handset) -> Self {
-        let (orders, raised, ended, letters, reach, begun, sending, sent) = Default::default();
+        let (orders, raised, ended, letters, reach, begun, sending, sent, shown, doubts) = Default::default();
         Self {
             gateway,
             handset,
             orders,
+            shown,
+            doubts,
             raised,
             ended,
             letters,
@@ -135,7 +144,7 @@ impl<'a> Told<'a> {
 
     fn settle(&mut self) {
         let heard_at = self.handset.place.heard_at();
-        let arrived = self.sent.extract_if(.., |(_, at)| *at + ARRIVAL_MAX <= heard_at);
+        let arrived = self.sent.extract_if(.., |(_, at)| heard_at.since(*at) >= ARRIVAL_MAX);
         let arrived: HashSet<_> = arrived.map(|(id, _)| id).collect();
         if let Some(uid) = self.handset.uid().filter(|_| !arrived.is_empty()) {
             self.gateway.post.settle(&uid, &arrived);
@@ -161,7 +170,7 @@ impl<'a> Told<'a> {
         let contact = vec![write::contact(&self.gateway.contact(), self.handset.now())];
         let is_due = self.gateway.is_device() && self.handset.uid().is_some();
         let greeting = Vec::from_iter(is_due.then(|| self.note(words::GREETING)));
-        [contact, greeting, self.letters(), self.maydays(true), self.reach(), self.orders()].concat()
+        [contact, greeting, self.letters(), self.maydays(true), self.reach(), self.orders(), self.doubts()].concat()
     }
 
     fn chat(&self, subject: &str, text: &str) -> String {
@@ -213,8 +222,16 @@ impl<'a> Told<'a> {
             let subject = format!("{id} {state:?}{unmoved}{again}");
             chats.push(self.chat(&subject, &words::order(order, &book, self.gateway.is_device())));
             self.track(id, order.stands());
+            self.shown.insert(id.clone());
         }
+        self.shown.retain(|id| self.orders.as_ref().is_some_and(|known| known.contains_key(id)));
         chats
+    }
+
+    /// They are direct chats too.
+    fn doubts(&mut self) -> Vec<String> {
+        let news = self.handset.uid().map(|_| self.doubts.news(&self.gateway.feeds, &self.shown));
+        news.iter().flatten().map(|(subject, text)| self.chat(subject, text)).collect()
     }
 
     fn track(&mut self, id: &str, has_begun: bool) {

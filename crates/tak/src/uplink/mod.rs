@@ -5,6 +5,7 @@ mod callers;
 mod calls;
 mod emergencies;
 mod errands;
+mod other_point;
 mod positions;
 mod reports;
 
@@ -17,6 +18,7 @@ pub use callers::{Caller, Claim, Right};
 pub use calls::Call;
 pub use emergencies::{Emergency, clear};
 pub use errands::{Errand, Queue};
+pub use other_point::raise_other_point;
 pub use positions::{Fix, Placing, Presence, Refusal, Sample};
 pub use reports::SavedReport;
 

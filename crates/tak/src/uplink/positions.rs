@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use echelon_api::{ErrorCode, EventClass, Mayday, NewEvent, Position, Request};
 use tokio::sync::watch::Sender;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 use tracing::{debug, warn};
 
 pub use self::presence::Presence;
@@ -16,6 +16,7 @@ use self::standing::{Standing, Verdict};
 use super::Right;
 use crate::feeds::publish;
 use crate::handset::Notes;
+use crate::moment::Moment;
 use crate::node::{Node, code};
 use crate::places::SILENCE_MAX;
 use crate::sight;
@@ -53,7 +54,7 @@ pub enum Refusal {
 /// Only the newest of each waits.
 #[derive(Default)]
 struct Unsaved {
-    position: Option<(Position, Instant, Notes)>,
+    position: Option<(Position, Moment, Notes)>,
     /// Whether the position is saved even if the last one was the same.
     is_new: bool,
     /// Whether it is that of a handset whose call is open.
@@ -71,7 +72,7 @@ pub struct Positions {
     /// The handsets whose position the node may hold: the last whose was saved, and up to two that were tried since.
     pub givers: Sender<Vec<String>>,
     /// The carrier's connection, and when it sent its last report, if that had a fix and was not a standing point.
-    fixed: Sender<Option<(Notes, Instant)>>,
+    fixed: Sender<Option<(Notes, Moment)>>,
     unsaved: Sender<Unsaved>,
 }
 
@@ -94,7 +95,7 @@ impl Positions {
         notes: &Notes,
     ) -> Result<(), Refusal> {
         let is_held =
-            !self.is_carrier(uid) && self.fixed.borrow().as_ref().is_some_and(|(_, at)| at.elapsed() < SILENCE_MAX);
+            !self.is_carrier(uid) && self.fixed.borrow().as_ref().is_some_and(|(_, at)| at.least_age() < SILENCE_MAX);
         if right == Right::Unproved {
             return Err(Refusal::Unproved);
         }
@@ -112,7 +113,7 @@ impl Positions {
         }
         self.unsaved.send_modify(|unsaved| {
             if let Some(Fix::New(at) | Fix::Standing(at)) = fix {
-                unsaved.position = Some((at, Instant::now(), notes.clone()));
+                unsaved.position = Some((at, Moment::now(), notes.clone()));
                 unsaved.is_callers = right == Right::Sole;
                 unsaved.is_new |= matches!(fix, Some(Fix::New(_)));
             }
@@ -124,7 +125,7 @@ impl Positions {
     /// For the new point of an alert whose mayday is open.
     pub fn offer(&self, point: Position, notes: &Notes) {
         self.unsaved.send_modify(|unsaved| {
-            (unsaved.position, unsaved.is_new) = (Some((point, Instant::now(), notes.clone())), true);
+            (unsaved.position, unsaved.is_new) = (Some((point, Moment::now(), notes.clone())), true);
         });
     }
 
@@ -136,13 +137,20 @@ impl Positions {
         self.set_carrier(uid, notes, false);
     }
 
+    /// A connection's handset has turned out to be `uid`, and not the tracker whose reports came first on it.
+    pub fn rename(&self, uid: &str, notes: &Notes) {
+        if self.fixed.borrow().as_ref().is_some_and(|(carriers, _)| carriers.is_same(notes)) {
+            self.hand_to(uid, notes);
+        }
+    }
+
     fn set_carrier(&self, uid: &str, notes: &Notes, has_fix: bool) {
         if !self.is_carrier(uid) {
             publish(&self.placing, Placing::now());
         }
         publish(&self.carrier, Some(uid.to_owned()));
         self.change_presence(Presence::hear);
-        self.fixed.send_replace(has_fix.then(|| (notes.clone(), Instant::now())));
+        self.fixed.send_replace(has_fix.then(|| (notes.clone(), Moment::now())));
     }
 
     fn change_presence(&self, change: impl FnOnce(&mut Presence)) {
@@ -222,7 +230,7 @@ impl Positions {
                     position = None;
                 }
             }
-            if let Some((.., notes)) = position.take_if(|(_, at, _)| at.elapsed() > WAIT_MAX) {
+            if let Some((.., notes)) = position.take_if(|(_, at, _)| at.least_age() > WAIT_MAX) {
                 notes.position(Err("the radio was too slow to take it.".into()));
             }
             let (at, battery_pct) = (position.as_ref().map(|&(at, ..)| at), battery_pct.filter(|_| takes_battery));

@@ -29,6 +29,13 @@ impl Presence {
         self.is_gone = false;
     }
 
+    /// Whether nothing has placed this call since the machine booted, so that the handset may have gone long before.
+    pub fn is_in_doubt_at(&self, call: &Mayday) -> bool {
+        let is_since_boot = |age_ms| Duration::from_millis(age_ms) < self.heard_at.least_age();
+        let is_placed = call.position.is_some() || call.last_position_age_ms.is_some_and(is_since_boot);
+        !(self.is_gone || self.heard_at.is_surely_within(Duration::MAX) || is_placed)
+    }
+
     /// Whether it had surely been silent for long at each of these calls, which have just been read, and is still.
     pub fn was_gone_at(&self, calls: &[&Mayday]) -> bool {
         let heard = self.heard_at.least_age().saturating_sub(STEP);
