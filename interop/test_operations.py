@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import socket
 import subprocess
 import urllib.error
 import urllib.request
@@ -90,6 +91,26 @@ class OperationsTest(IncidentTest):
         down = self.logged(CREW, "link down")
         self.assertEqual((down["level"], down["peer"]), ("WARN", DEVICE))
         self.assertEqual(metrics().get(("echelon_link_up", DEVICE), 0), 0)
+
+    def test_a_mayday_comes_through_nginx_as_it_is_installed(self):
+        api = self.start(DEVICE)["api"]
+        paths = " ".join(
+            f"{use}_temp_path .;" for use in ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
+        )
+        server = f"server {{ listen 127.0.0.1:8080; location / {{ proxy_pass http://{api}; }} }}"
+        settings = f"daemon off; master_process off; pid pid; events {{}} http {{ access_log off; {paths} {server} }}"
+        (self.home / "nginx.conf").write_text(settings)
+        self.running["nginx"] = subprocess.Popen(
+            ["/usr/sbin/nginx", "-p", self.home, "-e", "stderr", "-c", "nginx.conf"]
+        )
+        reader = self.enterContext(socket.socket())
+        eventually(lambda: reader.connect_ex(("127.0.0.1", 8080)) == 0)
+        token = (self.home / "incident/nodes" / DEVICE / "api.token").read_text().strip()
+        reader.sendall(f"GET /v1/stream HTTP/1.0\r\nAuthorization: Bearer {token}\r\n\r\n".encode())
+        self.run_verb("mayday", "Trapped", "--node", DEVICE)
+        # A buffer of 4 kB would take over an hour to fill.
+        reader.settimeout(PATIENCE_S)
+        self.assertTrue(any("Trapped" in line for line in reader.makefile()))
 
     def test_the_token_for_prometheus_opens_the_metrics_and_nothing_else(self):
         self.start("ic")

@@ -1,4 +1,6 @@
-Status: partly fixed
+Status: limit
+
+# 506: A stream gives no `resync` for a stall that it can't see
 
 ## Found by
 
@@ -25,9 +27,17 @@ says how much of the reader's buffer is unread (`http/unread.rs`). A stream now 
 
 ## What can't be fixed
 
-A tunnel, or the kernel of another machine, takes and acknowledges every byte while it has room. A program that reads them at once and one that reads them a minute
-later then send the node the same packets, and a stream has no way back for anything else. So such a stall gives no `resync`. A stream's ages are
-as of when they were sent. A client that may stall must keep its own clock, or use `GET /v1/events`.
+Two stalls give no `resync`.
+
+**Beyond a tunnel.** Take two runs. In one, the program at the far end reads each entry at once. In the other it reads them a minute later. A tunnel, or the kernel of another
+machine, takes and acknowledges every byte while it has room, and a reader of server-sent events sends nothing after its request. So the node gets the same packets at the same
+times in both runs, and must send the same bytes. If those have a `resync`, it is false in the first run, and a reader that keeps up would read the whole picture again after every entry.
+A date on each entry would not help, as nothing may depend on two machines' wall clocks agreeing.
+
+**A buffer that is full until the reader is cut off.** TCP delivers in order, so a `resync` would come after the bytes that the reader has not taken. It never takes them.
+
+So the node promises only what it can know, and both promises hold in either case. An age is as of when it was sent. A reader that resumes by its last id has nothing skipped, and its
+new stream starts with a `changed` that names every part. A client that may stall must keep its own clock, or use `GET /v1/events`.
 
 ## What failed
 
@@ -46,4 +56,5 @@ The packaged service may now open netlink sockets. A local reader that takes not
 
 `a_cursor_of_a_lost_disk_is_said_to_be_rewound` and `a_long_inbox_has_an_id_in_every_hundred_entries_and_a_rewound_one_a_resync`.
 `a_reader_that_stalls_with_little_to_read_is_told_to_resync` failed before the fix, as an open test.
-So did `a_reader_whose_own_machine_takes_all_is_told_to_resync`. `open_a_reader_behind_a_tunnel_is_told_to_resync` is expected to fail.
+So did `a_reader_whose_own_machine_takes_all_is_told_to_resync`.
+`a_reader_that_stalls_behind_a_tunnel_gets_every_entry` and `a_reader_that_is_cut_off_with_a_full_buffer_resumes_with_nothing_skipped` require what is promised of the two limits.

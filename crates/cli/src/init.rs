@@ -5,7 +5,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use echelon_daemon::folder::{BASE_PORT_DEFAULT, DIR_DEFAULT, IncidentDir};
 use echelon_incident::{Catalogue, Duplex, NodeId, Radio, ReadingKind, Roster, Settings, Shape, Tree, Worst};
 
@@ -26,6 +26,9 @@ pub struct InitArgs {
     /// address and one for each capability
     #[arg(long, value_name = "FILE")]
     roster: Option<PathBuf>,
+    /// Take the roster's doubtful rows as `init` has said that it reads them
+    #[arg(long, requires = "roster", conflicts_with = "shape")]
+    confirm_rows: bool,
     /// The radios' rate, counting 28 bytes of headers on each packet
     #[arg(long, default_value_t = Radio::default().kbps)]
     kbps: f64,
@@ -87,11 +90,18 @@ impl ReadingArg {
 }
 
 /// Says what was made of the file wherever that is not plain from the file itself.
-fn read_roster(file: &Path, catalogue: &Catalogue, port: u16) -> Result<Roster> {
+fn read_roster(file: &Path, catalogue: &Catalogue, port: u16, is_confirmed: bool) -> Result<Roster> {
     let bytes = fs::read(file).with_context(|| format!("can't read the roster {}", file.display()))?;
     let roster = Roster::read(&bytes, catalogue.clone(), port)
         .map_err(|problems| anyhow!("{} can't be used, and nothing was made:\n{problems}", file.display()))?;
-    let Roster { tree, addresses, .. } = &roster;
+    let Roster { tree, addresses, doubts, .. } = &roster;
+    ensure!(
+        is_confirmed || doubts.is_empty(),
+        "{} has rows that may be slips, and nothing was made:\n{}\nMend any that is wrong. If they are right, give --confirm-rows.",
+        file.display(),
+        doubts.join("\n")
+    );
+    doubts.iter().try_for_each(output::line)?;
     let is_local = addresses.values().all(|address| address.ip().is_loopback());
     let unplaced = tree.units().filter(|unit| !is_local && !addresses.contains_key(unit)).map(|unit| tree.name(unit));
     let notes: [(&str, &[String]); 4] = [
@@ -119,7 +129,8 @@ pub fn run(args: InitArgs) -> Result<()> {
     let (tree, addresses) = match (args.shape, &args.roster) {
         (Some(shape), _) => (Tree::from_shape(shape), BTreeMap::new()),
         (None, file) => {
-            let roster = read_roster(file.as_ref().expect("one of the two is required"), catalogue, args.base_port)?;
+            let file = file.as_ref().expect("one of the two is required");
+            let roster = read_roster(file, catalogue, args.base_port, args.confirm_rows)?;
             *catalogue = roster.catalogue;
             (roster.tree, roster.addresses)
         }

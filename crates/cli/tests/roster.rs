@@ -182,3 +182,19 @@ fn a_repeated_enrolment_offers_no_radio_that_has_been_replaced_into_another_fold
     incident.start("ic");
     incident.refused(enrol, "can't tell");
 }
+
+/// `ab17874` made it from a roster with the devices `Große 3`, `Grosse 3` and `Αετος`, and enrolled no one.
+#[test]
+fn names_that_fold_alike_in_a_released_incident_stay_two() {
+    let mut incident = Incident::empty();
+    let archive = include_bytes!("releases/ab17874-alike-names.tar.gz").as_slice();
+    tar::Archive::new(flate2::read::GzDecoder::new(archive)).unpack(incident.path(".")).unwrap();
+    incident.start("ic");
+    for (wanted, found) in [("große 3", "Große 3"), ("GROSSE 3", "Grosse 3"), ("ΑΕΤΟΣ", "Αετος")] {
+        let order = json(&incident, &["order", "notice", wanted, "Call in"]).unwrap();
+        let roll_call = json(&incident, &["orders", order["id"].as_str().unwrap(), "--stale"]).unwrap();
+        assert_eq!(roll_call["pending"], json!([found]));
+        let folder = NodeFolder::named(&incident.path("incident"), wanted).unwrap();
+        assert!(folder.path().ends_with(found), "{wanted}");
+    }
+}

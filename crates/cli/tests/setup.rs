@@ -110,3 +110,14 @@ fn a_simulation_gives_its_verdict_though_its_reader_has_left() {
         assert!(ran.status.success(), "{line}: {}", String::from_utf8_lossy(&ran.stderr));
     }
 }
+
+#[test]
+fn a_row_that_may_be_a_slip_makes_nothing_until_it_is_confirmed() {
+    let incident = Incident::empty();
+    let roster = "division,strike_team,crew,device,kind\nAlpha,ST 1,Tahoe,Boss,handheld\nAlpha,Tahoe,E1,engine";
+    fs::write(incident.path("roster.csv"), roster).unwrap();
+    let (refused, reading) = (incident.run("init --roster roster.csv"), r#"Row 3 reads as crew "E1", device "engine""#);
+    assert!(refused.code == Some(1) && refused.err.contains(reading), "{}", refused.err);
+    assert!(!incident.path("incident").exists());
+    assert!(incident.ok("init --roster roster.csv --confirm-rows").contains(reading));
+}

@@ -1,5 +1,6 @@
 //! What every node of an incident is told in advance: the tree, the catalogue, the radios and the keys.
 
+pub mod address;
 mod amendment;
 mod catalogue;
 mod id_set;

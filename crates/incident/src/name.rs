@@ -1,5 +1,6 @@
 //! What people may call a node. Names are said over the radio, so two that differ only in case or spacing are one.
 
+use caseless::Caseless;
 use unicode_normalization::UnicodeNormalization;
 
 /// With every byte escaped, a name still fits a folder's 255.
@@ -12,9 +13,28 @@ pub fn tidy(text: &str) -> String {
     visible.split_whitespace().collect::<Vec<_>>().join(" ")
 }
 
-/// Equal for two spellings of the same name, such as a spreadsheet's curled apostrophe and a keyboard's straight one.
-/// A directory holds hashes of this, so a change here is a change of its format.
+/// Equal for two spellings of the same name, in any script: `Große` and `GROSSE`, or a spreadsheet's curled apostrophe and a
+/// keyboard's straight one. Turkish gives the dot of an i to a different capital than other languages do, so that dot is ignored.
 pub fn fold(text: &str) -> String {
+    let folded: String = lower(text).nfd().default_case_fold().nfkc().collect();
+    folded.replace("i\u{307}", "i").replace('ı', "i")
+}
+
+/// Those of the candidates that have the wanted name. An incident of an earlier release may have two names that fold alike. Each
+/// is then found by its own letters, in either case, and a third spelling finds neither.
+pub fn matching<T>(wanted: &str, candidates: impl IntoIterator<Item = (T, impl AsRef<str>)>) -> Vec<T> {
+    let (folded, mut spelling) = (fold(wanted), lower(wanted));
+    let alike = candidates.into_iter().filter(|(_, name)| fold(name.as_ref()) == folded);
+    let alike: Vec<_> = alike.map(|(candidate, name)| (candidate, lower(name.as_ref()))).collect();
+    if let Some((_, only)) = alike.first().filter(|(_, first)| alike.iter().all(|(_, other)| other == first)) {
+        spelling.clone_from(only);
+    }
+    alike.into_iter().filter(|(_, name)| *name == spelling).map(|(candidate, _)| candidate).collect()
+}
+
+/// A name letter for letter, in small letters. No incident has two names for which this is equal.
+/// A directory holds hashes of it, so a change here is a change of its format.
+pub fn lower(text: &str) -> String {
     let straighten = |c| match c {
         '‘' | '’' => '\'',
         '“' | '”' => '"',
@@ -33,5 +53,25 @@ pub fn check(name: &str) -> Result<(), String> {
     match name.chars().find(is_code) {
         Some(code) => Err(format!("holds the control code U+{:04X}; type it again without", u32::from(code))),
         None => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn letter_case_tells_no_two_names_apart_in_any_script() {
+        for (one, other) in [("Große 3", "GROSSE 3"), ("Αετος", "ΑΕΤΟΣ"), ("İzmir", "izmir"), ("Irmak", "ırmak")]
+        {
+            assert_eq!(matching(one, [(1, other), (2, "Izmit")]), [1], "{one}");
+        }
+    }
+
+    #[test]
+    fn two_names_of_an_earlier_release_that_fold_alike_stay_two() {
+        let names = [(1, "Große Strasse"), (2, "Grosse Strasse"), (3, "Große Strasse")];
+        let found = ["große strasse", "GROSSE STRASSE", "Grosse Straße"].map(|wanted| matching(wanted, names));
+        assert_eq!(found, [vec![1, 3], vec![2], vec![]]);
     }
 }

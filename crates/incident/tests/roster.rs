@@ -291,19 +291,41 @@ fn a_comma_in_a_name_shifts_no_column() {
 }
 
 #[test]
-fn a_row_that_lacks_a_middle_cell_makes_no_device_of_its_kind() {
-    let with = |row| format!("{HEADER},kind,medic\nAlpha,ST 1,Tahoe,Boss,handheld,yes\n{row}");
-    for row in ["Alpha,ST 1,Saw 2,handheld,", "Alpha,ST 1 Tahoe,Saw 2,Handheld,yes", "ST 1,Tahoe,Saw 2,handheld,,"] {
-        assert_refused(with(row), "a cell may be missing");
+fn a_row_that_may_lack_a_middle_cell_is_doubted() {
+    let with =
+        |row: &str| read(format!("{HEADER},kind,medic\nAlpha,ST 1,Tahoe,Boss,handheld,yes\n{row}")).unwrap().doubts;
+    for (row, reading) in [
+        ("Alpha,ST 1,Saw 2,handheld,", r#"crew "Saw 2", device "handheld""#),
+        ("Alpha,ST 1 Tahoe,Saw 2,Handheld,yes", r#"crew "Saw 2", device "Handheld""#),
+        ("ST 1,Tahoe,Saw 2,handheld,,", r#"crew "Saw 2", device "handheld""#),
+        ("Alpha,Tahoe,E1,engine,", r#"crew "E1", device "engine""#),
+        ("Alpha,0,Air,E1,handheld,\nAlpha,0,Air,E2,handheld,", r#"strike_team "0""#),
+    ] {
+        assert!(matches!(&with(row)[..], [one] if one.starts_with(&format!("Row 3 reads as {reading},"))), "{row}");
     }
-    for row in ["Alpha,ST 1,Tahoe,Handheld,,", "Alpha,ST 1,Air,Handheld,handheld,", "Alpha,ST 1,Air,Drone,drone,"] {
-        read(with(row)).unwrap();
+    for row in ["Tahoe,Handheld,,", "Air,Handheld,handheld,", "Air,Drone,drone,no", "Air,Drone,-,", "Tahoe,0,,"] {
+        assert_eq!(with(&format!("Alpha,ST 1,{row}")), [""; 0], "{row}");
     }
 }
 
 #[test]
-#[should_panic(expected = "bug 289")]
-fn open_a_row_that_lacks_a_middle_cell_is_refused_though_its_kind_is_its_own() {
-    let roster = read(format!("{HEADER},kind,medic\nAlpha,ST 1,Tahoe,Boss,handheld,yes\nAlpha,Tahoe,E1,engine,"));
-    assert!(roster.is_err(), "bug 289");
+fn an_address_is_taken_if_a_node_can_listen_at_it() {
+    let with = |address: &str| format!("{HEADER},address\nA,S,C,E1,{address}");
+    for (cell, address) in
+        [("fe80::1%2", "[fe80::1%2]:17000"), ("[fe80::1%2]:9", "[fe80::1%2]:9"), ("[fd00::1]", "[fd00::1]:17000")]
+    {
+        assert_eq!(Vec::from_iter(read(with(cell)).unwrap().addresses.into_values()), [address.parse().unwrap()]);
+    }
+    for cell in ["fe80::1", "[fe80::1]:9", "fe80::1%eth0"] {
+        assert_refused(with(cell), "its interface's number");
+    }
+    for cell in ["224.0.0.1", "ff02::1", "255.255.255.255"] {
+        assert_refused(with(cell), "address of a group");
+    }
+}
+
+#[test]
+fn two_names_that_differ_only_in_case_are_one_in_any_script() {
+    assert_refused(format!("{HEADER}\nA,S,C,Große 3\nA,S,C,GROSSE 3"), "is a duplicate");
+    assert_refused(format!("{HEADER}\nA,S,Αετος,E1\nA,S,ΑΕΤΟΣ,E2"), "spell it one way");
 }

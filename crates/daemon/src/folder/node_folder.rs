@@ -80,9 +80,9 @@ impl NodeFolder {
     /// The folder of the node that a person means by this name, whatever its case and spacing.
     pub fn named(dir: &Path, name: &str) -> Option<Self> {
         Self::open(Self::in_incident(dir, name).path()).ok().or_else(|| {
-            let wanted = name::fold(&folder_name(&name::tidy(name)));
-            let mut folders = fs::read_dir(dir.join(files::NODES)).ok()?.flatten();
-            Self::open(&folders.find(|folder| name::fold(&folder.file_name().to_string_lossy()) == wanted)?.path()).ok()
+            let folders = fs::read_dir(dir.join(files::NODES)).ok()?.flatten();
+            let named = folders.map(|folder| (folder.path(), folder.file_name().to_string_lossy().into_owned()));
+            Self::open(&name::matching(&folder_name(&name::tidy(name)), named).pop()?).ok()
         })
     }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::Extension;
 use axum::body::Body;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use echelon_api::{ErrorCode, Reply, Request};
 use hyper::{StatusCode, Uri};
 use tokio::sync::{Mutex, OwnedMutexGuard, oneshot};
@@ -62,7 +62,8 @@ pub async fn stream(
     LastEventId(last_id): LastEventId,
 ) -> Response {
     let body = stream::open(api.node.clone(), query, last_id, account, Some(socket));
-    reply::new(StatusCode::OK, "text/event-stream", Body::new(body))
+    // By default nginx would hold each entry back until its buffer is full.
+    ([("x-accel-buffering", "no")], reply::new(StatusCode::OK, "text/event-stream", Body::new(body))).into_response()
 }
 
 pub async fn metrics(Extension(Caller { api, account, .. }): Extension<Caller>) -> Result<Response, ErrorBody> {

@@ -442,15 +442,46 @@ async fn a_reader_is_told_to_resync_while_it_is_still_stalled() {
     }
 }
 
-/// To the node, the tunnel is a reader that keeps up.
+/// To the node, a tunnel is a reader that keeps up. So it says nothing of a stall beyond one, and skips nothing for it.
 #[tokio::test]
-#[should_panic(expected = "bug 506")]
-async fn open_a_reader_behind_a_tunnel_is_told_to_resync() {
-    let (api, tunnel) = (listen(unit(100)).await, tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap());
+async fn a_reader_that_stalls_behind_a_tunnel_gets_every_entry() {
+    let (api, tunnel) = (listen(unit(100)).await, TcpListener::bind("127.0.0.1:0").await.unwrap());
     let entrance = tunnel.local_addr().unwrap();
     tokio::spawn(async move {
-        let (mut near, mut far) = (tunnel.accept().await?.0, tokio::net::TcpStream::connect(api).await?);
+        let (mut near, mut far) = (tunnel.accept().await?.0, TcpStream::connect(api).await?);
         tokio::io::copy_bidirectional(&mut near, &mut far).await
     });
-    assert!(read_slowly_from(entrance, 128 << 10, 6, 0).await.contains("slow_reader"), "bug 506");
+    let late = read_slowly_from(entrance, 128 << 10, 6, 0).await;
+    assert_eq!((event_numbers(&late), late.contains("resync")), (Vec::from_iter(0..100), false));
+}
+
+fn event_numbers(stream: &str) -> Vec<u64> {
+    let data =
+        stream.split("event: event\n").skip(1).filter_map(|entry| entry.split_once("data: ")?.1.split_once('\n'));
+    data.map(|(json, _)| serde_json::from_str::<Event>(json).unwrap().first).collect()
+}
+
+/// No `resync` can reach a reader whose buffer stays full until it is cut off. What the node had sent by then is lost with it.
+#[tokio::test]
+async fn a_reader_that_is_cut_off_with_a_full_buffer_resumes_with_nothing_skipped() {
+    let api = listen(unit(1000)).await;
+    let read_to = async |last_id: &str, end: &str| {
+        let socket = tokio::net::TcpSocket::new_v4().unwrap();
+        socket.set_recv_buffer_size(4096).unwrap();
+        let (mut socket, mut read) = (socket.connect(api).await.unwrap(), Vec::new());
+        let request = format!("GET /v1/stream HTTP/1.0\r\nAuthorization: Bearer {TOKEN}\r\n{last_id}\r\n");
+        socket.write_all(request.as_bytes()).await.unwrap();
+        while !(read.ends_with(b"\n\n") && str::from_utf8(&read).unwrap().contains(end)) {
+            read.push(socket.read_u8().await.unwrap());
+        }
+        (socket, String::from_utf8(read).unwrap())
+    };
+    let (stalled, first) = read_to("", "\"e149\"").await;
+    tokio::time::sleep(Duration::from_secs(6)).await;
+    drop(stalled);
+    let id = first.lines().rfind(|line| line.starts_with("id: ")).unwrap();
+    let (_, second) = read_to(&format!("Last-Event-{}\r\n", id.replace("id", "ID")), "\"e999\"").await;
+    assert_eq!([&first, &second].map(|part| event_numbers(part)), [0..150, 100..1000].map(Vec::from_iter));
+    let (before_any_entry, _) = second.split_once("event: event").unwrap();
+    assert!(before_any_entry.contains("event: changed") && before_any_entry.contains("maydays"));
 }

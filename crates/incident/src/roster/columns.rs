@@ -1,6 +1,6 @@
 //! Which column is which, and what its cells mean.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 
 use super::sheet::{Row, Sheet};
 use crate::{Catalogue, SettingError};
@@ -117,7 +117,9 @@ pub fn amount(cell: &str) -> Result<i32, String> {
 
 /// Where a node listens. Without a port, at `port`.
 pub fn address(cell: &str, port: u16) -> Result<SocketAddr, String> {
-    let address = cell.parse().or_else(|_| cell.parse::<IpAddr>().map(|ip| SocketAddr::new(ip, port)));
-    let address = address.ok().filter(|address| address.port() != 0 && !address.ip().is_unspecified());
-    address.ok_or_else(|| "give an IP address, with or without a port, such as 192.0.2.7:17000".to_owned())
+    let address = crate::address::read(cell, port)?;
+    if address.port() == 0 || address.ip().to_canonical().is_unspecified() {
+        return Err("give an IP address and port at which others can dial it, such as 192.0.2.7:17000".to_owned());
+    }
+    Ok(address)
 }

@@ -2,9 +2,9 @@
 
 mod columns;
 mod ditto;
+mod doubts;
 mod outline;
 mod sheet;
-mod shifted;
 
 use std::collections::{BTreeMap, HashMap};
 use std::net::SocketAddr;
@@ -29,6 +29,8 @@ pub struct Roster {
     pub unused_columns: Vec<String>,
     /// The units whose names had to take their parents' before them.
     pub qualified: Vec<String>,
+    /// How each row that may be a slip has been read. Nothing should be made before a person has confirmed these.
+    pub doubts: Vec<String>,
 }
 
 /// All that is wrong, by row, so that one round of edits can mend it.
@@ -69,7 +71,6 @@ impl Roster {
         for row in &sheet.rows {
             reader.take(row).unwrap_or_else(|problem| problems.add(row.number, problem));
         }
-        shifted::find(&sheet, &reader.columns, &mut problems);
         problems.refuse_any()?;
         let Reader { mut outline, columns, .. } = reader;
         let qualified = outline.qualify(&mut problems);
@@ -88,7 +89,8 @@ impl Roster {
         });
         let addresses = tree.nodes().zip(&entries).filter_map(|(node, entry)| Some((node, entry.address?))).collect();
         let tree = tree.with_listings(Listings::new(&listings.collect::<Vec<_>>()));
-        Ok(Self { tree, catalogue, addresses, unused_columns: columns.unused, qualified })
+        let doubts = doubts::find(&sheet, &columns);
+        Ok(Self { tree, catalogue, addresses, unused_columns: columns.unused, qualified, doubts })
     }
 }
 

@@ -189,18 +189,19 @@ impl Replica {
 
     /// Every node that has had this name, from the first to the latest.
     pub fn namesakes(&self, name: &str) -> Vec<NodeId> {
-        let folded = name::fold(name);
+        let listed = self.tree().find(&name::lower(name)).map(|node| (node, self.name(node)));
+        let listed = listed.iter().map(|(node, name)| (*node, name.as_str()));
         let newcomers = self.amendments.records.values().filter_map(|amendment| amendment.newcomer());
-        let enrolled =
-            newcomers.filter(|newcomer| name::fold(&newcomer.name) == folded).map(|newcomer| newcomer.device);
-        let mut nodes: Vec<NodeId> = self.tree().find(&folded).into_iter().chain(enrolled).collect();
+        let enrolled = newcomers.map(|newcomer| (newcomer.device, newcomer.name.as_str()));
+        let mut nodes = name::matching(name, listed.chain(enrolled));
         nodes.sort_by_key(|&node| (self.is_on_roster(node), self.amendments.generation(node)));
         nodes
     }
 
     /// The node that has this name, or else the last that had it.
     pub fn find(&self, name: &str) -> Option<NodeId> {
-        self.tree().find(name).filter(|&node| self.is_on_roster(node)).or_else(|| self.namesakes(name).pop())
+        let is_it = |&node: &NodeId| self.is_on_roster(node) && name::lower(&self.name(node)) == name::lower(name);
+        self.tree().find(name).filter(is_it).or_else(|| self.namesakes(name).pop())
     }
 
     /// Once the disk has been read.
