@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # 273: After an upgrade, a salvage made an open mayday of an old plain event
 
@@ -12,18 +12,26 @@ A model testing from outside, on real processes.
 A salvage looks among all the critical events for maydays whose rows it has lost, and went by today's wider rule for their kind.
 
 ## Fix
-The first start on records 2 saves how many critical events those had. A salvage marks the ones among them that only today's rule would take, and the search passes over those (`disk/plain_events.rs`).
+The event's own row says whether it only looks like a mayday (`disk/criticals.rs`), so the two are lost together or not at all.
+
+The wire needed no new bit, as it has one already: an open mayday crosses a link as the item `Mayday`, and any other event as `Critical`. A node marks the row of an event that it does not list as open,
+and takes the mark off if the event later comes as a mayday. The first start on records 4 marks the old rows by the same rule.
+
+Only a kind that was not always a mayday's can be marked. An event of the kind `mayday` is found again by any salvage, as before.
 
 ## What is left
-A node that got such an event only after its upgrade, as on an empty disk, still lists it after a salvage. So does one whose salvage loses that count. Its disk has the event and no mayday's row,
-just like that of a node which had the only copy of a true `May Day` and lost its row. We take the safe answer, and list it.
+A store of `ab17874` has no such bits. If it has got such an event from a neighbour, and is damaged before its first start on records 4, the salvage lists the event. That store has the event and no mayday's row,
+just like one that had the only copy of a true `May Day` and lost its row. We take the safe answer.
 
 ## What failed
-Going by the old rule in every salvage was ruled out on paper, as it would drop that true mayday.
+- Going by the old rule in every salvage was ruled out on paper, as it would drop that true mayday.
+- The first fix saved how many critical events the disk had at the upgrade. It missed an event that came later, as to an empty disk, and a salvage could lose the count. We then held that no fix was possible, having overlooked that the item tells.
+- A bit in the event itself was ruled out on paper. Each node would have had to set it at its own upgrade, by the same evidence, and two nodes that differed would have held two versions of one event.
 
 ## Cost
-The table `z`, with one row until a salvage.
+One byte on such a row, and none on the air. The first start on records 4 reads every critical event once, which was not timed.
 
 ## Test
-`a_salvage_makes_no_mayday_of_an_earlier_builds_plain_event`, and `a_salvage_finds_a_later_may_day_again_whose_own_row_is_lost` for the other way round, in `crates/sim/tests/salvage.rs`.
-Expected to fail: `open_a_salvage_makes_no_mayday_of_an_old_plain_event_that_came_after_the_upgrade`.
+In `crates/sim/tests/salvage.rs`: `a_salvage_makes_no_mayday_of_an_old_plain_event_that_came_after_the_upgrade`, which fails if a new row is not marked, and `a_salvage_makes_no_mayday_of_an_earlier_builds_plain_event`.
+For the other way round, `a_salvage_finds_a_later_may_day_again_whose_own_row_is_lost` and `an_event_that_was_saved_as_plain_is_a_mayday_once_it_comes_as_one`.
+`an_upgrade_from_records_3_marks_the_plain_events_unless_a_salvage_comes_first` requires what is left.

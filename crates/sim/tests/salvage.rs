@@ -624,13 +624,48 @@ fn a_salvage_finds_a_later_may_day_again_whose_own_row_is_lost() {
     assert!(matches!(team.call(Request::Maydays(Default::default())), Ok(Reply::Maydays(list)) if list.total == 1));
 }
 
-/// Such a disk is also that of a node which has lost the row of a true mayday.
 #[test]
-#[should_panic(expected = "bug 273")]
-fn open_a_salvage_makes_no_mayday_of_an_old_plain_event_that_came_after_the_upgrade() {
-    let (mut cluster, image) = with_old_may_day(3);
-    let image = mended(&cluster, STRIKE, image);
-    assert_eq!(maydays_after(&mut cluster, image).0, 0, "bug 273");
+fn a_salvage_makes_no_mayday_of_an_old_plain_event_that_came_after_the_upgrade() {
+    let (mut cluster, image) = with_old_may_day(2);
+    // The team has the only copy, until an empty division fetches it.
+    ["ic", "d1", CREW, DEVICE].iter().for_each(|node| cluster.kill(node));
+    ["ic", "d1"].iter().for_each(|node| cluster.restart(node, StartDisk::Empty));
+    assert_eq!(maydays_after(&mut cluster, image).0, 0);
+    assert_eq!(cluster.at("ic").criticals()[0].kind.as_deref(), Some("May Day"));
+    cluster.kill("d1");
+    let mut division =
+        Guest::start(&cluster, "d1", cluster.id("d1"), mended(&cluster, "d1", cluster.disk("d1")), 0).unwrap();
+    assert!(matches!(division.call(Request::Maydays(Default::default())), Ok(Reply::Maydays(list)) if list.total == 0));
+}
+
+/// Records 3 don't say how such an event came, but their list of maydays does, for as long as the disk is sound.
+#[test]
+fn an_upgrade_from_records_3_marks_the_plain_events_unless_a_salvage_comes_first() {
+    for (has_started, listed) in [(true, 0), (false, 1)] {
+        let (mut cluster, mut image) = with_old_may_day(3);
+        if has_started {
+            image = maydays_after(&mut cluster, image).1;
+        }
+        let image = mended(&cluster, STRIKE, image);
+        assert_eq!(maydays_after(&mut cluster, image).0, listed);
+    }
+}
+
+#[test]
+fn an_event_that_was_saved_as_plain_is_a_mayday_once_it_comes_as_one() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    cluster.at(DEVICE).emit(NewEvent { kind: Some("May Day".to_owned()), ..event(EventClass::Critical, None) });
+    cluster.run_for(MINUTE);
+    cluster.kill(STRIKE);
+    let lose_its_row = |mut image: Image| {
+        image.retain(|key, _| key[0] != b'Y');
+        image
+    };
+    let mut image = lose_its_row(cluster.disk(STRIKE));
+    image.iter_mut().find(|(key, _)| key[0] == b'K').unwrap().1.push(1);
+    let image = lose_its_row(maydays_after(&mut cluster, image).1);
+    let mut team = Guest::start(&cluster, STRIKE, cluster.id(STRIKE), mended(&cluster, STRIKE, image), 0).unwrap();
+    assert!(matches!(team.call(Request::Maydays(Default::default())), Ok(Reply::Maydays(list)) if list.total == 1));
 }
 
 #[test]

@@ -12,6 +12,7 @@ use echelon_incident::layout::{self, Decode, Encode};
 use echelon_incident::{Catalogue, Credentials, Incident, NodeId, ReadingKind};
 
 use super::catalogue::{Accepted, Entries, entries, is_enrolled_from, parse_entries, put_catalogue, read_catalogue};
+use super::criticals::CriticalRow;
 use super::layouts::Stored;
 use super::maydays::OpenRow;
 use super::salvage::parse_critical_key;
@@ -74,7 +75,7 @@ impl Converting<'_> {
         let origins = self.accepted.inherited.as_ref().map(|found| found.on(self.disk, me)).transpose()?;
         let inherited = origins.as_ref();
         let is_old = |track| inherited.is_some_and(|origins| origins.is_old(track));
-        self.table(Table::Criticals, |map, key, (_, event): &mut (Incarnation, Sample)| {
+        self.table(Table::Criticals, |map, key, CriticalRow { event, .. }: &mut CriticalRow| {
             map.is_inherited = parse_critical_key(key).is_some_and(|(track, _)| is_old(track));
             map.critical(event);
         })?;

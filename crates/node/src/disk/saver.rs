@@ -22,7 +22,7 @@ const HISTORY_MAX: usize = 32_768;
 
 pub struct Saver {
     pub(super) disk: Box<dyn Disk>,
-    incarnation: Incarnation,
+    pub(super) incarnation: Incarnation,
     /// Its ledger is that of the last batch saved.
     pub meta: Meta,
     /// `None` while the disk has no catalogue of its own.
@@ -46,6 +46,8 @@ pub struct Saver {
     /// Whether the last batch of the replica left telemetry out.
     pub(super) has_held_back: bool,
     pub(super) criticals: UnsavedCriticals,
+    /// After an upgrade, the saved events that may only look like maydays.
+    pub(super) lookalikes: Option<Vec<EventId>>,
     /// The entries of the inbox that follow those on the disk.
     pub(super) lines: VecDeque<InboxLine>,
     /// Replies that show rows in `dirty`.
@@ -72,6 +74,7 @@ impl Saver {
             refused: BTreeSet::new(),
             has_held_back: false,
             criticals: UnsavedCriticals::default(),
+            lookalikes: None,
             lines: VecDeque::new(),
             replies: Vec::new(),
             out: None,

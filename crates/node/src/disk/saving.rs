@@ -96,7 +96,6 @@ impl Saving<'_> {
         let OwnWrites { ledger, effects, acknowledgments, unsettled, .. } = &mut draft;
         if is_first {
             let Ledger { incarnation, counts, .. } = self.saver.meta.ledger;
-            writes.extend(self.saver.count_strict_events());
             writes.push(put(Table::Format.key(&[]), &FORMAT_VERSION));
             writes.push(put(Table::Starts.key(&incarnation), &counts));
             ledger.incarnation = self.incarnation;
@@ -141,6 +140,7 @@ impl Saving<'_> {
         for (id, sample) in self.saver.criticals.iter() {
             writes.extend(ledger.append_critical(self.incarnation, id, sample));
         }
+        writes.append(&mut self.saver.sort_out_plain_events(&batch.rows, &self.replica.maydays));
         writes
     }
 
