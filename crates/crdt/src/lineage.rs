@@ -1,4 +1,7 @@
 //! Whether one write of a device followed another, when its versions can't tell: a disk may be lost, or be a copy.
+//!
+//! One rule orders moves, capabilities, answers and starts. A write that knew of another beats it, known ages decide
+//! the rest, and failing both the surviving disk's holds.
 
 use serde::{Deserialize, Serialize};
 

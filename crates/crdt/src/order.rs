@@ -2,6 +2,10 @@
 //!
 //! Any start may be from an old disk, and nothing on a disk can show that it is not. So a command is proved new only by
 //! having been issued after this start. What can't be proved is a repeat.
+//!
+//! It is in order if no earlier command is missing, and each in the inbox is earlier by its stream or by its age. It is
+//! unexpired if it stands at the greatest age that it can have. Each link widens the bounds on that age, and none
+//! narrows them.
 
 mod issuing;
 mod sequence;

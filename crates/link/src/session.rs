@@ -1,5 +1,8 @@
 //! The frames between two nodes under one handshake. Keys and counters are never stored, so that no restored disk
 //! can repeat a nonce, and a session outlasts any outage.
+//!
+//! An age is counted from a bound on when its frame was built: the departure of the last frame that it acknowledges,
+//! plus the time that the peer held that. Queues and pauses can only make an age look older.
 
 use std::net::SocketAddr;
 

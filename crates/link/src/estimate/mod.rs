@@ -1,5 +1,8 @@
 //! What is known of the link to one peer: its rate, its chance of delivering a frame, and its round trip. Every judgment
 //! of a link follows from these three.
+//!
+//! A link is *lossy* while that chance is under a quarter. It is *poor* if that has lasted, or if it runs at under a
+//! third of its rate, and any other way is then preferred.
 
 mod delivery;
 mod rate;

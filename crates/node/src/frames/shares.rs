@@ -1,4 +1,15 @@
 //! How the classes share a full link: by strict priority with a floor, down to three that divide the rest by weight.
+//!
+//! | class, highest first | sent again |
+//! | --- | --- |
+//! | commands going down | until acknowledged, up to three times in each round trip |
+//! | maydays | likewise, unless their device has a flood of them open |
+//! | receipts and other critical events | likewise; on a full link, critical events ride on other frames |
+//! | adverts, comparisons, summaries and the roster | on loss, or soon if the link has sent nothing since |
+//! | critical events that an outage held back, or of a flood | on loss |
+//! | newest readings | never: the next state goes instead |
+//! | copies of commands and receipts, for the units above their issuer | on loss |
+//! | whole telemetry to fill in ranges | on loss |
 
 use crate::peer::Class;
 

@@ -1,4 +1,8 @@
 //! Lends each part what it may touch.
+//!
+//! The replica, the saver and the table of neighbours are lent whole, so the compiler checks which of them a part may
+//! change, but not how much of each. Only the replicator merges a record. Only the router adds or drops a neighbour, or
+//! chooses an upstream.
 
 use echelon_crdt::TrackId;
 

@@ -1,4 +1,8 @@
 //! A unit's summary with its ages: folded here for this node's own units, and as published for the others.
+//!
+//! Every ancestor keeps one row for each descendant, so a card's version decides where a device counts, and it counts
+//! once. `ic` takes a division's fresher readings from its published summary, corrected by the rows of any movers that
+//! the two place differently. Any other summary of a unit below is dated by a watermark.
 
 use echelon_crdt::{SECOND, Time, Totals};
 use echelon_incident::{NodeId, Tier};

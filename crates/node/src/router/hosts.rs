@@ -2,6 +2,10 @@
 //!
 //! Being told to join a crew does not bring a radio into its range. So a device keeps the crews that it has left until
 //! its own team serves it as well as they do, and dials them again whenever it has lost that team.
+//!
+//! A device that hears only another team's crew is that crew's *guest*, and the crew is its *host*, which `status`
+//! calls the `stranger`. The host's side then needs the commands, maydays and roster of the guest's team, as it does
+//! its own.
 
 use std::collections::{BTreeSet, VecDeque};
 

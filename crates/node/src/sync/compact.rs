@@ -1,4 +1,8 @@
 //! Keeps memory to the size of the node's view: what has ended, and what belongs elsewhere now, leaves it.
+//!
+//! Three things stay. A device keeps each cancellation that it has seen, until its sweep. A unit keeps a higher unit's
+//! standing commands to single devices, until they end. And a unit's disk keeps the critical events of others' devices,
+//! which it offers to each new upstream.
 
 use std::collections::BTreeSet;
 

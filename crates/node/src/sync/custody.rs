@@ -4,6 +4,9 @@
 //! A mayday is released by `ic`'s confirmation, which comes back the way that the mayday went. Receipts, clearings and
 //! other critical events are too many to confirm. They are released once the upstream has outlived them by long enough to
 //! have passed them on.
+//!
+//! Custody is bounded. A larger backlog waits for the next upstream, which inherits the events and cards that the last
+//! left undelivered.
 
 use std::collections::BTreeMap;
 use std::ops::Range;

@@ -1,5 +1,8 @@
 //! A command goes only to those that it may bind. All others under its issuer get a gap in its place, and the gaps that
 //! wait on a link join into one. So no count of commands for others delays an order there.
+//!
+//! No link carries a gap whose targets concern the other side, as that would spoil those joined to it. A side that asks
+//! a third time for numbers that a gap has covered is sent the commands themselves.
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -1,4 +1,12 @@
 //! Which neighbours a delta goes to. It is never sent back to the one that it came from.
+//!
+//! What is urgent doesn't wait for routes. For its first seconds a command also goes to the unit that stands by for its
+//! target, over standby links, and to each device from the next crew in the ring. A copy that has not crossed by then
+//! is withdrawn.
+//!
+//! A cancellation or an expiry follows any device that a side serves, whether as a member, as a guest or on a detour. A
+//! cancellation goes ahead alone. Units that lack an ended command's body get that later, in one item with its end, so
+//! that they can give its roll call.
 
 use echelon_crdt::{Action, CommandId, Entry, IdSet, Receipts, SECOND, Time};
 use echelon_incident::{NodeId, Tier, Topology};

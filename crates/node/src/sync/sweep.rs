@@ -1,4 +1,7 @@
 //! How ended commands leave every node: their issuer signs a list of them, which stands in for them from then on.
+//!
+//! A command is swept an hour after it ends, and a cancelled one that has an expiry only an hour after that. A stream's
+//! first command names the streams before it, so it stays while the order of two commands that do runs through it.
 
 use std::sync::Arc;
 

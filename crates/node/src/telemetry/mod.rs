@@ -1,4 +1,8 @@
 //! How readings cross a link: newest first, coded against what the peer has acknowledged, whole where there is room.
+//!
+//! While a link keeps up, readings go as whole events. Once news has waited too long, the link leaps to each device's
+//! newest state, with the worst of what it skipped. A crowded link rounds positions to within 10 m, and sends the exact
+//! one when a device has no newer.
 
 mod carriage;
 mod codec;

@@ -1,4 +1,8 @@
 //! How a round treats each section.
+//!
+//! Commands come first, then the roster with the maydays, then critical events, and last the devices' starts. A
+//! comparison counts only once the upper node has caught up with its own upstream, or for commands some time after its
+//! start. Until then two units exchange receipts, ages and cancellations, but no standing command.
 
 use crate::wire::Section;
 

@@ -1,0 +1,91 @@
+# The journal
+
+Each entry is one decision: the problem, the options with their numbers, what failed, and why one was chosen. An entry tells of its own
+time, so the code and the [manual](../README.md#docs) may have moved on. [bugs/](bugs/) has a file for each bug, whose first line is its state.
+
+Start with [the design](design.md), [applied only on proof](safe-rule.md) and [stale answers](stale.md).
+
+## The whole
+
+- [The design, and the arithmetic behind it](design.md)
+- [Splitting the node into parts](parts.md)
+- [What a node may know of the tree](topology.md)
+- [Formats that change apart](formats.md)
+- [Libraries](libraries.md)
+- [Every fixed cap, and what happens past it](caps.md)
+- [A fresh reading](reading.md)
+- [What using it found that the tests had not](first-use.md)
+
+## Orders and roll calls
+
+- [Applied only on proof](safe-rule.md)
+- [Command order across moves](command-order.md)
+- [Commands for others](gaps.md)
+- [Commands that a move leaves behind](strays.md)
+- [Reassignments and roll calls](reassignments.md)
+- [Moves, capabilities and leavers that versions can't order](unordered-moves.md)
+- [The model check of commands](model-check.md)
+- [Compaction](compaction.md)
+
+## Maydays and events
+
+- [A mayday is a record of its own](maydays.md)
+- [Critical events in floods, on failing disks, and through many starts](critical-events.md)
+- [Custody](custody.md)
+- [Readings on a saturated uplink](readings.md)
+- [Values that can't be true, and readers that don't read](values.md)
+- [Summaries](summaries.md)
+
+## Routes and links
+
+- [Detours](detours.md)
+- [# Presence](presence.md)
+- [Links that are slow, shared or nearly useless](links.md)
+- [One estimate of a link, and what a lossy link sends](link-estimate.md)
+- [Handshakes that can't be replayed away, and links that say why they fail](handshakes.md)
+
+## Restarts and disks
+
+- [Incarnations](incarnations.md)
+- [Stale answers](stale.md)
+- [Resync](resync.md)
+- [The minute after a team returns](returns.md)
+- [Floods and refills on slow links](bulk.md)
+- [The store](store.md)
+
+## Rosters and clients
+
+- [Rosters and real names](roster.md)
+- [Enrolment and revocation](enrolment.md)
+- [The console](console.md)
+- [Keeping what is new in view](console-layout.md)
+- [The TAK gateway](tak.md)
+
+## Speed
+
+- [The baseline](baseline.md)
+- [The speed of an order](orders.md)
+- [What the safe rule and maydays cost in speed](safe-rule-speed.md)
+- [What the fixes since `5f514d1` cost together](cost-of-the-fixes.md)
+- [Reads of 40,000 devices](large-reads.md)
+- [Real processes against the simulator](real-processes.md)
+- [Beside other systems](peers.md)
+- [Scale: 44,821 nodes in one process, then ten times that](scale.md)
+
+## Shared channels
+
+- [The shared medium, and judging runs on it](medium.md)
+- [Taking turns on a shared net](nets.md)
+- [KISS modems](kiss.md)
+- [Nets between real processes, and the peer on them](net-emulator.md)
+
+## The test bench
+
+- [The simulator](simulator.md)
+- [The checker: judge with hindsight, keep it compact](checker.md)
+- [The radio emulator, and starting thousands of processes](emulator.md)
+- [One incident on many machines](hosts.md)
+- [The swarm's gate](swarm-gate.md)
+- [The outside check](audit.md)
+- [A review of the tests that changed with the safe rule](test-review.md)
+- [Running the checks side by side](ci.md)
