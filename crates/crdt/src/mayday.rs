@@ -4,7 +4,7 @@ use echelon_incident::NodeId;
 use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
 
-use crate::Fix;
+use crate::{Fix, Incarnation};
 
 /// A crew's word that a device has raised or cleared a mayday. A device is believed only about itself, so this lets its
 /// team-mates hand the record back if they hold the last copies. It costs the way up nothing.
@@ -24,9 +24,29 @@ pub enum Clearing {
 }
 
 /// Where a device was, as of one state of one of its tracks.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Sighting {
+    pub start: Incarnation,
+    /// That start's rank, and its count of events.
+    pub rank: u32,
+    pub events: u64,
+    pub fix: Fix,
+}
+
+impl Sighting {
+    /// The start of one that records 3 or earlier saved. Only its rank names it.
+    pub const UNNAMED: Incarnation = [0; 4];
+
+    pub fn is_of_start_of(&self, other: &Self) -> bool {
+        let is_unnamed = [self.start, other.start].contains(&Self::UNNAMED);
+        if is_unnamed { self.rank == other.rank } else { self.start == other.start }
+    }
+}
+
+/// A [`Sighting`] as a mayday's row has it. Its start is at the end of the row.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Location {
-    /// That track's rank and count of events. Times can't put two in order, as each is only a bound, or unknown.
+    /// The rank, and the count of events.
     pub version: (u32, u64),
     pub fix: Fix,
 }

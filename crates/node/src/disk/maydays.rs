@@ -1,6 +1,7 @@
 //! Maydays on disk: a row for each open one, and a row for each clearing, which stays for good.
 
-use echelon_crdt::{Clearing, EventId, Fix, Location, Time};
+use echelon_crdt::{Clearing, EventId, Fix, Incarnation, Location, Sighting, Time};
+use echelon_incident::layout::Tail;
 use echelon_incident::{Incident, NodeId};
 
 use super::{Row, Saver, Table, put};
@@ -8,8 +9,10 @@ use crate::replica::is_sound_clearing;
 use crate::replica::{Call, Maydays, Replica};
 use crate::{Disk, DiskError, Write};
 
-/// With its order of arrival, and where its device was when the row was written.
-pub(super) type OpenRow = (EventId, u64, Call, Option<Location>);
+/// With its order of arrival.
+pub(super) type OpenRow = (EventId, u64, Call, Known);
+/// Where its device was when the row was written, and in which start; the rank of its own start; and who may have cleared it.
+type Known = (Option<Location>, Tail<(Incarnation, u32, Option<NodeId>)>);
 
 pub fn put_mayday(id: EventId, order: u64, call: &Call, location: Option<Location>) -> Write {
     put(Row::Mayday(id).key(), &(id, order, call, location))
@@ -19,15 +22,20 @@ pub fn put_clearing(id: EventId, clearing: &Clearing) -> Write {
     put(Row::Clearing(id).key(), &(id, clearing))
 }
 
-pub(super) fn is_sound_mayday(incident: &Incident, (id, _, call, _): &OpenRow) -> bool {
-    id.fits(&incident.tree) && call.event.readings.fits(incident.settings.catalogue.readings.len())
+pub(super) fn is_sound_mayday(incident: &Incident, (id, _, call, (_, Tail((.., clearer)))): &OpenRow) -> bool {
+    id.fits(&incident.tree)
+        && clearer.is_none_or(|unit| incident.tree.is_unit(unit))
+        && call.event.readings.fits(incident.settings.catalogue.readings.len())
 }
 
 /// `None` once it is no longer open.
 pub fn write_mayday(replica: &Replica, id: EventId) -> Option<Write> {
     let open = replica.maydays.open().get(&id)?;
     let call = open.call.as_ref().expect("only what is saved is paged out");
-    Some(put_mayday(id, open.order, call, replica.location(id.device())))
+    let (seen, rank) = (replica.location(id.device()), replica.rank_of_start(id.track).unwrap_or(0));
+    let location = seen.map(|Sighting { rank, events, fix, .. }| Location { version: (rank, events), fix });
+    let tail = Tail((seen.map_or(Sighting::UNNAMED, |seen| seen.start), rank, open.maybe_cleared_by));
+    Some(put(Row::Mayday(id).key(), &(id, open.order, &**call, (location, tail))))
 }
 
 pub fn read_maydays(disk: &dyn Disk, incident: &Incident, now: Time) -> Result<Maydays, DiskError> {
@@ -35,10 +43,12 @@ pub fn read_maydays(disk: &dyn Disk, incident: &Incident, now: Time) -> Result<M
     Table::Maydays.each(
         disk,
         |row| is_sound_mayday(incident, row),
-        |(id, order, call, location): OpenRow| {
+        |(id, order, call, (location, Tail((start, rank, clearer)))): OpenRow| {
             maydays.load(id, order, call);
-            if let Some(Location { version, fix }) = location {
-                maydays.locate(now, id.device(), Location { version, fix: Fix { at: None, ..fix } });
+            maydays.note_rank(id, rank);
+            clearer.into_iter().for_each(|unit| _ = maydays.note_old_notice(id, unit));
+            if let Some(Location { version: (rank, events), fix }) = location {
+                maydays.locate(now, id.device(), Sighting { start, rank, events, fix: Fix { at: None, ..fix } });
             }
         },
     )?;

@@ -10,7 +10,7 @@ use crate::peer::{Class, Key, Part};
 use crate::replica::{Call, Replica};
 use crate::sync::{Custody, Hearsay, bare, dates_item, mayday_ages_item};
 use crate::telemetry::{Recent, encode_samples};
-use crate::wire::{Age, Dating, Item, Signed, Stay, Whereabouts};
+use crate::wire::{Age, Background, Dating, Item, Signed, Stay, Whereabouts};
 
 /// The rest go in a later frame.
 const RECEIPT_RUNS_MAX: usize = 40;
@@ -41,14 +41,27 @@ impl Records<'_> {
                     let side = &exchange.interest;
                     let is_for_team_mate = side.is_device() && !side.members().contains(id.device().0);
                     let witness = witness.filter(|_| is_for_team_mate || replica.is_of_device());
-                    let whereabouts = replica.location(id.device()).map(|at| Whereabouts::new(now, at, Some(&sample)));
+                    let whereabouts =
+                        replica.location(id.device()).map(|at| Whereabouts::new(now, at, Some((id, &sample))));
+                    let background = Background {
+                        rank: replica.rank_of_start(id.track).unwrap_or(0),
+                        maybe_cleared_by: replica.maydays.open()[&id].maybe_cleared_by,
+                    };
                     let wants_confirmation = self.custody.awaits_confirmation(id)
                         && exchange.advert().is_none_or(|advert| advert.attachment.is_none());
                     // A mover's card is half as long as its mayday.
                     let is_known = self.is_upstream && exchange.outbox.has_card_of_caller(id.device());
                     let moved =
                         self.card(id.device()).filter(|_| !is_known).and_then(|(card, stay)| Some((card, stay?)));
-                    Item::Mayday { id, sample: encode(&sample), whereabouts, witness, moved, wants_confirmation }
+                    Item::Mayday {
+                        id,
+                        sample: encode(&sample),
+                        whereabouts,
+                        background,
+                        witness,
+                        moved,
+                        wants_confirmation,
+                    }
                 })
             }
             Key::Critical(id) => {

@@ -1,9 +1,12 @@
 //! The open maydays, and which of each device's have been cleared. The clearings themselves are on disk.
 
+mod locations;
+
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use echelon_crdt::{Card, Clearing, EventId, Location, SECOND, Sample, Time, Witness, fingerprint};
+use echelon_crdt::{Card, Clearing, EventId, SECOND, Sample, Time, Witness, fingerprint};
 use echelon_incident::NodeId;
+use locations::Locations;
 use serde::{Deserialize, Serialize};
 
 use super::{Interest, Replica};
@@ -32,6 +35,8 @@ pub struct Open {
     pub at: Option<Time>,
     /// `None` once it is on disk alone.
     pub call: Option<Box<Call>>,
+    /// The issuer of a notice with which release 0.2 cleared it. That release could take such a clearing back.
+    pub maybe_cleared_by: Option<NodeId>,
 }
 
 /// One device's cleared maydays.
@@ -77,9 +82,7 @@ impl Cleared {
 pub struct Maydays {
     open: BTreeMap<EventId, Open>,
     next_order: u64,
-    /// Where each device with an open mayday was last known to be, for the nodes that don't get its telemetry.
-    /// Each is with when it came.
-    locations: BTreeMap<NodeId, (Location, Time)>,
+    locations: Locations,
     /// On a device, the newest card of each caller that it has had to drop.
     dropped_cards: BTreeMap<NodeId, Card>,
     cleared: BTreeMap<NodeId, Cleared>,
@@ -159,7 +162,7 @@ impl Maydays {
 
     fn insert(&mut self, id: EventId, order: u64, call: Call) {
         self.next_order = self.next_order.max(order.saturating_add(1));
-        self.open.insert(id, Open { order, at: call.event.at, call: Some(Box::new(call)) });
+        self.open.insert(id, Open { order, at: call.event.at, call: Some(Box::new(call)), maybe_cleared_by: None });
     }
 
     /// Takes one from the disk.
@@ -171,40 +174,22 @@ impl Maydays {
         }
     }
 
-    /// The newer of this and the one held. A lost disk can have used a higher version, but what was taken after the held one
-    /// came is certainly newer. It then takes that version over, so that it also wins where the other came later.
-    fn newer(&self, device: NodeId, other: Location) -> Location {
-        let order = |location: &Location| (location.version, location.fix.at);
-        // A rank may have been raised for a position that came ahead of its own start's later ones. Those have more events before
-        // them, and later times. An earlier start's can look so only after a pause, and only until the later start's track comes.
-        let follows =
-            |held: &Location| held.fix.at.is_some() && other.fix.at > held.fix.at && other.version.1 > held.version.1;
-        match self.locations.get(&device).filter(|(held, _)| order(held) > order(&other)) {
-            Some(&(held, came_at)) if other.fix.at > Some(came_at) || follows(&held) => {
-                Location { version: held.version, ..other }
-            }
-            Some(&(held, _)) => held,
-            None => other,
-        }
+    /// Returns whether it is open, and had no such mark.
+    pub fn note_old_notice(&mut self, id: EventId, issuer: NodeId) -> bool {
+        let open = self.open.get_mut(&id).filter(|open| open.maybe_cleared_by.is_none());
+        open.map(|open| open.maybe_cleared_by = Some(issuer)).is_some()
     }
 
-    /// It is kept only while the device has a mayday open. Returns whether the device has moved on.
-    pub fn locate(&mut self, now: Time, device: NodeId, location: Location) -> bool {
-        let newer = self.newer(device, location);
-        if self.open_of(device).next().is_none() || newer.fix != location.fix {
-            return false;
-        }
-        let location = newer;
-        self.locations
-            .insert(device, (location, now))
-            .is_none_or(|(last, _)| (last.version, last.fix.point) != (location.version, location.fix.point))
+    /// For one whose row is to be written again, and whose event may have been paged out.
+    pub fn recall(&mut self, id: EventId, call: Call) {
+        self.open.entry(id).and_modify(|open| open.call = Some(Box::new(call)));
     }
 
     /// Returns whether it was open.
     pub fn remove(&mut self, id: EventId) -> bool {
         let was_open = self.open.remove(&id).is_some();
         if self.open_of(id.device()).next().is_none() {
-            self.locations.remove(&id.device());
+            self.locations.forget(id.device());
             self.dropped_cards.remove(&id.device());
         }
         was_open
@@ -258,21 +243,6 @@ impl Replica {
     /// Such a card, if it puts the caller in this device's strike team.
     pub fn lost_move(&self, device: NodeId) -> Option<&Card> {
         self.dropped_card(device).filter(|card| !self.has_left_team_of(card.crew.value))
-    }
-
-    /// Whether its location has a version that none of its tracks has reached, so that telemetry will not correct it above.
-    pub fn is_located_beyond_tracks(&self, device: NodeId) -> bool {
-        let all = self.all_starts(device);
-        all.latest.fix.is_some() && self.location(device).is_some_and(|location| location.version.0 > all.located.0)
-    }
-
-    /// The newer of what a device's tracks say and what came with its maydays.
-    pub fn location(&self, device: NodeId) -> Option<Location> {
-        let all = self.all_starts(device);
-        match all.latest.fix {
-            Some(fix) => Some(self.maydays.newer(device, Location { version: all.located, fix })),
-            None => self.maydays.locations.get(&device).map(|&(held, _)| held),
-        }
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use echelon_crdt::{IdSet, SECOND, Snapshot, Time, Track, TrackId, fingerprint};
+use echelon_crdt::{IdSet, SECOND, Sighting, Snapshot, Time, Track, TrackId, fingerprint};
 use echelon_incident::NodeId;
 use smallvec::SmallVec;
 
@@ -13,8 +13,8 @@ pub struct Past {
     pub events: u64,
     /// The newest values, over the starts in order.
     pub latest: Snapshot,
-    /// The version of that position.
-    pub located: (u32, u64),
+    /// That position, among the starts that have been folded.
+    located: Option<Sighting>,
     /// Of the tracks, and of the critical events held.
     pub digests: [u64; 2],
     starts: usize,
@@ -37,6 +37,10 @@ fn hashes(id: TrackId, track: &Track) -> [u64; 2] {
     // The counts tell all of a true copy, but guesses at the same events may differ.
     let doubt = guess.as_ref().map_or(0, |guess| fingerprint(&(id, guess, fix.map(|fix| fix.point), readings)));
     [fingerprint(&(id, track.rank, telemetry, criticals)) ^ doubt, holdings]
+}
+
+fn sighting(id: TrackId, Track { rank, snapshot, .. }: &Track) -> Option<Sighting> {
+    Some(Sighting { start: id.incarnation, rank: *rank, events: snapshot.located_after(), fix: snapshot.fix? })
 }
 
 /// Of a device's starts in order, those whose every value a later one has replaced. The rest are one for each value at most.
@@ -71,18 +75,17 @@ impl Unfolding {
 }
 
 impl Past {
-    pub(super) fn add(&mut self, Track { rank, snapshot, .. }: &Track) {
+    pub(super) fn add(&mut self, Track { snapshot, .. }: &Track) {
         self.starts += 1;
         self.events += snapshot.events();
         self.latest.at = self.latest.at.max(snapshot.at);
-        if snapshot.fix.is_some() {
-            (self.latest.fix, self.located) = (snapshot.fix, (*rank, snapshot.located_after()));
-        }
+        self.latest.fix = snapshot.fix.or(self.latest.fix);
         self.latest.readings.overlay(&snapshot.readings);
     }
 
     fn fold(&mut self, id: TrackId, track: &Track) {
         self.add(track);
+        self.located = sighting(id, track).or(self.located);
         self.criticals += track.criticals.len();
         let hashes = hashes(id, track);
         self.digests = [0, 1].map(|part| self.digests[part].wrapping_add(hashes[part]));
@@ -108,6 +111,12 @@ impl Replica {
         let mut tracks: SmallVec<[_; 2]> = onward.take_while(|(id, _)| id.device == device).collect();
         tracks.sort_by_key(|(_, track)| track.rank);
         tracks
+    }
+
+    /// The newest position in a device's tracks.
+    pub(super) fn tracked_location(&self, device: NodeId) -> Option<Sighting> {
+        let in_memory = self.tracks_in_order(device).into_iter().rev().find_map(|(id, track)| sighting(id, track));
+        in_memory.or_else(|| self.pasts.get(&device)?.located)
     }
 
     /// All but the device's latest start. It is the same whether they are in memory or not.

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use echelon_crdt::{Incarnation, Location, Time, Track, TrackId};
+use echelon_crdt::{Incarnation, Sighting, Time, Track, TrackId};
 use echelon_incident::NodeId;
 
 use super::Replica;
@@ -70,13 +70,13 @@ impl Replica {
     }
 
     /// A caller's position comes ahead of its track. If it was taken after all that the tracks have brought, it outranks them.
-    pub fn location_by_age(&self, device: NodeId, location: Location, now: Time) -> Location {
+    pub fn location_by_age(&self, device: NodeId, told: Sighting, now: Time) -> Sighting {
         let StartsHeard { devices, rest_by, .. } = &self.starts_heard;
         let news_at = devices.get(&device).map_or(*rest_by, |heard| heard.news_at);
-        let (located, (_, events)) = (self.all_starts(device).located, location.version);
-        match location.version <= located && is_after(location.fix.at, news_at, now) {
-            true => Location { version: (located.0.saturating_add(1), events), ..location },
-            false => location,
+        let tracked = self.tracked_location(device).filter(|tracked| tracked.start != told.start);
+        match tracked.filter(|tracked| told.rank <= tracked.rank && is_after(told.fix.at, news_at, now)) {
+            Some(tracked) => Sighting { rank: tracked.rank.saturating_add(1), ..told },
+            None => told,
         }
     }
 }

@@ -128,6 +128,7 @@ impl Replicating<'_> {
         self.close_mayday(id, &clearing);
         self.replica.maydays.add_clearing(id, clearing);
         self.guard(Key::Clearing(id), source);
+        self.compare_with_other_parts(source);
         self.each_onward(source, |replica, _, way, exchange| {
             // It may have crossed for a guest or a detour, of which no card tells.
             let may_hold =

@@ -8,17 +8,17 @@ mod other_crews;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
-use echelon_crdt::{Clearing, EventId, IdSet, Location, SECOND, Sample, Time, TrackId, Witness};
+use echelon_crdt::{Clearing, EventId, Fix, IdSet, SECOND, Sample, Sighting, Time, TrackId, Witness};
 use echelon_incident::NodeId;
 
 use super::Replicating;
 use super::spread::Way;
 use crate::change::Change;
 use crate::disk::Row;
-use crate::peer::{Class, DEAD_AFTER, Key, Source};
+use crate::peer::{Class, Cue, DEAD_AFTER, Key, Source};
 use crate::replica::Call;
 use crate::signing::Statement;
-use crate::wire::Section;
+use crate::wire::{Background, Section};
 
 /// How often a caller's position goes to the rest of its strike team, which gets none of its telemetry. It goes
 /// even if it has not changed, so no comparison need cover it.
@@ -91,7 +91,14 @@ impl Replicating<'_> {
         Call { witness: self.witness(&raised(id, &call.event)).or(call.witness), ..call }
     }
 
-    pub(crate) fn receive_mayday(&mut self, id: EventId, mut call: Call, mut location: Option<Location>, from: NodeId) {
+    pub(crate) fn receive_mayday(
+        &mut self,
+        id: EventId,
+        mut call: Call,
+        mut location: Option<Sighting>,
+        mut background: Background,
+        from: NodeId,
+    ) {
         // If neither memory nor the disk can say, it is listed, and the list is stale until the disk has answered.
         let verdict = self.is_cleared(id).ok();
         let is_cleared = verdict == Some(true) || matches!(self.replica.maydays.undecided.get(&id), Some(Some(_)));
@@ -103,7 +110,7 @@ impl Replicating<'_> {
                 return;
             }
             // No signature covers these.
-            (call.event.at, location) = (None, None);
+            (call.event.at, location, background) = (None, None, Background::default());
         }
         self.ask_name(id.device(), Some(from));
         self.peers.exchange_mut(from).into_iter().for_each(|exchange| exchange.outbox.note_held_mayday(id));
@@ -112,7 +119,15 @@ impl Replicating<'_> {
         if has_spread && verdict.is_none() {
             self.replica.maydays.undecided.insert(id, None);
         }
-        location.into_iter().for_each(|location| _ = self.replica.maydays.locate(self.now, id.device(), location));
+        if self.replica.maydays.note_rank(id, background.rank) && !has_spread {
+            self.save_mayday_again(id);
+        }
+        let of_call = event.point.and_then(|point| self.replica.location_of_call(id, Fix { point, at: event.at }));
+        of_call
+            .into_iter()
+            .chain(location)
+            .for_each(|seen| _ = self.replica.maydays.locate(self.now, id.device(), seen));
+        background.maybe_cleared_by.into_iter().for_each(|issuer| self.note_old_notice(id, issuer));
         if !self.is_from_above(Some(from)) || self.route.interest.serves(id.device()) {
             if has_spread {
                 self.keep_critical(id, event, Some(from));
@@ -161,11 +176,20 @@ impl Replicating<'_> {
             |replica, side| !is_left_to_comparisons && side.wants_maydays_of(replica, id.device()),
             |outbox| outbox.owe_mayday(id),
         );
+        self.compare_with_other_parts(source);
         // Another's is taken into custody only if the sender asks, as one that a comparison finds is seldom urgent.
         if source.is_none() {
             self.guard(Key::Mayday(id), source);
         }
         true
+    }
+
+    /// A mayday or a clearing has come to a device. If it sends up to a part of the incident that is apart from the sender's, only it can tell that part.
+    pub(super) fn compare_with_other_parts(&mut self, source: Source) {
+        let Some(sender) = source.and_then(|id| self.peers.exchange_mut(id)).filter(|_| self.is_device) else { return };
+        let root = sender.root();
+        let upstreams = self.peers.values_mut().filter(|peer| peer.is_upstream).flat_map(|peer| &mut peer.exchange);
+        upstreams.filter(|with| with.root() != root).for_each(|with| with.resync.note(self.now, Cue::SideChanged));
     }
 
     /// A full list keeps a device's lowest ids, so that all nodes come to the same one. The rest stay with the device, and come
@@ -186,6 +210,15 @@ impl Replicating<'_> {
         self.saver.save_soon(self.now);
     }
 
+    /// More is known of an open one. If its event can't be read back, its row stays as it is.
+    pub(super) fn save_mayday_again(&mut self, id: EventId) {
+        self.changes.push_back(Change::Maydays);
+        if let Ok(Some(call)) = self.saver.mayday(&self.replica.maydays, id) {
+            self.replica.maydays.recall(id, call);
+            self.saver.mark(self.now, Row::Mayday(id));
+        }
+    }
+
     /// The strike team that a device joins, and the units above that, get its maydays without waiting for a comparison.
     pub(super) fn send_maydays_after(&mut self, device: NodeId, from: NodeId) {
         let clearings = self.clearing_keys(device).unwrap_or_default();
@@ -193,6 +226,7 @@ impl Replicating<'_> {
         if clearings.is_empty() && open.is_empty() {
             return;
         }
+        self.mark_old_notices();
         self.changes.push_back(Change::Maydays);
         self.each_onward(None, |replica, _, way, exchange| {
             let side = &exchange.interest;
@@ -209,7 +243,7 @@ impl Replicating<'_> {
         });
     }
 
-    pub(crate) fn merge_location(&mut self, device: NodeId, location: Location, source: Source) {
+    pub(crate) fn merge_location(&mut self, device: NodeId, location: Sighting, source: Source) {
         if self.replica.maydays.locate(self.now, device, location) {
             self.changes.push_back(Change::Readings);
             self.spread_location(device, source);
@@ -301,6 +335,7 @@ impl Replicating<'_> {
             return;
         }
         self.state.mayday_watch.follow_at = self.now + FOLLOW_PERIOD;
+        self.mark_old_notices();
         if self.saver.has_saved(Row::is_of_mayday) {
             self.replica.maydays.page_out();
         }

@@ -49,7 +49,7 @@ pub use hearsay::Hearsay;
 pub use leavers::{Departure, Leavers};
 pub use listed::{to_list, to_list_on_release};
 pub use mayday_ages::mayday_ages_item;
-pub use old_maydays::cleared_by_old_notices;
+pub use old_maydays::{cleared_by_old_notices, is_reopened};
 pub use receive::Origin;
 pub use replicator::{Replicating, Replicator};
 pub use resync::Resync;

@@ -2,10 +2,13 @@
 //!
 //! There a mayday was just a critical event. Its device cleared it with another event, and a unit with a notice that
 //! never expires, for as long as that stood. Each named the mayday in its text.
+//!
+//! Neither such a notice nor its cancellation leaves its issuer's unit. So if the caller does, its new units list the mayday, and say who may have cleared it.
 
 use std::collections::BTreeSet;
 
 use echelon_crdt::{CommandId, EventId, Sample};
+use echelon_incident::NodeId;
 
 use super::Replicating;
 use crate::DiskError;
@@ -54,6 +57,21 @@ impl Replicating<'_> {
         Ok(())
     }
 
+    /// Marks each open mayday that a notice here clears. The mark goes wherever the mayday does.
+    pub(super) fn mark_old_notices(&mut self) {
+        if self.replica.maydays.open().is_empty() {
+            return;
+        }
+        let cleared = Vec::from_iter(old_clearings(self.replica).map(|(notice, (id, _))| (id, notice.issuer())));
+        cleared.into_iter().for_each(|(id, issuer)| self.note_old_notice(id, issuer));
+    }
+
+    pub(super) fn note_old_notice(&mut self, id: EventId, issuer: NodeId) {
+        if self.replica.maydays.note_old_notice(id, issuer) {
+            self.save_mayday_again(id);
+        }
+    }
+
     /// Once this node has caught up. Any unit above may have opened the mayday again, by cancelling the notice.
     /// So it returns false until all of those have been heard.
     pub(super) fn sign_old_clearings(&mut self) -> bool {
@@ -84,4 +102,10 @@ fn old_clearings(replica: &Replica) -> impl Iterator<Item = (CommandId, (EventId
 /// whoever cancels it now.
 pub fn cleared_by_old_notices(replica: &Replica) -> BTreeSet<EventId> {
     old_clearings(replica).map(|(_, (mayday, _))| mayday).collect()
+}
+
+/// Whether this node knows that such a notice was taken back, so that the mayday is open for certain.
+pub fn is_reopened(replica: &Replica, id: EventId, issuer: NodeId) -> bool {
+    let mut cancelled = replica.commands().range(CommandId::all_of(issuer)).filter(|(_, entry)| entry.cancel.is_some());
+    cancelled.any(|(_, entry)| cleared_by(entry).is_some_and(|(mayday, _)| mayday == id))
 }

@@ -1,6 +1,6 @@
 //! Checks each item that a neighbour has sent, and merges or answers it.
 
-use echelon_crdt::{CommandId, Entry, Header, IssuedAt, Location, SECOND, Time};
+use echelon_crdt::{CommandId, Entry, Header, IssuedAt, SECOND, Sighting, Time};
 use echelon_incident::NodeId;
 
 use super::probe::Probe;
@@ -78,11 +78,11 @@ impl Replicating<'_> {
             Item::Critical { track, number, sample } => {
                 self.merge_critical(track.event(number), event(&sample)?, source);
             }
-            Item::Mayday { id, sample, whereabouts, witness, wants_confirmation, .. } => {
+            Item::Mayday { id, sample, whereabouts, background, witness, wants_confirmation, .. } => {
                 let sample = Some(event(&sample)?).filter(is_mayday).ok_or(Malformed)?;
-                let location = whereabouts.and_then(|told| told.location(built_at, Some(&sample)));
+                let location = whereabouts.and_then(|told| told.sighting(built_at, Some((id, &sample))));
                 let location = location.map(|location| self.located(id.device(), location));
-                self.receive_mayday(id, Call { event: sample, witness }, location, peer);
+                self.receive_mayday(id, Call { event: sample, witness }, location, background, peer);
                 if wants_confirmation {
                     self.confirm_in_time(id, peer);
                 }
@@ -92,7 +92,7 @@ impl Replicating<'_> {
                 self.merge_update(Update { id, track: bare(track), samples: Vec::new() }, source);
             }
             Item::MaydayFix { device, whereabouts } => {
-                let location = whereabouts.location(built_at, None).ok_or(Malformed)?;
+                let location = whereabouts.sighting(built_at, None).ok_or(Malformed)?;
                 self.merge_location(device, self.located(device, location), source);
             }
             Item::Clearing { id, clearing } => self.receive_clearing(id, clearing, source),
@@ -134,7 +134,7 @@ impl Replicating<'_> {
     }
 
     /// Only a unit hears enough of a device's tracks to tell that a position is newer than they are.
-    fn located(&self, device: NodeId, location: Location) -> Location {
+    fn located(&self, device: NodeId, location: Sighting) -> Sighting {
         if self.is_device { location } else { self.replica.location_by_age(device, location, self.now) }
     }
 

@@ -296,7 +296,9 @@ impl Listing<'_> {
         for (&id, open) in replica.maydays.open() {
             self.add(place_of(id), Key::Mayday(id), || {
                 // Its bare id is what it adds to the digest once it is cleared.
-                interest.wants_maydays_of(replica, id.device()).then(|| fingerprint(&(id, "open")))
+                interest
+                    .wants_maydays_of(replica, id.device())
+                    .then(|| fingerprint(&(id, "open", open.maybe_cleared_by.is_some())))
             });
             if open.at.is_none() {
                 undated.entry(block_of(id)).or_default().insert(id.number);

@@ -3,16 +3,18 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use echelon_api::{Apart, ClearedMayday, Mayday, Maydays, MaydaysQuery, Unplaced};
-use echelon_crdt::{Clearing, EventId, Time, fingerprint};
+use echelon_api::{Apart, ClearedMayday, Doubt, Mayday, Maydays, MaydaysQuery, Unplaced};
+use echelon_crdt::{Clearing, EventId, Time, TrackId, fingerprint};
 use echelon_incident::{NodeId, Tier};
 
 use super::View;
 use crate::client::{Outcome, bad_request, digest, position};
-use crate::sync::cleared_by_old_notices;
+use crate::sync::{cleared_by_old_notices, is_reopened};
 
 const LISTED_MAX: usize = 1_000;
 const CLEARED_MAX: usize = 8;
+/// How many other calls a doubt names.
+const RIVALS_MAX: usize = 8;
 
 impl View<'_> {
     /// The node whose devices a query is about.
@@ -66,13 +68,15 @@ impl View<'_> {
             || self.replica.maydays.callers().any(|caller| is_in_scope(caller) && is_cut_short(caller));
         let stale = stale || lacks_any || open.iter().any(is_in_doubt);
         let (partial, cleared) = (self.sight_of_maydays(scope), self.own_cleared_maydays());
+        let is_any_undated = open.iter().any(|(id, _)| self.replica.maydays.open()[id].at.is_none());
         let shown = Vec::from_iter(open.iter().map(|&(id, _)| {
             let (device, is_dated) = (id.device(), self.replica.maydays.open()[&id].at.is_some());
             let point = self.replica.location(device).map(|location| location.fix.point);
             (
                 id,
                 is_dated,
-                (!is_dated).then(|| self.rank_of_start(id)),
+                self.rank_of_start(id).filter(|_| is_any_undated),
+                self.maybe_cleared_by(id),
                 self.crew_of_caller(device),
                 point,
                 self.replica.is_on_roster(device),
@@ -94,6 +98,10 @@ impl View<'_> {
         let rest = ahead.iter().find(|(id, _)| Some(*id) > passed && !listed.contains_key(id));
         let rest = rest.filter(|_| query.from.is_none() || passed.is_some()).map(|&(id, _)| self.mayday_name(id));
         let newest_first = self.newest_first(listed.keys().copied());
+        let unordered = self.unordered_starts(&Vec::from_iter(open.iter().map(|&(id, _)| id)));
+        for (id, mayday) in &mut listed {
+            mayday.doubts.extend(unordered.get(&id.track).map(|rivals| self.doubt_of_order(rivals)));
+        }
         let maydays = newest_first.iter().filter_map(|id| listed.remove(id)).collect();
         let (total, stale) = (open.len() as u64, stale || has_unread);
         Ok(Some(Maydays { maydays, total, next, stale, unheard, cleared, is_cleared, partial, rest }))
@@ -172,7 +180,42 @@ impl View<'_> {
     }
 
     fn rank_of_start(&self, id: EventId) -> Option<u32> {
-        self.replica.tracks().get(&id.track).map(|track| track.rank).filter(|&rank| rank > 0)
+        self.replica.rank_of_start(id.track)
+    }
+
+    /// For each start of a radio that has an undated call, one call of each other start that no rank puts before or after it.
+    fn unordered_starts(&self, ids: &[EventId]) -> BTreeMap<TrackId, Vec<EventId>> {
+        let mut unordered = BTreeMap::new();
+        for calls in ids.chunk_by(|one, other| one.device() == other.device()) {
+            if calls.iter().all(|id| self.replica.maydays.open()[id].at.is_some()) {
+                continue;
+            }
+            let lasts =
+                calls.chunk_by(|one, other| one.track == other.track).map(|of_start| of_start[of_start.len() - 1]);
+            let lasts = Vec::from_iter(lasts.map(|id| (id, self.rank_of_start(id))));
+            let is_ranked = lasts.iter().all(|(_, rank)| rank.is_some());
+            for &(id, rank) in &lasts {
+                let rivals = lasts.iter().filter(|&&(other, theirs)| other != id && (!is_ranked || theirs == rank));
+                unordered.insert(id.track, Vec::from_iter(rivals.map(|&(other, _)| other).take(RIVALS_MAX)));
+            }
+        }
+        unordered.retain(|_, rivals| !rivals.is_empty());
+        unordered
+    }
+
+    fn doubt_of_order(&self, rivals: &[EventId]) -> Doubt {
+        let text = "This radio has called from more than one start, and which call came last is not known here. Read them all.";
+        Doubt::new("unordered", text).about(rivals.iter().map(|&id| self.mayday_name(id)))
+    }
+
+    fn maybe_cleared_by(&self, id: EventId) -> Option<NodeId> {
+        self.replica.maydays.open()[&id].maybe_cleared_by.filter(|&issuer| !is_reopened(self.replica, id, issuer))
+    }
+
+    fn doubt_of_clearing(&self, id: EventId) -> Option<Doubt> {
+        let unit = self.name(self.maybe_cleared_by(id)?);
+        let text = format!("{unit} cleared this before the upgrade, and may have reopened it. Check, then clear it.");
+        Some(Doubt::new("maybe_cleared", text).about([unit]))
     }
 
     fn crew_of_caller(&self, device: NodeId) -> NodeId {
@@ -201,7 +244,7 @@ impl View<'_> {
             last_position,
             last_position_age_ms: self.age_ms(at),
             revoked: self.replica.amendments.retired().contains(device.0),
-            doubts: Vec::new(),
+            doubts: self.doubt_of_clearing(id).into_iter().collect(),
         })
     }
 

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use echelon_crdt::{
-    Body, Cancel, Card, Clearing, CommandId, EventId, Fix, Gap, Header, IdSet, Incarnation, Location, MILLISECOND,
-    Point, Said, Sample, StreamId, Sweep, Time, Totals, Track, TrackId, Witness,
+    Body, Cancel, Card, Clearing, CommandId, EventId, Fix, Gap, Header, IdSet, Incarnation, MILLISECOND, Point, Said,
+    Sample, Sighting, StreamId, Sweep, Time, Totals, Track, TrackId, Witness,
 };
 use echelon_incident::{Amendment, NodeId};
 use ed25519_dalek::Signature;
@@ -129,27 +129,44 @@ pub struct Verdict {
     pub empty: u16,
 }
 
-/// A [`Location`] on the wire.
+/// A [`Sighting`] on the wire.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Whereabouts {
+    /// Left out if it is that of the mayday that it comes with.
+    pub start: Option<Incarnation>,
+    /// That start's rank, and its count of events.
     pub version: (u32, u64),
-    /// Left out if it is that of the event that it comes with.
+    /// Likewise left out.
     pub fix: Option<(Point, Option<Age>)>,
 }
 
 impl Whereabouts {
-    pub fn new(now: Time, Location { version, fix }: Location, event: Option<&Sample>) -> Self {
-        let is_the_events = event.is_some_and(|event| event.point == Some(fix.point) && event.at >= fix.at);
-        Self { version, fix: (!is_the_events).then(|| (fix.point, fix.at.map(|at| Age::at_least(now - at)))) }
+    pub fn new(now: Time, Sighting { start, rank, events, fix }: Sighting, call: Option<(EventId, &Sample)>) -> Self {
+        let is_the_events = call.is_some_and(|(_, event)| event.point == Some(fix.point) && event.at >= fix.at);
+        Self {
+            start: Some(start).filter(|&start| call.is_none_or(|(id, _)| id.track.incarnation != start)),
+            version: (rank, events),
+            fix: (!is_the_events).then(|| (fix.point, fix.at.map(|at| Age::at_least(now - at)))),
+        }
     }
 
-    pub fn location(self, built_at: Time, event: Option<&Sample>) -> Option<Location> {
+    pub fn sighting(self, built_at: Time, call: Option<(EventId, &Sample)>) -> Option<Sighting> {
         let fix = match self.fix {
             Some((point, age)) => Fix { point, at: age.map(|age| built_at - age.span()) },
-            None => Fix { point: event?.point?, at: event?.at },
+            None => Fix { point: call?.1.point?, at: call?.1.at },
         };
-        Some(Location { version: self.version, fix })
+        let start = self.start.or(call.map(|(id, _)| id.track.incarnation))?;
+        Some(Sighting { start, rank: self.version.0, events: self.version.1, fix })
     }
+}
+
+/// What the sender knows of a mayday, beside its event. No signature covers it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Background {
+    /// The rank of the start that raised it, or 0.
+    pub rank: u32,
+    /// The issuer of a notice with which release 0.2 cleared it.
+    pub maybe_cleared_by: Option<NodeId>,
 }
 
 /// What is sent once, rather than read from the replica.
@@ -318,6 +335,7 @@ pub enum Item {
         id: EventId,
         sample: Vec<u8>,
         whereabouts: Option<Whereabouts>,
+        background: Background,
         witness: Option<Witness>,
         /// If the caller has ever moved, its card and stay, as in `Card`. They decide whose lists the mayday is on.
         moved: Option<(Card, Stay)>,

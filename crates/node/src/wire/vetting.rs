@@ -63,7 +63,10 @@ impl Item {
                         .iter()
                         .all(|values| values.fits(catalogue.readings.len()))
             }
-            Self::Mayday { id, .. } | Self::Confirmation(id) => id.fits(tree),
+            Self::Mayday { id, background, .. } => {
+                id.fits(tree) && background.maybe_cleared_by.is_none_or(|unit| tree.is_unit(unit))
+            }
+            Self::Confirmation(id) => id.fits(tree),
             Self::MaydayAges { first, ages, .. } => {
                 tree.is_device(first.device()) && ages.len() <= Self::MAYDAY_AGES_MAX
             }

@@ -29,6 +29,7 @@ fn mayday_item(cluster: &Cluster) -> impl Fn(EventId) -> Item + use<> {
         sample: sample.clone(),
         whereabouts: None,
         witness: None,
+        background: Default::default(),
         moved: None,
         wants_confirmation: false,
     }

@@ -86,8 +86,11 @@ fn written_items(cluster: &Cluster, captured: &Captured, device: &str) -> Vec<It
     let note = echelon_crdt::Note { kind: Some("mayday".to_owned()), text: None };
     let mayday = echelon_crdt::Sample { note: Some(Box::new(note)), ..Default::default() };
     let sample = echelon_node::wire::encode_samples(&cluster.incident().settings.catalogue, 0, &[mayday]);
-    let whereabouts =
-        echelon_node::wire::Whereabouts { version: (1, 1), fix: Some((Default::default(), Some(Age::at_most(0)))) };
+    let whereabouts = echelon_node::wire::Whereabouts {
+        start: Some([1; 4]),
+        version: (1, 1),
+        fix: Some((Default::default(), Some(Age::at_most(0)))),
+    };
     vec![
         critical,
         Item::Mayday {
@@ -95,6 +98,7 @@ fn written_items(cluster: &Cluster, captured: &Captured, device: &str) -> Vec<It
             sample,
             whereabouts: Some(whereabouts),
             witness: None,
+            background: Default::default(),
             moved: None,
             wants_confirmation: true,
         },

@@ -167,6 +167,7 @@ fn no_device_raises_another_s() {
         sample: sample.clone(),
         whereabouts: None,
         witness: None,
+        background: Default::default(),
         moved: None,
         wants_confirmation: true,
     };
@@ -175,7 +176,15 @@ fn no_device_raises_another_s() {
     let id = track_of(cluster.id(DEVICE)).event(1);
     let signature = Statement::Raised(id, event).sign(&mate.credentials.signing_key());
     let witness = Some(echelon_crdt::Witness { unit: cluster.id(CREW), signature });
-    let forged = Item::Mayday { id, sample, whereabouts: None, witness, moved: None, wants_confirmation: true };
+    let forged = Item::Mayday {
+        id,
+        sample,
+        whereabouts: None,
+        witness,
+        background: Default::default(),
+        moved: None,
+        wants_confirmation: true,
+    };
     assert_refused(&mut cluster, &mut mate, CREW, "signatures_refused", forged);
     let callers: Vec<String> = list(&mut cluster, CREW).maydays.into_iter().map(|mayday| mayday.device).collect();
     assert_eq!(callers, [MATE]);

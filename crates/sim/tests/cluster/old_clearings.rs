@@ -4,7 +4,7 @@ use echelon_api::*;
 use echelon_crdt::{Action, CommandId, Header, StreamId};
 use echelon_sim::{Cluster, StartDisk};
 
-use crate::maydays::{critical, expect_open, list, move_to};
+use crate::maydays::{clear, critical, expect_open, list, move_to};
 use crate::support::*;
 
 fn text_for(mayday: &str) -> String {
@@ -87,6 +87,9 @@ fn an_issuer_that_is_cut_off_closes_no_mayday_that_was_opened_again_above_it() {
     ["ic", "d1"].iter().for_each(|node| cluster.start(node, StartDisk::Kept));
     cluster.run_for(2 * MINUTE);
     expect_open(&mut cluster, &[DEVICE, CREW, STRIKE, "d1", "ic"], &[&ids[0]]);
+    for node in [DEVICE, CREW, STRIKE, "d1", "ic"] {
+        assert_eq!(list(&mut cluster, node).maydays[0].doubts, [], "{node} knows that it was opened again");
+    }
 }
 
 #[test]
@@ -120,13 +123,24 @@ fn a_new_notice_clears_nothing_whatever_it_says() {
 }
 
 #[test]
-#[should_panic(expected = "bug 204")]
-fn open_an_old_clearing_follows_its_caller_though_its_issuer_never_starts() {
+fn the_new_units_of_a_caller_say_who_may_have_cleared_its_mayday_while_that_unit_stays_off() {
     let (mut cluster, ids) = with_maydays::<1>("2x1x1x1");
     clear_as_release_0_2(&mut cluster, &ids, &[]);
     cluster.expect("ic has the notice", |cluster| list(cluster, "ic").total == 0);
     move_to(&mut cluster, "d2-s1-c1");
     cluster.run_for(3 * MINUTE);
     assert_eq!(cluster.at("ic").roster("d2").members.len(), 2);
-    assert_eq!(list(&mut cluster, "d2").total, 0, "bug 204");
+    let clearers = |cluster: &mut Cluster, node| {
+        let doubts = list(cluster, node).maydays.remove(0).doubts.into_iter();
+        Vec::from_iter(doubts.filter(|doubt| doubt.code == "maybe_cleared").flat_map(|doubt| doubt.names))
+    };
+    for node in ["d2", "d2-s1", "d2-s1-c1", "d2-s1-c1-u1"] {
+        assert_eq!(clearers(&mut cluster, node), [STRIKE], "{node}");
+    }
+    cluster.kill("d2-s1-c1");
+    cluster.restart("d2-s1-c1-u1", StartDisk::Kept);
+    assert_eq!(clearers(&mut cluster, "d2-s1-c1-u1"), [STRIKE], "from its own disk");
+    cluster.start("d2-s1-c1", StartDisk::Empty);
+    clear(&mut cluster, "d2", &ids[0]);
+    expect_open(&mut cluster, &["d2", "d2-s1-c1", "d2-s1-c1-u1"], &[]);
 }

@@ -199,6 +199,7 @@ fn a_mayday_from_the_disk_that_is_listed_by_its_caller_s_code_stays_listed_when_
         sample: sample.clone(),
         whereabouts: None,
         witness: None,
+        background: Default::default(),
         moved: None,
         wants_confirmation: true,
     };
@@ -226,9 +227,18 @@ fn a_position_from_a_lost_disk_gives_way_to_a_later_one_even_where_it_arrives_af
         let sample = echelon_node::wire::encode_samples(&cluster.incident().settings.catalogue, 0, &[&event]);
         // It is from a start of a high rank, of which nothing else survives.
         let point = echelon_crdt::Point { lat: 100_000, lon: 100_000 };
-        let whereabouts = Some(echelon_node::wire::Whereabouts { version: (50, 1), fix: Some((point, None)) });
+        let whereabouts =
+            Some(echelon_node::wire::Whereabouts { start: None, version: (50, 1), fix: Some((point, None)) });
         let id = track_of(cluster.id(DEVICE)).event(1);
-        let mayday = Item::Mayday { id, sample, whereabouts, witness: None, moved: None, wants_confirmation: true };
+        let mayday = Item::Mayday {
+            id,
+            sample,
+            whereabouts,
+            witness: None,
+            background: Default::default(),
+            moved: None,
+            wants_confirmation: true,
+        };
         let mut lost_start = Captured::take(&mut cluster, DEVICE);
         lost_start.link(&mut cluster, CREW);
         cluster.pause("d1");
@@ -270,16 +280,6 @@ fn a_read_by_id_tells_a_cleared_mayday_from_an_open_one_and_from_one_that_is_los
 
 #[test]
 fn a_call_of_a_later_start_is_listed_ahead_of_undated_ones_that_came_after_it() {
-    assert_later_start_is_first(&[DEVICE, CREW, "ic"]);
-}
-
-#[test]
-#[should_panic(expected = "bug 347")]
-fn open_a_team_mate_lists_a_call_of_a_later_start_first() {
-    assert_later_start_is_first(&[MATE]);
-}
-
-fn assert_later_start_is_first(nodes: &[&str]) {
     for seed in 1..=6 {
         let mut cluster = Cluster::ready("1x1x1x2", seed);
         let ridge = cluster.cut(DEVICE);
@@ -289,10 +289,47 @@ fn assert_later_start_is_first(nodes: &[&str]) {
         cluster.at(DEVICE).emit(critical("mayday", "trapped"));
         cluster.mend(ridge);
         cluster.run_for(60 * SECOND);
-        for &node in nodes {
-            let texts = Vec::from_iter(list(&mut cluster, node).maydays.into_iter().map(|mayday| mayday.text));
-            assert_eq!(texts.len(), 4);
-            assert_eq!(texts, ["trapped", "three", "two", "one"], "bug 347: {node}, seed {seed}");
+        let assert_in_order = |cluster: &mut Cluster, node| {
+            let calls = list(cluster, node).maydays;
+            let texts = Vec::from_iter(calls.iter().map(|call| &call.text));
+            assert_eq!(texts, ["trapped", "three", "two", "one"], "{node}, seed {seed}");
+            assert!(calls.iter().all(|call| call.doubts.is_empty()), "{node}, seed {seed}");
+        };
+        [DEVICE, CREW, "ic", MATE].into_iter().for_each(|node| assert_in_order(&mut cluster, node));
+        cluster.cut(MATE);
+        cluster.restart(MATE, StartDisk::Kept);
+        assert_in_order(&mut cluster, MATE);
+    }
+}
+
+#[test]
+fn calls_of_two_starts_that_nothing_puts_in_order_say_so() {
+    let mut cluster = Cluster::ready("1x1x1x2", 1);
+    cluster.cut(DEVICE);
+    let mut call_from = |disk, text| {
+        cluster.restart(DEVICE, disk);
+        let id = cluster.at(DEVICE).emit(critical("mayday", text));
+        (id, cluster.snapshot(DEVICE))
+    };
+    let (first, one_disk) = call_from(StartDisk::Empty, "first");
+    let (second, other_disk) = call_from(StartDisk::Empty, "second");
+    // Each disk gives its call to the crew, and is gone before it has heard of the other.
+    for (disk, total) in [(one_disk, 1), (other_disk, 2)] {
+        cluster.restart(DEVICE, disk);
+        cluster.heal();
+        cluster.expect("the crew has it", |cluster| list(cluster, CREW).total == total);
+        cluster.kill(DEVICE);
+    }
+    cluster.run_for(MINUTE);
+    for node in [MATE, "ic"] {
+        let calls = list(&mut cluster, node).maydays;
+        for (id, other) in [(&first, &second), (&second, &first)] {
+            let doubts = &calls.iter().find(|call| call.id == *id).unwrap().doubts;
+            assert_eq!(
+                Vec::from_iter(doubts.iter().map(|it| (&*it.code, &it.names[..]))),
+                [("unordered", &[other.clone()][..])],
+                "{node}"
+            );
         }
     }
 }
