@@ -24,6 +24,8 @@ impl Routing<'_> {
         }
         path.push(me);
         self.route.is_poor = self.has_poor_upstream();
+        self.route.has_maydays = self.has_maydays();
+        let has_maydays = self.route.has_maydays && !tree.is_top(path[0]);
         let asked = self.summaries_to_ask_for();
 
         for ((&id, peer), word) in self.peers.iter_mut().zip(words) {
@@ -50,6 +52,7 @@ impl Routing<'_> {
                 incarnation: self.incarnation,
                 path: told.to_vec(),
                 is_poor: self.route.is_poor && !peer.is_upstream && !is_device,
+                has_maydays: has_maydays && tree.is_device(id),
                 crew: is_device.then(|| self.replica.crew_of(me)),
                 attachment,
                 readiness: if is_attached { readiness } else { Readiness::default() },

@@ -1,5 +1,8 @@
 //! A device relays for no one, so two parts of the incident that only it can hear stay apart. If the part that it does not
 //! send up through may hold a unit above it, it sends there too.
+//!
+//! It also does so for any part of its strike team, for as long as it or that part has a mayday open. Its comparisons with the two
+//! then take each mayday and clearing across, under the signature of the crew that witnessed it.
 
 use std::collections::BTreeMap;
 
@@ -27,21 +30,30 @@ impl Routing<'_> {
         self.replica.units_above().filter(|unit| !self.replica.reach().contains(unit.0))
     }
 
+    /// `false` above the crews.
+    pub(super) fn has_maydays(&self) -> bool {
+        let is_ours = |caller| self.route.interest.wants_maydays_of(self.replica, caller);
+        (self.is_device || self.incident.tree.is_crew(self.me)) && self.replica.maydays.callers().any(is_ours)
+    }
+
     /// A crew in each such part, given the upstreams so far.
     pub(super) fn crews_on_islands(&mut self, upstreams: &[NodeId]) -> Vec<NodeId> {
         let (tree, now) = (&self.incident.tree, self.now);
         let used = || upstreams.iter().map(|id| &self.peers[id]).filter(|peer| peer.is_alive);
         let is_reached = |unit: NodeId| used().filter_map(Peer::advert).any(|advert| advert.reach.contains(unit.0));
-        let is_of_use = |top: NodeId| {
+        let has_maydays = self.has_maydays();
+        let is_of_use = |id: NodeId, crew: &Peer, top: NodeId| {
             let missed = self.replica.units_above().filter(|&unit| !is_reached(unit));
-            used().all(|peer| root(peer) != Some(top)) && may_hold(tree, top, missed)
+            let is_calling = has_maydays || crew.advert().is_some_and(|advert| advert.has_maydays);
+            used().all(|peer| root(peer) != Some(top))
+                && (may_hold(tree, top, missed) || (is_calling && !self.is_strange(id)))
         };
         let is_up = |id: NodeId, peer: &Peer| peer.is_up(now, self.endpoint.session(id).map(|it| it.confirmed_at()));
         let others = self.peers.iter().filter(|&(id, peer)| {
             self.is_device && used().next().is_some() && !upstreams.contains(id) && is_up(*id, peer)
         });
         let apart: Vec<(NodeId, NodeId)> =
-            others.filter_map(|(&id, peer)| Some((id, root(peer).filter(|&top| is_of_use(top))?))).collect();
+            others.filter_map(|(&id, peer)| Some((id, root(peer).filter(|&top| is_of_use(id, peer, top))?))).collect();
         if apart.is_empty() {
             self.route.apart_since = None;
             return Vec::new();

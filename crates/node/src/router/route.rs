@@ -34,6 +34,8 @@ pub struct Route {
     pub(super) is_unsettled: bool,
     /// Whether the upstream's link was poor when the adverts were made.
     pub(super) is_poor: bool,
+    /// Whether a mayday of its strike team was open then, on a crew or a device.
+    pub(super) has_maydays: bool,
     /// The units on our side of the upstream link, and what they need.
     pub below: IdSet,
     pub interest: Interest,

@@ -57,6 +57,8 @@ pub struct Advert {
     pub path: Vec<NodeId>,
     /// Whether the sender's own way up is a poor link, which no one should turn to from another.
     pub is_poor: bool,
+    /// From a crew that can't reach the top, to a device: whether it has a mayday of its strike team open.
+    pub has_maydays: bool,
     /// From a device: its crew.
     pub crew: Option<NodeId>,
     /// To the neighbour that it has chosen as its upstream.
