@@ -37,8 +37,32 @@ lost. They also stay in the list of open maydays.
 | `ic` or a division | a cut-off division can revoke | a captured division could take its devices out of every roll call for good; two signers can give out one name |
 | `ic` (chosen) | one writer, so enrolments at the same moment are simply put in order | nothing changes while `ic` is out of reach |
 
-What remains is an `ic` that loses its disk while an enrolment is known only behind a ridge. It must have caught up before
-it signs, and each start takes spare ids from a random place, so the same id comes up about once in 256 such cases.
+## Enrolling past an unheard team
+
+An `ic` may lose its disk while an enrolment is known only behind a ridge. So at first it signed nothing after a start until it had heard every unit. Some team is always behind a ridge or has gone home,
+and after one restart no lost radio could ever be replaced (bug 111). Now it waits only until it is ready, and an id or a name can be given out twice. A second command post would have the same problem, so the
+answer had to need no talk between signers. These were weighed on paper:
+
+| option | why not |
+| --- | --- |
+| one fixed rule picks a winner | the loser is a firefighter whose radio falls silent, perhaps in the midst of a mayday |
+| many more spare ids, drawn at random | released ids fix 256 for each crew, so it needs a second range, and ports, tables and sets all follow ids. A clash would be rarer, and still need handling |
+| the id follows from the idempotency key, so that a retry signs the same record | each newcomer would be a run of its own in every set. With 10 enrolments in a crew on each side, a clash would have a chance of 32%, not 7% |
+| `ic` renumbers one radio over the air | the radio must change its key file and start on an empty disk, unattended |
+| a hello names its enrolment, so that one of the two can be revoked alone | receipts, cards and sessions go by id, so the two would still be one to everything else |
+| both stand, and the clash is shown (chosen) | |
+
+A clash is a function of the set of amendments, so every node that has both records agrees on it, whoever signed them. Each start takes ids in turn from a random place, so `n` lost and `m` later enrolments in one crew
+collide with a chance of (n + m - 1) / 256. A second post could be given the other half of each crew's ids, which would leave only lost disks.
+
+Three traps showed while building it:
+
+- An order to a doubled name reached one radio, and its roll call said "1 of 1". It is now issued once for each, and each roll call counts both.
+- A shared id stopped counting as such once it was retired, so a replacement inherited a receipt that the other radio had given.
+- A revocation names only an id, so revoking one of the two silently took the other off the roster. Each name is now told of until a later enrolment has taken it over. To revoke such a name, `ic` first passes it to an id
+  of its own whose key no one gets. That needed no new kind of record.
+
+An open revocation used to block every enrolment too. It need not, as an enrolment names the revocations that it follows. None of this costs a byte on the air or the disk.
 
 ## Who is told
 

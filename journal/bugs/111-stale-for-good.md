@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # 111: A node was stale or catching up for good
 
@@ -29,6 +29,8 @@ filled that room, and then blocked its own pieces and every card behind them.
 - Every record stays owed until its own pieces have crossed, and whatever waits for a record waits for those alone.
 - A record is cut again only once its last pieces have crossed, and an advert needs no room.
 - An empty disk becomes ready after 45 s alone, with every reply stale. It counts as having caught up only once a neighbour has helped it.
+- A team with no one on our roster counts as heard once its division has been, or another team that has devices. So does a division, once another that has devices has been heard and all who began in it are retired or present elsewhere.
+- An enrolment waits for no unheard unit. [enrolment.md](../enrolment.md#enrolling-past-an-unheard-team) has what follows from that.
 
 ## What failed
 
@@ -38,11 +40,11 @@ found the other division empty, and called a roll call current while that was cu
 Next it counted as heard once all who began in it were present elsewhere. Bad-link seed 175 showed that to be wrong too. A live team was cut off, its last radio left, and its division
 called the commands current without the team's.
 
-So a team whose relays are all dead, and which everyone has left, still keeps a restarted node stale, and `ic` from enrolling. No node can tell it from one behind a ridge, and stale is the safe answer.
-Take two histories in which the last radio leaves a team and `ic` restarts. In one the team's relays have burnt. In the other they are behind a ridge, and have issued an order since. Every other node gets the same
-packets in both, so any rule that calls the first current gives a wrong list in the second. The refusal to enrol follows likewise, as the team may hold an enrolment that the other disks have lost.
+So for a time a team whose relays were all dead, and which everyone had left, kept a restarted node stale, and `ic` from enrolling. No node can tell it from one behind a ridge.
+Take two histories in which the last radio leaves a team and `ic` restarts. In one the team's relays have burnt. In the other they are behind a ridge, and have issued an order since. Every other node gets the same packets in both.
 
-Starting the team's relay once, even on an empty disk, ends it for that start. A lasting cure needs a signed word from `ic` that a unit is gone.
+That proof was right, and the conclusion was wrong. Teams go home every day, so `stale` would never end, and people would learn to ignore it. And the list of the second history is no longer false: it is `partial`, and names the team
+as out of reach, just as it would had the node not restarted. What is given up is that a device which has walked into such a team, unknown to everyone else, shows as absent from its old crew in a roster that is not stale.
 
 ## Cost
 
@@ -50,9 +52,10 @@ A long summary now crosses at most once in a round trip. On real processes the r
 
 ## Test
 
-In `spare_paths::detours`: `a_dead_crew_that_everyone_has_left_leaves_no_one_stale`, `the_only_device_of_a_dead_crew_becomes_current` and
+In `spare_paths::detours`: `a_dead_crew_or_team_that_everyone_has_left_leaves_no_one_stale`, `a_dead_division_that_everyone_has_left_leaves_no_one_stale`, `the_only_device_of_a_dead_crew_becomes_current` and
 `a_node_alone_on_an_empty_disk_is_ready_and_stale`. Also `readings::long_items::a_stream_of_long_summaries_holds_up_no_comparison`. All fail without the fix.
-`a_crew_that_only_an_old_disk_has_as_empty_stays_unheard` and `a_cut_off_team_is_not_heard_because_its_last_device_has_left` guard the other side.
-`open_a_dead_team_that_everyone_has_left_leaves_no_one_stale` shows what is left, and is expected to fail.
+`a_crew_that_only_an_old_disk_has_as_empty_stays_unheard`, its like for a team or division, and `a_cut_off_team_whose_last_device_has_left_is_named_by_every_list_that_lacks_its_order` guard the other side.
+The last took the place of a test that required the node to stay stale. The checker no longer takes such a team as a witness of what a current list must hold; `scenarios/once-failed/111.toml` is that history.
+For enrolments, `enrol::clashes`.
 
 Two tests required a lone empty node never to be ready, one in `api_reads` and one in `recovery`. They now require it to refuse reads at first, and then never to be current.

@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # 229: Restoring `ic` from a backup revoked a live radio
 
@@ -15,13 +15,7 @@ The backup had the revocation as open, and an open revocation takes any radio of
 An open revocation is now a record of its own: its signature's nonce depends on the start that made it (`sign_marked`), so it has its own tag. An enrolment lists the tags of the
 revocations of its predecessors, and an open revocation spares a radio that lists it.
 
-A row that an earlier build left open has no tag. It is older than any enrolment that lists a revocation, so it spares a radio that lists any revocation of that row's radio.
-
-## What is left
-A radio that such a build enrolled as well lists nothing, and is still revoked. No release had such rows: only the builds from `152bedf` up to `88d31dd`.
-
-No fix is possible. In one history that radio was enrolled after the backup, and is good. In the other it was enrolled on a disk that was then lost, and was stolen, and the operator revoked the name on an older disk.
-The row and the enrolment are the same in both, so `ic` takes the safe side, and the radio says `revoked`.
+Only the builds from `152bedf` up to `88d31dd` wrote a row with no tag, and none was released. The code that guessed what such a row meant is deleted, with its two tests.
 
 ## What failed
 A flag that says that the predecessor had been revoked was ruled out on paper. An operator who restores `ic` and revokes the name again means the later radio, and a flag would spare it.
@@ -31,5 +25,3 @@ Four bytes in the row `V`, and four in an enrolment for each revocation of a pre
 
 ## Test
 `revoke::a_backup_with_an_open_revocation_spares_the_radios_that_came_after_it`, and `a_second_revocation_on_an_old_disk_shuts_out_the_radio_that_followed_the_first` for the other way round.
-For a row with no tag, `an_earlier_builds_backup_with_an_open_revocation_spares_the_radio_that_came_after_it`.
-Expected to fail: `open_an_earlier_builds_backup_spares_a_radio_that_the_same_build_enrolled`.

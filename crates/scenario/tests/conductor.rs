@@ -106,7 +106,7 @@ impl StandIns {
             }
             Request::Enrol { device, .. } => {
                 let (device, crew, key) = (device.device, "d1-s2-c1".to_owned(), "secret".to_owned());
-                Reply::Enrolled(Enrolled { device, crew, replaced: true, key })
+                Reply::Enrolled(Enrolled { device, crew, replaced: true, key, doubts: Vec::new() })
             }
             Request::Inbox(query) if query.wait.is_some() => {
                 self.inbox_polls.insert(node, id);

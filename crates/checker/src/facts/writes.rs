@@ -166,7 +166,10 @@ impl Facts {
         if let Some(clearing) = pending.clearing {
             self.maydays.clearings[clearing].call = call;
         } else if matches!(kind, Kind::Event | Kind::Issue) {
-            self.judge_outcome(call, outcome, findings);
+            // Only `ic` knows without a roster that a device is its own.
+            let is_to_device = || self.setup.tree.is_device(self.commands.issues[slot].value.target);
+            let needs_roster = matches!(kind, Kind::Issue) && call.node != NodeId::IC && is_to_device();
+            self.judge_outcome(call, outcome, needs_roster, findings);
         }
         let node = call.node.0 as usize;
         match (kind, outcome) {
@@ -205,8 +208,8 @@ impl Facts {
         Ok(())
     }
 
-    /// For events and commands, which always need the disk and never wait for a node to catch up.
-    fn judge_outcome(&self, call: Call, outcome: &Outcome, findings: &mut Findings) {
+    /// For events and commands, which always need the disk. Unless they need the roster too, they never wait for a node to catch up.
+    fn judge_outcome(&self, call: Call, outcome: &Outcome, needs_roster: bool, findings: &mut Findings) {
         let write = || format!("a write sent to {} at {}", self.setup.tree.name(call.node), Secs(call.sent));
         match outcome {
             Outcome::Reply(_) => {
@@ -214,7 +217,7 @@ impl Facts {
                     self.faults.of(call.node).disk_full.covers(call.sent.saturating_sub(FAULT_LAG_MAX), call.done);
                 findings.check(Promise::Saved, !full, || format!("{} succeeded while the disk was full", write()));
             }
-            Outcome::Refused(error) if error.code == ErrorCode::CatchingUp => {
+            Outcome::Refused(error) if error.code == ErrorCode::CatchingUp && !needs_roster => {
                 findings.fail(Promise::CaughtUp, || format!("{} was refused as the node was catching up", write()));
             }
             _ => {}

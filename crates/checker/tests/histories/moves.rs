@@ -133,7 +133,7 @@ fn a_new_radio_is_where_it_was_enrolled_and_takes_each_order_afresh() {
     let enrolled_in = |crew: &str| {
         let mut history = History::new();
         let device = NewDevice { device: WITNESS.into(), replace: true, ..NewDevice::default() };
-        let enrolled = Enrolled { device: WITNESS.into(), crew: crew.into(), replaced: true, key: String::new() };
+        let enrolled = Enrolled { device: WITNESS.into(), crew: crew.into(), replaced: true, ..Enrolled::default() };
         history.add(write(
             s(252),
             "ic",
@@ -162,8 +162,12 @@ fn a_new_radio_ends_where_the_last_word_on_its_call_sign_leads() {
         let mut history = History::new();
         let device =
             NewDevice { device: WITNESS.into(), replace: true, crew: named.map(String::from), ..NewDevice::default() };
-        let enrolled =
-            Enrolled { device: WITNESS.into(), crew: named.unwrap_or(HOME).into(), replaced: true, key: String::new() };
+        let enrolled = Enrolled {
+            device: WITNESS.into(),
+            crew: named.unwrap_or(HOME).into(),
+            replaced: true,
+            ..Enrolled::default()
+        };
         history.add(write(
             s(200),
             "ic",

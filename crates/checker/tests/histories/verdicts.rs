@@ -14,7 +14,7 @@ const AWAY: &str = "d2-s1-c2";
 /// `ic` enrols a new radio for `WITNESS` at home.
 fn replace(history: &mut History, at: u64) {
     let device = NewDevice { device: WITNESS.into(), replace: true, ..NewDevice::default() };
-    let enrolled = Enrolled { device: WITNESS.into(), crew: HOME.into(), replaced: true, key: String::new() };
+    let enrolled = Enrolled { device: WITNESS.into(), crew: HOME.into(), replaced: true, ..Enrolled::default() };
     history.add(write(s(at), "ic", Request::Enrol { device, key: None }, Outcome::Reply(Reply::Enrolled(enrolled))));
     history.restart(WITNESS, s(at), s(at + 1), Disk::NewRadio);
 }

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use echelon_api::{NewDevice, Request, Revocation, Revoked, Stale, UnitQuery};
+use echelon_api::{NewDevice, Request, Revocation, Revoked, UnitQuery};
 use echelon_daemon::folder::SpareFolder;
 use echelon_incident::name;
 
@@ -53,16 +53,11 @@ pub fn enrol(args: EnrolArgs) -> Result<()> {
         .with_context(|| format!("{device:?} was not enrolled, as its folder can't be made"))?;
     let enrolled = match spare.first_result() {
         Some(enrolled) => {
-            let roster = call!(session, Request::Roster(UnitQuery { unit: None, stale: Some(Stale::Ok) }) => Roster)?;
-            anyhow::ensure!(
-                !roster.stale,
-                "{device:?} was enrolled by this request, but this node can't tell whether it has been replaced or revoked since; \
-                 nothing was changed. Try again once it has heard every unit"
-            );
-            let holder = roster.members.iter().find(|member| member.device == enrolled.device);
-            let fate = if holder.is_some() { "another radio has that name now" } else { "has been revoked since" };
+            let roster = call!(session, Request::Roster(UnitQuery::default()) => Roster)?;
+            let holders = Vec::from_iter(roster.members.iter().filter(|member| member.device == enrolled.device));
+            let fate = if holders.is_empty() { "has been revoked since" } else { "another radio has that name now" };
             // An earlier release names no radios.
-            let is_live = holder.is_some_and(|holder| holder.radio.is_none() || holder.radio == spare.radio(&enrolled));
+            let is_live = holders.iter().any(|holder| holder.radio.is_none() || holder.radio == spare.radio(&enrolled));
             anyhow::ensure!(is_live, "{device:?} was enrolled by this request, but {fate}; nothing was changed");
             enrolled
         }

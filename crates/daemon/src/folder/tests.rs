@@ -100,7 +100,7 @@ fn enrolled(ic: &NodeFolder) -> echelon_api::Enrolled {
     let newcomer =
         Newcomer { device, name, kind, capabilities: Default::default(), replaces: Vec::new(), moves: Vec::new() };
     let key = credentials.for_newcomer(Amendment::sign(Change::Enrol(newcomer.into()), &credentials).into()).to_text();
-    echelon_api::Enrolled { device: "Drone".to_owned(), crew: "d1-s1-c1".to_owned(), replaced: false, key }
+    echelon_api::Enrolled { device: "Drone".to_owned(), crew: "d1-s1-c1".to_owned(), key, ..Default::default() }
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! What clients' reads and writes share: names and ids, errors, and whether this node may answer.
 
+mod clashes;
 mod names;
 mod scope;
 

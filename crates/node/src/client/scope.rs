@@ -16,6 +16,17 @@ impl Lookup<'_> {
         Err(ApiError::new(ErrorCode::CatchingUp, message))
     }
 
+    /// For a write whose right depends on the roster, from a node that is catching up or stale.
+    pub fn cannot_tell(&self, what: &str, otherwise: &str) -> ApiError {
+        let why = match self.unheard(self.me) {
+            unheard if self.progress.ready => format!("has not heard from {} since it started", unheard.join(", ")),
+            _ => "is catching up".to_owned(),
+        };
+        let message =
+            format!("{} {why}, and can't tell yet {what}; try again later, or {otherwise}", self.name(self.me));
+        ApiError::new(ErrorCode::CatchingUp, message)
+    }
+
     /// The units that a read of this node's picture of `unit` has yet to hear from.
     pub fn unheard(&self, unit: NodeId) -> Vec<String> {
         let unheard = self.progress.heard.unheard(self.replica, self.replica.unit_of(unit));

@@ -1,5 +1,7 @@
 //! Who is on the roster, once devices have been enrolled, replaced and revoked.
 
+mod clashes;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -18,8 +20,9 @@ pub struct Amendments {
     /// The spare ids that have been given out, whether or not they have been retired since.
     enrolled: IdSet,
     retired: IdSet,
-    /// The ids that were given to two radios, after `ic` lost a disk with the only copy of the first enrolment.
     contested: IdSet,
+    /// The enrolled radios that have had each name, in small letters.
+    by_name: BTreeMap<String, IdSet>,
     /// For each radio that was replaced, the latest one to have its name.
     successors: BTreeMap<NodeId, NodeId>,
     /// When this start heard of each retirement that its disk did not have.
@@ -43,10 +46,6 @@ impl Amendments {
         &self.enrolled
     }
 
-    pub fn contested(&self) -> IdSet {
-        self.contested.minus(&self.retired)
-    }
-
     pub fn retired(&self) -> &IdSet {
         &self.retired
     }
@@ -60,6 +59,11 @@ impl Amendments {
     pub fn of(&self, device: NodeId) -> impl Iterator<Item = &Arc<Amendment>> {
         let ids = AmendmentId { device, tag: 0 }..=AmendmentId { device, tag: u32::MAX };
         self.records.range(ids).map(|(_, amendment)| amendment)
+    }
+
+    /// The enrolled radios that have had this very name.
+    pub fn named(&self, name: &str) -> impl Iterator<Item = NodeId> + use<'_> {
+        self.by_name.get(&name::lower(name)).into_iter().flat_map(IdSet::iter).map(NodeId)
     }
 
     pub(super) fn newcomer(&self, device: NodeId) -> Option<&Newcomer> {
@@ -104,7 +108,8 @@ impl Amendments {
     fn insert(&mut self, amendment: Arc<Amendment>) {
         self.records.insert(amendment.id(), amendment.clone());
         amendment.retires().iter().for_each(|device| _ = self.retired.insert(device.0));
-        let Some(Newcomer { device, replaces, .. }) = amendment.newcomer() else { return };
+        let Some(Newcomer { device, name, replaces, .. }) = amendment.newcomer() else { return };
+        self.by_name.entry(name::lower(name)).or_default().insert(device.0);
         if !self.enrolled.insert(device.0) {
             self.contested.insert(device.0);
         }
@@ -182,6 +187,9 @@ impl Replica {
     }
 
     pub fn name(&self, node: NodeId) -> String {
+        if self.amendments.contested.contains(node.0) {
+            return self.names(node).join(" or ");
+        }
         // A replaced radio's own enrolment may have been lost.
         let listing = self.listing(node).or_else(|| self.listing(self.amendments.current_radio(node)));
         listing.map_or_else(|| self.tree().code(node), |listing| listing.name.to_owned())

@@ -16,6 +16,7 @@ struct RosterRows {
     name: String,
     staleness: (bool, Vec<String>),
     digest: u64,
+    doubts: Vec<api::Doubt>,
     /// By name, which spreads the sorting over the slices.
     members: BTreeMap<(String, NodeId), api::Member>,
 }
@@ -27,14 +28,24 @@ impl Rows for RosterRows {
         if view.incident.tree.contains(self.unit, crew) {
             let (present, capabilities) = (view.replica.is_present(device), view.replica.capabilities(device));
             self.digest = self.digest.wrapping_add(Member::digest(device, crew, present, &capabilities));
-            let kind =
-                view.replica.listing(device).map(|listing| listing.kind.to_owned()).filter(|kind| !kind.is_empty());
             let (crew, capabilities) = (view.name(crew), view.capabilities(&capabilities));
             let radio = view.incident.tree.is_spare(device).then(|| view.incident.tree.code(device));
-            self.members.insert(
-                (view.name(device), device),
-                api::Member { device: String::new(), crew, present, radio, kind, capabilities, doubts: Vec::new() },
-            );
+            // Either of two radios with one id may be the one that answers.
+            let present = present && !view.replica.amendments.contested().contains(device.0);
+            let member = api::Member {
+                device: String::new(),
+                crew,
+                present,
+                radio,
+                kind: None,
+                capabilities,
+                doubts: Vec::new(),
+            };
+            for name in view.replica.names(device) {
+                let kind = view.replica.listing_as(device, &name).map(|listing| listing.kind.to_owned());
+                let kind = kind.filter(|kind| !kind.is_empty());
+                self.members.insert((name, device), api::Member { kind, ..member.clone() });
+            }
         }
     }
 
@@ -48,7 +59,7 @@ impl Rows for RosterRows {
             members,
             stale,
             unheard,
-            doubts: Vec::new(),
+            doubts: self.doubts,
         })
     }
 }
@@ -84,6 +95,7 @@ impl View<'_> {
             name: self.name(unit),
             staleness: self.staleness(unit),
             digest: 0,
+            doubts: self.clash_doubts(&self.replica.placed_in(unit)),
             members: BTreeMap::new(),
         };
         Ok(Read::listing(Lane::Picture, self.replica.members(unit), rows))

@@ -1,5 +1,7 @@
 //! The node's state, its links and its counters.
 
+use std::collections::BTreeSet;
+
 use echelon_api::{LinkStatus, NodeState, Status, Superior};
 use echelon_crdt::MILLISECOND;
 use echelon_incident::NodeId;
@@ -51,8 +53,10 @@ impl View<'_> {
         let superior =
             |unit: NodeId| Superior { unit: self.name(unit), in_reach: self.replica.reach().contains(unit.0) };
         let members = self.replica.members(self.me);
-        let mut clashes = self.replica.amendments.contested();
+        let mut clashes = self.replica.clashing();
         self.replicator.clashes().devices().for_each(|device| _ = clashes.insert(device.0));
+        let clashes = clashes.intersection(&members);
+        let clashes = BTreeSet::from_iter(clashes.iter().flat_map(|id| self.replica.names(NodeId(id))));
         Status {
             node: self.name(self.me),
             tier: self.incident.tree.tier(self.me).name().to_owned(),
@@ -67,14 +71,14 @@ impl View<'_> {
                 .into_iter()
                 .chain(sizes.map(|(name, size)| (name.to_owned(), size as u64)))
                 .collect(),
-            clashes: clashes.intersection(&members).iter().map(|id| self.name(NodeId(id))).collect(),
+            clashes: clashes.into_iter().collect(),
             revoked: self.is_revoked(),
             cannot_save: self.saver.cannot_save,
             unheard: self.unheard(self.me),
             stranger: self.route.hosts.stranger.map(|crew| self.name(crew)),
             maybe_crew: self.own.card.maybe_crew().map(|crew| self.name(crew)),
             maybe_capabilities: self.own.card.maybe_capabilities().map(|values| self.capabilities(values)),
-            doubts: Vec::new(),
+            doubts: self.clash_doubts(&self.replica.placed_in(self.me)),
         }
     }
 }

@@ -24,10 +24,12 @@ impl Drafting<'_> {
         };
         let is_listed = |id: &EventId| may_clear(id.device()) && maydays.open().contains_key(id);
         let known = id.map(|id| self.saver.clearing(maydays, id)).transpose()?.flatten();
-        if !self.progress.ready && !self.is_device && known.is_none() && id.is_some_and(|id| !is_listed(&id)) {
-            let message =
-                format!("this node is catching up, and can't tell yet whether mayday {name:?} is its own; try again");
-            return Err(ApiError::new(ErrorCode::CatchingUp, message));
+        let may_be_ours = |id: EventId| match self.progress.ready {
+            true => !may_clear(id.device()) && self.staleness(self.me).0,
+            false => !is_listed(&id) && known.is_none(),
+        };
+        if !self.is_device && id.is_some_and(may_be_ours) {
+            return Err(self.cannot_tell(&format!("whether mayday {name:?} is its own"), "clear it from a unit above"));
         }
         // The answer must not depend on whether the mayday has got here yet.
         if let Some(caller) = id.map(|id| id.device()).filter(|&caller| !may_clear(caller)) {
@@ -102,7 +104,7 @@ impl Drafting<'_> {
                 let (kind, target) = (CommandKind::Notice, self.name(id.device()));
                 let notice = NewCommand { kind, target, text, to: None, expires_s: Some(NOTICE_EXPIRES_S) };
                 let signature = Statement::Clear(id, reason).sign(self.signing_key);
-                let notice = self.draft_command(draft, &notice, Some((id.device(), signature)))?.id;
+                let notice = self.draft_command(draft, &notice, id.device(), Some(signature))?.id;
                 (Clearing::ByUnit { unit: self.me, text: reason.to_owned(), signature }, Some(notice))
             }
         };

@@ -1,8 +1,11 @@
-//! `ic`'s changes to the roster. A batch holds one at most, so each is checked against all before it.
+//! A command post's changes to the roster. A batch holds one at most, so each is checked against all before it.
+//!
+//! A change waits until the post has caught up with those in reach, but for no unit beyond. Such a unit may know of an enrolment that
+//! this disk has lost, so an id or a name can be given out twice. The replica then shows the clash.
 
 use std::sync::Arc;
 
-use echelon_api::{ApiError, Enrolled, ErrorCode, NewDevice, Reply, Revocation, Revoked};
+use echelon_api::{ApiError, Doubt, Enrolled, ErrorCode, NewDevice, Reply, Revocation, Revoked};
 use echelon_crdt::{Receipts, fingerprint};
 use echelon_incident::{Amendment, AmendmentId, Change, Credentials, Heritage, Newcomer, NodeId, name};
 
@@ -47,7 +50,13 @@ impl Drafting<'_> {
     pub(super) fn reply_to(&self, enrolment: &Amendment) -> Option<Reply> {
         let Newcomer { device, name, replaces, .. } = enrolment.newcomer()?;
         let (crew, key) = (self.name(self.incident.tree.parent(*device)?), stand_in(enrolment.id()));
-        Some(Reply::Enrolled(Enrolled { device: name.clone(), crew, replaced: !replaces.is_empty(), key }))
+        Some(Reply::Enrolled(Enrolled {
+            device: name.clone(),
+            crew,
+            replaced: !replaces.is_empty(),
+            key,
+            doubts: Vec::new(),
+        }))
     }
 
     /// The reverse of [`without_secret`]. A key follows from `ic`'s own and the enrolment.
@@ -59,9 +68,8 @@ impl Drafting<'_> {
                 .records()
                 .get(&AmendmentId { device: NodeId(device.parse().ok()?), tag: tag.parse().ok()? })
         };
-        if let Reply::Enrolled(Enrolled { device, key, .. }) = &mut reply {
-            // An old disk may not know that the radio has been replaced since.
-            self.require_current_roster()?;
+        if let Reply::Enrolled(Enrolled { device, key, doubts, .. }) = &mut reply {
+            self.require_caught_up()?;
             // An earlier release kept the key itself.
             let kept = Credentials::from_text(key).and_then(|credentials| credentials.enrolment);
             let enrolment = kept.as_ref().or_else(|| find(key)).ok_or_else(|| {
@@ -77,31 +85,47 @@ impl Drafting<'_> {
             if kept.is_none() {
                 *key = self.credentials.for_newcomer(enrolment.clone()).to_text();
             }
+            doubts.extend(self.doubt_of_key(device, enrolment.id().device));
         }
         Ok(reply)
     }
 
-    /// An id or a name may have been given out on a disk that is lost, and be known only to a unit that is not heard.
-    fn require_current_roster(&self) -> Outcome<()> {
-        let unheard = self.unheard(self.me);
-        let message = || {
-            format!(
-                "{} has not been heard since this node started, and may know of enrolments that this disk has lost; nothing was changed. Try again once it is in contact",
-                unheard.join(", ")
-            )
-        };
-        if unheard.is_empty() { Ok(()) } else { Err(ApiError::new(ErrorCode::CatchingUp, message())) }
+    /// For a radio of an earlier start. An old disk may not know that it has been replaced since.
+    fn doubt_of_key(&self, name: &str, radio: NodeId) -> Option<Doubt> {
+        let is_new = self.replica.amendments.enrolled_here.iter().any(|&(_, other)| other == radio);
+        let unheard = Some(self.unheard(self.me)).filter(|unheard| !unheard.is_empty() && !is_new)?;
+        let text = format!(
+            "This key was made before this node's last start, and {} has not been heard since. If this node has been restored from \
+             a backup, {name} may have been replaced or revoked meanwhile. The radio will then say that it is revoked.",
+            unheard.join(", ")
+        );
+        Some(Doubt::new("key_may_be_dead", text).about(unheard))
     }
 
-    /// Every radio that has had a name, with the latest last. Only a caught-up `ic` knows them all.
+    fn require_caught_up(&self) -> Outcome<()> {
+        let message = "this node is catching up, and may not know the whole roster yet; nothing was changed";
+        if self.progress.ready { Ok(()) } else { Err(ApiError::new(ErrorCode::CatchingUp, message)) }
+    }
+
+    /// For a change to a radio of which this node has no record. Its enrolment may be known only to a unit that is not heard.
+    fn unknown_radio(&self, name: &str) -> ApiError {
+        let unheard = self.unheard(self.me).join(", ");
+        if unheard.is_empty() {
+            return self.unknown_name(name);
+        }
+        let message = format!(
+            "this node knows no device named {name:?}, but has not heard from {unheard} since it started, which may know of one; \
+             nothing was changed. Check the name. A new radio can be enrolled under it at once, as a new device"
+        );
+        ApiError::new(ErrorCode::CatchingUp, message)
+    }
+
+    /// Every radio that has had a name, with the latest last.
     fn radios_named(&self, name: &str) -> Outcome<Vec<NodeId>> {
         if !self.incident.tree.is_post(self.me) {
             return Err(ApiError::new(ErrorCode::WrongTier, "only incident command changes the roster; call `ic`"));
         }
-        if !self.progress.ready {
-            let message = "this node is catching up, and may not know the whole roster yet; nothing was changed";
-            return Err(ApiError::new(ErrorCode::CatchingUp, message));
-        }
+        self.require_caught_up()?;
         let radios = self.replica.namesakes(name);
         if radios.iter().any(|&node| self.incident.tree.is_unit(node)) {
             return Err(conflict(format!("{name:?} is a unit, and only devices are enrolled and revoked")));
@@ -112,20 +136,16 @@ impl Drafting<'_> {
     pub(super) fn draft_enrolment(&self, draft: &mut Draft, new: &NewDevice) -> Outcome<Enrolled> {
         let name = tidy("name", &new.device)?;
         let replaces = self.radios_named(&name)?;
-        self.require_current_roster()?;
-        if !self.open_revocations()?.is_empty() {
-            let message = "this node is finishing a revocation; nothing was changed. Try again in a moment";
-            return Err(ApiError::new(ErrorCode::CatchingUp, message));
-        }
         let last = replaces.last().copied();
+        let name = last.map_or(name.clone(), |last| self.name_as(last, &name));
         match last {
             _ if name.is_empty() => return Err(bad_request("the name is empty; give the device's call sign")),
             Some(last) if self.replica.is_on_roster(last) && !new.replace => {
-                let (name, crew) = (self.name(last), self.name(self.replica.crew_of(last)));
+                let crew = self.name(self.replica.crew_of(last));
                 let advice = "choose another name, or ask to replace its radio";
                 return Err(conflict(format!("{name:?} is on the roster already, in {crew}; {advice}")));
             }
-            None if new.replace => return Err(self.unknown_name(&name)),
+            None if new.replace => return Err(self.unknown_radio(&name)),
             _ => {}
         }
         let crew = match (&new.crew, last) {
@@ -133,7 +153,7 @@ impl Drafting<'_> {
             (None, Some(last)) => self.replica.crew_of(last),
             (None, None) => return Err(bad_request("a new device needs a crew; name the one that it joins")),
         };
-        let kind = new.kind.as_deref().or_else(|| Some(self.replica.listing(last?)?.kind));
+        let kind = new.kind.as_deref().or_else(|| Some(self.replica.listing_as(last?, &name)?.kind));
         let capabilities = match &new.capabilities {
             Some(capabilities) => self.parse_capabilities(capabilities)?,
             None => last.map(|last| self.replica.capabilities(last)).unwrap_or_default(),
@@ -147,20 +167,24 @@ impl Drafting<'_> {
         heritage.overruled.extend(replaces.iter().flat_map(|&radio| self.revocations_of(radio)));
         let newcomer = Newcomer {
             device: radio,
-            name: last.map_or(name, |last| self.name(last)),
+            name: name.clone(),
             kind: tidy("kind", kind.unwrap_or_default())?,
             capabilities: capabilities.iter().collect(),
             moves,
             replaces,
         };
-        let device = newcomer.name.clone();
         let change = match heritage == Heritage::default() {
             true => Change::Enrol(Box::new(newcomer)),
             false => Change::Replace(Box::new(newcomer), Box::new(heritage)),
         };
         let enrolment = self.draft_amendment(draft, change, &draft.mark.clone());
         let key = self.credentials.for_newcomer(enrolment).to_text();
-        Ok(Enrolled { device, crew: self.name(crew), replaced: last.is_some(), key })
+        Ok(Enrolled { device: name, crew: self.name(crew), replaced: last.is_some(), key, doubts: Vec::new() })
+    }
+
+    /// A radio's name, as it was spelled when the radio got it.
+    fn name_as(&self, radio: NodeId, name: &str) -> String {
+        self.replica.listing_as(radio, name).map_or_else(|| self.name(radio), |listing| listing.name.to_owned())
     }
 
     /// Their tags.
@@ -169,8 +193,7 @@ impl Drafting<'_> {
         revocations.map(|revocation| revocation.id().tag.to_be_bytes())
     }
 
-    /// Each start counts from a place of its own. After a lost disk, an id that only cut-off nodes know to be taken is
-    /// then unlikely to be given again.
+    /// Each start of a signer counts from a place of its own. An id that only others know to be taken is then unlikely to be given again.
     fn free_id(&self, crew: NodeId) -> Outcome<NodeId> {
         let (ids, amendments) = (self.incident.tree.spares_in(crew), &self.replica.amendments);
         let first = fingerprint(&self.incarnation) as usize % ids.len() as usize;
@@ -185,10 +208,9 @@ impl Drafting<'_> {
     /// Revoking a name again signs the same record, and so changes nothing. One that has a key, or stays open, is a record of its own.
     pub(super) fn draft_revocation(&self, draft: &mut Draft, Revocation { device }: &Revocation) -> Outcome<Revoked> {
         let radios = self.radios_named(device)?;
-        if radios.is_empty() {
-            self.require_current_roster()?;
-        }
-        let last = *radios.last().ok_or_else(|| self.unknown_name(device))?;
+        let last = *radios.last().ok_or_else(|| self.unknown_radio(device))?;
+        let name = self.name_as(last, device);
+        let last = self.draft_stand_in(draft, &name, radios.clone()).unwrap_or(last);
         for radio in radios.into_iter().filter(|&radio| radio != last && self.replica.is_on_roster(radio)) {
             self.draft_amendment(draft, Change::Revoke(radio), &[]);
         }
@@ -199,10 +221,21 @@ impl Drafting<'_> {
         if is_open {
             draft.own.writes.push(put(
                 open_revocation(last),
-                &OpenRevocation { radio: last, tag: Some(revocation.id().tag.to_be_bytes()) },
+                &OpenRevocation { radio: last, tag: revocation.id().tag.to_be_bytes() },
             ));
         }
-        Ok(Revoked { device: self.name(last), only_here: false })
+        Ok(Revoked { device: name, only_here: false })
+    }
+
+    /// A revocation names only an id. If two names share that, this name first passes to an id of its own, whose key no one gets.
+    fn draft_stand_in(&self, draft: &mut Draft, name: &str, replaces: Vec<NodeId>) -> Option<NodeId> {
+        let last = *replaces.last().filter(|last| self.replica.amendments.contested().contains(last.0))?;
+        let (tree, home) = (&self.incident.tree, self.replica.crew_of(last));
+        let device = tree.lineage(home).find_map(|unit| self.free_id(unit).ok())?;
+        let (name, kind, capabilities, moves) = (name.to_owned(), String::new(), Default::default(), Vec::new());
+        let newcomer = Newcomer { device, name, kind, capabilities, replaces, moves };
+        self.draft_amendment(draft, Change::Enrol(Box::new(newcomer)), &[]);
+        Some(device)
     }
 
     fn open_revocations(&self) -> Result<Vec<OpenRevocation>, DiskError> {
@@ -214,21 +247,19 @@ impl Drafting<'_> {
         Ok(radios)
     }
 
-    /// No radio is enrolled while a revocation is open. So any that turns up under its name is from a lost disk, and was meant,
-    /// unless its enrolment names this very revocation. Then it was closed, and this disk is an old copy.
+    /// An enrolment names the revocations of its call sign that its signer knew of. So any radio that turns up under the name of an
+    /// open revocation, and does not name that, is from before it, and was meant.
     pub(super) fn review_open_revocations(&mut self, draft: &mut Draft) {
         let Ok(open) = self.open_revocations() else { return };
         self.own.has_no_open_revocation = open.is_empty();
         let is_current = self.progress.ready && self.unheard(self.me).is_empty();
         for OpenRevocation { radio, tag } in open {
-            // A row with no tag is older than any enrolment that names a revocation.
-            let tags: Vec<_> = tag.map_or_else(|| self.revocations_of(radio).collect(), |tag| vec![tag]);
             let came_later = |heir| {
                 let mut heritages = self.replica.amendments.of(heir).filter_map(|enrolment| enrolment.heritage());
-                heritages.any(|heritage| tags.iter().any(|tag| heritage.overruled.contains(tag)))
+                heritages.any(|heritage| heritage.overruled.contains(&tag))
             };
-            let heirs = self.replica.namesakes(&self.name(radio)).into_iter().filter(|&heir| !came_later(heir));
-            for heir in heirs.filter(|&heir| self.incident.tree.is_device(heir) && self.replica.is_on_roster(heir)) {
+            let heirs = self.replica.amendments.named(&self.name(radio));
+            for heir in heirs.filter(|&heir| self.replica.is_on_roster(heir) && !came_later(heir)) {
                 self.draft_amendment(draft, Change::Revoke(heir), &[]);
             }
             draft.own.writes.extend(is_current.then(|| Write::Delete { key: open_revocation(radio) }));

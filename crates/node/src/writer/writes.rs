@@ -52,7 +52,7 @@ impl Drafting<'_> {
                 self.own.card.place(self.draft_card(draft), crew, self.incarnation, self.progress.may_apply);
                 Ok(Reply::Placed(placement.clone()))
             }
-            Request::Issue { command, .. } => self.draft_command(draft, command, None).map(Reply::Issued),
+            Request::Issue { command, .. } => self.draft_order(draft, command).map(Reply::Issued),
             Request::Enrol { device, .. } => self.draft_enrolment(draft, device).map(Reply::Enrolled),
             Request::Revoke { revocation, .. } => self.draft_revocation(draft, revocation).map(Reply::Revoked),
             Request::Cancel { id, .. } => self.draft_cancel(draft, id),
@@ -125,14 +125,8 @@ impl Drafting<'_> {
         Ok(Emitted { id: format!("{log}.{number}"), log, number: number.into(), ignored })
     }
 
-    /// `clearing` has the radio that called, whoever has its name now, and the signature that the notice carries.
-    pub(super) fn draft_command(
-        &self,
-        draft: &mut Draft,
-        command: &NewCommand,
-        clearing: Option<(NodeId, Signature)>,
-    ) -> Outcome<Issued> {
-        let (tree, me) = (&self.incident.tree, self.me);
+    /// A name that was given to several radios means each of them that this unit may command. The reply is for the latest.
+    fn draft_order(&self, draft: &mut Draft, command: &NewCommand) -> Outcome<Issued> {
         if self.is_device {
             return Err(ApiError::new(
                 ErrorCode::WrongTier,
@@ -145,21 +139,41 @@ impl Drafting<'_> {
                 "expires_s is 0; give at least 1, or leave it out for a command that stands until cancelled",
             ));
         }
-        let target = clearing.map_or_else(|| self.find_target(&command.target), |(radio, _)| Ok(radio))?;
-        if !tree.may_command(me, self.replica.unit_of(target)) {
-            let (name, me) = (&command.target, self.name(me));
-            let message = match tree.is_device(target) && !self.progress.ready {
-                true => format!(
-                    "{me} is catching up, and can't tell yet whether {name} is under it; try again shortly, or give the order to a unit"
-                ),
-                false => format!("{name} is not under {me}; issue the command from a unit above it"),
-            };
-            return Err(ApiError::new(ErrorCode::Forbidden, message));
+        let named = self.find_target(&command.target)?;
+        let mut targets = Vec::from_iter(self.replica.rivals(named).iter().map(NodeId).chain([named]));
+        targets.retain(|&target| self.incident.tree.may_command(self.me, self.replica.unit_of(target)));
+        let last = targets.pop().ok_or_else(|| self.outside_authority(named))?;
+        for target in targets {
+            self.draft_command(draft, command, target, None)?;
         }
+        self.draft_command(draft, command, last, None)
+    }
+
+    /// Any device may have moved in, for all that a node knows that has not heard everyone around it.
+    fn outside_authority(&self, target: NodeId) -> ApiError {
+        let (name, me) = (self.name(target), self.name(self.me));
+        match self.incident.tree.is_device(target) && self.staleness(self.me).0 {
+            true => self
+                .cannot_tell(&format!("whether {name} is under it"), "give the order to a unit, or from a unit above"),
+            false => ApiError::new(
+                ErrorCode::Forbidden,
+                format!("{name} is not under {me}; issue the command from a unit above it"),
+            ),
+        }
+    }
+
+    /// `clearing` is the signature that the notice of a mayday's clearing carries.
+    pub(super) fn draft_command(
+        &self,
+        draft: &mut Draft,
+        command: &NewCommand,
+        target: NodeId,
+        clearing: Option<Signature>,
+    ) -> Outcome<Issued> {
         let action = match (command.kind, &command.to) {
             (CommandKind::Evacuate, None) => Action::Evacuate,
             (CommandKind::Notice, None) => match clearing {
-                Some((_, by)) => Action::Clear(Box::new(by)),
+                Some(by) => Action::Clear(Box::new(by)),
                 None if parse_clearing(target, &command.text).is_some() => Action::LiteralNotice,
                 None => Action::Notice,
             },

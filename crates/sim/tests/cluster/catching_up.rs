@@ -2,7 +2,7 @@
 
 use crate::maydays::{critical, list};
 use crate::support::*;
-use echelon_api::{ApiError, EntryType, ErrorCode, NewCommand, Request};
+use echelon_api::{EntryType, ErrorCode, NewCommand, Request};
 use echelon_radio::LinkOverride;
 use echelon_scenario::CutDirection;
 use echelon_sim::{Cluster, MILLISECOND, Micros, SECOND, StartDisk};
@@ -203,27 +203,24 @@ fn a_card_goes_up_though_the_link_has_faded_the_other_way() {
     }
 }
 
-/// The errors of a crew, cut off on an empty disk, for an order to its newcomer and for clearing that radio's mayday.
-fn refusals_for_a_newcomer() -> [Option<ApiError>; 2] {
+/// A crew starts cut off on an empty disk. Its newcomer has a mayday open, which it is asked to clear, and is to get an order.
+#[test]
+fn a_crew_that_is_catching_up_or_stale_does_not_deny_that_a_radio_is_its_own() {
     let (mut cluster, newcomer) = (Cluster::ready("1x1x2x1", 1), "d1-s1-c2-u1");
     cluster.call(newcomer, place(CREW)).unwrap();
     let id = cluster.at(newcomer).emit(critical("mayday", "trapped"));
     cluster.expect("its crew lists it", |cluster| list(cluster, CREW).total == 1);
-    cluster.sever(|lower, upper| [lower, upper].contains(&CREW));
+    cluster.cut(CREW);
+    [DEVICE, newcomer].into_iter().for_each(|device| cluster.kill(device));
     cluster.restart(CREW, StartDisk::Empty);
-    let clear = Request::ClearMayday { id, clearing: Default::default(), key: None };
-    [issue(evacuation(newcomer)), clear].map(|request| cluster.call(CREW, request).err())
-}
-
-#[test]
-fn a_crew_that_is_catching_up_does_not_deny_that_a_radio_is_its_own() {
-    let [order, clearing] = refusals_for_a_newcomer();
-    assert_eq!(clearing.unwrap().code, ErrorCode::CatchingUp);
-    assert!(order.is_none_or(|error| error.message.contains("can't tell yet")));
-}
-
-#[test]
-#[should_panic(expected = "bug 524")]
-fn open_a_crew_that_is_catching_up_takes_an_order_to_its_newcomer() {
-    assert_eq!(refusals_for_a_newcomer()[0], None, "bug 524");
+    let writes = [issue(evacuation(newcomer)), Request::ClearMayday { id, clearing: Default::default(), key: None }];
+    for is_ready in [false, true] {
+        cluster.expect("it is ready", |cluster| cluster.at(CREW).is_ready() == is_ready);
+        assert_eq!(writes.clone().map(|write| cluster.at(CREW).refusal(write)), [ErrorCode::CatchingUp; 2]);
+        assert_eq!(cluster.at(CREW).refusal(issue(evacuation(STRIKE))), ErrorCode::Forbidden);
+    }
+    cluster.heal();
+    cluster.run_for(MINUTE);
+    assert_eq!(writes.clone().map(|write| cluster.at("d1-s1-c2").refusal(write)), [ErrorCode::Forbidden; 2]);
+    writes.into_iter().for_each(|write| _ = cluster.call(CREW, write).unwrap());
 }

@@ -1,5 +1,7 @@
 //! Adding devices to a running incident, and replacing lost radios.
 
+mod clashes;
+
 use crate::support::*;
 use echelon_api::{Answer, EntryType, ErrorCode, EventsQuery, NewDevice, Reply, Request};
 use echelon_incident::Tree;

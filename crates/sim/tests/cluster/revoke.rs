@@ -351,44 +351,6 @@ fn a_backup_with_an_open_revocation_spares_the_radios_that_came_after_it() {
     }
 }
 
-/// Whether the call sign is on the roster once `ic` is back on a backup of an earlier build, from before `replace`.
-/// That build signed an open revocation like any other, and its row had only the radio.
-fn outlives_an_untagged_open_revocation(replace: impl Fn(&mut Cluster)) -> bool {
-    let is_listed =
-        |cluster: &mut Cluster| cluster.at("d1").roster("d1").members.iter().any(|member| member.device == DEVICE);
-    let mut cluster = cluster();
-    cluster.run_for(MINUTE);
-    revoke(&mut cluster, DEVICE);
-    let (mut backup, radio) = (cluster.disk("ic"), cluster.id(DEVICE).0);
-    backup.insert([&b"V"[..], &u64::from(radio).to_be_bytes()].concat(), vec![u8::try_from(radio).unwrap()]);
-    replace(&mut cluster);
-    cluster.run_for(MINUTE);
-    assert!(is_listed(&mut cluster));
-    cluster.kill("ic");
-    let mut restored = Guest::start(&cluster, "ic", cluster.id("ic"), backup, 0).unwrap();
-    restored.run_for(&mut cluster, 2 * MINUTE);
-    assert!(restored.image().keys().all(|key| key[0] != b'V'));
-    is_listed(&mut cluster)
-}
-
-#[test]
-fn an_earlier_builds_backup_with_an_open_revocation_spares_the_radio_that_came_after_it() {
-    assert!(outlives_an_untagged_open_revocation(|cluster| _ = enrol(cluster, replacement(DEVICE))));
-}
-
-/// Its enrolment names no revocation, just like that of a stolen radio from a lost disk.
-#[test]
-#[should_panic(expected = "bug 229")]
-fn open_an_earlier_builds_backup_spares_a_radio_that_the_same_build_enrolled() {
-    let enrolment = enrol(&mut cluster(), replacement(DEVICE)).enrolment.unwrap();
-    let is_spared = outlives_an_untagged_open_revocation(|cluster| {
-        let ic = cluster.authority().credentials(NodeId::IC);
-        let plain = Amendment::sign(Change::Enrol(Box::new(enrolment.newcomer().unwrap().clone())), &ic);
-        switch_on(cluster, ic.for_newcomer(Arc::new(plain))).run_for(cluster, MINUTE);
-    });
-    assert!(is_spared, "bug 229");
-}
-
 #[test]
 fn a_second_revocation_on_an_old_disk_shuts_out_the_radio_that_followed_the_first() {
     let (mut cluster, backup) = with_open_revocation(|_| ());

@@ -1,8 +1,8 @@
 //! A picture that may be old says so, and names whom it lacks, for as long as that lasts.
 
 use crate::support::*;
-use echelon_api::{CommandsQuery, ErrorCode, MaydaysQuery, Reply, Request, Stale, UnitQuery};
-use echelon_incident::{Amendment, Change, Newcomer, NodeId, Settings};
+use echelon_api::{CommandsQuery, MaydaysQuery, Reply, Request, Stale, UnitQuery};
+use echelon_incident::Settings;
 use echelon_scenario::CutDirection;
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
@@ -101,21 +101,6 @@ fn a_current_picture_has_what_the_unit_held() {
 }
 
 #[test]
-fn ic_gives_out_no_id_while_a_unit_may_know_of_one_that_it_has_lost() {
-    let mut cluster = Cluster::ready("2x1x1x1", 5);
-    cluster.run_for(10 * SECOND);
-    let old = cluster.snapshot("ic");
-    enrol(&mut cluster, newcomer("first", CREW));
-    cluster.run_for(10 * SECOND);
-    cluster.cut("d1");
-    cluster.restart("ic", old);
-    cluster.run_for(MINUTE);
-    assert_eq!(cluster.at("ic").refusal(enrolment(newcomer("second", CREW))), ErrorCode::CatchingUp);
-    cluster.heal();
-    cluster.expect("it enrols again", |cluster| cluster.call("ic", enrolment(newcomer("second", CREW))).is_ok());
-}
-
-#[test]
 fn an_enrolment_that_may_be_asked_for_again_leaves_no_key_on_the_disk() {
     let mut cluster = Cluster::ready("1x1x1x1", 6);
     let request = Request::Enrol { device: newcomer("engine", CREW), key: Some("once".to_owned()) };
@@ -126,22 +111,6 @@ fn an_enrolment_that_may_be_asked_for_again_leaves_no_key_on_the_disk() {
     assert_eq!(cluster.at("ic").refusal(request.clone()), echelon_api::ErrorCode::CatchingUp);
     cluster.expect("ic has heard all", |cluster| cluster.at("ic").status().unheard.is_empty());
     assert_eq!(cluster.call("ic", request), Ok(Reply::Enrolled(first)));
-}
-
-#[test]
-fn an_id_that_a_lost_enrolment_shares_with_another_confirms_nothing_and_raises_the_alarm() {
-    let mut cluster = Cluster::ready("1x1x1x1", 7);
-    cluster.run_for(10 * SECOND);
-    let known = enrol(&mut cluster, newcomer("known", CREW));
-    let twin = Newcomer { name: "lost".to_owned(), ..known.enrolment.unwrap().newcomer().unwrap().clone() };
-    let ic = cluster.authority().credentials(NodeId::IC);
-    let mut radio = switch_on(&cluster, ic.for_newcomer(Amendment::sign(Change::Enrol(twin.into()), &ic).into()));
-    radio.run_for(&mut cluster, MINUTE);
-    let id = cluster.at("ic").evacuate("ic");
-    radio.run_for(&mut cluster, MINUTE);
-    assert_eq!(radio.doubt_of(&id), None);
-    assert_eq!(cluster.at("ic").roll_call(&id).applied_names.unwrap(), [DEVICE]);
-    assert_eq!(cluster.at("ic").status().clashes.len(), 1);
 }
 
 #[test]

@@ -1,0 +1,74 @@
+//! One id or one name that was given to two radios.
+//!
+//! An enrolment waits for no one, so its signer may not know of another: one from a disk that it has lost, or from a second signer.
+//! Neither record wins. A clash follows from the set of amendments alone, so every node that has both sees the same.
+//!
+//! Two radios with one name have ids of their own, and so work as any others do. Two with one id can't be told apart, so their
+//! receipts count for neither, and whatever shuts one out shuts out both.
+
+use std::collections::BTreeSet;
+
+use echelon_crdt::IdSet;
+use echelon_incident::{Listing, NodeId, name};
+
+use super::Amendments;
+use crate::replica::Replica;
+
+impl Amendments {
+    /// The ids that were given to two radios, whether or not they have been retired since.
+    pub fn contested(&self) -> IdSet {
+        self.contested.clone()
+    }
+
+    /// Whether a later radio has taken this name from that id.
+    fn has_passed_on(&self, radio: NodeId, name: &str) -> bool {
+        let mut later = self.named(name).filter_map(|other| self.newcomer(other));
+        later.any(|newcomer| newcomer.replaces.contains(&radio))
+    }
+}
+
+impl Replica {
+    /// In order. Only a contested id has more than one.
+    pub fn names(&self, node: NodeId) -> Vec<String> {
+        if !self.amendments.contested.contains(node.0) {
+            return vec![self.name(node)];
+        }
+        let newcomers = self.amendments.of(node).filter_map(|amendment| amendment.newcomer());
+        BTreeSet::from_iter(newcomers.map(|newcomer| newcomer.name.clone())).into_iter().collect()
+    }
+
+    /// How many names these devices have.
+    pub fn head_count(&self, devices: &IdSet) -> u64 {
+        let contested = devices.intersection(&self.amendments.contested);
+        devices.len() + contested.iter().map(|radio| self.names(NodeId(radio)).len() as u64 - 1).sum::<u64>()
+    }
+
+    /// What a radio was listed with under one of its names.
+    pub fn listing_as(&self, radio: NodeId, name: &str) -> Option<Listing<'_>> {
+        let mut listings = self.amendments.of(radio).filter_map(|amendment| Some(amendment.newcomer()?.listing()));
+        let is_contested = self.amendments.contested.contains(radio.0);
+        listings.find(|listing| is_contested && name::fold(listing.name) == name::fold(name)).or(self.listing(radio))
+    }
+
+    /// The names of a contested id that no later radio has taken over.
+    pub fn unsettled_names(&self, radio: NodeId) -> Vec<String> {
+        self.names(radio).into_iter().filter(|name| !self.amendments.has_passed_on(radio, name)).collect()
+    }
+
+    /// For each name that several radios on the roster have, those radios.
+    pub fn doubled_names(&self) -> impl Iterator<Item = IdSet> {
+        let shared = self.amendments.by_name.values().filter(|radios| radios.len() > 1);
+        shared.map(|radios| radios.minus(&self.amendments.retired)).filter(|radios| radios.len() > 1)
+    }
+
+    /// The other radios on the roster that have this one's name.
+    pub fn rivals(&self, radio: NodeId) -> IdSet {
+        let namesakes = self.doubled_names().filter(|radios| radios.contains(radio.0));
+        IdSet::union(namesakes).minus(&IdSet::of(radio.0))
+    }
+
+    /// The radios on the roster that share an id or a name.
+    pub fn clashing(&self) -> IdSet {
+        IdSet::union(self.doubled_names().chain([self.amendments.contested.minus(&self.amendments.retired)]))
+    }
+}

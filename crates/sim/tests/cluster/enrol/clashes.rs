@@ -1,0 +1,82 @@
+//! An enrolment waits for no unit, so a lost disk can give one id or one name to two radios.
+
+use echelon_api::{Doubt, NewDevice, Reply, Request};
+use echelon_incident::{Credentials, NodeId, Tree};
+use echelon_sim::{Cluster, SECOND, StartDisk};
+
+use crate::support::*;
+
+/// `ic` enrols one radio, loses that with its disk, and enrols another while the only division that knows of it is cut off.
+fn across_a_lost_disk(mut cluster: Cluster, [lost, later]: [NewDevice; 2]) -> (Cluster, [Credentials; 2]) {
+    cluster.run_for(MINUTE);
+    let old = cluster.snapshot("ic");
+    let lost = enrol(&mut cluster, lost);
+    cluster.run_for(10 * SECOND);
+    cluster.cut("d1");
+    cluster.restart("ic", old);
+    cluster.expect("ic is ready", |cluster| cluster.at("ic").is_ready());
+    assert_eq!(cluster.at("ic").status().unheard, ["d1"]);
+    let later = enrol(&mut cluster, later);
+    cluster.heal();
+    cluster.run_for(MINUTE);
+    (cluster, [lost, later])
+}
+
+/// The crew has one spare id left, so both get it.
+fn with_one_id() -> (Cluster, [Credentials; 2]) {
+    let mut cluster = Cluster::ready("2x1x1x1", 1);
+    for name in (1..Tree::SPARES_PER_CREW).map(|number| format!("N{number}")) {
+        enrol(&mut cluster, newcomer(&name, CREW));
+        revoke(&mut cluster, &name);
+    }
+    let (cluster, radios) = across_a_lost_disk(cluster, [newcomer("Ash", CREW), newcomer("Birch", CREW)]);
+    assert_eq!(radios[0].node, radios[1].node);
+    (cluster, radios)
+}
+
+fn told(doubts: Vec<Doubt>) -> Vec<String> {
+    doubts.into_iter().map(|doubt| format!("{}: {}", doubt.code, doubt.names.join(" "))).collect()
+}
+
+#[test]
+fn a_team_behind_a_ridge_holds_up_no_enrolment_replacement_or_retry() {
+    let mut cluster = Cluster::ready("1x2x1x1", 1);
+    cluster.cut("d1-s2");
+    ["d1", "ic"].into_iter().for_each(|unit| cluster.restart(unit, StartDisk::Kept));
+    cluster.expect("ic is ready", |cluster| cluster.at("ic").is_ready());
+    revoke(&mut cluster, DEVICE);
+    let request = Request::Enrol { device: newcomer(DEVICE, CREW), key: Some("once".to_owned()) };
+    let ask = |cluster: &mut Cluster| match cluster.call("ic", request.clone()) {
+        Ok(Reply::Enrolled(enrolled)) => enrolled,
+        other => panic!("{other:?}"),
+    };
+    let first = ask(&mut cluster);
+    assert_eq!(ask(&mut cluster), first);
+    cluster.restart("ic", StartDisk::Kept);
+    cluster.expect("ic is ready", |cluster| cluster.at("ic").is_ready());
+    let again = ask(&mut cluster);
+    assert_eq!((&again.key, told(again.doubts)), (&first.key, vec!["key_may_be_dead: d1-s2".to_owned()]));
+    enrol(&mut cluster, replacement("d1-s2-c1-u1"));
+
+    // The revocation is still open, and spares the radio that followed it.
+    let (mut radio, order) =
+        (switch_on(&cluster, Credentials::from_text(&first.key).unwrap()), cluster.at("ic").evacuate(CREW));
+    radio.run_for(&mut cluster, MINUTE);
+    assert_eq!(cluster.at("ic").roll_call(&order).applied_names.unwrap(), [DEVICE]);
+    assert_eq!(cluster.at("ic").status().unheard, ["d1-s2"]);
+}
+
+#[test]
+fn two_radios_with_one_id_both_get_an_order_while_both_are_switched_on() {
+    let (mut cluster, [one, other]) = with_one_id();
+    let seats = [ELSEWHERE, NodeId(ELSEWHERE.0 + 1)];
+    let mut radios = [(one, seats[0]), (other, seats[1])]
+        .map(|(credentials, seat)| Guest::with(&cluster, credentials, seat, Image::new(), seat.0.into()).unwrap());
+    let mut run_for_a_minute = |cluster: &mut Cluster| {
+        (0..60).for_each(|turn| radios[turn % 2].run_for(cluster, SECOND));
+        radios.each_mut().map(|radio| radio.inbox().len())
+    };
+    assert_eq!(run_for_a_minute(&mut cluster), [0, 0]);
+    cluster.at("ic").evacuate("Birch");
+    assert_eq!(run_for_a_minute(&mut cluster), [1, 1]);
+}
