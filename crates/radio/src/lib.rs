@@ -19,7 +19,9 @@ mod noise;
 
 pub use conditions::{LinkConditions, LinkOverride};
 pub use link::{Direction, Link};
-pub use net::{Access, Medium, NetConditions, RadioId, Reception, Role, Transceiver, Tuning, Uplink, Use, Voice};
+pub use net::{
+    Access, Medium, NetConditions, RadioId, Reception, Role, Sides, Transceiver, Tuning, Uplink, Use, Voice,
+};
 pub use noise::{Arrival, Loss};
 
 /// Microseconds on the driver's clock.

@@ -155,6 +155,8 @@ impl Scenario {
         link.map_err(|error| Error::Scenario(format!("[link]: {error}")))?;
         self.net.iter().try_for_each(Nets::validate).map_err(in_net)?;
         self.load.validate().map_err(|error| Error::Scenario(format!("[load]: {error}")))?;
+        let partitions = self.steps.iter().filter(|step| step.is_partition()).count();
+        within("the count of partition steps", partitions as f64, 0.0..=u64::BITS.into()).map_err(Error::Scenario)?;
         let tree = self.tree();
         let mut steps = self.steps.iter().enumerate();
         steps.try_for_each(|(index, step)| {

@@ -5,7 +5,7 @@ mod nets;
 use std::collections::{BTreeMap, BTreeSet};
 
 use echelon_incident::{NodeId, Tier, Tree};
-use echelon_radio::{LinkConditions, RadioId, Tuning};
+use echelon_radio::{LinkConditions, RadioId, Sides, Tuning};
 
 use crate::{Fault, HostId, LinkEnds, LinkState, Nets, Share, Whereabouts};
 
@@ -14,6 +14,20 @@ pub struct FaultId(pub u64);
 
 /// A link that has appeared or changed, or (with `None`) is gone.
 pub type LinkChange = (LinkEnds, Option<LinkState>);
+
+/// What a node is behind.
+#[derive(Debug, Clone, Copy, Default)]
+struct Ground {
+    /// Cuts nest, so it is enough to compare the innermost around each node.
+    cut: Option<NodeId>,
+    sides: Sides,
+}
+
+impl Ground {
+    fn is_apart_from(self, other: Self) -> bool {
+        self.cut != other.cut || self.sides.are_opposite(other.sides)
+    }
+}
 
 #[derive(Debug, Clone)]
 pub struct LinkGraph {
@@ -179,24 +193,36 @@ impl LinkGraph {
         self.share.nodes().flat_map(|node| self.changes_at(node)).collect()
     }
 
-    /// Whether a `cut` lies between two nodes. Cuts nest, so it is enough to compare the innermost around each.
+    /// Whether a `cut` or a `partition` lies between two nodes.
     pub(crate) fn is_ridge_between(&self, whereabouts: &Whereabouts, one: NodeId, other: NodeId) -> bool {
-        self.innermost_cut(whereabouts.lineage(one)) != self.innermost_cut(whereabouts.lineage(other))
+        self.ground(whereabouts.lineage(one)).is_apart_from(self.ground(whereabouts.lineage(other)))
     }
 
-    fn innermost_cut(&self, mut lineage: impl Iterator<Item = NodeId>) -> Option<NodeId> {
-        lineage.find(|&above| self.faults(above).any(|fault| fault == Fault::Cut {}))
+    /// `lineage` is a node, and then each unit above the place where it stands.
+    fn ground(&self, lineage: impl Iterator<Item = NodeId>) -> Ground {
+        let mut ground = Ground::default();
+        for (node, fault) in lineage.flat_map(|node| self.faults(node).map(move |fault| (node, fault))) {
+            match fault {
+                Fault::Cut {} => ground.cut = ground.cut.or(Some(node)),
+                // The nearest that is listed decides.
+                Fault::Side { partition, side } => ground.sides.0[side] |= 1 << partition & !ground.sides.0[1 - side],
+                _ => {}
+            }
+        }
+        ground
     }
 
-    /// A device that stays hears only the team that it stands in, and shares its ridges.
+    /// A device that stays shares the ridges of the crew that it stands beside.
+    fn ground_of(&self, node: NodeId) -> Ground {
+        let beside = self.stays_beside(node).or(self.whereabouts.parent(node));
+        self.ground([node].into_iter().chain(beside.into_iter().flat_map(|unit| self.whereabouts.lineage(unit))))
+    }
+
+    /// A device that stays hears only the team that it stands in.
     fn is_out_of_range(&self, lower: NodeId, upper: NodeId) -> bool {
-        let Some(beside) = self.stays_beside(lower) else {
-            return self.is_ridge_between(&self.whereabouts, lower, upper);
-        };
         let tree = self.whereabouts.tree();
-        tree.parent(beside) != tree.parent(upper)
-            || self.innermost_cut([lower].into_iter().chain(tree.lineage(beside)))
-                != self.innermost_cut(tree.lineage(upper))
+        self.stays_beside(lower).is_some_and(|beside| tree.parent(beside) != tree.parent(upper))
+            || self.ground_of(lower).is_apart_from(self.ground_of(upper))
     }
 
     fn changes_at(&mut self, lower: NodeId) -> Vec<LinkChange> {

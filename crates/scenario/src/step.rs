@@ -48,6 +48,11 @@ pub enum Deed {
         fault: Fault,
         for_s: Option<f64>,
     },
+    /// The step's nodes are those of both sides, and this many of them are on the first.
+    Partition {
+        first_side: usize,
+        for_s: Option<f64>,
+    },
     Command(CommandStep),
     Move(MoveStep),
     Burst(BurstStep),
@@ -63,6 +68,12 @@ pub enum Fault {
     CutUplink {
         #[serde(default)]
         direction: CutDirection,
+    },
+    /// The node is on this side, 0 or 1, of the scenario's partition of this number.
+    #[serde(skip)]
+    Side {
+        partition: u32,
+        side: usize,
     },
     Link(LinkOverride),
     /// The nets that the step's nodes head are on one channel.
@@ -128,6 +139,8 @@ pub struct CommandStep {
     pub text_bytes: usize,
     pub expires_s: u32,
     pub cancel_after_s: Option<f64>,
+    /// By default the issuer.
+    pub cancel_by: Option<String>,
     pub label: Option<String>,
 }
 
@@ -140,6 +153,7 @@ impl Default for CommandStep {
             text_bytes: TEXT_BYTES,
             expires_s: 3600,
             cancel_after_s: None,
+            cancel_by: None,
             label: None,
         }
     }
@@ -176,6 +190,13 @@ pub struct ClearStep {
     /// The most maydays that each node clears.
     #[serde(default = "one")]
     pub count: usize,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PartitionStep {
+    sides: [Vec<String>; 2],
+    for_s: Option<f64>,
 }
 
 /// The length of a text, unless a step gives another.
@@ -216,6 +237,11 @@ impl Step {
             (None, None | Some(1)) => (0.0, 1),
             _ => return Err("`every_s` and `times` go together; give both or neither".to_owned()),
         };
+        if verb == "partition" {
+            let PartitionStep { sides: [first, second], for_s } = parse(keys)?;
+            let deed = Deed::Partition { first_side: first.len(), for_s };
+            return Ok(Self { at_s, every_s, times, nodes: Nodes::Named([first, second].concat()), deed });
+        }
         let nodes = match require(&mut keys, "nodes")? {
             Value::String(name) => Ok(Nodes::Named(vec![name])),
             Value::Table(draw) => parse(draw).map(Nodes::Drawn),
@@ -239,12 +265,16 @@ impl Step {
             }
             _ => {
                 return Err(format!(
-                    "do = {verb:?} is unknown; give cut, cut_uplink, link, share_channel, busy, stay, kill, pause, clock, \
+                    "do = {verb:?} is unknown; give cut, cut_uplink, partition, link, share_channel, busy, stay, kill, pause, clock, \
                      disk_full, disk_unreadable, command, move, burst, clear or replace"
                 ));
             }
         };
         Ok(Self { at_s, every_s, times, nodes, deed })
+    }
+
+    pub(crate) fn is_partition(&self) -> bool {
+        matches!(self.deed, Deed::Partition { .. })
     }
 
     pub fn fault(&self) -> Option<Fault> {
@@ -262,6 +292,10 @@ impl Step {
                 tiers.iter().try_for_each(|&tier| validate_fault(nets, fault, tier))?;
                 fault.validate(&tiers)
             }
+            &Deed::Partition { first_side, for_s } => {
+                for_s.iter().try_for_each(|&for_s| within("for_s", for_s, SECONDS))?;
+                self.nodes.validate_sides(first_side)
+            }
             Deed::Command(command) => command.validate(tree),
             Deed::Move(MoveStep { to }) => only_devices(&tiers, "move").and_then(|()| validate_crew(tree, to)),
             Deed::Burst(burst) => burst.validate(),
@@ -272,6 +306,17 @@ impl Step {
 }
 
 impl Nodes {
+    fn validate_sides(&self, first_side: usize) -> Result<(), String> {
+        let Self::Named(names) = self else { return Err("sides must name their nodes".to_owned()) };
+        match names.split_at_checked(first_side) {
+            None | Some(([], _) | (_, [])) => Err("sides must be two lists, each with a name in it".to_owned()),
+            Some((first, second)) => match first.iter().find(|name| second.contains(name)) {
+                Some(name) => Err(format!("sides has {name} in both lists; give it one side, or none")),
+                None => Ok(()),
+            },
+        }
+    }
+
     /// Checks the names, and gives the tiers of the nodes that may be chosen.
     fn tiers(&self, tree: &Tree) -> Result<Vec<Tier>, String> {
         match self {
@@ -296,9 +341,12 @@ impl Fault {
             Self::Stay {} => only_devices(tiers, "stay"),
             Self::DiskUnreadable { share } => within("share", share, 0.0..=1.0),
             Self::Clock { offset_s } => within("offset_s", offset_s as f64, -1e10..=1e10),
-            Self::Cut {} | Self::CutUplink { .. } | Self::ShareChannel {} | Self::Pause {} | Self::DiskFull {} => {
-                Ok(())
-            }
+            Self::Cut {}
+            | Self::CutUplink { .. }
+            | Self::Side { .. }
+            | Self::ShareChannel {}
+            | Self::Pause {}
+            | Self::DiskFull {} => Ok(()),
         }
     }
 }
@@ -324,6 +372,13 @@ impl CommandStep {
             (true, None) => return Err(format!("a reassign needs `to`: a crew, or {ANY_CREW:?}")),
             (false, Some(_)) => return Err("`to` is only for kind = \"reassign\"".to_owned()),
             (false, None) => {}
+        }
+        match &self.cancel_by {
+            Some(_) if self.cancel_after_s.is_none() => return Err("`cancel_by` needs `cancel_after_s`".to_owned()),
+            Some(unit) if tree.is_device(find(tree, "cancel_by", unit)?) => {
+                return Err(format!("cancel_by {unit} is a device; only units cancel commands"));
+            }
+            _ => {}
         }
         if self.label.as_deref() == Some("all") {
             return Err("label \"all\" is the report's name for every command; choose another".to_owned());

@@ -140,3 +140,17 @@ fn a_device_that_stays_hears_only_its_old_team_and_shares_its_ridges() {
     assert_eq!(mirror.uppers(device), ["d1-s2-c1"]);
     assert!(!mirror.state(device, "d1-s2-c1").cut_up);
 }
+
+#[test]
+fn a_partition_goes_by_the_nearest_listed_ancestor_and_others_reach_both_sides() {
+    let mut mirror = Mirror::new("1x2x2x1", true);
+    let side = |side| Some(Fault::Side { partition: 3, side });
+    mirror.set("d1-s1", 1, side(0));
+    assert_eq!(mirror.cut(), [""; 0]);
+    mirror.set("d1-s1-c2", 2, side(1));
+    assert_eq!(mirror.cut(), ["d1-s1-c1 d1-s1-c2", "d1-s1-c1-u1 d1-s1-c2", "d1-s1-c2 d1-s1", "d1-s1-c2-u1 d1-s1-c1"]);
+    mirror.set("d1-s2", 3, Some(Fault::Side { partition: 4, side: 1 }));
+    assert_eq!(mirror.cut().len(), 4);
+    mirror.set("d1-s1", 1, None);
+    assert_eq!(mirror.cut(), [""; 0]);
+}

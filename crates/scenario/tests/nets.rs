@@ -195,10 +195,11 @@ fn through_any_cuts_and_moves_the_checker_is_told_of_just_the_paths_that_the_med
         for id in 0..12 {
             let node = *nodes.choose(&mut rng).unwrap();
             let direction = *[CutDirection::Up, CutDirection::Down, CutDirection::Both].choose(&mut rng).unwrap();
-            match rng.random_range(0..if field.tree.is_device(node) { 6 } else { 2 }) {
+            match rng.random_range(0..if field.tree.is_device(node) { 7 } else { 3 }) {
                 0 => field.graph.begin(node, FaultId(id), Fault::Cut {}),
                 1 => field.graph.begin(node, FaultId(id), Fault::CutUplink { direction }),
-                2 => field.graph.begin(node, FaultId(id), Fault::Stay {}),
+                2 => field.graph.begin(node, FaultId(id), Fault::Side { partition: 0, side: id as usize % 2 }),
+                3 => field.graph.begin(node, FaultId(id), Fault::Stay {}),
                 _ => field.walk(node, *crews.choose(&mut rng).unwrap()),
             }
             field.settle();

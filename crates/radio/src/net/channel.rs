@@ -73,7 +73,7 @@ impl Channel {
         let mut open = self.open().enumerate();
         let is_busy = self.open().next().is_some();
         let is_collided =
-            open.any(|(place, one)| self.open().take(place).any(|other| other.sender.1.ridge == one.sender.1.ridge));
+            open.any(|(place, one)| self.open().take(place).any(|other| !other.sender.1.is_apart_from(&one.sender.1)));
         let since = |is_so: bool| if is_so { now - self.counted_until } else { 0 };
         self.used + Use { sending: 0, busy: since(is_busy), collided: since(is_collided) }
     }

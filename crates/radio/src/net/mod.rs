@@ -12,4 +12,4 @@ mod tuning;
 pub use conditions::{NetConditions, Voice};
 pub use medium::{Medium, Reception};
 pub use transceiver::{Access, Transceiver, Use};
-pub use tuning::{RadioId, Role, Tuning, Uplink};
+pub use tuning::{RadioId, Role, Sides, Tuning, Uplink};

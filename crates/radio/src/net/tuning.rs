@@ -32,9 +32,21 @@ pub struct Tuning {
     pub channel: u32,
     /// The innermost cut around it. Only radios with the same one hear each other.
     pub ridge: Option<u32>,
+    pub sides: Sides,
     pub uplink: Uplink,
     /// The same for all radios on a channel.
     pub voice: Option<Voice>,
+}
+
+/// For each of the two sides of a partition, a bit for every partition in which a station is on that side.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Sides(pub [u64; 2]);
+
+impl Sides {
+    /// A station that is on neither side reaches both.
+    pub fn are_opposite(self, other: Self) -> bool {
+        (self.0[0] & other.0[1]) | (self.0[1] & other.0[0]) != 0
+    }
 }
 
 /// The faults between a child and its head.
@@ -49,7 +61,12 @@ pub struct Uplink {
 impl Tuning {
     /// On a channel of the net's own, with no fault.
     pub fn to(net: u32) -> Self {
-        Self { net, channel: net, ridge: None, uplink: Uplink::default(), voice: None }
+        Self { net, channel: net, ridge: None, sides: Sides::default(), uplink: Uplink::default(), voice: None }
+    }
+
+    /// Whether a cut or a partition lies between them.
+    pub(super) fn is_apart_from(&self, other: &Self) -> bool {
+        self.ridge != other.ridge || self.sides.are_opposite(other.sides)
     }
 }
 
@@ -109,7 +126,7 @@ impl Terrain {
     pub(super) fn carries(&self, from: &Tuned, to: &Tuned) -> bool {
         let uplink = uplink_between(from, to);
         let is_cut = if from.0.role == Role::Child { uplink.cut_up } else { uplink.cut_down };
-        from.1.ridge == to.1.ridge && !is_cut && !self.conditions.is_hidden(self.seed, from.0, to.0)
+        !from.1.is_apart_from(&to.1) && !is_cut && !self.conditions.is_hidden(self.seed, from.0, to.0)
     }
 
     /// The conditions between two radios, and the seed of their fades.

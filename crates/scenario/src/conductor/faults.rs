@@ -91,7 +91,10 @@ impl Conductor {
             for node in nodes {
                 self.graph.end(node, id);
                 relieved.push(node);
-                if matches!(fault, Fault::Cut {} | Fault::CutUplink { .. } | Fault::Kill { .. } | Fault::Pause {}) {
+                if matches!(
+                    fault,
+                    Fault::Cut {} | Fault::CutUplink { .. } | Fault::Side { .. } | Fault::Kill { .. } | Fault::Pause {}
+                ) {
                     self.watch_return(node);
                 }
             }
@@ -117,7 +120,7 @@ impl Conductor {
                 Fault::DiskUnreadable { share } => unreadable = share.max(unreadable),
                 Fault::Clock { offset_s: more } => offset_s += more,
                 Fault::Cut {} | Fault::CutUplink { .. } | Fault::Link(_) | Fault::Stay {} => {}
-                Fault::ShareChannel {} | Fault::Busy(_) => {}
+                Fault::Side { .. } | Fault::ShareChannel {} | Fault::Busy(_) => {}
             }
         }
         let paused = paused && !killed;

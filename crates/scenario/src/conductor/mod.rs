@@ -63,7 +63,7 @@ enum Task {
     Draw { step: usize, round: u32 },
     Play(Round),
     Burst(Burst),
-    Cancel { issuer: NodeId, id: String },
+    Cancel { by: NodeId, issuer: NodeId, id: String },
     EndFault(FaultId),
     EnrolAgain(Replacement),
     Poll(Box<Poll>),
@@ -280,7 +280,7 @@ impl Conductor {
             Task::Draw { step, round } => self.draw(step, round),
             Task::Play(round) => self.play(due, round),
             Task::Burst(burst) => self.burst(due, burst),
-            Task::Cancel { issuer, id } => self.cancel(due, issuer, id),
+            Task::Cancel { by, issuer, id } => self.cancel(due, by, issuer, id),
             Task::EndFault(id) => self.end_faults(vec![id]),
             Task::EnrolAgain(replacement) => self.enrol(due, replacement),
             Task::Poll(_)

@@ -9,7 +9,7 @@ use echelon_incident::NodeId;
 
 use super::recorder::Recorder;
 use super::{Conductor, Purpose, Task};
-use crate::{Deed, Error, HostId, Micros, Outcome, SECOND, Scenario, Share, Stage};
+use crate::{Deed, Error, HostId, Micros, Outcome, SECOND, Scenario, Share, Stage, Step};
 
 const ADOPT_AGAIN_AFTER: Micros = SECOND;
 
@@ -19,6 +19,13 @@ impl Conductor {
     pub fn shared(scenario: &Scenario, share: Share, now: Micros, quiet: Micros) -> Result<Self, Error> {
         if !share.is_whole() && scenario.steps.iter().any(|step| step.deed == Deed::Replace) {
             let problem = "a replace step needs one host, as nothing carries a new key from ic's host to the device's";
+            return Err(Error::Scenario(problem.to_owned()));
+        }
+        let is_cancelled_elsewhere =
+            |step: &Step| matches!(&step.deed, Deed::Command(command) if command.cancel_by.is_some());
+        if !share.is_whole() && scenario.steps.iter().any(is_cancelled_elsewhere) {
+            let problem =
+                "cancel_by needs one host, as nothing carries a command's id from its issuer's host to another";
             return Err(Error::Scenario(problem.to_owned()));
         }
         let mut conductor = Self::scripted(scenario, share, now, scenario.settings().telemetry_cap_kib)?;

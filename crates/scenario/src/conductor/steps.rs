@@ -1,11 +1,12 @@
 //! Plays the scenario's steps.
 
-use echelon_api::NewCommand;
+use echelon_api::{NewCommand, Request};
 use echelon_incident::{NodeId, Tier, Tree};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::disks::Snapshot;
+use super::writes::Write;
 use super::{Conductor, Task};
 use crate::load::Wish;
 use crate::{
@@ -113,6 +114,13 @@ impl Conductor {
             &Deed::Fault { fault, for_s } => {
                 this.begin_fault(fault, &round.nodes, for_s.map(|s| due + micros(s)));
             }
+            &Deed::Partition { first_side, for_s } => {
+                let earlier = this.script().steps[..round.step].iter().filter(|(step, _)| step.is_partition());
+                let (partition, (first, second)) = (earlier.count() as u32, round.nodes.split_at(first_side));
+                for (side, nodes) in [first, second].into_iter().enumerate() {
+                    this.begin_fault(Fault::Side { partition, side }, nodes, for_s.map(|s| due + micros(s)));
+                }
+            }
             Deed::Clear(step) => nodes.for_each(|node| this.clear(node, step.count)),
             Deed::Replace => nodes.for_each(|device| this.replace(due, device)),
             Deed::Command(command) => nodes.for_each(|target| this.command(due, command, target, rng)),
@@ -147,8 +155,9 @@ impl Conductor {
             to: to.map(|crew| self.name(crew)),
             expires_s: Some(step.expires_s),
         };
-        let cancel_after = step.cancel_after_s.map(micros);
-        self.grant(due, issuer, Wish::Issue { command, cancel_after }, step.label.clone());
+        let by = step.cancel_by.as_ref().map_or(issuer, |unit| find(self.tree(), unit));
+        let cancel = step.cancel_after_s.map(|after_s| (due + micros(after_s), by));
+        self.write(due, issuer, Request::Issue { command, key: None }, step.label.clone(), Write::Issue { cancel });
     }
 
     /// The crew named, or one drawn from `under`: another than the mover's own, if there is one.

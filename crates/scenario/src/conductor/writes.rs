@@ -13,8 +13,16 @@ use crate::{Action, CallId, Micros, Outcome};
 pub(super) enum Write {
     Plain,
     Equip,
-    Move { crew: NodeId },
-    Issue { cancel_at: Option<Micros> },
+    Move {
+        crew: NodeId,
+    },
+    /// With when it is to be cancelled, and by which unit.
+    Issue {
+        cancel: Option<(Micros, NodeId)>,
+    },
+    Cancel {
+        issuer: NodeId,
+    },
     Enrol(Replacement),
 }
 
@@ -46,15 +54,16 @@ impl Conductor {
             Wish::Emit(event) => (Request::Emit { event, key: None }, Write::Plain),
             Wish::SetCapabilities(capabilities) => (Request::SetCapabilities(capabilities), Write::Plain),
             Wish::Move { crew } => (Request::Place(Placement { crew: self.name(crew) }), Write::Move { crew }),
-            Wish::Issue { command, cancel_after } => {
-                (Request::Issue { command, key: None }, Write::Issue { cancel_at: cancel_after.map(|gap| due + gap) })
-            }
+            Wish::Issue { command, cancel_after } => (
+                Request::Issue { command, key: None },
+                Write::Issue { cancel: cancel_after.map(|gap| (due + gap, node)) },
+            ),
         };
         self.write(due, node, request, label, write);
     }
 
-    pub(super) fn cancel(&mut self, due: Micros, issuer: NodeId, id: String) {
-        self.write(due, issuer, Request::Cancel { id, key: None }, None, Write::Plain);
+    pub(super) fn cancel(&mut self, due: Micros, by: NodeId, issuer: NodeId, id: String) {
+        self.write(due, by, Request::Cancel { id, key: None }, None, Write::Cancel { issuer });
     }
 
     pub(super) fn write(&mut self, due: Micros, node: NodeId, request: Request, label: Option<String>, write: Write) {
@@ -78,16 +87,16 @@ impl Conductor {
             (Write::Equip, _) => self.follow_equip(at, node, saved),
             (Write::Enrol(replacement), outcome) => self.follow_enrolment(at, replacement, outcome),
             (Write::Move { crew }, outcome) => self.follow_move(at, node, crew, outcome),
-            (Write::Issue { cancel_at }, Outcome::Reply(Reply::Issued(issued))) => {
+            (Write::Issue { cancel }, Outcome::Reply(Reply::Issued(issued))) => {
                 if self.script.is_some() && self.finals.note_issued(node, &issued.id) {
                     self.watch_roll_call(at, node, &issued.id);
                 }
-                if let Some(cancel_at) = cancel_at {
-                    self.schedule(cancel_at.max(at), Task::Cancel { issuer: node, id: issued.id.clone() });
+                if let Some((cancel_at, by)) = cancel {
+                    self.schedule(cancel_at.max(at), Task::Cancel { by, issuer: node, id: issued.id.clone() });
                 }
             }
-            (Write::Plain, Outcome::Reply(Reply::Cancelled(command))) if self.script.is_some() => {
-                self.watch_roll_call(at, node, &command.id);
+            (Write::Cancel { issuer }, Outcome::Reply(Reply::Cancelled(command))) if self.script.is_some() => {
+                self.watch_roll_call(at, issuer, &command.id);
             }
             _ => {}
         }

@@ -6,7 +6,7 @@
 use echelon_incident::NodeId;
 use echelon_radio::{LinkOverride, RadioId, Role, Tuning, Uplink, Voice};
 
-use super::LinkGraph;
+use super::{Ground, LinkGraph};
 use crate::{Fault, LinkEnds, LinkState, Nets};
 
 fn radio(node: NodeId, role: Role) -> RadioId {
@@ -67,12 +67,12 @@ impl LinkGraph {
 
     fn tuning(&self, id: RadioId, head: NodeId) -> Tuning {
         let node = NodeId(id.station);
-        let beside = self.stays_beside(node).or(self.whereabouts.parent(node));
-        let above = beside.into_iter().flat_map(|unit| self.whereabouts.lineage(unit));
+        let Ground { cut, sides } = self.ground_of(node);
         Tuning {
             net: head.0,
             channel: self.sharers(head).into_iter().min().unwrap_or(head).0,
-            ridge: self.innermost_cut([node].into_iter().chain(above)).map(|cut| cut.0),
+            ridge: cut.map(|cut| cut.0),
+            sides,
             uplink: if id.role == Role::Child { self.uplink(node, head) } else { Uplink::default() },
             voice: self.voice(head),
         }
