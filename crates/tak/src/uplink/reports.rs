@@ -72,7 +72,7 @@ impl Reports {
             all.drain(..all.len().saturating_sub(REMEMBERED_MAX));
         });
         attempt.gateway.memory.flush().await;
-        let advice = if is_casevac { " It sounds no alarm there: raise a 911 as well, or use voice." } else { "" };
+        let advice = if is_casevac { " It is not a mayday: raise a 911 as well, or use voice." } else { "" };
         attempt.say(format!(
             "{label} is saved on the radio. It goes to command as a report, not to other maps.{advice}{loss}"
         ));
