@@ -89,7 +89,9 @@ test("a doubt of any code is shown with its reply or row, on both pages", async 
     await see(page.getByRole("article", { name: "Mayday from Chen" }), said("mayday"));
     await see(page, said("list"));
   }
-  for (const what of ["order", "entry"]) await see(ortiz.locator("article.evacuate"), said(what));
+  await see(ortiz.locator("article.evacuate"), said("order"));
+  // An entry is read once, and its doubts may end, so they are shown only where the list has no row.
+  await assertUnsaid(ortiz, /the> entry/);
   await see(chen.locator(".own-mayday"), said("mayday"));
   await see(alpha.locator(".totals"), said("summary"));
   for (const part of [alpha.locator(".banner"), button(alpha, /Doubted/)]) await see(part, said("order"));
@@ -103,7 +105,9 @@ test("a doubt of any code is shown with its reply or row, on both pages", async 
   await alpha.keyboard.press("Escape");
   await find(alpha, "Baker");
   for (const what of ["member", "roster"]) await see(alpha.locator(".chosen"), said(what));
+  changes["/v1/tallies"] = { tallies: [] };
   rig.run("cancel", order.id);
+  await see(ortiz.locator("article", { hasText: "Cancelled" }), said("entry"));
   rig.run("clear", mayday.id, "Over");
 });
 
@@ -145,4 +149,22 @@ test("an order to a unit that has no devices is said to be for no one, before an
   await see(ic.locator(".figure.bad"), /no device.*in its target/);
   await button(ic, "All orders").click();
   await button(ic, /Evacuate Hotshots.*No device is known to be in its target/).waitFor();
+});
+
+test("a radio that never came on stays named when its evacuation expires, and when it is revoked", async () => {
+  rig.run("enrol", "Late", "--crew", "Engine 7");
+  const ic = await open("ic", {}, LAPTOP);
+  json("order", "evacuate", "Engine 7", "Stands on");
+  json("order", "evacuate", "Late", "Runs out", "--expires", "3");
+  await seeInView(ic, /Expired with 1 device missing it/);
+  await button(ic.locator(".story", { hasText: "Runs out" }), "Show").press("Enter");
+  await seeInView(ic, /Late/, "[role=option]");
+  await button(ic, "All orders").press("Enter");
+  await button(ic, /Stands on.*3 of 4 have it/).press("Enter");
+  rig.run("revoke", "Late");
+  await button(ic, "Radio revoked: 1 never confirmed it").waitFor();
+  await see(ic, "3 of 4 devices have it");
+  await assertUnsaid(ic, /No one is missing/);
+  await button(ic, "Radio revoked").press("Enter");
+  await see(ic.getByRole("option", { name: "Late" }), "Revoked: never confirmed it");
 });

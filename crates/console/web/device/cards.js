@@ -8,17 +8,16 @@ import { ago, reasonForClearing, whom } from "../words.js";
 import { CLEARED } from "./maydays.js";
 
 /** @import { Moment } from "../feed.js" */
-/** @import { Doubt, Inbox, RepeatReason, Status, Tally } from "../types.js" */
+/** @import { Doubt, RepeatReason, Status, Tally } from "../types.js" */
 /** @import { Answers } from "./answers.js" */
 
 /** @typedef {Tally & {isOfFormerUnit: boolean}} Order */
 
-/** @type {Record<RepeatReason, string>} What the radio could not prove of an order. It binds all the same. */
+/** @type {Partial<Record<RepeatReason, string>>} What the radio could not prove. Any other reason comes with a doubt. */
 const REPEATS = {
   before_start: "Act on it, unless you already have. It may date from before this radio started.",
   order_unknown: "Act on it, but its sender's orders may have come out of order.",
   age_unknown: "Act on it, but this radio can't tell its age, so it may have expired.",
-  unconfirmed: "Act on it, but it may have been cancelled.",
 };
 
 /**
@@ -29,10 +28,10 @@ export const version = ({ id, state, unmoved }) => `${id} ${state} ${unmoved}`;
 
 /**
  * @param {Order} order
- * @param {Inbox["entries"][number] | undefined} entry The inbox's last about it.
+ * @param {RepeatReason | undefined} reason Why the inbox has it as a repeat.
  * @param {{status: Status, at: Moment, answers: Answers}} setting
  */
-export function orderCard(order, entry, { status, at, answers }) {
+export function orderCard(order, reason, { status, at, answers }) {
   const { id, kind, state, issuer, target, clears, note, unmoved } = order;
   const title = clears
     ? CLEARED
@@ -44,7 +43,8 @@ export function orderCard(order, entry, { status, at, answers }) {
   const mark = end || (unmoved && "In doubt") || (isFormer && "Your former unit's");
   const lead = mark ? `${mark}: ` : "";
   const given = order.accepted > 0 ? "accepted" : order.unable > 0 ? "unable" : undefined;
-  const [problem, reason] = [answers.problem(id, given), entry?.reason];
+  const problem = answers.problem(id, given);
+  const repeat = isStanding && !unmoved && !isFormer && reason && REPEATS[reason];
   const isGrave = kind === "evacuate" && !isFormer;
   // An order that has its answer has been read, if only on another screen.
   const isNews = isStanding ? !given || unmoved : state !== "expired" || kind === "evacuate";
@@ -64,10 +64,10 @@ export function orderCard(order, entry, { status, at, answers }) {
         "If you are still where they are, or this differs from your crew's orders, ask your crew boss now.",
       ),
     text && h("p.words", { key: "words" }, quoted(text)),
-    reason && isStanding && !unmoved && !isFormer && h("p.repeat", { key: "repeat" }, REPEATS[reason]),
+    repeat && h("p.repeat", { key: "repeat" }, repeat),
     isStanding && reason !== "order_unknown" && unorderedNote(order),
     note && h("p", { key: "note" }, h("b", {}, note)),
-    doubtsOf(order, entry),
+    doubtsOf(order),
     clears && h("p", { key: "again" }, "If you still need help, send a new mayday."),
     h(
       "p.note",

@@ -101,7 +101,10 @@ export class Orders {
     this.#lapsed.note(tallies);
     return this.#lapsed.all
       .filter(({ order, at }) => this.#entries.get(order.id)?.type === "cancelled" && at.elapsed < HOUR_MS)
-      .map(({ order, at }) => ({ ...order, state: "cancelled", note: undefined, age_ms: at.aged(order.age_ms) }));
+      .map(({ order, at }) => {
+        const doubts = this.#entries.get(order.id)?.doubts;
+        return { ...order, state: "cancelled", note: undefined, doubts, age_ms: at.aged(order.age_ms) };
+      });
   }
 
   /** @param {Order[]} orders */
@@ -128,7 +131,7 @@ export class Orders {
     const isNone = doubted.length === 0 && !list.standing && !orders.some(({ state }) => state === "standing");
     const none = isNone && h("p.empty", { key: "none" }, words);
     const setting = { status: this.contact.status, at: this.#feed.at, answers: this.#answers };
-    const cards = orders.map((order) => orderCard(order, this.#entries.get(order.id), setting));
+    const cards = orders.map((order) => orderCard(order, this.#entries.get(order.id)?.reason, setting));
     // An evacuation that is sure comes before one that is in doubt.
     const sure = orders.filter((order) => rank(order) === 0).length;
     const notes = [doubtsOf(list), unlistedNote(list, "Ask your crew boss for them.")];
