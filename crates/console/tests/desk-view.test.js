@@ -9,7 +9,7 @@ import { isInView, LAPTOP, LONG, PHONES, SMALL_LAPTOP, SMALL_PHONE, screen, seeI
 /** @import { Page } from "playwright-core" */
 /** @import { Changes } from "./incident.js" */
 
-useIncident(`${ROSTER}Alpha,Ridge,Dozers,Diaz\n`);
+useIncident(`${ROSTER}Alpha,Ridge,Dozers of the Nevada County Consolidated,Diaz\n`);
 afterEach(() => {
   for (const { id } of json("orders").commands) rig.run("cancel", id);
 });
@@ -55,15 +55,17 @@ test("a banner keeps its order's line breaks", async () => {
 });
 
 test("a roll call shows each position's age at any width", async () => {
-  rig.run("emit", "--node", "Ortiz", "--position", "-39.71234,-121.54321");
-  json("order", "evacuate", "Ortiz", "Ages", "--wait");
+  rig.run("emit", "--node", "Diaz", "--position", "-39.71234,-121.54321");
+  json("order", "evacuate", "Diaz", "Ages", "--wait");
   for (const width of [1366, 1280, 1024, 768, 320]) {
     const page = await open("ic", {}, screen(width, 900));
-    await button(page, /Evacuate Ortiz Ages/).click();
+    await button(page, /Evacuate Diaz Ages/).click();
     await button(page, "No answer").press("Enter");
-    const row = page.getByRole("option", { name: /Ortiz.*-39\.71234/ });
+    const row = page.getByRole("option", { name: /Diaz.*-39\.71234/ });
     await row.scrollIntoViewIfNeeded();
     assert.ok(await isInView(page, /\d+ s ago/, "[role=option]"), `the age is cut off at ${width} px`);
+    const isCut = await row.getByText("-39.71234").evaluate((it) => it.scrollWidth > it.clientWidth);
+    assert.ok(!isCut && (await isInView(page, /-121\.54321/, "[role=option]")), `the place is cut off at ${width} px`);
   }
 });
 
