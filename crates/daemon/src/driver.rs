@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use echelon_api::{Reply, Request};
 use echelon_incident::{Incident, NodeId};
-use echelon_node::{Disk, DiskError, Node, Output, RequestId};
+use echelon_node::{Address, Disk, DiskError, Node, Output, RadioId, RequestId};
 use echelon_store::StoreError;
 pub use radio::{Radio, is_not_up};
 use tokio::sync::mpsc::UnboundedReceiver;
@@ -88,7 +88,7 @@ impl Driver {
             let timeout = node.poll_timeout();
             tokio::select! {
                 () = poll_fn(|context| self.radio.poll_receive(context, &mut buffer, |from, bytes| {
-                    node.handle_datagram(now(), from, bytes);
+                    node.handle_datagram(now(), Address::udp(RadioId::FIRST, from), bytes);
                     node.take_mismatch().into_iter().for_each(|found| self.mismatches.log(now(), &self.incident, found));
                 })) => {}
                 Some(message) = self.messages.recv() => self.handle_message(&mut node, message),
@@ -166,7 +166,7 @@ impl Driver {
     fn carry_out(&mut self, node: &mut Node, storage: &Storage) {
         while let Some(output) = node.poll_output(now()) {
             match output {
-                Output::Send { peer, heard_at, bytes } => self.send(peer, heard_at, &bytes),
+                Output::Send { peer, heard_at, bytes } => self.send(peer, heard_at.map(Address::socket), &bytes),
                 Output::Persist(batch) => {
                     if let Err(refusal) = storage.submit(batch) {
                         self.finish_batch(node, Err(refusal));

@@ -108,7 +108,8 @@ mod tests {
 
     #[test]
     fn a_mismatch_is_logged_once_a_period_and_a_flood_of_them_is_cut_short() {
-        let mismatch = |peer| Mismatch { peer: NodeId(peer), from: ([127, 0, 0, 1], 1).into(), cause: Cause::Tree };
+        let from = echelon_node::Address::udp(echelon_node::RadioId::FIRST, ([127, 0, 0, 1], 1).into());
+        let mismatch = |peer| Mismatch { peer: NodeId(peer), from, cause: Cause::Tree };
         let mut log = MismatchLog::default();
         assert_eq!([0, 1, MISMATCH_PERIOD].map(|now| log.admits(now, mismatch(0))), [true, false, true]);
         assert_eq!((0..1_000).filter(|&peer| log.admits(2 * MISMATCH_PERIOD, mismatch(peer))).count(), MISMATCHES_MAX);

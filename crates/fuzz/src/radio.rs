@@ -80,7 +80,8 @@ impl Neighbour {
     fn say(&mut self, solo: &mut Solo, payload: &[u8]) {
         let session = self.endpoint.session_mut(self.peer).expect("there is a session");
         while session.poll_fate(solo.now as Time).is_some() {}
-        let frame = session.seal(solo.now as Time, payload, Ask::Now, ());
+        let frame =
+            self.endpoint.seal(solo.now as Time, self.peer, payload, Ask::Now, ()).expect("there is a session").bytes;
         solo.node.handle_datagram(solo.now, address(self.id), &frame);
     }
 }

@@ -8,6 +8,7 @@ use echelon_incident::{Duplex, Radio};
 
 use crate::cipher::TAG_BYTES;
 use crate::estimate::Estimate;
+use crate::radios::{Address, RadioId};
 use crate::{MILLISECOND, SECOND, Time};
 
 /// How much we send at full pace with no answer, beyond twice what the link has lately shown that it carries.
@@ -38,7 +39,8 @@ pub struct Departure {
 }
 
 pub struct Channel {
-    micros_per_byte: f64,
+    pub radio: RadioId,
+    settings: Radio,
     header_bytes: usize,
     is_shared: bool,
     /// The slowdown of a trickle.
@@ -64,11 +66,12 @@ pub struct Channel {
 }
 
 impl Channel {
-    pub fn new(radio: Radio, header_bytes: usize) -> Self {
+    pub fn new(radio: Radio, peer: Address) -> Self {
         let is_shared = radio.duplex == Duplex::Half;
         Self {
-            micros_per_byte: 8_000.0 / radio.kbps,
-            header_bytes,
+            radio: peer.radio,
+            settings: radio,
+            header_bytes: peer.header_bytes(),
             is_shared,
             trickle: (radio.kbps / TRICKLE_KBPS).max(4.0),
             our_air: 0,
@@ -90,7 +93,16 @@ impl Channel {
     }
 
     pub fn air_time(&self, payload_bytes: usize) -> Time {
-        ((payload_bytes + self.header_bytes) as f64 * self.micros_per_byte) as Time
+        Self::air_time_on(self.settings, payload_bytes + self.header_bytes)
+    }
+
+    pub fn air_time_on(radio: Radio, packet_bytes: usize) -> Time {
+        (packet_bytes as f64 * (8_000.0 / radio.kbps)) as Time
+    }
+
+    /// The longest packet, without its headers.
+    pub fn payload_bytes_max(&self) -> usize {
+        usize::from(self.settings.mtu) - self.header_bytes
     }
 
     /// The time that a frame is allowed. A half-duplex radio must also listen.
@@ -189,8 +201,8 @@ mod tests {
 
     #[test]
     fn frames_for_several_peers_take_one_air_each_at_its_own_link_s_rate() {
-        let radio = Radio::default();
-        let (mut channel, near, mut far) = (Channel::new(radio, 28), Estimate::new(radio), Estimate::new(radio));
+        let (radio, peer) = (Radio::default(), Address::udp(RadioId::FIRST, ([127, 0, 0, 1], 1).into()));
+        let (mut channel, near, mut far) = (Channel::new(radio, peer), Estimate::new(radio), Estimate::new(radio));
         far.rate.slowdown = 4.0;
         let mut now = 0;
         for link in [&near, &far, &near] {

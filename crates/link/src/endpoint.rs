@@ -1,21 +1,20 @@
 //! One node's side of all its links: opening sessions, and finding the session of each packet.
 
 use std::collections::BTreeMap;
-use std::net::{Ipv6Addr, SocketAddr};
 use std::sync::Arc;
 
 use echelon_incident::{Credentials, Incident, NodeId, Radio};
 
-use crate::channel::Channel;
 use crate::dismissal::{Piece, Pieces};
 use crate::hails::{Hails, Reach};
 use crate::handshake::Identity;
 use crate::link::{Dialling, Link};
 use crate::marks::{Mark, Marks, mark_of};
 use crate::offers::Offer;
-use crate::packet::{Digest, Packet, ShortNumber, digest, header_bytes};
+use crate::packet::{Ask, Digest, Packet, ShortNumber, digest};
+use crate::radios::{Address, RadioId, Radios};
 use crate::retry::{Asking, HandshakeRetries};
-use crate::session::{Frame, Session, Unreadable};
+use crate::session::{Frame, Grant, Session, Unreadable};
 use crate::terms::{Cause, Mismatch, Terms};
 use crate::{SECOND, Time};
 
@@ -30,7 +29,7 @@ const UNHEEDING_MAX: usize = 64;
 pub struct Transmit {
     pub peer: NodeId,
     /// Where the peer was last heard from. If `None`, it must be dialled at its configured address.
-    pub heard_at: Option<SocketAddr>,
+    pub heard_at: Option<Address>,
     pub bytes: Vec<u8>,
 }
 
@@ -73,24 +72,23 @@ pub enum Incoming {
 
 pub struct Endpoint<T> {
     identity: Identity,
-    radio: Radio,
+    radios: Radios,
     links: BTreeMap<NodeId, Link<T>>,
     retries: HandshakeRetries,
     hails: Hails,
     terms: Terms,
     mismatch: Option<Mismatch>,
     /// How many resets each address has earned since its last hello.
-    unheeding: BTreeMap<SocketAddr, u32>,
+    unheeding: BTreeMap<Address, u32>,
     dismissals: Pieces,
 }
 
 impl<T> Endpoint<T> {
     pub fn new(incident: Arc<Incident>, credentials: &Credentials, seed: [u8; 32]) -> Self {
-        let radio = incident.settings.radio;
         Self {
             terms: Terms::of(&incident, credentials.node),
+            radios: Radios::new(incident.settings.radio),
             identity: Identity::new(incident, credentials, seed),
-            radio,
             links: BTreeMap::new(),
             retries: HandshakeRetries::default(),
             hails: Hails::default(),
@@ -98,6 +96,38 @@ impl<T> Endpoint<T> {
             unheeding: BTreeMap::new(),
             dismissals: Pieces::default(),
         }
+    }
+
+    /// Sessions with the peers that are heard on it go by these settings.
+    pub fn add_radio(&mut self, settings: Radio) -> RadioId {
+        self.radios.add(settings)
+    }
+
+    /// For whatever gives out turns on a radio. See [`Estimate::period`](crate::Estimate::period).
+    pub fn set_period(&mut self, radio: RadioId, period: Time) {
+        self.radios.set_period(radio, period);
+        for link in self.links.values_mut() {
+            let present = link.address.zip(link.session.as_deref_mut());
+            let sessions = present.into_iter().chain(link.offers.sessions_mut());
+            sessions.filter(|(at, _)| at.radio == radio).for_each(|(_, session)| session.set_period(period));
+        }
+    }
+
+    /// `None` unless there is a session with it.
+    pub fn grant(&self, peer: NodeId) -> Option<Grant> {
+        self.links.get(&peer)?.on_air().map(|(session, channel)| session.grant(channel))
+    }
+
+    /// The caller keeps to the [`Grant`]. Unless `ask` is `Never`, the token comes back in a [`Fate`](crate::Fate).
+    pub fn seal(&mut self, now: Time, peer: NodeId, payload: &[u8], ask: Ask, token: T) -> Option<Transmit> {
+        let (session, channel) = self.links.get_mut(&peer)?.on_air_mut()?;
+        let bytes = session.seal(now, channel, payload, ask, token);
+        Some(self.transmit(peer, bytes))
+    }
+
+    /// How often the present sessions' channels have rested to let a queue drain.
+    pub fn drains(&self) -> u64 {
+        self.links.values().filter_map(Link::on_air).map(|(_, channel)| channel.drains).sum()
     }
 
     pub fn session(&self, peer: NodeId) -> Option<&Session<T>> {
@@ -127,9 +157,7 @@ impl<T> Endpoint<T> {
         let dial = &mut link.dial.as_mut()?.dial;
         let bytes = Packet::Hello(dial.copies, &dial.hello).to_bytes();
         dial.copies = dial.copies.wrapping_add(1);
-        // Until it has answered, its address may be of the kind with the longer headers.
-        let headers = header_bytes(link.address.unwrap_or((Ipv6Addr::UNSPECIFIED, 0).into()));
-        let air_time = Channel::new(self.radio, headers).air_time(bytes.len());
+        let air_time = self.radios.air_time(link.address, bytes.len());
         Some((Transmit { peer: unit, heard_at: None, bytes }, air_time))
     }
 
@@ -178,7 +206,7 @@ impl<T> Endpoint<T> {
         self.retries.poll(now).or_else(|| self.hails.poll(now))
     }
 
-    pub fn receive(&mut self, now: Time, from: SocketAddr, bytes: &[u8]) -> Incoming {
+    pub fn receive(&mut self, now: Time, from: Address, bytes: &[u8]) -> Incoming {
         let Some(packet) = Packet::parse(bytes) else { return Incoming::Refused(Refusal::Malformed, None) };
         let incoming = match packet {
             Packet::Sealed(number, sealed) => self.receive_sealed(now, from, number, sealed),
@@ -208,18 +236,18 @@ impl<T> Endpoint<T> {
     }
 
     /// An answer to someone unknown. `None` if it is longer than what they sent.
-    fn hint(&self, to: SocketAddr, packet: Packet, sent: &[u8]) -> Option<Transmit> {
+    fn hint(&self, to: Address, packet: Packet, sent: &[u8]) -> Option<Transmit> {
         let bytes = packet.to_bytes();
         (bytes.len() <= sent.len()).then_some(Transmit { peer: self.identity.node, heard_at: Some(to), bytes })
     }
 
     /// Frames carry no session id. The address nearly always tells; if not, every key is tried.
-    fn receive_sealed(&mut self, now: Time, from: SocketAddr, number: ShortNumber, sealed: &[u8]) -> Incoming {
+    fn receive_sealed(&mut self, now: Time, from: Address, number: ShortNumber, sealed: &[u8]) -> Incoming {
         let mut is_excused = false;
         for at_address in [true, false] {
             for (&peer, link) in self.links.iter_mut().filter(|(_, link)| link.is_at(from) == at_address) {
                 let had_heard = link.session.as_ref().is_some_and(|session| session.has_heard());
-                match link.open(now, from, number, sealed) {
+                match link.open(now, &self.radios, from, number, sealed) {
                     Ok((frame, opened)) => {
                         return Incoming::Frame { peer, opened, is_first: opened || !had_heard, frame };
                     }
@@ -240,7 +268,7 @@ impl<T> Endpoint<T> {
 
     /// Frames of the old session may still be on their way after a welcome. The reset names that welcome, so that the
     /// dialler can tell whether it holds the keys that we do. Keeping silent would let a recorded hello cut it off.
-    fn reset(&mut self, now: Time, from: SocketAddr, number: ShortNumber, sealed: &[u8]) -> Option<Transmit> {
+    fn reset(&mut self, now: Time, from: Address, number: ShortNumber, sealed: &[u8]) -> Option<Transmit> {
         let unheeded = self.count_unheeded(from);
         let offer = self.links.values().flat_map(|link| link.offers.iter()).find(|offer| offer.from == from);
         let welcome = offer.map_or(Digest::default(), |offer| digest(&offer.welcome));
@@ -256,11 +284,11 @@ impl<T> Endpoint<T> {
         Some(reset)
     }
 
-    fn has_heard_at(&self, address: SocketAddr) -> bool {
+    fn has_heard_at(&self, address: Address) -> bool {
         self.links.values().any(|link| link.address == Some(address))
     }
 
-    fn count_unheeded(&mut self, from: SocketAddr) -> u32 {
+    fn count_unheeded(&mut self, from: Address) -> u32 {
         if self.unheeding.len() == UNHEEDING_MAX && !self.unheeding.contains_key(&from) {
             // A stray packet displaces no one who keeps sending.
             let least = self.unheeding.iter().min_by_key(|&(_, &count)| count).map(|(&address, _)| address);
@@ -271,7 +299,7 @@ impl<T> Endpoint<T> {
         *count
     }
 
-    fn receive_reset(&mut self, now: Time, from: SocketAddr, mark: Mark, welcome: Digest) -> Incoming {
+    fn receive_reset(&mut self, now: Time, from: Address, mark: Mark, welcome: Digest) -> Incoming {
         if self.links.values().any(|link| link.welcome == Some(welcome)) {
             return Incoming::Ignored;
         }
@@ -294,7 +322,7 @@ impl<T> Endpoint<T> {
         }
     }
 
-    fn receive_hello(&mut self, now: Time, from: SocketAddr, copies: u8, hello: &[u8]) -> Incoming {
+    fn receive_hello(&mut self, now: Time, from: Address, copies: u8, hello: &[u8]) -> Incoming {
         self.unheeding.remove(&from);
         let mut offers = self.links.iter().flat_map(|(&peer, link)| link.offers.iter().map(move |offer| (peer, offer)));
         let known = offers.find(|(_, offer)| offer.hello == hello).map(|(peer, offer)| (peer, offer.welcome.clone()));
@@ -310,32 +338,33 @@ impl<T> Endpoint<T> {
     }
 
     /// Returns whose hello it is, and the welcome.
-    fn offer(&mut self, now: Time, from: SocketAddr, copies: u8, bytes: &[u8]) -> Option<(NodeId, Vec<u8>)> {
+    fn offer(&mut self, now: Time, from: Address, copies: u8, bytes: &[u8]) -> Option<(NodeId, Vec<u8>)> {
         let hello = self.identity.read_hello(bytes)?;
         let (peer, key) = (hello.peer, hello.key);
         let link = self.links.entry(peer).or_default();
         link.doubt(now);
         let offer = link.offers.add(hello.ticket, self.identity.draw_ticket(), |ticket| {
             let (welcome, keys) = hello.answer(ticket)?;
-            let session = Session::new(keys, self.radio, from, now, now).after(link.session.as_deref());
+            let session = Session::new(keys, self.radios.estimate_of(from), now, now).after(link.session.as_deref());
             Some(Offer { hello: bytes.to_vec(), welcome, from, made_at: now, key, copies, session })
         })?;
         Some((peer, offer.welcome.clone()))
     }
 
-    fn receive_welcome(&mut self, now: Time, from: SocketAddr, welcome: &[u8]) -> Incoming {
+    fn receive_welcome(&mut self, now: Time, from: Address, welcome: &[u8]) -> Incoming {
         for (&peer, link) in &mut self.links {
             let Some(ticket) = link.dial.as_mut().and_then(|dial| dial.dial.accept(welcome)) else { continue };
             let Dialling { dial, began, .. } = *link.dial.take().expect("it has just accepted");
-            let session = Session::new(dial.into_keys(), self.radio, from, began, now).after(link.session.as_deref());
-            (link.session, link.address) = (Some(Box::new(session)), Some(from));
-            (link.ticket, link.welcome) = (ticket, Some(digest(welcome)));
+            let session = Session::new(dial.into_keys(), self.radios.estimate_of(from), began, now)
+                .after(link.session.as_deref());
+            link.begin(session, self.radios.channel_to(from));
+            (link.address, link.ticket, link.welcome) = (Some(from), ticket, Some(digest(welcome)));
             return Incoming::Opened(peer);
         }
         Incoming::Ignored
     }
 
-    fn receive_terms(&mut self, from: SocketAddr, bytes: &[u8]) -> Incoming {
+    fn receive_terms(&mut self, from: Address, bytes: &[u8]) -> Incoming {
         let Some(theirs) = Terms::parse(bytes) else { return Incoming::Refused(Refusal::Malformed, None) };
         let Some(cause) = self.terms.differ_from(&theirs) else { return Incoming::Ignored };
         self.mismatch = Some(Mismatch { peer: theirs.node, from, cause });

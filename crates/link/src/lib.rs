@@ -2,6 +2,8 @@
 //!
 //! No frame is ever sent again from here. The caller hands in a token with each, and gets it back marked as
 //! delivered or lost; it then decides what, by now, is worth sending.
+//!
+//! The radio decides when a frame may go, and how long it may be: that is a [`Grant`]. The caller decides what is in it.
 
 mod channel;
 mod cipher;
@@ -15,6 +17,7 @@ mod marks;
 mod offers;
 mod outgoing;
 mod packet;
+mod radios;
 mod received;
 mod retry;
 mod session;
@@ -25,8 +28,9 @@ pub use endpoint::{Endpoint, Incoming, Refusal, Transmit};
 pub use estimate::Estimate;
 pub use hails::Reach;
 pub use outgoing::Fate;
-pub use packet::{Ask, header_bytes};
-pub use session::{Frame, Session};
+pub use packet::Ask;
+pub use radios::{Address, RadioId};
+pub use session::{Frame, Grant, Session};
 pub use terms::{Cause, Mismatch};
 
 /// Microseconds on the caller's clock.

@@ -1,10 +1,10 @@
-//! All that an endpoint keeps for one peer: its session, and the handshakes that may replace it.
+//! All that an endpoint keeps for one peer: its session, the handshakes that may replace it, and its air.
 
-use std::net::SocketAddr;
-
+use crate::channel::Channel;
 use crate::handshake::{Dial, Ticket};
 use crate::offers::Offers;
 use crate::packet::{Digest, ShortNumber};
+use crate::radios::{Address, Radios};
 use crate::session::{Frame, Session, Unreadable};
 use crate::{SECOND, Time};
 
@@ -22,8 +22,10 @@ pub struct Dialling {
 }
 
 pub struct Link<T> {
-    pub address: Option<SocketAddr>,
+    pub address: Option<Address>,
     pub session: Option<Box<Session<T>>>,
+    /// A private link has a channel to itself, which begins afresh with each session.
+    channel: Option<Box<Channel>>,
     pub offers: Offers<T>,
     pub dial: Option<Box<Dialling>>,
     /// The last welcome that we accepted, and its ticket.
@@ -36,11 +38,32 @@ pub struct Link<T> {
 impl<T> Default for Link<T> {
     fn default() -> Self {
         let offers = Offers::default();
-        Self { address: None, session: None, offers, dial: None, welcome: None, ticket: None, unreadable: 0 }
+        Self {
+            address: None,
+            session: None,
+            channel: None,
+            offers,
+            dial: None,
+            welcome: None,
+            ticket: None,
+            unreadable: 0,
+        }
     }
 }
 
 impl<T> Link<T> {
+    pub fn begin(&mut self, session: Session<T>, channel: Channel) {
+        (self.session, self.channel) = (Some(Box::new(session)), Some(Box::new(channel)));
+    }
+
+    pub fn on_air(&self) -> Option<(&Session<T>, &Channel)> {
+        self.session.as_deref().zip(self.channel.as_deref())
+    }
+
+    pub fn on_air_mut(&mut self) -> Option<(&mut Session<T>, &mut Channel)> {
+        self.session.as_deref_mut().zip(self.channel.as_deref_mut())
+    }
+
     fn is_sound(&self, now: Time) -> bool {
         self.session.as_ref().is_some_and(|session| now - session.heard_at() < SOUND_FOR)
     }
@@ -53,7 +76,7 @@ impl<T> Link<T> {
 
     /// Counts an unreadable packet if it came from where the session's frames do, and says whether the session may be
     /// good even so. Where a hello came from proves nothing.
-    pub fn excuses_unreadable(&mut self, now: Time, from: SocketAddr) -> bool {
+    pub fn excuses_unreadable(&mut self, now: Time, from: Address) -> bool {
         let Some(session) = self.session.as_ref().filter(|_| self.address == Some(from)) else { return false };
         session.is_opening(now) || {
             self.unreadable = self.unreadable.saturating_add(1);
@@ -61,22 +84,24 @@ impl<T> Link<T> {
         }
     }
 
-    pub fn is_at(&self, from: SocketAddr) -> bool {
+    pub fn is_at(&self, from: Address) -> bool {
         self.address == Some(from) || self.offers.iter().any(|offer| offer.from == from)
     }
 
-    /// Also says whether the frame opened a new session.
+    /// Also says whether the frame opened a new session. A session stays on the radio that it began on.
     pub fn open(
         &mut self,
         now: Time,
-        from: SocketAddr,
+        radios: &Radios,
+        from: Address,
         number: ShortNumber,
         sealed: &[u8],
     ) -> Result<(Frame, bool), Unreadable> {
-        let opened = match self.session.as_mut().map(|session| session.open(now, number, sealed)) {
+        let present = self.on_air_mut().filter(|(_, channel)| channel.radio == from.radio);
+        let opened = match present.map(|(session, channel)| session.open(now, channel, number, sealed)) {
             None | Some(Err(Unreadable::Foreign)) => {
-                let (frame, session) = self.offers.open(now, number, sealed)?;
-                self.session = Some(Box::new(session));
+                let (frame, session, channel) = self.offers.open(now, radios, from, number, sealed)?;
+                self.begin(session, channel);
                 (frame, true)
             }
             Some(result) => (result?, false),

@@ -4,17 +4,17 @@
 //! each welcome carries a ticket, which the dialler shows in its next hello. A ticket is good once. So the hello that
 //! shows it is newer than every recording, and gets a place that no recording can take.
 
-use std::net::SocketAddr;
-
 use crate::Time;
+use crate::channel::Channel;
 use crate::handshake::Ticket;
 use crate::packet::ShortNumber;
+use crate::radios::{Address, Radios};
 use crate::session::{Frame, Session, Unreadable};
 
 pub struct Offer<T> {
     pub hello: Vec<u8>,
     pub welcome: Vec<u8>,
-    pub from: SocketAddr,
+    pub from: Address,
     pub made_at: Time,
     /// The dialler's own key, and how many copies of the hello it had sent before.
     pub key: [u8; 32],
@@ -57,16 +57,28 @@ impl<T> Offers<T> {
         self.places[place].as_deref()
     }
 
-    /// Gives up the session that a frame has proved.
-    pub fn open(&mut self, now: Time, number: ShortNumber, sealed: &[u8]) -> Result<(Frame, Session<T>), Unreadable> {
+    pub fn sessions_mut(&mut self) -> impl Iterator<Item = (Address, &mut Session<T>)> {
+        self.places.iter_mut().flatten().map(|offer| (offer.from, &mut offer.session))
+    }
+
+    /// Gives up the session that a frame has proved, with a channel for it.
+    pub fn open(
+        &mut self,
+        now: Time,
+        radios: &Radios,
+        from: Address,
+        number: ShortNumber,
+        sealed: &[u8],
+    ) -> Result<(Frame, Session<T>, Channel), Unreadable> {
         for place in &mut self.places {
-            let Some(offer) = place else { continue };
-            match offer.session.open(now, number, sealed) {
+            let Some(offer) = place.as_mut().filter(|offer| offer.from.radio == from.radio) else { continue };
+            let mut channel = radios.channel_to(offer.from);
+            match offer.session.open(now, &mut channel, number, sealed) {
                 Ok(frame) => {
                     let Offer { made_at, session, .. } = *place.take().expect("it has just opened a frame");
                     // The dialler has given up any older one, but a frame of it may have been recorded.
                     self.places.iter_mut().for_each(|other| _ = other.take_if(|other| other.made_at < made_at));
-                    return Ok((frame, session));
+                    return Ok((frame, session, channel));
                 }
                 Err(Unreadable::Foreign) => _ = place.take_if(|offer| offer.session.is_worn_out()),
                 Err(other) => return Err(other),

@@ -1,7 +1,5 @@
 //! The bytes of a datagram, outside and just inside the encryption.
 
-use std::net::SocketAddr;
-
 use echelon_incident::NodeId;
 
 use crate::hails::Reach;
@@ -23,11 +21,6 @@ const BECKON: u8 = 0xc3;
 const DISMISSAL: u8 = 0xc4;
 const HAIL: u8 = 0xc5;
 const INVITATION: u8 = 0xc6;
-
-/// What UDP and IP add to every packet to or from this address.
-pub fn header_bytes(address: SocketAddr) -> usize {
-    if address.ip().to_canonical().is_ipv4() { 28 } else { 48 }
-}
 
 /// Enough to tell a few things apart. It is no defence against a forger.
 pub type Digest = [u8; 4];

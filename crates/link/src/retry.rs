@@ -6,12 +6,12 @@
 //! times the bytes that have come from it.
 
 use std::collections::BTreeMap;
-use std::net::SocketAddr;
 
 use echelon_incident::NodeId;
 
 use crate::packet::Packet;
-use crate::{MILLISECOND, SECOND, Time, Transmit, header_bytes};
+use crate::radios::Address;
+use crate::{MILLISECOND, SECOND, Time, Transmit};
 
 /// Anyone can draw an answer, so few addresses get more than one.
 const ADDRESSES_MAX: usize = 64;
@@ -32,7 +32,7 @@ const AMPLIFICATION_MAX: usize = 3;
 
 /// A packet that has been answered.
 pub struct Asking {
-    pub from: SocketAddr,
+    pub from: Address,
     /// Whether a neighbour's frame last came from there.
     pub is_proved: bool,
     pub bytes: usize,
@@ -58,8 +58,8 @@ impl Retry {
     }
 }
 
-fn air_bytes(answer: &Transmit, to: SocketAddr) -> usize {
-    answer.bytes.len() + header_bytes(to)
+fn air_bytes(answer: &Transmit, to: Address) -> usize {
+    answer.bytes.len() + to.header_bytes()
 }
 
 fn gentle_period(air_bytes: usize) -> Time {
@@ -67,7 +67,7 @@ fn gentle_period(air_bytes: usize) -> Time {
 }
 
 #[derive(Default)]
-pub struct HandshakeRetries(BTreeMap<SocketAddr, Retry>);
+pub struct HandshakeRetries(BTreeMap<Address, Retry>);
 
 impl HandshakeRetries {
     /// The caller has just sent `answer`.
@@ -92,7 +92,7 @@ impl HandshakeRetries {
     }
 
     /// The peer there has shown that it heard.
-    pub fn end(&mut self, to: SocketAddr) {
+    pub fn end(&mut self, to: Address) {
         // An emptied map would keep a kilobyte.
         if self.0.remove(&to).is_some() && self.0.is_empty() {
             self.0.clear();

@@ -1,24 +1,22 @@
 //! The frames between two nodes under one handshake. Keys and counters are never stored, so that no restored disk
-//! can repeat a nonce, and a session outlasts any outage.
+//! can repeat a nonce, and a session outlasts any outage. It has no air of its own: it is lent the channel that its frames take.
 //!
 //! An age is counted from a bound on when its frame was built: the departure of the last frame that it acknowledges,
 //! plus the time that the peer held that. Queues and pauses can only make an age look older.
-
-use std::net::SocketAddr;
-
-use echelon_incident::Radio;
 
 use crate::channel::Channel;
 use crate::cipher::{Keys, TAG_BYTES};
 use crate::estimate::Estimate;
 use crate::marks::Marks;
 use crate::outgoing::{Fate, Outgoing, TIMED_FOR, patience};
-use crate::packet::{Ack, Ask, Packet, ShortNumber, header_bytes};
+use crate::packet::{Ack, Ask, Packet, ShortNumber};
 use crate::received::Received;
 use crate::{MILLISECOND, Time, retry};
 
 /// Frames that are read together may not have arrived together.
 const READ_WITHIN: Time = 20 * MILLISECOND;
+/// The most that a frame adds to its payload: its number, an acknowledgment and the tag.
+const OVERHEAD_BYTES_MAX: usize = 4 + Ack::BYTES_MAX + TAG_BYTES;
 
 /// A frame that was sealed by the peer and has not been seen before.
 #[derive(Debug)]
@@ -30,6 +28,18 @@ pub struct Frame {
     /// Whether `built_at` is early by a few seconds at most.
     pub sharp: bool,
     pub payload: Vec<u8>,
+}
+
+/// What the radio allows the next frame to one peer.
+#[derive(Debug, Clone, Copy)]
+pub struct Grant {
+    pub free_at: Time,
+    /// Earlier than that while the channel is being careful, which is no reason to hold up an order.
+    pub urgent_free_at: Time,
+    /// For a frame that carries nothing but its acknowledgment.
+    pub ack_free_at: Time,
+    /// The longest payload that is sure to fit one packet.
+    pub room_bytes: usize,
 }
 
 pub(crate) enum Unreadable {
@@ -45,27 +55,27 @@ pub struct Session<T> {
     outgoing: Outgoing<T>,
     received: Received,
     estimate: Estimate,
-    channel: Channel,
     heard_at: Time,
     /// The peer seems to have restarted, and can read none of our frames. Until one comes from it, few go.
     is_reset: bool,
     pub(crate) marks: Marks,
+    drains: u64,
     sent_bytes: u64,
     received_bytes: u64,
 }
 
 impl<T> Session<T> {
-    pub(crate) fn new(keys: Keys, radio: Radio, peer_at: SocketAddr, began: Time, now: Time) -> Self {
+    pub(crate) fn new(keys: Keys, estimate: Estimate, began: Time, now: Time) -> Self {
         Self {
             keys,
             began,
             outgoing: Outgoing::new(began),
             received: Received::new(now),
-            estimate: Estimate::new(radio),
-            channel: Channel::new(radio, header_bytes(peer_at)),
+            estimate,
             heard_at: now,
             is_reset: false,
             marks: Marks::default(),
+            drains: 0,
             sent_bytes: 0,
             received_bytes: 0,
         }
@@ -94,32 +104,41 @@ impl<T> Session<T> {
         self.keys.is_worn_out()
     }
 
-    /// What UDP and IP add to each frame.
-    pub fn header_bytes(&self) -> usize {
-        self.channel.header_bytes()
+    pub(crate) fn set_period(&mut self, period: Time) {
+        self.estimate.period = period;
     }
 
-    /// The most that a frame adds to its payload on the air: headers, number, acknowledgment and tag.
-    pub fn overhead_bytes(&self) -> usize {
-        self.header_bytes() + 4 + Ack::BYTES_MAX + TAG_BYTES
+    pub(crate) fn grant(&self, channel: &Channel) -> Grant {
+        let urgent_free_at = if self.is_reset { channel.sounding_at() } else { channel.urgent_free_at() };
+        Grant {
+            free_at: channel.free_at(&self.estimate, self.outgoing.unconfirmed()).max(urgent_free_at),
+            urgent_free_at,
+            ack_free_at: channel.ack_free_at(&self.estimate),
+            room_bytes: channel.payload_bytes_max() - OVERHEAD_BYTES_MAX,
+        }
     }
 
-    /// The caller waits for [`Self::free_at`]. Unless `ask` is `Never`, the token comes back in a [`Fate`].
-    pub fn seal(&mut self, now: Time, payload: &[u8], ask: Ask, token: T) -> Vec<u8> {
+    pub(crate) fn seal(&mut self, now: Time, channel: &mut Channel, payload: &[u8], ask: Ask, token: T) -> Vec<u8> {
         let number = self.outgoing.next_number;
         let mut plain = self.received.acknowledge(now, number, ask).to_bytes();
         plain.extend_from_slice(payload);
         let sealed = self.keys.seal(number, &plain);
         self.marks.sent(&sealed);
         let bytes = Packet::Sealed(ShortNumber::new(number, number - self.outgoing.confirmed), &sealed).to_bytes();
-        let is_bare_ack = ask == Ask::Never && now < self.free_at();
-        let departure = self.channel.sent(now, &self.estimate, bytes.len(), is_bare_ack);
+        let is_bare_ack = ask == Ask::Never && now < self.grant(channel).free_at;
+        let departure = channel.sent(now, &self.estimate, bytes.len(), is_bare_ack);
         self.outgoing.sent(&self.estimate, departure, ask, token);
-        self.sent_bytes += (bytes.len() + self.header_bytes()) as u64;
+        self.sent_bytes += (bytes.len() + channel.header_bytes()) as u64;
         bytes
     }
 
-    pub(crate) fn open(&mut self, now: Time, number: ShortNumber, sealed: &[u8]) -> Result<Frame, Unreadable> {
+    pub(crate) fn open(
+        &mut self,
+        now: Time,
+        channel: &mut Channel,
+        number: ShortNumber,
+        sealed: &[u8],
+    ) -> Result<Frame, Unreadable> {
         let number = number.expand(self.received.expected);
         let plain = self.keys.open(number, sealed).ok_or(Unreadable::Foreign)?;
         let (ack, payload) = Ack::parse(&plain).ok_or(Unreadable::Malformed)?;
@@ -129,20 +148,21 @@ impl<T> Session<T> {
         }
         (self.heard_at, self.is_reset) = (now, false);
         self.marks.heard();
-        self.received_bytes += (sealed.len() + 1 + self.header_bytes()) as u64;
-        self.channel.heard(now, &self.estimate, sealed.len() + 1, skipped.unwrap_or(0));
+        self.received_bytes += (sealed.len() + 1 + channel.header_bytes()) as u64;
+        channel.heard(now, &self.estimate, sealed.len() + 1, skipped.unwrap_or(0));
         match skipped {
             Some(skipped) => self.estimate.inward.record(gap, skipped + 1, 1.0 / (skipped + 1) as f64),
             None => self.outgoing.reorders = true,
         }
-        let answered = self.outgoing.acknowledged(now, ack, &mut self.estimate, &mut self.channel);
+        let answered = self.outgoing.acknowledged(now, ack, &mut self.estimate, channel);
+        self.drains = channel.drains;
         let (built_at, sharp) = answered.unwrap_or((self.began, false));
         if ack.highest().is_some() && ack.held() < TIMED_FOR {
-            let air_time = self.channel.air_time(sealed.len());
+            let air_time = channel.air_time(sealed.len());
             self.received.trip = now - built_at - air_time;
             if let Some(skipped) = skipped.filter(|_| self.estimate.is_lossy()) {
                 // Those that were lost took the air too, and were no shorter than a probe.
-                let air = air_time + skipped as Time * self.channel.air_time(2 * TAG_BYTES);
+                let air = air_time + skipped as Time * channel.air_time(2 * TAG_BYTES);
                 let pace = ((gap + READ_WITHIN) as f64 / air as f64).min((now - built_at) as f64 / air_time as f64);
                 self.estimate.rate.heard(now, pace, self.received.trip);
             }
@@ -174,23 +194,9 @@ impl<T> Session<T> {
         self.received.ack_due
     }
 
-    pub fn free_at(&self) -> Time {
-        self.channel.free_at(&self.estimate, self.outgoing.unconfirmed()).max(self.urgent_free_at())
-    }
-
-    /// For a frame that carries nothing but its acknowledgment.
-    pub fn ack_free_at(&self) -> Time {
-        self.channel.ack_free_at(&self.estimate)
-    }
-
-    /// Earlier than [`Self::free_at`] while the channel is being careful, which is no reason to hold up an order.
-    pub fn urgent_free_at(&self) -> Time {
-        if self.is_reset { self.channel.sounding_at() } else { self.channel.urgent_free_at() }
-    }
-
-    /// How often the channel has rested to let a queue drain.
+    /// How often its channel has rested to let a queue drain.
     pub fn drains(&self) -> u64 {
-        self.channel.drains
+        self.drains
     }
 
     pub fn estimate(&self) -> &Estimate {

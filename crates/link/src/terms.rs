@@ -3,12 +3,12 @@
 //! Two nodes that differ share no key, so none of this is authenticated. It is for logs, and changes nothing.
 
 use std::fmt;
-use std::net::SocketAddr;
 
 use echelon_incident::{Incident, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::packet::{Digest, WIRE_VERSION, digest};
+use crate::radios::Address;
 
 /// What a node would need of a peer. Every later wire must begin its terms in the same way.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -28,7 +28,7 @@ pub struct Terms {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Mismatch {
     pub peer: NodeId,
-    pub from: SocketAddr,
+    pub from: Address,
     pub cause: Cause,
 }
 

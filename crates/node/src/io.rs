@@ -1,10 +1,8 @@
 //! What passes between a node and whatever drives it.
 
-use std::net::SocketAddr;
-
 use echelon_api::{ApiError, Reply};
 use echelon_incident::NodeId;
-pub use echelon_link::{Cause, Mismatch};
+pub use echelon_link::{Address, Cause, Mismatch, RadioId};
 
 /// Microseconds on a clock that never goes back and keeps running through a pause. Its origin may be anything,
 /// and may change with each start.
@@ -19,7 +17,7 @@ pub enum Output {
     /// Send a datagram now; it is already paced. Without `heard_at`, dial the peer's configured address.
     Send {
         peer: NodeId,
-        heard_at: Option<SocketAddr>,
+        heard_at: Option<Address>,
         bytes: Vec<u8>,
     },
     /// Write these atomically, in order, with an fsync, then call `handle_persisted`. One batch is out at a time.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use echelon_api::Request;
 use echelon_incident::{Authority, Credentials, Incident, NodeId, Tier};
-use echelon_node::{DiskError, Node, Output, Write};
+use echelon_node::{Address, DiskError, Node, Output, RadioId, Write};
 use echelon_scenario::{CallId, Generator, Micros, Outcome, SnapshotId, StartDisk, generator};
 use rand::Rng;
 
@@ -25,13 +25,13 @@ const SPINS_MAX: u32 = 10_000;
 const FIRST_ADDRESS: u32 = Ipv4Addr::LOCALHOST.to_bits();
 
 /// No socket is opened: the address is only the name by which a node knows a sender.
-pub fn address(node: NodeId) -> SocketAddr {
-    (Ipv4Addr::from_bits(FIRST_ADDRESS + node.0), 7400).into()
+pub fn address(node: NodeId) -> Address {
+    Address::udp(RadioId::FIRST, (Ipv4Addr::from_bits(FIRST_ADDRESS + node.0), 7400).into())
 }
 
 /// The inverse of [`address`].
-pub fn node_at(address: SocketAddr) -> NodeId {
-    let SocketAddr::V4(address) = address else { panic!("it answered {address}, from which nothing came") };
+pub fn node_at(address: Address) -> NodeId {
+    let SocketAddr::V4(address) = address.socket() else { panic!("it answered {address}, from which nothing came") };
     NodeId(address.ip().to_bits().wrapping_sub(FIRST_ADDRESS))
 }
 

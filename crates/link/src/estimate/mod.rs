@@ -29,11 +29,18 @@ pub struct Estimate {
     pub(crate) outward: Delivery,
     pub(crate) inward: Delivery,
     pub(crate) trips: RoundTrip,
+    pub(crate) period: Time,
 }
 
 impl Estimate {
     pub(crate) fn new(radio: Radio) -> Self {
-        Self { rate: Rate::new(radio), outward: Delivery::new(), inward: Delivery::new(), trips: RoundTrip::default() }
+        Self {
+            rate: Rate::new(radio),
+            outward: Delivery::new(),
+            inward: Delivery::new(),
+            trips: RoundTrip::default(),
+            period: 0,
+        }
     }
 
     /// The link is what it was under the session before. The peer's clock may be a new one.
@@ -67,6 +74,12 @@ impl Estimate {
     /// Without our frame's air time or the peer's holding.
     pub fn round_trip(&self) -> Option<Time> {
         self.trips.usual()
+    }
+
+    /// How long a station may wait for its turn on this link's radio. It is zero on a private link. The round trip leaves out
+    /// the time that the peer held a frame, and so can't show this.
+    pub fn period(&self) -> Time {
+        self.period
     }
 
     /// For people: the shares of frames lost towards the peer, and from it.

@@ -70,7 +70,7 @@ fn a_disowned_frame_is_reported_lost_and_still_cannot_be_replayed() {
     pair.sides.iter_mut().for_each(|side| side.talk = None);
     pair.run_for(5 * SECOND);
     let (now, first) = (pair.clock(DEVICE), pair.sides[DEVICE].session().next_number());
-    let packets = [0, 1, 2].map(|token| pair.sides[DEVICE].session().seal(now, b"", Ask::Now, token));
+    let packets = [0, 1, 2].map(|token| pair.sides[DEVICE].seal(now, b"", Ask::Now, token));
     [0, 2, 1].into_iter().for_each(|index| pair.receive(CREW, &packets[index]));
     pair.sides[CREW].session().disown(first + 1);
     assert!(matches!(pair.hand(CREW, &packets[1]), Incoming::Refused(Refusal::Replayed, None)));
@@ -88,7 +88,7 @@ fn the_highest_frame_can_be_disowned_too() {
     pair.run_for(5 * SECOND);
     let (now, first) = (pair.clock(DEVICE), pair.sides[DEVICE].session().next_number());
     for token in 0..4 {
-        let packet = pair.sides[DEVICE].session().seal(now, b"", Ask::Now, token);
+        let packet = pair.sides[DEVICE].seal(now, b"", Ask::Now, token);
         pair.receive(CREW, &packet);
         if token >= 2 {
             pair.sides[CREW].session().disown(first + token);
@@ -125,7 +125,7 @@ fn no_flipped_or_cut_frame_passes_or_spoils_the_real_one() {
         pair.set_cut(DEVICE, true);
         pair.run_for(outage);
         let now = pair.clock(DEVICE);
-        let packet = pair.sides[DEVICE].session().seal(now, b"evacuate north", Ask::Now, 0);
+        let packet = pair.sides[DEVICE].seal(now, b"evacuate north", Ask::Now, 0);
         assert!(!packet.windows(8).any(|bytes| bytes == b"evacuate"));
         for damaged in flips(&packet).chain((0..packet.len()).map(|length| packet[..length].to_vec())) {
             assert!(matches!(pair.hand(CREW, &damaged), Incoming::Refused(..) | Incoming::Ignored));

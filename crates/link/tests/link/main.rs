@@ -3,6 +3,7 @@
 mod frames;
 mod pacing;
 mod pair;
+mod radios;
 mod refusals;
 mod replays;
 mod sessions;

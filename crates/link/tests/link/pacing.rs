@@ -1,6 +1,6 @@
 //! A sender with endless data keeps the link full and the radio's queue short.
 
-use echelon_link::{Ask, Incoming, Time};
+use echelon_link::{Address, Ask, Incoming, RadioId, Time};
 use echelon_radio::{HEADER_BYTES, LinkConditions, Loss};
 
 use crate::pair::*;
@@ -129,11 +129,11 @@ fn frames_over_ipv6_are_paced_and_counted_with_its_longer_headers() {
         let (mut device, mut crew) = (endpoint(NODES[DEVICE], 0), endpoint(NODES[CREW], 1));
         let (hello, _) = device.dial(0, NODES[CREW]).unwrap();
         let Incoming::Answer(welcome) = crew.receive(0, address(DEVICE), &hello.bytes) else { panic!("no answer") };
-        device.receive(0, crew_at.parse().unwrap(), &welcome.bytes);
-        let session = device.session_mut(NODES[CREW]).unwrap();
-        let frame = session.seal(0, &[0; 100], Ask::Never, 0);
+        device.receive(0, Address::udp(RadioId::FIRST, crew_at.parse().unwrap()), &welcome.bytes);
+        let frame = device.seal(0, NODES[CREW], &[0; 100], Ask::Never, 0).unwrap().bytes;
+        let (session, grant) = device.session(NODES[CREW]).zip(device.grant(NODES[CREW])).unwrap();
         // A byte takes 400 µs at 20 kbps, and the channel uses 98% of that rate.
-        let paced = (session.free_at() as f64 * 0.98 / 400.0).round() as usize;
+        let paced = (grant.free_at as f64 * 0.98 / 400.0).round() as usize;
         [session.traffic().0 as usize - frame.len(), paced - frame.len()]
     };
     assert_eq!(["127.0.0.1:1", "[::ffff:127.0.0.1]:1", "[::1]:1"].map(air_bytes), [[28; 2], [28; 2], [48; 2]]);

@@ -1,11 +1,11 @@
 //! A device and its crew on one radio link, each with its own clock, and a record of all that really happened.
 
 use std::collections::BTreeMap;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 
 use echelon_incident::{Authority, Incident, NodeId, Settings, Tree};
-use echelon_link::{Ask, Endpoint, Fate, Frame, Incoming, Refusal, Session, Time};
+use echelon_link::{Address, Ask, Endpoint, Fate, Frame, Incoming, RadioId, Refusal, Session, Time};
 use echelon_radio::{Direction, HEADER_BYTES, Link, LinkConditions, Loss};
 
 pub const MILLISECOND: Time = 1_000;
@@ -36,8 +36,8 @@ pub fn endpoint(node: NodeId, seed: u8) -> Endpoint<u64> {
 }
 
 /// Only a label: no socket is opened.
-pub fn address(side: usize) -> SocketAddr {
-    (Ipv4Addr::LOCALHOST, 7_000 + side as u16).into()
+pub fn address(side: usize) -> Address {
+    Address::udp(RadioId::FIRST, (Ipv4Addr::LOCALHOST, 7_000 + side as u16).into())
 }
 
 pub fn clear() -> LinkConditions {
@@ -112,10 +112,14 @@ impl Side {
         self.endpoint.session_mut(self.peer).expect("a session is open")
     }
 
+    pub fn seal(&mut self, now: Time, payload: &[u8], ask: Ask, token: u64) -> Vec<u8> {
+        self.endpoint.seal(now, self.peer, payload, ask, token).expect("a session is open").bytes
+    }
+
     fn send_due(&self) -> Option<Time> {
-        let session = self.endpoint.session(self.peer)?;
+        let (session, grant) = self.endpoint.session(self.peer).zip(self.endpoint.grant(self.peer))?;
         let wanted = [self.talk.map(|_| self.talk_at), session.ack_due().map(|due| due - self.origin)];
-        Some(wanted.into_iter().flatten().min()?.max(session.free_at().saturating_sub(self.origin)) + self.lateness)
+        Some(wanted.into_iter().flatten().min()?.max(grant.free_at.saturating_sub(self.origin)) + self.lateness)
     }
 
     fn due(&self) -> Option<Time> {
@@ -256,8 +260,9 @@ impl Pair {
             let (bytes, ask) = talk.map_or((0, Ask::Never), |talk| (talk.bytes, talk.ask));
             let payload: Vec<u8> = now.to_le_bytes().into_iter().cycle().take(bytes).collect();
             let number = me.session().next_number();
-            let packet = me.session().seal(clock, &payload, ask, number);
-            assert!(packet.len() + HEADER_BYTES <= bytes + me.session().overhead_bytes());
+            let packet = me.seal(clock, &payload, ask, number);
+            let overhead = usize::from(Settings::default().radio.mtu) - me.endpoint.grant(me.peer).unwrap().room_bytes;
+            assert!(packet.len() + HEADER_BYTES <= bytes + overhead);
             let waited = self.transmit(side, packet.clone());
             self.sides[side].sent.push(Sent { at: now, ask, payload, packet, waited });
         }

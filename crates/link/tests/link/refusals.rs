@@ -100,7 +100,7 @@ fn a_key_is_given_up_after_too_many_failed_tags_and_the_link_is_back_in_seconds(
     for side in [DEVICE, CREW] {
         let mut pair = Pair::connected(0, clear());
         let clock = pair.clock(1 - side);
-        let [before, after] = [(); 2].map(|()| pair.sides[1 - side].session().seal(clock, b"true", Ask::Never, 0));
+        let [before, after] = [(); 2].map(|()| pair.sides[1 - side].seal(clock, b"true", Ask::Never, 0));
         for _ in 1..FAILED_TAGS_MAX {
             pair.hand(side, &[0; 12]);
         }

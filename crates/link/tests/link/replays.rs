@@ -59,7 +59,7 @@ fn a_frame_held_back_from_an_abandoned_handshake_does_not_end_the_next_session()
     let (hello, _) = pair.sides[DEVICE].endpoint.dial(0, NODES[CREW]).unwrap();
     let Incoming::Answer(welcome) = pair.hand(CREW, &hello.bytes) else { panic!("the hello was not answered") };
     pair.receive(DEVICE, &welcome.bytes);
-    let held_back = pair.sides[DEVICE].session().seal(0, b"old", Ask::Never, 0);
+    let held_back = pair.sides[DEVICE].seal(0, b"old", Ask::Never, 0);
     (pair.sides[DEVICE].talk, pair.sides[DEVICE].dial_at) = (None, Some(0));
     pair.run_for(SECOND);
     pair.sides[DEVICE].talk = Some(CHATTER);
@@ -73,7 +73,7 @@ fn an_undisturbed_handshake_has_no_ticket_and_one_round_trip() {
     let (hello, _) = pair.sides[DEVICE].endpoint.dial(0, NODES[CREW]).unwrap();
     let Incoming::Answer(welcome) = pair.hand(CREW, &hello.bytes) else { panic!("the hello was not answered") };
     assert!(matches!(pair.hand(DEVICE, &welcome.bytes), Incoming::Opened(_)));
-    let frame = pair.sides[DEVICE].session().seal(0, &[], Ask::Never, 0);
+    let frame = pair.sides[DEVICE].seal(0, &[], Ask::Never, 0);
     assert!(matches!(pair.hand(CREW, &frame), Incoming::Frame { opened: true, .. }));
     assert_eq!([hello.bytes.len(), welcome.bytes.len(), frame.len()], [163, 49, 12]);
 }
@@ -106,7 +106,7 @@ fn a_crew_mates_hello_replayed_from_the_devices_address_does_not_hide_a_units_re
     });
     let Incoming::Answer(welcome) = crew.receive(0, address(2), &hello) else { panic!("the hello was not answered") };
     mate.receive(0, address(CREW), &welcome.bytes);
-    crew.receive(0, address(2), &mate.session_mut(NODES[CREW]).unwrap().seal(0, &[], Ask::Never, 0));
+    crew.receive(0, address(2), &mate.seal(0, NODES[CREW], &[], Ask::Never, 0).unwrap().bytes);
 
     crew.receive(0, address(DEVICE), &recorded);
     assert!(matches!(crew.receive(0, address(DEVICE), &lost_frame), Incoming::Refused(_, Some(_))));

@@ -151,7 +151,7 @@ fn a_forged_reset_is_ignored_while_the_peer_is_heard() {
 fn a_session_follows_its_peer_to_a_new_address_but_not_a_replay() {
     let mut pair = Pair::connected(0, clear());
     let (device_clock, crew_clock) = (pair.clock(DEVICE), pair.clock(CREW));
-    let packet = pair.sides[DEVICE].session().seal(device_clock, b"moved", Ask::Never, 0);
+    let packet = pair.sides[DEVICE].seal(device_clock, b"moved", Ask::Never, 0);
     let crew = &mut pair.sides[CREW].endpoint;
     assert!(matches!(crew.receive(crew_clock, address(2), &packet), Incoming::Frame { opened: false, .. }));
     assert!(matches!(crew.receive(crew_clock, address(3), &packet), Incoming::Refused(Refusal::Replayed, None)));

@@ -2,6 +2,7 @@
 
 mod compose;
 mod deadlines;
+mod fill;
 mod receive;
 mod records;
 mod send;

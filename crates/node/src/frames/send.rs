@@ -2,26 +2,20 @@
 
 use echelon_crdt::{MILLISECOND, SECOND, Time};
 use echelon_incident::NodeId;
-use echelon_link::{Ask, Fate, Transmit};
+use echelon_link::{Fate, Transmit};
 
 use super::Framing;
-use super::compose::{Composer, Sent};
-use super::records::Records;
-use super::turn::{Carries, Role, Turn};
+use super::compose::Sent;
+use super::fill::Filled;
 use crate::Output;
 use crate::peer::Peer;
 use crate::peer::{Class, Key};
-use crate::presence::Audience;
 use std::sync::Arc;
 
 /// After this much silence, a unit is sought where it was dialled. Its last packet may have been passed on by a stranger.
 const ADDRESS_KEPT_FOR: Time = 5 * SECOND;
 /// Enough that one will nearly always cross a link that loses 95%, and 40 s of a very slow radio.
 const HURRIED_HELLOS: u32 = 64;
-/// Readings gather for this long, as a frame's overhead is five times a reading.
-const DEVICE_READINGS_PERIOD: Time = 700 * MILLISECOND;
-const UNIT_READINGS_PERIOD: Time = 300 * MILLISECOND;
-use crate::wire::Item;
 
 impl Framing<'_> {
     pub(crate) fn transmit(&mut self, Transmit { peer, heard_at, bytes }: Transmit) {
@@ -114,82 +108,23 @@ impl Framing<'_> {
         }
     }
 
-    /// Sends a frame if one is due, and returns when to look again.
+    /// A private link's scheduler: it sends a frame as soon as one is wanted and the radio is free. Returns when to look again.
     fn send_frame(&mut self, id: NodeId) -> Option<Time> {
-        let (now, is_device) = (self.now, self.is_device);
-        // A link that is only watched takes no maydays, so it gets no news of presence that could overtake them.
-        let tells_watched = self.peers.get(&id)?.is_watched
-            && !self
-                .peers
-                .live_upstreams()
-                .any(|(up, _)| up != id && self.peers.holds_back_from(up, self.replica, self.me, now));
-        let peer = self.peers.get_mut(&id)?;
-        let (leads_up, is_dialled) = (!peer.is_attached(), peer.is_dialled);
-        let role = Role {
-            is_upstream: peer.is_upstream,
-            is_in_tree: peer.is_upstream || peer.is_attached() || (peer.advert().is_none() && !peer.is_dialled),
-            tells_presence: !is_device && (peer.is_upstream || peer.is_attached() || tells_watched),
-            is_alive: peer.is_alive,
-            vigilance: peer.vigilance(now - self.endpoint.session(id)?.heard_at()),
-            // Three are back to back on a short link. A device's battery counts for more, and its frames are short.
-            copies: if is_device { 2 } else { 3 },
-            readings_period: if is_device { DEVICE_READINGS_PERIOD } else { UNIT_READINGS_PERIOD },
-        };
-        let (exchange, session) = (peer.exchange.as_mut()?, self.endpoint.session_mut(id)?);
-        if exchange.spare_until.take_if(|until| *until <= now).is_some() && !role.is_upstream {
-            exchange.outbox.drop_records();
-        }
-        let turn = match Turn::take(now, role, exchange, session) {
+        let (now, grant) = (self.now, self.endpoint.grant(id)?);
+        let turn = match self.wants(id, grant) {
             Ok(turn) => turn,
             Err(later) => return later,
         };
-
-        let mark = self.peers.holds_back_from(id, self.replica, self.me, now).then_some(Item::HeldBack);
-        let mark = mark.map(|item| postcard::to_stdvec(&item).expect("an item serialises")).unwrap_or_default();
-        let exchange = self.peers.exchange_mut(id)?;
-        let audience = if leads_up { Audience::Above } else { Audience::Below };
-        let report =
-            turn.has_presence.then(|| self.presence.report(self.replica, now, exchange, audience, turn.is_lossy));
-        let (replica, recent, saver) = (self.replica, self.replicator.recent(), self.saver);
-        let room_bytes = usize::from(self.incident.settings.radio.mtu) - session.overhead_bytes() - mark.len();
-        let records = Records {
-            replica,
-            recent,
-            custody: self.replicator.custody(),
-            saver,
-            hearsay: self.replicator.hearsay(),
-            now,
-            is_upstream: role.is_upstream,
-            room_bytes,
-        };
-        let mut composer = Composer::new(records, exchange, session.next_number(), turn.may_repeat);
-        report.flatten().into_iter().for_each(|report| composer.add_presence(report));
-        match turn.carries {
-            Carries::Nothing => {}
-            Carries::Deadlines => composer.add_by_deadline(),
-            Carries::Probe => composer.probe(role.is_alive),
-            Carries::Records(lead) => composer.fill(lead, turn.repeats_criticals, turn.is_lossy),
-        }
-        let (mut payload, ask, token) = composer.finish(turn.is_bulk);
-        self.counters.items_too_long += u64::from(exchange.outbox.take_too_long());
-        if payload.is_empty() && !turn.goes_empty {
-            // What was due turned out to be no longer worth sending.
+        let Some(Filled { payload, ask, token }) = self.compose(id, turn, grant.room_bytes) else {
             return Some(now + MILLISECOND);
-        }
-        payload.splice(..0, mark);
-        let ask = if turn.is_probe { Ask::Now } else { ask };
-        let carried = |class: Class| token.iter().any(|sent| sent.class() == Some(class));
-        exchange.scheduler.sent(now, ask, Class::ALL.map(carried));
-        // Copies share one list, so a run of losses takes no more memory.
-        let token = exchange.last_sent.upgrade().filter(|last| **last == token).unwrap_or_else(|| Arc::new(token));
-        exchange.last_sent = Arc::downgrade(&token);
-        let bytes = session.seal(now, &payload, ask, token);
-        let (free_at, is_lost) = (session.urgent_free_at(), now - session.heard_at() > ADDRESS_KEPT_FOR);
-        let wake_at = if free_at > now { Turn::take(now, role, exchange, session).err() } else { None };
+        };
+        let mut frame = self.endpoint.seal(now, id, &payload, ask, token)?;
+        let is_lost = now - self.endpoint.session(id)?.heard_at() > ADDRESS_KEPT_FOR;
+        frame.heard_at.take_if(|_| is_lost && self.peers.get(&id).is_some_and(|peer| peer.is_dialled));
         self.counters.frames_sent += 1;
-        let mut frame = self.endpoint.transmit(id, bytes);
-        frame.heard_at.take_if(|_| is_dialled && is_lost);
         self.transmit(frame);
-        wake_at.unwrap_or(Some(free_at))
+        let grant = self.endpoint.grant(id)?;
+        let later = if grant.urgent_free_at > now { self.wants(id, grant).err() } else { None };
+        later.unwrap_or(Some(grant.urgent_free_at))
     }
 }

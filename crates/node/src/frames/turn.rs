@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use echelon_crdt::{LONG_AGO, MILLISECOND, SECOND, Time};
-use echelon_link::Ask;
+use echelon_link::{Ask, Grant};
 
 use super::Sent;
 use super::deadlines::{Deadlines, Due};
@@ -132,7 +132,13 @@ pub struct Turn {
 
 impl Turn {
     /// If no frame is to go now, the error says when to look again.
-    pub fn take(now: Time, role: Role, exchange: &mut Exchange, session: &Session) -> Result<Self, Option<Time>> {
+    pub fn take(
+        now: Time,
+        role: Role,
+        exchange: &mut Exchange,
+        session: &Session,
+        grant: Grant,
+    ) -> Result<Self, Option<Time>> {
         let has_orders = exchange.outbox.has_any(Class::Orders, |_| true);
         let is_awaited = exchange.outbox.has_any(Class::Orders, |key| !matches!(key, Key::Command(_, Part::Header)));
         let scheduler = &mut exchange.scheduler;
@@ -146,8 +152,8 @@ impl Turn {
             scheduler.orders_since = Some(now);
         }
         let is_pressing = scheduler.orders_since.is_some_and(|since| now - since < PRESSING_FOR);
-        let free_at = if is_pressing { session.urgent_free_at() } else { session.free_at() };
-        let ack_at = session.ack_due().map_or(Time::MAX, |due| due.max(session.ack_free_at()));
+        let free_at = if is_pressing { grant.urgent_free_at } else { grant.free_at };
+        let ack_at = session.ack_due().map_or(Time::MAX, |due| due.max(grant.ack_free_at));
         if free_at > now && ack_at <= now {
             return Ok(Self {
                 goes_empty: true,

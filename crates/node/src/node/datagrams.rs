@@ -1,9 +1,7 @@
 //! Hands a datagram to the link layer, and each item in it to the part that it is for.
 
-use std::net::SocketAddr;
-
-use echelon_incident::NodeId;
-use echelon_link::{Incoming, Mismatch, Refusal};
+use echelon_incident::{NodeId, Radio};
+use echelon_link::{Address, Incoming, Mismatch, RadioId, Refusal};
 
 use super::Node;
 use crate::change::Change;
@@ -14,7 +12,12 @@ use crate::wire::{Item, Message};
 use echelon_link::Frame;
 
 impl Node {
-    pub(super) fn receive_datagram(&mut self, from: SocketAddr, bytes: &[u8]) {
+    /// Gives the node another radio. The driver names it in the [`Address`] of each datagram that comes on it.
+    pub fn add_radio(&mut self, settings: Radio) -> RadioId {
+        self.endpoint.add_radio(settings)
+    }
+
+    pub(super) fn receive_datagram(&mut self, from: Address, bytes: &[u8]) {
         match self.endpoint.receive(self.now, from, bytes) {
             Incoming::Frame { peer, opened, is_first, frame } => {
                 if opened {

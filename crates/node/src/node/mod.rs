@@ -7,13 +7,12 @@ mod revocations;
 mod start;
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
 use std::sync::Arc;
 
 use echelon_api::{ApiError, ErrorCode, Request};
 use echelon_crdt::{Incarnation, SECOND, Time};
 use echelon_incident::{Credentials, Incident, NodeId};
-use echelon_link::Endpoint;
+use echelon_link::{Address, Endpoint};
 use ed25519_dalek::SigningKey;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -118,7 +117,7 @@ impl Node {
         Ok(node)
     }
 
-    pub fn handle_datagram(&mut self, now: Micros, from: SocketAddr, bytes: &[u8]) {
+    pub fn handle_datagram(&mut self, now: Micros, from: Address, bytes: &[u8]) {
         self.advance(now);
         self.receive_datagram(from, bytes);
         self.pass_on_changes();

@@ -1,11 +1,11 @@
 //! Replayed handshakes, and what a link's ends are told when it can't work.
 
-use std::net::{Ipv6Addr, SocketAddr};
+use std::net::Ipv6Addr;
 
 use crate::support::*;
 use echelon_api::EventClass;
 use echelon_incident::{Radio, Settings};
-use echelon_link::{Endpoint, Incoming};
+use echelon_link::{Address, Endpoint, Incoming, RadioId};
 use echelon_node::Output;
 use echelon_sim::{Cluster, MILLISECOND, SECOND, Solo, StartDisk, address};
 
@@ -93,7 +93,8 @@ fn over_ipv6_no_packet_is_longer_than_the_radio_takes() {
         nodes[side].now += 10 * MILLISECOND;
         for output in nodes[side].drain() {
             let Output::Send { peer, bytes, .. } = output else { continue };
-            let (from, to) = (SocketAddr::from((Ipv6Addr::LOCALHOST, side as u16)), &mut nodes[1 - side]);
+            let (from, to) =
+                (Address::udp(RadioId::FIRST, (Ipv6Addr::LOCALHOST, side as u16).into()), &mut nodes[1 - side]);
             longest = longest.max(bytes.len() + 48);
             if peer == ids[1 - side] {
                 to.node.handle_datagram(to.now, from, &bytes);

@@ -111,7 +111,7 @@ impl Captured {
         while let Some(fate) = session.poll_fate(now) {
             self.delivered.extend(fate.delivered.then_some((to, fate.number)));
         }
-        session.seal(now, payload, Ask::Now, ())
+        self.endpoint.seal(now, to, payload, Ask::Now, ()).expect("there is a session").bytes
     }
 
     fn receive(&mut self, now: Time, datagram: Datagram) -> Option<Transmit> {

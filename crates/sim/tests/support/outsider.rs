@@ -1,7 +1,5 @@
 //! Carries datagrams between a cluster and a party that the test runs itself. That link loses and limits nothing.
 
-use std::net::SocketAddr;
-
 use echelon_incident::NodeId;
 use echelon_sim::{Cluster, Datagram, MILLISECOND, Micros, node_at};
 
@@ -11,7 +9,7 @@ const STEP: Micros = 20 * MILLISECOND;
 pub const ELSEWHERE: NodeId = NodeId(9_000);
 
 /// Where a datagram goes, given the peer that it is for and where that was last heard.
-pub(super) fn destination(peer: NodeId, heard_at: Option<SocketAddr>) -> NodeId {
+pub(super) fn destination(peer: NodeId, heard_at: Option<echelon_link::Address>) -> NodeId {
     heard_at.map_or(peer, node_at)
 }
 

@@ -1,0 +1,105 @@
+//! The two questions that a radio's scheduler asks of the node: whether it wants to send to a peer, and what.
+
+use std::sync::Arc;
+
+use echelon_crdt::{MILLISECOND, Time};
+use echelon_incident::NodeId;
+use echelon_link::{Ask, Grant};
+
+use super::Framing;
+use super::compose::{Composer, Sent};
+use super::records::Records;
+use super::turn::{Carries, Role, Turn};
+use crate::peer::Class;
+use crate::presence::Audience;
+use crate::wire::Item;
+
+/// Readings gather for this long, as a frame's overhead is five times a reading.
+const DEVICE_READINGS_PERIOD: Time = 700 * MILLISECOND;
+const UNIT_READINGS_PERIOD: Time = 300 * MILLISECOND;
+
+/// A frame that is ready to be sealed. Its records count as on their way, so it must be.
+pub(super) struct Filled {
+    pub payload: Vec<u8>,
+    pub ask: Ask,
+    pub token: Arc<Vec<Sent>>,
+}
+
+impl Framing<'_> {
+    /// What is to go to a peer now, as far as the grant allows. If nothing, the error says when to ask again.
+    pub(super) fn wants(&mut self, id: NodeId, grant: Grant) -> Result<Turn, Option<Time>> {
+        let (role, session) = self.role(id).zip(self.endpoint.session(id)).ok_or(None)?;
+        let exchange = self.peers.exchange_mut(id).ok_or(None)?;
+        if exchange.spare_until.take_if(|until| *until <= self.now).is_some() && !role.is_upstream {
+            exchange.outbox.drop_records();
+        }
+        Turn::take(self.now, role, exchange, session, grant)
+    }
+
+    fn role(&self, id: NodeId) -> Option<Role> {
+        let (now, is_device) = (self.now, self.is_device);
+        // A link that is only watched takes no maydays, so it gets no news of presence that could overtake them.
+        let tells_watched = self.peers.get(&id)?.is_watched
+            && !self
+                .peers
+                .live_upstreams()
+                .any(|(up, _)| up != id && self.peers.holds_back_from(up, self.replica, self.me, now));
+        let peer = self.peers.get(&id)?;
+        Some(Role {
+            is_upstream: peer.is_upstream,
+            is_in_tree: peer.is_upstream || peer.is_attached() || (peer.advert().is_none() && !peer.is_dialled),
+            tells_presence: !is_device && (peer.is_upstream || peer.is_attached() || tells_watched),
+            is_alive: peer.is_alive,
+            vigilance: peer.vigilance(now - self.endpoint.session(id)?.heard_at()),
+            // Three are back to back on a short link. A device's battery counts for more, and its frames are short.
+            copies: if is_device { 2 } else { 3 },
+            readings_period: if is_device { DEVICE_READINGS_PERIOD } else { UNIT_READINGS_PERIOD },
+        })
+    }
+
+    /// Fills a frame of at most `room_bytes` from the present state. `None` if what was due is no longer worth sending.
+    pub(super) fn compose(&mut self, id: NodeId, turn: Turn, room_bytes: usize) -> Option<Filled> {
+        let now = self.now;
+        let mark = self.peers.holds_back_from(id, self.replica, self.me, now).then_some(Item::HeldBack);
+        let mark = mark.map(|item| postcard::to_stdvec(&item).expect("an item serialises")).unwrap_or_default();
+        let (peer, number) = (self.peers.get_mut(&id)?, self.endpoint.session(id)?.next_number());
+        let (leads_up, is_upstream, is_alive) = (!peer.is_attached(), peer.is_upstream, peer.is_alive);
+        let exchange = peer.exchange.as_deref_mut()?;
+        let audience = if leads_up { Audience::Above } else { Audience::Below };
+        let report =
+            turn.has_presence.then(|| self.presence.report(self.replica, now, exchange, audience, turn.is_lossy));
+        let (replica, recent, saver) = (self.replica, self.replicator.recent(), self.saver);
+        let room_bytes = room_bytes - mark.len();
+        let records = Records {
+            replica,
+            recent,
+            custody: self.replicator.custody(),
+            saver,
+            hearsay: self.replicator.hearsay(),
+            now,
+            is_upstream,
+            room_bytes,
+        };
+        let mut composer = Composer::new(records, exchange, number, turn.may_repeat);
+        report.flatten().into_iter().for_each(|report| composer.add_presence(report));
+        match turn.carries {
+            Carries::Nothing => {}
+            Carries::Deadlines => composer.add_by_deadline(),
+            Carries::Probe => composer.probe(is_alive),
+            Carries::Records(lead) => composer.fill(lead, turn.repeats_criticals, turn.is_lossy),
+        }
+        let (mut payload, ask, token) = composer.finish(turn.is_bulk);
+        self.counters.items_too_long += u64::from(exchange.outbox.take_too_long());
+        if payload.is_empty() && !turn.goes_empty {
+            return None;
+        }
+        payload.splice(..0, mark);
+        let ask = if turn.is_probe { Ask::Now } else { ask };
+        let carried = |class: Class| token.iter().any(|sent| sent.class() == Some(class));
+        exchange.scheduler.sent(now, ask, Class::ALL.map(carried));
+        // Copies share one list, so a run of losses takes no more memory.
+        let token = exchange.last_sent.upgrade().filter(|last| **last == token).unwrap_or_else(|| Arc::new(token));
+        exchange.last_sent = Arc::downgrade(&token);
+        Some(Filled { payload, ask, token })
+    }
+}
