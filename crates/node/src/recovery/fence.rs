@@ -56,6 +56,7 @@ impl Exchange {
     /// As much of the word as may be said now.
     pub fn vouch(&mut self, mut word: Word) -> Word {
         let (challenge, caught_up) = (word.challenge.take(), std::mem::take(&mut word.caught_up));
+        let late_copies = std::mem::take(&mut word.late_copies);
         let owed = || {
             let classes = Class::ALL.into_iter().filter(|&class| ![Class::Maydays, Class::Backfill].contains(&class));
             let owed = classes.flat_map(|class| self.outbox.queued(class)).chain(self.outbox.owed(Class::Maydays));
@@ -68,7 +69,7 @@ impl Exchange {
         self.fence.caught_up.offer(caught_up, common, owed);
         self.advance_fence();
         let Fence { word, caught_up, returns, .. } = &self.fence;
-        Word { challenge, caught_up: caught_up.said.clone(), returns: returns.count, ..word.said.clone() }
+        Word { challenge, caught_up: caught_up.said.clone(), returns: returns.count, late_copies, ..word.said.clone() }
     }
 
     /// Returns whether there is more to say.

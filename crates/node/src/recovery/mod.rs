@@ -3,6 +3,7 @@
 mod caught_up;
 mod fence;
 mod heard;
+mod late_copies;
 mod own_card;
 #[cfg(test)]
 mod tests;
@@ -15,6 +16,7 @@ use echelon_incident::NodeId;
 
 pub use fence::Fence;
 use heard::Heard;
+use late_copies::LateCopies;
 
 use crate::change::{Change, Changes};
 use crate::disk::Saver;
@@ -37,7 +39,7 @@ const EMPTY_GRACE: Time = 45 * SECOND;
 /// Progress is reviewed every second, so a longer gap means that the node itself was not running.
 const PAUSE_MIN: Time = 3 * SECOND;
 
-/// Each step, once reached, holds until the next start, but for `gathered` and `caught_up`.
+/// Each step, once reached, holds until the next start, but for `gathered`, `caught_up` and `late_copies`.
 pub struct Progress {
     /// Which comparisons it can answer for those below. That comes before `ready`, and clients never see it.
     pub readiness: Readiness,
@@ -48,6 +50,7 @@ pub struct Progress {
     pub heard: Heard,
     /// The units from which all has come that an outage held back.
     pub caught_up: IdSet,
+    pub late_copies: LateCopies,
     /// On a device: it has compared commands with a neighbour that has its card, and so knows its own crew.
     pub may_apply: bool,
     /// Since when it has compared them with any, and had a way to `ic`.
@@ -92,6 +95,7 @@ impl Progress {
             readiness: Readiness { informed: [tree.is_top(me); 2] },
             heard: Heard::new(me),
             caught_up: IdSet::of(me.0),
+            late_copies: LateCopies::default(),
             gathered: false,
             ready: false,
             may_apply: false,
@@ -122,6 +126,7 @@ impl Recovering<'_> {
     pub fn tick(&mut self) {
         self.review_progress();
         self.hear_past_dead_relays();
+        self.review_late_copies();
     }
 
     pub fn note(&mut self, change: &Change) {

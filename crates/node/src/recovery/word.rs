@@ -99,7 +99,8 @@ impl Recovering<'_> {
                 self.with_caught_up(id, peer, self.word_down(id, peer, &with.interest))
             }
             Some(with) if peer.is_upstream && with.resync.is_level() && self.progress.gathered => {
-                self.with_caught_up(id, peer, self.word_up(id, with.resync.is_current()))
+                let late_copies = self.progress.late_copies.told.clone();
+                Word { late_copies, ..self.with_caught_up(id, peer, self.word_up(id, with.resync.is_current())) }
             }
             _ => Word::default(),
         }
@@ -156,6 +157,7 @@ impl Recovering<'_> {
     /// Takes the word of each neighbour that we are level with.
     pub fn hear_neighbours(&mut self) {
         self.review_caught_up();
+        self.hear_of_late_copies();
         let now = self.now;
         self.peers.exchanges_mut().for_each(|exchange| exchange.note_challenge(now));
         let level = self.peers.iter().filter_map(|(&id, peer)| Some((id, peer.is_upstream, peer.own_level_advert()?)));

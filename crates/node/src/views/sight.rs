@@ -9,7 +9,7 @@ use super::{Sources, View};
 impl Sources<'_> {
     /// Changes whenever the units that are in reach, or behind, do.
     pub(super) fn horizon(&self) -> u64 {
-        fingerprint(&(self.replica.reach(), &self.progress.caught_up))
+        fingerprint(&(self.replica.reach(), &self.progress.caught_up, &self.progress.late_copies.below))
     }
 }
 
@@ -85,7 +85,7 @@ impl View<'_> {
     /// A node that does not hold a roll call counts its own devices, which is everyone only if the order is for one of them.
     ///
     /// Any unit in the target may have a newcomer of which only it knows, and the issuer names those who have left. Only an
-    /// order to one device and a reassignment can gain no one.
+    /// order to one device and a reassignment can gain no one. A unit above the issuer has only a copy, which may be held up.
     pub(super) fn sight_of_roll_call(&self, id: CommandId, entry: &Entry) -> Option<Partial> {
         let (tree, issuer) = (&self.incident.tree, id.issuer());
         let target = self.replica.amendments.current_radio(entry.header.target);
@@ -95,7 +95,7 @@ impl View<'_> {
             return Some(Partial { whole_on: Some(self.name(issuer)), ..Partial::default() });
         }
         let (mut sources, mut lost) = (IdSet::default(), Vec::new());
-        if tree.is_unit(target) {
+        if tree.is_unit(target) || tree.contains(self.me, issuer) {
             sources.insert(issuer.0);
             lost.extend(self.is_out_of_reach(issuer).then_some(issuer));
         }
@@ -105,6 +105,10 @@ impl View<'_> {
             lost.extend(self.lost_within(target));
         }
         let out_of_reach = lost.into_iter().map(|unit| self.name(unit)).collect();
-        Partial { out_of_reach, behind: self.behind(&sources), ..Partial::default() }.if_any()
+        let mut behind = self.behind(&sources);
+        if self.progress.late_copies.below.contains(issuer.0) && !behind.contains(&self.name(issuer)) {
+            behind.push(self.name(issuer));
+        }
+        Partial { out_of_reach, behind, ..Partial::default() }.if_any()
     }
 }

@@ -20,6 +20,8 @@ pub struct Word {
     pub caught_up: CaughtUp,
     /// How often the sender has seen this link come back to life.
     pub returns: u8,
+    /// To an upstream, the issuers whose receipts are held up here or further down.
+    pub late_copies: IdSet,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,17 +52,17 @@ impl Word {
 
     /// Its sets of nodes, but for `heard`.
     pub fn nodes(&self) -> impl Iterator<Item = &IdSet> {
-        self.challenge
-            .iter()
-            .chain(&self.response)
-            .map(|challenge| &challenge.nodes)
-            .chain([&self.in_touch, &self.caught_up.units])
+        self.challenge.iter().chain(&self.response).map(|challenge| &challenge.nodes).chain([
+            &self.in_touch,
+            &self.caught_up.units,
+            &self.late_copies,
+        ])
     }
 
     /// A device speaks only for itself.
     pub fn is_of_device(&self, device: NodeId) -> bool {
         let is_own = |response: &Challenge| response.nodes.iter().all(|id| id == device.0);
-        [&self.heard, &self.in_touch, &self.caught_up.units].iter().all(|units| units.is_empty())
+        [&self.heard, &self.in_touch, &self.caught_up.units, &self.late_copies].iter().all(|units| units.is_empty())
             && self.response.as_ref().is_none_or(is_own)
     }
 

@@ -1,6 +1,8 @@
 //! A roll call never says "everyone" past a unit that it can't reach, and an order says how many it is for.
 
-use echelon_api::{CommandsQuery, Partial, Reply, Request, RollCallQuery};
+use echelon_api::{CommandsQuery, NewCommand, Partial, Reply, Request, RollCallQuery};
+use echelon_crdt::fingerprint;
+use echelon_radio::LinkOverride;
 use echelon_sim::{Cluster, SECOND};
 
 use crate::last_word_roll_calls::move_to;
@@ -75,6 +77,33 @@ fn a_held_roll_call_wakes_when_a_far_unit_goes_out_of_reach() {
     let held = cluster.begin_call("ic", Request::RollCall { id, query });
     cluster.cut(CREW);
     cluster.expect("it wakes", |cluster| cluster.take_outcome(held).is_some());
+}
+
+/// The copies for `ic` take minutes, whether or not the link has been down.
+#[test]
+fn no_copy_of_a_roll_call_passes_for_whole_while_its_receipts_wait_on_a_full_link() {
+    for (full, outage) in [("d1", 0), ("d1", 25 * SECOND), (STRIKE, 0)] {
+        let mut cluster = Cluster::ready("1x1x1x1", 1);
+        cluster.change_uplink(full, LinkOverride { kbps: Some(4.8), ..LinkOverride::default() });
+        let ridge = (outage > 0).then(|| cluster.cut("d1"));
+        let text = |n| (0..60).map(|part| format!("{:016x}", fingerprint(&(n, part)))).collect();
+        let ids =
+            Vec::from_iter((0..100).map(|n| cluster.at(CREW).issue(NewCommand { text: text(n), ..notice(CREW) })));
+        cluster.run_for(outage);
+        ridge.into_iter().for_each(|ridge| cluster.mend(ridge));
+        let mut late = 0;
+        for _ in 0..40 {
+            let confirmed = Vec::from_iter(ids.iter().filter(|id| cluster.at(CREW).roll_call(id).applied == 1));
+            cluster.run_for(20 * SECOND);
+            let held = cluster.at("ic").standing();
+            for copy in confirmed.into_iter().filter(|id| held.contains(id)).map(|id| cluster.at("ic").roll_call(id)) {
+                assert!(copy.applied == 1 || copy.partial.is_some(), "{full}, {outage}: {copy:?}");
+                late += 1 - copy.applied;
+            }
+        }
+        assert!(late > 0, "no copy was held up");
+        assert_eq!(cluster.at("ic").roll_call(&ids[99]).partial, None, "{full}, {outage}");
+    }
 }
 
 #[test]
