@@ -74,6 +74,9 @@ pub struct Tally {
     /// How many devices may have been targets, and have moved away. They are in no other count.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub maybe_left: u64,
+    /// How many have joined its target, perhaps after it expired. They are in no other count.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub maybe_targets: u64,
     /// On a device that has answered, a number that rises by 2 each time that its holder answers again. It also rises when the
     /// device overrules the answer of a lost disk.
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -13,6 +13,7 @@ use crate::{
 /// The answer to a [`Request`](crate::Request). Over HTTP, the body is the value inside.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[allow(clippy::large_enum_variant, reason = "a reply is moved a few times, and never stored in bulk")]
 pub enum Reply {
     Status(Status),
     Emitted(Emitted),
@@ -362,9 +363,15 @@ pub struct RollCall {
     /// The targets that have since been revoked, and not replaced. Each still counts as applied or left, and is never pending.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub released: Vec<Released>,
-    /// Devices that have left the target, where restarts have lost whether that was before the issue. They are not in `targets`.
+    /// Those of `pending` and `left` whose radios showed the order while their disks failed, and so have not confirmed it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub shown_unsaved: Vec<String>,
+    /// Devices that have left the target, and may not have been in it while the order stood. They are not in `targets`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub maybe_left: Vec<String>,
+    /// Devices that have joined the target, perhaps after the order expired. They are not in `targets`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub maybe_targets: Vec<String>,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub applied_names: Option<Vec<String>>,
     #[serde(default, skip_serializing_if = "Option::is_none")]

@@ -46,9 +46,14 @@ impl Receipts {
     pub const SHOWN: u8 = 37;
     /// Those who could not tell whether an earlier release's reassignment moves them. They owe an outcome, though it asks for none.
     pub const DOUBTED: u8 = 38;
-    pub const RUNGS: u8 = 39;
+    /// Those whom the issuer would list, but that it has no proof that they were in the target while the command stood. It may
+    /// yet list them, and they may be found late.
+    pub const MAYBE: u8 = 39;
+    pub const RUNGS: u8 = 40;
+    /// The issuer's lists.
+    pub const LISTS: [u8; 2] = [Self::LISTED, Self::MAYBE];
     /// Whoever is on one of these may have the command.
-    pub const MAY_HAVE: [u8; 3] = [Self::APPLIED, Self::LISTED, Self::SHOWN];
+    pub const MAY_HAVE: [u8; 4] = [Self::APPLIED, Self::LISTED, Self::MAYBE, Self::SHOWN];
     /// What became of a reassignment. That is a matter of the call sign, so a new radio inherits it.
     pub const OUTCOMES: [u8; 2] = [Self::OVERRULED, Self::MOVED];
 

@@ -303,7 +303,9 @@ impl Model {
         let accepted = Vec::from_iter((command.id == "o1" && at > s(26)).then(|| WITNESS.to_owned()));
         let roll = RollCall {
             released: Vec::new(),
+            shown_unsaved: Vec::new(),
             maybe_left: Vec::new(),
+            maybe_targets: Vec::new(),
             partial: None,
             command: command.clone(),
             targets: targets.len() as u64,

@@ -17,7 +17,9 @@ pub fn roll_call(at: Micros, node: &str, command: &Command, [applied, pending, l
     let only_pending = pending.iter().filter(|name| !applied.contains(name)).count();
     let roll = RollCall {
         released: Vec::new(),
+        shown_unsaved: Vec::new(),
         maybe_left: Vec::new(),
+        maybe_targets: Vec::new(),
         partial: None,
         command: command.clone(),
         targets: (applied.len() + only_pending + left.len()) as u64,

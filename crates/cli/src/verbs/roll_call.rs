@@ -53,6 +53,7 @@ impl Goal {
         let is_cancelled = roll_call.command.state == CommandState::Cancelled;
         let is_known = is_settled(roll_call)
             && roll_call.maybe_left.is_empty()
+            && roll_call.maybe_targets.is_empty()
             && roll_call.partial.is_none()
             && (!is_cancelled || roll_call.released.iter().all(|released| released.had_cancellation));
         match self {
@@ -161,11 +162,16 @@ fn sought(roll_call: &RollCall) -> impl Iterator<Item = (&str, Vec<Sought<'_>>)>
     let released: HashSet<&str> = roll_call.released.iter().map(|released| &*released.device).collect();
     let mut places = 0..;
     let lists = [("Unable", &roll_call.unable), (left, &roll_call.left), (pending, &roll_call.pending)];
+    let unsaved: HashSet<&str> = roll_call.shown_unsaved.iter().map(String::as_str).collect();
+    let mut shown = Vec::new();
     let lists = lists.map(|(title, names)| {
         let all = names.iter().map(String::as_str).zip(&mut places);
-        (title, Vec::from_iter(all.filter(|(name, _)| !released.contains(name))))
+        let mut names = Vec::from_iter(all.filter(|(name, _)| !released.contains(name)));
+        shown.extend(names.extract_if(.., |(name, _)| unsaved.contains(name)));
+        (title, names)
     });
-    lists.into_iter().filter(|(_, names)| !names.is_empty())
+    let shown = ("Shown on a radio whose disk failed, and NOT CONFIRMED", shown);
+    lists.into_iter().chain([shown]).filter(|(_, names)| !names.is_empty())
 }
 
 fn list_released(roll_call: &RollCall) -> Result<()> {
@@ -217,10 +223,14 @@ pub fn report(roll_call: &RollCall, status: &Status) -> Result<()> {
         }
     }
     list_released(roll_call)?;
-    if !roll_call.maybe_left.is_empty() {
+    let unsure = [
+        ("Moved away, perhaps before the order was given", &roll_call.maybe_left),
+        ("Joined, perhaps after the order expired", &roll_call.maybe_targets),
+    ];
+    for (title, names) in unsure.into_iter().filter(|(_, names)| !names.is_empty()) {
         line("")?;
-        line(format_args!("Moved away, perhaps before the order was given ({}):", roll_call.maybe_left.len()))?;
-        lines(roll_call.maybe_left.iter().cloned())?;
+        line(format_args!("{title} ({}):", names.len()))?;
+        lines(names.iter().cloned())?;
     }
     for why in blind_spots(roll_call) {
         line(format_args!("PARTIAL: {why}, so the order may be for more devices, and any answer may be old."))?;

@@ -130,18 +130,18 @@ impl Decode<Stored> for Snapshot {
     }
 }
 
-/// More sets than there are rungs.
+/// More sets than records 3 had rungs.
 const SETS_BEFORE_ANSWERS: usize = 40;
 
-/// The set of each rung, up to the highest that has anyone. If those are padded, a list of answers follows.
+/// The set of each rung, up to the highest that has anyone. From [`SETS_BEFORE_ANSWERS`] on, a list of answers follows.
 impl Encode<Stored> for Receipts {
     fn encode(&self, out: &mut Vec<u8>) {
         let (said, no_one) = (self.all_said(), IdSet::default());
         let used = self.rungs().next_back().map_or(0, |(highest, _)| usize::from(highest) + 1);
-        let count = if said.is_empty() { used } else { SETS_BEFORE_ANSWERS };
+        let count = if said.is_empty() { used } else { used.max(SETS_BEFORE_ANSWERS) };
         let sets = (0..).take(count).map(|rung| self.rung(rung).unwrap_or(&no_one));
         encode_list::<Stored>(count, sets, out);
-        if !said.is_empty() {
+        if count >= SETS_BEFORE_ANSWERS {
             Encode::<Stored>::encode(&said, out);
         }
     }
@@ -151,7 +151,7 @@ impl Decode<Stored> for Receipts {
     fn decode(bytes: &mut &[u8]) -> Result<Self> {
         let sets: Vec<IdSet> = Decode::<Stored>::decode(bytes)?;
         let answers: Vec<(NodeId, Said)> =
-            if sets.len() == SETS_BEFORE_ANSWERS { Decode::<Stored>::decode(bytes)? } else { Vec::new() };
+            if sets.len() >= SETS_BEFORE_ANSWERS { Decode::<Stored>::decode(bytes)? } else { Vec::new() };
         let mut receipts = Self::from(sets);
         for (device, said) in answers {
             if receipts.has(Self::APPLIED, device) && said.by.starts.len() <= Lineage::STARTS_MAX {

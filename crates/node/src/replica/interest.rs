@@ -221,7 +221,7 @@ impl Interest {
             return devices.clone();
         }
         let here = IdSet::union(self.served().map(|served| devices.intersection(served)));
-        match replica.commands().get(&id).filter(|_| rung == Receipts::LISTED) {
+        match replica.commands().get(&id).filter(|_| Receipts::LISTS.contains(&rung)) {
             Some(entry) => {
                 let has_gone =
                     |radio| !replica.plainly_binds(id, entry, radio) || replica.amendments.is_released(radio);

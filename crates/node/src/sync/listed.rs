@@ -1,11 +1,18 @@
 //! Who has been a command's target. Its issuer lists them, and the list is replicated like its receipts. So whoever has
 //! left is the same at every node, in whatever order it hears of commands and moves.
+//!
+//! A device of which it can't prove that it was in the target while the command stood goes on a second list. It is named all the
+//! same, but as one that may have been a target.
 
+mod contacts;
 mod latecomers;
+mod possible;
 mod released;
 
-use echelon_crdt::{CommandId, Entry, IdSet, Receipts, Time, Visit};
+pub(super) use contacts::Contacts;
+use echelon_crdt::{CommandId, Entry, IdSet, IssuedAt, Receipts, Time, Visit};
 use echelon_incident::NodeId;
+pub(super) use possible::PossibleTargets;
 pub use released::to_list_on_release;
 
 use super::leavers::{Departure, Leavers};
@@ -52,10 +59,7 @@ impl Replicating<'_> {
 
     /// Once more of the roster is known to be current.
     pub(super) fn list_heard_targets(&mut self) {
-        if self.progress.heard.lacking(self.replica).is_empty() {
-            self.state.possible_targets.clear();
-        }
-        let own = self.own_commands(|_| true);
+        let own = self.own_commands();
         let heard = if own.is_empty() { return } else { self.progress.heard.members(self.replica) };
         own.into_iter().for_each(|id| self.list_among(id, &heard));
     }
@@ -66,7 +70,7 @@ impl Replicating<'_> {
         if self.progress.heard.has(self.replica.crew_of(device)) {
             return;
         }
-        for id in self.own_commands(|_| true) {
+        for id in self.own_commands() {
             let had_gone = id.earliest(self.replica.commands(), self.now) > Some(moved_by);
             if !self.is_kept(id) {
                 continue;
@@ -74,7 +78,7 @@ impl Replicating<'_> {
             if !had_gone {
                 self.list_among(id, &IdSet::of(device.0));
             } else if self.replica.binds(id, &self.replica.commands()[&id], device) {
-                self.state.possible_targets.entry(id).or_default().insert(device.0);
+                self.state.possible_targets.by_command.entry(id).or_default().insert(device.0);
             }
         }
     }
@@ -91,7 +95,10 @@ impl Replicating<'_> {
                     Departure::Left => true,
                     // For a command that it has lost, it may have heard of this stay before, and known better.
                     Departure::MayHaveLeft => {
-                        self.is_kept(id) && leavers.keeps_card_of(device) && leavers.ended_in_time(id, device, visit)
+                        self.is_kept(id)
+                            && leavers.keeps_card_of(device)
+                            && leavers.ended_in_time(id, device, visit)
+                            && !self.replica.has_receipt(id, Receipts::MAYBE, device)
                     }
                     Departure::WasNoTarget => false,
                 })
@@ -117,14 +124,15 @@ impl Replicating<'_> {
         }
         // An old card, which a later one is about to replace, must not list anyone.
         let placed = if self.progress.heard.has(self.replica.crew_of(device)) { one.clone() } else { IdSet::default() };
-        self.own_commands(|entry| !entry.expired).into_iter().for_each(|id| self.list_among(id, &placed));
+        self.own_commands().into_iter().for_each(|id| self.list_among(id, &placed));
         self.list_heir(device);
         self.each_onward(None, |replica, _, way, exchange| {
             let is_there = way == Way::Down && exchange.interest.serves(device);
-            let listed = replica.receipts.iter().filter(|(_, all)| is_there && all.has(Receipts::LISTED, device));
-            for (&id, _) in listed {
-                if replica.commands().get(&id).is_some_and(|entry| !replica.plainly_binds(id, entry, device)) {
-                    exchange.outbox.owe_receipts(Class::Roster, id, Receipts::LISTED, &one);
+            for rung in Receipts::LISTS.into_iter().filter(|_| is_there) {
+                for (&id, _) in replica.receipts.iter().filter(|(_, all)| all.has(rung, device)) {
+                    if replica.commands().get(&id).is_some_and(|entry| !replica.plainly_binds(id, entry, device)) {
+                        exchange.outbox.owe_receipts(Class::Roster, id, rung, &one);
+                    }
                 }
             }
             is_there
@@ -138,7 +146,7 @@ impl Replicating<'_> {
         if earlier.len() < 2 {
             return;
         }
-        for rung in [Receipts::LISTED].into_iter().chain(Receipts::OUTCOMES) {
+        for rung in Receipts::LISTS.into_iter().chain(Receipts::OUTCOMES) {
             let was_there = |&(&id, receipts): &(&CommandId, &Receipts)| {
                 self.speaks_for_heirs(id) && receipts.rung(rung).is_some_and(|radios| radios.meets(&earlier))
             };
@@ -172,22 +180,35 @@ impl Replicating<'_> {
         });
     }
 
-    /// A cancelled command's roll call goes on too. An expired one gains no newcomers, but its first list may be unfinished.
-    fn own_commands(&self, counts: fn(&Entry) -> bool) -> Vec<CommandId> {
-        self.replica
-            .own_commands()
-            .filter(|(_, entry)| entry.body.is_some() && counts(entry))
-            .map(|(&id, _)| id)
-            .collect()
+    /// Those that have ended too, as their roll calls go on.
+    fn own_commands(&self) -> Vec<CommandId> {
+        self.replica.own_commands().filter(|(_, entry)| entry.body.is_some()).map(|(&id, _)| id).collect()
     }
 
     fn list_among(&mut self, id: CommandId, among: &IdSet) {
-        let late = self.replica.receipts.get(&id).and_then(|receipts| receipts.rung(Receipts::LATE));
-        let listed =
-            to_list(self.replica, id, &self.replica.commands()[&id], among).minus(late.unwrap_or(&IdSet::default()));
-        let heirs = self.replica.receipts.get(&id).and_then(|receipts| receipts.rung(Receipts::LISTED));
-        let heirs = heirs.map(|listed| self.replica.amendments.successors_of(listed)).unwrap_or_default();
-        self.merge_receipts(id, Receipts::LISTED, &IdSet::union([listed, heirs]), None);
+        let (replica, entry) = (&*self.replica, &self.replica.commands()[&id]);
+        let rung = |rung| replica.receipts.get(&id).and_then(|all| all.rung(rung)).cloned().unwrap_or_default();
+        let listed = rung(Receipts::LISTED);
+        let new = to_list(replica, id, entry, among).minus(&listed).minus(&rung(Receipts::LATE));
+        let unproved: IdSet = new.iter().filter(|&device| !self.was_surely_bound(id, entry, NodeId(device))).collect();
+        let listed = IdSet::union([new.minus(&unproved), replica.amendments.successors_of(&listed)]);
+        self.merge_receipts(id, Receipts::LISTED, &listed, None);
+        self.merge_receipts(id, Receipts::MAYBE, &unproved.minus(&listed), None);
+    }
+
+    /// For a device that is in the target by its card, and was not at the issue as far as the issuer knew.
+    fn was_surely_bound(&self, id: CommandId, entry: &Entry, device: NodeId) -> bool {
+        let (replica, tree) = (&*self.replica, &self.incident.tree);
+        if !tree.is_unit(entry.header.target) || entry.is_reassignment() {
+            return true;
+        }
+        // A division keeps no card of another's device that is elsewhere, so it can't tell an old one from news.
+        let is_visitor = !tree.is_post(self.me) && !tree.contains(tree.division_of(self.me), device);
+        let at_latest = if self.saver.is_this_start(id.stream.incarnation) { self.now } else { self.started_at };
+        let issued = replica.span_of(id, self.now).latest.min(at_latest);
+        // A move of about that time is news like any other device's.
+        let came_since = replica.last_move(device).earliest() >= Some(issued - IssuedAt::ERROR_MAX);
+        (!is_visitor || came_since) && (!entry.expired || self.came_before_expiry(id, entry, device))
     }
 }
 

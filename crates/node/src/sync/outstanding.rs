@@ -59,7 +59,7 @@ impl Replicating<'_> {
     fn may_be_obeyed(&self, id: CommandId, entry: &Entry) -> Option<Evidence> {
         let (replica, tree) = (&self.replica, &self.incident.tree);
         let rung = |rung| replica.receipts.get(&id).and_then(|all| all.rung(rung)).cloned().unwrap_or_default();
-        let targets = IdSet::union([replica.bound_by(id, entry), rung(Receipts::LISTED), rung(Receipts::APPLIED)]);
+        let targets = IdSet::union(Receipts::MAY_HAVE.map(rung).into_iter().chain([replica.bound_by(id, entry)]));
         let pending = replica.on_roster(&targets).minus(&rung(Receipts::ENDED));
         if pending.meets(&rung(Receipts::APPLIED)) || pending.meets(&rung(Receipts::SHOWN)) {
             return Some(Evidence::Receipt);

@@ -15,6 +15,7 @@ use super::compact;
 use super::custody::Custody;
 use super::floods::Floods;
 use super::hearsay::Hearsay;
+use super::listed::PossibleTargets;
 use super::maydays::MaydayWatch;
 use super::missing::Missing;
 use super::outstanding::Outstanding;
@@ -44,9 +45,7 @@ pub struct Replicator {
     pub(super) outstanding: Outstanding,
     /// When each loosely dated command stops waiting for a closer date.
     pub(super) dates_due_at: BTreeMap<CommandId, Time>,
-    /// For each of this node's commands, those that a card has moved out of it before their crews were heard. A later card may
-    /// yet bring them back.
-    pub(super) possible_targets: BTreeMap<CommandId, IdSet>,
+    pub(super) possible_targets: PossibleTargets,
     /// The last command that this start has issued.
     pub(super) last_issued: Option<CommandId>,
     /// The commands of its own that its disk held at the start.
@@ -76,7 +75,7 @@ impl Replicator {
             hearsay: Hearsay::of_disk(replica, now),
             outstanding: Outstanding::default(),
             dates_due_at: BTreeMap::new(),
-            possible_targets: BTreeMap::new(),
+            possible_targets: PossibleTargets::default(),
             last_issued: None,
             issued_on_disk: replica.own_commands().map(|(&id, _)| id).collect(),
             recent,
@@ -97,7 +96,7 @@ impl Replicator {
     }
 
     pub fn possible_targets(&self, id: CommandId) -> Option<&IdSet> {
-        self.possible_targets.get(&id)
+        self.possible_targets.by_command.get(&id)
     }
 
     pub fn recent(&self) -> &Recent {
@@ -163,6 +162,7 @@ impl Replicating<'_> {
         }
         self.publish_summaries();
         self.review_names();
+        self.review_possible_targets();
         self.review_criticals();
         self.review_maydays();
         self.review_clashes();
@@ -206,7 +206,6 @@ impl Replicating<'_> {
             }
             Change::Readiness | Change::Link => self.ask_about_hearsay(),
             Change::Compared(Section::History, id) => self.survey_stray_criticals(id),
-            Change::Swept(_, ref ended) => ended.iter().for_each(|(id, _)| _ = self.state.possible_targets.remove(id)),
             Change::Heard => self.list_heard_targets(),
             Change::Ready => self.recall_uncounted_criticals(),
             _ => {}

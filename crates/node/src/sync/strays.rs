@@ -93,7 +93,7 @@ impl Replicating<'_> {
         let Some(exchange) = self.peers.exchange_mut(upstream) else { return };
         let (replica, interest) = (&self.replica, &self.route.interest);
         for (&id, receipts) in replica.receipts.iter().filter(|&(&id, _)| !interest.holds_roll_call(replica, id)) {
-            for (rung, devices) in receipts.rungs().filter(|&(rung, _)| rung != Receipts::LISTED) {
+            for (rung, devices) in receipts.rungs().filter(|(rung, _)| !Receipts::LISTS.contains(rung)) {
                 let strays = devices.minus(&interest.share_of_receipts(replica, id, rung, devices));
                 exchange.outbox.owe_receipts(Class::Archive, id, rung, &strays);
             }

@@ -137,6 +137,7 @@ impl View<'_> {
                 left: roll.left.len(),
                 released: roll.released.len(),
                 maybe_left: roll.maybe_left.len(),
+                maybe_targets: roll.maybe_targets.len(),
                 answer_version: said.map(|said| said.version),
                 partial: self.sight_of_roll_call(id, entry),
             }

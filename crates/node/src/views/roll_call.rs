@@ -20,6 +20,10 @@ pub(super) struct Roll {
     pub released: IdSet,
     /// Those who have moved away, and may have been targets. They are in no other list.
     pub maybe_left: IdSet,
+    /// Those who are in the target of an expired command, and may have come too late. They are in no other list.
+    pub maybe_targets: IdSet,
+    /// Of the pending and those who have left, the ones whose radios showed the command while their disks failed.
+    pub shown_unsaved: IdSet,
 }
 
 impl Roll {
@@ -33,8 +37,21 @@ impl Roll {
     }
 
     fn keep_only(&mut self, devices: &IdSet) {
-        let Self { applied, accepted, unable, pending, left, targets, released, maybe_left } = self;
-        for list in [applied, accepted, unable, pending, left, targets, released, maybe_left] {
+        let Self {
+            applied,
+            accepted,
+            unable,
+            pending,
+            left,
+            targets,
+            released,
+            maybe_left,
+            maybe_targets,
+            shown_unsaved,
+        } = self;
+        for list in
+            [applied, accepted, unable, pending, left, targets, released, maybe_left, maybe_targets, shown_unsaved]
+        {
             *list = list.intersection(devices);
         }
     }
@@ -73,8 +90,9 @@ impl View<'_> {
             false => on_roll(&IdSet::union([replica.amendments.successors_of(&listed), listed])),
         };
         // While it catches up, a device's old moves can reach the issuer before the latest, so it leaves no one out.
-        if let Some(possible) = self.replicator.possible_targets(id).filter(|_| self.staleness(target).0) {
-            bound.join(&replica.on_roster(possible).minus(&named));
+        let possible = self.replicator.possible_targets(id).map(|all| replica.on_roster(all)).unwrap_or_default();
+        if !possible.is_empty() && self.staleness(target).0 {
+            bound.join(&possible.minus(&named));
         }
         // An earlier radio's receipt and answer stand for its call sign, unless the new one can give its own.
         let confirmed = rung(Receipts::APPLIED).minus(&replica.amendments.contested());
@@ -95,6 +113,14 @@ impl View<'_> {
             };
             let paid: IdSet = heirs.intersection(&late).iter().filter(is_paid).collect();
             bound = bound.minus(&late.minus(&IdSet::union([&named, &replacing]).minus(&paid)));
+        }
+        let maybe = rung(Receipts::MAYBE).minus(&late);
+        let maybe = on_roll(&IdSet::union([replica.amendments.successors_of(&maybe), maybe]));
+        if entry.cancel.is_some() {
+            bound.join(&maybe.minus(&heirs));
+        } else if entry.expired {
+            roll.maybe_targets = maybe.intersection(&bound).minus(&IdSet::union([&named, &roll.applied, &heirs]));
+            bound = bound.minus(&roll.maybe_targets);
         }
         let inherited = on_roll(&heirs).minus(&bound).minus(&roll.applied);
         for (heir, receipts) in inherited.iter().flat_map(|heir| Some(NodeId(heir)).zip(receipts)) {
@@ -124,10 +150,13 @@ impl View<'_> {
             let awaited = IdSet::union([&bound.minus(&roll.applied), &undecided, &obeyed]);
             roll.pending = awaited.minus(&released);
             roll.left = IdSet::union([&gone, &unmoved, &awaited]).minus(&roll.pending);
+            roll.shown_unsaved = rung(Receipts::SHOWN).intersection(&roll.targets).minus(&roll.applied);
         }
         roll.applied = roll.applied.minus(&unmoved);
         roll.released = released.intersection(&roll.targets);
-        roll.maybe_left = self.maybe_left(id, entry).minus(&roll.targets);
+        roll.maybe_left = IdSet::union([maybe, possible, self.undated_leavers(id, entry)])
+            .minus(&roll.targets)
+            .minus(&roll.maybe_targets);
         if !replica.own_interest().holds_roll_call(replica, id) {
             roll.keep_only(&replica.placed_in(self.me));
         }
@@ -146,7 +175,7 @@ impl View<'_> {
 
     /// Those who were in the target at a time that no node can place before or after the issue. An issuer that has kept the
     /// command knows which stays it had heard of, and so has listed the others, unless they are of a visitor.
-    fn maybe_left(&self, id: CommandId, entry: &Entry) -> IdSet {
+    fn undated_leavers(&self, id: CommandId, entry: &Entry) -> IdSet {
         if entry.expired {
             return IdSet::default();
         }

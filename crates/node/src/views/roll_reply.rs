@@ -110,7 +110,8 @@ impl View<'_> {
         let entry = id.and_then(|id| self.replica.commands().get(&id));
         let state = entry.map_or(0, |entry| u64::from(entry.expired) + u64::from(entry.cancel.is_some()));
         let receipts: u64 = receipts.map(|(_, devices)| devices.len()).sum();
-        fingerprint(&(self.replica.moves, self.revisions.status, state, answers, receipts, self.horizon()))
+        let possible = id.and_then(|id| self.replicator.possible_targets(id));
+        fingerprint(&(self.replica.moves, self.revisions.status, state, answers, receipts, possible, self.horizon()))
     }
 
     /// With `may_wait`, gives `None` while it is the same as that of `query.after`, which it sets if there is none.
@@ -138,7 +139,9 @@ impl View<'_> {
             pending: Vec::new(),
             left: Vec::new(),
             released,
+            shown_unsaved: self.sorted_names(&roll.shown_unsaved),
             maybe_left: self.sorted_names(&roll.maybe_left),
+            maybe_targets: self.sorted_names(&roll.maybe_targets),
             applied_names: None,
             accepted_names: None,
             last_seen: None,

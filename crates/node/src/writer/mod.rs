@@ -112,7 +112,9 @@ impl Writing<'_> {
             | Change::OwnMove { .. }
             | Change::Gap
             | Change::DateWaitEnded
-            | Change::Receipts { rung: Receipts::LISTED | Receipts::OVERRULED | Receipts::MOVED | Receipts::SHOWN }
+            | Change::Receipts {
+                rung: Receipts::LISTED | Receipts::MAYBE | Receipts::OVERRULED | Receipts::MOVED | Receipts::SHOWN,
+            }
             | Change::DiskRefused { .. } => {}
             Change::OutOfReach { stream, ref numbers, is_lost } => self.own.inbox.give_up(stream, numbers, is_lost),
             Change::Swept(ref sweep, ref ended) => {

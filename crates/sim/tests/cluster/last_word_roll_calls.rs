@@ -205,7 +205,7 @@ fn an_expired_order_awaits_a_new_radio_only_for_a_call_sign_that_missed_it() {
 }
 
 /// `JOINER` is in the crew, out of reach, while an order stands. It goes through these crews after the expiry.
-fn pending_after_unheard_moves(crews: &[&str]) -> Vec<String> {
+fn maybe_targets_after_unheard_moves(crews: &[&str]) -> Vec<String> {
     let mut cluster = Cluster::ready("1x1x2x1", 10);
     cluster.cut(JOINER);
     cluster.at(JOINER).call(place(CREW)).unwrap();
@@ -216,13 +216,13 @@ fn pending_after_unheard_moves(crews: &[&str]) -> Vec<String> {
     }
     cluster.heal();
     cluster.run_for(MINUTE);
-    cluster.at("ic").roll_call(&id).pending
+    cluster.at("ic").roll_call(&id).maybe_targets
 }
 
 #[test]
 fn a_target_that_joins_again_after_the_expiry_is_still_named() {
-    assert_eq!(pending_after_unheard_moves(&[CREW]), [JOINER]);
-    assert_eq!(pending_after_unheard_moves(&["d1-s1-c2", CREW]), [JOINER]);
+    assert_eq!(maybe_targets_after_unheard_moves(&[CREW]), [JOINER]);
+    assert_eq!(maybe_targets_after_unheard_moves(&["d1-s1-c2", CREW]), [JOINER]);
 }
 
 #[test]
@@ -234,13 +234,13 @@ fn a_move_that_waited_in_a_paused_relay_does_not_pass_for_one_after_the_expiry()
     cluster.run_for(40 * SECOND);
     cluster.resume(STRIKE);
     cluster.run_for(MINUTE);
-    assert_eq!(cluster.at("ic").roll_call(&id).pending, [DEVICE, JOINER]);
+    let roll = cluster.at("ic").roll_call(&id);
+    assert_eq!([roll.pending, roll.maybe_targets], [[DEVICE], [JOINER]]);
 }
 
 /// To every node, this looks like a move from before the expiry.
 #[test]
-#[should_panic(expected = "bug 413")]
-fn open_an_expired_order_gains_no_target_whose_restart_has_lost_the_time_of_its_move() {
+fn an_expired_order_only_may_have_been_for_one_whose_restart_has_lost_the_time_of_its_move() {
     let mut cluster = Cluster::ready("1x1x2x1", 12);
     cluster.cut(JOINER);
     let id = cluster.at("ic").issue(NewCommand { expires_s: Some(15), ..evacuation(CREW) });
@@ -249,7 +249,21 @@ fn open_an_expired_order_gains_no_target_whose_restart_has_lost_the_time_of_its_
     cluster.restart(JOINER, StartDisk::Kept);
     cluster.heal();
     cluster.run_for(MINUTE);
-    assert_eq!(cluster.at("ic").roll_call(&id).pending, [""; 0], "bug 413");
+    for disk in [StartDisk::Kept, StartDisk::Empty] {
+        cluster.restart("ic", disk);
+        cluster.run_for(MINUTE);
+        for node in ["ic", CREW] {
+            let roll = cluster.at(node).roll_call(&id);
+            assert_eq!(
+                (roll.targets, roll.pending.len(), roll.maybe_targets),
+                (1, 0, vec![JOINER.to_owned()]),
+                "{node}"
+            );
+        }
+    }
+    move_to(&mut cluster, JOINER, "d1-s1-c2");
+    let roll = cluster.at("ic").roll_call(&id);
+    assert_eq!((roll.targets, roll.maybe_left), (1, vec![JOINER.to_owned()]));
 }
 
 #[test]

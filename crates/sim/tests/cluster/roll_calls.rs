@@ -326,6 +326,31 @@ fn an_old_move_takes_no_one_off_the_roll_call_of_an_issuer_that_is_catching_up()
     assert_eq!((roll.stale, roll.pending), (true, vec![DEVICE.to_owned()]));
 }
 
+/// The crew counts as heard once everyone is known to have left it.
+#[test]
+fn an_old_move_takes_no_name_off_the_roll_call_while_the_device_may_have_come_back() {
+    for has_come_back in [true, false] {
+        let mut cluster = Cluster::ready("2x1x1x1", 18);
+        cluster.cut(CREW);
+        leave(&mut cluster, DEVICE);
+        cluster.run_for(MINUTE);
+        if has_come_back {
+            return_home(&mut cluster);
+        }
+        let ridges = ["d1", "d2"].map(|division| cluster.cut(division));
+        cluster.restart("ic", StartDisk::Empty);
+        let id = cluster.at("ic").evacuate("d1");
+        ridges.into_iter().for_each(|ridge| cluster.mend(ridge));
+        cluster.run_for(2 * MINUTE);
+        let roll = cluster.at("ic").roll_call(&id);
+        assert_eq!((roll.stale, roll.targets, roll.maybe_left), (false, 0, vec![DEVICE.to_owned()]));
+        cluster.heal();
+        cluster.run_for(MINUTE);
+        let roll = cluster.at("ic").roll_call(&id);
+        assert_eq!((roll.applied, roll.maybe_left.len()), (u64::from(has_come_back), 0));
+    }
+}
+
 const YONDER: &str = "d3-s1-c1";
 
 fn go_to(cluster: &mut Cluster, crew: &str) {

@@ -1,5 +1,5 @@
 //! Who came into a command's target only after its expiry. That needs proof, as to name one too many is the lesser mistake.
-//! The times that give it are in memory alone, so it is recorded with the receipts.
+//! One of which neither can be proved may have been a target. The times that give it are in memory alone, so it is recorded with the receipts.
 
 use echelon_crdt::{CommandId, Entry, IdSet, Receipts, SECOND, Time, Visit};
 use echelon_incident::NodeId;
@@ -16,6 +16,7 @@ impl Replicating<'_> {
         let is_late = |&(&id, entry): &(&CommandId, &Entry)| {
             let mut crews = visits.iter().map(|visit| visit.crew).chain([from]);
             entry.expired
+                && !replica.has_receipt(id, Receipts::MAYBE, device)
                 && self.expired_by(id, entry).is_some_and(|by| by < earliest)
                 && replica.binds(id, entry, device)
                 && !crews.any(|crew| replica.binds_in(id, entry, device, crew))
@@ -40,6 +41,17 @@ impl Replicating<'_> {
         let since = replica.amendments.enrolled_here.iter().rev().take_while(|&&(at, _)| at > by);
         let late = since.filter(|&&(_, radio)| replica.binds_where_left(id, entry, radio)).map(|(_, radio)| radio.0);
         self.merge_receipts(id, Receipts::LATE, &late.collect(), None);
+    }
+
+    /// Whether the device had surely joined its crew while the command stood.
+    pub(super) fn came_before_expiry(&self, id: CommandId, entry: &Entry, device: NodeId) -> bool {
+        let replica = &*self.replica;
+        let life = Time::from(entry.header.expires_s.unwrap_or(0)) * SECOND;
+        let stood_until = id.earliest(replica.commands(), self.now).map(|issued| issued + life);
+        match replica.card(device).crew.version {
+            0 => self.incident.tree.is_listed(device),
+            _ => Some(replica.last_move(device).by) < stood_until,
+        }
     }
 
     fn expired_by(&self, id: CommandId, entry: &Entry) -> Option<Time> {

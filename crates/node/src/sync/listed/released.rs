@@ -15,7 +15,8 @@ fn to_list_for(replica: &Replica, id: CommandId, radio: NodeId) -> Option<IdSet>
     let in_time =
         replica.amendments.with_predecessors(radio).filter(|&it| !replica.has_receipt(id, Receipts::LATE, it));
     let last = in_time.last().filter(|&last| replica.binds_where_left(id, entry, last))?;
-    let is_new = replica.binds(id, entry, radio) && !replica.has_receipt(id, Receipts::LISTED, last);
+    let is_new =
+        replica.binds(id, entry, radio) && !Receipts::LISTS.iter().any(|&it| replica.has_receipt(id, it, last));
     is_new.then(|| IdSet::of(last.0))
 }
 

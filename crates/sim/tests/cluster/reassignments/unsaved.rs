@@ -67,14 +67,16 @@ fn shown_and_moved(to: &str) -> (Cluster, String) {
 }
 
 #[test]
-#[should_panic(expected = "bug 262")]
-fn open_a_radio_that_has_shown_an_order_unsaved_and_moved_on_is_pending_until_it_confirms() {
+fn a_radio_that_has_shown_an_order_unsaved_and_moved_on_is_named_so_until_it_confirms() {
     for to in CREWS {
         let (mut cluster, order) = shown_and_moved(to);
         for node in ["ic", STRIKE, CREW] {
             let roll = cluster.at(node).roll_call(&order);
-            assert_eq!((roll.pending, roll.left.len()), (vec![DEVICE.to_owned()], 0), "bug 262, on {node}");
+            assert_eq!((roll.applied, roll.shown_unsaved), (0, vec![DEVICE.to_owned()]), "on {node}");
         }
+        cluster.set_disk_full(DEVICE, false);
+        cluster.expect("it confirms", |cluster| cluster.at("ic").roll_call(&order).applied == 1);
+        assert_eq!(cluster.at("ic").roll_call(&order).shown_unsaved, [""; 0]);
     }
 }
 

@@ -29,13 +29,13 @@ fn with_an_old_card_of_a_visitor(goes_home_first: bool) -> (Cluster, String) {
 }
 
 #[test]
-#[should_panic(expected = "bug 440")]
-fn open_an_old_card_of_a_visitor_who_had_gone_home_makes_no_target() {
+fn an_old_card_of_a_visitor_who_had_gone_home_makes_no_target() {
     for (goes_home_first, targets) in [(true, 2), (false, 3)] {
         let (mut cluster, id) = with_an_old_card_of_a_visitor(goes_home_first);
         for node in ["d1", "ic"] {
             let roll = cluster.at(node).roll_call(&id);
-            assert_eq!((roll.targets, roll.left.len()), (targets, 0), "bug 440, on {node}");
+            assert_eq!((roll.targets, roll.left.len()), (targets, 0), "on {node}");
+            assert_eq!(roll.maybe_left, Vec::from_iter(goes_home_first.then_some(VISITOR)), "on {node}");
         }
     }
 }
@@ -54,12 +54,11 @@ fn a_silent_visitor_who_is_heard_of_late_stays_on_the_roll_call_when_it_is_repla
     cluster.expect("it is pending", |cluster| cluster.at("d1").roll_call(&id).pending == [VISITOR]);
     enrol(&mut cluster, NewDevice { crew: Some("d2-s1-c1".to_owned()), ..replacement(VISITOR) });
     cluster.run_for(2 * MINUTE);
-    assert_eq!(cluster.at("d1").roll_call(&id).left, [VISITOR]);
+    assert_eq!(cluster.at("d1").roll_call(&id).maybe_left, [VISITOR]);
 }
 
 #[test]
-#[should_panic(expected = "bug 440")]
-fn open_an_old_card_of_a_forgotten_visitor_makes_no_leaver() {
+fn an_old_card_of_a_forgotten_visitor_makes_no_leaver() {
     let mut cluster = Cluster::ready("2x1x2x2", 1);
     move_to(&mut cluster, VISITOR, CREW);
     cluster.run_for(30 * SECOND);
@@ -72,5 +71,11 @@ fn open_an_old_card_of_a_forgotten_visitor_makes_no_leaver() {
     cluster.expect("all four have it", |cluster| cluster.at("d1").roll_call(&id).applied == 4);
     cluster.start(CREW, StartDisk::Kept);
     cluster.run_for(2 * MINUTE);
-    assert_eq!(cluster.at("d1").roll_call(&id).left, [""; 0], "bug 440");
+    for node in ["d1", "ic"] {
+        let roll = cluster.at(node).roll_call(&id);
+        assert_eq!((roll.targets, roll.left.len(), roll.maybe_left), (4, 0, vec![VISITOR.to_owned()]), "on {node}");
+    }
+    cluster.at("d1").call(cancel(&id)).unwrap();
+    assert!(cluster.at("d1").roll_call(&id).pending.contains(&VISITOR.to_owned()));
+    cluster.expect("the cancellation follows it", |cluster| cluster.at("d1").roll_call(&id).pending.is_empty());
 }
