@@ -28,6 +28,8 @@ impl Replicating<'_> {
     /// On `ic`, which has just saved the enrolment.
     pub(in crate::sync) fn note_late_enrolment(&mut self, device: NodeId) {
         self.replica.amendments.enrolled_here.push((self.now, device));
+        // A command's time may have run out since the last tick.
+        self.expire_commands();
         let is_late = |&(&id, entry): &(&CommandId, &Entry)| entry.expired && self.replica.binds(id, entry, device);
         let ids = self.replica.commands().iter().filter(is_late).map(|(&id, _)| id).collect();
         self.record_as_late(device, ids);
