@@ -12,23 +12,23 @@ use crate::{MILLISECOND, Time};
 const BUNCH: usize = 8;
 const BUNCH_PERIOD: Time = 200 * MILLISECOND;
 
-/// A division, a strike team and a crew.
-const GAPS_MAX: usize = 3;
-
 /// How far a device reaches.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Reach {
     /// The highest unit that it reaches, or else itself.
     pub root: NodeId,
-    /// The units above it that it doesn't reach, although they are lower than that.
+    /// The units that it needs and doesn't reach, besides any that are higher than that.
     pub gaps: Vec<NodeId>,
 }
 
 impl Reach {
+    /// A division, a strike team and a crew.
+    pub const GAPS_MAX: usize = 3;
+
     pub(crate) fn parse(bytes: &[u8]) -> Option<Self> {
         let (numbers, []) = bytes.as_chunks() else { return None };
         let mut nodes = numbers.iter().map(|&number| NodeId(u32::from_be_bytes(number)));
-        Some(Self { root: nodes.next()?, gaps: nodes.collect() }).filter(|reach| reach.gaps.len() <= GAPS_MAX)
+        Some(Self { root: nodes.next()?, gaps: nodes.collect() }).filter(|reach| reach.gaps.len() <= Self::GAPS_MAX)
     }
 
     pub(crate) fn to_bytes(&self) -> Vec<u8> {

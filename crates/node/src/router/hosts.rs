@@ -13,6 +13,7 @@ use echelon_crdt::{SECOND, Time};
 use echelon_incident::{NodeId, Tier};
 
 use super::Routing;
+use super::former_units::FormerUnits;
 use super::islands;
 use super::search::Search;
 use crate::change::Change;
@@ -32,6 +33,7 @@ pub struct Hosts {
     /// The latest last.
     beckons: VecDeque<NodeId>,
     pub(super) search: Search,
+    pub(super) former: FormerUnits,
     /// Those that it dials only because they have answered its search.
     sought: Vec<NodeId>,
     /// When it last heard a crew of its own team, or else joined that team.
@@ -128,7 +130,8 @@ impl Routing<'_> {
             let leads_elsewhere = |crew: &NodeId| {
                 let may_answer = |peer: &&Peer| peer.is_alive || self.was_heard_within(*crew, 2 * LOST_AFTER);
                 self.peers.get(crew).filter(may_answer).is_some_and(|peer| {
-                    let fills_gap = |top| peer.is_upstream || islands::may_hold(tree, top, self.units_missed());
+                    let missed = || self.units_missed().chain(self.former_units_missed());
+                    let fills_gap = |top| peer.is_upstream || islands::may_hold(tree, top, missed());
                     let is_of_use = |top| tree.rank(top) < best || (tree.rank(top) > best && fills_gap(top));
                     islands::root(peer).is_some_and(is_of_use)
                 })

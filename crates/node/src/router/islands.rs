@@ -43,7 +43,7 @@ impl Routing<'_> {
         let is_reached = |unit: NodeId| used().filter_map(Peer::advert).any(|advert| advert.reach.contains(unit.0));
         let has_maydays = self.has_maydays();
         let is_of_use = |id: NodeId, crew: &Peer, top: NodeId| {
-            let missed = self.replica.units_above().filter(|&unit| !is_reached(unit));
+            let missed = self.units_needed().filter(|&unit| !is_reached(unit));
             let is_calling = has_maydays || crew.advert().is_some_and(|advert| advert.has_maydays);
             used().all(|peer| root(peer) != Some(top))
                 && (may_hold(tree, top, missed) || (is_calling && !self.is_strange(id)))

@@ -1,6 +1,7 @@
 //! The router: which neighbours a node keeps, which are alive, which it sends up through, and what it tells them of that.
 
 mod adverts;
+mod former_units;
 mod hosts;
 mod islands;
 mod neighbours;
@@ -46,6 +47,7 @@ pub struct Routing<'a> {
 impl Routing<'_> {
     pub fn tick(&mut self) {
         self.review_peers();
+        self.review_former_units();
         self.review_search();
         self.review_hosts();
     }

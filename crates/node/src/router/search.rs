@@ -4,6 +4,7 @@
 use echelon_crdt::{IdSet, SECOND, Time};
 use echelon_incident::{NodeId, Tier};
 use echelon_link::Reach;
+use rand::seq::IndexedRandom;
 
 use super::Routing;
 
@@ -38,7 +39,7 @@ pub struct Search {
 }
 
 /// Up to `count` of the crews from `next` on, going round once at most.
-fn take_turn(crews: &IdSet, next: &mut u32, count: usize) -> Vec<NodeId> {
+pub(super) fn take_turn(crews: &IdSet, next: &mut u32, count: usize) -> Vec<NodeId> {
     let (later, earlier) = (crews.intersection(&(*next..u32::MAX).into()), crews.intersection(&(0..*next).into()));
     let turn: Vec<NodeId> = later.iter().chain(earlier.iter()).take(count).map(NodeId).collect();
     *next = turn.last().map_or(*next, |last| last.0 + 1);
@@ -67,15 +68,18 @@ impl Routing<'_> {
         search.root.is_some() && self.now - search.since >= SEARCH_AFTER
     }
 
+    fn seeks_unit_above(&self) -> bool {
+        self.has_root_settled() && self.is_lacking(&self.present_reach())
+    }
+
     fn is_searching(&self) -> bool {
-        self.has_root_settled()
-            && self.is_lacking(&self.present_reach())
+        (self.seeks_unit_above() || self.former_units_missed().next().is_some())
             && !self.replica.amendments.retired().contains(self.me.0)
     }
 
     /// At every tick.
     pub(super) fn review_search(&mut self) {
-        let (reach, now) = (self.present_reach(), self.now);
+        let (mut reach, now) = (self.present_reach(), self.now);
         let (root, is_lacking) = (reach.root, self.is_lacking(&reach));
         let search = &mut self.route.hosts.search;
         let (before, was_lacking) = (search.root.replace(root), std::mem::replace(&mut search.was_lacking, is_lacking));
@@ -85,7 +89,15 @@ impl Routing<'_> {
         }
         let is_searching = self.is_searching();
         self.route.hosts.search.answered.retain(|&(_, until)| is_searching && now < until);
-        let crews = if is_searching { self.crews_to_hail(&reach) } else { Vec::new() };
+        let former: Vec<NodeId> = self.former_units_missed().collect();
+        if !former.is_empty() {
+            reach.gaps.extend(former.choose_multiple(self.random, Reach::GAPS_MAX.saturating_sub(reach.gaps.len())));
+        }
+        let crews = match is_searching {
+            true if self.seeks_unit_above() => self.crews_to_hail(&reach),
+            true => self.former_crews_to_hail(),
+            false => Vec::new(),
+        };
         self.endpoint.hail(now, &crews, reach);
     }
 

@@ -1,6 +1,7 @@
 //! An order that has ended comes back from no old copy, and its roll call can be read wherever it could have been before.
 
 mod last_copies;
+mod leavers;
 mod lost_entries;
 mod old_copies;
 
@@ -130,15 +131,6 @@ fn a_second_start_does_not_make_a_radio_s_copy_true() {
     assert_eq!(cluster.at(DEVICE).entries_for(&id), []);
 }
 
-/// To the radio and its crew, this history looks like the one in which the order has been cancelled.
-#[test]
-#[should_panic(expected = "bug 126")]
-fn open_a_lone_radio_shows_the_standing_order_that_it_has_carried_to_a_cut_off_crew() {
-    let (mut cluster, id) = join_with_an_old_copy(false);
-    cluster.run_for(MINUTE);
-    assert_eq!(cluster.at(DEVICE).entries_for(&id), [EntryType::Repeat], "bug 126");
-}
-
 #[test]
 fn a_copy_that_no_unit_vouches_for_holds_up_no_later_order() {
     let (mut cluster, first) = join_with_an_old_copy(false);
@@ -186,29 +178,4 @@ fn nor_one_that_its_crew_held_while_both_were_off() {
         cluster.run_for(MINUTE);
         assert_eq!(cluster.at(DEVICE).inbox(), [], "seed {seed}");
     }
-}
-
-/// What an emptied radio shows of a swept order, when its mate returns on an old disk and their crew restarts behind a ridge.
-fn entries_beside_an_old_disk(crews_disk: StartDisk) -> Vec<EntryType> {
-    let mut cluster = Cluster::ready("1x1x1x2", 1);
-    let id = cluster.at("ic").evacuate(CREW);
-    [DEVICE, MATE].into_iter().for_each(|device| cluster.expect_delivery(device, &id));
-    cluster.run_for(10 * SECOND);
-    let old = cluster.snapshot(DEVICE);
-    cluster.at("ic").call(cancel(&id)).unwrap();
-    assert!(cluster.run_until(120 * MINUTE, |cluster| cluster.at(CREW).counter("held_commands") == 0));
-    cluster.run_for(MINUTE);
-    cluster.cut(CREW);
-    cluster.restart(CREW, crews_disk);
-    cluster.restart(MATE, StartDisk::Empty);
-    cluster.restart(DEVICE, old);
-    cluster.run_for(3 * MINUTE);
-    cluster.at(MATE).entries_for(&id)
-}
-
-#[test]
-#[should_panic(expected = "bug 116")]
-fn open_a_crew_that_has_lost_its_sweeps_passes_on_no_ended_order() {
-    assert_eq!(entries_beside_an_old_disk(StartDisk::Kept), []);
-    assert_eq!(entries_beside_an_old_disk(StartDisk::Empty), [], "bug 116");
 }
