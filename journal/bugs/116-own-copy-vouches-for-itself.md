@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed, as a doubt
 
 # A radio showed its own old copy of an order that had ended
 
@@ -21,10 +21,17 @@ to the body, which was a race.
 
 Promise 13 forces a guess here: a radio that is cut off from every other copy does not show its own, even if it still stands.
 
-One thing is left. A radio that had no copy shows hearsay when no one in reach can say more, so a cut-off crew that has lost its sweeps with its disk passes an ended order on. No fix is possible. In one history the order stands, and a mate has carried
+A radio that had no copy shows hearsay when no one in reach can say more, so a cut-off crew that has lost its sweeps with its disk passes an ended order on. No node can know better. In one history the order stands, and a mate has carried
 it to an emptied crew. In the other it was swept, and the mate is on a disk from before. All three nodes have the same disks and packets in both, and showing an evacuation is the safe guess. With a path to the issuer, the sweep now comes first.
 
+So that guess is no longer given as fact. A radio shows such a copy without vouching for it, and saves the mark as a unit does. On any node the order and its inbox entry then have the doubt `unconfirmed`:
+"Act on it, but it may have been cancelled." The node asks again after each comparison, and the doubt ends with the first unit that can say.
+
+A unit still speaks for its own disk when no one is in reach. That copy is no staler than any cut-off unit's, and its radios already say that they are cut off.
+
 ## What failed
+A fourth `reason` for a repeat would break clients that know three, and an entry's reason can't end. A standing evacuation would say "may have been cancelled" for good.
+
 These were ruled out on paper. A radio that kept its copy to itself would let an emptied issuer become current without it. Comparing finished streams' sweeps makes every
 comparison grow with the season. Comparing the mark would send each such body again every 45 s while a crew is cut off.
 
@@ -37,4 +44,4 @@ Wire 4 has a new form of `Command` and a new message. A marked row is one byte l
 `a_copy_that_no_unit_vouches_for_holds_up_no_later_order` failed without the fix. So did `a_second_start_does_not_make_a_radio_s_copy_true`.
 So did `old_copies::a_restart_of_its_crew_does_not_make_a_radio_s_copy_true`, and the test after it guards the mark's removal.
 
-`open_a_crew_that_has_lost_its_sweeps_passes_on_no_ended_order` shows the lost sweep. Its crew is behind a ridge, so that the sweep can't win the race.
+`doubts::an_order_that_only_a_mate_has_carried_is_unconfirmed_until_a_unit_can_say` has both histories of the lost sweep, and failed without the doubt. Its crew is behind a ridge, so that the sweep can't win the race.

@@ -219,6 +219,12 @@ impl Entry {
         Some(self.issued.time() + Time::from(self.header.expires_s?) * SECOND)
     }
 
+    /// Whether its age is too uncertain to show that it has not.
+    pub fn may_have_expired(&self, now: Time) -> bool {
+        let is_in_time = |seconds| self.issued.earliest().is_some_and(|at| at + Time::from(seconds) * SECOND > now);
+        self.issued.known().is_none() && self.header.expires_s.is_some_and(|seconds| !is_in_time(seconds))
+    }
+
     /// Joins a part that has come from a neighbour. Under one header both ages count, whichever copy is the signed one.
     pub fn absorb(&mut self, part: &Self) -> bool {
         if part.header != self.header {

@@ -2,8 +2,9 @@
 //! for a while, or it has come from a device or as hearsay. It is passed on all the same, marked so.
 //!
 //! Each node asks about its hearsay, and the question travels towards the issuer until a unit has a better copy or knows of the
-//! end. A device shows no hearsay meanwhile. If no one in reach can say, a unit speaks for what it has kept itself, and a device
-//! shows what a neighbour has told it.
+//! end. A device shows no hearsay meanwhile. If no one in reach can say, a unit speaks for what it has kept itself. A device then
+//! shows what a neighbour has told it, and withholds its own old copy unless a mate is acting on that. Neither vouches for the
+//! command: what has come by hearsay stays *secondhand*, on the disk too, and is listed as unconfirmed until a unit can say.
 
 use std::collections::BTreeMap;
 
@@ -18,10 +19,12 @@ use crate::change::Change;
 use crate::disk::Row;
 use crate::peer::{Class, Key, Part};
 use crate::replica::{Interest, Replica};
-use crate::wire::{Item, Message, Section, Signed};
+use crate::wire::{Backing, Item, Message, Section, Signed};
 
 /// A question or its answer can die with any relay, so one that an inbox waits for is asked again after this.
 const ASK_AGAIN_AFTER: Time = 2 * SECOND;
+/// A device tells its holder of a copy that it withholds after this long, even if its question has had no answer.
+const WITHHELD_AFTER: Time = 30 * SECOND;
 /// How often a unit looks for copies that no comparison covers. An end that it misses in between is no later than on a bad link.
 const STRAYS_PERIOD: Time = 5 * SECOND;
 /// The most questions that wait on a link, so that they hold up no comparison.
@@ -35,11 +38,18 @@ struct Doubt {
     /// Whether an inbox or a neighbour waits for the answer.
     is_awaited: bool,
     asked_at: Option<Time>,
+    since: Time,
+    /// On a device, whether it has found that no one in reach can say.
+    is_unanswered: bool,
 }
 
 impl Doubt {
-    fn new(is_kept: bool) -> Self {
-        Self { is_kept, is_awaited: false, asked_at: None }
+    fn new(is_kept: bool, now: Time) -> Self {
+        Self { is_kept, is_awaited: false, asked_at: None, since: now, is_unanswered: false }
+    }
+
+    fn may_be_shown(&self) -> bool {
+        self.is_unanswered && !self.is_kept
     }
 }
 
@@ -50,7 +60,9 @@ pub struct Hearsay {
 
 impl Hearsay {
     pub fn of_disk(replica: &Replica, now: Time) -> Self {
-        let doubts = replica.standing().map(|id| (id, Doubt::new(!replica.secondhand.contains(&id)))).collect();
+        // A device's copy is its own old one after a start, wherever it came from.
+        let is_kept = |id| replica.is_of_device() || !replica.secondhand.contains(&id);
+        let doubts = replica.standing().map(|id| (id, Doubt::new(is_kept(id), now))).collect();
         Self { doubts, strays_at: now + STRAYS_PERIOD }
     }
 
@@ -62,8 +74,26 @@ impl Hearsay {
         self.doubts.get(&id).is_some_and(|doubt| doubt.is_kept)
     }
 
-    fn keep(&mut self, ids: impl Iterator<Item = CommandId>) {
-        ids.for_each(|id| _ = self.doubts.entry(id).or_insert(Doubt::new(true)));
+    /// Whether it must stay out of this device's inbox for now.
+    pub fn bars(&self, id: CommandId) -> bool {
+        self.doubts.get(&id).is_some_and(|doubt| !doubt.may_be_shown())
+    }
+
+    /// This device's own old copies that its inbox waits for in vain.
+    pub fn withheld(&self, now: Time) -> impl Iterator<Item = CommandId> {
+        let is_withheld = move |doubt: &Doubt| {
+            doubt.is_kept && doubt.is_awaited && (doubt.is_unanswered || now - doubt.since >= WITHHELD_AFTER)
+        };
+        self.doubts.iter().filter(move |(_, doubt)| is_withheld(doubt)).map(|(&id, _)| id)
+    }
+
+    /// That no one could say of one before counts no longer.
+    fn keep(&mut self, now: Time, ids: impl Iterator<Item = CommandId>) {
+        for id in ids {
+            if self.doubts.get(&id).is_none_or(|doubt| doubt.is_unanswered) {
+                self.doubts.insert(id, Doubt::new(true, now));
+            }
+        }
     }
 
     fn among(&self, stream: StreamId, numbers: &IdSet, that: impl Fn(&Doubt) -> bool) -> IdSet {
@@ -90,7 +120,7 @@ impl Replicator {
 
     /// Says which hearsay this device's inbox waits for.
     pub fn await_hearsay(&mut self, is_due: impl Fn(CommandId) -> bool) {
-        self.hearsay.doubts.iter_mut().for_each(|(&id, doubt)| doubt.is_awaited = is_due(id));
+        self.hearsay.doubts.iter_mut().for_each(|(&id, doubt)| doubt.is_awaited = !doubt.may_be_shown() && is_due(id));
     }
 }
 
@@ -101,9 +131,8 @@ impl Replicating<'_> {
             // A unit sends this only if it knows of no cancellation.
             Signed::Body(_) if self.incident.tree.is_unit(from) => self.vouch(id.stream, &IdSet::of(id.number)),
             Signed::Body(_) | Signed::Hearsay(_) if is_new && id.issuer() != self.me => {
-                self.state.hearsay.doubts.insert(id, Doubt::new(false));
-                // A device's copy is its own old one after a start, wherever it came from.
-                self.replica.secondhand.extend((!self.is_device).then_some(id));
+                self.state.hearsay.doubts.insert(id, Doubt::new(false, self.now));
+                self.replica.secondhand.insert(id);
             }
             _ => {}
         }
@@ -111,7 +140,7 @@ impl Replicating<'_> {
 
     /// This device has joined another team. It may not have heard of the ends of those that did not bind it.
     pub(super) fn doubt_after_move(&mut self, bound_before: &[CommandId]) {
-        self.state.hearsay.keep(self.replica.standing().filter(|id| !bound_before.contains(id)));
+        self.state.hearsay.keep(self.now, self.replica.standing().filter(|id| !bound_before.contains(id)));
     }
 
     /// A copy that stands by for a dead unit is on its way still.
@@ -121,9 +150,10 @@ impl Replicating<'_> {
             let entry = &replica.commands()[&id];
             entry.issued.known().is_none_or(|at| now - at > FRESH_FOR) && !interest.wants_body(replica, id, entry)
         };
-        self.state
-            .hearsay
-            .keep(replica.standing().filter(|id| !interest.has_over(replica.tree(), id.issuer())).filter(is_stray));
+        self.state.hearsay.keep(
+            now,
+            replica.standing().filter(|id| !interest.has_over(replica.tree(), id.issuer())).filter(is_stray),
+        );
     }
 
     /// At every tick.
@@ -236,7 +266,7 @@ impl Replicating<'_> {
         ends.into_iter().take(ENDS_MAX).for_each(|key| self.repair(from, key));
 
         let doubted = self.state.hearsay.among(stream, &standing, |_| true);
-        self.post_answer(from, stream, standing.minus(&doubted), true);
+        self.post_answer(from, stream, standing.minus(&doubted), Backing::Unit);
         let Some(exchange) = self.peers.exchange_mut(from).filter(|_| !doubted.is_empty()) else { return };
         exchange.doubted.entry(stream).or_default().join(&doubted);
         let doubts = self.state.hearsay.doubts.range_mut(stream.commands());
@@ -244,11 +274,23 @@ impl Replicating<'_> {
         self.ask_about_hearsay();
     }
 
-    pub(super) fn receive_standing(&mut self, from: NodeId, stream: StreamId, numbers: &IdSet, is_vouched: bool) {
-        if is_vouched {
-            self.vouch(stream, numbers);
-        } else if self.way_to(stream.issuer) == Some(from) {
-            self.go_without_answer(stream, numbers);
+    pub(super) fn receive_standing(&mut self, from: NodeId, stream: StreamId, numbers: &IdSet, backing: Backing) {
+        match backing {
+            Backing::Unit => self.vouch(stream, numbers),
+            _ if self.way_to(stream.issuer) != Some(from) => {}
+            Backing::Mate if self.is_device => self.follow_mates(stream, numbers),
+            Backing::Mate | Backing::NoOne => self.go_without_answer(stream, numbers),
+        }
+    }
+
+    /// A device is not left behind by others that are acting on a command. Its own copy then counts as their word.
+    fn follow_mates(&mut self, stream: StreamId, numbers: &IdSet) {
+        let doubts = self.state.hearsay.doubts.range_mut(stream.commands());
+        for (&id, doubt) in doubts.filter(|(id, doubt)| numbers.contains(id.number) && doubt.is_awaited) {
+            (doubt.is_kept, doubt.is_unanswered) = (false, true);
+            self.replica.secondhand.insert(id);
+            self.saver.mark(self.now, Row::Command(id));
+            self.changes.push_back(Change::Vouched);
         }
     }
 
@@ -265,15 +307,21 @@ impl Replicating<'_> {
             self.saver.mark(self.now, Row::Command(id));
         }
         for (asker, numbers) in self.take_askers(stream, &vouched) {
-            self.post_answer(asker, stream, numbers, true);
+            self.post_answer(asker, stream, numbers, Backing::Unit);
         }
     }
 
-    /// No one in reach has a better copy. A device's own copy can't speak for itself, but the device is not left behind by
-    /// others that are acting on it.
+    /// No one in reach has a better copy.
     fn go_without_answer(&mut self, stream: StreamId, numbers: &IdSet) {
-        let is_device = self.is_device;
-        self.vouch(stream, &self.state.hearsay.among(stream, numbers, |doubt| doubt.is_kept != is_device));
+        if self.is_device {
+            let doubts = self.state.hearsay.doubts.range_mut(stream.commands());
+            let mut is_news = false;
+            for (_, doubt) in doubts.filter(|(id, _)| numbers.contains(id.number)) {
+                is_news |= !std::mem::replace(&mut doubt.is_unanswered, true);
+            }
+            return self.changes.extend(is_news.then_some(Change::Vouched));
+        }
+        self.vouch(stream, &self.state.hearsay.among(stream, numbers, |doubt| doubt.is_kept));
         let stands = |id: CommandId| self.replica.commands().get(&id).is_some_and(|entry| entry.standing().is_some());
         let mut left = self.state.hearsay.among(stream, numbers, |_| true);
         left = left.iter().filter(|&number| stands(stream.command(number))).collect();
@@ -286,8 +334,8 @@ impl Replicating<'_> {
             };
             let obeyed: IdSet =
                 numbers.iter().filter(|_| self.incident.tree.is_device(asker)).filter(is_obeyed).collect();
-            self.post_answer(asker, stream, numbers.minus(&obeyed), false);
-            self.post_answer(asker, stream, obeyed, true);
+            self.post_answer(asker, stream, numbers.minus(&obeyed), Backing::NoOne);
+            self.post_answer(asker, stream, obeyed, Backing::Mate);
         }
     }
 
@@ -304,13 +352,13 @@ impl Replicating<'_> {
         askers
     }
 
-    fn post_answer(&mut self, to: NodeId, stream: StreamId, numbers: IdSet, is_vouched: bool) {
+    fn post_answer(&mut self, to: NodeId, stream: StreamId, numbers: IdSet, backing: Backing) {
         let Some(peer) = self.peers.get_mut(&to).filter(|_| !numbers.is_empty()) else { return };
         peer.wake();
         let is_answer = |message: &Message| matches!(message, Message::Standing { .. });
         if let Some(exchange) = peer.exchange.as_mut().filter(|to| to.outbox.count_messages(is_answer) < ANSWERS_MAX) {
             let numbers = numbers.runs().take(Item::RUNS_MAX).collect();
-            exchange.outbox.post(self.now, Class::Roster, Message::Standing { stream, numbers, is_vouched });
+            exchange.outbox.post(self.now, Class::Roster, Message::Standing { stream, numbers, backing });
         }
     }
 }

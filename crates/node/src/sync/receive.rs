@@ -224,8 +224,8 @@ impl Replicating<'_> {
             Message::OutOfReach(..) => {}
             Message::Arrival { from, lasts } => self.receive_arrival(origin.peer, from, &lasts),
             Message::Doubted(stream, numbers) => self.receive_doubted(origin.peer, stream, &numbers),
-            Message::Standing { stream, numbers, is_vouched } => {
-                self.receive_standing(origin.peer, stream, &numbers, is_vouched)
+            Message::Standing { stream, numbers, backing } => {
+                self.receive_standing(origin.peer, stream, &numbers, backing)
             }
             Message::AskStock(stream) => self.tell_stock(origin.peer, stream),
             Message::Stock(stream, stock) => self.receive_stock(origin.peer, stream, &stock),

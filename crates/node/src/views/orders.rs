@@ -1,12 +1,13 @@
 //! What every list of commands says of their order, and what a device tells its holder of one.
 
+mod doubts;
+
 use std::collections::{BTreeMap, BTreeSet};
 
-use echelon_api::{Command, Doubt, Unmoved};
+use echelon_api::{Command, Unmoved};
 use echelon_crdt::{Body, CommandId, Entry, turns};
 
 use super::View;
-use crate::disk::{InboxLine, LineKind};
 
 pub(super) type Listed<'a> = (CommandId, &'a Entry, &'a Body);
 
@@ -39,7 +40,7 @@ impl View<'_> {
     }
 
     pub(super) fn show_command(&self, (id, entry, body): Listed) -> Command {
-        let command = self.describe(id, entry, body);
+        let command = Command { doubts: self.doubts_of_order(id, entry), ..self.describe(id, entry, body) };
         let Some((unmoved, to)) = self.unmoved(id, entry).zip(command.to.as_ref()) else { return command };
         let crew = self.name(self.replica.crew_of(self.me));
         let note = match unmoved {
@@ -52,12 +53,6 @@ impl View<'_> {
             }
         };
         Command { unmoved: Some(unmoved), note: Some(note), ..command }
-    }
-
-    pub(super) fn doubts_of_entry(&self, line: &InboxLine) -> Vec<Doubt> {
-        let text = "This radio may have shown this order before it last started, and it has been cancelled. \
-                    If you never saw this order, ignore this.";
-        Vec::from_iter((line.kind == LineKind::CancelledAlone).then(|| Doubt::new("maybe_unseen", text)))
     }
 
     /// Of a standing reassignment that names this device or a unit of its, and leads to a crew that it is not in.

@@ -17,6 +17,8 @@ pub(super) struct Revising {
     /// Of the links and their roles. A spare one goes down with time alone.
     links: u64,
     cannot_save: bool,
+    /// Of the evacuations that a device keeps out of its inbox.
+    withheld: u64,
     review_at: Time,
 }
 
@@ -32,6 +34,7 @@ impl Revising {
             Change::Maydays => &mut [events, commands, maydays],
             Change::DiskRefused { has_criticals: true } => &mut [events, maydays],
             Change::Receipts { rung: Receipts::OVERRULED } => &mut [commands, roll_calls],
+            Change::Vouched => &mut [status, commands, roll_calls],
             Change::Receipts { .. } => &mut [roll_calls],
             Change::Placed(_) => &mut [roster, readings, commands, roll_calls, maydays],
             Change::Command | Change::Swept(..) => &mut [commands, roll_calls, maydays],
@@ -79,6 +82,8 @@ impl Revising {
         self.counts.status += u64::from(std::mem::replace(&mut self.links, links) != links);
         let cannot_save = sources.saver.cannot_save;
         self.counts.status += u64::from(std::mem::replace(&mut self.cannot_save, cannot_save) != cannot_save);
+        let withheld = sources.withheld_evacuations().map(|(id, ..)| fingerprint(&id)).fold(0, u64::wrapping_add);
+        self.counts.status += u64::from(std::mem::replace(&mut self.withheld, withheld) != withheld);
         self.counts.commands += u64::from(has_new_reach);
         self.counts.roll_calls += u64::from(has_new_reach);
         self.counts.maydays += u64::from(has_new_reach || has_moved);

@@ -78,7 +78,7 @@ impl View<'_> {
             stranger: self.route.hosts.stranger.map(|crew| self.name(crew)),
             maybe_crew: self.own.card.maybe_crew().map(|crew| self.name(crew)),
             maybe_capabilities: self.own.card.maybe_capabilities().map(|values| self.capabilities(values)),
-            doubts: self.clash_doubts(&self.replica.placed_in(self.me)),
+            doubts: self.doubts_of_inbox().chain(self.clash_doubts(&self.replica.placed_in(self.me))).collect(),
         }
     }
 }

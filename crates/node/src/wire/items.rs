@@ -212,12 +212,22 @@ pub enum Message {
     SinceWhen(NodeId, u64),
     /// For at least this long.
     Since(NodeId, u64, Age),
-    /// The answer to `Doubted`. Unless it is vouched, no one in reach has more than hearsay.
+    /// The answer to `Doubted`.
     Standing {
         stream: StreamId,
         numbers: IdSet,
-        is_vouched: bool,
+        backing: Backing,
     },
+}
+
+/// Who says that a command stands.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Backing {
+    /// No one in reach has more than hearsay.
+    NoOne,
+    Unit,
+    /// No unit can say, but another radio of the crew has it in its inbox.
+    Mate,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

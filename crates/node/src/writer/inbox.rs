@@ -130,7 +130,7 @@ impl Drafting<'_> {
         // The last radio's card, which comes with the roster, may show a move that came after its reassignment.
         // Being ready is not enough, as an empty disk gets there alone.
         let lacks_card = !(self.progress.ready && self.saver.meta.filled) && self.replica.is_inherited(entry, self.me);
-        (self.progress.may_apply || self.surely_binds(id)) && !lacks_card && !self.replicator.hearsay().has(id)
+        (self.progress.may_apply || self.surely_binds(id)) && !lacks_card && !self.replicator.hearsay().bars(id)
     }
 
     fn draft_delivery(&self, draft: &mut Draft, id: CommandId, doubt: Option<Doubt>) {

@@ -62,6 +62,10 @@ impl Own {
         !self.requests.is_empty() || ((self.inbox_may_grow || self.reviews_revocations) && may_retry)
     }
 
+    pub fn has_cancellation(&self, id: CommandId) -> bool {
+        self.cancellations.contains(&id)
+    }
+
     pub fn enter(&mut self, line: &InboxLine) {
         match line.kind {
             LineKind::Cancelled if self.ended_unseen.remove(&line.id).is_some() => {}

@@ -1,5 +1,6 @@
 //! An order that has ended comes back from no old copy, and its roll call can be read wherever it could have been before.
 
+pub mod doubts;
 mod last_copies;
 mod leavers;
 mod lost_entries;

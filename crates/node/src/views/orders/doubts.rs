@@ -1,0 +1,86 @@
+//! What a node says when it can't tell whether an order has ended. Each doubt lasts only until it can.
+
+use echelon_api::Doubt;
+use echelon_crdt::{Action, CommandId, Entry};
+
+use super::Listed;
+use crate::disk::{InboxLine, LineKind};
+use crate::views::{Sources, View};
+
+/// The most evacuations that a status spells out.
+const WITHHELD_MAX: usize = 8;
+
+fn maybe_unseen() -> Doubt {
+    let text = "This order has been cancelled. The radio may have shown it before it last started. \
+                If you never saw this order, ignore this.";
+    Doubt::new("maybe_unseen", text)
+}
+
+impl Sources<'_> {
+    /// Those that are for this device, and that it keeps out of its inbox as no one in reach can vouch for them.
+    pub(in crate::views) fn withheld_evacuations(&self) -> impl Iterator<Item = Listed<'_>> {
+        let held = self.replicator.hearsay().withheld(self.now).filter(|&id| self.is_device && !self.own.inbox.has(id));
+        held.filter_map(|id| self.in_full(id)).filter(|&(id, entry, body)| {
+            body.action == Action::Evacuate && !entry.is_dead() && self.replica.binds(id, entry, self.me)
+        })
+    }
+}
+
+impl View<'_> {
+    pub(super) fn doubts_of_order(&self, id: CommandId, entry: &Entry) -> Vec<Doubt> {
+        let is_cancelled_alone = self.own.has_cancellation(id) && !self.own.inbox.has(id);
+        let unseen = is_cancelled_alone.then(maybe_unseen);
+        [self.maybe_expired(id, entry), self.unconfirmed(id, entry), unseen].into_iter().flatten().collect()
+    }
+
+    pub(in crate::views) fn doubts_of_entry(&self, line: &InboxLine) -> Vec<Doubt> {
+        match self.replica.commands().get(&line.id) {
+            _ if line.kind == LineKind::CancelledAlone => vec![maybe_unseen()],
+            Some(entry) if line.kind.is_order() => self.doubts_of_order(line.id, entry),
+            _ => Vec::new(),
+        }
+    }
+
+    /// For a device's status.
+    pub(in crate::views) fn doubts_of_inbox(&self) -> impl Iterator<Item = Doubt> {
+        let mut withheld: Vec<Listed> = self.withheld_evacuations().collect();
+        if withheld.len() > 1 {
+            self.sort_newest_first(&mut withheld);
+        }
+        withheld.into_iter().take(WITHHELD_MAX).map(|(id, _, body)| {
+            let text = format!(
+                "This radio holds an evacuation from {} that no one in reach can vouch for: \"{}\". It may have been \
+                 cancelled while the radio was away. Ask your crew boss now, and act on it if you can't.",
+                self.name(id.issuer()),
+                body.text
+            );
+            Doubt::new("withheld_evacuation", text).about([self.command_name(id)])
+        })
+    }
+
+    /// No wall clock ends an order, so one of unknown age stands until its whole time has passed in this start.
+    fn maybe_expired(&self, id: CommandId, entry: &Entry) -> Option<Doubt> {
+        let seconds = entry.header.expires_s.filter(|_| !entry.is_dead())?;
+        entry.may_have_expired(self.now).then(|| {
+            let advice = match self.is_device {
+                true => format!("Act on it until {} says otherwise.", self.name(id.issuer())),
+                false => "It stands meanwhile, and can be cancelled if it is over.".to_owned(),
+            };
+            let text = format!(
+                "This order may have expired. It was to stand for {seconds} s, and no node in reach knows its age. {advice}"
+            );
+            Doubt::new("maybe_expired", text)
+        })
+    }
+
+    fn unconfirmed(&self, id: CommandId, entry: &Entry) -> Option<Doubt> {
+        (!entry.is_dead() && self.replica.secondhand.contains(&id)).then(|| {
+            let issuer = self.name(id.issuer());
+            let text = format!(
+                "Act on it, but it may have been cancelled. It has come by way of an old copy, and no unit in reach \
+                 has confirmed it. Ask {issuer} when you can."
+            );
+            Doubt::new("unconfirmed", text)
+        })
+    }
+}
