@@ -48,4 +48,7 @@ An open question covers the strip. The page's speed with 40,000 devices has not 
 One function, `doubtsOf`, draws any reply's or row's doubts, whatever their codes. A doubt in the status may be all that a holder is ever shown of an
 evacuation, so one whose code or text speaks of an evacuation gets an order's card, sound and title. A list of codes was ruled out, as the next code would be missed in silence.
 
+An inbox entry and a report are each read once, but a doubt can end and a radio can be revoked later. So an order's card takes its doubts from the list of
+orders, and the last 200 reports are read again every 5 s while their tab is open.
+
 A full green bar is an all-clear even beside a warning. So the bar stops at 90% unless the roll call is whole, current and free of doubts.

@@ -151,6 +151,18 @@ test("an order to a unit that has no devices is said to be for no one, before an
   await button(ic, /Evacuate Hotshots.*No device is known to be in its target/).waitFor();
 });
 
+test("a report that is on show is marked when its radio is revoked", async () => {
+  rig.run("emit", "--node", "Baker", "--critical", "--kind", "spot_fire", "--text", "Before the theft");
+  /** @type {Changes} */
+  const changes = { "/v1/events": {} };
+  const ic = await open("ic", changes);
+  await ic.getByRole("tab", { name: "Reports" }).click();
+  const report = ic.locator(".report", { hasText: "Before the theft" });
+  assert.doesNotMatch(await report.innerText(), /revoked/);
+  changes["/v1/events"] = onRows("events", { revoked: true });
+  await see(report, "radio revoked");
+});
+
 test("a radio that never came on stays named when its evacuation expires, and when it is revoked", async () => {
   rig.run("enrol", "Late", "--crew", "Engine 7");
   const ic = await open("ic", {}, LAPTOP);

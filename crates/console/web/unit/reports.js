@@ -14,6 +14,7 @@ import { ago, callersWords, label, place, reading, reasonForClearing } from "../
 /** @typedef {Report & {at: Moment}} Dated */
 
 const KEPT = 200;
+const AGAIN_AFTER_MS = 5000;
 /** After each read, the node is asked about this many maydays that it no longer lists. */
 const ASKED_AT_ONCE = 10;
 /** The kinds that tell of someone who is trapped or hurt. */
@@ -48,6 +49,12 @@ export class Reports {
     () => 1000,
   );
 
+  /** @type {Feed<Map<string, Report>>} A report is read once, but its radio may be revoked later, and its doubts may end. */
+  #again = new Feed(
+    (last) => this.#readAgain(last),
+    () => 1000,
+  );
+
   /** @param {Desk} desk */
   constructor(desk) {
     this.desk = desk;
@@ -72,6 +79,14 @@ export class Reports {
     const kept = [...all.slice(0, KEPT), ...owed.slice(0, KEPT)];
     this.#alarm.check(kept.flatMap(grave).map(({ key }) => key));
     return kept;
+  }
+
+  /** @param {Map<string, Report> | undefined} last */
+  async #readAgain(last) {
+    if (this.desk.tab !== "reports" || (last && this.#again.at.elapsed < AGAIN_AFTER_MS)) return last;
+    /** @type {Events} */
+    const { events } = await get("/v1/events", { class: "critical", after: `recent:${KEPT}` });
+    return new Map(events.map((report) => [report.id, report]));
   }
 
   /** A mayday that the list lacks may be cleared, or may only have left with its caller. */
@@ -130,7 +145,8 @@ export class Reports {
    * @param {boolean} isOpen
    */
   #card(report, isOpen) {
-    const { id, origin, position, readings, age_ms, at, revoked } = report;
+    const { id, origin, position, readings, age_ms, at } = report;
+    const { revoked, doubts } = this.#again.value?.get(id) ?? report;
     const { desk } = this;
     const text = (isClearing(report) ? reasonForClearing : callersWords)(report.text ?? "");
     const figures = Object.entries(readings).map(([name, value]) => `${label(name)} ${reading(value)}`);
@@ -141,7 +157,7 @@ export class Reports {
       text && h("span.words", {}, quoted(text)),
       figures.length > 0 && h("span", {}, figures.join(" · ")),
       h("small", {}, position && `${place(position)} · `, ago(at.aged(age_ms))),
-      doubtsOf(report),
+      doubtsOf({ doubts }),
     ];
     const choose = () => {
       desk.news.markRead(unread);
