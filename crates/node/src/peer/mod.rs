@@ -26,7 +26,7 @@ use crate::recovery::Fence;
 use crate::replica::Interest;
 use crate::sync::{GapsOwed, OwedStarts, Resync, Strays};
 use crate::telemetry::{Receiver, Sender};
-use crate::wire::Advert;
+use crate::wire::{Advert, Message};
 use echelon_link::Endpoint;
 use std::ops::{Deref, DerefMut};
 use std::sync::{Arc, Weak};
@@ -229,6 +229,29 @@ impl Peers {
     /// `None` unless there is a session with it.
     pub fn exchange_mut(&mut self, id: NodeId) -> Option<&mut Exchange> {
         self.all.get_mut(&id)?.exchange.as_deref_mut()
+    }
+
+    /// Queues a record for a neighbour, and wakes the link. Without a session it does nothing, as a new one compares.
+    pub fn queue(&mut self, to: NodeId, class: Class, key: Key) {
+        self.woken(to).into_iter().for_each(|outbox| outbox.mark(class, key));
+    }
+
+    /// Likewise for a message. Unlike a record's key, each takes room, so the caller gives its cap. Returns whether it was queued.
+    pub fn post(
+        &mut self,
+        now: Time,
+        to: NodeId,
+        class: Class,
+        message: Message,
+        has_room: impl FnOnce(&Outbox) -> bool,
+    ) -> bool {
+        self.woken(to).filter(|outbox| has_room(outbox)).map(|outbox| outbox.post(now, class, message)).is_some()
+    }
+
+    fn woken(&mut self, id: NodeId) -> Option<&mut Outbox> {
+        let peer = self.all.get_mut(&id)?;
+        peer.wake();
+        Some(&mut peer.exchange.as_mut()?.outbox)
     }
 
     pub fn exchanges_mut(&mut self) -> impl Iterator<Item = &mut Exchange> {

@@ -165,11 +165,10 @@ impl Replicating<'_> {
     fn answer_holder(&mut self, holder: NodeId, answer: Key) {
         let Some(peer) = self.peers.get_mut(&holder) else { return };
         let is_spare = !peer.is_upstream && !peer.is_attached();
-        peer.wake();
         if let Some(exchange) = &mut peer.exchange {
             exchange.spare_until = is_spare.then_some(self.now + FRESH_FOR);
-            exchange.outbox.mark(Class::Roster, answer);
         }
+        self.peers.queue(holder, Class::Roster, answer);
     }
 
     pub(super) fn receive_confirmation(&mut self, id: EventId) {

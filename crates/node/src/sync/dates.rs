@@ -81,8 +81,7 @@ impl Replicating<'_> {
             .is_some_and(|entry| entry.standing().is_some() && may_be_dated_soon(entry, self.started_at, self.now))
         {
             let way = if self.incident.tree.is_device(from) { self.way_to(id.issuer()) } else { Some(from) };
-            self.answer_source(way, Key::Dates(id.stream, true), true);
-            way.and_then(|way| self.peers.get_mut(&way)).into_iter().for_each(|peer| peer.wake());
+            way.into_iter().for_each(|way| self.peers.queue(way, Class::Roster, Key::Dates(id.stream, true)));
             self.state.dates_due_at.insert(id, self.now + CLOSER_DATE_WAIT);
         }
     }

@@ -287,7 +287,9 @@ impl Replicating<'_> {
     pub(super) fn compare_maydays_of(&mut self, device: NodeId) {
         if self.replica.maydays.has_any_of(device) && !self.is_stray(device) {
             let upstreams = self.peers.values_mut().filter(|peer| peer.is_upstream).flat_map(|peer| &mut peer.exchange);
-            upstreams.filter(|with| !with.strays.has_offered_maydays).for_each(|with| with.resync.widen());
+            upstreams
+                .filter(|with| !with.strays.has_offered_maydays)
+                .for_each(|with| with.resync.note(self.now, Cue::SideGrew));
         }
     }
 

@@ -8,7 +8,7 @@ use super::spread::Way;
 use crate::change::Change;
 use crate::change::Forgotten;
 use crate::disk::Row;
-use crate::peer::{Class, Key, Part, Source};
+use crate::peer::{Class, Cue, Key, Part, Source};
 use crate::replica::{LastMove, Published, clearing_in};
 
 impl Replicating<'_> {
@@ -40,7 +40,7 @@ impl Replicating<'_> {
         if let Some(exchange) =
             source.filter(|_| changed && is_ours_newer && !may_answer).and_then(|id| self.peers.exchange_mut(id))
         {
-            exchange.resync.soon(self.now);
+            exchange.resync.note(self.now, Cue::MayDiffer);
         }
         if !changed {
             return;

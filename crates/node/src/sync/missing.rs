@@ -180,10 +180,6 @@ impl Replicating<'_> {
     }
 
     fn post_on_missing(&mut self, id: NodeId, message: Message) {
-        let Some(peer) = self.peers.get_mut(&id) else { return };
-        peer.wake();
-        if let Some(exchange) = peer.exchange.as_mut().filter(|to| to.outbox.message_count() < QUEUED_MAX) {
-            exchange.outbox.post(self.now, Class::Roster, message);
-        }
+        self.peers.post(self.now, id, Class::Roster, message, |outbox| outbox.message_count() < QUEUED_MAX);
     }
 }

@@ -152,14 +152,6 @@ impl Resync {
         }
     }
 
-    pub fn widen(&mut self) {
-        self.note(0, Cue::SideGrew);
-    }
-
-    pub fn soon(&mut self, now: Time) {
-        self.note(now, Cue::MayDiffer);
-    }
-
     /// Takes the comparison with a live upstream as far as it can go for now.
     pub fn tick(
         &mut self,
