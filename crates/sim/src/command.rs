@@ -46,7 +46,8 @@ pub fn command(args: &Args) -> Result<ExitCode, Error> {
     let held = match (&args.run, &args.swarm, args.swarm_scenario) {
         (Some(run_args), ..) => {
             let (history, telemetry_cap_kib) = (run_args.history.clone(), args.telemetry_cap_kib);
-            let options = Options { history, telemetry_cap_kib, threads: args.threads, show_progress: true };
+            let options =
+                Options { history, telemetry_cap_kib, threads: args.threads, show_progress: true, retrees: false };
             let report = run(&run_args.prepare(report_file)?, &options)?;
             publish_report(report_file, &report)?;
             report.ok

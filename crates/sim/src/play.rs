@@ -29,6 +29,8 @@ pub struct Options {
     pub threads: Option<NonZeroUsize>,
     /// On standard error.
     pub show_progress: bool,
+    /// For a test: at random moments, each node rebuilds all that it has worked out from its tree.
+    pub retrees: bool,
 }
 
 pub fn run(scenario: &Scenario, options: &Options) -> Result<Report, Error> {
@@ -36,9 +38,9 @@ pub fn run(scenario: &Scenario, options: &Options) -> Result<Report, Error> {
 }
 
 /// A hash of every datagram and every reply of a run, with their times. A change that only moves code leaves it the same.
-pub fn trace(scenario: &Scenario) -> Result<u64, Error> {
+pub fn trace(scenario: &Scenario, options: &Options) -> Result<u64, Error> {
     let mut trace = DefaultHasher::new();
-    run_traced(scenario, &Options::default(), Some(&mut trace))?;
+    run_traced(scenario, options, Some(&mut trace))?;
     Ok(trace.finish())
 }
 
@@ -64,6 +66,7 @@ fn play(
         options.telemetry_cap_kib.map_or_else(|| default_caps_kib(scenario, &tree, &settings), |cap| [cap; 2]);
     let mut world = World::new(tree, Settings { telemetry_cap_kib, ..settings }, upper_cap_kib, scenario.seed)?;
     scenario.net.iter().for_each(|nets| world.add_nets(nets.clone(), scenario.seed));
+    world.provision.retrees = options.retrees;
     world.captured = trace.is_some().then(Vec::new);
     let mut conductor = Conductor::new(scenario, Recording { telemetry_cap_kib, history: options.history.as_deref() })?;
     let mut meter = AirMeter::default();

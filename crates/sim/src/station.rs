@@ -1,6 +1,7 @@
 //! One node with all that its machine gives it: a process that can be killed or paused, a socket, a disk and a clock.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::ops::Range;
 use std::sync::Arc;
@@ -22,6 +23,7 @@ const SOCKET_DATAGRAMS: usize = 256;
 /// A node that passes either of these without a rest would hold its real process at full load.
 const OUTPUTS_MAX: u32 = 1_000_000;
 const SPINS_MAX: u32 = 10_000;
+const EVENTS_PER_RETREE: u64 = 16;
 const FIRST_ADDRESS: u32 = Ipv4Addr::LOCALHOST.to_bits();
 
 /// No socket is opened: the address is only the name by which a node knows a sender.
@@ -114,6 +116,8 @@ pub(crate) struct Provision {
     /// The same for divisions and `ic`, whose cap on telemetry may differ.
     pub(crate) upper_incident: Arc<Incident>,
     pub(crate) authority: Authority,
+    /// Whether nodes are now and then given the tree that they have, which must change nothing.
+    pub(crate) retrees: bool,
 }
 
 impl Station {
@@ -134,6 +138,11 @@ impl Station {
     }
 
     pub(crate) fn handle(&mut self, now: Micros, event: Event, provision: &Provision, effects: &mut Effects) {
+        if let Some(Process { node, .. }) = self.process.as_mut().filter(|_| provision.retrees)
+            && BuildHasherDefault::<DefaultHasher>::new().hash_one((now, self.id)).is_multiple_of(EVENTS_PER_RETREE)
+        {
+            as_node(self.id, || node.retree(node.tree().clone()));
+        }
         match (event, &mut self.process) {
             (Event::Start(disk), None) => self.start(now, disk, provision, effects),
             (Event::Start(_), Some(_)) => panic!("it was started while it ran"),

@@ -45,7 +45,7 @@ impl From<&Packet> for Datagram {
 }
 
 pub(crate) struct World {
-    provision: Provision,
+    pub(crate) provision: Provision,
     seating: Seating,
     shards: Vec<Shard>,
     /// The links between shards.
@@ -67,7 +67,12 @@ impl World {
         upper_incident.settings.telemetry_cap_kib = upper_cap_kib;
         let shard = |nodes: &Vec<NodeId>| Shard::new(nodes.iter().map(|&id| Station::new(id, seed)).collect(), seed);
         let mut world = Self {
-            provision: Provision { incident: incident.into(), upper_incident: upper_incident.into(), authority },
+            provision: Provision {
+                incident: incident.into(),
+                upper_incident: upper_incident.into(),
+                authority,
+                retrees: false,
+            },
             shards: seating.shards.iter().map(shard).collect(),
             air: Air::new(seed),
             nets: None,

@@ -5,7 +5,8 @@ use std::fs;
 use std::path::Path;
 
 use echelon_sim::swarm::{Tally, bad_link_text, scenario_text, try_seeds};
-use echelon_sim::{Options, run};
+use echelon_sim::{Options, run, trace};
+use rayon::prelude::*;
 
 /// Each is named for the seed that drew it when it failed.
 const ONCE_FAILED: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/once-failed");
@@ -35,6 +36,16 @@ fn assert_no_fault(seeds: impl Iterator<Item = u64> + Send, draw: impl Fn(u64) -
 #[test]
 fn the_first_seeds_show_no_fault() {
     assert_no_fault(1..=100, scenario_text);
+}
+
+#[test]
+fn rebuilding_from_the_tree_at_random_changes_no_reply_and_no_packet() {
+    (1..=24).into_par_iter().for_each(|seed| {
+        let scenario = scenario_text(seed).parse().unwrap();
+        let [plain, rebuilt] =
+            [false, true].map(|retrees| trace(&scenario, &Options { retrees, ..Options::default() }));
+        assert_eq!(plain.unwrap(), rebuilt.unwrap(), "seed {seed}");
+    });
 }
 
 /// A guest's steps come last, and could hide what the others would show.
