@@ -29,7 +29,7 @@ pub use shape::Shape;
 pub use topology::{Rank, Topology};
 pub use tree::{NodeId, Tier, Tree};
 
-/// Everything public about an incident. Every node holds the same one.
+/// Everything public about an incident. Every node starts from the same one.
 #[derive(Debug, Clone)]
 pub struct Incident {
     /// What a node asks.
@@ -37,7 +37,7 @@ pub struct Incident {
     /// The tree as `init` numbered it, for what makes an incident or tests one.
     pub founding: Arc<Tree>,
     pub settings: Settings,
-    pub keys: PublicKeys,
+    pub keys: Arc<PublicKeys>,
     fingerprint: OnceLock<[u8; 32]>,
 }
 
@@ -50,7 +50,7 @@ impl Incident {
 
     pub fn from_parts(tree: Tree, settings: Settings, keys: PublicKeys) -> Self {
         let founding = Arc::new(tree);
-        Self { tree: founding.clone().into(), founding, settings, keys, fingerprint: OnceLock::new() }
+        Self { tree: founding.clone().into(), founding, settings, keys: Arc::new(keys), fingerprint: OnceLock::new() }
     }
 
     /// Whether these are a node's of this incident, with its enrolment if it needs one.

@@ -36,7 +36,7 @@ impl From<Arc<Tree>> for Topology {
 }
 
 impl Incident {
-    /// The same incident with another tree.
+    /// The same incident with another tree. All that is large stays shared.
     pub fn with_tree(&self, tree: Topology) -> Self {
         Self { tree, ..self.clone() }
     }

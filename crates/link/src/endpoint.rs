@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use echelon_incident::{Credentials, Incident, NodeId, Radio};
 
+use crate::directory::Directory;
 use crate::dismissal::{Piece, Pieces};
 use crate::hails::{Hails, Reach};
 use crate::handshake::Identity;
@@ -84,11 +85,12 @@ pub struct Endpoint<T> {
 }
 
 impl<T> Endpoint<T> {
+    /// The terms and the first radio are read from the incident once. After that it serves only as the [`Directory`].
     pub fn new(incident: Arc<Incident>, credentials: &Credentials, seed: [u8; 32]) -> Self {
         Self {
             terms: Terms::of(&incident, credentials.node),
             radios: Radios::new(incident.settings.radio),
-            identity: Identity::new(incident, credentials, seed),
+            identity: Identity::new(incident.fingerprint(), incident, credentials, seed),
             links: BTreeMap::new(),
             retries: HandshakeRetries::default(),
             hails: Hails::default(),
@@ -96,6 +98,11 @@ impl<T> Endpoint<T> {
             unheeding: BTreeMap::new(),
             dismissals: Pieces::default(),
         }
+    }
+
+    /// For handshakes from now on. Sessions that are open stay.
+    pub fn set_directory(&mut self, directory: Arc<dyn Directory>) {
+        self.identity.directory = directory;
     }
 
     /// Sessions with the peers that are heard on it go by these settings.

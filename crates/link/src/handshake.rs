@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use echelon_incident::{Credentials, Incident, NodeId};
+use echelon_incident::{Credentials, NodeId};
 use ed25519_dalek::Signature;
 use rand::{Rng, RngCore, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -12,6 +12,7 @@ use snow::types::{Cipher, Dh, Hash, Random};
 use snow::{Builder, HandshakeState};
 
 use crate::cipher::Keys;
+use crate::directory::Directory;
 use crate::packet::WIRE_VERSION;
 
 const PATTERN: &str = "Noise_IK_25519_ChaChaPoly_BLAKE2s";
@@ -53,7 +54,7 @@ impl CryptoResolver for Seeded {
 }
 
 pub struct Identity {
-    incident: Arc<Incident>,
+    pub directory: Arc<dyn Directory>,
     pub node: NodeId,
     secret: [u8; 32],
     certificate: Signature,
@@ -77,10 +78,16 @@ pub struct Hello {
 }
 
 impl Identity {
-    pub fn new(incident: Arc<Incident>, credentials: &Credentials, seed: [u8; 32]) -> Self {
+    /// Only nodes with the same `fingerprint` can read each other's hellos.
+    pub fn new(
+        fingerprint: [u8; 32],
+        directory: Arc<dyn Directory>,
+        credentials: &Credentials,
+        seed: [u8; 32],
+    ) -> Self {
         Self {
-            prologue: [&[WIRE_VERSION], incident.fingerprint().as_slice()].concat(),
-            incident,
+            prologue: [&[WIRE_VERSION], fingerprint.as_slice()].concat(),
+            directory,
             node: credentials.node,
             secret: credentials.link_secret(),
             certificate: credentials.certificate,
@@ -99,7 +106,7 @@ impl Identity {
 
     /// `None` unless `unit` is a unit of this incident.
     pub fn dial(&mut self, unit: NodeId, ticket: Option<Ticket>) -> Option<Dial> {
-        let key = self.incident.keys.unit_link_key(unit)?;
+        let key = self.directory.key_to_dial(unit)?;
         let mut state = self.builder(PATTERN).ok()?.remote_public_key(&key).ok()?.build_initiator().ok()?;
         let mut claim = postcard::to_stdvec(&(self.node, self.certificate)).ok()?;
         claim.extend(ticket.iter().flatten());
@@ -113,8 +120,7 @@ impl Identity {
         let claim = read(&mut state, hello)?;
         let ((peer, certificate), ticket): ((NodeId, Signature), _) = postcard::take_from_bytes(&claim).ok()?;
         let key = state.get_remote_static()?.try_into().ok()?;
-        let Incident { tree, keys, .. } = &*self.incident;
-        let is_known = peer != self.node && keys.certifies(tree, peer, &key, &certificate);
+        let is_known = peer != self.node && self.directory.certifies(peer, &key, &certificate);
         is_known.then_some(Hello { state, peer, key, ticket: ticket.try_into().ok() })
     }
 

@@ -7,6 +7,7 @@
 
 mod channel;
 mod cipher;
+mod directory;
 mod dismissal;
 mod endpoint;
 mod estimate;
@@ -24,6 +25,7 @@ mod session;
 mod terms;
 
 pub use cipher::FAILED_TAGS_MAX;
+pub use directory::Directory;
 pub use endpoint::{Endpoint, Incoming, Refusal, Transmit};
 pub use estimate::Estimate;
 pub use hails::Reach;

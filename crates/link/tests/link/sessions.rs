@@ -216,3 +216,16 @@ fn a_welcome_that_is_asked_for_again_and_again_does_not_fill_a_slow_radio() {
     // A radio of 2.4 kbps sends 18 kB in this minute.
     assert!((8_000..18_000).contains(&air_bytes), "{air_bytes}");
 }
+
+#[test]
+fn a_new_directory_decides_the_next_handshakes() {
+    let others = incident(&Authority::from_seed([2; 32]), SHAPE, Settings::default());
+    let (mut device, mut crew) = (endpoint(NODES[DEVICE], 0), endpoint(NODES[CREW], 1));
+    device.set_directory(others.clone());
+    assert_stranger(&hello_of(&mut device, NODES[CREW]));
+
+    let [first, second] = [2, 3].map(|seed| hello_of(&mut endpoint(NODES[DEVICE], seed), NODES[CREW]));
+    assert!(matches!(crew.receive(0, address(DEVICE), &first), Incoming::Answer(_)));
+    crew.set_directory(others);
+    assert!(matches!(crew.receive(0, address(DEVICE), &second), Incoming::Refused(Refusal::Stranger, _)));
+}

@@ -20,6 +20,7 @@ impl Node {
     pub fn retree(&mut self, tree: Topology) {
         self.replica.retree(tree);
         self.incident = self.replica.incident.clone();
+        self.endpoint.set_directory(self.incident.clone());
         self.router().retree();
     }
 

@@ -42,8 +42,11 @@ impl Replica {
 
     fn is_within(&self, id: CommandId, entry: &Entry, device: NodeId, crew: NodeId) -> bool {
         let (tree, target) = (self.tree(), entry.header.target);
-        let unit = if self.amendments.current_radio(target) == device { id.issuer() } else { target };
-        tree.is_unit(unit) && tree.contains(unit, crew)
+        if self.amendments.current_radio(target) == device {
+            tree.is_unit(id.issuer()) && tree.may_command(id.issuer(), crew)
+        } else {
+            tree.is_unit(target) && tree.contains(target, crew)
+        }
     }
 
     /// Whether a node that has only a command's header can tell that it is for this device.
