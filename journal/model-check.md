@@ -159,5 +159,6 @@ had taken out of the crew.
 - Deadlines. Delivery is shown to happen, not to happen within 60 s.
 - More than one device, issuer or relay. An issuer that has lost its disk stands in for a second one.
 - Moves inside one strike team, a relay that holds only a gap, and replaced radios.
+- A command that is only said to have expired, an fsync that a stop cuts short, and the doubts that replies give.
 - Clocks that drift, and the undoing of an expiry when a better time is learned.
 - Signatures, lying nodes and the refuting of their cards, the roll call's "left", and a device's question to other crews.

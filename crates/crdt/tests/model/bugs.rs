@@ -18,6 +18,8 @@ pub enum Bug {
     CancellationsSkipTheListed,
     ConfirmsOnArrival,
     ConfirmsAnEndUnseen,
+    TellsOnlyWhatItsInboxHolds,
+    TellsOnlyWhatHasAReceipt,
     ForgetsItsAnswer,
     StandsByAnyAnswer,
     ReassignmentsAlwaysMove,

@@ -323,6 +323,17 @@ impl Device {
         self.store.log.iter().filter(is_owed).map(|(&id, _)| id)
     }
 
+    /// Whether the inbox gets a cancellation as the device confirms it.
+    pub fn tells_of_end(&self, id: CommandId, now: Time, bug: Option<Bug>) -> bool {
+        let started_at = Time::from(u32::from_be_bytes(self.start)) * SECOND;
+        self.lines.contains(&id)
+            || match bug {
+                Some(Bug::TellsOnlyWhatItsInboxHolds) => false,
+                Some(Bug::TellsOnlyWhatHasAReceipt) => self.store.has_receipt(id, Receipts::APPLIED),
+                _ => id.earliest(&self.store.log, now) <= Some(started_at),
+            }
+    }
+
     pub fn answer(&mut self, id: CommandId, accepts: bool) {
         self.put_answer(id, self.store.receipts[&id].say(DEVICE, !accepts, self.start, &[]));
     }

@@ -149,6 +149,8 @@ fn planted_bugs_are_found() {
         (Bug::CancellationsSkipTheListed, ROLL_CALLS, Broken::CancellationDidNotFollow),
         (Bug::ConfirmsOnArrival, ANSWERS, Broken::FalseReceipt),
         (Bug::ConfirmsAnEndUnseen, ROLL_CALLS, Broken::FalseReceipt),
+        (Bug::TellsOnlyWhatItsInboxHolds, ROLL_CALLS, Broken::ConfirmedAnEndUntold),
+        (Bug::TellsOnlyWhatHasAReceipt, ROLL_CALLS, Broken::ConfirmedAnEndUntold),
         (Bug::ForgetsItsAnswer, ANSWERS, Broken::RollCallIsBehind),
         (Bug::StandsByAnyAnswer, ANSWERS, Broken::RollCallIsBehind),
         (Bug::ReassignmentsAlwaysMove, MOVES, Broken::UndidAnOwnMove),

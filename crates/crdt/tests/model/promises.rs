@@ -33,6 +33,7 @@ pub enum Broken {
     StandsAfterItsEnd,
     // True acknowledgments.
     FalseReceipt,
+    ConfirmedAnEndUntold,
     FalseAnswer,
     RollCallIsBehind,
     // Caught up.
@@ -345,6 +346,12 @@ impl World {
             require(self.relay.answer(id).is_none_or(|accepts| said[usize::from(accepts)]), Broken::FalseAnswer)?;
         }
         Ok(())
+    }
+
+    /// As the device confirms a cancellation.
+    pub fn check_holder_is_told(&self, id: CommandId, is_told: bool) -> Result<(), Broken> {
+        let has_seen_it = self.history.commands.iter().any(|command| command.id == id && command.ever_entered);
+        require(is_told || !has_seen_it, Broken::ConfirmedAnEndUntold)
     }
 
     /// What must hold once the nodes have nothing left to do.

@@ -264,7 +264,7 @@ impl World {
                 self.history.edit(|history| history.started(role, disk != Disk::Kept, &before, &after));
             }
         }
-        self.follow_at_once(rules);
+        self.follow_at_once(rules)?;
         if self.device.crew() != before.device.crew() {
             self.history.edit(|history| history.changed_crew(&before));
         }
@@ -299,9 +299,10 @@ impl World {
         }
     }
 
-    fn follow_at_once(&mut self, rules: &Rules) {
+    fn follow_at_once(&mut self, rules: &Rules) -> Result<(), Broken> {
         if rules.lists {
             for id in self.device.unconfirmed_ends(rules.bug).collect::<Vec<_>>() {
+                self.check_holder_is_told(id, self.device.tells_of_end(id, self.now, rules.bug))?;
                 self.device.edit(|device| device.store.confirm(id, Receipts::ENDED));
             }
         }
@@ -317,6 +318,7 @@ impl World {
                 }
             }
         }
+        Ok(())
     }
 
     fn restart(&mut self, rules: &Rules, role: Role, disk: Option<Disk>, sorts_last: bool) {
