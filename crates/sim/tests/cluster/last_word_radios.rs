@@ -159,28 +159,38 @@ fn one_that_has_obeyed_an_order_before_news_of_the_last_radios_move_asks_its_hol
     radio.expect(&mut cluster, "the question", |radio, _| radio.status().maybe_crew.as_deref() == Some(AWAY));
 }
 
-/// To the new radio, this history looks like the one in which the last radio never moved.
+/// `ic` reassigns a radio that is out of range, and replaces it while another team is behind a ridge. Until the ridge ends, no node
+/// in reach can tell whether the old radio had moved to that team.
 #[test]
-#[should_panic(expected = "bug 402")]
-fn open_it_obeys_no_order_that_a_move_behind_a_ridge_has_overruled() {
-    let mut cluster = Cluster::ready("1x2x2x1", 7);
-    cluster.cut(DEVICE);
-    reassign(&mut cluster, "ic", SECOND_CREW);
-    cluster.at(DEVICE).call(place("d1-s2-c1")).unwrap();
-    cluster.kill(DEVICE);
-    cluster.heal();
-    cluster.cut("d1-s2");
-    cluster.walk(DEVICE, "d1-s2-c1");
-    cluster.start(DEVICE, StartDisk::Kept);
-    cluster.run_for(MINUTE);
-    assert!(cluster.at("d1-s2").roster("d1-s2-c1").members.iter().any(|member| member.device == DEVICE));
-    cluster.kill(DEVICE);
-    let credentials = replace(&mut cluster, None);
-    let mut radio = switch_on(&cluster, credentials);
-    radio.run_for(&mut cluster, MINUTE);
-    cluster.heal();
-    radio.run_for(&mut cluster, MINUTE);
-    assert_ne!(radio.status().parent.as_deref(), Some(SECOND_CREW), "bug 402");
+fn it_obeys_an_order_that_a_move_behind_a_ridge_may_have_overruled_and_asks_once_it_hears_of_one() {
+    const FAR_CREW: &str = "d1-s2-c1";
+    for has_moved in [true, false] {
+        let mut cluster = Cluster::ready("1x2x2x1", 7);
+        cluster.cut(DEVICE);
+        let id = reassign(&mut cluster, "ic", SECOND_CREW);
+        has_moved.then(|| cluster.at(DEVICE).call(place(FAR_CREW)).unwrap());
+        cluster.kill(DEVICE);
+        cluster.heal();
+        cluster.cut("d1-s2");
+        if has_moved {
+            cluster.walk(DEVICE, FAR_CREW);
+            cluster.start(DEVICE, StartDisk::Kept);
+            cluster.run_for(MINUTE);
+            assert!(cluster.at("d1-s2").roster(FAR_CREW).members.iter().any(|member| member.device == DEVICE));
+            cluster.kill(DEVICE);
+        }
+        let credentials = replace(&mut cluster, None);
+        let mut radio = switch_on(&cluster, credentials);
+        for (knowing, question) in [(&["ic", "d1"][..], None), (&["ic", "d1", "d1-s2"], has_moved.then_some(FAR_CREW))]
+        {
+            radio.run_for(&mut cluster, MINUTE);
+            let status = radio.status();
+            assert_eq!((status.parent.as_deref(), status.maybe_crew.as_deref()), (Some(SECOND_CREW), question));
+            assert!(knowing.iter().all(|unit| cluster.at(unit).member(DEVICE).crew == SECOND_CREW), "{has_moved}");
+            assert_eq!(cluster.at("ic").roll_call(&id).applied_names.unwrap(), [DEVICE], "{has_moved}");
+            cluster.heal();
+        }
+    }
 }
 
 /// An enrolment has room for fewer than these.
