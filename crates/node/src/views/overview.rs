@@ -84,7 +84,9 @@ impl View<'_> {
 
     /// Those in a device's inbox that have not been swept.
     fn commands_entered(&self, query: &CommandsQuery) -> Vec<(CommandId, &Entry, &Body)> {
-        let held = self.own.inbox.ids().filter_map(|id| self.in_full(id));
+        let is_cancelled_alone = |&id: &CommandId| self.own.has_cancellation(id) && !self.own.inbox.has(id);
+        let entered = self.own.inbox.ids().chain(self.replica.cancelled().filter(is_cancelled_alone));
+        let held = entered.filter_map(|id| self.in_full(id));
         held.filter(|(_, entry, _)| query.state == Some(StateFilter::All) || !entry.is_dead()).collect()
     }
 

@@ -1,8 +1,9 @@
 //! A radio confirms a cancellation only once it has shown it to a holder who may have seen the order.
 
-use echelon_api::{Answer, EntryType, NewCommand};
+use echelon_api::{Answer, CommandState, EntryType, NewCommand};
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
+use super::doubts::{listed, with};
 use crate::support::*;
 
 /// The radio's entries for the order, each with the codes of its doubts, at the moment that `ic` first has no one pending.
@@ -63,6 +64,7 @@ fn so_does_one_whose_receipt_was_lost_with_its_whole_team() {
     assert_eq!(cluster.at("ic").roll_call(&id).applied, 0);
     lost.iter().for_each(|node| cluster.start(node, StartDisk::Empty));
     assert_eq!(when_confirmed(&mut cluster, &id), maybe_unseen());
+    assert_eq!(listed(&mut cluster, DEVICE, &id), Some(with(CommandState::Cancelled, &["maybe_unseen"])));
 }
 
 #[test]
