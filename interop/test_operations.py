@@ -98,7 +98,7 @@ class OperationsTest(IncidentTest):
             f"{use}_temp_path .;" for use in ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
         )
         server = f"server {{ listen 127.0.0.1:8080; location / {{ proxy_pass http://{api}; }} }}"
-        settings = f"daemon off; master_process off; pid pid; events {{}} http {{ access_log off; {paths} {server} }}"
+        settings = f"daemon off; master_process off; user root; pid pid; events {{}} http {{ access_log off; {paths} {server} }}"
         (self.home / "nginx.conf").write_text(settings)
         self.running["nginx"] = subprocess.Popen(
             ["/usr/sbin/nginx", "-p", self.home, "-e", "stderr", "-c", "nginx.conf"]

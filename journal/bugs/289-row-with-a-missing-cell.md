@@ -30,3 +30,6 @@ An honest roster with such a row needs the option once, or a `-` in that row.
 
 ## Test
 `a_row_that_may_lack_a_middle_cell_is_doubted` in `crates/incident/tests/roster.rs`, and `a_row_that_may_be_a_slip_makes_nothing_until_it_is_confirmed` in `crates/cli/tests/setup.rs`. The first has the row of the open test that it replaces.
+
+Two rosters were also saved again in 133 ways, as spreadsheets and people save them. None was misread, and each refusal named its cause. One ordinary form is refused: a capability
+in scientific notation, such as `1.90E+02`. A spreadsheet has rounded that, so the refusal stays.

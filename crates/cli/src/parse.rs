@@ -2,6 +2,7 @@
 
 use std::ffi::OsString;
 use std::fmt::Display;
+use std::net::SocketAddr;
 use std::str::FromStr;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
@@ -12,6 +13,11 @@ use serde::de::DeserializeOwned;
 pub const TEXT_ID: &str = "words";
 /// Goes before a word that clap must not take for an option. No argument of a program can have it.
 pub const NO_OPTION: &str = "\0";
+
+/// An address at which a node can listen.
+pub fn listening(text: &str) -> Result<SocketAddr, String> {
+    echelon_incident::address::check(text.parse::<SocketAddr>().map_err(|error| error.to_string())?)
+}
 
 /// Whether it starts with a hyphen, but can't be an option of the verb, even a mistyped one.
 fn is_text(verb: &clap::Command, word: &str) -> bool {

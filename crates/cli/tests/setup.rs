@@ -121,3 +121,9 @@ fn a_row_that_may_be_a_slip_makes_nothing_until_it_is_confirmed() {
     assert!(!incident.path("incident").exists());
     assert!(incident.ok("init --roster roster.csv --confirm-rows").contains(reading));
 }
+
+#[test]
+fn no_radio_is_enrolled_at_an_address_that_it_could_not_listen_at() {
+    let refused = Incident::new().run("enrol Saw --crew d1-s1-c1 --listen [fe80::1]:17000");
+    assert!(refused.err.contains("its interface's number"), "{}", refused.err);
+}

@@ -30,7 +30,7 @@ pub struct EnrolArgs {
     #[arg(long = "capability", value_name = "NAME=INTEGER", value_parser = parse::named::<i64>)]
     capabilities: Vec<(String, i64)>,
     /// Where its radio listens
-    #[arg(long, value_name = "IP:PORT")]
+    #[arg(long, value_name = "IP:PORT", value_parser = parse::listening)]
     listen: Option<SocketAddr>,
     /// The folder to make for it [default: DIR/nodes/NAME]
     #[arg(long, value_name = "FOLDER")]

@@ -182,12 +182,9 @@ impl Inbox {
             if !entries[index + 1..].iter().any(is_its_end)
                 && let Some(command) = command_of(&states, entry, &status.node).await?
             {
-                book.take(Order {
-                    repeat: entry.reason,
-                    doubts: entry.doubts.clone(),
-                    arrived_in: arrived_in.clone(),
-                    ..command.into()
-                });
+                // Those that the command has too may end, and the inbox is not read again.
+                let doubts = entry.doubts.iter().filter(|doubt| !command.doubts.contains(doubt)).cloned().collect();
+                book.take(Order { repeat: entry.reason, doubts, arrived_in: arrived_in.clone(), ..command.into() });
             }
         }
         let bound = states.listed.iter().filter(|order| !states.sight.is_stale && binds(&status, order));
