@@ -373,13 +373,17 @@ fn an_open_revocation_closes_on_a_disk_that_has_only_its_reserve() {
 
 /// The only copy is destroyed, so no later node can tell this history from one in which nothing was revoked.
 #[test]
-#[should_panic(expected = "bug K11")]
-fn open_a_revocation_outlives_the_disk_of_an_ic_that_is_cut_off() {
+fn a_revocation_that_is_lost_with_a_cut_off_disk_had_warned_of_that_and_can_be_made_again() {
     let mut cluster = cluster();
     ["d1", "d2"].into_iter().for_each(|division| _ = cluster.cut(division));
-    revoke(&mut cluster, DEVICE);
+    let reply = |only_here| Ok(Reply::Revoked(Revoked { device: DEVICE.to_owned(), only_here }));
+    assert_eq!(cluster.call("ic", revocation(DEVICE)), reply(true));
     cluster.restart("ic", StartDisk::Empty);
     cluster.heal();
     cluster.run_for(2 * MINUTE);
-    assert!(cluster.at(DEVICE).status().revoked, "bug K11");
+    // The roster tells the truth, which is that the radio still works.
+    assert!(!cluster.at(DEVICE).status().revoked);
+    assert!(cluster.at("ic").roster("ic").members.iter().any(|member| member.device == DEVICE));
+    assert_eq!(cluster.call("ic", revocation(DEVICE)), reply(false));
+    cluster.expect("the radio is shut out", |cluster| cluster.at(DEVICE).status().revoked);
 }

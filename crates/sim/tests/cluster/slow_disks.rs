@@ -187,14 +187,36 @@ fn a_cursor_repeats_and_skips_no_event_that_was_shown_unsaved_before_a_restart()
 
 /// The disk is the same whether or not the mayday came.
 #[test]
-#[should_panic(expected = "bug 214")]
-fn open_a_copy_of_a_disk_that_takes_no_write_has_what_its_node_has_shown() {
+fn a_disk_that_takes_no_write_says_so_and_its_copy_gets_what_was_shown_again_under_the_same_id() {
     let mut cluster = Cluster::ready("1x1x1x1", 1);
     cluster.set_disk_full(CREW, true);
+    let before = cluster.disk(CREW);
     let mayday = raise(&mut cluster);
     cluster.expect("it is shown", |cluster| cluster.at(CREW).has_critical(&mayday));
-    let mut copy = Guest::start(&cluster, CREW, cluster.id(CREW), cluster.disk(CREW), 0).unwrap();
-    assert!(copy.has_critical(&mayday), "bug 214");
+    assert!(cluster.at(CREW).status().cannot_save);
+    assert_eq!(cluster.disk(CREW), before);
+    cluster.kill(CREW);
+    let mut copy = Guest::start(&cluster, CREW, cluster.id(CREW), before, 0).unwrap();
+    assert!(matches!(copy.call(Request::Maydays(MaydaysQuery::default())), Ok(Reply::Maydays(list)) if list.stale));
+    copy.run_for(&mut cluster, MINUTE);
+    assert_eq!(Vec::from_iter(copy.criticals().into_iter().map(|event| event.id)), [mayday]);
+}
+
+#[test]
+fn a_cursor_that_can_not_name_all_the_unsaved_events_says_when_it_repeats_them() {
+    let mut cluster = Cluster::ready("1x3x3x30", 1);
+    cluster.set_disk_full("ic", true);
+    let devices = cluster.at("ic").roster("ic").members;
+    let mut sent = Vec::from_iter(devices.iter().map(|member| cluster.at(&member.device).emit_critical("unsaved")));
+    cluster.expect("all are shown", |cluster| cluster.at("ic").criticals().len() == sent.len());
+    let after = Some(cluster.at("ic").page(EventClass::Critical, None).next);
+    cluster.restart("ic", StartDisk::Kept);
+    cluster.set_disk_full("ic", false);
+    cluster.expect("all are back", |cluster| cluster.at("ic").criticals().len() == sent.len());
+    let page = cluster.at("ic").page(EventClass::Critical, after);
+    let mut again = Vec::from_iter(page.events.into_iter().map(|event| event.id));
+    [&mut sent, &mut again].into_iter().for_each(|ids| ids.sort());
+    assert_eq!((page.rewound, again), (true, sent));
 }
 
 #[test]
