@@ -3,6 +3,8 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+use crate::Event;
+
 /// Two histories look the same to the node, so it has taken the safe side. A client shows `text` whatever the `code` is.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize, JsonSchema)]
 pub struct Doubt {
@@ -16,11 +18,20 @@ pub struct Doubt {
 }
 
 impl Doubt {
+    /// The code on a range whose `worst` may be that of an earlier event.
+    pub const WORST_IS_BOUND: &str = "worst_is_bound";
+
     pub fn new(code: &str, text: impl Into<String>) -> Self {
         Self { code: code.to_owned(), text: text.into(), names: Vec::new() }
     }
 
     pub fn about(self, names: impl IntoIterator<Item = String>) -> Self {
         Self { names: names.into_iter().collect(), ..self }
+    }
+}
+
+impl Event {
+    pub fn is_worst_a_bound(&self) -> bool {
+        self.doubts.iter().any(|doubt| doubt.code == Doubt::WORST_IS_BOUND)
     }
 }

@@ -21,7 +21,11 @@ fn sentences(value: &Value) -> Vec<String> {
             let about = name.map(|name| format!(" about {name}")).unwrap_or_default();
             // A catalogue may have a reading or a capability of this name, which is a number.
             let doubts = fields.get("doubts").and_then(Value::as_array).into_iter().flatten();
-            let own = doubts.flat_map(Doubt::deserialize).map(|doubt| format!("IN DOUBT{about}: {}", doubt.text));
+            // A listing may have hundreds of that one, and each row says it in its own words.
+            let own = doubts
+                .flat_map(Doubt::deserialize)
+                .filter(|doubt| doubt.code != Doubt::WORST_IS_BOUND)
+                .map(|doubt| format!("IN DOUBT{about}: {}", doubt.text));
             fields.values().flat_map(sentences).chain(own).collect()
         }
         _ => Vec::new(),

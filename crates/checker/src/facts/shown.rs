@@ -250,21 +250,34 @@ fn compare(setup: &Setup, emissions: &Emissions, log: usize, read: Read, event: 
     }
     for (name, highest) in WORST.into_iter().filter(|_| event.first < event.last) {
         let catalogue = &setup.header.catalogue;
-        let Some(kind) = catalogue.reading(name).map(usize::from) else { continue };
-        if emissions.mask >> kind & 1 == 0 {
+        let Some(place) = catalogue.reading(name).map(usize::from) else { continue };
+        if emissions.mask >> place & 1 == 0 {
             continue;
         }
         let severity = |steps: i32| if highest { steps } else { -steps };
         let folded = (event.first..event.last).filter_map(|number| log.sample(number));
-        let values = folded.filter_map(|index| emissions.reading(&emissions.sample(index), kind));
+        let values = folded.filter_map(|index| emissions.reading(&emissions.sample(index), place));
         let Some(worst) = values.max_by_key(|&steps| severity(steps)) else { continue };
         let bound = event.worst.get(name).copied();
-        let kind = &catalogue.readings[kind];
+        let kind = &catalogue.readings[place];
         let mut shown =
             bound.into_iter().chain(event.readings.get(name).copied()).filter_map(|value| kind.quantise(value));
         findings.check(Promise::Telemetry, shown.any(|steps| severity(steps) >= severity(worst)), || {
             let worst = kind.value(worst.into());
             format!("{} with the worst {name} as {bound:?}, but it was {worst}", describe(setup, read, event))
         });
+        let range = (event.first..=event.last).map(|number| log.sample(number));
+        if let Some(range) = range.collect::<Option<Vec<_>>>()
+            && let Some(shown) = bound.and_then(|value| kind.quantise(value))
+            && !event.is_worst_a_bound()
+        {
+            let mut values = range.into_iter().filter_map(|index| emissions.reading(&emissions.sample(index), place));
+            findings.check(Promise::Telemetry, values.any(|steps| steps == shown), || {
+                format!(
+                    "{} with the worst {name} as {bound:?} and no doubt, but none of it had that",
+                    describe(setup, read, event)
+                )
+            });
+        }
     }
 }

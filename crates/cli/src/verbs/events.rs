@@ -130,7 +130,26 @@ fn gather(session: &Session, query: &EventsQuery) -> Result<Events> {
 fn row(event: &Event) -> [String; 6] {
     let number = if event.whole { event.last.to_string() } else { format!("{}-{} coarsened", event.first, event.last) };
     let readings = (!event.readings.is_empty()).then(|| pairs(&event.readings));
-    let worst = (!event.worst.is_empty()).then(|| format!("worst {}", pairs(&event.worst)));
+    let label = if event.is_worst_a_bound() { "no worse than" } else { "worst" };
+    let worst = (!event.worst.is_empty()).then(|| format!("{label} {}", pairs(&event.worst)));
     let report: Vec<_> = [event.kind.clone(), event.text.clone(), readings, worst].into_iter().flatten().collect();
     [age(event.age_ms), event.origin.clone(), word(event.class), number, place(event.position), report.join(": ")]
+}
+
+#[cfg(test)]
+mod tests {
+    use echelon_api::Doubt;
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_worst_that_is_only_a_bound_is_printed_as_one() {
+        let range = json!({"id": "A", "origin": "Ortiz", "class": "telemetry", "log": "", "first": 2, "last": 9,
+            "whole": false, "readings": {}, "worst": {"wind_kph": 120}});
+        let mut event: Event = serde_json::from_value(range).unwrap();
+        assert_eq!(row(&event)[5], "worst wind_kph=120");
+        event.doubts.push(Doubt::new(Doubt::WORST_IS_BOUND, "It may be milder."));
+        assert_eq!(row(&event)[5], "no worse than wind_kph=120");
+    }
 }

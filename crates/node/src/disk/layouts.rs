@@ -12,7 +12,7 @@ use echelon_incident::layout::{Decode, Encode, Result, encode_list, layouts};
 use echelon_incident::{Amendment, Amounts, Change, Heritage, Newcomer, NodeId};
 use ed25519_dalek::Signature;
 
-use super::schema::{CardParts, Counts, InboxLine, Ledger, LineKind, Logged, Meta};
+use super::schema::{CardParts, Counts, InboxLine, Ledger, LineKind, Meta};
 use crate::replica::Call;
 
 /// The format of the store's records.
@@ -74,7 +74,6 @@ layouts! { Stored:
     struct Point { lat: i32, lon: i32 }
     struct Sample { at: Option<i64>, point: Option<Point>, readings: Values, note: Option<Box<Note>> }
     struct Note { kind: Option<String>, text: Option<String> }
-    struct Logged { track: TrackId, last: u32, folded: Option<(u32, Values)>, sample: Sample }
 
     struct Call { event: Sample, witness: Option<Witness> }
     struct Witness { unit: NodeId, signature: Signature }

@@ -5,6 +5,7 @@ mod catalogue;
 mod commands;
 mod conversion;
 mod criticals;
+mod history;
 mod inherited;
 mod layouts;
 mod lines;

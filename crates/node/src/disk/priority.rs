@@ -116,12 +116,13 @@ fn last_run(all: Logged, entries: &[&Logged], catalogue: &Catalogue) -> Option<L
         numbers.insert_run(entry.folded.as_ref().map_or(entry.last, |&(first, _)| first)..entry.last.saturating_add(1));
     }
     let run = numbers.runs().find(|run| run.contains(&all.last))?;
-    let mut worst = Values::default();
+    let (mut worst, mut is_exact) = (Values::default(), true);
     for entry in entries.iter().filter(|entry| run.contains(&entry.last)) {
+        is_exact &= !entry.is_bound();
         match &entry.folded {
             Some((_, folded)) => worst.join(folded),
             None => worst.join(&badness(catalogue, &entry.sample.readings)),
         };
     }
-    Some(Logged { folded: Some((run.start, worst)), ..all })
+    Some(Logged { folded: Some((run.start, worst)), is_exact, ..all })
 }

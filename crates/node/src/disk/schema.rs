@@ -2,13 +2,13 @@
 
 use echelon_api::{EntryType, RepeatReason};
 use echelon_crdt::{
-    Action, CommandId, EventId, IdSet, Incarnation, Receipts, Register, Sample, Snapshot, StreamId, Time, Track,
-    TrackId, Values,
+    Action, CommandId, EventId, IdSet, Incarnation, Receipts, Register, Sample, StreamId, Time, TrackId, Values,
 };
 use echelon_incident::layout::{self, Decode, Encode};
 use echelon_incident::{AmendmentId, NodeId};
 use ed25519_dalek::Signature;
 
+pub use super::history::Logged;
 use super::layouts::Stored;
 use crate::{Disk, DiskError, Write};
 
@@ -262,39 +262,6 @@ pub struct Meta {
     /// What of its card the device wrote before it had heard from any neighbour.
     pub unsettled: CardParts,
     pub ledger: Ledger,
-}
-
-/// An entry of telemetry history.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Logged {
-    pub track: TrackId,
-    pub last: u32,
-    /// For a coarsened range: its first number, and its worst readings, signed so that higher is worse.
-    pub folded: Option<(u32, Values)>,
-    pub sample: Sample,
-}
-
-impl Logged {
-    pub fn whole(track: TrackId, number: u32, sample: Sample) -> Self {
-        Self { track, last: number, folded: None, sample }
-    }
-
-    /// The telemetry between two states of a track.
-    pub fn coarse(id: TrackId, before: &Snapshot, track: &Track) -> Self {
-        let snapshot = &track.snapshot;
-        // The entry has one age, which must be true of its last event and of its position. If the newest event may be
-        // a critical one, all that we know of the telemetry is that it came after `before`.
-        let at = if snapshot.criticals == before.criticals { snapshot.at } else { before.at };
-        let at = snapshot.fix.map_or(at, |fix| fix.at.min(at));
-        let sample =
-            Sample { at, point: snapshot.fix.map(|fix| fix.point), readings: snapshot.readings.clone(), note: None };
-        Self { track: id, last: snapshot.telemetry, folded: Some((before.telemetry + 1, track.worst.clone())), sample }
-    }
-
-    /// One range for all that a track has saved, to stand in for history that is gone.
-    pub fn all_of(id: TrackId, track: &Track) -> Option<Self> {
-        (track.snapshot.telemetry > 0).then(|| Self::coarse(id, &Snapshot::default(), track))
-    }
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

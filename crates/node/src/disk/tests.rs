@@ -148,7 +148,13 @@ impl Dump {
         let [event, place] = ledger.append_critical(STREAM.incarnation, EVENT, &sample());
         self.add::<(Incarnation, Sample)>(event);
         self.add::<EventId>(place);
-        let coarse = Logged { track: TRACK, last: 200, folded: Some((100, values())), sample: Sample::default() };
+        let coarse = Logged {
+            track: TRACK,
+            last: 200,
+            folded: Some((100, values())),
+            is_exact: false,
+            sample: Sample::default(),
+        };
         let chunk = ledger.append_history(STREAM.incarnation, &[Logged::whole(TRACK, 99, sample()), coarse]);
         self.add::<(Incarnation, Vec<Logged>)>(chunk);
     }
@@ -208,7 +214,7 @@ impl Dump {
         let guess = Some(Guess { as_of: 150, has_later_fix: true, later_readings: 2 }.into());
         let snapshot = Snapshot { telemetry: 200, criticals: 9, guess, ..Snapshot::default() };
         let track = Track { rank: 2, snapshot, worst: values(), ..Track::default() };
-        let row = TrackRow { record: (TRACK, track), peaks: vec![(100, 1, -5), (200, 1, -9)] };
+        let row = TrackRow { record: (TRACK, track), peaks: (vec![(100, 1, -5), (200, 1, -9)], Vec::new()) };
         self.add_with_tail::<TrackRow>(put(Row::Track(TRACK).key(), &row));
 
         let (name, kind) = ("Engine 12".into(), "engine".into());

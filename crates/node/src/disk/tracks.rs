@@ -15,7 +15,8 @@ pub struct TrackRow {
 
 impl Encode<Stored> for TrackRow {
     fn encode(&self, out: &mut Vec<u8>) {
-        Encode::<Stored>::encode(&(&self.record, Tail(self.peaks.clone())), out);
+        let (steps, spans) = self.peaks.clone();
+        Encode::<Stored>::encode(&(&self.record, Tail(steps), Tail(spans)), out);
     }
 }
 
@@ -23,11 +24,12 @@ impl Decode<Stored> for TrackRow {
     fn decode(bytes: &mut &[u8]) -> Result<Self> {
         let record = Decode::<Stored>::decode(bytes)?;
         // Without them a range only looks worse than it was.
-        Ok(Self { record, peaks: Decode::<Stored>::decode(bytes).unwrap_or_default() })
+        let peaks = Decode::<Stored>::decode(bytes).map(|(steps, Tail(spans))| (steps, spans));
+        Ok(Self { record, peaks: peaks.unwrap_or_default() })
     }
 }
 
 pub fn put_track(id: TrackId, track: &Track, peaks: &Peaks) -> Write {
     let key = Row::Track(id).key();
-    if *peaks == Peaks::of(track) { put(key, &(id, track)) } else { put(key, &(id, track, peaks.to_saved())) }
+    if peaks.add_to(track) { put(key, &(id, track, peaks.to_saved())) } else { put(key, &(id, track)) }
 }

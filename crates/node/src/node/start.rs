@@ -151,7 +151,7 @@ fn read_replica(
         |row: &TrackRow| sound::track(incident, &row.record),
         |TrackRow { record: (id, mut track), peaks }| {
             // Only those of each device's last start that has any.
-            if !peaks.is_empty() && Some((id.device, track.rank)) >= last_with_peaks {
+            if !peaks.0.is_empty() && Some((id.device, track.rank)) >= last_with_peaks {
                 last_with_peaks = Some((id.device, track.rank));
                 all_peaks.recall(clock, id, Peaks::from_saved(peaks, &track));
             }

@@ -9,7 +9,7 @@ use crate::change::Change;
 use crate::change::Forgotten;
 use crate::disk::{Logged, Row};
 use crate::peer::{Class, Key, Source};
-use crate::telemetry::{Received, Update};
+use crate::telemetry::{Received, Update, Worst};
 
 /// Past this many gaps in a track's whole events, the oldest are no longer filled in.
 const WHOLE_RUNS_MAX: usize = 64;
@@ -26,6 +26,7 @@ impl Replicating<'_> {
     /// For the entries of one item, before they are merged.
     pub fn learn_peaks(&mut self, readings: &mut Received) {
         readings.peaks.drain(..).for_each(|(id, peaks)| self.state.recent.peaks.learn(self.now, id, peaks));
+        self.state.recent.peaks.exact_leaps = std::mem::take(&mut readings.exact_leaps);
     }
 
     /// Takes whole events, numbered from `first`, that were counted as coarsened before.
@@ -52,10 +53,12 @@ impl Replicating<'_> {
         let logged = before.as_ref().map_or(0, |before| before.telemetry);
         let folded = track.snapshot.telemetry - samples.len() as u32;
         let links = self.links_for_telemetry(id.device, source);
+        let mut worst = Worst::new(track.worst.clone(), 0);
         if track.snapshot.telemetry > logged && (folded > logged || !self.is_last_stop(&links)) {
             let (unknown, catalogue) = (Track::default(), &self.incident.settings.catalogue);
             let known = self.replica.tracks().get(&id).unwrap_or(&unknown);
-            track.worst = self.state.recent.peaks.advance(self.now, id, known, &track, &samples, catalogue);
+            worst = self.state.recent.peaks.advance(self.now, id, known, &track, &samples, catalogue);
+            track.worst = worst.values.clone();
             if self.is_last_stop(&links) {
                 self.state.recent.peaks.forget(id.device);
             }
@@ -68,7 +71,8 @@ impl Replicating<'_> {
             if starts.any(|(&other, start)| other != id && start.rank >= track.rank) {
                 from.criticals = 0;
             }
-            self.saver.log(self.now, Logged::coarse(id, &from, &track));
+            self.saver
+                .log(self.now, Logged { is_exact: worst.is_exact_after(logged), ..Logged::coarse(id, &from, &track) });
         }
         // A sender that is behind on an earlier start has had a lost disk, or has heard from one that did.
         if before.as_ref().is_some_and(|before| before.standing() > track.snapshot.standing())
@@ -86,7 +90,7 @@ impl Replicating<'_> {
                 self.saver.mark(self.now, Row::Track(id));
             }
             let now = self.now;
-            self.each_sender(&links, |sender| sender.advance(now, id, logged, &track));
+            self.each_sender(&links, |sender| sender.advance(now, id, logged, &track, &worst));
             if id.device == self.me && source.is_some() {
                 if before.as_ref().is_none_or(|before| before.events() < track.snapshot.events()) {
                     self.changes.push_back(Change::DiskWasOld(Forgotten::Events));

@@ -68,6 +68,7 @@ struct Flags {
     places: [[Odds; 2]; Catalogue::ENTRIES_MAX],
     worst: Odds,
     peaks: Odds,
+    exact: Odds,
     note: Odds,
 }
 
@@ -87,6 +88,7 @@ const FLAGS: Flags = Flags {
     places: [[Odds::SELDOM, Odds::EVEN]; Catalogue::ENTRIES_MAX],
     worst: Odds::LIKELY,
     peaks: Odds::EVEN,
+    exact: Odds::LIKELY,
     note: Odds::UNLIKELY,
 };
 
@@ -332,6 +334,11 @@ impl<'a, C: Channel> Coder<'a, C> {
     /// Whether a track's first entry goes on to say when its worst readings came.
     pub fn has_peaks(&mut self, has: bool) -> Coded<bool> {
         self.channel.flag(&mut self.flags.peaks, has)
+    }
+
+    /// Whether a leap's worst readings are those of its own events, and not just bounds on them.
+    pub fn is_exact(&mut self, is_exact: bool) -> Coded<bool> {
+        self.channel.flag(&mut self.flags.exact, is_exact)
     }
 
     /// A snapshot's position, which is usually that of its newest event.

@@ -2,11 +2,11 @@
 
 use std::ops::Range;
 
-use echelon_crdt::{Incarnation, Join, Sample, Snapshot, Time, Track, TrackId, Values};
+use echelon_crdt::{Incarnation, Sample, Snapshot, Time, Track, TrackId};
 
 use super::Recent;
 use super::codec::{Base, Coder, Head, Step};
-use super::peaks::Peaks;
+use super::peaks::{Peaks, Worst};
 use crate::coding::{Coded, Writer};
 
 const ROUNDED_FROM_EVENTS: u64 = 2;
@@ -17,7 +17,7 @@ pub struct Cursor {
     pub incarnation: Incarnation,
     /// The state that the peer has acknowledged, and the worst readings since.
     pub(super) base: Option<Base>,
-    worst: Values,
+    worst: Worst,
     /// The last event that `worst` covers. Events that came while the peer didn't need them leave it behind.
     covered: u32,
     pub flight: Option<Box<InFlight>>,
@@ -32,17 +32,17 @@ pub struct InFlight {
     state: Base,
     whole: Range<u32>,
     pub is_rounded: bool,
-    worst_since: Values,
+    worst_since: Worst,
 }
 
 impl Cursor {
     /// `delta` takes the track on from event `from`.
-    pub fn advance(&mut self, from: u32, delta: &Track) {
+    pub fn advance(&mut self, from: u32, delta: &Track, worst: &Worst) {
         if from <= self.covered {
             self.covered = self.covered.max(delta.snapshot.telemetry);
         }
-        self.worst.join(&delta.worst);
-        self.flight.iter_mut().for_each(|flight| _ = flight.worst_since.join(&delta.worst));
+        self.worst.join(worst);
+        self.flight.iter_mut().for_each(|flight| flight.worst_since.join(worst));
     }
 
     /// The time of the newest event that the peer has of a track, if it has any.
@@ -109,12 +109,15 @@ impl Cursor {
             {
                 to.fix.iter_mut().for_each(|fix| fix.point = fix.point.rounded());
             }
-            let worst = if step == Step::Start { &track.worst } else { &self.worst };
+            let worst = if step == Step::Start { &track.worst } else { &self.worst.values };
+            let is_exact = self.worst.is_exact_after(state.snapshot.telemetry);
             let worst = coder.leap(&mut state, track.rank, &to, worst)?;
             if step == Step::Start {
-                let peaks = Some(peaks()).filter(|peaks| !worst.is_empty() && *peaks != Peaks::of(track));
+                let peaks = Some(peaks()).filter(|peaks| !worst.is_empty() && peaks.add_to(track));
                 coder.has_peaks(peaks.is_some())?;
                 peaks.map(|peaks| peaks.code(&mut coder.channel, to.telemetry, &worst)).transpose()?;
+            } else if !worst.is_empty() {
+                coder.is_exact(is_exact)?;
             }
         }
         // The times that crossed were rounded. Ours are kept, to tell whether the track has changed since.
@@ -122,7 +125,7 @@ impl Cursor {
         state.snapshot.at = at;
         state.snapshot.fix.iter_mut().zip(fix).for_each(|(sent, ours)| sent.at = ours.at);
         let (end, is_rounded) = (telemetry.saturating_add(1), state.snapshot.fix != fix);
-        Ok(InFlight { state, whole: end - run.len() as u32..end, is_rounded, worst_since: Values::default() })
+        Ok(InFlight { state, whole: end - run.len() as u32..end, is_rounded, worst_since: Worst::default() })
     }
 
     /// The peer has acknowledged `flight`. Returns the events that it had whole, which end with its newest.

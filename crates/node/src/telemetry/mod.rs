@@ -22,7 +22,7 @@ pub use carriage::Carriage;
 pub use codec::{decode_samples, encode_samples};
 use echelon_crdt::Values;
 use echelon_incident::Catalogue;
-pub use peaks::{AllPeaks, Peaks, SavedPeaks};
+pub use peaks::{AllPeaks, Peaks, SavedPeaks, Worst};
 pub use receiver::{Received, Receiver, Update};
 pub use recent::Recent;
 pub use sender::Sender;

@@ -1,5 +1,7 @@
 //! The receiving end of a link's readings.
 
+use std::ops::Range;
+
 use echelon_crdt::{Join, Sample, Snapshot, Time, Track, TrackId, Values};
 use echelon_incident::{Incident, NodeId};
 use rustc_hash::FxHashMap;
@@ -23,6 +25,8 @@ pub struct Received {
     pub updates: Vec<Update>,
     /// For the tracks that are new on this link.
     pub peaks: Vec<(TrackId, Peaks)>,
+    /// The leaps whose worst readings are those of their own events, with the counts before and after.
+    pub exact_leaps: Vec<(TrackId, Range<u32>)>,
     pub summaries: Vec<(NodeId, Published)>,
     /// Whether a later frame came first, so that this one could not be read to its end.
     pub is_overtaken: bool,
@@ -105,6 +109,7 @@ impl Receiver {
             let (mut samples, mut worst) = (Vec::new(), Values::default());
             let mut state =
                 if step == Step::Start { coder.start([0; 4])? } else { known.base.clone().ok_or(Malformed)? };
+            let from = state.snapshot.telemetry;
             if step == Step::Run {
                 samples = coder.run(&mut state, NO_SAMPLES)?;
                 samples.iter().for_each(|sample| _ = worst.join(&badness(catalogue, &sample.readings)));
@@ -114,6 +119,9 @@ impl Receiver {
             let id = TrackId { device, incarnation: state.incarnation };
             if step == Step::Start && coder.has_peaks(false)? {
                 received.peaks.push((id, Peaks::default().code(&mut coder.channel, state.snapshot.telemetry, &worst)?));
+            }
+            if step == Step::Leap && !worst.is_empty() && coder.is_exact(false)? {
+                received.exact_leaps.push((id, from..state.snapshot.telemetry));
             }
             let track = Track { rank: state.rank, snapshot: state.snapshot.clone(), worst, ..Track::default() };
             received.updates.push(Update { id, track, samples });

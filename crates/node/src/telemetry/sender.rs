@@ -16,7 +16,7 @@ use super::cursor::Cursor;
 use super::owed::Owed;
 use super::summaries::SummarySender;
 use super::watermark::WatermarkClaim;
-use super::{ENTRIES_MAX, Recent};
+use super::{ENTRIES_MAX, Recent, Worst};
 use crate::coding::Writer;
 use crate::replica::{Replica, Watermark};
 
@@ -104,13 +104,13 @@ impl Sender {
     }
 
     /// `delta` takes the track on from event `from`.
-    pub fn advance(&mut self, now: Time, id: TrackId, from: u32, delta: &Track) {
+    pub fn advance(&mut self, now: Time, id: TrackId, from: u32, delta: &Track, worst: &Worst) {
         let since = self.news_since(now, id);
         let Some(cursor) = self.cursors.get_mut(&id.device).filter(|cursor| cursor.incarnation == id.incarnation)
         else {
             return;
         };
-        cursor.advance(from, delta);
+        cursor.advance(from, delta, worst);
         let Some(at) = delta.snapshot.fix.and_then(|fix| fix.at) else { return };
         if cursor.located_at.replace(at).is_some_and(|before| at - before > SILENCE) {
             cursor.hurried_until = Some(now + HURRIED_FOR);

@@ -1,7 +1,7 @@
 //! Reads of the logs on disk: events, and a device's inbox. They show what is unsaved only while the disk fails.
 
 use echelon_api::{
-    CursorQuery, Event, EventClass, Events, EventsQuery, Inbox, InboxEntry, PAGE_EVENTS_DEFAULT, PAGE_EVENTS_MAX,
+    CursorQuery, Doubt, Event, EventClass, Events, EventsQuery, Inbox, InboxEntry, PAGE_EVENTS_DEFAULT, PAGE_EVENTS_MAX,
 };
 use echelon_crdt::{IdSet, Incarnation, TrackId};
 use echelon_incident::NodeId;
@@ -73,7 +73,9 @@ impl View<'_> {
         Ok(Inbox { entries: entries.into_entries(), next: cursor(start, &[next]), rewound })
     }
 
-    fn event(&self, class: EventClass, Logged { track, last, folded, sample }: Logged) -> Event {
+    fn event(&self, class: EventClass, entry: Logged) -> Event {
+        let bound = entry.is_bound().then(|| Doubt::new(Doubt::WORST_IS_BOUND, "The true worst may be milder."));
+        let Logged { track, last, folded, sample, .. } = entry;
         let log = self.log_name(track, class);
         let note = sample.note.unwrap_or_default();
         let worst = folded.as_ref().map(|(_, worst)| self.readings(&badness(&self.incident.settings.catalogue, worst)));
@@ -92,7 +94,7 @@ impl View<'_> {
             worst: worst.unwrap_or_default(),
             kind: note.kind,
             text: note.text,
-            doubts: Vec::new(),
+            doubts: Vec::from_iter(bound),
         }
     }
 

@@ -205,6 +205,7 @@ fn worst_after(cluster: &mut Cluster, relay: &str, winds: [f64; 5], meanwhile: i
     let (whole, ranges): (Vec<_>, Vec<_>) =
         events.into_iter().filter(|event| event.origin == DEVICE && event.first > 6).partition(|event| event.whole);
     assert!(!ranges.is_empty() || whole.len() == winds.len(), "{relay}: {whole:?}");
+    assert!(ranges.iter().all(|range| range.doubts.is_empty()), "{relay}: {ranges:?}");
     let truth = |first, last| winds[first as usize - 7..=last as usize - 7].iter().copied().fold(0.0, f64::max);
     ranges.into_iter().map(|event| [event.worst["wind_kph"], truth(event.first, event.last)]).collect()
 }
@@ -251,8 +252,7 @@ fn a_range_has_the_worst_of_its_own_events_from_before_its_device_s_restart() {
 
 /// A track has room for eight peaks of one reading.
 #[test]
-#[should_panic(expected = "bug 120")]
-fn open_a_range_has_the_worst_of_its_own_events_after_many_falling_gusts() {
+fn a_range_says_that_its_worst_is_only_a_bound_after_many_falling_gusts() {
     let mut cluster = Cluster::ready("1x1x1x1", 1);
     for wind in (50..=60).rev() {
         cluster.at(DEVICE).emit(reading("wind_kph", 2.0 * f64::from(wind)));
@@ -265,5 +265,5 @@ fn open_a_range_has_the_worst_of_its_own_events_after_many_falling_gusts() {
     cluster.run_for(2 * MINUTE);
     let last = cluster.at("ic").page(EventClass::Telemetry, None).events.pop().unwrap();
     assert_eq!((last.first, last.last, last.whole), (12, 12, false));
-    assert_eq!(last.worst["wind_kph"], 99.0, "bug 120");
+    assert!(last.worst["wind_kph"] > 99.0 && last.is_worst_a_bound(), "{last:?}");
 }
