@@ -59,7 +59,6 @@ pub struct Session<T> {
     /// The peer seems to have restarted, and can read none of our frames. Until one comes from it, few go.
     is_reset: bool,
     pub(crate) marks: Marks,
-    drains: u64,
     sent_bytes: u64,
     received_bytes: u64,
 }
@@ -75,7 +74,6 @@ impl<T> Session<T> {
             heard_at: now,
             is_reset: false,
             marks: Marks::default(),
-            drains: 0,
             sent_bytes: 0,
             received_bytes: 0,
         }
@@ -155,7 +153,6 @@ impl<T> Session<T> {
             None => self.outgoing.reorders = true,
         }
         let answered = self.outgoing.acknowledged(now, ack, &mut self.estimate, channel);
-        self.drains = channel.drains;
         let (built_at, sharp) = answered.unwrap_or((self.began, false));
         if ack.highest().is_some() && ack.held() < TIMED_FOR {
             let air_time = channel.air_time(sealed.len());
@@ -192,11 +189,6 @@ impl<T> Session<T> {
     /// When a frame must go out, even an empty one, to carry an acknowledgment.
     pub fn ack_due(&self) -> Option<Time> {
         self.received.ack_due
-    }
-
-    /// How often its channel has rested to let a queue drain.
-    pub fn drains(&self) -> u64 {
-        self.drains
     }
 
     pub fn estimate(&self) -> &Estimate {

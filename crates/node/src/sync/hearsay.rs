@@ -17,7 +17,7 @@ use super::spread::FRESH_FOR;
 use super::{Replicating, Replicator};
 use crate::change::Change;
 use crate::disk::Row;
-use crate::peer::{Class, Key, Part};
+use crate::peer::{Class, Key, Outbox, Part};
 use crate::replica::{Interest, Replica};
 use crate::wire::{Backing, Item, Message, Section, Signed};
 
@@ -236,11 +236,9 @@ impl Replicating<'_> {
 
     /// Returns whether there was room.
     fn post_question(&mut self, to: NodeId, stream: StreamId, numbers: &IdSet) -> bool {
-        let Some(peer) = self.peers.get_mut(&to) else { return false };
-        peer.wake();
         let is_question = |message: &Message| matches!(message, Message::Doubted(..));
-        let exchange = peer.exchange.as_mut().filter(|to| to.outbox.count_messages(is_question) < QUESTIONS_MAX);
-        exchange.map(|to| to.outbox.post(self.now, Class::Roster, Message::Doubted(stream, numbers.clone()))).is_some()
+        let has_room = |outbox: &Outbox| outbox.count_messages(is_question) < QUESTIONS_MAX;
+        self.peers.post(self.now, to, Class::Roster, Message::Doubted(stream, numbers.clone()), has_room)
     }
 
     /// A command that is not here comes with the asker's comparison, after which it asks again.
@@ -353,12 +351,12 @@ impl Replicating<'_> {
     }
 
     fn post_answer(&mut self, to: NodeId, stream: StreamId, numbers: IdSet, backing: Backing) {
-        let Some(peer) = self.peers.get_mut(&to).filter(|_| !numbers.is_empty()) else { return };
-        peer.wake();
-        let is_answer = |message: &Message| matches!(message, Message::Standing { .. });
-        if let Some(exchange) = peer.exchange.as_mut().filter(|to| to.outbox.count_messages(is_answer) < ANSWERS_MAX) {
-            let numbers = numbers.runs().take(Item::RUNS_MAX).collect();
-            exchange.outbox.post(self.now, Class::Roster, Message::Standing { stream, numbers, backing });
+        if numbers.is_empty() {
+            return;
         }
+        let is_answer = |message: &Message| matches!(message, Message::Standing { .. });
+        let has_room = |outbox: &Outbox| outbox.count_messages(is_answer) < ANSWERS_MAX;
+        let numbers = numbers.runs().take(Item::RUNS_MAX).collect();
+        self.peers.post(self.now, to, Class::Roster, Message::Standing { stream, numbers, backing }, has_room);
     }
 }

@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use echelon_api::{LinkStatus, NodeState, Status, Superior};
 use echelon_crdt::MILLISECOND;
 use echelon_incident::NodeId;
-use echelon_link::Session;
 
 use super::View;
 use crate::peer::Peer;
@@ -44,7 +43,7 @@ impl View<'_> {
                 received_bytes,
             }
         };
-        let drains: u64 = self.peers.keys().filter_map(|&id| self.endpoint.session(id)).map(Session::drains).sum();
+        let drains = self.endpoint.drains();
         let sizes = self
             .replica
             .sizes()
