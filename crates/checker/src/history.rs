@@ -241,6 +241,8 @@ pub struct RollCallChange {
     /// Whether the reply named those who applied and accepted. If not, those two lists have no changes.
     pub named: bool,
     pub stale: bool,
+    #[serde(default)]
+    pub partial: bool,
     pub changes: Vec<ListChange>,
 }
 
@@ -261,6 +263,13 @@ pub enum RollList {
     Unable,
     Pending,
     Left,
+    Released,
+    /// `maybe_left` and `maybe_targets`.
+    Maybe,
+}
+
+impl RollList {
+    pub const COUNT: usize = Self::Maybe as usize + 1;
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]

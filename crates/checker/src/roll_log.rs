@@ -8,7 +8,7 @@ use crate::history::{Entry, ListChange, Micros, Outcome, Record, RollCallChange,
 
 /// The last lists that each node gave for each command, sorted.
 #[derive(Debug, Default)]
-pub struct RollLog(HashMap<(String, String), [Vec<String>; 5]>);
+pub struct RollLog(HashMap<(String, String), [Vec<String>; RollList::COUNT]>);
 
 impl RollLog {
     /// The short form of a record, if it is a read of a roll call.
@@ -21,12 +21,16 @@ impl RollLog {
 
     pub fn change(&mut self, node: &str, sent_us: Micros, roll: &RollCall) -> RollCallChange {
         let kept = self.0.entry((node.to_owned(), roll.command.id.clone())).or_default();
+        let released = roll.released.iter().map(|released| released.device.clone()).collect();
+        let maybe = [&roll.maybe_left[..], &roll.maybe_targets].concat();
         let lists = [
             (RollList::Applied, roll.applied_names.as_ref()),
             (RollList::Accepted, roll.accepted_names.as_ref()),
             (RollList::Unable, Some(&roll.unable)),
             (RollList::Pending, Some(&roll.pending)),
             (RollList::Left, Some(&roll.left)),
+            (RollList::Released, Some(&released)),
+            (RollList::Maybe, Some(&maybe)),
         ];
         let changes = lists.into_iter().filter_map(|(list, names)| update(list, &mut kept[list as usize], names?));
         RollCallChange {
@@ -38,6 +42,7 @@ impl RollLog {
             accepted: roll.accepted,
             named: roll.applied_names.is_some(),
             stale: roll.stale,
+            partial: roll.partial.is_some(),
             changes: changes.collect(),
         }
     }

@@ -57,8 +57,7 @@ pub enum Deed {
     Move(MoveStep),
     Burst(BurstStep),
     Clear(ClearStep),
-    /// Each device's radio breaks, and `ic` enrols another under its name.
-    Replace,
+    Replace(ReplaceStep),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Deserialize)]
@@ -199,6 +198,14 @@ struct PartitionStep {
     for_s: Option<f64>,
 }
 
+/// Each device's radio breaks, and `ic` enrols another under its name.
+#[derive(Debug, Clone, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReplaceStep {
+    /// If given, `ic` first revokes the radio, and the name has none for this long or until the load ends.
+    pub revoked_for_s: Option<f64>,
+}
+
 /// The length of a text, unless a step gives another.
 pub(crate) const TEXT_BYTES: usize = 40;
 
@@ -254,10 +261,7 @@ impl Step {
             "move" => Deed::Move(parse(keys)?),
             "burst" => Deed::Burst(parse(keys)?),
             "clear" => Deed::Clear(parse(keys)?),
-            "replace" => match keys.keys().next() {
-                Some(key) => return Err(format!("a replace takes no `{key}`")),
-                None => Deed::Replace,
-            },
+            "replace" => Deed::Replace(parse(keys)?),
             "cut" | "cut_uplink" | "link" | "share_channel" | "busy" | "stay" | "kill" | "pause" | "clock"
             | "disk_full" | "disk_unreadable" => {
                 let for_s = take(&mut keys, "for_s")?;
@@ -300,7 +304,10 @@ impl Step {
             Deed::Move(MoveStep { to }) => only_devices(&tiers, "move").and_then(|()| validate_crew(tree, to)),
             Deed::Burst(burst) => burst.validate(),
             Deed::Clear(_) => Ok(()),
-            Deed::Replace => only_devices(&tiers, "are replaced"),
+            Deed::Replace(ReplaceStep { revoked_for_s }) => {
+                revoked_for_s.iter().try_for_each(|&for_s| within("revoked_for_s", for_s, SECONDS))?;
+                only_devices(&tiers, "are replaced")
+            }
         }
     }
 }

@@ -61,6 +61,7 @@ pub struct Roll {
     pub accepted: u64,
     pub named: bool,
     pub stale: bool,
+    pub partial: bool,
     /// Since this node's last roll call of the command: each device added to a list (1) or taken from it (-1).
     pub changes: Vec<(NodeId, RollList, i8)>,
 }
@@ -178,8 +179,8 @@ impl Commands {
                 }
             }
         }
-        let RollCallChange { targets, applied, accepted, named, stale, .. } = *roll;
-        let roll = Roll { read, state: roll.command.state, targets, applied, accepted, named, stale, changes };
+        let RollCallChange { targets, applied, accepted, named, stale, partial, .. } = *roll;
+        let roll = Roll { read, state: roll.command.state, targets, applied, accepted, named, stale, partial, changes };
         self.rolls.entry((id, read.node)).or_default().push(roll);
     }
 }

@@ -34,7 +34,7 @@ pub struct Move {
 pub struct Placement {
     pub moves: Vec<Move>,
     /// When it may have been off the roster.
-    revoked: Spans,
+    pub revoked: Spans,
     /// From each call that may have changed its radio, until the next new one started.
     pub swaps: Spans,
     /// Each stretch's start and end, and the crews that the device may be in.

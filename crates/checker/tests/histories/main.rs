@@ -15,6 +15,7 @@ mod presence;
 mod repeats;
 mod roll_calls;
 mod verdicts;
+mod whole_roll_calls;
 
 use std::ops::{Range, RangeBounds};
 

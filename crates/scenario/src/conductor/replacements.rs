@@ -1,6 +1,6 @@
 //! Swaps a device's radio: the old one is switched off, `ic` enrols another, and that starts in the crew that `ic` names.
 
-use echelon_api::{NewDevice, Reply, Request};
+use echelon_api::{NewDevice, Reply, Request, Revocation};
 use echelon_incident::NodeId;
 
 use super::writes::Write;
@@ -14,17 +14,26 @@ const ASK_AGAIN_AFTER: Micros = SECOND;
 pub(super) struct Replacement {
     device: NodeId,
     switched_off: FaultId,
-    /// A call got no answer, so the old radio may have been shut out for the sake of a key that no one has.
+    /// The old radio may have been shut out, by a revocation or for the sake of a key that no one has.
     is_in_doubt: bool,
 }
 
 impl Conductor {
     /// Nothing happens while `ic` is away, or to a device that is off already.
-    pub(super) fn replace(&mut self, due: Micros, device: NodeId) {
+    pub(super) fn replace(&mut self, due: Micros, device: NodeId, revoked_for: Option<Micros>) {
         if self.contact(NodeId::IC).health.is_running() && !self.contact(device).health.killed {
             let switched_off = self.begin_fault(SWITCH_OFF, &[(device, None)], None);
-            self.enrol(due, Replacement { device, switched_off, is_in_doubt: false });
+            let replacement = Replacement { device, switched_off, is_in_doubt: false };
+            let Some(revoked_for) = revoked_for else { return self.enrol(due, replacement) };
+            let enrol_at = (due + revoked_for).min(self.stage_began + self.script().duration);
+            let request = Request::Revoke { revocation: Revocation { device: self.name(device) }, key: None };
+            self.write(due, NodeId::IC, request, None, Write::Revoke { replacement, enrol_at });
         }
+    }
+
+    pub(super) fn follow_revocation(&mut self, enrol_at: Micros, replacement: Replacement, outcome: &Outcome) {
+        let is_in_doubt = matches!(outcome, Outcome::Reply(_) | Outcome::Unknown);
+        self.schedule(enrol_at, Task::EnrolAgain(Replacement { is_in_doubt, ..replacement }));
     }
 
     pub(super) fn enrol(&mut self, due: Micros, replacement: Replacement) {

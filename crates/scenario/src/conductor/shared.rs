@@ -17,7 +17,7 @@ impl Conductor {
     /// It has no judge: its driver saves what [`take_records`](Self::take_records) gives. It stays in start-up until
     /// [`load_at`](Self::load_at) or [`rejoin_at`](Self::rejoin_at), and its quiet part lasts for `quiet`.
     pub fn shared(scenario: &Scenario, share: Share, now: Micros, quiet: Micros) -> Result<Self, Error> {
-        if !share.is_whole() && scenario.steps.iter().any(|step| step.deed == Deed::Replace) {
+        if !share.is_whole() && scenario.steps.iter().any(|step| matches!(step.deed, Deed::Replace(_))) {
             let problem = "a replace step needs one host, as nothing carries a new key from ic's host to the device's";
             return Err(Error::Scenario(problem.to_owned()));
         }

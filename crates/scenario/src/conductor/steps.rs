@@ -122,7 +122,7 @@ impl Conductor {
                 }
             }
             Deed::Clear(step) => nodes.for_each(|node| this.clear(node, step.count)),
-            Deed::Replace => nodes.for_each(|device| this.replace(due, device)),
+            Deed::Replace(step) => nodes.for_each(|device| this.replace(due, device, step.revoked_for_s.map(micros))),
             Deed::Command(command) => nodes.for_each(|target| this.command(due, command, target, rng)),
             Deed::Move(step) => nodes.for_each(|device| {
                 let crew = this.destination(&step.to, NodeId::IC, device, rng);

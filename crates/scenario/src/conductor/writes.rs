@@ -24,6 +24,10 @@ pub(super) enum Write {
         issuer: NodeId,
     },
     Enrol(Replacement),
+    Revoke {
+        replacement: Replacement,
+        enrol_at: Micros,
+    },
 }
 
 impl Conductor {
@@ -85,6 +89,9 @@ impl Conductor {
         let saved = matches!(outcome, Outcome::Reply(_));
         match (write, outcome) {
             (Write::Equip, _) => self.follow_equip(at, node, saved),
+            (Write::Revoke { replacement, enrol_at }, outcome) => {
+                self.follow_revocation(enrol_at.max(at), replacement, outcome);
+            }
             (Write::Enrol(replacement), outcome) => self.follow_enrolment(at, replacement, outcome),
             (Write::Move { crew }, outcome) => self.follow_move(at, node, crew, outcome),
             (Write::Issue { cancel }, Outcome::Reply(Reply::Issued(issued))) => {

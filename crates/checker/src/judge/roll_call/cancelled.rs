@@ -5,6 +5,7 @@ use echelon_incident::NodeId;
 use super::Replay;
 use crate::facts::commands::Roll;
 use crate::findings::Findings;
+use crate::history::RollList;
 use crate::report::Promise;
 use crate::spans::NEVER;
 use crate::time::GRACE;
@@ -23,6 +24,10 @@ impl Replay<'_> {
             return;
         }
 
+        let is_in_doubt = self.is_in(RollList::Maybe, device) && !self.was_listed(device);
+        if self.is_in(RollList::Released, device) || is_in_doubt {
+            return;
+        }
         if pending == 0 {
             let is_known =
                 applied > 0 || self.was_named(roll, device) || (self.is_whole(roll) && self.was_listed(device));

@@ -2,6 +2,7 @@
 
 mod cancelled;
 mod reassigned;
+mod sight;
 mod standing;
 
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -31,7 +32,7 @@ pub struct Confirmation {
 }
 
 /// How often a name is in each of the lists.
-type Counts = [i64; 5];
+type Counts = [i64; RollList::COUNT];
 
 /// What devices did, by command and device.
 #[derive(Default)]
@@ -70,6 +71,7 @@ pub fn judge(truth: &Truth, findings: &mut Findings) -> Confirmations {
                 order,
                 names: BTreeMap::new(),
                 named_at: HashMap::new(),
+                applied_since: BTreeMap::new(),
                 named_as_current: HashSet::new(),
                 totals: Counts::default(),
                 last: None,
@@ -79,7 +81,10 @@ pub fn judge(truth: &Truth, findings: &mut Findings) -> Confirmations {
             replays.push(replay);
         }
         if let Some(issuers) = replays.iter().find(|replay| replay.is_complete).filter(|_| order.end == End::Standing) {
-            replays.iter().for_each(|replay| replay.judge_agreement(issuers, findings));
+            for replay in &replays {
+                replay.judge_agreement(issuers, findings);
+                replay.judge_copy(issuers, findings);
+            }
         }
     }
     confirmations
@@ -93,6 +98,8 @@ struct Replay<'a> {
     names: BTreeMap<NodeId, Counts>,
     /// The first read that named each device, and the last that is known to have.
     named_at: HashMap<NodeId, (Micros, Micros)>,
+    /// When each last came to be named as applied.
+    applied_since: BTreeMap<NodeId, Micros>,
     /// Those whom a read that was not stale is known to have named.
     named_as_current: HashSet<NodeId>,
     totals: Counts,
@@ -111,6 +118,10 @@ impl<'a> Replay<'a> {
     fn places(&self, device: NodeId) -> [i64; 3] {
         let counts = self.names.get(&device).copied().unwrap_or_default();
         [RollList::Applied, RollList::Pending, RollList::Left].map(|list| counts[list as usize])
+    }
+
+    fn is_in(&self, list: RollList, device: NodeId) -> bool {
+        self.names.get(&device).is_some_and(|counts| counts[list as usize] > 0)
     }
 
     /// Whether what the issuer knew at `at` must outlive its starts: it had time to tell the device's units and `ic`, and
@@ -132,7 +143,7 @@ impl<'a> Replay<'a> {
             && (self.kept_disk() || self.had_spread(device, order.done))
     }
 
-    /// A radio that is revoked or replaced leaves every roll call, and the issuer may hear of that at any later time.
+    /// The issuer may hear at any later time that a radio has been revoked or replaced, and then lists another or none.
     fn is_same_radio(&self, device: NodeId) -> bool {
         let (truth, order) = (self.truth, self.order);
         let placement = truth.placements.of(device);
@@ -161,7 +172,7 @@ impl<'a> Replay<'a> {
     fn was_named(&self, roll: &Roll, device: NodeId) -> bool {
         self.named_at.get(&device).is_some_and(|&(first, last)| {
             let is_same_start = !self.truth.facts.faults.of(roll.read.node).started_within(last, roll.read.at);
-            self.is_same_radio(device) && (is_same_start || (roll.read.is_final && self.had_spread(device, first)))
+            is_same_start || (self.is_same_radio(device) && roll.read.is_final && self.had_spread(device, first))
         })
     }
 
@@ -178,23 +189,26 @@ impl<'a> Replay<'a> {
                 _ if sign < 0 => {}
                 RollList::Applied => {
                     self.judge_applied(roll, device, findings);
+                    self.applied_since.insert(device, roll.read.at);
                     if is_timed {
                         confirmations.entry((order.id, device)).or_insert(Confirmation { at: roll.read.at, timed });
                     }
                 }
                 RollList::Accepted => self.judge_answer(roll, device, Answer::Accepted, findings),
                 RollList::Unable => self.judge_answer(roll, device, Answer::Unable, findings),
-                RollList::Pending | RollList::Left => {}
+                RollList::Released => self.judge_released(roll, device, findings),
+                RollList::Pending | RollList::Left | RollList::Maybe => {}
             }
             // A name that is taken off a list was on it at the last read.
             let naming = self.last.filter(|_| sign < 0).unwrap_or(roll);
-            if self.is_whole(naming) {
+            if self.is_whole(naming) && list != RollList::Maybe {
                 let at = naming.read.at;
                 self.named_at.entry(device).and_modify(|named| named.1 = named.1.max(at)).or_insert((at, at));
                 self.named_as_current.extend((!naming.stale).then_some(device));
             }
         }
         self.judge_counts(roll, findings);
+        self.judge_sight(roll, findings);
 
         let is_cancelled = roll.state == CommandState::Cancelled;
         self.is_complete = roll.named && from_issuer && !roll.stale && roll.state == CommandState::Standing;
@@ -206,6 +220,7 @@ impl<'a> Replay<'a> {
         devices.sort_unstable();
         devices.dedup();
         for device in devices.into_iter().filter(|_| roll.named) {
+            self.judge_asides(roll, device, findings);
             if is_cancelled {
                 self.judge_cancelled(roll, device, findings);
             } else {
@@ -219,7 +234,7 @@ impl<'a> Replay<'a> {
     }
 
     fn judge_counts(&self, roll: &Roll, findings: &mut Findings) {
-        let [applied, accepted, _, pending, left] = self.totals.map(|total| total as u64);
+        let [applied, accepted, _, pending, left, ..] = self.totals.map(|total| total as u64);
         let named_match = !roll.named || (roll.applied, roll.accepted) == (applied, accepted);
         let sum = roll.applied.saturating_add(pending.saturating_add(left));
         // One that has applied a cancelled command may be pending too, and one that has not may be in no list.
@@ -265,6 +280,30 @@ impl<'a> Replay<'a> {
             let inbox = fault.clone().unwrap_or_default();
             format!("{} named {} as applied, but its inbox {inbox}", self.what(roll), self.truth.name(device))
         });
+    }
+
+    fn judge_released(&self, roll: &Roll, device: NodeId, findings: &mut Findings) {
+        let was_revoked = self.truth.placements.of(device).revoked.touches(0, roll.read.at);
+        findings.check(Promise::TrueAcknowledgments, was_revoked, || {
+            format!("{} named {} as released, which no one had revoked", self.what(roll), self.truth.name(device))
+        });
+    }
+
+    /// One that is released is not awaited. One that may have been a target is in no other list, has been in the command's
+    /// reach, and has moved or had another radio.
+    fn judge_asides(&self, roll: &Roll, device: NodeId, findings: &mut Findings) {
+        let (truth, places @ [_, pending, _]) = (self.truth, self.places(device));
+        let what = |fault| format!("{} {fault} {}", self.what(roll), truth.name(device));
+        if self.is_in(RollList::Released, device) {
+            findings.check(Promise::TrueAcknowledgments, pending == 0, || what("both awaited and released"));
+        }
+        if self.is_in(RollList::Maybe, device) {
+            let placement = truth.placements.of(device);
+            let has_cause = truth.placements.maybe_in(device, truth.reach(self.order)).touches(0, roll.read.at)
+                && (placement.was_replaced() || placement.moves.iter().any(|moved| moved.version.sent <= roll.read.at));
+            findings
+                .check(Promise::TrueAcknowledgments, has_cause && places == [0; 3], || what("had no cause to doubt"));
+        }
     }
 
     fn answers(&self, device: NodeId) -> &[(Call, Answer)] {

@@ -36,9 +36,10 @@ impl Replay<'_> {
             return;
         }
         if places == [0; 3] {
-            // Once a command has expired, only those who joined after its issue may drop out.
+            // Once a command has expired, only those who joined after its issue may drop out. Only they may come into doubt.
+            let must_stay = roll.state == CommandState::Standing && !self.is_in(RollList::Maybe, device);
             let vanished = roll.read.node == order.issuer
-                && (roll.state == CommandState::Standing || self.was_listed(device))
+                && (must_stay || self.was_listed(device))
                 && self.was_named(roll, device)
                 && self.was_in_reach(device, at);
             findings.check(Promise::TrueAcknowledgments, !vanished, || format!("{}, having named it before", what()));
@@ -115,8 +116,7 @@ impl Replay<'_> {
         });
         if let Some(&(_, answer)) = last {
             let list = if answer == Answer::Accepted { RollList::Accepted } else { RollList::Unable };
-            let listed = self.names.get(&device).is_some_and(|counts| counts[list as usize] > 0);
-            findings.check_settled(Promise::Converged, listed, || {
+            findings.check_settled(Promise::Converged, self.is_in(list, device), || {
                 format!("{} should name {} as {answer:?}", self.what(roll), truth.name(device))
             });
         }
