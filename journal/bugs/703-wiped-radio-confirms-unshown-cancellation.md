@@ -30,6 +30,9 @@ The 30 s wait for an old crew's receipts is gone, since no receipt decides anyth
 A radio that was off for the whole life of an order now shows its cancellation, which it used to skip. By count, that is one body of about 200 B with its cancellation on its own link, and one inbox entry.
 A cancellation that follows a leaver is about 130 B longer on the links that lead only to it. A radio that has run since before the order sees no change.
 
+Measured on one seed, in virtual time: a radio that was off for 100 cancelled notices and one evacuation shows the evacuation after 6.6 s, and has confirmed all after 19 s. The words go in the class of the ancestors' copies.
+In the comparison's own class they held the evacuation until 7.2 s.
+
 ## Test
 `ended_orders::lost_entries`: three of its tests failed without the fix. The checker now excuses only a disk that was lost after the cancellation was sent, and the swarm has a plot, `lost_entry`, in 15% of its seeds.
 Of seeds 1 to 100, the old node was wrong in 10 and the new one in none. The planted bugs are `confirm-a-cancellation-whose-entry-is-lost` and `take-no-receipt-for-proof-of-no-entry`.

@@ -162,6 +162,21 @@ fn a_cancellation_is_pending_until_the_device_has_saved_it_and_no_longer() {
 }
 
 #[test]
+fn only_a_disk_that_is_lost_after_a_cancellation_excuses_confirming_it_unshown() {
+    let is_flagged = |killed| {
+        let mut history = cancellation(s(62), &[]);
+        let mut entries = history.inbox(WITNESS);
+        entries.remove(3);
+        history.set_inbox(WITNESS, &entries);
+        history.restart(WITNESS, killed, s(57), Disk::Empty);
+        let examples = &history.report().promises[&TrueAcknowledgments].examples;
+        examples.iter().any(|example| example.contains("had shown the command and not its end"))
+    };
+    assert!(is_flagged(s(54)));
+    assert!(!is_flagged(s(56)));
+}
+
+#[test]
 fn a_cancellation_is_pending_for_a_target_that_is_cut_off_without_the_command() {
     let with_pending = |pending| {
         let mut history = History::new();

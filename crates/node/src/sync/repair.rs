@@ -100,7 +100,9 @@ impl Replicating<'_> {
                 }
             }
             Key::Command(id, Part::Body) if self.replica.commands()[&id].is_dead() => {
-                exchange.queue_command_in(Class::Roster, id, Part::Body);
+                // A device's standing orders wait for the rest of its comparison.
+                let class = if self.incident.tree.is_device(to) { Class::Archive } else { Class::Roster };
+                exchange.queue_command_in(class, id, Part::Body);
             }
             Key::Command(id, part) => exchange.queue_command(peer.is_upstream, id, part),
             Key::Receipts(id, rung) => {

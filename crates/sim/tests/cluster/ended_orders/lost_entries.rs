@@ -68,6 +68,44 @@ fn so_does_one_whose_receipt_was_lost_with_its_whole_team() {
 }
 
 #[test]
+fn so_does_a_new_radio_whose_holder_saw_the_order_on_the_last() {
+    for (target, moves_to) in [(CREW, None), (DEVICE, None), (CREW, Some("d1-s1-c2")), (CREW, Some("d2-s1-c1"))] {
+        let mut cluster = Cluster::ready("2x1x2x1", 1);
+        let id = cluster.at("ic").evacuate(target);
+        cluster.expect_delivery(DEVICE, &id);
+        if let Some(crew) = moves_to {
+            cluster.walk(DEVICE, crew);
+            cluster.call(DEVICE, place(crew)).unwrap();
+        }
+        cluster.run_for(30 * SECOND);
+        cluster.kill(DEVICE);
+        let credentials = enrol(&mut cluster, replacement(DEVICE));
+        cluster.call("ic", cancel(&id)).unwrap();
+        assert_eq!(cluster.at("ic").roll_call(&id).pending, [DEVICE]);
+        cluster.run_for(10 * SECOND);
+        let mut radio = switch_on(&cluster, credentials);
+        radio.expect(&mut cluster, "it confirms", |_, cluster| cluster.at("ic").roll_call(&id).pending.is_empty());
+        assert_eq!(radio.entries_for(&id), [EntryType::Cancelled], "{target}, {moves_to:?}");
+    }
+}
+
+#[test]
+fn the_words_of_many_cancelled_orders_hold_up_no_standing_one() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    cluster.kill(DEVICE);
+    let ids: Vec<String> = (0..100).map(|_| cluster.at("ic").issue(notice(CREW))).collect();
+    ids.iter().for_each(|id| _ = cluster.call("ic", cancel(id)).unwrap());
+    let standing = cluster.at("ic").evacuate(CREW);
+    cluster.run_for(2 * MINUTE);
+    cluster.start(DEVICE, StartDisk::Kept);
+    cluster.expect_delivery(DEVICE, &standing);
+    assert!(cluster.at(DEVICE).inbox().len() < 10);
+    cluster
+        .expect("all are confirmed", |cluster| ids.iter().all(|id| cluster.at("ic").roll_call(id).pending.is_empty()));
+    assert_eq!(cluster.at(DEVICE).inbox().len(), ids.len() + 1);
+}
+
+#[test]
 fn a_radio_that_has_run_since_before_the_order_and_never_had_it_shows_nothing() {
     let mut cluster = Cluster::ready("1x1x1x1", 1);
     cluster.run_for(30 * SECOND);
