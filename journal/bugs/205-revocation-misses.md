@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: limit
 
 # 205: `revoke` says that a radio is shut out, and it is not
 
@@ -41,7 +41,16 @@ These were judged on paper.
 - **For K11, judge by whether a link is up.** A link counts as up for 10 s after it is cut, and the API's reply said nothing.
 - **For K11, wait for a second disk with no limit.** A cut-off `ic` could then revoke no one, and the change would still be on its disk, neither made nor refused.
 
-K11 can't be repaired afterwards. With the disk gone, every node is in the state that it would have had if nothing had been revoked.
+## The limit, and its proof
+The first half is fixed. K11 is a limit: a revocation is lost if `ic`'s disk is destroyed before any other node has heard of it.
+
+Take two histories in which `ic` is cut off from some moment until it loses its disk. In one it revokes a radio meanwhile, and in the other it does not. No datagram has left it in that time, so every other node has had the same
+inputs in both. `ic` then starts from the same empty or old disk in both. From there on every node is in the same state in both, and the radio must go on working in the second. So it does in the first.
+
+The only way out is not to confirm the revocation, which "What failed" has tried: a cut-off `ic` could then shut out no stolen radio.
+
+What the product says is true throughout. The reply has `only_here: true`, and `revoke` prints "CUT OFF: no division has confirmed it, so it may be on this node's disk alone. If that disk is lost first, revoke again."
+After the loss the roster lists the radio, which does work, and a second revocation shuts it out.
 
 ## Cost
 Records 3 has the table `V`, which `ic` reads once a second while it has rows. Those rows are on one disk, so they are lost as K11's revocation is.
@@ -51,4 +60,4 @@ The first version caused bugs 229 and 230. A revocation's reply takes a round tr
 `revoke::a_revocation_on_an_old_disk_shuts_out_the_replacement_that_it_had_lost`. For K11,
 `revoke::a_revocation_outlives_the_disk_of_ic_unless_its_reply_says_that_it_is_only_there`.
 
-A reply that warns is no fix for the loss itself, so `revoke::open_a_revocation_outlives_the_disk_of_an_ic_that_is_cut_off` is still expected to fail.
+`revoke::a_revocation_that_is_lost_with_a_cut_off_disk_had_warned_of_that_and_can_be_made_again` requires what is said before and after the loss.
