@@ -5,6 +5,7 @@ use std::collections::HashMap;
 use echelon_incident::{NodeId, Tier};
 
 use super::currency::held_at_start;
+use super::positions::overdue;
 use crate::facts::events::Sample;
 use crate::facts::maydays::{List, MaydayId};
 use crate::facts::{Call, Fate, Read};
@@ -224,12 +225,23 @@ impl Look<'_> {
         });
     }
 
-    /// At the check, a mayday's entry leads to where its device last was.
+    /// A mayday's entry leads to where its device last was: at the check, and before it once that is due.
     fn judge_last_position(&self, members: &Members, findings: &mut Findings) {
         let (truth, device) = (self.truth, self.case.device);
         let is_replaced = truth.placements.of(device).was_replaced();
+        let shown = self.list.last_spot(self.case.id).flatten();
+        if !self.list.read.is_final && !self.list.stale && !is_replaced {
+            let due = overdue(truth, self.list.read, device, shown, || self.windows(device, self.case.sample.done()));
+            findings.check_as(Breach::Late, Promise::Critical, due.is_none(), || {
+                format!(
+                    "{}, as last at {shown:?}, but a later position was due by {}",
+                    self.what("listed"),
+                    Secs(due.unwrap_or_default())
+                )
+            });
+        }
         if self.list.read.is_final && truth.placements.ends_in(device, self.scope) && !is_replaced {
-            let (newest, shown) = (&members.of(device).latest.spot, self.list.last_spot(self.case.id).flatten());
+            let newest = &members.of(device).latest.spot;
             let is_near = shown.map_or(!newest.certain, |shown| newest.values.iter().any(|spot| spot.rounds_to(shown)));
             findings.check_settled(Promise::Critical, is_near, || {
                 format!("{}, as last at {shown:?}, but the newest is one of {:?}", self.what("listed"), newest.values)
@@ -258,8 +270,8 @@ impl Look<'_> {
             let due = truth.deadline(&self.windows(call.node, call.done), node, NodeId::IC, Direction::Down);
             !waits && due.is_some()
         };
-        let overdue = case.clearings.iter().find(is_due).filter(|_| !is_closed && self.since == 0);
-        findings.check_as(Breach::Late, Promise::Critical, overdue.is_none(), || {
+        let late = case.clearings.iter().find(is_due).filter(|_| !is_closed && self.since == 0);
+        findings.check_as(Breach::Late, Promise::Critical, late.is_none(), || {
             format!("{}, with a path for 60 s since its clearing", self.what("still listed"))
         });
     }

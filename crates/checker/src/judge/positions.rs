@@ -1,14 +1,15 @@
-//! That positions are ones that devices reported, no fresher than they are, and the newest at the check.
+//! That positions are ones that devices reported, no fresher than they are, and the newest a minute after a device has fallen quiet.
 
 use echelon_incident::NodeId;
 
 use super::rejoin::{Part, Returns};
-use crate::facts::events::{Emissions, Sample};
+use crate::facts::events::{Emissions, Sample, Spot};
 use crate::facts::pictures::{Positions, Sighting, hash_of};
 use crate::facts::{Fate, Read};
-use crate::findings::Findings;
+use crate::findings::{Breach, Findings};
 use crate::history::Micros;
-use crate::report::{Promise, Spread};
+use crate::report::{Direction, Promise, Spread};
+use crate::spans::Spans;
 use crate::time::{GRACE, Secs};
 use crate::truth::Truth;
 use crate::truth::members::Members;
@@ -28,6 +29,7 @@ pub fn judge(truth: &Truth, members: &Members, returns: &mut Returns, findings: 
         let is_reachable =
             |device| truth.path(device, NodeId::IC).covers(read.sent.saturating_sub(GRACE).max(facts.load), read.at);
         for sighting in &positions.sightings {
+            judge_due(truth, positions, sighting, findings);
             let Some(sample) = identify(truth, read, sighting, findings) else { continue };
             if is_measured && is_reachable(sighting.device) {
                 ages.push(read.at - sample.sent);
@@ -56,6 +58,46 @@ pub fn judge(truth: &Truth, members: &Members, returns: &mut Returns, findings: 
         }
     }
     ages.spread()
+}
+
+/// A heal mends much, as each device then reports to its own crew again. So what a detour loses shows only before the check.
+fn judge_due(truth: &Truth, positions: &Positions, sighting: &Sighting, findings: &mut Findings) {
+    let (read, device) = (positions.read, sighting.device);
+    if positions.stale || read.is_final || truth.tree.is_device(read.node) {
+        return;
+    }
+    let path = || truth.path(device, read.node).and(&truth.placements.surely_in(device, read.node));
+    let due = overdue(truth, read, device, Some(sighting.spot), path);
+    findings.check_as(Breach::Late, Promise::Telemetry, due.is_none(), || {
+        let (who, name, due) = (truth.shown(read), truth.name(device), Secs(due.unwrap_or_default()));
+        format!("{who} placed {name} at {}, though its last position was due by {due}", sighting.spot)
+    });
+}
+
+/// By when the reader should have had the last position that a device has reported, if it shows another. `path` gives when that
+/// could travel to it. A position has no deadline while later ones keep coming.
+pub fn overdue(
+    truth: &Truth,
+    read: Read,
+    device: NodeId,
+    shown: Option<Spot>,
+    path: impl FnOnce() -> Spans,
+) -> Option<Micros> {
+    let emissions = truth.facts.events.of(device);
+    let is_located = |sample: &Sample| sample.fate != Fate::Refused && sample.spot().is_some();
+    let mut located = emissions.samples(0..emissions.sent_by(read.at)).rev().filter(is_located).peekable();
+    let last = *located.peek().filter(|last| last.fate == Fate::Saved && last.done() + GRACE <= read.sent)?;
+    let is_shown = |sample: Sample| sample.spot().zip(shown).is_some_and(|(spot, shown)| spot.rounds_to(shown));
+    // Calls that overlapped may have been saved in either order, and only a device's return orders the starts of two disks.
+    if located.take_while(|sample| sample.done() >= last.sent).any(is_shown)
+        || truth.facts.faults.of(device).lost_disk_within(0, read.at)
+    {
+        return None;
+    }
+    let started = truth.facts.faults.of(read.node).last_start(read.at).unwrap_or(0);
+    let mut waits = truth.congestions(device, NodeId::IC, Direction::Down).into_iter();
+    let due = truth.deadline(&path().within(last.done().max(started), read.sent), device, NodeId::IC, Direction::Up);
+    due.filter(|_| !waits.any(|wait| wait.from <= read.at && wait.until >= last.sent))
 }
 
 fn sighting_of(positions: &Positions, device: NodeId) -> Option<&Sighting> {

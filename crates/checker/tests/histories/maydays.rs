@@ -226,3 +226,18 @@ fn a_caller_goes_by_its_name_or_by_the_code_that_begins_the_id() {
     });
     history.breaks(&[Converged], "only the code");
 }
+
+/// Devices report for the last time at 250 s.
+#[test]
+fn a_caller_s_last_position_is_due_a_minute_after_it_has_fallen_quiet() {
+    for node in ["d2-s1-c1", TEAM_MATE] {
+        let at_an_earlier_place = |at| {
+            let mut history = listing(&[(at, node, &[WITNESS])]);
+            alter!(history, node, at..=at, Maydays(list) => list.maydays[0].last_position.as_mut().unwrap().lat -= 0.001);
+            history
+        };
+        listing(&[(s(315), node, &[WITNESS])]).passes();
+        at_an_earlier_place(s(305)).passes();
+        at_an_earlier_place(s(315)).is_late(Critical, "a later position was due by 310");
+    }
+}

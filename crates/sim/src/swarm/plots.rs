@@ -151,6 +151,24 @@ pub(super) fn lost_entry(draft: &mut Draft) {
     draft.some(LOST_DISK, 1.0);
 }
 
+/// A caller goes round its crew, which goes round its team twice. The caller's last report comes as the crew's uplink fails again.
+pub(super) fn second_detour(draft: &mut Draft) {
+    let (at_s, device) = (draft.moment() / 10.0, draft.device(NodeId::IC));
+    let crew = draft.tree.parent(device).expect("a device has a crew");
+    draft.step_on(at_s, "cut_uplink", &[device]);
+    mayday(draft, at_s, device);
+    let first_s = draft.pick(&[20.0, 30.0]);
+    draft.step_on(at_s, "cut_uplink", &[crew]);
+    draft.key("for_s", first_s);
+    let again_s = at_s + first_s + draft.pick(&[5.0, 15.0]);
+    draft.step_on(again_s, "cut_uplink", &[crew]);
+    draft.step_on(again_s + 0.2, "burst", &[device]);
+    draft.word("class", "telemetry");
+    draft.key("over_s", 0);
+    // It then saves nothing more, whatever the load.
+    draft.step_on(again_s + 0.5, "disk_full", &[device]);
+}
+
 /// The device, or a unit above its home.
 fn above(draft: &mut Draft, device: NodeId) -> NodeId {
     let lineage: Vec<_> = draft.tree.lineage(device).collect();

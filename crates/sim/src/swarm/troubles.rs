@@ -14,6 +14,9 @@ const TROUBLES_MAX: u32 = 12;
 /// A plot's steps cost more than others, and get in each other's way.
 const PLOTS_MAX: usize = 3;
 const GUEST_CHANCE: f64 = 0.25;
+const SECOND_DETOUR_CHANCE: f64 = 0.3;
+/// Time for two detours, and for what the second lost to be overdue.
+const SECOND_DETOUR_S: u32 = 130;
 const LOST_ENTRY_CHANCE: f64 = 0.15;
 
 const LINK_STEP: Choices =
@@ -64,6 +67,11 @@ pub fn scenario_text(seed: u64) -> String {
     draft.rng = generator(seed, "swarm lost entries", 0);
     if draft.rng.random_bool(LOST_ENTRY_CHANCE) {
         plots::lost_entry(&mut draft);
+    }
+    draft.rng = generator(seed, "swarm second detours", 0);
+    let has_ways_round = shape[1] > 1 && shape[2] > 1;
+    if has_ways_round && duration_s >= SECOND_DETOUR_S && draft.rng.random_bool(SECOND_DETOUR_CHANCE) {
+        plots::second_detour(&mut draft);
     }
     draft.rng = generator(seed, "swarm guests", 0);
     if draft.rng.random_bool(GUEST_CHANCE) {
