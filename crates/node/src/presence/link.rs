@@ -8,6 +8,8 @@ use crate::wire::Report;
 
 /// How soon a report may ride on a frame after the last, and how soon it is worth a frame of its own.
 const PERIODS_UP: (Time, Time) = (SECOND, 3 * SECOND);
+/// A proof ages by over a second at each hop at that pace, and would not outlast a detour round a whole division.
+const PERIODS_UP_A_CHAIN: (Time, Time) = (200 * MILLISECOND, 400 * MILLISECOND);
 pub(super) const PERIODS_DOWN: (Time, Time) = (SECOND, 2 * SECOND);
 const PERIODS_TO_DEVICE: (Time, Time) = (4 * SECOND, 7 * SECOND);
 
@@ -23,6 +25,8 @@ pub struct PresenceOnLink {
     rested_at: Time,
     pub due_at: Time,
     pub(super) last_heard_at: Time,
+    /// Whether this node is a hop of a long detour.
+    pub(super) is_in_chain: bool,
     /// Whether the peer has said who is present on its side.
     pub has_reported: bool,
 }
@@ -47,6 +51,7 @@ impl PresenceOnLink {
     pub fn sent(&mut self, now: Time, is_upstream: bool, is_device: bool, report: &Report) -> bool {
         let (ride, own) = match (is_device, is_upstream) {
             (true, _) => PERIODS_TO_DEVICE,
+            (false, true) if self.is_in_chain => PERIODS_UP_A_CHAIN,
             (false, true) => PERIODS_UP,
             (false, false) => PERIODS_DOWN,
         };

@@ -25,6 +25,8 @@ const PRESENT_FOR: Time = 58 * SECOND;
 const PRESENT_ON_DEVICE_FOR: Time = 75 * SECOND;
 /// A neighbour's list vouches for its devices for this long after each report.
 const VOUCHES_FOR: Time = 12 * SECOND;
+/// A unit that carries this many of its own tier is a hop of a long detour.
+const CHAIN_MIN: usize = 3;
 
 #[derive(Default)]
 pub struct Presence {
@@ -94,6 +96,8 @@ pub struct Watching<'a> {
 impl Watching<'_> {
     pub fn tick(&mut self) {
         self.review_vouched();
+        let is_in_chain = self.is_in_chain();
+        self.peers.exchanges_mut().for_each(|with| with.presence.is_in_chain = is_in_chain);
         let ours = self.peers.iter().filter(|&(&id, peer)| self.is_our_device(id, peer));
         let proofs = ours.filter_map(|(&id, _)| Some((self.endpoint.session(id)?.confirmed_at(), IdSet::of(id.0))));
         self.sight(proofs.collect(), false);
@@ -120,6 +124,14 @@ impl Watching<'_> {
         if has_changes {
             self.review_vouched();
         }
+    }
+
+    fn is_in_chain(&self) -> bool {
+        let tree = &self.incident.tree;
+        let sides =
+            self.peers.values().filter(|peer| peer.is_alive && peer.is_attached()).flat_map(|peer| &peer.exchange);
+        let carried = sides.filter(|side| !side.interest.is_device()).flat_map(|side| side.interest.tops());
+        carried.filter(|&&top| tree.tier(top) <= tree.tier(self.me)).count() >= CHAIN_MIN
     }
 
     fn is_our_device(&self, id: NodeId, peer: &Peer) -> bool {

@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 
 use echelon_crdt::{IdSet, Join, MILLISECOND, Time};
 
-/// Times are rounded down to this, so that devices seen at about the same time share one set.
+/// Devices that were seen within one such step share a set.
 const STEP: Time = 500 * MILLISECOND;
 
 struct Group {
     devices: IdSet,
+    /// The earliest of their times. Were it rounded, a proof would lose that much again at every hop.
+    at: Time,
     learned_at: Time,
 }
 
@@ -18,8 +20,8 @@ pub struct Sightings(BTreeMap<Time, Group>);
 
 impl Sightings {
     pub fn record(&mut self, now: Time, at: Time, devices: &IdSet) {
-        let at = at.div_euclid(STEP) * STEP;
-        let news = self.0.range(at..).fold(devices.clone(), |news, (_, later)| news.minus(&later.devices));
+        let step = at.div_euclid(STEP) * STEP;
+        let news = self.0.range(step..).fold(devices.clone(), |news, (_, later)| news.minus(&later.devices));
         if news.is_empty() {
             return;
         }
@@ -29,9 +31,9 @@ impl Sightings {
             }
             !group.devices.is_empty()
         });
-        let group = self.0.entry(at).or_insert(Group { devices: IdSet::default(), learned_at: now });
+        let group = self.0.entry(step).or_insert(Group { devices: IdSet::default(), at, learned_at: now });
         group.devices.join(&news);
-        group.learned_at = now;
+        (group.at, group.learned_at) = (group.at.min(at), now);
     }
 
     /// Returns the devices that were last seen before then.
@@ -40,7 +42,7 @@ impl Sightings {
     }
 
     pub fn since(&self, time: Time) -> IdSet {
-        IdSet::union(self.0.range(time..).map(|(_, group)| &group.devices))
+        IdSet::union(self.groups().take_while(|&(at, _)| at >= time).map(|(_, devices)| devices))
     }
 
     /// A copy of the part that `keep` leaves of each group.
@@ -51,7 +53,7 @@ impl Sightings {
 
     /// The newest first.
     pub fn groups(&self) -> impl Iterator<Item = (Time, &IdSet)> {
-        self.0.iter().rev().map(|(&at, group)| (at, &group.devices))
+        self.0.values().rev().map(|group| (group.at, &group.devices))
     }
 
     /// The latest time since which all of them have been seen.

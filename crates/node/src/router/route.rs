@@ -23,6 +23,9 @@ const DETOUR_AFTER_START: Time = 10 * SECOND;
 /// In a new team any crew may answer first. Turning to it would make our own drop the orders that it has queued.
 const DETOUR_AFTER_ARRIVAL: Time = 2 * SECOND;
 
+/// A new upstream costs a comparison, so a unit leaves a detour that works only for one that saves more hops than this.
+const HOPS_TO_SAVE: usize = 3;
+
 /// How long a device's link to its crew may go unconfirmed before any other crew looks better.
 const LOSING_AFTER: Time = 6 * SECOND;
 
@@ -68,9 +71,10 @@ struct Offer {
     is_poor: bool,
     is_strange: bool,
     is_detour: bool,
+    /// The hops, and a few more for a way that is not the present one.
+    length: usize,
     is_change: bool,
     is_unfamiliar: bool,
-    hops: usize,
     via: NodeId,
 }
 
@@ -129,9 +133,9 @@ impl Routing<'_> {
             is_poor,
             is_strange: self.is_strange(id),
             is_detour: Some(id) != parent,
+            length: path.len() + if peer.is_upstream { 0 } else { HOPS_TO_SAVE },
             is_change: !peer.is_upstream,
             is_unfamiliar: self.route.hosts.familiar != Some(id),
-            hops: path.len(),
             via: id,
         };
         let leads_up = offer.root < tree.rank(self.me) && !path.contains(&self.me) && !peer.is_attached();

@@ -1,13 +1,8 @@
 //! Deadlines that are still missed. Each test is expected to fail, and none rests on one draw of the losses.
 
 use echelon_incident::{Tier, Tree};
-use echelon_scenario::{CutDirection, Promise, Scenario};
-use echelon_sim::{Cluster, Options, SECOND, run};
-use rand::SeedableRng;
-use rand::seq::IndexedRandom;
-use rand_chacha::ChaCha8Rng;
-
-use crate::support::*;
+use echelon_scenario::{Promise, Scenario};
+use echelon_sim::{Options, run};
 
 /// A fault that shows in one run of five gets past them all once in five billion times.
 const SEEDS: u64 = 100;
@@ -139,33 +134,6 @@ fn open_an_order_whose_age_is_held_up_is_no_repeat() {
         ]
     "#;
     assert_in_time("K32", Promise::OnceInOrder, "needlessly", scenario);
-}
-
-/// Moves have shuffled the division, and all its teams but one then reach it round their ring.
-#[test]
-#[should_panic(expected = "bug K30")]
-fn open_devices_on_a_long_detour_show_as_present_after_a_minute() {
-    for seed in 1..=5 {
-        let (mut cluster, mut random) = (Cluster::ready("1x40x1x2", seed), ChaCha8Rng::seed_from_u64(seed));
-        let names = cluster.names();
-        let with_parts = |parts| names.iter().filter(|name| name.split('-').count() == parts).collect::<Vec<_>>();
-        let crews = with_parts(3);
-        for device in with_parts(4) {
-            let crew = crews.choose(&mut random).unwrap();
-            cluster.walk(device, crew);
-            cluster.at(device).call(place(crew)).unwrap();
-        }
-        let absent =
-            |cluster: &mut Cluster| cluster.at("ic").roster("d1").members.iter().filter(|one| !one.present).count();
-        cluster.run_for(MINUTE);
-        cluster.expect("all are present", |cluster| absent(cluster) == 0);
-        with_parts(2)[1..].iter().for_each(|team| _ = cluster.cut_uplink(team, CutDirection::Both));
-        cluster.run_for(MINUTE);
-        for _ in 0..12 {
-            assert_eq!(absent(&mut cluster), 0, "bug K30, with seed {seed}");
-            cluster.run_for(5 * SECOND);
-        }
-    }
 }
 
 #[test]

@@ -5,6 +5,9 @@ use echelon_api::Request;
 use echelon_radio::LinkOverride;
 use echelon_scenario::CutDirection;
 use echelon_sim::{Cluster, Micros, SECOND};
+use rand::SeedableRng;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
 
 /// From a minute after the last frame can have reached the device, the node never shows it as present.
 #[track_caller]
@@ -105,4 +108,30 @@ fn a_crew_that_was_off_does_not_freshen_a_device_that_died_as_it_joined() {
         cluster.call(OTHER, Request::Summary(unit(OTHER))).is_ok() && cluster.at(OTHER).member(DEVICE).crew == OTHER
     });
     assert_gone(&mut cluster, OTHER, died);
+}
+
+/// Moves have shuffled the division, and all its teams but one then reach it round their ring.
+#[test]
+fn devices_on_a_long_detour_show_as_present_after_a_minute() {
+    for seed in 1..=5 {
+        let (mut cluster, mut random) = (Cluster::ready("1x40x1x2", seed), ChaCha8Rng::seed_from_u64(seed));
+        let names = cluster.names();
+        let with_parts = |parts| names.iter().filter(|name| name.split('-').count() == parts).collect::<Vec<_>>();
+        let crews = with_parts(3);
+        for device in with_parts(4) {
+            let crew = crews.choose(&mut random).unwrap();
+            cluster.walk(device, crew);
+            cluster.at(device).call(place(crew)).unwrap();
+        }
+        let absent =
+            |cluster: &mut Cluster| cluster.at("ic").roster("d1").members.iter().filter(|one| !one.present).count();
+        cluster.run_for(MINUTE);
+        cluster.expect("all are present", |cluster| absent(cluster) == 0);
+        with_parts(2)[1..].iter().for_each(|team| _ = cluster.cut_uplink(team, CutDirection::Both));
+        cluster.run_for(MINUTE);
+        for _ in 0..12 {
+            assert_eq!(absent(&mut cluster), 0, "seed {seed}");
+            cluster.run_for(5 * SECOND);
+        }
+    }
 }
