@@ -3,7 +3,7 @@
 //! A device is present again with its first frame, and news of that can overtake its maydays on any link. So every frame says
 //! whether the sender, or a neighbour beyond it, has such maydays still to deliver. No list passes for whole until they are in.
 
-use echelon_crdt::Time;
+use echelon_crdt::{IdSet, Time};
 use echelon_incident::{NodeId, Topology};
 
 use super::{Class, DEAD_AFTER, Exchange, Key, Peer, Peers};
@@ -37,9 +37,17 @@ impl Peers {
     }
 
     /// The neighbours from which such maydays are to come. A crew may have found a device present that has turned to another.
+    /// A device counts though its link is dead, since it shows as present for longer.
     pub fn holding_back<'a>(&'a self, tree: &'a Topology) -> impl Iterator<Item = (NodeId, &'a Peer)> {
         let all = self.holding_back.iter().filter_map(|id| Some((NodeId(id), self.get(&NodeId(id))?)));
-        all.filter(|&(id, peer)| peer.is_alive && (peer.is_upstream || peer.is_attached() || tree.is_device(id)))
+        all.filter(|&(id, peer)| tree.is_device(id) || (peer.is_alive && (peer.is_upstream || peer.is_attached())))
+    }
+
+    /// A silent device's mark lapses once no node shows it as present. Returns whether any has.
+    pub fn drop_held_back(&mut self, has_lapsed: impl Fn(NodeId) -> bool) -> bool {
+        let lapsed: IdSet = self.holding_back.iter().filter(|&id| has_lapsed(NodeId(id))).collect();
+        self.holding_back = self.holding_back.minus(&lapsed);
+        !lapsed.is_empty()
     }
 
     /// Whether our next frame to a neighbour must say so.

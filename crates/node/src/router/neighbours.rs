@@ -42,8 +42,9 @@ impl Routing<'_> {
 
     pub(super) fn review_peers(&mut self) {
         let (tree, me, now) = (&self.incident.tree, self.me, self.now);
+        let callers: Vec<NodeId> = self.peers.holding_back(tree).map(|(id, _)| id).collect();
         let is_gone = |&id: &NodeId, peer: &mut Peer| {
-            if peer.is_dialled || peer.is_alive {
+            if peer.is_dialled || peer.is_alive || callers.contains(&id) {
                 return false;
             }
             let silence = now - self.endpoint.session(id).map_or(now, |session| session.heard_at());

@@ -1,6 +1,7 @@
 //! A mayday stays open at every ancestor, and throughout its strike team, until its device, or a unit above it, clears it.
 
 mod callers_moves;
+mod flaky;
 mod floods;
 mod lists;
 
