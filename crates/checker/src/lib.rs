@@ -3,6 +3,7 @@
 //! It shares no logic with the node. `facts` keeps the records in compact form as they come; `truth` works out from
 //! them who was where, who could reach whom, and what stood; `judge` holds each observation against that.
 
+pub mod chart;
 mod facts;
 mod file;
 mod findings;
