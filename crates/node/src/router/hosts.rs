@@ -109,13 +109,15 @@ impl Routing<'_> {
         let tree = &self.incident.tree;
         let root = |peer: &Peer| Some(tree.rank(islands::root(peer)?));
         let live = self.peers.iter().filter(|(_, peer)| peer.is_alive).map(|(&crew, peer)| (crew, peer));
-        let (strange, own): (Vec<_>, Vec<_>) = live.partition(|&(crew, _)| self.is_strange(crew));
+        let (strange, mut own): (Vec<_>, Vec<_>) = live.partition(|&(crew, _)| self.is_strange(crew));
+        own.retain(|&(crew, _)| !self.is_faint(crew));
         let at_home_at = if own.is_empty() { self.route.hosts.at_home_at.max(self.started_at) } else { self.now };
         let is_lost = self.now - at_home_at >= LOST_AFTER;
 
         // The search keeps a crew that has answered only if it leads somewhere new.
         let is_sought = |crew: &NodeId| self.route.hosts.sought.contains(crew);
-        let reached: Vec<_> = strange.iter().filter(|(crew, _)| !is_sought(crew)).map(|(_, peer)| root(peer)).collect();
+        let serves = |crew: &NodeId| !is_sought(crew) && !self.is_faint(*crew);
+        let reached: Vec<_> = strange.iter().filter(|(crew, _)| serves(crew)).map(|(_, peer)| root(peer)).collect();
         let is_found = |crew: &NodeId| {
             let leads_further =
                 |peer: &Peer| peer.is_upstream || root(peer).is_some_and(|top| !reached.contains(&Some(top)));

@@ -118,6 +118,12 @@ impl Routing<'_> {
         self.endpoint.session(id).is_some_and(|session| session.estimate().is_poor())
     }
 
+    /// Whether it is a device's link that has long passed only the odd frame. That keeps it alive, but the device looks for another crew.
+    /// It does not on a link that is only slow, as the search would take its air.
+    pub(super) fn is_faint(&self, id: NodeId) -> bool {
+        self.is_device && self.is_poor(id) && self.endpoint.session(id).is_some_and(|it| it.estimate().is_lossy())
+    }
+
     pub(super) fn has_poor_upstream(&self) -> bool {
         self.peers.iter().any(|(&id, peer)| peer.is_upstream && self.is_poor(id))
     }

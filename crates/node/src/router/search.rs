@@ -7,6 +7,7 @@ use echelon_link::Reach;
 use rand::seq::IndexedRandom;
 
 use super::Routing;
+use crate::peer::Peer;
 
 /// By then units have found their way round a fault, and agree on their root.
 const SEARCH_AFTER: Time = 10 * SECOND;
@@ -21,7 +22,7 @@ const HAILS_IN_NEED: usize = 40;
 const HAILS_PER_GAP: usize = 4;
 /// By one whose strike team is cut off.
 const HAILS_WITHOUT_DIVISION: usize = 16;
-/// By one that reaches a division or `ic`. While a unit is dead, that is every radio under it.
+/// By one that reaches a division or `ic`, or has only faint links. While a unit is dead, that is every radio under it.
 const HAILS_AT_LEISURE: usize = 8;
 
 #[derive(Default)]
@@ -48,8 +49,9 @@ pub(super) fn take_turn(crews: &IdSet, next: &mut u32, count: usize) -> Vec<Node
 
 impl Routing<'_> {
     fn present_root(&self) -> NodeId {
-        let ways = self.peers.values().filter(|peer| peer.is_alive && (self.is_device || peer.is_upstream));
-        let roots = ways.filter_map(|peer| peer.exchange.as_ref()?.root());
+        let is_way =
+            |&(&id, peer): &(_, &Peer)| peer.is_alive && (self.is_device || peer.is_upstream) && !self.is_faint(id);
+        let roots = self.peers.iter().filter(is_way).filter_map(|(_, peer)| peer.exchange.as_ref()?.root());
         roots.chain([self.me]).min_by_key(|&root| self.incident.tree.rank(root)).unwrap_or(self.me)
     }
 
@@ -106,10 +108,12 @@ impl Routing<'_> {
         let (tree, own) = (&self.incident.tree, self.replica.crew_of(self.me));
         let count = match tree.tier(root) {
             _ if tree.is_post(root) => HAILS_AT_LEISURE,
-            _ if root == self.me || self.replica.maydays.newest_of(self.me).is_some() => {
+            _ if self.peers.values().all(|peer| !peer.is_alive)
+                || self.replica.maydays.newest_of(self.me).is_some() =>
+            {
                 HAILS_IN_NEED - HAILS_PER_GAP * gaps.len()
             }
-            Tier::Division => HAILS_AT_LEISURE,
+            Tier::Division | Tier::Device => HAILS_AT_LEISURE,
             _ => HAILS_WITHOUT_DIVISION,
         };
         let known: IdSet = self.peers.keys().map(|crew| crew.0).collect();

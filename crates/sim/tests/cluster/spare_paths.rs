@@ -3,6 +3,7 @@
 mod apart;
 mod behind;
 mod detours;
+mod weak;
 
 use crate::support::*;
 use echelon_api::{EntryType, NodeState};
