@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # 347: A call of a radio's earlier start is listed as its newest
 
@@ -15,16 +15,15 @@ The calls of the earlier start had no age, so the list put them by arrival, and 
 If one of a radio's calls has no age, its calls share out their places in the list by the ranks of their starts, and by number within a start.
 A node may lack those ranks, so the console also shows every different text of such a caller. More than four lines scroll inside the card.
 
-## What is open
-A team-mate has no ranks of the caller's starts, so its API and `echelon maydays` can still list the older calls first. Its page shows the words of all of them.
-The rank would have to travel with each mayday, which has not been tried.
+A team-mate gets no tracks, so at first its API and `echelon maydays` could still list the older calls first. The rank now travels with each mayday, and is saved with it.
+Where two starts' ranks tie, as after a lost disk, or one is missing, their calls have the doubt `unordered`, which names the others. A rank is unsigned, so none is taken from a team-mate.
 
 ## What failed
 Nothing.
 
 ## Cost
-Such a card is longer.
+Such a card is longer. The rank is 1 B on the air and on disk (counted).
 
 ## Test
 `a_call_of_a_later_start_is_listed_ahead_of_undated_ones_that_came_after_it`, and "no words are folded away while any of the calls may be the last" in `callers.test.js`.
-Both failed before the fix. `open_a_team_mate_lists_a_call_of_a_later_start_first` is expected to fail.
+Both failed before the fix. The first now covers a team-mate too, before and after a restart; that part was an expected failure. `calls_of_two_starts_that_nothing_puts_in_order_say_so` has the doubt.

@@ -1,4 +1,4 @@
-Status: open
+Status: partly fixed
 
 # K30: Devices show as absent on a long detour
 
@@ -28,8 +28,26 @@ We logged every report on the way up in one run of 40 teams. A proof lasts 58 s,
 - Moves [shuffle a list](../presence.md#a-shuffled-division-on-one-long-detour), so near and far devices share a date. A far one that lags is put off the list. Every later hop then stops
   vouching for it, and names it only now and then. The last hop vouched for 48 of the 80 devices, and several of its dates were 55 s old.
 
+We had taken the second that a proof lost at each hop for waiting. Part of it was rounding: each hop rounded a time down to half a second, and then up to a quarter for the wire.
+
 ## Fix
-None yet.
+- A unit that carries three or more of its own tier reports presence every 200 to 400 ms, and not every 1 to 3 s.
+- A set of sightings keeps the earliest true time among them, unrounded.
+- A unit leaves a detour for one that is four or more hops shorter.
+
+Each row is six seeds, with 36 reads from 60 to 235 s after the cut. It has the reads of 216 that showed anyone as absent, and the most that one showed. The air is the mean on the links that a team dials, with 40 teams.
+
+| | 40 teams, 80 devices | 20 teams, 300 devices | air, B/s |
+| --- | --- | --- | ---: |
+| before | 214, up to 30 | not run | 497 |
+| shorter detours alone | 55, up to 12 | not run | 522 |
+| the faster pace alone | 8, up to 13 | 27, up to 46 | 560 |
+| that, and shorter detours | 0 | 4, up to 9 | 581 |
+| the faster pace, and no rounding | 0 | 10, up to 17 | 526 |
+| **all three** | **0** | **5, up to 6** | 562 |
+
+## What is left
+In the last two rows, every such read came within 75 s of the cut. The ring turns round one team at a time, at 4 s each, so the far teams are still late. No one stays absent.
 
 ## What failed
 The table has the most that were absent in twelve reads, for each of two to five seeds. Neither change was kept.
@@ -39,10 +57,11 @@ The table has the most that were absent in twelve reads, for each of two to five
 | a report with a date over 16 s old goes up every second, and again if it is lost | 13 to 24 | 30 to 47 |
 | that, and a lagging device stays on the list until its proof is 48 s old | 23 to 37 | 43 to 52, but none in 21 reads of 24 |
 
-A proof still aged about a second at each hop, so 36 hops are too many. A cure probably needs shorter detours, and lists that are split by distance and not by id.
+We concluded that lists would have to be split by distance and not by id. They did not. With the fix's pace, letting a device lag 6 or 10 s more before it leaves the list helped one shape and hurt the other, and half that pace brought absences back.
+Choosing the pace by a unit's own distance from the root was built first. It would also have hurried every crew below a long ring, as while `ic` is dead.
 
 ## Cost
-None, as nothing has changed.
+Measured: about 65 B/s more on each link of such a chain. Nothing changes in a whole tree. Each shortening of a detour costs a comparison.
 
 ## Test
-`open_deadlines::open_devices_on_a_long_detour_show_as_present_after_a_minute` is expected to fail.
+`presence::devices_on_a_long_detour_show_as_present_after_a_minute`, which was an expected failure.
