@@ -15,6 +15,17 @@ def _holds(facts: Facts, command: Command, node: str, at: float, until: float) -
     return any(facts.disks.keeps(call, until) for call in _seen_by(command, node, at))
 
 
+def _is_untold(facts: Facts, command: Command, device: str) -> bool:
+    """Whether a device showed a command on a disk that it lost before the cancellation, and nothing of it since."""
+    inbox = facts.inboxes[device]
+    first = min((cancel.start for cancel in command.cancels), default=0.0)
+    return (
+        bool(inbox.taken(command.id))
+        and not any(loss.start >= first for loss in facts.disks.losses(device))
+        and not facts.radios.is_revoked(device, facts.end)
+    )
+
+
 def cancel_wins(facts: Facts, verdict: Verdict) -> None:
     """Once seen, on any disk, it bars `applied`. While the disk holds it, it also bars a repeat and standing."""
     for device, entry, command in facts.takings():
@@ -31,6 +42,8 @@ def cancel_wins(facts: Facts, verdict: Verdict) -> None:
             for device in facts.tree.devices:
                 if types := [entry.type for entry in facts.inboxes[device].last if entry.id == command.id]:
                     verdict.expect(types[-1] == "cancelled", device, "was never told of cancelled", command)
+                else:
+                    verdict.expect(not _is_untold(facts, command, device), device, "lost cancelled", command)
 
 
 def neighbours_tell_first(facts: Facts, verdict: Verdict) -> None:

@@ -23,6 +23,10 @@ class Entry:
     def type(self) -> str:
         return str(self.fields["type"])
 
+    def is_same_as(self, fields: Json) -> bool:
+        """An entry never changes but for its doubts."""
+        return bool(self.fields | {"doubts": None} == fields | {"doubts": None})
+
 
 @dataclass
 class Inbox:
@@ -57,7 +61,7 @@ def read_inbox(device: str, calls: list[Call], disks: Disks) -> Inbox:
                 unchanged_at = max(unchanged_at, call.start)
             continue
         due = sum(entry.seen.end < call.start for entry in held)
-        if len(entries) < due or any(a.fields != b for a, b in zip(held, entries, strict=False)):
+        if len(entries) < due or any(not a.is_same_as(b) for a, b in zip(held, entries, strict=False)):
             inbox.rewritten.append(call)
         for fields in entries[len(held) :]:
             entry = Entry(fields, unchanged_at, call, list(held))

@@ -32,6 +32,13 @@ class Cancelled(Staged):
         full.end -= 5
         self.assert_wrong(cancel_wins)
 
+    def test_a_lost_entry_is_owed_its_cancellation(self) -> None:
+        self.enter(self.order, -39)
+        self.lose_inbox(-35)
+        self.assert_wrong(cancel_wins)
+        self.enter(self.order, -2, "cancelled")
+        self.assert_holds(cancel_wins)
+
     def test_a_full_disk_shows_an_entry_that_it_then_loses(self) -> None:
         self.fault("full", [DEVICE], -45, -25)
         self.enter(self.order, -35)
