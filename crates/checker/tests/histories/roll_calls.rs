@@ -138,6 +138,10 @@ fn nodes_agree_on_who_left() {
 fn cancellation(at: Micros, pending: &[&str]) -> History {
     let mut history = with_inbox(WITNESS, |inbox| inbox[3].0 = s(60));
     history.add([inbox_page(s(59), WITNESS, false, Vec::new())]);
+    with_cancelled_roll_call(history, at, pending)
+}
+
+fn with_cancelled_roll_call(mut history: History, at: Micros, pending: &[&str]) -> History {
     let shown = history.replies("ic", s(50)..s(51)).into_iter().rev().find_map(|reply| match reply {
         Reply::RollCall(roll) => Some(roll.clone()),
         _ => None,
@@ -156,7 +160,7 @@ fn cancellation(at: Micros, pending: &[&str]) -> History {
 #[test]
 fn a_cancellation_is_pending_until_the_device_has_saved_it_and_no_longer() {
     cancellation(s(57), &[WITNESS]).passes();
-    cancellation(s(57), &[]).breaks(&[TrueAcknowledgments], "can't have said that it has that");
+    cancellation(s(57), &[]).breaks(&[TrueAcknowledgments], "had shown the command and not its end");
     cancellation(CHECK + s(1), &[]).passes();
     cancellation(CHECK + s(1), &[WITNESS]).breaks(&[Converged], "pending its cancellation, at the check");
 }
@@ -164,10 +168,7 @@ fn a_cancellation_is_pending_until_the_device_has_saved_it_and_no_longer() {
 #[test]
 fn only_a_disk_that_is_lost_after_a_cancellation_excuses_confirming_it_unshown() {
     let is_flagged = |killed| {
-        let mut history = cancellation(s(62), &[]);
-        let mut entries = history.inbox(WITNESS);
-        entries.remove(3);
-        history.set_inbox(WITNESS, &entries);
+        let mut history = with_cancelled_roll_call(with_inbox(WITNESS, |inbox| _ = inbox.remove(3)), s(62), &[]);
         history.restart(WITNESS, killed, s(57), Disk::Empty);
         let examples = &history.report().promises[&TrueAcknowledgments].examples;
         examples.iter().any(|example| example.contains("had shown the command and not its end"))
