@@ -51,8 +51,10 @@ def writes_succeed(facts: Facts, verdict: Verdict) -> None:
             command = facts.commands[call.route.split("/")[3]]
             own = call.node == command.issuer and facts.disks.keeps(command.issue)
             verdict.expect(not own or facts.expires_near_end(command), call, "was refused:", call.reply)
-        elif call.status == 403 and call.route == "/v1/commands" and call.body["target"] in facts.inboxes:
-            # The issuer rightly refuses to command a device that it believes to be elsewhere.
+        elif (
+            call.status in (403, 503) and call.route == "/v1/commands" and call.body["target"] in facts.inboxes
+        ):
+            # The issuer rightly refuses to command a device that it believes to be elsewhere, or can't place.
             radios = facts.tree.radios_of(call.body["target"])
             stayed = all(facts.stayed_in(radio, call.node, 0, call.end) for radio in radios)
             verdict.expect(not stayed, call, "was refused:", call.reply)

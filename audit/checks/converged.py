@@ -10,6 +10,12 @@ from audit.record import Json
 from audit.tree import tier, within
 
 
+def other_capabilities(facts: Facts) -> dict[str, Json]:
+    """For each device that asks its holder at the end, the other set. `capability_doubts_have_cause` checks it."""
+    statuses = (call for call in facts.final_reads("status") if "maybe_capabilities" in call.reply)
+    return {call.node: call.reply["maybe_capabilities"] for call in statuses}
+
+
 def capabilities(facts: Facts) -> dict[str, Json]:
     """Each device's capabilities by its own word, which `devices_keep_their_word` checks."""
     rows = ((call.node, row) for call in facts.final_reads("roster") for row in call.reply["members"])
@@ -58,7 +64,7 @@ def _enrolled_codes(facts: Facts) -> dict[str, str]:
 
 
 def rosters_are_true(facts: Facts, verdict: Verdict) -> None:
-    codes = _enrolled_codes(facts)
+    codes, in_doubt = _enrolled_codes(facts), other_capabilities(facts)
     own, signs = capabilities(facts), facts.record.notes["roster"].value["signs"]
     for call in facts.final_reads("roster"):
         true = [
@@ -68,11 +74,15 @@ def rosters_are_true(facts: Facts, verdict: Verdict) -> None:
                 "present": True,
                 "kind": facts.radios.rows[device]["kind"],
                 "capabilities": own[device],
+                **({"doubts": ["maybe_capabilities"]} if device in in_doubt else {}),
                 **({"radio": codes[device]} if device in codes else {}),
             }
             for device in sorted(facts.members(call.query["unit"]), key=lambda device: str(signs[device]))
         ]
-        rows = call.reply["members"]
+        rows = [
+            {**row, "doubts": [doubt["code"] for doubt in row["doubts"]]} if "doubts" in row else row
+            for row in call.reply["members"]
+        ]
         extra, lacking = [row for row in rows if row not in true], [row for row in true if row not in rows]
         verdict.expect(rows == true, call, "has", extra, "in place of", lacking)
 

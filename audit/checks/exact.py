@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 
-from audit.checks.converged import capabilities
+from audit.checks.converged import capabilities, other_capabilities
 from audit.checks.verdict import Verdict
 from audit.model.facts import Facts
 from audit.model.registers import possible
@@ -40,10 +40,14 @@ def positions_are_newest(facts: Facts, verdict: Verdict) -> None:
 
 def summaries_are_exact(facts: Facts, verdict: Verdict) -> None:
     """Members' readings are those that `ic` shows, which `positions_are_newest` checks."""
-    own, readings = capabilities(facts), _shown_at_ic(facts)
+    own, readings, other = capabilities(facts), _shown_at_ic(facts), other_capabilities(facts)
+
+    def sure(device: str) -> Counter[str]:
+        return Counter(own[device]) & Counter(other.get(device, own[device]))
+
     for unit in facts.tree.units:
         members = facts.members(unit)
-        totals: Counter[str] = sum((Counter(own[device]) for device in members), Counter())
+        totals: Counter[str] = sum((sure(device) for device in members), Counter())
         true = {"devices": len(members), "present": len(members), "capabilities": dict(totals)}
         true["readings"] = _aggregate([readings[device] for device in members])
         events = [event for device in members for event in facts.writes.saved(device, "events")]

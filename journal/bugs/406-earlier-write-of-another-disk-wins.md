@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed, as a doubt
 
 # An earlier move or set of capabilities from another disk won
 
@@ -19,12 +19,15 @@ It has room for 255, which is more than one for each day of a season. Past that 
 
 The question is saved with the card's version, so it outlives a restart, and any write to that register ends it.
 
-**Still open.** Setting the same capabilities again names no start, as most programs do that at every one. So two histories leave every node in the same state:
+**What can't be known.** Setting the same capabilities again names no start, as most programs do that at every one. So two histories leave every node in the same state:
 
 1. A start sets X again, out of range, and its disk is copied. The radio goes on, meets its crew, and later sets Y. The copy is put back.
 2. A disk with X is copied. The radio goes on, sets X again at a start, and later sets Y. The copy is put back, sets X again out of range, and restarts.
 
 Y is the last word in the first, and X in the second. Only the second has a promise, as its write is on the disk that survives. So X holds at every node, and the holder is asked about Y.
+
+At first only the holder was told, while command saw X as fact. The open question is now on the card. Every roster shows it as the doubt `maybe_capabilities`, and summaries count only what both sets have, so no one plans on a medic
+who may not be there. It needs no new version: at one version a card with a question beats one without, and any write ends it. A replacement's question about its last radio's capabilities goes the same way.
 
 ## What failed
 [unordered-moves.md](../unordered-moves.md) has the first options, and the two histories that no node can tell apart. These were rejected on paper:
@@ -38,9 +41,9 @@ Y is the last word in the first, and X in the second. Only the second has a prom
 | name the same capabilities again | a copy could be from any start, so each start of each device would add 4 B for good |
 
 ## Cost
-By count, 4 B on a card for each start that it names, and 1 B for each lineage. A lineage that keeps no name has its old bytes on disk. Not measured on the air.
+By count, 4 B on a card for each start that it names, and 1 B for each lineage. A lineage that keeps no name has its old bytes on disk. A card with a question also has the other set, and any other card no more bytes than before. Not measured on the air.
 
 ## Test
 `two_disks`, the law `a_lineage_names_its_last_four_starts_and_all_that_it_keeps`, and the model's `a_device_moves_on_several_disks`, whose moves keep no names.
 
-`two_disks::open_a_copy_that_had_set_the_same_capabilities_again_unheard_undoes_no_later_ones` shows what is left.
+`two_disks::a_copy_that_had_set_the_same_capabilities_again_unheard_puts_later_ones_in_doubt_for_everyone` replaces an expected failure that wanted Y to hold.

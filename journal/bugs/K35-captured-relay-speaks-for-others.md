@@ -1,4 +1,4 @@
-Status: open
+Status: partly fixed
 
 # K35: A captured relay can confirm and clear for others
 
@@ -14,7 +14,20 @@ Receipts are sets of ids, which relays merge and no one signs. A device's own cl
 that the unit was above the caller, as cards are not signed. A relay's key is in every node's directory, so it can't be revoked.
 
 ## Fix
-None. A relay can also invent maydays or events in a device's name until that device is at its [limits](../../docs/api.md#limits).
+Each mayday has a *seal* of 8 B, which no one but its radio can foresee. A clearing names the seal, and holds for no other. A node that lacks the mayday keeps the clearing, and drops it when the mayday
+comes with another seal. So nothing that a relay says in advance hides a mayday.
+
+Every clearing of a sealed mayday is signed. A unit signs the caller, the seal and its reason. The seal is itself the hash of a secret, so the caller signs by giving that away, in 8 B. A replacement radio does not know the secret,
+and sends a whole signature with its key and certificate. A mayday of an earlier release has no seal, and is cleared as before.
+
+## What is left
+A captured relay can still clear a mayday that it has heard, in its own name. The caller's page says who did, and can call again. That ends when a relay can be revoked, and its clearings can then be found by their signer.
+It can also invent maydays or events in a device's name until that device is at its [limits](../../docs/api.md#limits).
+
+Forged receipts are a limit. Take two histories of one order to 2,000 devices behind a relay. In one they all confirm. In the other some are off, and the relay says that they confirmed. The issuer can tell these apart only by
+something from each device that the relay can't make. If that has b bits, a guess passes once in 2^b, so it takes 4 B to be of use. Sets of receipts come by two ways and overlap, and a sum of tags can't be joined with another, so each
+tag must cross by itself: 8 kB for each order on a link that carries 1,750 B/s. That is 4.6 s, against a target of 1 s, and 13 orders in a minute would fill the link. The relay could still drop the order and the receipt, which shows as
+`pending`. So the roll call is as true as the relays on its way.
 
 ## What failed
 All of these were judged on paper, and none was built. A link carries 105 kB in a minute, and a deadline grows only for what the promises count.
@@ -27,15 +40,19 @@ All of these were judged on paper, and none was built. A link carries 105 kB in 
 | a signature on each card that has moved | 160 B with its key and certificate, where a row is 10 B | 660 movers fill the minute of an emptied node |
 | a signature on a device's own clearing | 160 B | it fits, for up to about 600 clearings that a node must fetch again |
 
-So receipts can't be proved within the deadlines, and clearings could be. But signing only a device's own clearings would stop nothing, as the relay can clear in its own name. To refuse that by the roster
-stops nothing either, as the relay first sends a card that puts the caller in its crew.
+We took a device's signature to cost 160 B, and so to be too dear for a season's clearings. But a radio signs only one thing about each mayday, and a hash is enough for that.
 
-A whole fix needs three things together. The device signs its own clearings. It signs each crew that it is in while it has a mayday open, and a unit that is not above its home crew shows that signature when it clears.
-And the clearings on released disks, which have neither proof, get a signature from a unit above the home crew, or else a relay would pass its own off as one of those. Where no such unit has one, a cleared mayday would
-open again. That is the next thing to try.
+| against a clearing made in advance | why not |
+| --- | --- |
+| refuse a clearing of a mayday that this node lacks | a cleared mayday leaves only its clearing, which an emptied node must take |
+| the device skips a number that is cleared already | the relay can send the clearing up and keep it from the device |
+| the device signs each mayday, and a clearing quotes that | 160 B on the mayday's own way |
+| check that the clearer is above the caller by the roster | the relay first sends a card that puts the caller in its crew |
 
 ## Cost
-None, as nothing has changed.
+By count, a mayday is 8 B longer on the air and 12 B on disk, and a unit's clearing and its notice 8 B each. A caller's own clearing is 7 B longer on its way up. To its team-mates it is 58 B shorter, as it needs no crew's signature.
+A replacement's is about 170 B. A node reads the clearing from its disk when a cleared mayday comes again.
 
 ## Test
-Four tests in `open_bounds`, whose names start with `open_a_captured_relay_cannot`, are expected to fail: one for receipts, and one for each way to clear. Lies about ages and order have no such test.
+`clearings::forged`. Two of its tests were expected failures. The third requires what is left, in place of one that wanted it impossible. `open_bounds::open_a_captured_relay_cannot_confirm_for_a_device_that_is_off` shows the limit.
+Lies about ages and order have no such test.

@@ -1,4 +1,4 @@
-Status: open
+Status: fixed, as a doubt
 
 # K37: An emptied crew serves a revoked radio, and keeps its events
 
@@ -13,7 +13,8 @@ heal.
 The crew has nothing that tells this radio from an honest one. The nodes above it took any event of a revoked radio, as it may have been saved before the revocation and held up.
 
 ## Fix
-None. The one that we built lost honest events, and was undone.
+The events are kept, and each says `revoked: true` on any node that has the news, as a mayday does. A reader can then weigh it. The mark says nothing of when the event was saved, and is on a replaced radio's too.
+The fix that we built first lost honest events, and was undone.
 
 ## What failed
 A node knows when it heard of a revocation, and an event's age gives the earliest that it can have been made. We had the first node with the news leave out each event that was surely later, except maydays and their clearings.
@@ -24,8 +25,8 @@ No node can tell those two histories apart. A cut-off crew gets the same packets
 The change also stopped no thief who restarts the radio, as an event with no age looks like one from before the revocation.
 
 ## Cost
-None, as nothing has changed.
+None on the air or the disk.
 
 ## Test
-`revoked_events::open_an_emptied_crew_passes_on_nothing_from_a_radio_that_was_revoked` is expected to fail.
+`revoked_events::what_an_emptied_crew_takes_from_a_revoked_radio_is_marked_once_the_news_is_back`, in place of an expected failure that wanted the event dropped.
 `what_a_radio_saves_behind_a_ridge_arrives_though_it_was_given_up_for_lost_meanwhile` failed with the change that was undone.

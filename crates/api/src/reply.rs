@@ -160,6 +160,9 @@ pub struct Event {
     pub worst: Readings,
     pub kind: Option<String>,
     pub text: Option<String>,
+    /// Its radio has been revoked or replaced, before or after it saved this.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub revoked: bool,
     /// What the node can't know of it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub doubts: Vec<Doubt>,

@@ -8,7 +8,7 @@ use echelon_incident::{NodeId, Topology};
 use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
 
-use crate::{IdSet, Incarnation, Join, Movers, SECOND, Time, load_version, raise};
+use crate::{IdSet, Incarnation, Join, Movers, OrderToken, SECOND, Seal, Time, load_version, raise};
 
 /// An unbroken run of one issuer's commands. Every start opens a new one, so that an old disk can't reuse an id.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -89,6 +89,8 @@ pub enum Action {
     Clear(Box<Signature>),
     /// A notice whose text happens to read like the one with which release 0.2 cleared a mayday. It clears none.
     LiteralNotice,
+    /// As `Clear`, for a mayday that has this seal.
+    ClearSealed(Box<(Seal, Signature)>),
 }
 
 impl Action {
@@ -99,7 +101,7 @@ impl Action {
     /// The crew that a reassignment leads to.
     pub fn destination(&self) -> Option<NodeId> {
         match *self {
-            Self::Evacuate | Self::Notice | Self::LiteralNotice | Self::Clear(_) => None,
+            Self::Evacuate | Self::Notice | Self::LiteralNotice | Self::Clear(_) | Self::ClearSealed(_) => None,
             Self::ReassignUnlisted { to, .. } | Self::Reassign { to, .. } => Some(to),
         }
     }
@@ -107,7 +109,7 @@ impl Action {
     /// If it names this device, the version that the device's crew has after the move.
     pub fn version_for(&self, target: NodeId, device: NodeId) -> Option<u64> {
         match self {
-            Self::Evacuate | Self::Notice | Self::LiteralNotice | Self::Clear(_) => None,
+            Self::Evacuate | Self::Notice | Self::LiteralNotice | Self::Clear(_) | Self::ClearSealed(_) => None,
             Self::ReassignUnlisted { moves, .. } => (device == target).then(|| load_version((*moves).into()) + 1),
             Self::Reassign { movers, .. } => movers.version(device),
         }
@@ -118,7 +120,9 @@ impl Action {
 pub struct Body {
     pub action: Action,
     pub text: String,
-    /// The issuer's, over the id, the header, the action and the text.
+    /// If its client gave a key.
+    pub token: Option<OrderToken>,
+    /// The issuer's, over the id, the header and the rest of the body.
     pub signature: Signature,
 }
 

@@ -1,10 +1,10 @@
-//! A mayday is a critical event that stays open until it has a clearing. A clearing is never taken back.
+//! A mayday is a critical event that stays open until it has a clearing. A clearing is never taken back, but one for another seal is none.
 
-use echelon_incident::NodeId;
+use echelon_incident::{NodeId, RadioSignature};
 use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
 
-use crate::{Fix, Incarnation};
+use crate::{Fix, Incarnation, Proof, Seal};
 
 /// A crew's word that a device has raised or cleared a mayday. A device is believed only about itself, so this lets its
 /// team-mates hand the record back if they hold the last copies. It costs the way up nothing.
@@ -17,10 +17,26 @@ pub struct Witness {
 /// One mayday may be cleared more than once. Any of its clearings will do, so a node keeps the first that it gets.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Clearing {
-    /// By its own device.
+    /// By its own device. This and the next are for a mayday of an earlier release, which has no seal.
     Own(Option<Witness>),
     /// The signature covers the mayday's id and the text.
     ByUnit { unit: NodeId, text: String, signature: Signature },
+    /// Only the radio that called knows what its seal is the hash of.
+    ByCaller(Proof),
+    /// By a radio that can't give that proof, such as the caller's replacement. The signature covers the caller and the seal.
+    ByRadio { seal: Seal, signature: Box<RadioSignature> },
+    /// The signature covers the caller, the seal and the text.
+    SealedByUnit { unit: NodeId, text: String, seal: Seal, signature: Signature },
+}
+
+impl Clearing {
+    /// The unit and its reason, unless a radio has cleared it.
+    pub fn by_unit(&self) -> Option<(NodeId, &str)> {
+        match self {
+            Self::ByUnit { unit, text, .. } | Self::SealedByUnit { unit, text, .. } => Some((*unit, text)),
+            Self::Own(_) | Self::ByCaller(_) | Self::ByRadio { .. } => None,
+        }
+    }
 }
 
 /// Where a device was, as of one state of one of its tracks.

@@ -51,6 +51,9 @@ pub struct Provenance {
     /// The counts of own moves that its crew's version had before it was raised with no move, since the last real one.
     #[serde(skip)]
     pub raised_from: Vec<u64>,
+    /// Other capabilities, which may have been set later than the card's. Only its holder can tell, and any write ends the question.
+    #[serde(skip)]
+    pub maybe_set: Option<Values>,
 }
 
 impl Provenance {
@@ -58,19 +61,21 @@ impl Provenance {
     const RAISES_MAX: usize = 16;
 }
 
-/// Few cards have been raised, and the others spend no byte on that.
+/// Few cards have been raised or have a question, and the others spend no byte on that.
 #[derive(Serialize, Deserialize)]
 enum Past<P, Raises> {
     Blank,
     Plain(P),
     Raised(P, Raises),
+    Asking(P, Raises, Values),
 }
 
 fn unless_blank<S: Serializer>(past: &Provenance, serializer: S) -> Result<S::Ok, S::Error> {
-    let form = match &past.raised_from[..] {
-        [] if *past == Provenance::default() => Past::Blank,
-        [] => Past::Plain(past),
-        raises => Past::Raised(past, raises),
+    let form = match (&past.raised_from[..], &past.maybe_set) {
+        _ if *past == Provenance::default() => Past::Blank,
+        ([], None) => Past::Plain(past),
+        (raises, None) => Past::Raised(past, raises),
+        (raises, Some(other)) => Past::Asking(past, raises, other.clone()),
     };
     form.serialize(serializer)
 }
@@ -80,6 +85,7 @@ fn or_blank<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Provenance, D:
         Past::Blank => Provenance::default(),
         Past::Plain(past) => past,
         Past::Raised(past, raised_from) => Provenance { raised_from, ..past },
+        Past::Asking(past, raised_from, other) => Provenance { raised_from, maybe_set: Some(other), ..past },
     })
 }
 
@@ -110,8 +116,29 @@ impl Card {
         (&self.crew, self.tag, &self.past.moved_by, self.past.order, &self.past.visits, &self.past.raised_from)
     }
 
-    pub fn capabilities_rank(&self) -> (&Register<Values>, &Lineage) {
-        (&self.capabilities, &self.past.set_by)
+    pub fn capabilities_rank(&self) -> (&Register<Values>, &Lineage, &Option<Values>) {
+        (&self.capabilities, &self.past.set_by, &self.past.maybe_set)
+    }
+
+    /// Whether all its capabilities are among the first so many of a catalogue.
+    pub fn has_capabilities_within(&self, count: usize) -> bool {
+        self.capabilities.value.fits(count) && self.past.maybe_set.as_ref().is_none_or(|other| other.fits(count))
+    }
+
+    /// What it can do whichever way its question is answered.
+    pub fn sure_capabilities(&self) -> Values {
+        let Some(other) = &self.past.maybe_set else { return self.capabilities.value.clone() };
+        self.capabilities
+            .value
+            .iter()
+            .filter_map(|(place, amount)| Some((place, amount.min(other.get(place)?))))
+            .collect()
+    }
+
+    /// With all that goes with them.
+    pub fn take_capabilities_of(&mut self, other: &Self) {
+        self.capabilities = other.capabilities.clone();
+        (self.past.set_by, self.past.maybe_set) = (other.past.set_by.clone(), other.past.maybe_set.clone());
     }
 
     /// The device writes its crew again, above a card that it has ruled against.
@@ -171,11 +198,11 @@ impl Join for Card {
         if has_moved {
             let set_by = std::mem::take(&mut self.past.set_by);
             (self.crew, self.tag) = (other.crew.clone(), other.tag);
-            self.past = Provenance { set_by, ..other.past.clone() };
+            self.past = Provenance { set_by, maybe_set: self.past.maybe_set.take(), ..other.past.clone() };
         }
         let is_set = other.capabilities_rank() > self.capabilities_rank();
         if is_set {
-            (self.capabilities, self.past.set_by) = (other.capabilities.clone(), other.past.set_by.clone());
+            self.take_capabilities_of(other);
         }
         has_moved || is_set
     }

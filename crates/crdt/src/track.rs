@@ -5,7 +5,7 @@ use std::ops::{Range, RangeInclusive};
 use echelon_incident::{NodeId, Topology};
 use serde::{Deserialize, Serialize};
 
-use crate::{Guess, IdSet, Incarnation, Join, Time, Values, raise};
+use crate::{Guess, IdSet, Incarnation, Join, Stamp, Time, Values, raise};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct TrackId {
@@ -85,6 +85,7 @@ pub struct Fix {
 pub struct Note {
     pub kind: Option<String>,
     pub text: Option<String>,
+    pub stamp: Stamp,
 }
 
 /// One event, whole. A time of `None` is unknown, and counts as older than any other.
@@ -97,6 +98,10 @@ pub struct Sample {
 }
 
 impl Sample {
+    pub fn stamp(&self) -> Stamp {
+        self.note.as_ref().map(|note| note.stamp).unwrap_or_default()
+    }
+
     pub fn text(&self) -> &str {
         self.note.as_ref().and_then(|note| note.text.as_deref()).unwrap_or_default()
     }

@@ -144,13 +144,21 @@ fn card() -> impl Strategy<Value = Card> {
         })
     };
     let visit = crew().prop_map(|crew| Visit { crew, version: 1, before_s: 0, is_exact: true });
-    let past = (lineage(), option::of(name()), vec(visit, 0..2).prop_map(Visits), lineage(), vec(0..2u64, 0..2))
-        .prop_map(|(moved_by, order, visits, set_by, raised_from)| Provenance {
+    let past = (
+        lineage(),
+        option::of(name()),
+        vec(visit, 0..2).prop_map(Visits),
+        lineage(),
+        vec(0..2u64, 0..2),
+        option::of(values()),
+    )
+        .prop_map(|(moved_by, order, visits, set_by, raised_from, maybe_set)| Provenance {
             moved_by,
             order,
             visits,
             set_by,
             raised_from,
+            maybe_set,
         });
     (register_of(crew()), register_of(values()), option::of(name()), past)
         .prop_map(|(crew, capabilities, tag, past)| Card { crew, capabilities, tag, past })
@@ -203,7 +211,9 @@ fn entry() -> impl Strategy<Value = Entry> {
     (header(), issued_at(), any::<bool>(), part(), part()).prop_map(move |(header, issued, expired, body, cancel)| {
         Entry {
             expired,
-            body: body.map(|n| Arc::new(Body { action: Action::Notice, text: n.to_string(), signature: signature(n) })),
+            body: body.map(|n| {
+                Arc::new(Body { action: Action::Notice, text: n.to_string(), token: None, signature: signature(n) })
+            }),
             cancel: cancel.map(|n| Arc::new(Cancel { by: NodeId(n.into()), signature: signature(n) })),
             ..Entry::new(header, issued)
         }

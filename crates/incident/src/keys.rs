@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Topology;
 use crate::layout::{self, layouts};
-use crate::{Amendment, Amounts, Change, Heritage, Newcomer, NodeId, Tree};
+use crate::{Amendment, Amounts, Change, Heritage, Incident, Newcomer, NodeId, Tree};
 
 /// The incident's root secret. The key of every node of the tree derives from it; no node holds it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -115,6 +115,34 @@ impl Credentials {
     /// The X25519 secret for link handshakes.
     pub fn link_secret(&self) -> [u8; 32] {
         self.signing_key().to_scalar_bytes()
+    }
+}
+
+/// A device's signature. No directory has its key, so that comes with it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RadioSignature {
+    pub radio: NodeId,
+    pub key: [u8; 32],
+    pub certificate: Signature,
+    pub signature: Signature,
+}
+
+impl RadioSignature {
+    pub fn new(credentials: &Credentials, message: &[u8]) -> Self {
+        let (secret, Credentials { node, certificate, .. }) = (credentials.signing_key(), credentials);
+        Self {
+            radio: *node,
+            key: secret.verifying_key().to_bytes(),
+            certificate: *certificate,
+            signature: secret.sign(message),
+        }
+    }
+
+    pub fn holds(&self, incident: &Incident, message: &[u8]) -> bool {
+        VerifyingKey::from_bytes(&self.key).is_ok_and(|key| {
+            incident.keys.certifies(&incident.tree, self.radio, &link_key(&key), &self.certificate)
+                && key.verify_strict(message, &self.signature).is_ok()
+        })
     }
 }
 

@@ -20,7 +20,7 @@ use std::sync::{Arc, OnceLock};
 pub use amendment::{Amendment, AmendmentId, Change, Heritage, Newcomer};
 pub use catalogue::{Catalogue, ReadingKind, Worst};
 pub use id_set::IdSet;
-pub use keys::{Authority, Credentials, PublicKeys, mark_test, sign_marked};
+pub use keys::{Authority, Credentials, PublicKeys, RadioSignature, mark_test, sign_marked};
 pub use listings::{Amounts, Listing, Listings};
 pub use ranges::Ranges;
 pub use roster::Roster;

@@ -1,12 +1,13 @@
-//! What the signatures on commands cover.
+//! What the signatures on commands and clearings cover, and how tokens and seals are made.
 
 use std::sync::Arc;
 
 use echelon_crdt::{
-    Action, Clearing, CommandId, Entry, EventId, Header, IdSet, Movers, Note, Point, Sample, StreamId, TrackId, Values,
+    Action, Body, Clearing, CommandId, Entry, EventId, EventToken, Header, IdSet, Movers, Note, OrderToken, Point,
+    Proof, Sample, Seal, Stamp, StreamId, TrackId,
 };
-use echelon_incident::layout::{self, Encode, layouts};
-use echelon_incident::{Incident, NodeId};
+use echelon_incident::layout::{self, Encode, Tail, layouts};
+use echelon_incident::{Credentials, Incident, NodeId, RadioSignature};
 use ed25519_dalek::{Signature, Signer, SigningKey};
 
 /// The format of what is signed. Disks keep signatures, so these bytes can never change. A new statement takes a new number.
@@ -23,12 +24,21 @@ layouts! { Signed:
         3 = Reassign { to: NodeId, movers: Arc<Movers> },
         4 = Clear { 0: Box<Signature> },
         5 = LiteralNotice,
+        6 = ClearSealed { 0: Box<([u8; 8], Signature)> },
     }
     struct TrackId { device: NodeId, incarnation: [u8; 4] }
     struct EventId { track: TrackId, number: u32 }
-    struct Sample { at: Option<i64>, point: Option<Point>, readings: Values, note: Option<Box<Note>> }
     struct Point { lat: i32, lon: i32 }
-    struct Note { kind: Option<String>, text: Option<String> }
+    struct Stamp { token: Option<[u8; 6]>, seal: Option<[u8; 8]>, proof: Option<[u8; 8]> }
+}
+
+/// It ends its statement.
+impl Encode<Signed> for Sample {
+    fn encode(&self, out: &mut Vec<u8>) {
+        let Self { at, point, readings, note } = self;
+        let note = note.as_deref().map(|Note { kind, text, stamp }| (kind, text, Tail(*stamp)));
+        Encode::<Signed>::encode(&(at, point, readings, note), out);
+    }
 }
 
 pub enum Statement<'a> {
@@ -41,9 +51,20 @@ pub enum Statement<'a> {
     Raised(EventId, Sample),
     /// A device has cleared this mayday of its own.
     ClearedOwn(EventId),
+    /// A command that has a token.
+    Keyed(CommandId, &'a Header, &'a Action, &'a str, OrderToken),
+    /// This radio's mayday that has this seal, and why it is over. It names no id, and so holds for every try of that call.
+    ClearSealed(NodeId, Seal, &'a str),
 }
 
-impl Statement<'_> {
+impl<'a> Statement<'a> {
+    pub fn of_command(id: CommandId, header: &'a Header, body: &'a Body) -> Self {
+        match body.token {
+            Some(token) => Self::Keyed(id, header, &body.action, &body.text, token),
+            None => Self::Command(id, header, &body.action, &body.text),
+        }
+    }
+
     fn bytes(&self) -> Vec<u8> {
         fn numbered(number: u8, fields: impl Encode<Signed>) -> Vec<u8> {
             layout::to_bytes(&("echelon 1 statement", number, fields))
@@ -56,6 +77,8 @@ impl Statement<'_> {
             Self::Clear(id, reason) => numbered(4, (id, reason)),
             Self::Raised(id, event) => numbered(5, (id, event)),
             Self::ClearedOwn(id) => numbered(6, id),
+            Self::Keyed(id, header, action, text, token) => numbered(7, (id, header, action, text, token)),
+            Self::ClearSealed(caller, seal, reason) => numbered(8, (caller, seal, reason)),
         }
     }
 
@@ -74,6 +97,14 @@ impl Statement<'_> {
         move |statement, signature| has_mark(&statement.bytes(), signature)
     }
 
+    pub fn sign_as_radio(&self, credentials: &Credentials) -> RadioSignature {
+        RadioSignature::new(credentials, &self.bytes())
+    }
+
+    pub fn is_by_radio(&self, incident: &Incident, signature: &RadioSignature) -> bool {
+        signature.holds(incident, &self.bytes())
+    }
+
     pub fn is_by(&self, incident: &Incident, unit: NodeId, signature: &Signature) -> bool {
         incident.keys.unit(unit).is_some_and(|key| key.verify_strict(&self.bytes(), signature).is_ok())
     }
@@ -85,7 +116,7 @@ pub fn is_genuine(incident: &Incident, id: CommandId, entry: &Entry, known: Opti
     let known = known.filter(|known| known.header == *header);
     let body_holds = body.as_ref().is_none_or(|part| {
         known.is_some_and(|known| known.body == *body)
-            || Statement::Command(id, header, &part.action, &part.text).is_by(incident, id.issuer(), &part.signature)
+            || Statement::of_command(id, header, part).is_by(incident, id.issuer(), &part.signature)
     });
     let cancel_holds = cancel.as_ref().is_none_or(|part| {
         known.is_some_and(|known| known.cancel == *cancel)
@@ -95,6 +126,39 @@ pub fn is_genuine(incident: &Incident, id: CommandId, entry: &Entry, known: Opti
     body_holds && cancel_holds
 }
 
+/// A hash that only this key can make.
+fn secret_hash<const N: usize>(key: &SigningKey, purpose: &str, input: &[u8]) -> [u8; N] {
+    let hash = blake3::keyed_hash(&blake3::derive_key(purpose, key.as_bytes()), input);
+    std::array::from_fn(|place| hash.as_bytes()[place])
+}
+
+/// `write` is the same for every try of one write, and for no other.
+pub fn token<const N: usize>(key: &SigningKey, write: &[u8]) -> [u8; N] {
+    secret_hash(key, "echelon 4 token", write)
+}
+
+/// With which a radio clears its own mayday. Every try of one call has the same.
+pub fn proof_of(key: &SigningKey, id: EventId, token: Option<EventToken>) -> Proof {
+    let call = token
+        .map_or_else(|| layout::to_bytes::<Signed>(&(false, id)), |token| layout::to_bytes::<Signed>(&(true, token)));
+    secret_hash(key, "echelon 4 proof", &call)
+}
+
+pub fn seal_of(caller: NodeId, proof: Proof) -> Seal {
+    let hash = blake3::derive_key("echelon 4 seal", &layout::to_bytes::<Signed>(&(caller, proof)));
+    std::array::from_fn(|place| hash[place])
+}
+
+/// The seal of the mayday that it clears, if that has one.
+pub fn seal_in(caller: NodeId, clearing: &Clearing) -> Option<Seal> {
+    match *clearing {
+        Clearing::Own(_) | Clearing::ByUnit { .. } => None,
+        Clearing::ByCaller(proof) => Some(seal_of(caller, proof)),
+        Clearing::ByRadio { seal, .. } | Clearing::SealedByUnit { seal, .. } => Some(seal),
+    }
+}
+
+/// For a mayday that has no seal.
 pub fn sign_clearing(key: &SigningKey, unit: NodeId, id: EventId, reason: &str) -> Clearing {
     Clearing::ByUnit { unit, text: reason.to_owned(), signature: Statement::Clear(id, reason).sign(key) }
 }
@@ -115,7 +179,7 @@ mod tests {
             at: None,
             point: Some(Point { lat: 3_910_000, lon: -12_090_000 }),
             readings: [(1, -5), (200, 1_000)].into_iter().collect(),
-            note: Some(Note { kind: Some("mayday".into()), text: Some("é".into()) }.into()),
+            note: Some(Note { kind: Some("mayday".into()), text: Some("é".into()), ..Default::default() }.into()),
         };
         for (statement, released) in [
             (
@@ -142,6 +206,11 @@ mod tests {
                 "05900305060708090001e0a5dd039feac30b020109c8d00f0101066d61796461790102c3a9",
             ),
             (Statement::ClearedOwn(event), "0690030506070809"),
+            (
+                Statement::Keyed(id, &header, &Action::Evacuate, "Go", [9; 4]),
+                "0703c80101020304ac020601901c0103c80101020304010002476f09090909",
+            ),
+            (Statement::ClearSealed(NodeId(400), [9; 8], "Safe"), "08900309090909090909090453616665"),
         ] {
             assert_eq!(hex::encode(statement.bytes()), hex::encode(b"\x13echelon 1 statement") + released);
         }

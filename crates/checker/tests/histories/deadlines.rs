@@ -179,6 +179,7 @@ fn what_went_round_a_dead_unit_waits_below_it_and_not_on_its_uplink() {
                     worst: [].into(),
                     kind: None,
                     text: Some("x".repeat(940)),
+                    revoked: false,
                     doubts: Vec::new(),
                 };
                 let query = EventsQuery { after: Some(String::new()), ..EventsQuery::default() };

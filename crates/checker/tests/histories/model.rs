@@ -233,6 +233,7 @@ impl Model {
             worst,
             kind,
             text,
+            revoked: false,
             doubts: Vec::new(),
         };
         self.events.entry(device).or_default().push((at, event.clone()));

@@ -133,7 +133,8 @@ fn row(event: &Event) -> [String; 6] {
     let label = if event.is_worst_a_bound() { "no worse than" } else { "worst" };
     let worst = (!event.worst.is_empty()).then(|| format!("{label} {}", pairs(&event.worst)));
     let report: Vec<_> = [event.kind.clone(), event.text.clone(), readings, worst].into_iter().flatten().collect();
-    [age(event.age_ms), event.origin.clone(), word(event.class), number, place(event.position), report.join(": ")]
+    let origin = if event.revoked { format!("{} (revoked radio)", event.origin) } else { event.origin.clone() };
+    [age(event.age_ms), origin, word(event.class), number, place(event.position), report.join(": ")]
 }
 
 #[cfg(test)]
@@ -142,6 +143,13 @@ mod tests {
     use serde_json::json;
 
     use super::*;
+
+    #[test]
+    fn an_event_of_a_revoked_radio_is_marked() {
+        let event = json!({"id": "A", "origin": "Ortiz", "class": "critical", "log": "", "first": 2, "last": 2,
+            "whole": true, "readings": {}, "revoked": true});
+        assert_eq!(row(&serde_json::from_value(event).unwrap())[1], "Ortiz (revoked radio)");
+    }
 
     #[test]
     fn a_worst_that_is_only_a_bound_is_printed_as_one() {

@@ -39,7 +39,12 @@ fn ic_after_two_hours(random: &mut ChaCha8Rng) -> Replica {
             let tier = *Tier::ALL[tree.tier(issuer) as usize..].choose(random).unwrap();
             let target = NodeId(random.random_range(tree.ids_below(issuer, tier)));
             let header = Header { target, expires_s: Some(3_600), after: Box::default() };
-            let body = Body { action: Action::Notice, text: String::new(), signature: Signature::from_bytes(&[0; 64]) };
+            let body = Body {
+                action: Action::Notice,
+                text: String::new(),
+                token: None,
+                signature: Signature::from_bytes(&[0; 64]),
+            };
             let issued = IssuedAt::Known(Time::from(number) * 60 * SECOND);
             let id = stream.command(number);
             replica.join_entry(id, &Entry { body: Some(Arc::new(body)), ..Entry::new(header, issued) }, now);

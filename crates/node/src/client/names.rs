@@ -125,7 +125,9 @@ impl Lookup<'_> {
     pub fn describe_action(&self, action: &Action) -> (CommandKind, Option<String>) {
         match *action {
             Action::Evacuate => (CommandKind::Evacuate, None),
-            Action::Notice | Action::LiteralNotice | Action::Clear(_) => (CommandKind::Notice, None),
+            Action::Notice | Action::LiteralNotice | Action::Clear(_) | Action::ClearSealed(_) => {
+                (CommandKind::Notice, None)
+            }
             Action::Reassign { to, .. } | Action::ReassignUnlisted { to, .. } => {
                 (CommandKind::Reassign, Some(self.name(to)))
             }

@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use echelon_crdt::{
     Action, Body, Cancel, Card, Clearing, CommandId, Entry, EventId, Fix, Guess, Header, IdSet, IssuedAt, Lineage,
-    Location, Movers, Note, Point, Provenance, Receipts, Register, Said, Sample, Snapshot, Stat, StreamId, Sweep,
-    Totals, Track, TrackId, Values, Visit, Visits, Witness, load_version, store_version,
+    Location, Movers, Note, Point, Provenance, Receipts, Register, Said, Sample, Snapshot, Stamp, Stat, StreamId,
+    Sweep, Totals, Track, TrackId, Values, Visit, Visits, Witness, load_version, store_version,
 };
-use echelon_incident::layout::{Decode, Encode, Result, encode_list, layouts};
-use echelon_incident::{Amendment, Amounts, Change, Heritage, Newcomer, NodeId};
+use echelon_incident::layout::{Decode, Encode, Result, Tail, encode_list, layouts};
+use echelon_incident::{Amendment, Amounts, Change, Heritage, Newcomer, NodeId, RadioSignature};
 use ed25519_dalek::Signature;
 
 use super::schema::{CardParts, Counts, InboxLine, Ledger, LineKind, Meta};
@@ -48,7 +48,6 @@ layouts! { Stored:
     }
     struct Header { target: NodeId, expires_s: Option<u32>, after: Box<[CommandId]> }
     enum IssuedAt { 0 = Known { 0: i64 }, 1 = Before { 0: i64 }, 2 = Between { 0: i64, 1: i64 } }
-    struct Body { action: Action, text: String, signature: Signature }
     enum Action {
         0 = Evacuate,
         1 = Notice,
@@ -56,6 +55,7 @@ layouts! { Stored:
         3 = Reassign { to: NodeId, movers: Arc<Movers> },
         4 = Clear { 0: Box<Signature> },
         5 = LiteralNotice,
+        6 = ClearSealed { 0: Box<([u8; 8], Signature)> },
     }
     struct Cancel { by: NodeId, signature: Signature }
     struct Said { version: u32, is_unable: bool, by: Lineage }
@@ -64,6 +64,7 @@ layouts! { Stored:
     enum LineKind {
         0 = Applied, 1 = Repeat, 2 = Cancelled, 3 = BeforeStart, 4 = OrderUnknown, 5 = AgeUnknown, 6 = Void,
         7 = CancelledAlone,
+        8 = Twin,
     }
 
     struct TrackId { device: NodeId, incarnation: [u8; 4] }
@@ -73,12 +74,69 @@ layouts! { Stored:
     struct Fix { point: Point, at: Option<i64> }
     struct Point { lat: i32, lon: i32 }
     struct Sample { at: Option<i64>, point: Option<Point>, readings: Values, note: Option<Box<Note>> }
-    struct Note { kind: Option<String>, text: Option<String> }
+    struct Stamp { token: Option<[u8; 6]>, seal: Option<[u8; 8]>, proof: Option<[u8; 8]> }
 
     struct Call { event: Sample, witness: Option<Witness> }
     struct Witness { unit: NodeId, signature: Signature }
     struct Location { version: (u32, u64), fix: Fix }
-    enum Clearing { 0 = Own { 0: Option<Witness> }, 1 = ByUnit { unit: NodeId, text: String, signature: Signature } }
+    enum Clearing {
+        0 = Own { 0: Option<Witness> },
+        1 = ByUnit { unit: NodeId, text: String, signature: Signature },
+        2 = ByCaller { 0: [u8; 8] },
+        3 = ByRadio { seal: [u8; 8], signature: Box<RadioSignature> },
+        4 = SealedByUnit { unit: NodeId, text: String, seal: [u8; 8], signature: Signature },
+    }
+    struct RadioSignature { radio: NodeId, key: [u8; 32], certificate: Signature, signature: Signature }
+}
+
+/// What a later version has added to a value that does not end its row. It goes first, behind a byte with which that value
+/// never starts, and takes no bytes while it has its default.
+struct Lead<T>(T);
+
+const LEAD: u8 = 0x7f;
+
+impl<T: Encode<Stored> + Default + PartialEq> Encode<Stored> for Lead<T> {
+    fn encode(&self, out: &mut Vec<u8>) {
+        if self.0 != T::default() {
+            Encode::<Stored>::encode(&(LEAD, &self.0), out);
+        }
+    }
+}
+
+impl<T: Decode<Stored> + Default> Decode<Stored> for Lead<T> {
+    fn decode(bytes: &mut &[u8]) -> Result<Self> {
+        let Some(rest) = bytes.strip_prefix(&[LEAD]) else { return Ok(Self(T::default())) };
+        *bytes = rest;
+        T::decode(bytes).map(Self)
+    }
+}
+
+impl Encode<Stored> for Body {
+    fn encode(&self, out: &mut Vec<u8>) {
+        let Self { action, text, token, signature } = self;
+        Encode::<Stored>::encode(&(Lead(*token), action, text, signature), out);
+    }
+}
+
+impl Decode<Stored> for Body {
+    fn decode(bytes: &mut &[u8]) -> Result<Self> {
+        let (Lead(token), action, text, signature) = Decode::<Stored>::decode(bytes)?;
+        Ok(Self { action, text, token, signature })
+    }
+}
+
+impl Encode<Stored> for Note {
+    fn encode(&self, out: &mut Vec<u8>) {
+        let Self { kind, text, stamp } = self;
+        Encode::<Stored>::encode(&(Lead(*stamp), kind, text), out);
+    }
+}
+
+impl Decode<Stored> for Note {
+    fn decode(bytes: &mut &[u8]) -> Result<Self> {
+        let (Lead(stamp), kind, text) = Decode::<Stored>::decode(bytes)?;
+        Ok(Self { kind, text, stamp })
+    }
 }
 
 impl Encode<Stored> for Register<NodeId> {
@@ -161,12 +219,12 @@ impl Decode<Stored> for Receipts {
     }
 }
 
-/// It ends its row, in its raises if it has any.
+/// It ends its row, in its raises and its question if it has any.
 impl Encode<Stored> for Provenance {
     fn encode(&self, out: &mut Vec<u8>) {
         Encode::<Stored>::encode(&(&self.moved_by, self.order, &self.visits, &self.set_by), out);
-        if !self.raised_from.is_empty() {
-            Encode::<Stored>::encode(&self.raised_from, out);
+        if !self.raised_from.is_empty() || self.maybe_set.is_some() {
+            Encode::<Stored>::encode(&(&self.raised_from, Tail(self.maybe_set.clone())), out);
         }
     }
 }
@@ -174,8 +232,8 @@ impl Encode<Stored> for Provenance {
 impl Decode<Stored> for Provenance {
     fn decode(bytes: &mut &[u8]) -> Result<Self> {
         let (moved_by, order, visits, set_by) = Decode::<Stored>::decode(bytes)?;
-        let raised_from = if bytes.is_empty() { Vec::new() } else { Decode::<Stored>::decode(bytes)? };
-        Ok(Self { moved_by, order, visits, set_by, raised_from })
+        let (Tail(raised_from), Tail(maybe_set)) = Decode::<Stored>::decode(bytes)?;
+        Ok(Self { moved_by, order, visits, set_by, raised_from, maybe_set })
     }
 }
 

@@ -35,7 +35,7 @@ impl Saver {
 
     /// Visits the inbox from `first` on, until `visit` returns false. Returns where it stopped.
     pub fn scan_inbox(&self, first: u64, mut visit: impl FnMut(InboxLine) -> bool) -> Result<u64, DiskError> {
-        let mut visit = |line: InboxLine| line.kind == LineKind::Void || visit(line);
+        let mut visit = |line: InboxLine| matches!(line.kind, LineKind::Void | LineKind::Twin) || visit(line);
         let (saved, mut goes_on) = (self.meta.ledger.counts.inbox, true);
         let mut next = self.scan(Table::Inbox, first, saved, |line| {
             goes_on = visit(line);
@@ -136,7 +136,7 @@ impl Saving<'_> {
             Effect::Receipt(id, Receipts::MOVED) => *id != order,
             Effect::Card(card, written) if !written.crew => {
                 let set = std::mem::replace(card, self.replica.card(self.me));
-                (card.capabilities, card.past.set_by) = (set.capabilities, set.past.set_by);
+                card.take_capabilities_of(&set);
                 written.capabilities
             }
             _ => true,

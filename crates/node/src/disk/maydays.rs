@@ -55,9 +55,12 @@ pub fn read_maydays(disk: &dyn Disk, incident: &Incident, now: Time) -> Result<M
     Table::Clearings.each(
         disk,
         |(id, clearing)| is_sound_clearing(incident, *id, clearing),
-        |(id, _): (EventId, Clearing)| {
-            maydays.remove(id);
-            maydays.count_cleared(id);
+        |(id, clearing): (EventId, Clearing)| {
+            // A salvage may have brought back one that was void.
+            if !maydays.is_open_despite(id, &clearing) {
+                maydays.remove(id);
+                maydays.count_cleared(id);
+            }
         },
     )?;
     Ok(maydays)
@@ -81,6 +84,8 @@ impl Saver {
         }
         match maydays.unsaved().get(&id) {
             Some(clearing) => Ok(Some(clearing.clone())),
+            // It was void, and its row is about to go.
+            None if !self.has_saved_row(Row::Clearing(id)) => Ok(None),
             None => Ok(self.get::<(EventId, Clearing)>(&Row::Clearing(id).key())?.map(|(_, clearing)| clearing)),
         }
     }

@@ -21,6 +21,7 @@ mod shown;
 pub mod sound;
 #[cfg(test)]
 mod tests;
+mod tokens;
 mod tracks;
 mod unsaved;
 

@@ -10,6 +10,7 @@ use ed25519_dalek::Signature;
 
 pub use super::history::Logged;
 use super::layouts::Stored;
+use super::tokens::put_token;
 use crate::{Disk, DiskError, Write};
 
 /// Each version only adds variants, tables and the ends of rows to the one before, so all are read alike.
@@ -47,6 +48,8 @@ pub enum Table {
     Criticals = b'K',
     /// The critical events in order of arrival.
     CriticalOrder = b'k',
+    /// By device, token and place in that order, the critical events that have a token.
+    Tokens = b'j',
     /// The maydays that are open.
     Maydays = b'Y',
     /// The clearing of each mayday that has one.
@@ -224,9 +227,16 @@ impl Ledger {
         write
     }
 
-    pub fn append_critical(&mut self, by: Incarnation, id: EventId, sample: &Sample) -> [Write; 2] {
+    pub fn append_critical(
+        &mut self,
+        by: Incarnation,
+        id: EventId,
+        sample: &Sample,
+    ) -> impl Iterator<Item = Write> + use<> {
+        let place = self.counts.criticals;
         self.counts.criticals += 1;
-        [put(critical_key(id), &(by, sample)), put(Table::CriticalOrder.nth(self.counts.criticals - 1), &id)]
+        let rows = [put(critical_key(id), &(by, sample)), put(Table::CriticalOrder.nth(place), &id)];
+        rows.into_iter().chain(put_token(id, sample, place))
     }
 }
 
@@ -277,6 +287,8 @@ pub enum LineKind {
     Void,
     /// The cancellation of an order that this inbox lacks, and that an earlier start may have shown.
     CancelledAlone,
+    /// The place of an order whose twin has an entry. No reader gets it.
+    Twin,
 }
 
 impl LineKind {
@@ -289,7 +301,7 @@ impl LineKind {
         match self {
             Self::Applied => (EntryType::Applied, None),
             Self::Cancelled | Self::CancelledAlone | Self::Void => (EntryType::Cancelled, None),
-            Self::Repeat => (EntryType::Repeat, None),
+            Self::Repeat | Self::Twin => (EntryType::Repeat, None),
             Self::BeforeStart => (EntryType::Repeat, Some(RepeatReason::BeforeStart)),
             Self::OrderUnknown => (EntryType::Repeat, Some(RepeatReason::OrderUnknown)),
             Self::AgeUnknown => (EntryType::Repeat, Some(RepeatReason::AgeUnknown)),

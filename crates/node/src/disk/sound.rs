@@ -26,7 +26,7 @@ pub fn command(tree: &Topology, id: CommandId, entry: &Entry) -> bool {
 }
 
 pub fn card(Incident { tree, settings, .. }: &Incident, (device, card): &(NodeId, Card)) -> bool {
-    tree.is_device(*device) && card.fits(tree) && card.capabilities.value.fits(settings.catalogue.capabilities.len())
+    tree.is_device(*device) && card.fits(tree) && card.has_capabilities_within(settings.catalogue.capabilities.len())
 }
 
 pub fn track(Incident { tree, settings, .. }: &Incident, (id, track): &(TrackId, Track)) -> bool {

@@ -37,7 +37,7 @@ fn set() -> IdSet {
 }
 
 fn sample() -> Sample {
-    let note = Note { kind: Some("mayday".into()), text: Some("é".into()) };
+    let note = Note { kind: Some("mayday".into()), text: Some("é".into()), ..Default::default() };
     Sample { at: Some(-1_000), point: Some(FIX.point), readings: values(), note: Some(note.into()) }
 }
 
@@ -113,7 +113,7 @@ impl Dump {
         let header = Header { target: NodeId(6), expires_s: Some(3_600), after: [STREAM.command(1)].into() };
         let dates = [IssuedAt::Known(1), IssuedAt::Before(-2), IssuedAt::Between(3, 4), IssuedAt::Known(5)];
         for (action, issued) in actions().into_iter().zip(dates.into_iter().cycle()) {
-            let body = Some(Arc::new(Body { action, text: "Go".into(), signature: signature() }));
+            let body = Some(Arc::new(Body { action, text: "Go".into(), token: None, signature: signature() }));
             self.put(Row::Command(COMMAND).key(), (COMMAND, Entry { body, ..Entry::new(header.clone(), issued) }));
         }
         let (cancel, release) = (Cancel { by: NodeId(1), signature: signature() }, Some(signature().into()));
@@ -145,7 +145,8 @@ impl Dump {
         );
 
         let mut ledger = Ledger::default();
-        let [event, place] = ledger.append_critical(STREAM.incarnation, EVENT, &sample());
+        let rows = Vec::from_iter(ledger.append_critical(STREAM.incarnation, EVENT, &sample()));
+        let [event, place] = <[_; 2]>::try_from(rows).unwrap();
         self.add::<(Incarnation, Sample)>(event);
         self.add::<EventId>(place);
         let coarse = Logged {
@@ -203,7 +204,7 @@ impl Dump {
 
     fn others_of_records_3(&mut self) {
         let header = Header { target: NodeId(6), expires_s: None, after: [].into() };
-        let body = Body { action: Action::LiteralNotice, text: "Go".into(), signature: signature() };
+        let body = Body { action: Action::LiteralNotice, text: "Go".into(), token: None, signature: signature() };
         let entry = Entry { body: Some(body.into()), ..Entry::new(header, IssuedAt::Known(1)) };
         let secondhand = CommandRow { id: COMMAND, entry, is_secondhand: true };
         self.add_with_tail::<CommandRow>(put(Row::Command(COMMAND).key(), &secondhand));
@@ -279,6 +280,19 @@ fn a_row_of_receipts_with_answers_keeps_its_bytes() {
     dump.add::<(CommandId, Option<Receipts>, Option<IdSet>)>(put_receipts(COMMAND, &receipts));
     let (sets, answers) = (format!("28020302c301a006{}", "00".repeat(39)), "0190030201030105060708");
     assert_eq!(dump.0, format!("R 00000003000000c8010203040000012c: 03c80101020304ac0201{sets}{answers}00\n"));
+}
+
+#[test]
+fn a_token_and_a_stamp_lead_their_values() {
+    let body = Body { action: Action::Evacuate, text: "Go".into(), token: Some([9; 4]), signature: signature() };
+    let bytes = layout::to_bytes::<Stored>(&body);
+    assert_eq!((hex::encode(&bytes[..10]), decode(&bytes)), ("7f01090909090002476f".to_owned(), Ok(body)));
+
+    let stamp = echelon_crdt::Stamp { token: Some([7; 6]), seal: Some([8; 8]), proof: None };
+    let note = Note { kind: None, text: Some("a".into()), stamp };
+    let bytes = layout::to_bytes::<Stored>(&note);
+    let expected = "7f010707070707070108080808080808080000010161".to_owned();
+    assert_eq!((hex::encode(&bytes), decode(&bytes)), (expected, Ok(note)));
 }
 
 #[test]

@@ -79,6 +79,11 @@ impl Amendments {
         self.successors.get(&node).copied().unwrap_or(node)
     }
 
+    /// Whether a radio is that one, or has replaced it.
+    pub fn speaks_for(&self, radio: NodeId, earlier: NodeId) -> bool {
+        radio == earlier || self.newcomer(radio).is_some_and(|newcomer| newcomer.replaces.contains(&earlier))
+    }
+
     /// The node, and the radios whose name it has now.
     pub fn with_predecessors(&self, node: NodeId) -> impl Iterator<Item = NodeId> + '_ {
         let earlier = self.newcomer(node).into_iter().flat_map(|newcomer| newcomer.replaces.iter().copied());

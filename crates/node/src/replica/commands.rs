@@ -1,6 +1,7 @@
 //! The replica's commands: whom each binds, when it expires, and its part in the digests.
 
 mod old_reassignments;
+mod twins;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -29,13 +29,18 @@ pub fn parse_clearing(device: NodeId, text: &str) -> Option<(EventId, &str)> {
 pub fn cleared_by(entry: &Entry) -> Option<(EventId, &str)> {
     let body = entry.body.as_deref()?;
     let is_of_old_release = body.action == Action::Notice && entry.header.expires_s.is_none();
-    let clears = is_of_old_release || matches!(body.action, Action::Clear(_));
+    let clears = is_of_old_release || matches!(body.action, Action::Clear(_) | Action::ClearSealed(_));
     clears.then(|| parse_clearing(entry.header.target, &body.text))?
 }
 
 /// The clearing that a notice carries, with its signature unchecked.
 pub fn clearing_in(id: CommandId, entry: &Entry) -> Option<(EventId, Clearing)> {
-    let Action::Clear(signature) = &entry.body.as_ref()?.action else { return None };
     let (mayday, reason) = cleared_by(entry)?;
-    Some((mayday, Clearing::ByUnit { unit: id.issuer(), text: reason.to_owned(), signature: **signature }))
+    let (unit, text) = (id.issuer(), reason.to_owned());
+    let clearing = match &entry.body.as_ref()?.action {
+        Action::Clear(signature) => Clearing::ByUnit { unit, text, signature: **signature },
+        Action::ClearSealed(sealed) => Clearing::SealedByUnit { unit, text, seal: sealed.0, signature: sealed.1 },
+        _ => return None,
+    };
+    Some((mayday, clearing))
 }

@@ -4,12 +4,13 @@ mod locations;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use echelon_crdt::{Card, Clearing, EventId, SECOND, Sample, Time, Witness, fingerprint};
+use echelon_crdt::{Card, Clearing, EventId, SECOND, Sample, Seal, Time, Witness, fingerprint};
 use echelon_incident::NodeId;
 use locations::Locations;
 use serde::{Deserialize, Serialize};
 
 use super::{Interest, Replica};
+use crate::signing::seal_in;
 use echelon_api::TEXT_BYTES_MAX;
 use echelon_incident::Incident;
 
@@ -33,6 +34,7 @@ pub struct Open {
     /// Higher for one that this node learned of later.
     pub order: u64,
     pub at: Option<Time>,
+    pub seal: Option<Seal>,
     /// `None` once it is on disk alone.
     pub call: Option<Box<Call>>,
     /// The issuer of a notice with which release 0.2 cleared it. That release could take such a clearing back.
@@ -66,7 +68,7 @@ impl Cleared {
     fn add(&mut self, id: EventId) {
         self.count += 1;
         self.digest = self.digest.wrapping_add(fingerprint(&id));
-        if self.latest.len() == CLEARED_HELD_MAX {
+        if self.has_more || self.latest.len() == CLEARED_HELD_MAX {
             let uncounted = if std::mem::replace(&mut self.has_more, true) { 0 } else { CLEARED_HELD_MAX };
             for &id in self.latest.iter().take(uncounted).chain([&id]) {
                 let digest = self.shares.entry(Self::share_of(id)).or_default();
@@ -75,6 +77,14 @@ impl Cleared {
         }
         self.latest.truncate(CLEARED_HELD_MAX - 1);
         self.latest.push_front(id);
+    }
+
+    fn take_back(&mut self, id: EventId) {
+        self.count = self.count.saturating_sub(1);
+        self.digest = self.digest.wrapping_sub(fingerprint(&id));
+        self.shares.entry(Self::share_of(id)).and_modify(|digest| *digest = digest.wrapping_sub(fingerprint(&id)));
+        self.shares.retain(|_, digest| *digest != 0);
+        self.latest.retain(|&other| other != id);
     }
 }
 
@@ -162,7 +172,16 @@ impl Maydays {
 
     fn insert(&mut self, id: EventId, order: u64, call: Call) {
         self.next_order = self.next_order.max(order.saturating_add(1));
-        self.open.insert(id, Open { order, at: call.event.at, call: Some(Box::new(call)), maybe_cleared_by: None });
+        self.open.insert(
+            id,
+            Open {
+                order,
+                at: call.event.at,
+                seal: call.event.stamp().seal,
+                call: Some(Box::new(call)),
+                maybe_cleared_by: None,
+            },
+        );
     }
 
     /// Takes one from the disk.
@@ -204,6 +223,24 @@ impl Maydays {
     pub fn add_clearing(&mut self, id: EventId, clearing: Clearing) {
         self.count_cleared(id);
         self.unsaved.insert(id, clearing);
+    }
+
+    /// Forgets a clearing that has turned out to be for another seal than its mayday's.
+    pub fn void_clearing(&mut self, id: EventId) {
+        self.unsaved.remove(&id);
+        self.cleared.entry(id.device()).and_modify(|cleared| cleared.take_back(id));
+        self.cleared.retain(|_, cleared| cleared.count > 0);
+    }
+
+    /// Whether it is open, with another seal than this clearing is for.
+    pub fn is_open_despite(&self, id: EventId, clearing: &Clearing) -> bool {
+        self.open.get(&id).is_some_and(|open| open.seal != seal_in(id.device(), clearing))
+    }
+
+    /// The device's open maydays that have this seal. They are tries of one call.
+    pub fn sealed_with(&self, device: NodeId, seal: Option<Seal>) -> impl Iterator<Item = (EventId, &Open)> {
+        let open = seal.into_iter().flat_map(move |_| self.open.range(EventId::all_of(device)));
+        open.filter(move |(_, open)| open.seal == seal).map(|(&id, open)| (id, open))
     }
 
     /// All of it must have been saved.
@@ -257,8 +294,5 @@ impl Interest {
 
 pub fn is_sound_clearing(incident: &Incident, id: EventId, clearing: &Clearing) -> bool {
     id.fits(&incident.tree)
-        && match clearing {
-            Clearing::Own(_) => true,
-            Clearing::ByUnit { unit, text, .. } => incident.tree.is_unit(*unit) && text.len() <= TEXT_BYTES_MAX,
-        }
+        && clearing.by_unit().is_none_or(|(unit, text)| incident.tree.is_unit(unit) && text.len() <= TEXT_BYTES_MAX)
 }

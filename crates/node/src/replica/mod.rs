@@ -355,6 +355,11 @@ impl Replica {
         ]
     }
 
+    /// Those that count in summaries and digests.
+    pub fn sure_capabilities(&self, device: NodeId) -> Values {
+        self.cards.get(&device).map_or_else(|| self.listed_capabilities(device), |card| card.sure_capabilities())
+    }
+
     pub fn capabilities(&self, device: NodeId) -> Values {
         self.cards.get(&device).map_or_else(|| self.listed_capabilities(device), |card| card.capabilities.value)
     }
@@ -380,7 +385,7 @@ impl Replica {
         let last_present =
             old.filter(|&(was_present, _)| was_present && !present).map(|_| self.reviewed_at - PRESENCE_LAG);
         let heard = at.max(last_present).max(old.and_then(|(_, heard)| heard));
-        Some(Member { crew, present, capabilities: self.capabilities(device), events, readings, heard })
+        Some(Member { crew, present, capabilities: self.sure_capabilities(device), events, readings, heard })
     }
 
     /// Whether this device is now in another strike team than that crew's.

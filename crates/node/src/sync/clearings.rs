@@ -1,6 +1,9 @@
 //! Spreads the clearings of maydays, wherever the maydays go.
 //!
 //! Whatever tells people of a clearing also brings it: a unit's notice, and a device's own event. So neither can outlive it.
+//!
+//! A clearing holds only for the [seal](echelon_crdt::Stamp) that it names. A node that lacks the mayday can't check that, so it keeps
+//! the clearing, and drops it if the mayday comes with another seal. One that was made ahead of its mayday therefore hides nothing.
 
 use echelon_api::CLEAR_KIND;
 use echelon_crdt::{Clearing, EventId, IdSet, Sample, TrackId, Witness};
@@ -13,7 +16,7 @@ use crate::change::Change;
 use crate::disk::Row;
 use crate::peer::{Class, Key, Peer, Source};
 use crate::replica::{Interest, Replica, clearing_in, parse_clearing};
-use crate::signing::Statement;
+use crate::signing::{Statement, seal_in};
 
 /// A bound on the clearings that wait for a disk that fails to write, and on those that wait for one that fails to read.
 const WAITING_MAX: usize = 1_024;
@@ -34,6 +37,32 @@ impl Replicating<'_> {
         maydays.is_cleared(id).map_or_else(on_disk, Ok).inspect_err(|_| self.counters.disk_errors += 1)
     }
 
+    /// As [`Self::is_cleared`], for a mayday that has just come. It voids a clearing for another seal, and takes that of another try.
+    pub(super) fn weigh_clearing(&mut self, id: EventId, event: &Sample) -> Result<bool, DiskError> {
+        let (stamp, maydays) = (event.stamp(), &self.replica.maydays);
+        if maydays.open().contains_key(&id) {
+            return self.is_cleared(id);
+        }
+        let covers = |clearing: &Clearing| seal_in(id.device(), clearing) == stamp.seal;
+        match self.saver.clearing(maydays, id).inspect_err(|_| self.counters.disk_errors += 1)? {
+            Some(clearing) if covers(&clearing) => return Ok(true),
+            Some(_) => self.void_clearing(id),
+            None => {}
+        }
+        let tries = stamp.token.and_then(|token| self.saver.tries(id.device(), token).ok()).unwrap_or_default();
+        let clearing_of = |other| self.saver.clearing(&self.replica.maydays, other).ok()?;
+        if let Some(clearing) = tries.into_iter().filter_map(clearing_of).find(covers) {
+            self.merge_clearing(id, clearing, None);
+        }
+        Ok(self.replica.maydays.unsaved().contains_key(&id))
+    }
+
+    fn void_clearing(&mut self, id: EventId) {
+        self.counters.signatures_refused += 1;
+        self.replica.maydays.void_clearing(id);
+        self.save_mayday_row(Row::Clearing(id));
+    }
+
     pub(crate) fn receive_clearing(&mut self, id: EventId, clearing: Clearing, source: Source) {
         let holds = match &clearing {
             Clearing::Own(witness) => {
@@ -44,6 +73,17 @@ impl Replicating<'_> {
             }
             Clearing::ByUnit { unit, text, signature } => {
                 self.is_witnessed(&Statement::Clear(id, text), Some(&Witness { unit: *unit, signature: *signature }))
+            }
+            // Any other proof is one of a seal that no mayday has.
+            Clearing::ByCaller(_) => true,
+            Clearing::ByRadio { seal, signature } => {
+                let is_signed = Statement::ClearSealed(id.device(), *seal, "").is_by_radio(self.incident, signature);
+                self.counters.signatures_refused += u64::from(!is_signed);
+                is_signed && self.replica.amendments.speaks_for(signature.radio, id.device())
+            }
+            Clearing::SealedByUnit { unit, text, seal, signature } => {
+                let signer = Witness { unit: *unit, signature: *signature };
+                self.is_witnessed(&Statement::ClearSealed(id.device(), *seal, text), Some(&signer))
             }
         };
         if holds {
@@ -69,14 +109,18 @@ impl Replicating<'_> {
             let maydays = &self.replica.maydays;
             let is_known = |id: &EventId| maydays.open().contains_key(id) || maydays.is_cleared(*id) == Some(true);
             let known = self.replica.amendments.with_predecessors(id.device()).map(of).find(is_known);
-            self.merge_clearing(known.unwrap_or(mayday), Clearing::Own(None), source);
+            let clearing = event.stamp().proof.map_or(Clearing::Own(None), Clearing::ByCaller);
+            self.merge_clearing(known.unwrap_or(mayday), clearing, source);
         }
     }
 
     /// One that can't be taken now leaves our digest unlike the sender's, until a comparison brings it again.
     pub(crate) fn merge_clearing(&mut self, id: EventId, clearing: Clearing, source: Source) {
+        if self.replica.maydays.is_open_despite(id, &clearing) {
+            return;
+        }
         let has_room = !self.saver.is_failing || self.replica.maydays.unsaved().len() < WAITING_MAX;
-        let is_over_limit = matches!(clearing, Clearing::Own(_)) && self.replica.is_full_of_clearings(id.device());
+        let is_over_limit = clearing.by_unit().is_none() && self.replica.is_full_of_clearings(id.device());
         match self.is_cleared(id) {
             Ok(true) => self.close_mayday(id, &clearing),
             _ if is_over_limit => self.counters.records_over_limit += 1,
@@ -99,6 +143,7 @@ impl Replicating<'_> {
             && let Ok(saved) = self.saver.clearing(&self.replica.maydays, id)
         {
             match (saved, self.replica.maydays.undecided.remove(&id).flatten()) {
+                (Some(saved), _) if self.replica.maydays.is_open_despite(id, &saved) => self.void_clearing(id),
                 (Some(saved), _) => self.close_mayday(id, &saved),
                 (None, Some(clearing)) => self.take_clearing(id, clearing, None),
                 (None, None) => {}
@@ -110,13 +155,24 @@ impl Replicating<'_> {
 
     fn take_clearing(&mut self, id: EventId, clearing: Clearing, source: Source) {
         self.save_mayday_row(Row::Clearing(id));
-        self.add_clearing(id, clearing, source);
+        self.add_clearing(id, clearing.clone(), source);
+        self.clear_other_tries(id.device(), &clearing);
+    }
+
+    fn clear_other_tries(&mut self, caller: NodeId, clearing: &Clearing) {
+        let maydays = &self.replica.maydays;
+        let tries = maydays.sealed_with(caller, seal_in(caller, clearing)).map(|(id, _)| id);
+        for id in Vec::from_iter(tries.filter(|id| !maydays.undecided.contains_key(id))) {
+            self.save_mayday_row(Row::Clearing(id));
+            self.add_clearing(id, clearing.clone(), None);
+        }
     }
 
     /// The mayday had no clearing when this one was drafted.
     pub(crate) fn own_clearing_was_saved(&mut self, id: EventId, clearing: Clearing) {
         if !self.replica.maydays.unsaved().contains_key(&id) {
-            self.add_clearing(id, clearing, None);
+            self.add_clearing(id, clearing.clone(), None);
+            self.clear_other_tries(id.device(), &clearing);
         }
     }
 

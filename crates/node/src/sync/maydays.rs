@@ -17,7 +17,7 @@ use crate::change::Change;
 use crate::disk::Row;
 use crate::peer::{Class, Cue, DEAD_AFTER, Key, Source};
 use crate::replica::Call;
-use crate::signing::Statement;
+use crate::signing::{Statement, seal_in};
 use crate::wire::{Background, Section};
 
 /// How often a caller's position goes to the rest of its strike team, which gets none of its telemetry. It goes
@@ -99,18 +99,20 @@ impl Replicating<'_> {
         mut background: Background,
         from: NodeId,
     ) {
-        // If neither memory nor the disk can say, it is listed, and the list is stale until the disk has answered.
-        let verdict = self.is_cleared(id).ok();
-        let is_cleared = verdict == Some(true) || matches!(self.replica.maydays.undecided.get(&id), Some(Some(_)));
-        if is_cleared {
-            self.answer_source(Some(from), Key::Clearing(id), true);
-        }
         if self.is_from_bystander(id, from) {
             if !self.is_witnessed(&raised(id, &call.event), call.witness.as_ref()) {
                 return;
             }
             // No signature covers these.
             (call.event.at, location, background) = (None, None, Background::default());
+        }
+        // If neither memory nor the disk can say, it is listed, and the list is stale until the disk has answered.
+        let verdict = self.weigh_clearing(id, &call.event).ok();
+        let waiting = self.replica.maydays.undecided.get(&id).and_then(Option::as_ref);
+        let is_cleared = verdict == Some(true)
+            || waiting.is_some_and(|clearing| seal_in(id.device(), clearing) == call.event.stamp().seal);
+        if is_cleared {
+            self.answer_source(Some(from), Key::Clearing(id), true);
         }
         self.ask_name(id.device(), Some(from));
         self.peers.exchange_mut(from).into_iter().for_each(|exchange| exchange.outbox.note_held_mayday(id));
@@ -138,7 +140,12 @@ impl Replicating<'_> {
     }
 
     pub(crate) fn own_mayday_was_saved(&mut self, id: EventId, event: Sample) {
-        self.raise_mayday(id, Call { event: event.clone(), witness: None }, None);
+        let verdict = self.weigh_clearing(id, &event).ok();
+        if verdict == Some(true) {
+            self.saver.mark(self.now, Row::Mayday(id));
+        } else {
+            self.raise_mayday(id, Call { event: event.clone(), witness: None }, None);
+        }
         self.keep_critical(id, event, None);
     }
 

@@ -48,7 +48,7 @@ impl Replicating<'_> {
         if is_mayday(event)
             && !self.saver.is_plain_event(id)?
             && !self.replica.maydays.open().contains_key(&id)
-            && !self.is_cleared(id)?
+            && !self.weigh_clearing(id, event)?
         {
             self.replica.maydays.raise(id, self.witnessed(id, Call { event: event.clone(), witness: None }));
             self.save_mayday_row(Row::Mayday(id));
@@ -88,12 +88,16 @@ impl Replicating<'_> {
 }
 
 /// The standing notices of that kind, each with its mayday and its reason. It leaves out any that is only passing
-/// through, whose cancellation would never come here.
+/// through, whose cancellation would never come here, and any that names a mayday with a seal, which that release never raised.
 fn old_clearings(replica: &Replica) -> impl Iterator<Item = (CommandId, (EventId, &str))> {
     let view = replica.own_interest();
     replica.standing().filter_map(move |id| {
         let entry = replica.commands().get(&id).filter(|entry| entry.header.expires_s.is_none())?;
-        let cleared = cleared_by(entry).filter(|(mayday, _)| mayday.fits(replica.tree()))?;
+        let is_sealed = |mayday| replica.maydays.open().get(mayday).is_some_and(|open| open.seal.is_some());
+        let cleared = cleared_by(entry)?;
+        if !cleared.0.fits(replica.tree()) || is_sealed(&cleared.0) {
+            return None;
+        }
         Some((id, cleared)).filter(|_| view.wants_cancel(replica, id, entry))
     })
 }

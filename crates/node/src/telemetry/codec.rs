@@ -5,7 +5,7 @@
 use std::borrow::Borrow;
 
 use echelon_api::{KIND_BYTES_MAX, TEXT_BYTES_MAX};
-use echelon_crdt::{Fix, Guess, Incarnation, MILLISECOND, Note, Point, Sample, Snapshot, Time, Values};
+use echelon_crdt::{Fix, Guess, Incarnation, MILLISECOND, Note, Point, Sample, Snapshot, Stamp, Time, Values};
 use echelon_incident::{Catalogue, NodeId};
 
 use super::badness;
@@ -70,6 +70,7 @@ struct Flags {
     peaks: Odds,
     exact: Odds,
     note: Odds,
+    stamp: Odds,
 }
 
 const FLAGS: Flags = Flags {
@@ -90,6 +91,7 @@ const FLAGS: Flags = Flags {
     peaks: Odds::EVEN,
     exact: Odds::LIKELY,
     note: Odds::UNLIKELY,
+    stamp: Odds::UNLIKELY,
 };
 
 /// A device's first values are coded against the last ones in the item, as neighbours there are neighbours on the ground.
@@ -244,7 +246,20 @@ impl<'a, C: Channel> Coder<'a, C> {
         }
         let kind = text::code(&mut self.channel, KIND_BYTES_MAX, note.and_then(|note| note.kind.as_deref()))?;
         let text = text::code(&mut self.channel, TEXT_BYTES_MAX, note.and_then(|note| note.text.as_deref()))?;
-        Ok(Some(Box::new(Note { kind, text })))
+        let Stamp { token, seal, proof } = note.map(|note| note.stamp).unwrap_or_default();
+        let stamp = Stamp { token: self.hash(token)?, seal: self.hash(seal)?, proof: self.hash(proof)? };
+        Ok(Some(Box::new(Note { kind, text, stamp })))
+    }
+
+    fn hash<const N: usize>(&mut self, hash: Option<[u8; N]>) -> Coded<Option<[u8; N]>> {
+        if !self.channel.flag(&mut self.flags.stamp, hash.is_some())? {
+            return Ok(None);
+        }
+        let mut bytes = hash.unwrap_or([0; N]);
+        for byte in &mut bytes {
+            *byte = self.channel.raw(8, (*byte).into())? as u8;
+        }
+        Ok(Some(bytes))
     }
 
     /// One or more whole telemetry events in a row, past which it moves `base`.

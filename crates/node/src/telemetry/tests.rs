@@ -18,7 +18,10 @@ fn number() -> impl Strategy<Value = i32> {
 
 fn sample() -> impl Strategy<Value = Sample> {
     let words = || proptest::option::of(prop_oneof!["[a-z ]{0,30}", ".{0,8}"]);
-    let note = proptest::option::of((words(), words()).prop_map(|(kind, text)| Box::new(Note { kind, text })));
+    let stamp = any::<(_, _, _)>().prop_map(|(token, seal, proof)| echelon_crdt::Stamp { token, seal, proof });
+    let note = proptest::option::of(
+        (words(), words(), stamp).prop_map(|(kind, text, stamp)| Box::new(Note { kind, text, stamp })),
+    );
     let point = proptest::option::of((number(), number()).prop_map(|(lat, lon)| Point { lat, lon }));
     let readings = proptest::collection::vec((0..7u8, number()), 0..4).prop_map(Values::from_iter);
     let at = proptest::option::of(prop_oneof![NOW - 20 * SECOND..NOW, 0..NOW]);

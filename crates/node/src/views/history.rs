@@ -94,6 +94,7 @@ impl View<'_> {
             worst: worst.unwrap_or_default(),
             kind: note.kind,
             text: note.text,
+            revoked: self.replica.amendments.retired().contains(track.device.0),
             doubts: Vec::from_iter(bound),
         }
     }
@@ -197,6 +198,7 @@ impl Search<'_> {
                     self.given.remove(id);
                 } else if self.is_wanted(id.track)
                     && let Some(sample) = view.saver.critical(id)?
+                    && !view.saver.is_later_try(id, &sample)?
                 {
                     self.page.push(view.event(EventClass::Critical, Logged::whole(id.track, id.number, sample)));
                 }

@@ -51,7 +51,16 @@ impl View<'_> {
                 || crews.any(|crew| self.incident.tree.contains(scope, crew))
         };
         let open = open.filter(|(id, _)| is_in_scope(id.device()) && !noticed.contains(id));
+        // Of the tries of one call, the first to come here is listed.
+        let mut open = Vec::from_iter(open);
+        let mut firsts = BTreeMap::new();
+        for (id, call) in &open {
+            let first = firsts.entry((id.device(), call.seal)).or_insert(call.order);
+            *first = call.order.min(*first);
+        }
+        open.retain(|(id, call)| call.seal.is_none() || firsts[&(id.device(), call.seal)] == call.order);
         let (unnamed, open): (Vec<_>, Vec<_>) = open
+            .into_iter()
             .map(|(&id, open)| (id, open.order))
             .partition(|(id, _)| self.replica.awaits_name(id.device(), self.now));
         let (stale, unheard) = self.staleness(scope);
@@ -262,8 +271,8 @@ impl View<'_> {
             let read = |id| Some((None, id, self.saver.clearing(maydays, id).ok()??));
             last.extend(earlier.into_iter().take(CLEARED_MAX - last.len()).map_while(read));
         }
-        let describe = |(at, id, clearing)| {
-            let Clearing::ByUnit { unit, text, .. } = clearing else { return None };
+        let describe = |(at, id, clearing): (_, _, Clearing)| {
+            let (unit, text) = clearing.by_unit().map(|(unit, text)| (unit, text.to_owned()))?;
             Some(ClearedMayday { id: self.mayday_name(id), by: self.name(unit), text, learned_ms: self.age_ms(at) })
         };
         last.into_iter().filter_map(describe).collect()

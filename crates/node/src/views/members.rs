@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use echelon_api::{self as api, Feature, Positions, Reply, Roster, Sighting, UnitQuery};
-use echelon_crdt::Member;
+use echelon_crdt::{Member, Values};
 use echelon_incident::NodeId;
 
 use super::View;
@@ -26,9 +26,9 @@ impl Rows for RosterRows {
         let crew = view.replica.crew_of(device);
         // It may have left since the read began.
         if view.incident.tree.contains(self.unit, crew) {
-            let (present, capabilities) = (view.replica.is_present(device), view.replica.capabilities(device));
-            self.digest = self.digest.wrapping_add(Member::digest(device, crew, present, &capabilities));
-            let (crew, capabilities) = (view.name(crew), view.capabilities(&capabilities));
+            let (present, card) = (view.replica.is_present(device), view.replica.card(device));
+            self.digest = self.digest.wrapping_add(Member::digest(device, crew, present, &card.sure_capabilities()));
+            let (crew, capabilities) = (view.name(crew), view.capabilities(&card.capabilities.value));
             let radio = view.incident.tree.is_spare(device).then(|| view.incident.tree.code(device));
             // Either of two radios with one id may be the one that answers.
             let present = present && !view.replica.amendments.contested().contains(device.0);
@@ -39,7 +39,7 @@ impl Rows for RosterRows {
                 radio,
                 kind: None,
                 capabilities,
-                doubts: Vec::new(),
+                doubts: Vec::from_iter(card.past.maybe_set.map(|other| view.doubt_of_capabilities(&other))),
             };
             for name in view.replica.names(device) {
                 let kind = view.replica.listing_as(device, &name).map(|listing| listing.kind.to_owned());
@@ -83,6 +83,16 @@ impl Rows for Positions {
 }
 
 impl View<'_> {
+    fn doubt_of_capabilities(&self, other: &Values) -> api::Doubt {
+        let amounts = Vec::from_iter(self.capabilities(other).iter().map(|(name, amount)| format!("{name}={amount}")));
+        let other = if amounts.is_empty() { "none".to_owned() } else { amounts.join(", ") };
+        let text = format!(
+            "Its capabilities may be {other} instead, as it is not known which were set last. Summaries count only what both \
+             have. Ask its holder to set them again."
+        );
+        api::Doubt::new("maybe_capabilities", text)
+    }
+
     pub(super) fn roster(&self, query: &UnitQuery) -> Outcome<Read> {
         self.require_ready(query.stale)?;
         let tree = &self.incident.tree;

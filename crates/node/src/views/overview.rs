@@ -86,7 +86,7 @@ impl View<'_> {
     fn commands_entered(&self, query: &CommandsQuery) -> Vec<(CommandId, &Entry, &Body)> {
         let is_cancelled_alone = |&id: &CommandId| self.own.has_cancellation(id) && !self.own.inbox.has(id);
         let entered = self.own.inbox.ids().chain(self.replica.cancelled().filter(is_cancelled_alone));
-        let held = entered.filter_map(|id| self.in_full(id));
+        let held = entered.filter(|id| !self.own.unshown.contains(id)).filter_map(|id| self.in_full(id));
         held.filter(|(_, entry, _)| query.state == Some(StateFilter::All) || !entry.is_dead()).collect()
     }
 
@@ -135,8 +135,8 @@ impl View<'_> {
                 applied: roll.applied.len(),
                 accepted: roll.accepted.len(),
                 unable: roll.unable.len(),
-                pending: roll.pending.len(),
-                left: roll.left.len(),
+                pending: self.replica.head_count(&roll.pending),
+                left: self.replica.head_count(&roll.left),
                 released: roll.released.len(),
                 maybe_left: roll.maybe_left.len(),
                 maybe_targets: roll.maybe_targets.len(),

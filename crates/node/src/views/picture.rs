@@ -1,5 +1,7 @@
 //! A unit's summary, and its commands.
 
+use std::collections::BTreeSet;
+
 use echelon_api::{ApiError, Commands, CommandsQuery, ErrorCode, ReadingSummary, StateFilter, Summary, UnitQuery};
 use echelon_crdt::{Action, Body, CommandId, Entry, Totals};
 
@@ -108,6 +110,8 @@ impl View<'_> {
             });
             commands.extend(past.into_iter().take(PAST_COMMANDS_MAX));
         }
+        let ids = BTreeSet::from_iter(commands.iter().map(|&(id, ..)| id));
+        commands.retain(|&(id, ..)| !replica.is_lesser_twin(id, |twin| ids.contains(&twin)));
         Ok(commands)
     }
 }

@@ -60,7 +60,8 @@ impl Roll {
 impl View<'_> {
     /// Below its target, a node answers for its own devices only.
     pub(super) fn roll(&self, id: CommandId, entry: &Entry) -> Roll {
-        let (replica, tree, receipts) = (&self.replica, &self.incident.tree, self.replica.receipts.get(&id));
+        let (replica, tree, receipts) = (&self.replica, &self.incident.tree, self.replica.receipts_of(id));
+        let receipts = receipts.as_deref();
         let mut roll = Roll { released: receipts.map(|all| self.released(all)).unwrap_or_default(), ..Roll::default() };
         let released = roll.released.clone();
         let on_roll = |devices: &IdSet| IdSet::union([replica.on_roster(devices), released.intersection(devices)]);
@@ -84,6 +85,7 @@ impl View<'_> {
         // A reassignment may follow a device out of its target, but only the nodes that hold that device's card can tell.
         let mut bound = replica.bound_by(id, entry).intersection(&replica.members(target));
         bound.join(&released.iter().filter(|&radio| replica.binds(id, entry, NodeId(radio))).collect());
+        bound.join(&replica.rivals(target));
         let listed = rung(Receipts::LISTED);
         let named = match tree.is_device(target) {
             true => IdSet::union([&replica.members(target), &released]),
@@ -139,7 +141,8 @@ impl View<'_> {
         let unmoved = asked.minus(&rung(Receipts::MOVED));
         let undecided = unmoved.minus(&rung(Receipts::OVERRULED)).minus(&inherited);
         if entry.cancel.is_some() {
-            roll.pending = own_targets.minus(&rung(Receipts::ENDED)).minus(&released);
+            let ended = rung(Receipts::ENDED).minus(&replica.amendments.contested());
+            roll.pending = own_targets.minus(&ended).minus(&released);
         } else {
             // One whose disk fails moves before it can confirm.
             let gone = named.minus(&bound).minus(&roll.applied);

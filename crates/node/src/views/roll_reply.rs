@@ -19,7 +19,7 @@ const SOUGHT_LISTS: usize = 3;
 struct RollRows {
     call: RollCall,
     /// The unable, left, pending, applied and accepted. Each name has its place in `sightings`, if it is there.
-    lists: [(IdSet, BTreeMap<String, usize>); 5],
+    lists: [(IdSet, BTreeMap<(String, NodeId), usize>); 5],
     has_all_names: bool,
     sightings: Option<Sightings>,
 }
@@ -29,14 +29,16 @@ impl Rows for RollRows {
         let lists = self.lists.iter_mut().enumerate().filter(|(_, (devices, _))| devices.contains(device.0));
         for (list, (_, names)) in lists {
             let sightings = self.sightings.as_mut().filter(|_| list < SOUGHT_LISTS);
-            names.insert(view.name(device), sightings.map_or(0, |sightings| sightings.add(view, device)));
+            let place = sightings.map_or(0, |sightings| sightings.add(view, device));
+            names.extend(view.replica.names(device).into_iter().map(|name| ((name, device), place)));
         }
     }
 
     fn finish(self: Box<Self>) -> Reply {
         let sought = self.lists[..SOUGHT_LISTS].iter().flat_map(|(_, names)| names.values().copied());
         let last_seen = self.sightings.map(|sightings| Box::new(sightings.in_order(&Vec::from_iter(sought))));
-        let [unable, left, pending, applied, accepted] = self.lists.map(|(_, names)| names.into_keys().collect());
+        let [unable, left, pending, applied, accepted] =
+            self.lists.map(|(_, names)| names.into_keys().map(|(name, _)| name).collect());
         let [applied_names, accepted_names] = [applied, accepted].map(|names| self.has_all_names.then_some(names));
         Reply::RollCall(RollCall { unable, pending, left, applied_names, accepted_names, last_seen, ..self.call })
     }
@@ -78,7 +80,7 @@ impl Sightings {
 
 impl View<'_> {
     fn sorted_names(&self, devices: &IdSet) -> Vec<String> {
-        let mut names = Vec::from_iter(devices.iter().map(|device| self.name(NodeId(device))));
+        let mut names = Vec::from_iter(devices.iter().flat_map(|device| self.replica.names(NodeId(device))));
         names.sort();
         names
     }
@@ -86,7 +88,8 @@ impl View<'_> {
     fn show_released(&self, id: CommandId, roll: &Roll) -> Vec<Released> {
         let answers = [(&roll.accepted, Answer::Accepted), (&roll.unable, Answer::Unable)];
         let show = |radio: NodeId| {
-            let has = |rung| self.replica.has_receipt(id, rung, radio);
+            let is_told_apart = !self.replica.amendments.contested().contains(radio.0);
+            let has = |rung| is_told_apart && self.replica.has_receipt(id, rung, radio);
             Released {
                 device: self.name(radio),
                 had_order: roll.applied.contains(radio.0) || has(Receipts::APPLIED),
@@ -102,7 +105,8 @@ impl View<'_> {
     /// Changes whenever the roll call may have, and costs far less.
     pub(super) fn roll_call_trigger(&self, name: &str) -> u64 {
         let id = self.parse_command_id(name);
-        let receipts = id.and_then(|id| self.replica.receipts.get(&id));
+        let receipts = id.and_then(|id| self.replica.receipts_of(id));
+        let receipts = receipts.as_deref();
         let answers = receipts.into_iter().flat_map(Receipts::later_answers);
         // An answer can also lose to another of its own version.
         let answers: u64 = answers.map(|(_, said)| 2 * u64::from(said.version) + u64::from(said.is_unable)).sum();
@@ -119,11 +123,13 @@ impl View<'_> {
         self.require_ready(query.stale)?;
         let (id, entry, body) = self.find_command(name)?;
         let roll = self.roll(id, entry);
-        let command = self.show_command((id, entry, body));
+        let mut command = self.show_command((id, entry, body));
+        let earlier_radios = self.replica.amendments.predecessors_of(&roll.targets);
+        command.doubts.extend(self.clash_doubts(&IdSet::union([&roll.targets, &earlier_radios])));
         let (stale, unheard) = self.staleness(self.replica.scope(id.issuer(), &entry.header).unwrap_or(id.issuer()));
         let released = self.show_released(id, &roll);
         let partial = self.sight_of_roll_call(id, entry);
-        let next = digest(fingerprint(&(&roll, &released, command.state, stale, &unheard, &partial)));
+        let next = digest(fingerprint(&(&roll, &released, command.state, &command.doubts, stale, &unheard, &partial)));
         if may_wait
             && (query.after.is_some() || !roll.pending.is_empty())
             && *query.after.get_or_insert(next.clone()) == next
@@ -132,7 +138,7 @@ impl View<'_> {
         }
         let call = RollCall {
             command,
-            targets: roll.targets.len(),
+            targets: self.replica.head_count(&roll.targets),
             applied: roll.applied.len(),
             accepted: roll.accepted.len(),
             unable: Vec::new(),

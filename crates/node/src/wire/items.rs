@@ -387,25 +387,48 @@ pub enum Item {
 
 /// On disk and under its signature, a command's text is plain.
 mod packed_body {
+    use echelon_crdt::{Action, OrderToken};
     use serde::{Deserializer, Serializer};
 
     use super::*;
 
+    /// The action, so that an order with no token spends no byte on saying so.
     #[derive(Serialize, Deserialize)]
-    #[serde(remote = "Body")]
+    enum Head {
+        Evacuate,
+        Notice,
+        Other(Action),
+        Keyed(OrderToken, Action),
+    }
+
+    #[derive(Serialize, Deserialize)]
     struct Packed {
-        action: echelon_crdt::Action,
+        head: Head,
         #[serde(with = "crate::coding::text::packed")]
         text: String,
         signature: Signature,
     }
 
     pub fn serialize<S: Serializer>(body: &Body, serializer: S) -> Result<S::Ok, S::Error> {
-        Packed::serialize(body, serializer)
+        let Body { action, text, token, signature } = body.clone();
+        let head = match (token, action) {
+            (None, Action::Evacuate) => Head::Evacuate,
+            (None, Action::Notice) => Head::Notice,
+            (None, action) => Head::Other(action),
+            (Some(token), action) => Head::Keyed(token, action),
+        };
+        Packed { head, text, signature }.serialize(serializer)
     }
 
     pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<Body>, D::Error> {
-        Packed::deserialize(deserializer).map(Arc::new)
+        let Packed { head, text, signature } = Packed::deserialize(deserializer)?;
+        let (token, action) = match head {
+            Head::Evacuate => (None, Action::Evacuate),
+            Head::Notice => (None, Action::Notice),
+            Head::Other(action) => (None, action),
+            Head::Keyed(token, action) => (Some(token), action),
+        };
+        Ok(Arc::new(Body { action, text, token, signature }))
     }
 }
 

@@ -12,4 +12,4 @@ pub use presence::{Ago, Report};
 pub use word::{CaughtUp, Challenge, Word};
 
 pub use crate::signing::Statement;
-pub use crate::telemetry::encode_samples;
+pub use crate::telemetry::{decode_samples, encode_samples};

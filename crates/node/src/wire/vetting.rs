@@ -76,7 +76,7 @@ impl Item {
             Self::Sweep { stream, .. } | Self::Dates { stream, .. } => tree.is_unit(stream.issuer),
             Self::Holdings { track, .. } => tree.is_device(track.device),
             Self::Card { device, card, .. } => {
-                tree.is_device(*device) && card.fits(tree) && card.capabilities.value.fits(catalogue.capabilities.len())
+                tree.is_device(*device) && card.fits(tree) && card.has_capabilities_within(catalogue.capabilities.len())
             }
             Self::NextCard(_) | Self::NextItem(_) | Self::HeldBack => true,
             Self::Presence(report) => report.sets().all(are_devices),

@@ -18,7 +18,13 @@ impl Drafting<'_> {
             let is_to_confirm = !replica.has_receipt(id, Receipts::ENDED, self.me)
                 && (replica.binds(id, entry, self.me)
                     || replica.receipts.get(&id).is_some_and(|all| all.concerns(&IdSet::of(self.me.0))));
-            if !self.own.cancellations.contains(&id)
+            // Its holder is told by the cancellation of the twin that was shown, which the issuer gives as well.
+            let twin = self.shown_twin(id).filter(|_| self.own.unshown.contains(&id) || !self.own.inbox.has(id));
+            if twin.is_some_and(|(_, twin)| twin.cancel.is_none()) {
+                continue;
+            }
+            if twin.is_none()
+                && !self.own.cancellations.contains(&id)
                 && let Some(kind) = self.line_for_cancellation(id, is_to_confirm)
             {
                 // No receipt goes out until its holder can be told which order it was.

@@ -3,14 +3,14 @@
 use echelon_api::{
     ApiError, CLEAR_KIND, Cleared, CommandKind, ErrorCode, EventClass, NewCommand, NewEvent, TEXT_BYTES_MAX,
 };
-use echelon_crdt::{Clearing, Entry, EventId, TrackId};
+use echelon_crdt::{Action, Clearing, Entry, EventId, Stamp, TrackId};
 use echelon_incident::NodeId;
 
 use super::{Draft, Drafting};
 use crate::client::{Outcome, bad_request, check_length};
 use crate::disk::{Effect, put_clearing};
 use crate::replica::{cleared_by, clearing_text, parse_clearing};
-use crate::signing::{Statement, sign_clearing};
+use crate::signing::{Statement, proof_of, seal_of, sign_clearing};
 
 /// The notice that tells a device's holder of a clearing lasts a shift. The clearing itself is for good.
 const NOTICE_EXPIRES_S: u32 = 12 * 3_600;
@@ -24,6 +24,7 @@ impl Drafting<'_> {
         };
         let is_listed = |id: &EventId| may_clear(id.device()) && maydays.open().contains_key(id);
         let known = id.map(|id| self.saver.clearing(maydays, id)).transpose()?.flatten();
+        let known = known.filter(|clearing| id.is_none_or(|id| !maydays.is_open_despite(id, clearing)));
         let may_be_ours = |id: EventId| match self.progress.ready {
             true => !may_clear(id.device()) && self.staleness(self.me).0,
             false => !is_listed(&id) && known.is_none(),
@@ -69,6 +70,7 @@ impl Drafting<'_> {
     pub(super) fn keep_old_clearing(&self, draft: &mut Draft, notice: &Entry) -> Outcome<()> {
         let is_only_record = !notice.is_dead() && notice.header.expires_s.is_none();
         if let Some((id, reason)) = cleared_by(notice).filter(|(id, _)| is_only_record && id.fits(&self.incident.tree))
+            && self.replica.maydays.open().get(&id).is_none_or(|open| open.seal.is_none())
             && self.saver.clearing(&self.replica.maydays, id)?.is_none()
         {
             let clearing = sign_clearing(self.signing_key, self.me, id, reason);
@@ -78,6 +80,38 @@ impl Drafting<'_> {
         Ok(())
     }
 
+    /// Of an open mayday.
+    fn own_clearing(&self, id: EventId) -> Outcome<Clearing> {
+        let stamp = self.saver.mayday(&self.replica.maydays, id)?.map(|call| call.event.stamp()).unwrap_or_default();
+        let proof = proof_of(self.signing_key, id, stamp.token);
+        Ok(match self.replica.maydays.open()[&id].seal {
+            None => Clearing::Own(None),
+            Some(seal) if seal == seal_of(id.device(), proof) => Clearing::ByCaller(proof),
+            Some(seal) => {
+                let signature = Statement::ClearSealed(id.device(), seal, "").sign_as_radio(self.credentials);
+                Clearing::ByRadio { seal, signature: Box::new(signature) }
+            }
+        })
+    }
+
+    /// Of an open mayday, with the action of the notice that carries it.
+    fn unit_clearing(&self, id: EventId, reason: &str) -> (Clearing, Action) {
+        let (unit, text) = (self.me, reason.to_owned());
+        match self.replica.maydays.open()[&id].seal {
+            Some(seal) => {
+                let signature = Statement::ClearSealed(id.device(), seal, reason).sign(self.signing_key);
+                (
+                    Clearing::SealedByUnit { unit, text, seal, signature },
+                    Action::ClearSealed(Box::new((seal, signature))),
+                )
+            }
+            None => {
+                let signature = Statement::Clear(id, reason).sign(self.signing_key);
+                (Clearing::ByUnit { unit, text, signature }, Action::Clear(Box::new(signature)))
+            }
+        }
+    }
+
     pub(super) fn draft_clearing(&self, draft: &mut Draft, name: &str, reason: &str) -> Outcome<Cleared> {
         let (id, known) = self.find_mayday(name)?;
         check_length("text", reason, TEXT_BYTES_MAX - clearing_text(id, "").len() - 1)?;
@@ -85,7 +119,7 @@ impl Drafting<'_> {
         let reason = reason.trim();
         let (text, first_effect) = (clearing_text(id, reason), draft.own.effects.len());
         let (clearing, notice) = match known {
-            Some(Clearing::ByUnit { unit, .. }) if !self.is_device => {
+            Some(known) if let Some((unit, _)) = known.by_unit().filter(|_| !self.is_device) => {
                 let message = format!("this mayday has been cleared already, by {}", self.name(unit));
                 return Err(ApiError::new(ErrorCode::Conflict, message));
             }
@@ -97,15 +131,17 @@ impl Drafting<'_> {
             None if self.is_device => {
                 self.require_room_for_own_clearing(id.device())?;
                 let (class, kind, text) = (EventClass::Critical, Some(CLEAR_KIND.to_owned()), Some(text));
-                self.draft_event(draft, &NewEvent { class, position: None, readings: [].into(), kind, text })?;
-                (Clearing::Own(None), None)
+                let clearing = self.own_clearing(id)?;
+                let proof = if let Clearing::ByCaller(proof) = clearing { Some(proof) } else { None };
+                let event = NewEvent { class, position: None, readings: [].into(), kind, text };
+                self.draft_event(draft, &event, Stamp { proof, ..Stamp::default() })?;
+                (clearing, None)
             }
             None => {
                 let (kind, target) = (CommandKind::Notice, self.name(id.device()));
                 let notice = NewCommand { kind, target, text, to: None, expires_s: Some(NOTICE_EXPIRES_S) };
-                let signature = Statement::Clear(id, reason).sign(self.signing_key);
-                let notice = self.draft_command(draft, &notice, id.device(), Some(signature))?.id;
-                (Clearing::ByUnit { unit: self.me, text: reason.to_owned(), signature }, Some(notice))
+                let (clearing, action) = self.unit_clearing(id, reason);
+                (clearing, Some(self.draft_command(draft, &notice, id.device(), Some(action))?.id))
             }
         };
         draft.own.writes.push(put_clearing(id, &clearing));

@@ -35,6 +35,8 @@ pub(super) struct Draft {
     pub(super) receipts: BTreeMap<CommandId, Receipts>,
     /// What the write that is being drafted is signed under. It is empty unless that has a key.
     pub(super) mark: Vec<u8>,
+    /// What its token is made from: its key and its request. It is empty likewise.
+    pub(super) write: Vec<u8>,
     keys: BTreeSet<KeyHash>,
 }
 
@@ -73,9 +75,13 @@ impl Drafting<'_> {
             draft.track = Some(track);
             self.record_old_verdicts(&mut draft);
         }
-        if std::mem::take(&mut self.own.inbox_may_grow) && self.is_device {
-            self.draft_receipts(&mut draft);
-            self.draft_inbox(&mut draft);
+        match std::mem::take(&mut self.own.inbox_may_grow) {
+            true if self.is_device => {
+                self.draft_receipts(&mut draft);
+                self.draft_inbox(&mut draft);
+            }
+            true => self.cancel_twins_of_cancelled(&mut draft),
+            false => {}
         }
         if std::mem::take(&mut self.own.reviews_revocations) {
             self.review_open_revocations(&mut draft);
@@ -140,6 +146,7 @@ impl Drafting<'_> {
     }
 
     fn draft_keyed(&self, draft: &mut Draft, request: &Request, key: Option<KeyHash>) -> Outcome<Reply> {
+        draft.write = key.map(|key| recall::write_of(request, key)).unwrap_or_default();
         let Some(key) = key else { return self.draft_write(draft, request) };
         let count = draft.own.ledger.counts.replies;
         let is_telemetry = matches!(request, Request::Emit { event, .. }

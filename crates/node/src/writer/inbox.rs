@@ -136,6 +136,7 @@ impl Drafting<'_> {
     fn draft_delivery(&self, draft: &mut Draft, id: CommandId, doubt: Option<Doubt>) {
         let (replica, entry) = (&self.replica, &self.replica.commands()[&id]);
         let kind = match doubt {
+            _ if self.shown_twin(id).is_some_and(|(_, twin)| twin.cancel.is_none()) => LineKind::Twin,
             Some(Doubt::AgeUnknown) => LineKind::AgeUnknown,
             Some(Doubt::BeforeStart) => LineKind::BeforeStart,
             // Whatever age a relay gives it, a receipt shows that some start has had it.

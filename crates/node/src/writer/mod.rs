@@ -15,6 +15,7 @@ mod patience;
 mod questions;
 mod reassigned;
 mod stays;
+mod twins;
 mod writes;
 
 use std::ops::Deref;
@@ -136,8 +137,8 @@ impl Writing<'_> {
         if card.tag.is_some() && card.tag == own_card::tag_of(&card.crew, self.sync.signing_key) {
             // The tag covers only the move.
             let own = self.sync.replica.card(self.sync.me);
-            let mut card = Card { capabilities: own.capabilities, ..card.clone() };
-            card.past.set_by = own.past.set_by;
+            let mut card = card.clone();
+            card.take_capabilities_of(&own);
             self.weigh_own_card(self.sync.me, &card);
             self.sync.take_back_own_move(&card, by);
         } else {

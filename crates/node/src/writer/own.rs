@@ -24,6 +24,8 @@ pub struct Own {
 
     pub inbox: Inbox,
     pub(super) patience: Patience,
+    /// The commands in the inbox for which a twin's entry stands.
+    pub unshown: BTreeSet<CommandId>,
     /// The commands whose cancellation is in the inbox.
     pub(super) cancellations: BTreeSet<CommandId>,
     /// Commands in the inbox that were swept before their cancellation came.
@@ -67,6 +69,7 @@ impl Own {
     }
 
     pub fn enter(&mut self, line: &InboxLine) {
+        self.unshown.extend((line.kind == LineKind::Twin).then_some(line.id));
         match line.kind {
             LineKind::Cancelled if self.ended_unseen.remove(&line.id).is_some() => {}
             LineKind::Cancelled | LineKind::CancelledAlone => _ = self.cancellations.insert(line.id),
@@ -77,7 +80,7 @@ impl Own {
     /// For each of a sweep's commands in turn, from the first.
     pub fn command_was_swept(&mut self, id: CommandId, entry: Option<Entry>, swept: &IdSet) {
         self.owed_outcomes.retain(|&(other, _)| other != id);
-        let is_unannounced = !self.cancellations.remove(&id) && self.inbox.has(id);
+        let is_unannounced = !self.cancellations.remove(&id) & !self.unshown.remove(&id) && self.inbox.has(id);
         let was_cancelled = |entry: &Entry| entry.cancel.is_some() || entry.header.expires_s.is_none();
         if let Some(entry) = entry.filter(|entry| is_unannounced && was_cancelled(entry)) {
             self.ended_unseen.extend(entry.body.map(|body| (id, body)));

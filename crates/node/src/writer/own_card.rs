@@ -43,7 +43,7 @@ pub struct OwnCard {
     pub(super) other_capabilities: Option<Values>,
     /// Whether the disk may have a row for those two. `None` until it has been read.
     pub(super) has_question_row: Option<bool>,
-    /// Those of its call sign's last radio, which `ic` had not heard of.
+    /// Those of its call sign's last radio, which `ic` had not heard of. Or else its card's question, which outlives a lost disk.
     unheard_capabilities: Option<Values>,
 }
 
@@ -107,6 +107,7 @@ impl OwnCard {
             card.past.set_by.forget();
         }
         card.capabilities.overwrite(values);
+        card.past.maybe_set = None;
     }
 }
 
@@ -229,7 +230,11 @@ impl Writing<'_> {
     pub(super) fn seek_proof(&mut self) {
         self.recall_questions();
         let replica = &self.sync.replica;
-        self.own.card.unheard_capabilities = replica.unheard_capabilities_of_predecessor(self.sync.me);
+        self.own.card.unheard_capabilities = replica
+            .unheard_capabilities_of_predecessor(self.sync.me)
+            .or_else(|| replica.cards().get(&self.sync.me)?.past.maybe_set);
+        self.put_question_on_card();
+        let replica = &self.sync.replica;
         let earlier = replica.amendments.with_predecessors(self.sync.me).filter(|&radio| radio != self.sync.me);
         let evidence = earlier
             .map(|radio| {
@@ -241,6 +246,21 @@ impl Writing<'_> {
         if self.own.card.rival.is_some() && self.sync.now >= self.own.card.asks_at {
             self.own.card.asks_at = self.sync.now + ASK_PERIOD;
             self.sync.ask_since_when();
+        }
+    }
+
+    /// So that command does not take as fact what only its holder can tell.
+    fn put_question_on_card(&mut self) {
+        let (me, replica) = (self.sync.me, &self.sync.replica);
+        let Some(other) = self.own.card.maybe_capabilities().cloned() else { return };
+        let mut card = replica.card(me);
+        let asked = card.past.maybe_set.replace(other.clone());
+        if asked.as_ref() != Some(&other) && other != card.capabilities.value {
+            // At one version, only the higher of two questions would spread.
+            if asked.is_some() {
+                card.capabilities.overwrite(card.capabilities.value.clone());
+            }
+            self.rewrite_own_card(card, replica.last_move(me));
         }
     }
 

@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use echelon_api::{
     Answer, Answered, ApiError, CommandKind, Emitted, ErrorCode, EventClass, Issued, KIND_BYTES_MAX, NewCommand,
-    NewEvent, Reply, Request, TEXT_BYTES_MAX,
+    NewEvent, Reply, Request, TEXT_BYTES_MAX, is_mayday_kind,
 };
 use echelon_crdt::{
-    Action, Body, Cancel, Card, CommandId, Entry, Header, IdSet, IssuedAt, Join, Movers, Note, Receipts, Sample, Track,
+    Action, Body, Cancel, Card, CommandId, Entry, EventId, EventToken, Header, IdSet, IssuedAt, Join, Movers, Note,
+    Receipts, Sample, Stamp, Track, fingerprint,
 };
 use echelon_incident::NodeId;
 
@@ -19,10 +20,9 @@ use crate::client::{Outcome, bad_request};
 use crate::disk::{Effect, Logged, Row, put, put_mayday, put_receipts};
 use crate::replica::Call;
 use crate::replica::{is_mayday, parse_clearing};
-use crate::signing::Statement;
+use crate::signing::{Statement, proof_of, seal_of, token};
 use crate::sync::to_list;
 use crate::telemetry::{Update, badness};
-use ed25519_dalek::Signature;
 
 /// Over a division. Their list must fit one item, at up to 12 bytes each.
 const MOVERS_MAX: u64 = 2_500;
@@ -36,7 +36,8 @@ impl Drafting<'_> {
             Request::Emit { event, .. } => {
                 self.refuse_false_clearing(event)?;
                 self.require_room_for(draft, event)?;
-                self.draft_event(draft, event).map(Reply::Emitted)
+                let token = self.event_token(event, &draft.write);
+                self.draft_event(draft, event, Stamp { token, ..Stamp::default() }).map(Reply::Emitted)
             }
             Request::SetCapabilities(capabilities) => {
                 self.require_device("has capabilities")?;
@@ -69,17 +70,32 @@ impl Drafting<'_> {
         draft.card.get_or_insert_with(|| self.replica.card(self.me))
     }
 
-    pub(super) fn draft_event(&self, draft: &mut Draft, event: &NewEvent) -> Outcome<Emitted> {
+    /// Only a critical event has one.
+    pub(super) fn event_token(&self, event: &NewEvent, write: &[u8]) -> Option<EventToken> {
+        let is_critical = event.class == EventClass::Critical || event.kind.as_deref().is_some_and(is_mayday_kind);
+        (is_critical && !write.is_empty()).then(|| token(self.signing_key, write))
+    }
+
+    pub(super) fn emitted(&self, id: EventId, class: EventClass, ignored: Vec<String>) -> Emitted {
+        let log = self.log_name(id.track, class);
+        Emitted { id: format!("{log}.{}", id.number), log, number: id.number.into(), ignored }
+    }
+
+    /// A mayday's seal is added to `stamp`.
+    pub(super) fn draft_event(&self, draft: &mut Draft, event: &NewEvent, mut stamp: Stamp) -> Outcome<Emitted> {
         self.require_device("reports events")?;
         check_length("text", event.text.as_deref().unwrap_or_default(), TEXT_BYTES_MAX)?;
         check_length("kind", event.kind.as_deref().unwrap_or_default(), KIND_BYTES_MAX)?;
         let Measured { point, readings, ignored } = self.parse_measured(event)?;
-        let note = Note { kind: event.kind.clone(), text: event.text.clone() };
-        let sample =
-            Sample { at: Some(self.now), point, readings, note: (note != Note::default()).then(|| Box::new(note)) };
-
         let id = self.own_track;
         let track = draft.track.get_or_insert_with(|| self.replica.tracks()[&id].clone());
+        if event.kind.as_deref().is_some_and(is_mayday_kind) {
+            let proof = proof_of(self.signing_key, id.event(track.snapshot.criticals + 1), stamp.token);
+            stamp.seal = Some(seal_of(self.me, proof));
+        }
+        let note = Note { kind: event.kind.clone(), text: event.text.clone(), stamp };
+        let sample =
+            Sample { at: Some(self.now), point, readings, note: (note != Note::default()).then(|| Box::new(note)) };
         track.snapshot.observe(&sample);
         let mut delta = Update { id, track: Track { rank: track.rank, ..Track::default() }, samples: Vec::new() };
         let class = if is_mayday(&sample) { EventClass::Critical } else { event.class };
@@ -121,8 +137,7 @@ impl Drafting<'_> {
         };
         delta.track.snapshot = track.snapshot.clone();
         draft.own.effects.push(Effect::Track(delta));
-        let log = self.log_name(id, class);
-        Ok(Emitted { id: format!("{log}.{number}"), log, number: number.into(), ignored })
+        Ok(self.emitted(id.event(number), class, ignored))
     }
 
     /// A name that was given to several radios means each of them that this unit may command. The reply is for the latest.
@@ -143,10 +158,22 @@ impl Drafting<'_> {
         let mut targets = Vec::from_iter(self.replica.rivals(named).iter().map(NodeId).chain([named]));
         targets.retain(|&target| self.incident.tree.may_command(self.me, self.replica.unit_of(target)));
         let last = targets.pop().ok_or_else(|| self.outside_authority(named))?;
+        // With no key to make them twins, they take the id that the first will have.
+        if !targets.is_empty() && draft.write.is_empty() {
+            draft.write = fingerprint(&self.next_command(draft).0).to_be_bytes().into();
+        }
         for target in targets {
             self.draft_command(draft, command, target, None)?;
         }
         self.draft_command(draft, command, last, None)
+    }
+
+    /// Its id, and the commands that it follows.
+    fn next_command(&self, draft: &Draft) -> (CommandId, Box<[CommandId]>) {
+        let follow = |last: CommandId| (last.stream.command(last.number + 1), Box::default());
+        draft
+            .last_issued
+            .map_or_else(|| self.replicator.issuing(self.replica, self.me, self.incarnation).next(), follow)
     }
 
     /// Any device may have moved in, for all that a node knows that has not heard everyone around it.
@@ -162,18 +189,18 @@ impl Drafting<'_> {
         }
     }
 
-    /// `clearing` is the signature that the notice of a mayday's clearing carries.
+    /// `clearing` is the action of a notice that carries a mayday's clearing.
     pub(super) fn draft_command(
         &self,
         draft: &mut Draft,
         command: &NewCommand,
         target: NodeId,
-        clearing: Option<Signature>,
+        clearing: Option<Action>,
     ) -> Outcome<Issued> {
         let action = match (command.kind, &command.to) {
             (CommandKind::Evacuate, None) => Action::Evacuate,
             (CommandKind::Notice, None) => match clearing {
-                Some(by) => Action::Clear(Box::new(by)),
+                Some(action) => action,
                 None if parse_clearing(target, &command.text).is_some() => Action::LiteralNotice,
                 None => Action::Notice,
             },
@@ -184,16 +211,13 @@ impl Drafting<'_> {
             (_, Some(_)) => return Err(bad_request("only a reassign takes `to`; leave it out")),
         };
 
-        let follow = |last: CommandId| (last.stream.command(last.number + 1), Box::default());
-        let (id, after) = draft
-            .last_issued
-            .map_or_else(|| self.replicator.issuing(self.replica, self.me, self.incarnation).next(), follow);
+        let (id, after) = self.next_command(draft);
         draft.last_issued = Some(id);
         let header = Header { target, expires_s: command.expires_s, after };
-        let signature =
-            Statement::Command(id, &header, &action, &command.text).sign_marked(self.signing_key, &draft.mark);
-        let body = Some(Arc::new(Body { action, text: command.text.clone(), signature }));
-        let entry = Entry { body, ..Entry::new(header, IssuedAt::Known(self.now)) };
+        let token = (!draft.write.is_empty()).then(|| token(self.signing_key, &draft.write));
+        let mut body = Body { action, text: command.text.clone(), token, signature: [0; 64].into() };
+        body.signature = Statement::of_command(id, &header, &body).sign_marked(self.signing_key, &draft.mark);
+        let entry = Entry { body: Some(Arc::new(body)), ..Entry::new(header, IssuedAt::Known(self.now)) };
         let mut receipts = Receipts::default();
         let listed = receipts.add(Receipts::LISTED, &self.first_listed(id, &entry));
         let issued = self.issued(id, &entry);
@@ -256,13 +280,15 @@ impl Drafting<'_> {
             return Err(ApiError::new(ErrorCode::Forbidden, message));
         }
         self.keep_old_clearing(draft, entry)?;
-        let mut cancelled = entry.clone();
-        cancelled.cancel.get_or_insert_with(|| {
-            Arc::new(Cancel { by: self.me, signature: Statement::Cancel(id, &entry.header).sign(self.signing_key) })
-        });
-        let reply = Reply::Cancelled(self.describe(id, &cancelled, body));
-        draft.add_entry(id, cancelled);
-        Ok(reply)
+        for (id, entry) in self.replica.twins(id).chain([(id, entry)]) {
+            draft.add_entry(id, self.cancelled(id, entry));
+        }
+        Ok(Reply::Cancelled(self.describe(id, &self.cancelled(id, entry), body)))
+    }
+
+    pub(super) fn cancelled(&self, id: CommandId, entry: &Entry) -> Entry {
+        let sign = || Cancel { by: self.me, signature: Statement::Cancel(id, &entry.header).sign(self.signing_key) };
+        Entry { cancel: Some(entry.cancel.clone().unwrap_or_else(|| Arc::new(sign()))), ..entry.clone() }
     }
 
     fn draft_answer(&self, draft: &mut Draft, name: &str, reply: Answer) -> Outcome<Answered> {
@@ -273,6 +299,12 @@ impl Drafting<'_> {
         let id = id.ok_or_else(|| {
             ApiError::new(ErrorCode::NotFound, format!("this device's inbox has no command {name:?}"))
         })?;
+        let twins = self.replica.twins(id).map(|(twin, _)| twin).filter(|&twin| self.own.inbox.has(twin));
+        twins.chain([id]).for_each(|id| self.draft_said(draft, id, reply));
+        Ok(Answered { id: self.command_name(id), reply })
+    }
+
+    fn draft_said(&self, draft: &mut Draft, id: CommandId, reply: Answer) {
         let receipts =
             draft.receipts.entry(id).or_insert_with(|| self.replica.receipts.get(&id).cloned().unwrap_or_default());
         // An entry that was shown unsaved gets its receipt with this batch.
@@ -286,7 +318,6 @@ impl Drafting<'_> {
         receipts.record(self.me, said);
         draft.own.writes.push(put_receipts(id, receipts));
         draft.own.effects.push(Effect::Receipt(id, rung));
-        Ok(Answered { id: self.command_name(id), reply })
     }
 
     /// For a command that is being issued. A disk that has never caught up has everyone at home, which is worth nothing.
@@ -298,7 +329,7 @@ impl Drafting<'_> {
 }
 
 impl Draft {
-    fn add_entry(&mut self, id: CommandId, entry: Entry) {
+    pub(super) fn add_entry(&mut self, id: CommandId, entry: Entry) {
         self.own.writes.push(put(Row::Command(id).key(), &(id, &entry)));
         self.own.effects.push(Effect::Command(id, entry));
         self.own.needs_meta = true;

@@ -1,5 +1,7 @@
 //! Who may write what, answers, roll calls, retries and the largest writes.
 
+mod retries;
+
 use crate::support::*;
 use echelon_api::*;
 use echelon_incident::{Catalogue, Radio, ReadingKind, Settings};
@@ -295,25 +297,14 @@ fn a_retry_gets_the_first_result_behind_many_like_orders_on_a_copy_that_was_take
 
 /// To this node, it is just like a new order.
 #[test]
-#[should_panic(expected = "bug 211")]
-fn open_a_retry_gets_the_first_result_before_an_emptied_disk_has_its_order_back() {
-    let (mut cluster, write) = (Cluster::ready("1x1x1x1", 1), keyed(issue(evacuation("ic")), "a"));
-    let first = cluster.call("ic", write.clone()).unwrap();
-    cluster.expect("the device has it", |cluster| cluster.at(DEVICE).inbox().len() == 1);
-    cluster.restart("ic", StartDisk::Empty);
-    assert_eq!(cluster.call("ic", write).unwrap(), first, "bug 211");
-}
-
-#[test]
-#[should_panic(expected = "bug 211")]
-fn open_a_retry_raises_no_second_mayday_on_an_emptied_disk_that_has_the_first_back() {
+fn a_retry_raises_no_second_mayday_on_an_emptied_disk_that_has_the_first_back() {
     let mut cluster = Cluster::ready("1x1x1x1", 1);
     let write = keyed(emit(NewEvent::mayday("trapped".to_owned(), None)), "a");
     let first = cluster.call(DEVICE, write.clone()).unwrap();
     cluster.run_for(10 * SECOND);
     cluster.restart(DEVICE, StartDisk::Empty);
     cluster.expect("it is back", |cluster| cluster.at(DEVICE).criticals().len() == 1);
-    assert_eq!(cluster.call(DEVICE, write).unwrap(), first, "bug 211");
+    assert_eq!(cluster.call(DEVICE, write).unwrap(), first);
 }
 
 #[test]

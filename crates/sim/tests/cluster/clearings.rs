@@ -1,5 +1,7 @@
 //! A clearing outlives whatever tells of it, and no disk that can't be read makes a list wrong.
 
+mod forged;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use echelon_api::*;

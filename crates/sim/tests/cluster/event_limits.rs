@@ -21,8 +21,9 @@ fn flood(cluster: &mut Cluster, captured: &mut Captured, crew: &str, items: impl
     items.collect::<Vec<_>>().chunks(50).for_each(|chunk| captured.say(cluster, crew, chunk));
 }
 
-fn mayday_item(cluster: &Cluster) -> impl Fn(EventId) -> Item + use<> {
-    let note = Some(Box::new(Note { kind: Some("mayday".to_owned()), text: None }));
+/// It has no seal.
+pub fn mayday_item(cluster: &Cluster) -> impl Fn(EventId) -> Item + use<> {
+    let note = Some(Box::new(Note { kind: Some("mayday".to_owned()), text: None, ..Default::default() }));
     let sample = encode_samples(&cluster.incident().settings.catalogue, 0, &[&Sample { note, ..Sample::default() }]);
     move |id| Item::Mayday {
         id,

@@ -77,13 +77,14 @@ fn written_items(cluster: &Cluster, captured: &Captured, device: &str) -> Vec<It
             visits,
             set_by: lineage,
             raised_from: vec![0],
+            maybe_set: Some([(0, 2)].into_iter().collect()),
         },
         crew: Register { version: 1, value: crew },
         capabilities: Register { version: 1, value: [(0, 1)].into_iter().collect() },
     };
     let critical = critical_item(cluster, device, 1, "help");
     let piece = Message::Piece { index: 0, count: 1, held: Age::at_most(0), bytes: encode(&critical) };
-    let note = echelon_crdt::Note { kind: Some("mayday".to_owned()), text: None };
+    let note = echelon_crdt::Note { kind: Some("mayday".to_owned()), text: None, ..Default::default() };
     let mayday = echelon_crdt::Sample { note: Some(Box::new(note)), ..Default::default() };
     let sample = echelon_node::wire::encode_samples(&cluster.incident().settings.catalogue, 0, &[mayday]);
     let whereabouts = echelon_node::wire::Whereabouts {

@@ -160,7 +160,7 @@ fn no_device_raises_another_s() {
     let mut cluster = Cluster::ready("1x1x1x2", 4);
     let mut mate = Captured::take(&mut cluster, MATE);
     mate.link(&mut cluster, CREW);
-    let note = echelon_crdt::Note { kind: Some("mayday".to_owned()), text: None };
+    let note = echelon_crdt::Note { kind: Some("mayday".to_owned()), text: None, ..Default::default() };
     let event = echelon_crdt::Sample { note: Some(Box::new(note)), ..Default::default() };
     let sample = echelon_node::wire::encode_samples(&cluster.incident().settings.catalogue, 0, &[&event]);
     let mayday = |device| Item::Mayday {

@@ -4,6 +4,7 @@ use echelon_api::*;
 use echelon_crdt::{Action, CommandId, Header, StreamId};
 use echelon_sim::{Cluster, StartDisk};
 
+use crate::event_limits::mayday_item;
 use crate::maydays::{clear, critical, expect_open, list, move_to};
 use crate::support::*;
 
@@ -12,9 +13,18 @@ fn text_for(mayday: &str) -> String {
     format!("Mayday {start}.{number} is cleared. Found safe")
 }
 
+/// They have no seals, as that release raised them.
 fn with_maydays<const N: usize>(shape: &str) -> (Cluster, [String; N]) {
     let mut cluster = Cluster::ready(shape, 9);
-    let ids = [(); N].map(|()| cluster.at(DEVICE).emit(critical("mayday", "trapped")));
+    let mut old = Captured::take(&mut cluster, DEVICE);
+    old.link(&mut cluster, CREW);
+    let ids = std::array::from_fn(|place| {
+        let item = mayday_item(&cluster)(track_of(old.id()).event(place as u32 + 1));
+        old.say(&mut cluster, CREW, &[item]);
+        format!("{DEVICE}.07070707.c.{}", place + 1)
+    });
+    cluster.start(DEVICE, StartDisk::Kept);
+    cluster.expect("the device has them", |cluster| list(cluster, DEVICE).total == N as u64);
     cluster.expect("ic has them", |cluster| list(cluster, "ic").total == N as u64);
     (cluster, ids)
 }
@@ -101,6 +111,18 @@ fn cancelling_an_old_notice_now_opens_no_mayday_even_if_its_issuer_never_starts(
     cluster.call("ic", cancel(&notice)).unwrap();
     cluster.run_for(MINUTE);
     assert_eq!(["d1", "ic"].map(|node| list(&mut cluster, node).total), [0, 0]);
+}
+
+/// Or a captured relay could word one for a mayday that has yet to be raised.
+#[test]
+fn such_a_notice_clears_no_mayday_that_has_a_seal() {
+    let mut cluster = Cluster::ready("1x1x1x1", 9);
+    let id = cluster.at(DEVICE).emit(critical("mayday", "trapped"));
+    cluster.expect("ic has it", |cluster| list(cluster, "ic").total == 1);
+    clear_as_release_0_2(&mut cluster, std::slice::from_ref(&id), &[]);
+    cluster.start(STRIKE, StartDisk::Kept);
+    cluster.run_for(2 * MINUTE);
+    expect_open(&mut cluster, &[DEVICE, STRIKE, "ic"], &[&id]);
 }
 
 #[test]

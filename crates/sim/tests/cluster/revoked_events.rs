@@ -1,5 +1,7 @@
 //! A crew that lacks the news of a revocation must serve the radio, whose holder may be honest and in danger.
 
+use std::collections::BTreeMap;
+
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
 use crate::maydays::{critical, list};
@@ -23,9 +25,9 @@ fn what_a_radio_saves_behind_a_ridge_arrives_though_it_was_given_up_for_lost_mea
 }
 
 #[test]
-#[should_panic(expected = "bug K37")]
-fn open_an_emptied_crew_passes_on_nothing_from_a_radio_that_was_revoked() {
-    let mut cluster = Cluster::ready("1x1x1x1", 1);
+fn what_an_emptied_crew_takes_from_a_revoked_radio_is_marked_once_the_news_is_back() {
+    let mut cluster = Cluster::ready("1x1x1x2", 1);
+    let others = cluster.at(MATE).emit_critical("spot fire");
     cluster.kill(DEVICE);
     revoke(&mut cluster, DEVICE);
     cluster.expect("the crew has the news", |cluster| cluster.at(CREW).counter("held_amendments") == 1);
@@ -36,5 +38,9 @@ fn open_an_emptied_crew_passes_on_nothing_from_a_radio_that_was_revoked() {
     cluster.run_for(2 * MINUTE);
     cluster.heal();
     cluster.run_for(2 * MINUTE);
-    assert!(!cluster.at("ic").has_critical(&event), "bug K37");
+    for node in [CREW, "ic"] {
+        let marks =
+            BTreeMap::from_iter(cluster.at(node).criticals().into_iter().map(|event| (event.id, event.revoked)));
+        assert_eq!(marks, BTreeMap::from([(others.clone(), false), (event.clone(), true)]), "{node}");
+    }
 }

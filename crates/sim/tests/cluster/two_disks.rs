@@ -50,6 +50,11 @@ impl Part {
             Self::Capabilities => {
                 assert_eq!(member.capabilities, Self::amount(value));
                 assert_eq!(status.maybe_capabilities, asks_of.map(Self::amount));
+                let doubts = Vec::from_iter(member.doubts.iter().map(|doubt| doubt.code.as_str()));
+                assert_eq!(doubts, Vec::from_iter(asks_of.map(|_| "maybe_capabilities")));
+                let sure = Self::amount(asks_of.map_or(value, |other| other.min(value)));
+                assert_eq!(cluster.at("ic").summary("ic").capabilities, sure);
+                assert_eq!(cluster.at("ic").summary("d1").roster_digest, cluster.at("d1-s1-c2-u1").roster("d1").digest);
             }
         }
     }
@@ -211,16 +216,20 @@ fn a_question_about_two_disks_lasts_until_it_is_answered_and_no_longer() {
 
 /// A write of the same capabilities again names no start, so this looks like a new write on an old disk.
 #[test]
-#[should_panic(expected = "bug 406")]
-fn open_a_copy_that_had_set_the_same_capabilities_again_unheard_undoes_no_later_ones() {
+fn a_copy_that_had_set_the_same_capabilities_again_unheard_puts_later_ones_in_doubt_for_everyone() {
     let (part, mut cluster) = (Part::Capabilities, Cluster::ready("1x1x4x1", 8));
-    part.write(&mut cluster, 0);
-    part.write_unheard(&mut cluster, StartDisk::Kept, 0);
+    part.write(&mut cluster, 1);
+    part.write_unheard(&mut cluster, StartDisk::Kept, 1);
     let copy = cluster.snapshot(DEVICE);
+    part.assert_settles(&mut cluster, 1, None);
+    part.write(&mut cluster, 0);
     part.assert_settles(&mut cluster, 0, None);
+    for (node, disk) in [(DEVICE, copy), (DEVICE, StartDisk::Empty), ("ic", StartDisk::Kept), ("ic", StartDisk::Empty)]
+    {
+        cluster.restart(node, disk);
+        part.assert_settles(&mut cluster, 1, Some(0));
+    }
+    assert!(cluster.at("ic").member(DEVICE).doubts[0].text.contains("may be medic=1 instead"));
     part.write(&mut cluster, 1);
     part.assert_settles(&mut cluster, 1, None);
-    cluster.restart(DEVICE, copy);
-    cluster.run_for(MINUTE);
-    assert_eq!(cluster.at("ic").member(DEVICE).capabilities, Part::amount(1), "bug 406");
 }

@@ -97,7 +97,7 @@ impl Captured {
 
     pub fn body(&self, id: CommandId, header: &Header, action: Action, text: &str) -> Signed {
         let signature = Statement::Command(id, header, &action, text).sign(&self.credentials.signing_key());
-        Signed::Body(Arc::new(Body { action, text: text.to_owned(), signature }))
+        Signed::Body(Arc::new(Body { action, text: text.to_owned(), token: None, signature }))
     }
 
     /// Signed with the captured key, in the name of `by`.
@@ -178,7 +178,7 @@ pub fn command_item(id: CommandId, header: Header, signed: Signed) -> Item {
 
 /// An event with this text, as the wire carries it.
 pub fn sample_bytes(cluster: &Cluster, text: &str) -> Vec<u8> {
-    let note = Some(Box::new(Note { kind: None, text: Some(text.to_owned()) }));
+    let note = Some(Box::new(Note { kind: None, text: Some(text.to_owned()), ..Default::default() }));
     encode_samples(&cluster.incident().settings.catalogue, 0, &[&Sample { at: Some(0), note, ..Sample::default() }])
 }
 

@@ -30,7 +30,12 @@ fn replica(me: &str, tree: Topology) -> Replica {
     replica.join_card(id(MOVER), &card);
     for (number, target) in [(1, "d1-s1"), (2, "d1-s1-c2-u1")] {
         let header = Header { target: id(target), expires_s: Some(60), after: Box::default() };
-        let body = Body { action: Action::Evacuate, text: String::new(), signature: Signature::from_bytes(&[0; 64]) };
+        let body = Body {
+            action: Action::Evacuate,
+            text: String::new(),
+            token: None,
+            signature: Signature::from_bytes(&[0; 64]),
+        };
         replica.join_entry(
             order(number),
             &Entry { body: Some(body.into()), ..Entry::new(header, IssuedAt::Known(0)) },

@@ -1,9 +1,11 @@
 //! Knows a repeated write whose idempotency key went with a disk, once its record has come back from the neighbours.
 //!
 //! A keyed order, enrolment or revocation is [signed under a mark](echelon_incident::sign_marked) that follows from its key. So the
-//! record carries its key at no cost in bytes, and its signer can test it against a key.
+//! record carries its key at no cost in bytes, and its signer can test it against a key. A critical event is found by its token.
+//!
+//! A retry that comes before its record is back is saved again, and that [token](echelon_crdt::Stamp) makes the two one.
 
-use echelon_api::{ApiError, NewCommand, Reply, Request, Revoked};
+use echelon_api::{ApiError, EventClass, NewCommand, NewEvent, Reply, Request, Revoked};
 use echelon_crdt::{CommandId, fingerprint};
 use echelon_incident::{NodeId, name};
 
@@ -17,8 +19,13 @@ use crate::writer::Drafting;
 pub(super) fn mark_of(request: &Request, key: KeyHash) -> Vec<u8> {
     match request {
         Request::Issue { .. } => key.into(),
-        _ => [&key[..], &fingerprint(request).to_be_bytes()].concat(),
+        _ => write_of(request, key),
     }
+}
+
+/// The same for every try of one write.
+pub(super) fn write_of(request: &Request, key: KeyHash) -> Vec<u8> {
+    [&key[..], &fingerprint(request).to_be_bytes()].concat()
 }
 
 impl Drafting<'_> {
@@ -33,6 +40,7 @@ impl Drafting<'_> {
         };
         match request {
             Request::Issue { command, .. } => self.recall_order(command, mark).transpose(),
+            Request::Emit { event, .. } => self.recall_event(event, mark),
             _ if !self.incident.tree.is_post(self.me) => Ok(None),
             Request::Enrol { device, .. } => Ok(marked(&device.device).0.and_then(|found| self.reply_to(found))),
             Request::Revoke { revocation, .. } => {
@@ -45,6 +53,13 @@ impl Drafting<'_> {
         }
     }
 
+    /// If the disk can't say, the event is saved again, as a mayday must not wait for that.
+    fn recall_event(&self, event: &NewEvent, write: &[u8]) -> Outcome<Option<Reply>> {
+        let tries = self.event_token(event, write).and_then(|token| self.saver.tries(self.me, token).ok());
+        let Some(&first) = tries.unwrap_or_default().first() else { return Ok(None) };
+        Ok(Some(Reply::Emitted(self.emitted(first, EventClass::Critical, self.parse_measured(event)?.ignored))))
+    }
+
     /// Any order of an earlier start may have lost its key, as a copy of a disk can be from the middle of a start.
     fn recall_order(&self, order: &NewCommand, mark: &[u8]) -> Option<Result<Reply, ApiError>> {
         let has_mark = Statement::mark_test(self.signing_key, mark);
@@ -52,9 +67,7 @@ impl Drafting<'_> {
         let (id, entry, body) = own
             .filter(|(id, _)| id.stream.incarnation != self.incarnation)
             .filter_map(|(&id, entry)| Some((id, entry, entry.body.as_deref()?)))
-            .find(|(id, entry, body)| {
-                has_mark(&Statement::Command(*id, &entry.header, &body.action, &body.text), &body.signature)
-            })?;
+            .find(|(id, entry, body)| has_mark(&Statement::of_command(*id, &entry.header, body), &body.signature))?;
         let is_named =
             |name: &str, node: NodeId| self.find(name).ok() == Some(self.replica.amendments.current_radio(node));
         let is_same = (order.kind, &order.text, order.expires_s)

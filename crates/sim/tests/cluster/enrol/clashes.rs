@@ -6,6 +6,8 @@ use echelon_sim::{Cluster, SECOND, StartDisk};
 
 use crate::support::*;
 
+const FAR_CREW: &str = "d2-s1-c1";
+
 /// `ic` enrols one radio, loses that with its disk, and enrols another while the only division that knows of it is cut off.
 fn across_a_lost_disk(mut cluster: Cluster, [lost, later]: [NewDevice; 2]) -> (Cluster, [Credentials; 2]) {
     cluster.run_for(MINUTE);
@@ -38,6 +40,10 @@ fn told(doubts: Vec<Doubt>) -> Vec<String> {
     doubts.into_iter().map(|doubt| format!("{}: {}", doubt.code, doubt.names.join(" "))).collect()
 }
 
+fn names(cluster: &mut Cluster, unit: &str) -> Vec<String> {
+    cluster.at("ic").roster(unit).members.into_iter().map(|member| member.device).collect()
+}
+
 #[test]
 fn a_team_behind_a_ridge_holds_up_no_enrolment_replacement_or_retry() {
     let mut cluster = Cluster::ready("1x2x1x1", 1);
@@ -67,6 +73,53 @@ fn a_team_behind_a_ridge_holds_up_no_enrolment_replacement_or_retry() {
 }
 
 #[test]
+fn two_radios_with_one_name_both_get_an_order_to_it_and_each_confirms_for_itself() {
+    let (mut cluster, [lost, later]) =
+        across_a_lost_disk(Cluster::ready("2x1x1x1", 1), [newcomer("Ash", CREW), newcomer("ash", FAR_CREW)]);
+    let status = cluster.at("ic").status();
+    assert_eq!((status.clashes.is_empty(), told(status.doubts)), (false, vec!["one_name_two_radios: Ash".to_owned()]));
+    assert_eq!(names(&mut cluster, "ic"), ["Ash", "ash", DEVICE, "d2-s1-c1-u1"]);
+
+    let (to_all, to_name) = (cluster.at("ic").evacuate("ic"), cluster.at("ic").evacuate("Ash"));
+    for (credentials, pending) in [(later, 1), (lost, 0)] {
+        let mut radio = switch_on(&cluster, credentials);
+        radio.run_for(&mut cluster, MINUTE);
+        assert_eq!(radio.inbox().len(), 2);
+        for (order, targets) in [(&to_all, 4), (&to_name, 2)] {
+            let call = cluster.at("ic").roll_call(order);
+            assert_eq!((call.targets, call.pending.len(), call.command.doubts.len()), (targets, pending, 1));
+        }
+    }
+    enrol(&mut cluster, replacement("Ash"));
+    assert_eq!((cluster.at("ic").status().doubts, names(&mut cluster, "ic").len()), (Vec::new(), 3));
+}
+
+#[test]
+fn two_radios_with_one_id_are_both_listed_and_get_orders_and_neither_confirms_for_the_other() {
+    let (mut cluster, radios) = with_one_id();
+    let status = cluster.at("ic").status();
+    assert_eq!(status.clashes, ["Ash", "Birch"]);
+    assert_eq!(told(status.doubts), ["one_id_two_radios: Ash Birch"]);
+    assert_eq!(names(&mut cluster, CREW), ["Ash", "Birch", DEVICE]);
+
+    let (standing, cancelled) = (cluster.at("ic").evacuate(CREW), cluster.at("ic").evacuate("d1"));
+    cluster.call("ic", cancel(&cancelled)).unwrap();
+    for credentials in radios {
+        let mut radio = switch_on(&cluster, credentials);
+        let event = radio.emit_critical("spot fire");
+        radio.run_for(&mut cluster, MINUTE);
+        assert_eq!(radio.entries_for(&standing).len(), 1);
+        assert!(cluster.at("ic").criticals().iter().any(|shown| shown.id == event && shown.origin == "Ash or Birch"));
+        for order in [&standing, &cancelled] {
+            let call = cluster.at("ic").roll_call(order);
+            assert_eq!((call.targets, call.pending), (3, vec!["Ash".to_owned(), "Birch".to_owned()]));
+            assert_eq!(told(call.command.doubts), ["one_id_two_radios: Ash Birch"]);
+        }
+        assert!(["Ash", "Birch"].iter().all(|name| !cluster.at("ic").member(name).present));
+    }
+}
+
+#[test]
 fn two_radios_with_one_id_both_get_an_order_while_both_are_switched_on() {
     let (mut cluster, [one, other]) = with_one_id();
     let seats = [ELSEWHERE, NodeId(ELSEWHERE.0 + 1)];
@@ -79,4 +132,22 @@ fn two_radios_with_one_id_both_get_an_order_while_both_are_switched_on() {
     assert_eq!(run_for_a_minute(&mut cluster), [0, 0]);
     cluster.at("ic").evacuate("Birch");
     assert_eq!(run_for_a_minute(&mut cluster), [1, 1]);
+}
+
+#[test]
+fn a_radio_that_is_shut_out_with_another_is_named_until_it_is_replaced_or_revoked_itself() {
+    let replace = |name| enrolment(NewDevice { replace: true, ..newcomer(name, FAR_CREW) });
+    for [first, second] in [[replace("Ash"), revocation("Birch")], [revocation("Ash"), replace("Birch")]] {
+        let (mut cluster, [radio, _]) = with_one_id();
+        let order = cluster.at("ic").evacuate("ic");
+        switch_on(&cluster, radio).run_for(&mut cluster, MINUTE);
+        cluster.call("ic", first).unwrap();
+        let call = cluster.at("ic").roll_call(&order);
+        assert_eq!(call.applied, 2);
+        for doubts in [call.command.doubts, cluster.at("ic").status().doubts, cluster.at("ic").roster("ic").doubts] {
+            assert_eq!(told(doubts), ["shut_out_with_another: Birch"]);
+        }
+        cluster.call("ic", second).unwrap();
+        assert_eq!((cluster.at("ic").status().doubts, names(&mut cluster, "ic").len()), (Vec::new(), 3));
+    }
 }

@@ -191,7 +191,7 @@ fn an_enrolled_radio_s_mayday_that_was_listed_is_listed_straight_after_a_crash()
 fn a_mayday_from_the_disk_that_is_listed_by_its_caller_s_code_stays_listed_when_more_comes_from_the_caller() {
     let mut cluster = Cluster::ready("1x1x1x1", 4);
     let unnamed = echelon_incident::NodeId(cluster.incident().founding.spare_ids(cluster.id(CREW)).start);
-    let note = echelon_crdt::Note { kind: Some("mayday".to_owned()), text: None };
+    let note = echelon_crdt::Note { kind: Some("mayday".to_owned()), text: None, ..Default::default() };
     let event = echelon_crdt::Sample { note: Some(Box::new(note)), ..Default::default() };
     let sample = echelon_node::wire::encode_samples(&cluster.incident().settings.catalogue, 0, &[&event]);
     let mayday = |number| Item::Mayday {
@@ -222,7 +222,7 @@ fn a_mayday_from_the_disk_that_is_listed_by_its_caller_s_code_stays_listed_when_
 fn a_position_from_a_lost_disk_gives_way_to_a_later_one_even_where_it_arrives_after_that() {
     for seed in 0..5 {
         let mut cluster = Cluster::ready("1x1x1x1", seed);
-        let note = echelon_crdt::Note { kind: Some("mayday".to_owned()), text: None };
+        let note = echelon_crdt::Note { kind: Some("mayday".to_owned()), text: None, ..Default::default() };
         let event = echelon_crdt::Sample { note: Some(Box::new(note)), ..Default::default() };
         let sample = echelon_node::wire::encode_samples(&cluster.incident().settings.catalogue, 0, &[&event]);
         // It is from a start of a high rank, of which nothing else survives.

@@ -1,0 +1,43 @@
+//! Finds the critical events that are tries of one write, by their token.
+
+use echelon_crdt::{EventId, EventToken, Sample};
+use echelon_incident::NodeId;
+
+use super::Saver;
+use super::schema::{Table, decode, put};
+use crate::{DiskError, Write};
+
+fn prefix(device: NodeId, token: EventToken) -> Vec<u8> {
+    Table::Tokens.key(&[&device.0.to_be_bytes()[..], &token].concat())
+}
+
+/// For an event that has this place in the order of arrival.
+pub(super) fn put_token(id: EventId, event: &Sample, place: u64) -> Option<Write> {
+    let key = [prefix(id.device(), event.stamp().token?), place.to_be_bytes().into()].concat();
+    Some(put(key, &id))
+}
+
+impl Saver {
+    /// In order of arrival. A salvage may have lost any of them, or the row that names it.
+    pub fn tries(&self, device: NodeId, token: EventToken) -> Result<Vec<EventId>, DiskError> {
+        let (first, mut named) = (prefix(device, token), Vec::new());
+        self.disk.scan(&first, &[&first[..], &[u8::MAX]].concat(), &mut |_, bytes| {
+            named.extend(decode::<EventId>(bytes));
+            true
+        })?;
+        let mut tries = Vec::new();
+        for id in named.into_iter().filter(|id| id.device() == device) {
+            tries.extend(self.critical(id)?.filter(|event| event.stamp().token == Some(token)).map(|_| id));
+        }
+        let unsaved =
+            self.criticals.iter().filter(|(id, event)| id.device() == device && event.stamp().token == Some(token));
+        tries.extend(unsaved.map(|(id, _)| id));
+        Ok(tries)
+    }
+
+    /// Whether another try of the same write came here before this one.
+    pub fn is_later_try(&self, id: EventId, event: &Sample) -> Result<bool, DiskError> {
+        let Some(token) = event.stamp().token else { return Ok(false) };
+        Ok(self.tries(id.device(), token)?.first().is_some_and(|&first| first != id))
+    }
+}

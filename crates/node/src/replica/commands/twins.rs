@@ -1,0 +1,47 @@
+//! Commands that are one write: a retry that its issuer could not know for one, or an order to a name that two radios have.
+//!
+//! Each is a command of its own to the protocol. People see one entry and one roll call, and to cancel one is to cancel all.
+
+use std::borrow::Cow;
+
+use echelon_crdt::{Body, CommandId, Entry, Join, Receipts};
+
+use crate::replica::Replica;
+
+impl Replica {
+    /// The others that it holds, by id.
+    pub fn twins(&self, id: CommandId) -> impl Iterator<Item = (CommandId, &Entry)> {
+        let own = self.commands.get(&id).filter(|entry| entry.body.as_ref().is_some_and(|body| body.token.is_some()));
+        let candidates = own.into_iter().flat_map(move |own| {
+            let others = self.commands.range(CommandId::all_of(id.issuer()));
+            others.filter(move |&(&other, entry)| other != id && self.say_the_same(own, entry))
+        });
+        candidates.map(|(&id, entry)| (id, entry))
+    }
+
+    /// A token is short, so it alone proves nothing.
+    fn say_the_same(&self, one: &Entry, other: &Entry) -> bool {
+        let gist = |body: &Body| (body.token, std::mem::discriminant(&body.action), body.action.destination());
+        let name = |entry: &Entry| echelon_incident::name::lower(&self.name(entry.header.target));
+        one.body.as_deref().zip(other.body.as_deref()).is_some_and(|(a, b)| gist(a) == gist(b) && a.text == b.text)
+            && (one.header.target == other.header.target || name(one) == name(other))
+    }
+
+    /// Whether a list shows another in its place: the first of those that stand, or else the first.
+    pub fn is_lesser_twin(&self, id: CommandId, is_listed: impl Fn(CommandId) -> bool) -> bool {
+        let is_dead = self.commands.get(&id).is_some_and(Entry::is_dead);
+        self.twins(id).any(|(twin, entry)| (entry.is_dead(), twin) < (is_dead, id) && is_listed(twin))
+    }
+
+    /// With those of its twins. Until a cancellation has reached all of them, it is they that differ.
+    pub fn receipts_of(&self, id: CommandId) -> Option<Cow<'_, Receipts>> {
+        let is_cancelled = |entry: &Entry| entry.cancel.is_some();
+        let alike = self.twins(id).filter(|(_, twin)| is_cancelled(twin) == is_cancelled(&self.commands[&id]));
+        let mut all = alike.map(|(twin, _)| twin).chain([id]).filter_map(|id| self.receipts.get(&id));
+        let first = Cow::Borrowed(all.next()?);
+        Some(all.fold(first, |mut joined, more| {
+            joined.to_mut().join(more);
+            joined
+        }))
+    }
+}

@@ -1,0 +1,138 @@
+//! A write that is repeated on an emptied disk, before its first try has come back, is saved twice and shown once.
+
+use echelon_api::{Answer, CommandState, EntryType, EventClass, MaydaysQuery, NewEvent, Reply, Request};
+use echelon_crdt::{Action, Body};
+use echelon_node::wire::Signed;
+use echelon_sim::{Cluster, SECOND, StartDisk};
+
+use super::keyed;
+use crate::maydays::{clear, list};
+use crate::support::*;
+
+fn id_of(cluster: &mut Cluster, node: &str, write: &Request) -> String {
+    match cluster.call(node, write.clone()) {
+        Ok(Reply::Issued(issued)) => issued.id,
+        Ok(Reply::Emitted(emitted)) => emitted.id,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// The node is left cut off, so it has the second try alone.
+fn tried_twice(node: &str, write: Request) -> (Cluster, [String; 2]) {
+    let (mut cluster, write) = (Cluster::ready("1x1x1x2", 1), keyed(write, "a"));
+    cluster.run_for(20 * SECOND);
+    let first = id_of(&mut cluster, node, &write);
+    cluster.run_for(20 * SECOND);
+    cluster.cut(if node == "ic" { "d1" } else { node });
+    cluster.restart(node, StartDisk::Empty);
+    let second = id_of(&mut cluster, node, &write);
+    assert_ne!(first, second);
+    (cluster, [first, second])
+}
+
+fn settle(cluster: &mut Cluster) {
+    cluster.heal();
+    cluster.run_for(MINUTE);
+}
+
+fn inbox(cluster: &mut Cluster, device: &str) -> Vec<EntryType> {
+    cluster.at(device).inbox().into_iter().map(|entry| entry.entry_type).collect()
+}
+
+#[test]
+fn an_order_has_one_entry_one_row_and_one_roll_call() {
+    let (mut cluster, ids) = tried_twice("ic", issue(evacuation("ic")));
+    cluster.call(DEVICE, answer(&ids[0], Answer::Unable)).unwrap();
+    settle(&mut cluster);
+    cluster.restart(DEVICE, StartDisk::Kept);
+    cluster.restart(MATE, StartDisk::Empty);
+    settle(&mut cluster);
+    assert_eq!([DEVICE, MATE].map(|device| inbox(&mut cluster, device)), [[EntryType::Applied], [EntryType::Repeat]]);
+    for node in ["ic", CREW, DEVICE] {
+        assert_eq!(cluster.at(node).standing().len(), 1, "{node}");
+    }
+    for id in &ids {
+        let call = cluster.at("ic").roll_call(id);
+        assert_eq!((call.targets, call.applied, call.unable), (2, 2, vec![DEVICE.to_owned()]));
+    }
+    // Neither holds up the next.
+    let next = cluster.at("ic").evacuate("ic");
+    cluster.expect_delivery(DEVICE, &next);
+}
+
+#[test]
+fn to_cancel_either_try_of_an_order_is_to_cancel_both_whether_or_not_the_other_is_back() {
+    for (which, is_back) in [(0, true), (1, true), (1, false)] {
+        let (mut cluster, ids) = tried_twice("ic", issue(evacuation("ic")));
+        if is_back {
+            settle(&mut cluster);
+        }
+        cluster.call("ic", cancel(&ids[which])).unwrap();
+        settle(&mut cluster);
+        assert_eq!(inbox(&mut cluster, DEVICE), [EntryType::Applied, EntryType::Cancelled]);
+        assert_eq!(cluster.at(DEVICE).entries_for(&ids[0]).len(), 2);
+        for id in &ids {
+            let call = cluster.at("ic").roll_call(id);
+            assert_eq!((call.command.state, call.pending), (CommandState::Cancelled, Vec::new()));
+        }
+        cluster.run_for(70 * MINUTE);
+        assert_eq!((cluster.at(DEVICE).counter("held_commands") < 2, inbox(&mut cluster, DEVICE).len()), (true, 2));
+    }
+}
+
+#[test]
+fn the_same_words_under_another_key_are_another_order_and_another_mayday() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    for key in ["a", "b"] {
+        ["ic", DEVICE].into_iter().for_each(|node| cluster.restart(node, StartDisk::Empty));
+        cluster.call("ic", keyed(issue(evacuation("ic")), key)).unwrap();
+        cluster.call(DEVICE, keyed(emit(NewEvent::mayday("trapped".to_owned(), None)), key)).unwrap();
+        settle(&mut cluster);
+    }
+    assert_eq!((cluster.at(DEVICE).inbox().len(), cluster.at("ic").standing().len()), (2, 2));
+    assert_eq!((list(&mut cluster, "ic").total, cluster.at("ic").criticals().len()), (2, 2));
+}
+
+#[test]
+fn a_critical_event_has_one_entry_on_every_node() {
+    let (mut cluster, _) = tried_twice(DEVICE, emit(event(EventClass::Critical, Some("spot fire"))));
+    settle(&mut cluster);
+    cluster.restart("ic", StartDisk::Empty);
+    cluster.restart(CREW, StartDisk::Kept);
+    settle(&mut cluster);
+    for node in [DEVICE, CREW, "ic"] {
+        assert_eq!(cluster.at(node).criticals().len(), 1, "{node}");
+    }
+    assert_eq!(cluster.at("ic").summary("ic").events, 2, "both tries have come");
+}
+
+#[test]
+fn a_mayday_is_listed_once_and_one_clearing_ends_both_tries_whenever_it_comes() {
+    for (clearer, which, is_back) in
+        [("ic", 0, true), ("ic", 1, true), ("ic", 0, false), (DEVICE, 0, true), (DEVICE, 1, false)]
+    {
+        let (mut cluster, ids) = tried_twice(DEVICE, emit(NewEvent::mayday("trapped".to_owned(), None)));
+        if is_back {
+            settle(&mut cluster);
+            assert_eq!([DEVICE, MATE, "ic"].map(|node| list(&mut cluster, node).total), [1; 3]);
+        }
+        clear(&mut cluster, clearer, &ids[which]);
+        cluster.run_for(10 * SECOND);
+        settle(&mut cluster);
+        for (node, id) in [DEVICE, MATE, "ic"].into_iter().flat_map(|node| ids.clone().map(|id| (node, id))) {
+            let query = Request::Maydays(MaydaysQuery { id: Some(id), ..MaydaysQuery::default() });
+            let Ok(Reply::Maydays(one)) = cluster.call(node, query) else { panic!("{node} gave no list") };
+            assert_eq!((one.total, one.is_cleared), (0, Some(true)), "{node}, after {clearer} cleared {which}");
+        }
+    }
+}
+
+#[test]
+fn a_token_adds_five_bytes_to_an_order_and_its_absence_none() {
+    let bytes = |token| {
+        let body = Body { action: Action::Evacuate, text: String::new(), token, signature: [0; 64].into() };
+        postcard::to_stdvec(&Signed::Body(body.into())).unwrap().len()
+    };
+    // Its kind, its action, three for its empty text, and its signature.
+    assert_eq!([None, Some([9; 4])].map(bytes), [69, 74]);
+}
