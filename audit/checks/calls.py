@@ -52,7 +52,9 @@ def writes_succeed(facts: Facts, verdict: Verdict) -> None:
             own = call.node == command.issuer and facts.disks.keeps(command.issue)
             verdict.expect(not own or facts.expires_near_end(command), call, "was refused:", call.reply)
         elif (
-            call.status in (403, 503) and call.route == "/v1/commands" and call.body["target"] in facts.inboxes
+            call.status in (403, 503)
+            and call.route == "/v1/commands"
+            and call.body["target"] in facts.inboxes
         ):
             # The issuer rightly refuses to command a device that it believes to be elsewhere, or can't place.
             radios = facts.tree.radios_of(call.body["target"])

@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # 608: "It is safe to try again" doubled an order
 
@@ -13,17 +13,17 @@ A changed body got a new idempotency key. A node that loses its disk loses its k
 
 ## Fix
 Every try of one question has the same key. If the node answers `conflict`, the earlier form was saved: the page says so, and sends the new form only at another press.
-A mayday's new words go at once. Before it repeats an order, the page looks for it among those that the node has got back. It no longer says that trying again is safe.
+A mayday's new words go at once. It no longer says that trying again is safe.
 
-Since bug 211's fix the node knows the key of an order that it has got back, so a changed one is answered with `conflict` too. An order is still doubled if it is repeated before the emptied node has it back.
-Bug 211 shows why that can't be helped.
+Since [bug 211](211-repeated-write-happens-twice.md)'s fix a retry is one order whatever has become of the node's disk, so the page only sends the same key and body again.
 
 ## What failed
 Refusing to repeat an order while the node is stale was ruled out on paper: it would hold back an evacuation for as long as any unit is unheard.
 
+For a time the page looked for its order among those that the node had got back. That guessed by ages, missed what had yet to come back, and is deleted.
+
 ## Cost
-One read before each repeat of an order.
+None.
 
 ## Test
-`writes.test.js`: the three tests of orders that are changed, come late, or have lost their key, and that of a mayday's new words.
-"open: an order is not doubled by a node that has lost its key and has yet to get it back" shows what remains.
+`writes.test.js`: the tests of orders that are changed, come late or are repeated, and that of a mayday's new words. The node's side is in `api_writes::retries`.

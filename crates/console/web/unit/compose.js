@@ -1,18 +1,14 @@
 // Writing an order, and confirming how many it goes to.
 
-import { get } from "../api.js";
 import { ask, heading, textField } from "../dialog.js";
 import { h, quoted, redraw } from "../dom.js";
 import { doubtNote } from "../doubt.js";
-import { Moment } from "../feed.js";
 import { age, count, heard, number, whom } from "../words.js";
 
 /** @import { Desk } from "./desk.js" */
-/** @import { Kind, Tallies, Tally } from "../types.js" */
+/** @import { Kind } from "../types.js" */
 
 export const MOVES_NO_ONE_BACK = "Cancelling a reassignment moves no one back.";
-/** An age that came back from a neighbour is rounded up on the way. */
-const AGE_SLACK_MS = 60_000;
 const EXPIRIES = { "When cancelled": "", "After 1 hour": "3600", "After 4 hours": "14400", "After 12 hours": "43200" };
 
 /**
@@ -61,29 +57,6 @@ function choice(label, options, props) {
   return h("label", { key: label }, label, h("select", props, all));
 }
 
-/** @typedef {{at: Moment, known: Desk["orders"]["value"]}} Try When an order was first tried, and the list as it was then. */
-
-/**
- * A node that loses its disk forgets its idempotency keys, but gets its orders back from its neighbours. One counts only
- * if it is sure to be new, as an order that is sent twice does less harm than one that is never sent.
- * @param {Desk} desk
- * @param {Pick<Tally, "kind" | "target" | "text" | "to" | "expires_s">} order
- * @param {Try} first
- */
-async function savedAlready(desk, order, first) {
-  /** @type {Tallies | undefined} A read that fails must not hold back an order. */
-  const list = await get("/v1/tallies", { stale: "ok" }).catch(() => undefined);
-  const { at, known } = first;
-  const knewAll = known && !known.stale && known.unit === desk.me && known.total === known.tallies.length;
-  const since = list?.tallies.filter(
-    ({ id, age_ms }) =>
-      !known?.tallies.some((older) => older.id === id) &&
-      (age_ms === null ? knewAll : age_ms <= at.elapsed + AGE_SLACK_MS),
-  );
-  const fields = /** @type {(keyof typeof order)[]} */ (Object.keys(order));
-  return since?.find((it) => it.issuer === desk.me && fields.every((name) => it[name] === order[name]));
-}
-
 /**
  * @param {Desk} desk
  * @param {string} target
@@ -91,8 +64,6 @@ async function savedAlready(desk, order, first) {
  */
 export function compose(desk, target, first) {
   let kind = first;
-  /** @type {Map<string, Try>} Each form of the order that has been tried. */
-  const tried = new Map();
   const onchange = (/** @type {Event} */ event) => {
     kind = /** @type {Kind} */ (/** @type {HTMLSelectElement} */ (event.target).value);
     redraw();
@@ -135,12 +106,8 @@ export function compose(desk, target, first) {
         to: field("to") || null,
         expires_s: Number(field("expiry")) || null,
       };
-      const form = JSON.stringify(order);
-      const before = tried.get(form);
-      if (!before) tried.set(form, { at: new Moment(), known: desk.orders.value });
       /** @type {{id: string}} */
-      const { id } =
-        (before && (await savedAlready(desk, order, before))) ?? (await writer.post("/v1/commands", order));
+      const { id } = await writer.post("/v1/commands", order);
       desk.showOrder(id);
     },
   });
