@@ -130,7 +130,7 @@ test("each try of an order has the same key and body, by which a node that has l
     await route.abort();
     await see(ic, "may not have been saved");
   }
-  assert.ok(tries[0][0]);
+  assert.ok(tries[0]?.[0]);
   assert.deepEqual(tries[1], tries[0]);
   assert.deepEqual(ordersLike("Repeated"), ["Repeated"]);
 });

@@ -140,8 +140,8 @@ impl Replicating<'_> {
     }
 
     pub(crate) fn own_mayday_was_saved(&mut self, id: EventId, event: Sample) {
-        let verdict = self.weigh_clearing(id, &event).ok();
-        if verdict == Some(true) {
+        // An earlier try of this call may have been cleared.
+        if self.weigh_clearing(id, &event).unwrap_or(false) {
             self.saver.mark(self.now, Row::Mayday(id));
         } else {
             self.raise_mayday(id, Call { event: event.clone(), witness: None }, None);

@@ -18,7 +18,8 @@ fn number() -> impl Strategy<Value = i32> {
 
 fn sample() -> impl Strategy<Value = Sample> {
     let words = || proptest::option::of(prop_oneof!["[a-z ]{0,30}", ".{0,8}"]);
-    let stamp = any::<(_, _, _)>().prop_map(|(token, seal, proof)| echelon_crdt::Stamp { token, seal, proof });
+    let stamp = any::<(Option<[u8; 6]>, Option<[u8; 8]>, Option<[u8; 8]>)>()
+        .prop_map(|(token, seal, proof)| echelon_crdt::Stamp { token, seal, proof });
     let note = proptest::option::of(
         (words(), words(), stamp).prop_map(|(kind, text, stamp)| Box::new(Note { kind, text, stamp })),
     );

@@ -15,11 +15,14 @@ use crate::client::digest;
 /// How many of a roll call's lists, from the first, name devices that someone may have to find.
 const SOUGHT_LISTS: usize = 3;
 
+/// By name and radio, as two radios may share either.
+type Places = BTreeMap<(String, NodeId), usize>;
+
 /// A roll call whose counts are set, and whose lists are being named.
 struct RollRows {
     call: RollCall,
     /// The unable, left, pending, applied and accepted. Each name has its place in `sightings`, if it is there.
-    lists: [(IdSet, BTreeMap<(String, NodeId), usize>); 5],
+    lists: [(IdSet, Places); 5],
     has_all_names: bool,
     sightings: Option<Sightings>,
 }
