@@ -1,5 +1,6 @@
 """What a node says that it can't tell. Each doubt must have a cause, and end when a person answers it."""
 
+from audit.checks.left import is_visitor
 from audit.checks.verdict import Verdict
 from audit.model.facts import Facts
 from audit.record import Call
@@ -52,13 +53,18 @@ def capability_doubts_have_cause(facts: Facts, verdict: Verdict) -> None:
 
 
 def maybe_left_has_cause(facts: Facts, verdict: Verdict) -> None:
-    """Only `ic` and an issuer that has lost its disk give it. It names devices that have been in the command's reach
-    and out of it, and that are in no other list. `leavers_are_named` does not take it for `left`."""
+    """It names devices that have been in the command's reach and out of it, and that are in no other list. Only `ic` and an
+    issuer that has lost its disk give it, unless the issuer may have had no proof of a stay."""
     for call in facts.reads("roll_call"):
         roll, command = call.reply, facts.commands[call.reply["id"]]
         has_lost_it = call.node == command.issuer and not facts.disks.keeps(command.issue, call.end)
         for device in roll.get("maybe_left", []):
-            verdict.expect(call.node == "ic" or has_lost_it, call, "has no cause to doubt", device)
+            lacks_proof = (
+                roll["state"] != "standing" or is_visitor(command, device) or device in facts.tree.changes
+            )
+            verdict.expect(
+                call.node == "ic" or has_lost_it or lacks_proof, call, "has no cause to doubt", device
+            )
             has_left = any(
                 facts.visited(radio, command.reach, 0, call.end)
                 and not facts.stayed_in(radio, command.reach, 0, call.end)
@@ -67,6 +73,20 @@ def maybe_left_has_cause(facts: Facts, verdict: Verdict) -> None:
             verdict.expect(has_left, call, "doubts", device, "which never left its reach")
             is_listed = device in roll["applied_names"] + roll["pending"] + roll["left"]
             verdict.expect(not is_listed, call, "both lists and doubts", device)
+
+
+def maybe_targets_have_cause(facts: Facts, verdict: Verdict) -> None:
+    """It is for an expired command, and names devices that have come into its target and are in no other list."""
+    for call in facts.reads("roll_call"):
+        roll, command = call.reply, facts.commands[call.reply["id"]]
+        for device in roll.get("maybe_targets", []):
+            radios = facts.tree.radios_of(device)
+            has_come = any(facts.visited(radio, command.target, 0, call.end) for radio in radios) and (
+                device in facts.tree.changes or len(facts.crews(device, 0, call.end)) > 1
+            )
+            is_listed = device in roll["applied_names"] + roll["pending"] + roll["left"]
+            has_cause = roll["state"] == "expired" and has_come and not is_listed
+            verdict.expect(has_cause, call, "has no cause to doubt", device)
 
 
 def strangers_were_heard(facts: Facts, verdict: Verdict) -> None:

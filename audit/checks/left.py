@@ -33,6 +33,11 @@ def _was_awaited(facts: Facts, command: Command, device: str) -> bool:
     return from_the_start or any(device in call.reply["pending"] for call in rolls)
 
 
+def is_visitor(command: Command, device: str) -> bool:
+    """Whether it is from another division than the issuer, which then can't tell an old card of it from news."""
+    return command.issuer != "ic" and command.issuer.split("-")[0] != device.split("-")[0]
+
+
 def leavers_are_named(facts: Facts, verdict: Verdict) -> None:
     """A target never drops out of the roll call, whoever has lost a disk."""
     for command, calls in _final_roll_calls(facts):
@@ -40,6 +45,7 @@ def leavers_are_named(facts: Facts, verdict: Verdict) -> None:
             if command.reach not in facts.final_chain(device) and _was_awaited(facts, command, device):
                 for call in calls:
                     named = device in call.reply["left"] + call.reply["applied_names"]
+                    named |= is_visitor(command, device) and device in call.reply.get("maybe_left", [])
                     verdict.expect(named, call, "has dropped", device, "which left after the issue")
 
 

@@ -1,5 +1,6 @@
 """Acknowledgments: never false at any moment, and complete at the end."""
 
+from audit.checks.evidence import released
 from audit.checks.verdict import Verdict
 from audit.model.facts import Facts
 from audit.model.writes import Command
@@ -22,6 +23,8 @@ def _most_targets(facts: Facts, command: Command, call: Call) -> int:
 def _speakers(facts: Facts, device: str, call: Call) -> list[str]:
     """An earlier radio speaks for its call sign only if the node may hold that the command is not for the new one."""
     command, enrolment = facts.commands[call.reply["id"]], facts.radios.enrolments.get(device)
+    if device in released(call.reply):
+        return facts.tree.radios_of(device)
     if enrolment is None:
         return facts.radios.counted(device, call)
     has_expired = call.reply["state"] == "expired"

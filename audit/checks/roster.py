@@ -1,6 +1,7 @@
 """Enrolled radios count at once, and revoked ones are shut out and uncounted."""
 
 from audit.checks.events import held, keys
+from audit.checks.evidence import released
 from audit.checks.verdict import Verdict
 from audit.model.facts import Facts
 from audit.model.paths import PATH_S
@@ -22,7 +23,8 @@ def enrolled_count_at_once(facts: Facts, verdict: Verdict) -> None:
 
 
 def revoked_stay_uncounted(facts: Facts, verdict: Verdict) -> None:
-    """Once a node knows, the radio is in none of its rosters or roll calls. By the end all know."""
+    """Once a node knows, the radio is in none of its rosters, and in the roll calls only of earlier commands, as released.
+    By the end all know."""
     for call in facts.reads("roster"):
         for row in call.reply["members"]:
             if (radio := facts.radios.in_row(row)) in facts.radios.revocations:
@@ -32,7 +34,16 @@ def revoked_stay_uncounted(facts: Facts, verdict: Verdict) -> None:
         parts = ("applied_names", "accepted_names", "unable", "pending", "left")
         for device in gone:
             named = any(device in call.reply[part] for part in parts)
-            verdict.expect(not named or facts.radios.counted(device, call), call, "names the revoked", device)
+            if device in released(call.reply):
+                issue = facts.commands[call.reply["id"]].issue
+                was_counted = any(
+                    issue.start < facts.radios.knew_since(issue.node, radio, issue.end)
+                    for radio in facts.tree.radios_of(device)
+                )
+                verdict.expect(was_counted, call, "releases", device, "which was revoked before the issue")
+            else:
+                is_counted = facts.radios.counted(device, call)
+                verdict.expect(not named or is_counted, call, "names the revoked", device)
 
 
 def _shut_out_since(facts: Facts, radio: str) -> float:

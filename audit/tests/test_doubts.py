@@ -4,6 +4,7 @@ from audit.checks.doubts import (
     capability_doubts_have_cause,
     crew_doubts_have_cause,
     maybe_left_has_cause,
+    maybe_targets_have_cause,
     strangers_were_heard,
 )
 from audit.checks.left import leavers_are_named
@@ -66,6 +67,15 @@ class Doubts(Staged):
         self.assert_wrong(leavers_are_named)
         roll["left"] = [DEVICE]
         self.assert_wrong(maybe_left_has_cause)
+
+    def test_maybe_targets(self) -> None:
+        roll = self.roll_call("ic", self.issue("ic", OTHER_CREW, -30, expires_s=5), 0, "expired")
+        roll["maybe_targets"] = [DEVICE]
+        self.assert_wrong(maybe_targets_have_cause)
+        self.move(OTHER_CREW, -20)
+        self.assert_holds(maybe_targets_have_cause)
+        roll["state"] = "standing"
+        self.assert_wrong(maybe_targets_have_cause)
 
     def test_maybe_left_of_one_that_never_moved(self) -> None:
         self.roll_call("ic", self.issue("d1-s1", CREW, -30), 0)["maybe_left"] = [DEVICE]
