@@ -3,6 +3,7 @@
 mod bad_links;
 mod draft;
 mod plots;
+mod roll_calls;
 mod troubles;
 
 use std::num::NonZeroUsize;

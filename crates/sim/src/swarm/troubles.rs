@@ -7,13 +7,14 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::draft::{Choices, Draft, LINK, LOAD};
-use super::plots;
+use super::{plots, roll_calls};
 
 const DEVICES_MAX: u32 = 36;
 const TROUBLES_MAX: u32 = 12;
 /// A plot's steps cost more than others, and get in each other's way.
 const PLOTS_MAX: usize = 3;
 const GUEST_CHANCE: f64 = 0.25;
+const ROLL_CALL_CHANCE: f64 = 0.3;
 const SECOND_DETOUR_CHANCE: f64 = 0.3;
 /// Time for two detours, and for what the second lost to be overdue.
 const SECOND_DETOUR_S: u32 = 130;
@@ -76,6 +77,10 @@ pub fn scenario_text(seed: u64) -> String {
     draft.rng = generator(seed, "swarm guests", 0);
     if draft.rng.random_bool(GUEST_CHANCE) {
         plots::guest(&mut draft);
+    }
+    draft.rng = generator(seed, "swarm roll calls", 0);
+    if draft.rng.random_bool(ROLL_CALL_CHANCE) {
+        draft.pick(&roll_calls::ALL)(&mut draft);
     }
     draft.finish()
 }
