@@ -89,8 +89,34 @@ fn assert_awaits_cancellation(now: &Value, before: &Value, path: &str) {
     assert_eq!(json!(others), before["pending"], "{path}.pending");
 }
 
+/// Takes the revoked out of a roll call, name by name, as the releases did. Any other reply is left as it is.
+fn without_released(mut reply: Value) -> Value {
+    let released = reply.get("released").and_then(Value::as_array).cloned().unwrap_or_default();
+    for row in released {
+        let mut take = |list: &str| {
+            let names = reply[list].as_array_mut().unwrap();
+            names.extract_if(.., |name| *name == row["device"]).count() as u64
+        };
+        let [applied, accepted, unable, _] = ["applied_names", "accepted_names", "unable", "left"].map(&mut take);
+        assert_eq!(
+            [applied, accepted, unable],
+            [row["had_order"] == true, row["reply"] == "accepted", row["reply"] == "unable"].map(u64::from)
+        );
+        for (count, less) in [("targets", 1), ("applied", applied), ("accepted", accepted)] {
+            reply[count] = json!(reply[count].as_u64().unwrap() - less);
+        }
+    }
+    reply
+}
+
 fn texts(list: &Value) -> Vec<&str> {
     list.as_array().unwrap().iter().map(|entry| entry["text"].as_str().unwrap()).collect()
+}
+
+/// A radio can't know that it never showed a cancelled order, so it has that cancellation too, with a doubt. This leaves those out.
+fn orders_in(inbox: &Value) -> Value {
+    let is_unseen = |entry: &&Value| entry["type"] == "cancelled" && entry["doubts"][0]["code"] == "maybe_unseen";
+    inbox["entries"].as_array().unwrap().iter().filter(|entry| !is_unseen(entry)).cloned().collect()
 }
 
 fn assert_answers_alone(archive: &[u8]) {
@@ -108,7 +134,7 @@ fn assert_answers_alone(archive: &[u8]) {
                         mayday.as_object_mut().unwrap().remove("last_position");
                     }
                 }
-                assert_keeps(&incident.json(&line), &before, &line);
+                assert_keeps(&without_released(incident.json(&line)), &before, &line);
             }
             incident.stop(node, Signal::TERM);
         }
@@ -143,7 +169,9 @@ fn assert_carries_on(archive: &[u8]) {
         match line.as_str() {
             "maydays" => assert_keeps(&incident.until(line, |maydays| maydays["stale"] != true), before, line),
             "roster d1" => assert_keeps(&incident.json(line), before, line),
-            _ if line.starts_with("orders ") => assert_eq!(incident.json(line)["left"], before["left"], "{line}"),
+            _ if line.starts_with("orders ") => {
+                assert_eq!(without_released(incident.json(line))["left"], before["left"], "{line}")
+            }
             _ => {}
         }
     }
@@ -155,20 +183,22 @@ fn assert_carries_on(archive: &[u8]) {
         });
     }
     let evacuation = answers["keyed"]["order evacuate ic south --key first-order"]["id"].as_str().unwrap();
-    let roll_call = incident.until(&format!("orders {evacuation}"), |roll_call| roll_call["applied"] == devices);
+    let all_have_it = |roll_call: &Value| without_released(roll_call.clone())["applied"] == devices;
+    let roll_call = without_released(incident.until(&format!("orders {evacuation}"), all_have_it));
     assert_eq!((&roll_call["accepted"], &roll_call["unable"]), (&json!(1), &json!(["d1-s1-c2-u1"])));
 
     incident.ok("order notice ic upgraded --wait --timeout 120");
     // The month's notice waits for an earlier one, so the old cancellation of that has been believed too.
     for newcomer in &newcomers {
-        let inbox = incident.until(&format!("inbox --node {newcomer}"), |inbox| texts(&inbox["entries"]).len() == 4);
-        let from_command = texts(&inbox["entries"]).into_iter().filter(|&text| text != "for-a-month");
+        let inbox = incident.until(&format!("inbox --node {newcomer}"), |inbox| texts(&orders_in(inbox)).len() == 4);
+        let orders = orders_in(&inbox);
+        let from_command = texts(&orders).into_iter().filter(|&text| text != "for-a-month");
         assert_eq!(from_command.collect::<Vec<_>>(), ["south", "after-restarts", "upgraded"], "{newcomer}");
     }
     for device in old_devices {
         let before = texts(&answers["reads"][device]["inbox"]["entries"]);
         let now = incident.json(&format!("inbox --node {device}"));
-        assert_eq!(texts(&now["entries"]), [before, vec!["upgraded"]].concat(), "{device}");
+        assert_eq!(texts(&orders_in(&now)), [before, vec!["upgraded"]].concat(), "{device}");
     }
 
     incident.ok(&format!("cancel {evacuation}"));
