@@ -167,7 +167,9 @@ class Maydays(Doctored):
 
     def test_a_mayday_drops_out_for_a_moment(self) -> None:
         reads = [c for c in self.facts.reads("maydays") if c.node == "ic" and c.purpose == "watch"]
-        self.drop(reads[-1].reply, self.never_cleared())
+        mayday = self.never_cleared()
+        first = self.facts.mayday_sightings[mayday["id"]]["ic"][0]
+        self.drop(next(call for call in reads if call.start > first.end).reply, mayday)
         self.assertEqual(self.broken(), {"maydays_stay_up"})
 
     def test_a_mayday_closes_by_itself(self) -> None:
