@@ -161,6 +161,11 @@ impl Replicating<'_> {
             return false;
         }
         if source.is_some() {
+            // A running start knows all of its own events.
+            if id.track == self.own_track {
+                self.counters.items_unauthorised += 1;
+                return false;
+            }
             if self.replica.is_full_of_records(id.device()) {
                 self.counters.records_over_limit += 1;
                 return false;

@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use crate::support::*;
 use echelon_api::{NewCommand, RepeatReason};
-use echelon_crdt::{CommandId, Header, StreamId};
+use echelon_crdt::{CommandId, Header, StreamId, TrackId};
 use echelon_incident::NodeId;
 use echelon_node::wire::{Advert, Age, Attachment, Dating, Item, Message, Signed};
 use echelon_scenario::CutDirection;
@@ -156,4 +156,27 @@ fn nonce_after_resuming(text: &str) -> [u8; 32] {
 #[test]
 fn memory_that_is_resumed_twice_signs_no_two_orders_with_one_nonce() {
     assert_ne!(nonce_after_resuming("go north"), nonce_after_resuming("go south"));
+}
+
+/// A running start knows all of its own events, so no neighbour can tell it of one.
+#[test]
+fn a_crew_cannot_add_an_event_to_the_start_that_a_device_is_running() {
+    let mut cluster = Cluster::ready("1x1x2x1", 1);
+    let mut crew = Captured::take(&mut cluster, CREW);
+    crew.link(&mut cluster, DEVICE);
+    let start_of = |(_, item): &(NodeId, Item)| match item {
+        Item::Advert { advert, .. } => Some(advert.incarnation),
+        _ => None,
+    };
+    let incarnation = crew.heard.iter().find_map(start_of).expect("the device has sent its advert");
+    let track = TrackId { device: cluster.id(DEVICE), incarnation };
+    let lie = Item::Critical { track, number: 1, sample: sample_bytes(&cluster, "all is well") };
+    crew.say(&mut cluster, DEVICE, &[lie]);
+
+    let id = cluster.at(DEVICE).emit_critical("trapped");
+    cluster.expect("ic has the event, through the other crew", |cluster| cluster.at("ic").has_critical(&id));
+    for node in [DEVICE, "ic"] {
+        let texts: Vec<_> = cluster.at(node).criticals().into_iter().map(|event| event.text).collect();
+        assert_eq!(texts, [Some("trapped".to_owned())], "on {node}");
+    }
 }
