@@ -198,7 +198,7 @@ pub(super) fn is_enrolled_from(disk: &dyn Disk, place: usize) -> Result<bool, Di
 
 fn has_capability_from(disk: &dyn Disk, place: usize) -> Result<bool, DiskError> {
     let is_counted = |(_, totals): (NodeId, Totals)| totals.capabilities.iter().skip(place).any(|&sum| sum != 0);
-    Ok(any(disk, Table::Cards, |(_, card): (NodeId, Card)| !card.capabilities.value.fits(place))?
+    Ok(any(disk, Table::Cards, |(_, card): (NodeId, Card)| !card.has_capabilities_within(place))?
         || any(disk, Table::Questions, |(_, other): Questions| other.is_some_and(|other| !other.value.fits(place)))?
         || is_enrolled_from(disk, place)?
         || any(disk, Table::Summaries, is_counted)?)

@@ -103,6 +103,7 @@ impl Converting<'_> {
             if card.capabilities.version > 0 {
                 map.capabilities(&mut card.capabilities.value);
             }
+            card.past.maybe_set.iter_mut().for_each(|other| map.capabilities(other));
         })?;
         self.table(Table::Questions, |map, _, (_, capabilities): &mut Questions| {
             if let Some(other) = capabilities {

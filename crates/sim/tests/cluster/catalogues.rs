@@ -316,6 +316,10 @@ fn a_question_about_capabilities_keeps_their_names_under_a_mended_catalogue() {
     radio.drain();
     let Reply::Status(status) = call(&mut radio, Request::Status) else { panic!() };
     assert_eq!(status.maybe_capabilities, Some(pump));
+
+    let query = echelon_api::UnitQuery { unit: None, stale: Some(echelon_api::Stale::Ok) };
+    let Reply::Roster(roster) = call(&mut radio, Request::Roster(query)) else { panic!() };
+    assert!(roster.members[0].doubts[0].text.contains("pump_lpm=900"));
 }
 
 #[test]
