@@ -61,6 +61,8 @@ pub enum Table {
     /// Telemetry history in order of arrival, in chunks: the start that saved each, and its entries.
     History = b'h',
     Inbox = b'I',
+    /// One row: the commands whose entries may have been shown only after they had ended.
+    LateEntries = b'i',
     /// By the hash of an idempotency key: the hash of its request, and the reply as JSON.
     Replies = b'D',
     /// Those hashes in order of use, so that the oldest can go.

@@ -5,14 +5,14 @@ use std::sync::Arc;
 use echelon_crdt::{
     Card, CommandId, Entry, Header, IdSet, Incarnation, IssuedAt, Receipts, Sample, StreamId, Sweep, Time, Totals,
 };
-use echelon_incident::{Amendment, Credentials, Incident, NodeId};
+use echelon_incident::{Amendment, Credentials, Incident, NodeId, Tier};
 
 use crate::disk::{
     CommandRow, FORMAT_VERSION, InboxLine, Ledger, LineKind, Logged, Meta, Row, Saver, Table, TrackRow,
     check_catalogue, get, read_maydays, sound,
 };
 use crate::replica::{Published, Replica, Silences};
-use crate::writer::Own;
+use crate::writer::{LateEntries, Own};
 
 use crate::telemetry::{AllPeaks, Peaks, Recent};
 use crate::{Disk, DiskError, StartError};
@@ -47,7 +47,7 @@ pub fn read_back(
     let mut replica = read_replica(&*disk, incident, me, meta.clock, &mut recent.peaks)?;
     credentials.enrolment.iter().for_each(|enrolment| _ = replica.join_amendment(enrolment));
 
-    let mut own = Own::new(meta.clock);
+    let (mut own, mut unproved) = (Own::new(meta.clock), Vec::new());
     Table::Inbox.each(
         &*disk,
         |line| sound::inbox_line(&incident.tree, line),
@@ -64,10 +64,12 @@ pub fn read_back(
                     own.command_was_swept(line.id, None, &sweep.numbers);
                 }
             } else if line.kind.is_order() {
+                unproved.extend(LateEntries::is_unproved(&replica, line.id, me).then_some(line.id));
                 replica.receipts.entry(line.id).or_default().add(Receipts::APPLIED, &IdSet::of(me.0));
             }
         },
     )?;
+    let with_meta = meta.ledger.counts;
     let Ledger { counts, history_bytes, .. } = &mut meta.ledger;
     let tails = [
         (Table::CriticalOrder, &mut counts.criticals),
@@ -98,6 +100,14 @@ pub fn read_back(
     }
     let (clock, is_of_release_0_2) = (meta.clock, get::<u32>(&*disk, &Table::Format.key(&[]))? == Some(1));
     let mut saver = Saver::new(disk, incarnation, meta, tier);
+    if saver.meta.ledger.counts != with_meta {
+        // An event has been saved since, which proves them as well as their receipts would have.
+        unproved.drain(..).for_each(|id| saver.mark(clock, Row::Receipts(id)));
+    }
+    if tier == Tier::Device {
+        own.late = LateEntries::of_disk(&saver, &unproved);
+        own.inbox_may_grow |= !unproved.is_empty();
+    }
     if is_of_release_0_2 {
         replica.list_old_reassignments().into_iter().for_each(|id| saver.mark(clock, Row::Receipts(id)));
     }

@@ -75,7 +75,7 @@ impl View<'_> {
             cannot_save: self.saver.cannot_save,
             unheard: self.unheard(self.me),
             stranger: self.route.hosts.stranger.map(|crew| self.name(crew)),
-            maybe_crew: self.own.card.maybe_crew().map(|crew| self.name(crew)),
+            maybe_crew: self.own.card.maybe_crew().or_else(|| self.crew_before_late_move()).map(|crew| self.name(crew)),
             maybe_capabilities: self.own.card.maybe_capabilities().map(|values| self.capabilities(values)),
             doubts: self.doubts_of_inbox().chain(self.clash_doubts(&self.replica.placed_in(self.me))).collect(),
         }

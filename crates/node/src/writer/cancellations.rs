@@ -47,7 +47,9 @@ impl Drafting<'_> {
         }
         let was_shown =
             [Receipts::APPLIED, Receipts::SHOWN].into_iter().any(|rung| self.replica.has_receipt(id, rung, self.me));
-        let is_of_this_start = || id.earliest(self.replica.commands(), self.now) > Some(self.started_at);
+        // Its own age is the quicker test, and the other allows for slow clocks.
+        let (log, started) = (self.replica.commands(), Some(self.started_at));
+        let is_of_this_start = || log[&id].issued.earliest() > started && id.earliest(log, self.now) > started;
         (was_shown || (is_to_confirm && !is_of_this_start())).then_some(LineKind::CancelledAlone)
     }
 

@@ -13,6 +13,7 @@ const LOOKED_AT_MAX: usize = 500_000;
 
 impl Drafting<'_> {
     pub(super) fn draft_inbox(&mut self, draft: &mut Draft) {
+        self.draft_late_entries(draft);
         self.draft_cancellations(draft);
         self.draft_late_move(draft);
         if draft.card.is_some() {

@@ -8,6 +8,7 @@ mod clearings;
 mod draft;
 mod enrol;
 mod inbox;
+mod late_entries;
 mod limits;
 mod own;
 mod own_card;
@@ -24,6 +25,7 @@ use draft::Draft;
 use echelon_crdt::{Card, IdSet, Receipts};
 use echelon_incident::{Credentials, NodeId};
 use ed25519_dalek::SigningKey;
+pub use late_entries::LateEntries;
 pub use own::Own;
 
 use crate::change::{Change, Forgotten};
@@ -83,6 +85,9 @@ impl Writing<'_> {
                 if line.kind.is_order() && self.sync.saver.has_unsaved_line(line.id) {
                     self.sync.merge_receipts(line.id, Receipts::SHOWN, &IdSet::of(self.sync.me.0), None);
                 }
+                if line.kind.is_order() {
+                    self.sync.saver.save_soon(self.sync.now + late_entries::PROVED_WITHIN);
+                }
                 self.own.enter(&line);
             }
         }
@@ -108,9 +113,8 @@ impl Writing<'_> {
     /// Every arm that does not return has the inbox looked at again, and the empty ones do no more than that.
     pub fn note(&mut self, change: &Change) {
         match *change {
-            Change::Command
-            | Change::Vouched
-            | Change::OwnMove { .. }
+            Change::Command | Change::Vouched => self.review_late_entries(),
+            Change::OwnMove { .. }
             | Change::Gap
             | Change::DateWaitEnded
             | Change::Receipts {

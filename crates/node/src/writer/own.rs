@@ -8,6 +8,7 @@ use echelon_crdt::{Body, CommandId, Entry, IdSet, Inbox, Receipts, Time};
 
 use crate::client::Outcome;
 
+use super::LateEntries;
 use super::own_card::OwnCard;
 use super::patience::Patience;
 use crate::disk::{InboxLine, LineKind};
@@ -24,6 +25,7 @@ pub struct Own {
 
     pub inbox: Inbox,
     pub(super) patience: Patience,
+    pub late: LateEntries,
     /// The commands in the inbox for which a twin's entry stands.
     pub unshown: BTreeSet<CommandId>,
     /// The commands whose cancellation is in the inbox.

@@ -2,6 +2,7 @@
 
 use echelon_api::Doubt;
 use echelon_crdt::{Action, CommandId, Entry};
+use echelon_incident::NodeId;
 
 use super::Listed;
 use crate::disk::{InboxLine, LineKind};
@@ -30,13 +31,17 @@ impl View<'_> {
     pub(super) fn doubts_of_order(&self, id: CommandId, entry: &Entry) -> Vec<Doubt> {
         let is_cancelled_alone = self.own.has_cancellation(id) && !self.own.inbox.has(id);
         let unseen = is_cancelled_alone.then(maybe_unseen);
-        [self.maybe_expired(id, entry), self.unconfirmed(id, entry), unseen].into_iter().flatten().collect()
+        [self.maybe_expired(id, entry), self.unconfirmed(id, entry), self.maybe_late(id), unseen]
+            .into_iter()
+            .flatten()
+            .collect()
     }
 
     pub(in crate::views) fn doubts_of_entry(&self, line: &InboxLine) -> Vec<Doubt> {
         match self.replica.commands().get(&line.id) {
             _ if line.kind == LineKind::CancelledAlone => vec![maybe_unseen()],
             Some(entry) if line.kind.is_order() => self.doubts_of_order(line.id, entry),
+            None if line.kind.is_order() => Vec::from_iter(self.maybe_late(line.id)),
             _ => Vec::new(),
         }
     }
@@ -71,6 +76,17 @@ impl View<'_> {
             );
             Doubt::new("maybe_expired", text)
         })
+    }
+
+    fn maybe_late(&self, id: CommandId) -> Option<Doubt> {
+        let text = "This order may have ended before it was shown, as the radio stopped just after saving it. \
+                    Act on it unless it is marked as cancelled or expired.";
+        self.own.late.has(id).then(|| Doubt::new("maybe_late", text))
+    }
+
+    /// Where a device would still be, had it not obeyed such an order.
+    pub(in crate::views) fn crew_before_late_move(&self) -> Option<NodeId> {
+        self.own.late.crew_left(&self.replica.cards().get(&self.me)?)
     }
 
     fn unconfirmed(&self, id: CommandId, entry: &Entry) -> Option<Doubt> {

@@ -8,6 +8,7 @@ use echelon_radio::LinkConditions;
 use echelon_scenario::Outcome;
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
+use crate::ended_orders::doubts::{entered, with};
 use crate::support::*;
 
 type DiskFault = fn(&mut Cluster, &str, bool);
@@ -244,18 +245,64 @@ fn a_cursor_gets_no_order_twice_when_an_earlier_entry_of_its_sync_was_left_out()
     }
 }
 
-/// Its disk is the same as if the sync had ended before the cancellation came, and the entry had been shown.
-#[test]
-#[should_panic(expected = "bug 221")]
-fn open_an_order_that_is_cancelled_during_its_sync_is_not_applied_though_the_radio_stops_before_the_next() {
-    let (mut cluster, id) = syncing(evacuation(DEVICE));
-    cluster.call("ic", cancel(&id)).unwrap();
+/// The radio stops as the sync of an order ends. Its disk is the same whether or not that was cancelled meanwhile.
+fn stop_after_sync(order: NewCommand, is_cancelled: bool) -> (Cluster, String) {
+    let (mut cluster, id) = syncing(order);
+    is_cancelled.then(|| cluster.call("ic", cancel(&id)).unwrap());
     cluster.run_for(SECOND);
     cluster.set_disk_stalled(DEVICE, false);
     cluster.set_disk_stalled(DEVICE, true);
-    cluster.restart(DEVICE, StartDisk::Kept);
+    cluster.kill(DEVICE);
     cluster.set_disk_stalled(DEVICE, false);
-    assert_ends_with(&mut cluster, &[], CREW, "bug 221");
+    cluster.start(DEVICE, StartDisk::Kept);
+    (cluster, id)
+}
+
+#[test]
+fn an_entry_that_no_later_sync_vouches_for_may_be_late_until_its_order_is_found_to_stand() {
+    for (order, is_cancelled) in [evacuation(DEVICE), reassignment(DEVICE, OTHER_CREW)]
+        .into_iter()
+        .flat_map(|order| [(order.clone(), true), (order, false)])
+    {
+        let (case, left) = (format!("{order:?}, {is_cancelled}"), order.to.as_ref().map(|_| CREW.to_owned()));
+        let (mut cluster, id) = stop_after_sync(order, is_cancelled);
+        let late = with(EntryType::Applied, &["maybe_late"]);
+        assert_eq!(entered(&mut cluster, DEVICE, &id), std::slice::from_ref(&late), "{case}");
+        assert_eq!(cluster.at(DEVICE).status().maybe_crew, left, "{case}");
+        let (entries, question) = match is_cancelled {
+            true => (vec![late, with(EntryType::Cancelled, &[])], left),
+            false => (vec![with(EntryType::Applied, &[])], None),
+        };
+        cluster.run_for(MINUTE);
+        for start in 0..2 {
+            assert_eq!(entered(&mut cluster, DEVICE, &id), entries, "{case}, start {start}");
+            assert_eq!(cluster.at(DEVICE).status().maybe_crew, question, "{case}, start {start}");
+            cluster.restart(DEVICE, StartDisk::Kept);
+        }
+        cluster.call(DEVICE, place(OTHER_CREW)).unwrap();
+        assert_eq!(cluster.at(DEVICE).status().maybe_crew, None, "{case}");
+    }
+}
+
+#[test]
+fn an_entry_that_any_later_sync_vouches_for_is_in_no_doubt() {
+    let orders = [evacuation(DEVICE), reassignment(DEVICE, OTHER_CREW)];
+    for (order, has_event) in orders.into_iter().flat_map(|order| [(order.clone(), true), (order, false)]) {
+        let mut cluster = lossless("1x1x2x1");
+        let id = cluster.at("ic").issue(order);
+        cluster.expect_delivery(DEVICE, &id);
+        if has_event {
+            _ = cluster.at(DEVICE).emit(fix(45.0))
+        } else {
+            cluster.run_for(2 * SECOND)
+        }
+        for _ in 0..2 {
+            cluster.restart(DEVICE, StartDisk::Kept);
+            assert_eq!(entered(&mut cluster, DEVICE, &id), [with(EntryType::Applied, &[])]);
+            assert_eq!(cluster.at(DEVICE).status().maybe_crew, None);
+            cluster.run_for(SECOND / 10);
+        }
+    }
 }
 
 #[test]
