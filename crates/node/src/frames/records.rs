@@ -149,7 +149,12 @@ impl Records<'_> {
             (Part::Cancel, side) => side.wants_words_with_cancel(self.replica, id, entry),
             (_, side) => !side.is_device() || side.may_have_lost_entry(self.replica, id, entry),
         };
+        let is_only_said = self.replica.is_only_said_expired(id);
         let signed = match part {
+            _ if is_only_said && (part != Part::Body || exchange.interest.is_device()) => return None,
+            Part::Body if is_only_said || (self.replica.is_of_device() && entry.expired && entry.cancel.is_none()) => {
+                Signed::SaidExpired(entry.body.clone()?)
+            }
             Part::Header => Signed::Nothing,
             // A unit needs the body for the roll call, and a device's may be the last copy.
             Part::Body | Part::Cancel
@@ -165,7 +170,7 @@ impl Records<'_> {
             Part::Cancel => Signed::Cancel(entry.cancel.clone()?),
         };
         let least = self.now - self.replica.issued_by(id, self.now);
-        let (dated, age, least) = match (entry.issued, entry.expires_at().filter(|_| entry.expired)) {
+        let (dated, age, least) = match (entry.issued, entry.expires_at().filter(|_| entry.expired && !is_only_said)) {
             // The peer must find it expired, however its own bounds differ.
             (issued, Some(expires_at)) => {
                 let span = self.now.max(expires_at) - issued.time();

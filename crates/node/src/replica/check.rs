@@ -83,7 +83,10 @@ impl Replica {
     fn check_ends(&self) -> Result<(), Breach> {
         let cancelled = self.commands.iter().filter(|(_, entry)| entry.cancel.is_some()).map(|(&id, _)| id);
         Invariant::Standing.agree("cancelled", self.cancelled().collect::<Vec<_>>(), cancelled.collect())?;
-        let unexpired = self.commands.iter().filter(|(_, entry)| !entry.expired);
+        let unexpired = self.commands.iter().filter(|&(&id, entry)| {
+            let awaits_proof = || entry.expires_at().is_some_and(|at| self.expiries.contains(&(at, id)));
+            !entry.expired || (entry.issued.known().is_none() && awaits_proof())
+        });
         let expiries: BTreeSet<_> = unexpired.filter_map(|(&id, entry)| Some((entry.expires_at()?, id))).collect();
         Invariant::Expiries.agree("expiries", &self.expiries, &expiries)
     }

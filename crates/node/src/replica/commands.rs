@@ -1,6 +1,7 @@
 //! The replica's commands: whom each binds, when it expires, and its part in the digests.
 
 mod old_reassignments;
+mod said_expired;
 mod twins;
 
 use std::collections::BTreeSet;
@@ -120,16 +121,15 @@ impl Replica {
     pub fn join_entry(&mut self, id: CommandId, entry: &Entry, now: Time) -> bool {
         let is_new = !self.commands.contains_key(&id);
         let joined = self.commands.entry(id).or_insert_with(|| entry.clone());
-        if let Some(at) = joined.expires_at() {
-            self.expiries.remove(&(at, id));
-        }
+        let was_due = joined.expires_at().is_some_and(|at| self.expiries.remove(&(at, id)));
         let mut changed = is_new | joined.absorb(entry);
         // Only a lie can have aged it by this much.
         if joined.expired && joined.issued.known().is_some() && joined.expires_at() > Some(now + IssuedAt::ERROR_MAX) {
             (joined.expired, changed) = (false, true);
         }
-        match joined.expires_at().filter(|_| !joined.expired) {
-            Some(at) if at <= now => (joined.expired, changed) = (true, true),
+        // Without an age, it may only be said to have expired.
+        match joined.expires_at().filter(|_| !joined.expired || joined.issued.known().is_none()) {
+            Some(at) if at <= now => changed |= !std::mem::replace(&mut joined.expired, true) || was_due,
             Some(at) => _ = self.expiries.insert((at, id)),
             None => {}
         }

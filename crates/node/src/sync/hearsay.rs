@@ -130,7 +130,7 @@ impl Replicating<'_> {
         match signed {
             // A unit sends this only if it knows of no cancellation.
             Signed::Body(_) if self.incident.tree.is_unit(from) => self.vouch(id.stream, &IdSet::of(id.number)),
-            Signed::Body(_) | Signed::Hearsay(_) if is_new && id.issuer() != self.me => {
+            Signed::Body(_) | Signed::Hearsay(_) | Signed::SaidExpired(_) if is_new && id.issuer() != self.me => {
                 self.state.hearsay.doubts.insert(id, Doubt::new(false, self.now));
                 self.replica.secondhand.insert(id);
             }
@@ -250,7 +250,7 @@ impl Replicating<'_> {
         let mut unknown = numbers.clone();
         for (&id, entry) in self.replica.commands().range(stream.commands()) {
             match signed_part(entry).or(entry.expired.then_some(Part::Header)) {
-                _ if !numbers.contains(id.number) => {}
+                _ if !numbers.contains(id.number) || self.replica.is_only_said_expired(id) => {}
                 Some(Part::Body) => _ = standing.insert(id.number),
                 end => ends.extend(end.map(|part| Key::Command(id, part))),
             }

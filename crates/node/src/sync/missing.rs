@@ -107,7 +107,7 @@ impl Replicating<'_> {
         let is_being_served = exchange.outbox.has_any(Class::Orders, |key| matches!(key, Key::Command(..)));
         for (&id, entry) in replica.commands().range(stream.commands()) {
             let part = signed_part(entry).or(entry.is_dead().then_some(Part::Header));
-            if let Some(part) = part.filter(|_| lacked.contains(id.number)) {
+            if let Some(part) = part.filter(|_| lacked.contains(id.number) && !replica.is_only_said_expired(id)) {
                 lacked.remove(id.number);
                 if !is_being_served {
                     exchange.queue_command(peer.is_upstream, id, part);

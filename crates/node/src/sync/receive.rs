@@ -32,16 +32,13 @@ impl Replicating<'_> {
             Item::Message { serial, message } => self.receive_message(origin, serial, message),
             Item::Command { id, header, dated, age, slack, signed } => {
                 let issued_by = built_by - age.least(slack);
-                let mut issued = self.date_command(origin, dated, age, issued_by);
-                if let Some(lasts) =
-                    self.expired_for_device(origin, id, &header, issued_by).filter(|_| signed.cancel().is_none())
-                {
-                    // It gave the command before this start. Until that proves the expiry, each comparison brings it again.
-                    if self.now < self.started_at + lasts {
-                        return Ok(());
+                let issued = match signed {
+                    // It has lost the command, so it gave that before this start.
+                    Signed::SaidExpired(_) if id.issuer() == self.me && id.stream.incarnation != self.incarnation => {
+                        IssuedAt::Before(self.started_at)
                     }
-                    issued = IssuedAt::Before(self.started_at);
-                }
+                    _ => self.date_command(origin, dated, age, issued_by),
+                };
                 self.receive_command(origin, id, header, issued, age, signed);
                 if self.incident.tree.is_unit(peer) {
                     self.replica.note_issued_by(id, issued_by);
@@ -142,13 +139,6 @@ impl Replicating<'_> {
         origin.sharp || origin.built_by - origin.built_at <= IssuedAt::ERROR_MAX / 4
     }
 
-    /// How long a command of ours stood, if we have lost it and a device says that it has expired.
-    fn expired_for_device(&self, origin: Origin, id: CommandId, header: &Header, issued_by: Time) -> Option<Time> {
-        let is_lost = id.issuer() == self.me && !self.replica.commands().contains_key(&id);
-        let lasts = Time::from(header.expires_s?) * SECOND;
-        (is_lost && self.incident.tree.is_device(origin.peer) && issued_by + lasts <= origin.built_by).then_some(lasts)
-    }
-
     fn date_command(&self, origin: Origin, dated: Dating, age: Age, issued_by: Time) -> IssuedAt {
         match dated {
             // A captured device must not be able to age a command.
@@ -182,9 +172,14 @@ impl Replicating<'_> {
         if !self.is_sharp(origin) && expires_from.is_some_and(|at| at < self.now) {
             return;
         }
-        let entry =
-            Entry { body: signed.body().cloned(), cancel: signed.cancel().cloned(), ..Entry::new(header, issued) };
+        let is_said_expired = matches!(signed, Signed::SaidExpired(_)) && header.expires_s.is_some();
+        let expired = is_said_expired && self.replica.takes_word_of_expiry(id);
+        let (body, cancel) = (signed.body().cloned(), signed.cancel().cloned());
+        let entry = Entry { body, cancel, expired, ..Entry::new(header, issued) };
         if signing::is_genuine(self.incident, id, &entry, self.replica.commands().get(&id)) {
+            if matches!(signed, Signed::Body(_) | Signed::Hearsay(_)) {
+                self.replica.drop_word_of_expiry(id);
+            }
             let is_new = self.replica.commands().get(&id).is_none_or(|known| known.body.is_none());
             self.merge_entry(id, &entry, Some(origin.peer));
             self.weigh_copy(id, &signed, origin.peer, is_new);

@@ -4,7 +4,7 @@ use echelon_crdt::{IdSet, TrackId};
 use echelon_incident::{NodeId, Tier};
 
 use super::Replicating;
-use super::shared::{part_for_issuer, signed_part};
+use super::shared::signed_part;
 use crate::peer::{Class, Cue, Key, Part};
 use crate::replica::Cleared;
 use crate::wire::Item;
@@ -80,7 +80,6 @@ impl Replicating<'_> {
 
     /// Queues a record that a comparison found the peer to lack.
     pub(super) fn repair(&mut self, to: NodeId, key: Key) {
-        let is_device = self.is_device;
         // The link is not level until they have crossed.
         let class_up = if let Key::Receipts(id, _) = key { self.class_of_receipts_up(id) } else { Class::Roster };
         let class_up = class_up.min(Class::Roster);
@@ -92,10 +91,10 @@ impl Replicating<'_> {
             Key::Command(id, Part::Header)
                 if peer.is_upstream && !self.route.interest.has_over(self.replica.tree(), id.issuer()) =>
             {
-                // Until it has expired, a signed part goes in its place.
+                // Until it has expired, a signed part goes in its place. An issuer that has lost its disk takes no unsigned
+                // word of a command, yet must name it and sweep it. So an expired body goes back too.
                 let entry = &self.replica.commands()[&id];
-                // Only the issuer can prove that a device's copy has expired.
-                if entry.expired && part_for_issuer(entry, is_device && to != id.issuer()) == Some(Part::Body) {
+                if entry.expired && entry.cancel.is_none() && entry.body.is_some() {
                     exchange.outbox.mark(Class::Backfill, Key::Command(id, Part::Body));
                 }
             }

@@ -52,17 +52,11 @@ pub fn signed_part(entry: &Entry) -> Option<Part> {
     if entry.cancel.is_some() { Some(Part::Cancel) } else { entry.standing().map(|_| Part::Body) }
 }
 
-/// An issuer that lost its disk takes no unsigned word of a command that it doesn't know, yet must name it and sweep it.
-/// So an expired body goes back too, unless the receiver could not date it, and would bring it back to life.
-pub fn part_for_issuer(entry: &Entry, would_revive: bool) -> Option<Part> {
-    signed_part(entry).or((entry.body.is_some() && !would_revive).then_some(Part::Body))
-}
-
 impl Interest {
     /// Whether that side needs this part, and we hold it.
     pub fn wants_part(&self, replica: &Replica, id: CommandId, entry: &Entry, part: Part) -> bool {
         match part {
-            Part::Header => self.wants_header(replica, id, entry),
+            Part::Header => self.wants_header(replica, id, entry) && !replica.is_only_said_expired(id),
 
             Part::Body => entry.standing().is_some() && self.wants_body(replica, id, entry),
             Part::Cancel => entry.cancel.is_some() && self.wants_cancel(replica, id, entry),

@@ -145,7 +145,8 @@ impl Replicating<'_> {
     pub(super) fn tell_stock(&mut self, id: NodeId, stream: StreamId) {
         self.recall_sweep(stream);
         let numbers = |that: fn(&Entry) -> bool| {
-            let held = self.replica.commands().range(stream.commands()).filter(|(_, entry)| that(entry));
+            let held = self.replica.commands().range(stream.commands());
+            let held = held.filter(|&(&id, entry)| that(entry) && !self.replica.is_only_said_expired(id));
             let mut numbers: IdSet = held.map(|(id, _)| id.number..id.number + 1).collect();
             self.replica.sweeps().get(&stream).into_iter().for_each(|sweep| _ = numbers.join(&sweep.numbers));
             numbers

@@ -239,11 +239,16 @@ pub enum Signed {
     Hearsay(#[serde(with = "packed_body")] Arc<Body>),
     /// A cancelled command's body, for its roll call. It never goes alone, as it would stand.
     Ended(Arc<Cancel>, #[serde(with = "packed_body")] Arc<Body>),
+    /// A body that has expired by a device's word alone.
+    SaidExpired(#[serde(with = "packed_body")] Arc<Body>),
 }
 
 impl Signed {
     pub fn body(&self) -> Option<&Arc<Body>> {
-        if let Self::Body(body) | Self::Hearsay(body) | Self::Ended(_, body) = self { Some(body) } else { None }
+        match self {
+            Self::Body(body) | Self::Hearsay(body) | Self::Ended(_, body) | Self::SaidExpired(body) => Some(body),
+            Self::Nothing | Self::Cancel(_) => None,
+        }
     }
 
     pub fn cancel(&self) -> Option<&Arc<Cancel>> {

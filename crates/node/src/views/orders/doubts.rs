@@ -31,10 +31,16 @@ impl View<'_> {
     pub(super) fn doubts_of_order(&self, id: CommandId, entry: &Entry) -> Vec<Doubt> {
         let is_cancelled_alone = self.own.has_cancellation(id) && !self.own.inbox.has(id);
         let unseen = is_cancelled_alone.then(maybe_unseen);
-        [self.maybe_expired(id, entry), self.unconfirmed(id, entry), self.maybe_late(id), unseen]
-            .into_iter()
-            .flatten()
-            .collect()
+        [
+            self.maybe_expired(id, entry),
+            self.expiry_unconfirmed(id),
+            self.unconfirmed(id, entry),
+            self.maybe_late(id),
+            unseen,
+        ]
+        .into_iter()
+        .flatten()
+        .collect()
     }
 
     pub(in crate::views) fn doubts_of_entry(&self, line: &InboxLine) -> Vec<Doubt> {
@@ -76,6 +82,12 @@ impl View<'_> {
             );
             Doubt::new("maybe_expired", text)
         })
+    }
+
+    fn expiry_unconfirmed(&self, id: CommandId) -> Option<Doubt> {
+        let text = "This order may have expired, or may still stand. The units have lost it, and only a radio says that \
+                    it has expired. It is sent to no one meanwhile, so give it again if it should stand.";
+        self.replica.is_only_said_expired(id).then(|| Doubt::new("expiry_unconfirmed", text))
     }
 
     fn maybe_late(&self, id: CommandId) -> Option<Doubt> {

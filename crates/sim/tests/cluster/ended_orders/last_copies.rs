@@ -1,8 +1,10 @@
 //! An order that has ended comes back to its issuer from whichever node has the last copy.
 
 use echelon_api::{Answer, CommandState, NewCommand, Reply, Request, RollCallQuery};
+use echelon_node::wire::{Item, Signed};
 use echelon_sim::{Cluster, SECOND, StartDisk};
 
+use super::doubts::{listed, with};
 use crate::support::*;
 
 /// Its state and who is unable, if the node knows the order.
@@ -62,12 +64,73 @@ fn a_cancelled_order_needs_no_proof_of_its_expiry() {
     cluster.expect("ic has it", |cluster| roll(cluster, "ic", &id) == expected);
 }
 
+/// The issuer and all units below it lose their disks, so no unit can prove the expiry for ten minutes.
 #[test]
-#[should_panic(expected = "bug 141")]
-fn open_an_expired_order_that_only_radios_hold_is_back_within_a_minute() {
-    let (mut cluster, id) = expired_and_lost(600);
+fn an_expired_order_that_only_radios_hold_is_back_within_a_minute_and_in_doubt_until_it_is_proved() {
+    for lost in [&[CREW][..], &["d1", STRIKE, CREW]] {
+        let (mut cluster, issuer) = (Cluster::ready("1x1x1x2", 1), lost[0]);
+        cluster.kill(MATE);
+        cluster.cut(issuer);
+        let id = refuse(&mut cluster, issuer, NewCommand { expires_s: Some(600), ..evacuation(CREW) });
+        cluster.run_for(605 * SECOND);
+        lost.iter().for_each(|unit| cluster.kill(unit));
+        lost.iter().for_each(|unit| cluster.start(unit, StartDisk::Empty));
+        cluster.start(MATE, StartDisk::Kept);
+        cluster.heal();
+        for (wait, doubts) in [(MINUTE, &["expiry_unconfirmed"][..]), (11 * MINUTE, &[])] {
+            cluster.run_for(wait);
+            for node in [CREW, issuer, "ic"] {
+                assert_eq!(listed(&mut cluster, node, &id), Some(with(CommandState::Expired, doubts)), "{node}");
+                assert_eq!(roll(&mut cluster, node, &id).unwrap().1, [DEVICE], "{node}");
+            }
+            cluster.restart(issuer, StartDisk::Kept);
+            assert_eq!(listed(&mut cluster, issuer, &id), Some(with(CommandState::Expired, doubts)));
+        }
+        assert_eq!(cluster.at(MATE).inbox(), []);
+    }
+}
+
+#[test]
+fn a_captured_radio_that_calls_an_order_expired_keeps_it_from_no_one() {
+    let mut cluster = Cluster::ready("1x1x1x2", 1);
+    cluster.kill(MATE);
+    let mut captured = Captured::take(&mut cluster, DEVICE);
+    captured.link(&mut cluster, CREW);
+    let order = cluster.at("ic").issue(NewCommand { expires_s: Some(3_600), ..notice("ic") });
+    let lie = |captured: &Captured| {
+        captured.heard.iter().find_map(|(_, item)| match item {
+            Item::Command { id, header, signed: Signed::Body(body), .. } => {
+                Some(command_item(*id, header.clone(), Signed::SaidExpired(body.clone())))
+            }
+            _ => None,
+        })
+    };
+    captured.expect(&mut cluster, "it hears the order", |captured, _| lie(captured).is_some());
+    let (lie, standing) = ([lie(&captured).unwrap()], Some(with(CommandState::Standing, &[])));
+    captured.say(&mut cluster, CREW, &lie);
+    assert_eq!(listed(&mut cluster, CREW, &order), standing);
+
+    // Only `ic` has it now, and the units that have taken the radio's word are back in its reach a minute later.
+    let ridge = cluster.cut("d1");
+    let lost = ["d1", STRIKE, CREW];
+    lost.iter().for_each(|unit| cluster.kill(unit));
+    lost.iter().for_each(|unit| cluster.start(unit, StartDisk::Empty));
+    cluster.start(MATE, StartDisk::Kept);
     cluster.run_for(MINUTE);
-    assert!(roll(&mut cluster, CREW, &id).is_some(), "bug 141");
+    let mut captured = Captured::take(&mut cluster, DEVICE);
+    captured.link(&mut cluster, CREW);
+    captured.say(&mut cluster, CREW, &lie);
+    cluster.run_for(MINUTE);
+    for unit in lost {
+        assert_eq!(listed(&mut cluster, unit, &order), Some(with(CommandState::Expired, &["expiry_unconfirmed"])));
+    }
+    assert_eq!(cluster.at(MATE).counter("held_commands"), 0);
+
+    cluster.mend(ridge);
+    cluster.expect_delivery(MATE, &order);
+    for unit in ["ic", "d1", STRIKE, CREW] {
+        assert_eq!(listed(&mut cluster, unit, &order), standing, "{unit}");
+    }
 }
 
 #[test]
