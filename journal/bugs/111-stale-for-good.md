@@ -46,6 +46,9 @@ Take two histories in which the last radio leaves a team and `ic` restarts. In o
 That proof was right, and the conclusion was wrong. Teams go home every day, so `stale` would never end, and people would learn to ignore it. And the list of the second history is no longer false: it is `partial`, and names the team
 as out of reach, just as it would had the node not restarted. What is given up is that a device which has walked into such a team, unknown to everyone else, shows as absent from its old crew in a roster that is not stale.
 
+At first such a team counted as heard at once. Bad-link seed 175 failed again: one radio left a team on a lossy link, and another joined it 2 s later. A team or division that a ready node has seen manned must now have been empty for a minute,
+in which a newcomer's card has time to come. One that was empty from the start does not wait.
+
 ## Cost
 
 A long summary now crosses at most once in a round trip. On real processes the restarted `ic` was ready in 13 s. No change of format.

@@ -6,12 +6,17 @@
 //!
 //! Neighbours pass on whom they have heard: see [`Word`](crate::wire::Word).
 
-use echelon_crdt::{IdSet, Join};
+use std::collections::BTreeMap;
+
+use echelon_crdt::{IdSet, Join, SECOND, Time};
 use echelon_incident::{NodeId, Topology};
 
 use super::Recovering;
 use crate::change::Change;
 use crate::replica::Replica;
+
+/// A team or division that has just lost its last device may be taking in another, whose card has this long to come.
+const DESERTED_AFTER: Time = 60 * SECOND;
 
 /// The units that this start has heard from.
 pub struct Heard {
@@ -19,6 +24,8 @@ pub struct Heard {
     pub(super) nodes: IdSet,
     /// Whether an upstream has said whom it has heard.
     pub(super) is_told: bool,
+    /// The unheard teams and divisions that have lately had devices, by a roster that had caught up. Each is with when it last had.
+    manned: BTreeMap<NodeId, Time>,
 }
 
 /// The units whose silence can make a read stale in this one: its division's, `ic`, and the other divisions as wholes.
@@ -31,7 +38,7 @@ pub(super) fn view_of(tree: &Topology, unit: NodeId) -> IdSet {
 
 impl Heard {
     pub fn new(me: NodeId) -> Self {
-        Self { me, nodes: IdSet::of(me.0), is_told: false }
+        Self { me, nodes: IdSet::of(me.0), is_told: false, manned: BTreeMap::new() }
     }
 
     pub fn has(&self, unit: NodeId) -> bool {
@@ -75,10 +82,18 @@ impl Heard {
         silent.iter().map(NodeId).filter(|&unit| !tree.is_post(unit)).filter(is_bypassed).map(|unit| unit.0).collect()
     }
 
+    fn note_manned(&mut self, replica: &Replica, now: Time) {
+        let lacking = self.lacking(replica);
+        let is_manned = |&unit: &NodeId| !replica.tree().is_crew(unit) && !replica.members(unit).is_empty();
+        self.manned.extend(lacking.iter().map(NodeId).filter(is_manned).map(|unit| (unit, now)));
+        self.manned.retain(|_, at| now - *at < DESERTED_AFTER);
+    }
+
     /// For a crew that has no one by our roster, which may be from before a return. So another node must have been heard that
     /// would know of one, to the crew or to a unit above it that has no one either.
     fn is_surely_empty(&self, replica: &Replica, crew: NodeId) -> bool {
-        let mut empty = replica.tree().lineage(crew).take_while(|&unit| replica.members(unit).is_empty());
+        let is_empty = |unit: &NodeId| !self.manned.contains_key(unit) && replica.members(*unit).is_empty();
+        let mut empty = replica.tree().lineage(crew).take_while(is_empty);
         empty.any(|unit| self.has_witness(replica, unit))
     }
 
@@ -124,6 +139,9 @@ impl Recovering<'_> {
             self.changes.push_back(Change::Readiness);
         }
         if !self.progress.heard.lacking(self.replica).is_empty() {
+            if self.progress.ready {
+                self.progress.heard.note_manned(self.replica, self.now);
+            }
             let devices = self.proved_in_touch().intersection(&self.incident.tree.devices());
             self.hear_of(&self.progress.heard.bypassed(self.replica, &devices, self.progress.ready));
         }

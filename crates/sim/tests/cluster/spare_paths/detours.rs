@@ -72,6 +72,18 @@ fn a_cut_off_team_whose_last_device_has_left_is_named_by_every_list_that_lacks_i
 }
 
 #[test]
+fn an_unheard_team_that_loses_its_last_device_stays_unheard_for_a_minute() {
+    let mut cluster = Cluster::ready("1x2x1x1", 2);
+    cluster.cut(STRIKE);
+    cluster.restart("d1", StartDisk::Kept);
+    cluster.run_for(MINUTE);
+    cluster.at(DEVICE).call(place("d1-s2-c1")).unwrap();
+    cluster.walk(DEVICE, "d1-s2-c1");
+    assert!(!cluster.run_until(55 * SECOND, |cluster| is_current(cluster, "d1", "d1")));
+    cluster.expect("it is current", |cluster| is_current(cluster, "d1", "d1"));
+}
+
+#[test]
 fn a_team_or_division_that_only_an_old_disk_has_as_empty_stays_unheard() {
     for (shape, unit, parent, away) in [("1x2x1x1", STRIKE, "d1", "d1-s2-c1"), ("2x1x1x1", "d1", "ic", "d2-s1-c1")] {
         let mut cluster = Cluster::ready(shape, 3);
