@@ -1,4 +1,4 @@
-//! A change to the roster of a running incident, signed by `ic`.
+//! A change to the roster of a running incident, signed by `ic`. A [`Ban`] travels as one too, but is signed by its own node.
 //!
 //! An id has one key for good. A replacement is a new id that takes over the name, so nothing that the lost radio
 //! said can pass for the new one's word, and amendments form a set that only grows: no later one revives a key.
@@ -7,7 +7,7 @@ use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
 
 use crate::layout::{self, layouts};
-use crate::{Amounts, Credentials, Incident, Listing, NodeId, mark_test, name, sign_marked};
+use crate::{Amounts, Ban, Credentials, Incident, Listing, NodeId, mark_test, name, sign_marked};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Newcomer {
@@ -37,6 +37,7 @@ pub enum Change {
     Revoke(NodeId),
     /// An enrolment for a call sign that has been moved or reassigned.
     Replace(Box<Newcomer>, Box<Heritage>),
+    Ban(Box<Ban>),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,7 +48,7 @@ pub struct Amendment {
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct AmendmentId {
-    /// The one that is enrolled or revoked.
+    /// The one that is enrolled or revoked, or the node that bans.
     pub device: NodeId,
     pub tag: u32,
 }
@@ -60,8 +61,10 @@ layouts! { Signed:
         device: NodeId, name: String, kind: String, capabilities: Amounts, replaces: Vec<NodeId>, moves: Vec<u32>,
     }
     struct Heritage { decided_by: Option<[u8; 4]>, overruled: Vec<[u8; 4]> }
+    struct Ban { by: NodeId, fingerprint: [u8; 16], key: [u8; 32], key_certificate: Signature }
     enum Change {
         0 = Enrol { 0: Box<Newcomer> }, 1 = Revoke { 0: NodeId }, 2 = Replace { 0: Box<Newcomer>, 1: Box<Heritage> },
+        3 = Ban { 0: Box<Ban> },
     }
 }
 
@@ -95,6 +98,7 @@ impl Amendment {
         let device = match &self.change {
             Change::Enrol(newcomer) | Change::Replace(newcomer, _) => newcomer.device,
             Change::Revoke(device) => *device,
+            Change::Ban(ban) => ban.by,
         };
         let [a, b, c, d, ..] = *self.signature.r_bytes();
         AmendmentId { device, tag: u32::from_be_bytes([a, b, c, d]) }
@@ -108,11 +112,16 @@ impl Amendment {
         if let Change::Replace(_, heritage) = &self.change { Some(heritage) } else { None }
     }
 
+    pub fn ban(&self) -> Option<&Ban> {
+        if let Change::Ban(ban) = &self.change { Some(ban) } else { None }
+    }
+
     /// The devices whose keys it kills.
     pub fn retires(&self) -> &[NodeId] {
         match &self.change {
             Change::Enrol(newcomer) | Change::Replace(newcomer, _) => &newcomer.replaces,
             Change::Revoke(device) => std::slice::from_ref(device),
+            Change::Ban(_) => &[],
         }
     }
 
@@ -126,10 +135,16 @@ impl Amendment {
                 && name::check(name).and(name::check(kind)).is_ok()
                 && capabilities.iter().all(is_listed)
         };
-        self.retires().iter().all(|&device| tree.is_device(device)) && self.newcomer().is_none_or(is_sound)
+        self.retires().iter().all(|&device| tree.is_device(device))
+            && self.newcomer().is_none_or(is_sound)
+            && self.ban().is_none_or(|ban| tree.has(ban.by))
     }
 
     pub fn is_genuine(&self, incident: &Incident) -> bool {
-        incident.keys.is_by_ic(&self.change.signed_bytes(), &self.signature)
+        let bytes = self.change.signed_bytes();
+        match self.ban() {
+            Some(ban) => ban.signed_with(self.signature).holds(incident, &bytes),
+            None => incident.keys.is_by_ic(&bytes, &self.signature),
+        }
     }
 }

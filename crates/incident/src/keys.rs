@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Topology;
 use crate::layout::{self, layouts};
-use crate::{Amendment, Amounts, Change, Heritage, Incident, Newcomer, NodeId, Tree};
+use crate::{Amendment, Amounts, Ban, Change, Heritage, Incident, Newcomer, NodeId, Tree};
 
 /// The incident's root secret. The key of every node of the tree derives from it; no node holds it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -71,8 +71,10 @@ layouts! { EnrolledKey:
         device: NodeId, name: String, kind: String, capabilities: Amounts, replaces: Vec<NodeId>, moves: Vec<u32>,
     }
     struct Heritage { decided_by: Option<[u8; 4]>, overruled: Vec<[u8; 4]> }
+    struct Ban { by: NodeId, fingerprint: [u8; 16], key: [u8; 32], key_certificate: Signature }
     enum Change {
         0 = Enrol { 0: Box<Newcomer> }, 1 = Revoke { 0: NodeId }, 2 = Replace { 0: Box<Newcomer>, 1: Box<Heritage> },
+        3 = Ban { 0: Box<Ban> },
     }
 }
 

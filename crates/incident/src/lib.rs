@@ -2,6 +2,7 @@
 
 pub mod address;
 mod amendment;
+mod ban;
 mod catalogue;
 mod id_set;
 mod keys;
@@ -18,6 +19,7 @@ mod tree;
 use std::sync::{Arc, OnceLock};
 
 pub use amendment::{Amendment, AmendmentId, Change, Heritage, Newcomer};
+pub use ban::Ban;
 pub use catalogue::{Catalogue, ReadingKind, Worst};
 pub use id_set::IdSet;
 pub use keys::{Authority, Credentials, PublicKeys, RadioSignature, mark_test, sign_marked};

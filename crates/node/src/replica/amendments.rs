@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use echelon_crdt::{IdSet, Time, Visit};
-use echelon_incident::{Amendment, AmendmentId, Heritage, Listing, Newcomer, NodeId, name};
+use echelon_incident::{Amendment, AmendmentId, Ban, Heritage, Listing, Newcomer, NodeId, name};
 
 use super::Replica;
 use echelon_crdt::SECOND;
@@ -57,6 +57,20 @@ impl Amendments {
 
     /// Those that enrol or revoke this very id.
     pub fn of(&self, device: NodeId) -> impl Iterator<Item = &Arc<Amendment>> {
+        self.under(device).filter(|amendment| amendment.ban().is_none())
+    }
+
+    pub fn bans_by(&self, node: NodeId) -> impl Iterator<Item = (AmendmentId, &Ban)> {
+        self.under(node).filter_map(|amendment| Some((amendment.id(), amendment.ban()?)))
+    }
+
+    /// Every node keeps those with the lowest ids, so all agree.
+    pub fn drop_excess_ban(&mut self, node: NodeId) -> Option<AmendmentId> {
+        let (id, _) = self.bans_by(node).nth(Ban::PER_NODE_MAX)?;
+        self.records.remove(&id).map(|_| id)
+    }
+
+    fn under(&self, device: NodeId) -> impl Iterator<Item = &Arc<Amendment>> {
         let ids = AmendmentId { device, tag: 0 }..=AmendmentId { device, tag: u32::MAX };
         self.records.range(ids).map(|(_, amendment)| amendment)
     }
@@ -132,6 +146,10 @@ impl Replica {
     pub fn join_amendment(&mut self, amendment: &Arc<Amendment>) -> bool {
         if self.amendments.records.contains_key(&amendment.id()) {
             return false;
+        }
+        if amendment.ban().is_some() {
+            self.amendments.records.insert(amendment.id(), amendment.clone());
+            return true;
         }
         for &device in amendment.retires().iter().filter(|device| !self.amendments.retired.contains(device.0)) {
             // To its division's summary it is one more that has left.

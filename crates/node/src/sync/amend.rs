@@ -25,6 +25,9 @@ impl Interest {
     /// The section in which that side compares an amendment, if it needs it. Other divisions' revocations change no
     /// roster there, so no one waits for them to be caught up.
     pub fn section_of(&self, replica: &Replica, amendment: &Amendment) -> Option<Section> {
+        if let Some(ban) = amendment.ban() {
+            return self.wants_ban(replica, ban).then_some(Section::Roster);
+        }
         let is_near = |&device: &NodeId| self.is_near(replica.tree(), device, replica.crew_of(device));
         if is_near(&amendment.id().device) || amendment.retires().iter().any(is_near) {
             Some(Section::Roster)
@@ -46,6 +49,9 @@ impl Replicating<'_> {
     pub(crate) fn merge_amendment(&mut self, amendment: &Arc<Amendment>, source: Source) {
         let id = amendment.id();
         self.answer_source(source, Key::Amendment(id), false);
+        if let Some(ban) = amendment.ban() {
+            return self.merge_ban(amendment, ban, source);
+        }
         let class =
             if self.replica.amendments.awaited.contains_key(&id.device) { Class::Urgent } else { Class::Roster };
         self.list_released(amendment, source);

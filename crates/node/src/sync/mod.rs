@@ -5,6 +5,7 @@ mod allowance;
 mod amend;
 mod answers;
 mod arrival;
+mod bans;
 mod callers;
 mod clashes;
 mod clearings;

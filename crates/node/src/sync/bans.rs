@@ -1,0 +1,39 @@
+//! Spreads the bans of TAK certificates. A ban is an amendment that changes no roster, and is signed by the node whose gateway it is for.
+//!
+//! Every unit keeps every ban, as they are few, and a replacement radio may join any crew. A device keeps those of its own name.
+//! They are compared with the roster, so a node that has heard a unit since its start has all that this unit held for it.
+
+use std::sync::Arc;
+
+use echelon_incident::{Amendment, Ban};
+
+use super::Replicating;
+use crate::disk::Row;
+use crate::peer::{Class, Key, Source};
+use crate::replica::{Interest, Replica};
+
+impl Interest {
+    pub(super) fn wants_ban(&self, replica: &Replica, ban: &Ban) -> bool {
+        !self.is_device() || self.serves(replica.amendments.current_radio(ban.by))
+    }
+}
+
+impl Replicating<'_> {
+    pub(super) fn merge_ban(&mut self, amendment: &Arc<Amendment>, ban: &Ban, source: Source) {
+        let id = amendment.id();
+        if !self.replica.join_amendment(amendment) {
+            return;
+        }
+        let dropped = self.replica.amendments.drop_excess_ban(ban.by);
+        if dropped == Some(id) {
+            return;
+        }
+        dropped.into_iter().chain([id]).for_each(|id| self.saver.mark(self.now, Row::Amendment(id)));
+        self.saver.save_soon(self.now);
+        self.spread(
+            source,
+            |replica, side| side.wants_ban(replica, ban),
+            |outbox| outbox.mark(Class::Roster, Key::Amendment(id)),
+        );
+    }
+}
