@@ -99,22 +99,8 @@ impl View<'_> {
         // An earlier radio's receipt and answer stand for its call sign, unless the new one can give its own.
         let confirmed = rung(Receipts::APPLIED).minus(&replica.amendments.contested());
         let (heirs, late) = (replica.amendments.successors_of(&confirmed), rung(Receipts::LATE));
-        // One who came after the expiry is awaited only for an earlier stay, or for a radio before it that was awaited.
         if entry.expired && entry.cancel.is_none() && !late.is_empty() {
-            // One that has been outside the target came back for itself, and not in the last radio's place.
-            let has_stayed = |&heir: &u32| {
-                let visits = replica.card(NodeId(heir)).past.visits.0;
-                visits.iter().all(|visit| replica.binds_in(id, entry, NodeId(heir), visit.crew))
-            };
-            let replacing = replica.amendments.successors_of(&replica.placed_in(target).minus(&late));
-            let replacing: IdSet = replacing.iter().filter(has_stayed).collect();
-            let is_paid = |&heir: &u32| {
-                let radios = replica.amendments.with_predecessors(NodeId(heir));
-                let last = radios.filter(|radio| !late.contains(radio.0)).last();
-                last.is_some_and(|radio| confirmed.contains(radio.0) || !replica.binds_where_left(id, entry, radio))
-            };
-            let paid: IdSet = heirs.intersection(&late).iter().filter(is_paid).collect();
-            bound = bound.minus(&late.minus(&IdSet::union([&named, &replacing]).minus(&paid)));
+            bound = bound.minus(&self.latecomers(id, entry, &late, &named, &confirmed));
         }
         let maybe = rung(Receipts::MAYBE).minus(&late);
         let maybe = on_roll(&IdSet::union([replica.amendments.successors_of(&maybe), maybe]));
@@ -144,16 +130,15 @@ impl View<'_> {
             let ended = rung(Receipts::ENDED).minus(&replica.amendments.contested());
             roll.pending = own_targets.minus(&ended).minus(&released);
         } else {
-            // One whose disk fails moves before it can confirm.
             let gone = named.minus(&bound).minus(&roll.applied);
-            let has_obeyed = |&device: &u32| {
-                entry.is_reassignment() && replica.card_in_contest(NodeId(device)).past.order == Some(id.mark())
-            };
-            let obeyed: IdSet = gone.iter().filter(has_obeyed).collect();
+            let obeyed: IdSet =
+                gone.iter().filter(|&device| self.is_about_to_confirm(id, entry, NodeId(device))).collect();
             let awaited = IdSet::union([&bound.minus(&roll.applied), &undecided, &obeyed]);
             roll.pending = awaited.minus(&released);
             roll.left = IdSet::union([&gone, &unmoved, &awaited]).minus(&roll.pending);
-            roll.shown_unsaved = rung(Receipts::SHOWN).intersection(&roll.targets).minus(&roll.applied);
+            let shown = rung(Receipts::SHOWN);
+            let heirs = replica.amendments.successors_of(&shown).intersection(&roll.left);
+            roll.shown_unsaved = IdSet::union([shown, heirs]).intersection(&roll.targets).minus(&roll.applied);
         }
         roll.applied = roll.applied.minus(&unmoved);
         roll.released = released.intersection(&roll.targets);
@@ -164,6 +149,37 @@ impl View<'_> {
             roll.keep_only(&replica.placed_in(self.me));
         }
         roll
+    }
+
+    /// Those who came after the expiry, and are not awaited for an earlier stay, nor for a radio before them that was awaited.
+    fn latecomers(&self, id: CommandId, entry: &Entry, late: &IdSet, named: &IdSet, confirmed: &IdSet) -> IdSet {
+        let (replica, target) = (self.replica, self.replica.amendments.current_radio(entry.header.target));
+        // One that has been outside the target came back for itself, and not in the last radio's place.
+        let has_stayed = |&heir: &u32| {
+            let visits = replica.card(NodeId(heir)).past.visits.0;
+            visits.iter().all(|visit| replica.binds_in(id, entry, NodeId(heir), visit.crew))
+        };
+        let replacing = replica.amendments.successors_of(&replica.placed_in(target).minus(late));
+        let replacing: IdSet = replacing.iter().filter(has_stayed).collect();
+        let is_paid = |&heir: &u32| {
+            let radios = replica.amendments.with_predecessors(NodeId(heir));
+            let last = radios.filter(|radio| !late.contains(radio.0)).last();
+            last.is_some_and(|radio| confirmed.contains(radio.0) || !replica.binds_where_left(id, entry, radio))
+        };
+        let paid: IdSet =
+            replica.amendments.successors_of(confirmed).intersection(late).iter().filter(is_paid).collect();
+        late.minus(&IdSet::union([named, &replacing]).minus(&paid))
+    }
+
+    /// For one that has left a reassignment's target. Its card can overtake its receipt, and one whose disk fails moves before it can
+    /// confirm. But a restart may lose an unsaved entry, and the order then comes again only within its issuer's unit.
+    fn is_about_to_confirm(&self, id: CommandId, entry: &Entry, device: NodeId) -> bool {
+        let replica = self.replica;
+        let was_unsaved = |radio| replica.has_receipt(id, Receipts::SHOWN, radio);
+        entry.is_reassignment()
+            && replica.card_in_contest(device).past.order == Some(id.mark())
+            && (self.incident.tree.contains(id.issuer(), replica.crew_of(device))
+                || !replica.amendments.with_predecessors(device).any(was_unsaved))
     }
 
     /// The last radios of the revoked call signs that have been listed, or have had the command.

@@ -80,6 +80,35 @@ fn a_radio_that_has_shown_an_order_unsaved_and_moved_on_is_named_so_until_it_con
     }
 }
 
+/// The issuer's division forgets a visitor's card, and `ic` does not.
+#[test]
+fn a_reassignment_out_of_its_issuer_s_unit_ends_alike_everywhere_if_a_restart_loses_its_entry() {
+    const HOST: &str = "d2-s1-c1";
+    let mut cluster = Cluster::ready("3x1x1x1", 1);
+    let go_to = |cluster: &mut Cluster, crew| {
+        cluster.walk(DEVICE, crew);
+        cluster.at(DEVICE).call(place(crew)).unwrap();
+        cluster.run_for(MINUTE);
+    };
+    go_to(&mut cluster, HOST);
+    cluster.set_disk_full(DEVICE, true);
+    let id = cluster.at("d2").issue(reassignment(DEVICE, "d3-s1-c1"));
+    cluster.run_for(10 * SECOND);
+    cluster.walk(DEVICE, "d3-s1-c1");
+    cluster.run_for(MINUTE);
+    cluster.restart(DEVICE, StartDisk::Kept);
+    cluster.set_disk_full(DEVICE, false);
+    cluster.run_for(MINUTE);
+    let mut seen = Vec::new();
+    for crew in [None, Some(CREW)] {
+        crew.into_iter().for_each(|crew| go_to(&mut cluster, crew));
+        for roll in ["d2", "ic"].map(|node| cluster.at(node).roll_call(&id)) {
+            seen.push([roll.pending, roll.left, roll.shown_unsaved].map(|names| names.len()));
+        }
+    }
+    assert_eq!(seen, [[0, 1, 1]; 4], "pending, left and shown unsaved");
+}
+
 #[test]
 fn a_radio_that_has_moved_on_confirms_an_unsaved_order_or_is_left_if_it_has_lost_that() {
     for (to, restarts) in CREWS.into_iter().flat_map(|to| [(to, false), (to, true)]) {
