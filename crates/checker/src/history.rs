@@ -10,6 +10,13 @@
 //! Enrolments and revocations may name only the devices of the header's shape, and each of those must have a running
 //! radio again by the heal.
 //!
+//! # Changes to the tree
+//!
+//! The header has every unit that the run may add. Record [`Entry::TreeCall`] before a post is asked for a change, and
+//! [`Entry::TreeReturn`] when that ends. Such a call may be sent again under one idempotency key, and is then still one call.
+//! Record what follows for radios and links as [`Entry::Groundwork`]. A new relay is a kill, and a start on
+//! [`Disk::NewRadio`]. The one that was stolen goes by its unit's name with [`STOLEN_SUFFIX`], in writes alone.
+//!
 //! # Reads
 //!
 //! Record one [`Entry::Read`] when a read is answered. Reads without an answer, and long-polls that come back empty
@@ -18,17 +25,19 @@
 //! | when | where | read |
 //! | --- | --- | --- |
 //! | from `Load` to `Check` | every device | a standing long-poll on the inbox |
-//! | from `Load` to `Check` | `ic` | a standing long-poll on critical events |
+//! | from `Load` to `Check` | each post | a standing long-poll on critical events |
 //! | from each issue, and each cancellation, until no one is pending, it expires, or `Check` | its issuer | a standing long-poll on the roll call, with `names` |
 //! | every 200 ms | each division | its own summary |
-//! | every second | `ic` | each division's summary |
-//! | every 5 s | `ic` and a few random nodes | positions, roster, summary and commands of the default unit; maydays, on a crew those of its strike team |
+//! | every second | the post in charge | each division's summary |
+//! | every 5 s | the post in charge and a few random nodes | positions, roster, summary and commands of the default unit; maydays, on a crew those of its strike team |
 //! | just before a start | the node's parent and child units | roster, commands and maydays |
 //! | from a start until its status names no one as unheard | the node | status, commands and maydays, often; then the roster |
+//! | from a call that moves a unit until it has saved that | the unit | status, often |
 //! | after a move, and after a `reassign` enters the inbox | the device | status |
-//! | every 500 ms, for 30 s after a cut ends | `ic` | positions and roster of the unit that was cut off |
+//! | every 500 ms, for 30 s after a cut ends | the post in charge | positions and roster of the unit that was cut off |
 //! | if the telemetry cap may be reached | each division | a standing poll on telemetry, so that whole events are counted before they are folded |
-//! | after `Check` | every node | status; roster, positions, commands and maydays of the default unit; the summary of that unit and of each above it; all events, from no cursor until `more` is false; on a device, the whole inbox |
+//! | after `Check` | the deputy | status, roster, commands and maydays; roll calls as on any unit |
+//! | after `Check` | every other node | status; roster, positions, commands and maydays of the default unit; the summary of that unit and of each above it; all events, from no cursor until `more` is false; on a device, the whole inbox |
 //! | after `Check` | every unit | the summary of each child unit; the roster of its division; the roll call, with `names`, of each command that it issued, and of each standing one whose reach lies within it; on a crew, its strike team's maydays |
 //!
 //! After a node starts again, its polls of the inbox and events begin again with no cursor, which shows what
@@ -46,8 +55,15 @@ use echelon_api::{ApiError, Command, Reply, Request};
 use echelon_incident::{Catalogue, Duplex, Shape, Tier};
 use serde::{Deserialize, Serialize};
 
+use crate::chart::{Addition, Groundwork, TreeChange};
+
 /// A time or a span, in microseconds.
 pub type Micros = u64;
+
+/// After a unit's name: the relay that was stolen from it.
+pub const STOLEN_SUFFIX: &str = "@old";
+/// How long after a retirement its radios are switched off. The quiet period begins no sooner.
+pub const RETIRED_RUN_FOR: Micros = 60_000_000;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Record {
@@ -77,6 +93,17 @@ pub enum Entry {
         id: u64,
         outcome: Outcome,
     },
+    /// A post is about to be asked to change the tree.
+    TreeCall {
+        id: u64,
+        node: String,
+        change: TreeChange,
+    },
+    TreeReturn {
+        id: u64,
+        outcome: TreeOutcome,
+    },
+    Groundwork(Groundwork),
     /// A read was answered. It shows the node at some moment between `sent_us` and now.
     Read {
         node: String,
@@ -138,6 +165,11 @@ pub enum Entry {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Header {
     pub shape: Shape,
+    /// Whether `ic2` exists.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub deputy: bool,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub additions: Vec<Addition>,
     /// Whether ring and standby links exist.
     pub neighbours: bool,
     pub link: LinkConditions,
@@ -214,6 +246,20 @@ pub enum Outcome {
     Unknown,
 }
 
+/// As an [`Outcome`], for a change to the tree.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TreeOutcome {
+    Saved {
+        /// Each unit and device that a retirement lists.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        retired: Vec<String>,
+    },
+    Refused(ApiError),
+    NotSent,
+    Unknown,
+}
+
 /// What a node starts from.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -225,7 +271,7 @@ pub enum Disk {
         as_of_us: Micros,
     },
     /// The empty disk of the radio to which `ic` has just given this device's name. The history goes on using that
-    /// name. The old radio was killed before the enrolment, and never runs again.
+    /// name. The old radio was killed before the enrolment, and never runs again. A unit's new relay starts so too.
     NewRadio,
 }
 

@@ -123,7 +123,7 @@ impl Commands {
             (read, Wording { issuer, kind: shown.kind, text, to, target: None })
         });
         // A node that has waited long for an enrolled radio's name gives its code.
-        let code = shown.target.filter(|code| setup.tree.find_code(code).is_some_and(|id| setup.tree.is_spare(id)));
+        let code = shown.target.filter(|code| setup.tree.crew_of_code(code).is_some());
         let same_target = if let Some(code) = code {
             findings.check_settled(Promise::Converged, !read.is_final, || {
                 format!("{} still had only the code of the target of command {text}", setup.shown(read))

@@ -3,6 +3,7 @@
 use echelon_incident::NodeId;
 use rustc_hash::FxHashMap;
 
+use crate::chart::Chart;
 use crate::history::{Disk, Header, LinkConditions, Micros};
 use crate::spans::{NEVER, Spans};
 
@@ -24,6 +25,8 @@ pub struct NodeFaults {
     pub unreadable: Spans,
     pub losses: Vec<Loss>,
     pub starts: Vec<Micros>,
+    /// When it was switched off for good.
+    pub gone: Option<Micros>,
 }
 
 impl NodeFaults {
@@ -101,10 +104,12 @@ pub fn goodput(link: LinkConditions) -> f64 {
 }
 
 impl Faults {
-    pub fn new(nodes: usize, header: &Header) -> Self {
+    pub fn new(tree: &Chart, header: &Header) -> Self {
         let usual = header.link;
         let least_usual = header.nets.iter().map(|nets| goodput(nets.link)).fold(goodput(usual), f64::min);
-        Self { nodes: vec![NodeFaults::default(); nodes], links: FxHashMap::default(), usual, least_usual }
+        let dead = |node| Spans::of(if tree.exists(node) { NEVER } else { 0 }, NEVER);
+        let nodes = tree.nodes().map(|node| NodeFaults { dead: dead(node), ..NodeFaults::default() }).collect();
+        Self { nodes, links: FxHashMap::default(), usual, least_usual }
     }
 
     pub fn of(&self, node: NodeId) -> &NodeFaults {
@@ -113,6 +118,14 @@ impl Faults {
 
     pub fn kill(&mut self, node: NodeId, at: Micros) {
         self.nodes[node.0 as usize].dead.switch(at, true);
+    }
+
+    /// What it has not handed on by now is lost, as with a disk.
+    pub fn switch_off(&mut self, node: NodeId, at: Micros) {
+        self.kill(node, at);
+        let node = &mut self.nodes[node.0 as usize];
+        node.losses.push(Loss { killed: at, started: at, as_of: 0, is_new_radio: false });
+        node.gone = Some(at);
     }
 
     pub fn start(&mut self, node: NodeId, at: Micros, disk: Disk) -> Option<Loss> {

@@ -9,14 +9,16 @@ pub mod maydays;
 pub mod pictures;
 pub mod shown;
 mod stays;
+pub mod tree;
 mod writes;
 
 use std::collections::HashMap;
 
 use echelon_api::{Reply, Request};
-use echelon_incident::{Catalogue, NodeId, Tree};
+use echelon_incident::{Catalogue, NodeId};
 
 use crate::HistoryError;
+use crate::chart::Chart;
 use crate::findings::Findings;
 use crate::history::{Entry, Header, Micros, Outcome, Phase, Record, Usage};
 use crate::report::Promise;
@@ -35,10 +37,10 @@ pub struct Read {
     pub is_final: bool,
 }
 
-/// What the header says, and the tree that follows from it.
+/// What the header says, and the tree as of the last record.
 pub struct Setup {
     pub header: Header,
-    pub tree: Tree,
+    pub tree: Chart,
 }
 
 impl Setup {
@@ -50,6 +52,11 @@ impl Setup {
     fn node(&self, name: &str) -> Result<NodeId, HistoryError> {
         let shape = self.header.shape;
         self.tree.find(name).ok_or_else(|| HistoryError(format!("the header's shape {shape} has no node {name:?}")))
+    }
+
+    /// What a reply or a command is about. The deputy's name stands for the top.
+    fn scope(&self, name: &str) -> Result<NodeId, HistoryError> {
+        Ok(self.tree.scope(self.node(name)?))
     }
 
     fn device(&self, name: &str) -> Option<NodeId> {
@@ -65,7 +72,9 @@ pub struct Facts {
     pub check: Micros,
     /// The time of the last record.
     pub now: Micros,
+    /// When the incident last had something new to spread. After a retirement, that is when its radios will go off.
     pub last_write: Micros,
+    pub tree: tree::TreeLog,
     pub faults: faults::Faults,
     pub stays: stays::Stays,
     pub events: events::Events,
@@ -89,7 +98,7 @@ impl Facts {
         if header.catalogue.readings.len() > Catalogue::ENTRIES_MAX {
             return Err(HistoryError(format!("the header has more than {} readings", Catalogue::ENTRIES_MAX)));
         }
-        let tree = Tree::from_shape(header.shape);
+        let tree = Chart::new(header.shape, header.deputy, &header.additions).map_err(HistoryError)?;
         let nodes = tree.node_count() as usize;
         Ok(Self {
             load: NEVER,
@@ -97,7 +106,8 @@ impl Facts {
             check: NEVER,
             now: 0,
             last_write: 0,
-            faults: faults::Faults::new(nodes, &header),
+            tree: tree::TreeLog::new(tree.clone()),
+            faults: faults::Faults::new(&tree, &header),
             stays: stays::Stays::default(),
             events: events::Events::new(nodes),
             shown: shown::Shown::default(),
@@ -132,9 +142,12 @@ impl Facts {
             }
             Entry::Phase(Phase::Check) => self.check = at,
             Entry::Call { id, node: name, due_us, label, request } => {
-                self.call(*id, node(name)?, *due_us, label.as_ref(), request)?;
+                self.call(*id, self.call_to(name)?, *due_us, label.as_ref(), request)?;
             }
             Entry::Return { id, outcome } => self.end_call(*id, outcome, findings)?,
+            Entry::TreeCall { id, node, change } => self.tree_call(*id, node, change)?,
+            Entry::TreeReturn { id, outcome } => self.end_tree_call(*id, outcome)?,
+            Entry::Groundwork(work) => self.do_groundwork(work)?,
             Entry::Read { node, sent_us, request, outcome: Outcome::Reply(reply) } => {
                 self.take_reply(self.read(node, *sent_us)?, request, reply, findings)?;
             }
@@ -179,8 +192,8 @@ impl Facts {
 
     /// The unit that a query is about. A device's default is its crew, which only hindsight can tell.
     fn unit(&self, read: Read, named: Option<&String>) -> Result<Option<NodeId>, HistoryError> {
-        let default = self.setup.tree.is_unit(read.node).then_some(read.node);
-        Ok(named.map(|name| self.setup.node(name)).transpose()?.or(default))
+        let default = self.setup.tree.is_unit(read.node).then(|| self.setup.tree.scope(read.node));
+        Ok(named.map(|name| self.setup.scope(name)).transpose()?.or(default))
     }
 
     fn take_reply(

@@ -156,7 +156,7 @@ impl Pictures {
             }
         }
         each_once(setup, read, &mut rows, |row| row.device, findings);
-        let unit = setup.node(&roster.unit)?;
+        let unit = setup.scope(&roster.unit)?;
         let last = self.last_rows.entry(unit).or_default();
         if **last != rows {
             *last = rows.into();
@@ -195,7 +195,7 @@ impl Pictures {
     }
 
     pub fn summary(&mut self, setup: &Setup, read: Read, summary: &api::Summary) -> Result<(), HistoryError> {
-        self.summaries.push(Summary { read, unit: setup.node(&summary.unit)?, body: summary.clone() });
+        self.summaries.push(Summary { read, unit: setup.scope(&summary.unit)?, body: summary.clone() });
         Ok(())
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::iter::repeat;
 
 use echelon_api::{self as api, Event, EventClass, EventsQuery};
-use echelon_incident::{NodeId, Tier};
+use echelon_incident::NodeId;
 
 use super::events::{Emissions, Events, Log, Spot, quantise};
 use super::{Read, Setup};
@@ -86,11 +86,11 @@ fn describe(setup: &Setup, read: Read, event: &Event) -> String {
 
 /// A node that has waited long for an enrolled radio's name gives its code, with which the log's name begins.
 fn by_code(setup: &Setup, events: &Events, read: Read, event: &Event, findings: &mut Findings) -> Option<NodeId> {
-    let is_code = setup.tree.find_code(&event.origin).is_some_and(|id| setup.tree.is_spare(id));
+    let is_code = setup.tree.crew_of_code(&event.origin).is_some();
     if !is_code || event.log.split('.').next() != Some(&event.origin) {
         return None;
     }
-    let mut devices = setup.tree.below(NodeId::IC, Tier::Device);
+    let mut devices = setup.tree.devices();
     let device = devices.find(|&device| events.of(device).logs.iter().any(|log| log.name == event.log))?;
     findings.check_settled(Promise::Converged, !read.is_final, || {
         format!("{}, and still had only the code of that radio", describe(setup, read, event))
@@ -99,10 +99,10 @@ fn by_code(setup: &Setup, events: &Events, read: Read, event: &Event, findings: 
 }
 
 impl Shown {
-    /// When `ic` first showed a critical event.
-    pub fn seen_at_ic(&self, event: EventKey) -> Micros {
+    /// When a node first showed a critical event.
+    pub fn seen_at(&self, node: NodeId, event: EventKey) -> Micros {
         let mut sightings = self.critical.get(&event).into_iter().flatten();
-        sightings.find(|sighting| sighting.0 == NodeId::IC).map_or(NEVER, |sighting| sighting.1)
+        sightings.find(|sighting| sighting.0 == node).map_or(NEVER, |sighting| sighting.1)
     }
 
     /// A node may learn again what it had not made durable, so a restart ends its passes.

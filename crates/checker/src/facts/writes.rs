@@ -10,7 +10,7 @@ use crate::HistoryError;
 use crate::findings::Findings;
 use crate::history::{Micros, Outcome};
 use crate::report::Promise;
-use crate::spans::NEVER;
+
 use crate::time::{FAULT_LAG_MAX, Secs};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -25,9 +25,11 @@ pub enum Fate {
 pub struct Call {
     pub node: NodeId,
     pub sent: Micros,
-    /// [`NEVER`] while the outcome is unknown.
+    /// [`NEVER`](crate::spans::NEVER) while the outcome is unknown.
     pub done: Micros,
     pub fate: Fate,
+    /// It went to the relay that was stolen from the node.
+    pub is_stolen: bool,
 }
 
 #[derive(Debug, Clone)]
@@ -74,12 +76,12 @@ impl Facts {
     pub(super) fn call(
         &mut self,
         id: u64,
-        node: NodeId,
+        call: Call,
         due: Micros,
         label: Option<&String>,
         request: &Request,
     ) -> Result<(), HistoryError> {
-        let call = Call { node, sent: self.now, done: NEVER, fate: Fate::Unknown };
+        let node = call.node;
         let (tree, index, commands) = (&self.setup.tree, node.0 as usize, &mut self.commands);
         let mut clearing = None;
         // A write that names no node, or commands from a device, has no slot: it can only be refused.
@@ -144,7 +146,7 @@ impl Facts {
             }
             _ => return Err(HistoryError(format!("call {id} is a read; record it as one when it is answered"))),
         };
-        self.last_write = self.now;
+        self.last_write = self.last_write.max(self.now);
         match self.pending.insert(id, Pending { call, slot, clearing }) {
             None => Ok(()),
             Some(_) => Err(HistoryError(format!("two calls in flight have the id {id}"))),
@@ -154,6 +156,8 @@ impl Facts {
     pub(super) fn end_call(&mut self, id: u64, outcome: &Outcome, findings: &mut Findings) -> Result<(), HistoryError> {
         let pending = self.pending.remove(&id).ok_or_else(|| HistoryError(format!("call {id} is not in flight")))?;
         let fate = match outcome {
+            // What a stolen relay has saved may or may not count anywhere else.
+            Outcome::Reply(_) if pending.call.is_stolen => return Ok(()),
             Outcome::Reply(_) => Fate::Saved,
             Outcome::Refused(_) | Outcome::NotSent => Fate::Refused,
             Outcome::Unknown => return Ok(()),
@@ -161,14 +165,14 @@ impl Facts {
         let call = Call { done: self.now, fate, ..pending.call };
         let Some((kind, slot)) = pending.slot else { return Ok(()) };
         if fate == Fate::Saved {
-            self.last_write = self.now;
+            self.last_write = self.last_write.max(self.now);
         }
         if let Some(clearing) = pending.clearing {
             self.maydays.clearings[clearing].call = call;
         } else if matches!(kind, Kind::Event | Kind::Issue) {
-            // Only `ic` knows without a roster that a device is its own.
+            // Only a post knows without a roster that a device is its own.
             let is_to_device = || self.setup.tree.is_device(self.commands.issues[slot].value.target);
-            let needs_roster = matches!(kind, Kind::Issue) && call.node != NodeId::IC && is_to_device();
+            let needs_roster = matches!(kind, Kind::Issue) && !self.setup.tree.is_post(call.node) && is_to_device();
             self.judge_outcome(call, outcome, needs_roster, findings);
         }
         let node = call.node.0 as usize;

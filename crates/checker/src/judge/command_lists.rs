@@ -14,6 +14,7 @@ use crate::report::{Direction, Promise};
 use crate::spans::Spans;
 use crate::time::{GRACE, Secs};
 use crate::truth::Truth;
+use crate::truth::network::Certainty;
 use crate::truth::orders::{End, Order, matches};
 
 pub fn judge(truth: &Truth, findings: &mut Findings) {
@@ -67,7 +68,7 @@ fn judge_origins(truth: &Truth, findings: &mut Findings) {
 
 /// Whether a radio with that code may have been enrolled under this name. A history has no codes but those that begin the names of logs.
 fn may_have_code(truth: &Truth, node: NodeId, code: &str, at: Micros) -> bool {
-    let (facts, home) = (truth.facts, truth.tree.find_code(code).and_then(|radio| truth.tree.parent(radio)));
+    let (facts, home) = (truth.facts, truth.tree.crew_of_code(code));
     let enrols = |write: &Write<Change>| {
         let Change { device, is_revocation, crew, .. } = write.value;
         let may_be_saved = write.call.fate != Fate::Refused && write.call.sent <= at;
@@ -146,7 +147,7 @@ fn judge_final(truth: &Truth, list: &List, standing: &[Id], listed: &HashSet<Id>
     }
     for order in truth.orders_about(unit).filter(|order| order.end == End::Standing) {
         if truth.binds(order, unit) == Some(true)
-            && (node == NodeId::IC || truth.binds(order, truth.view(node)) == Some(true))
+            && (truth.tree.is_post(node) || truth.binds(order, truth.view(node)) == Some(true))
         {
             let promise = match order {
                 Order { rescued: true, .. } => Promise::CaughtUp,
@@ -164,17 +165,28 @@ fn judge_final(truth: &Truth, list: &List, standing: &[Id], listed: &HashSet<Id>
     }
 }
 
+/// When a unit was surely in the scope of another.
+fn under(truth: &Truth, unit: NodeId, above: NodeId) -> Spans {
+    truth.chains().under(unit, truth.tree.scope(above), Certainty::Surely)
+}
+
 /// A list given as current has the commands to the node's own units that were due there. After a lost disk that
 /// holds at once, if the issuer has been in reach since the start.
 fn judge_current(truth: &Truth, list: &List, listed: &HashSet<Id>, findings: &mut Findings) {
     let Read { node, sent, at, .. } = list.read;
-    if list.unit.is_some_and(|unit| unit != node) {
+    let scope = truth.tree.scope(node);
+    if list.unit.is_some_and(|unit| unit != scope) {
         return;
     }
     let faults = truth.facts.faults.of(node);
     let started = faults.last_start(at);
     for order in truth.units_above(node).into_iter().flat_map(|unit| truth.orders.addressed_to(unit)) {
-        let stayed = truth.tree.is_unit(node) || truth.placements.surely_in(node, order.target).covers(order.sent, at);
+        let bound = if truth.tree.is_unit(node) {
+            under(truth, scope, order.target).and(&under(truth, order.target, order.issuer))
+        } else {
+            truth.surely_bound(order, node).and(&truth.placements.surely_in(node, order.target))
+        };
+        let stayed = bound.covers(order.sent, at);
         let path = truth.path(node, order.issuer);
         // Its neighbours had it too, if none of them has started since.
         let steady = |unit: NodeId| unit == node || !truth.facts.faults.of(unit).dead.touches(order.sent, at);
@@ -204,7 +216,7 @@ fn judge_current(truth: &Truth, list: &List, listed: &HashSet<Id>, findings: &mu
 fn judge_refilled(truth: &Truth, list: &List, listed: &HashSet<Id>, findings: &mut Findings) {
     let Read { node, at, .. } = list.read;
     let unit = list.unit.unwrap_or_else(|| truth.placements.of(node).crews_at(at)[0]);
-    if unit != node && list.unit.is_some() {
+    if unit != truth.tree.scope(node) && list.unit.is_some() {
         return;
     }
     let stayed_in = |device, unit| truth.placements.surely_in(device, unit).covers(0, at);
@@ -212,11 +224,12 @@ fn judge_refilled(truth: &Truth, list: &List, listed: &HashSet<Id>, findings: &m
         let standing = earlier.commands.iter().filter(|command| command.1 == CommandState::Standing);
         for order in standing.filter_map(|command| truth.orders.get(command.0)) {
             let binds = if truth.tree.is_unit(order.target) {
-                truth.tree.contains(order.target, unit) || truth.tree.contains(unit, order.target)
+                let related = under(truth, unit, order.target).or(&under(truth, order.target, unit));
+                related.and(&under(truth, order.target, order.issuer)).covers(0, at)
             } else {
                 stayed_in(order.target, unit) && stayed_in(order.target, order.issuer)
             };
-            if binds && at < order.cancel_sent && at + GRACE < order.expiry.0 {
+            if binds && !order.call.is_stolen && at < order.cancel_sent && at + GRACE < order.expiry.0 {
                 findings.check(Promise::CaughtUp, listed.contains(&order.id), || {
                     let (who, what, witness) =
                         (truth.shown(list.read), truth.orders.describe(order), truth.shown(earlier.read));

@@ -1,4 +1,4 @@
-//! That critical events reached `ic` in time and ended up at every ancestor, and how long they took.
+//! That critical events reached the post in charge in time and ended up at every ancestor, and how long they took.
 
 use std::collections::BTreeMap;
 
@@ -6,12 +6,14 @@ use echelon_api::EventClass;
 use echelon_incident::NodeId;
 
 use super::{Passage, passage, when};
+use crate::chart::TOP;
 use crate::facts::Fate;
 use crate::facts::events::{Log, Sample};
+use crate::facts::shown::EventKey;
 use crate::findings::{Breach, Findings};
 use crate::history::Micros;
 use crate::report::{Promise, Report};
-use crate::spans::NEVER;
+use crate::spans::{NEVER, Spans};
 use crate::time::Secs;
 use crate::truth::Truth;
 use crate::truth::latest::is_durable;
@@ -27,7 +29,7 @@ struct Critical<'a> {
     flow: Flow,
     /// Who showed it, and when.
     sightings: &'a [(NodeId, Micros)],
-    seen_at_ic: Micros,
+    key: EventKey,
 }
 
 pub fn judge(truth: &Truth, findings: &mut Findings, report: &mut Report) {
@@ -38,16 +40,15 @@ pub fn judge(truth: &Truth, findings: &mut Findings, report: &mut Report) {
         for (place, log) in emissions.logs.iter().enumerate().filter(|(_, log)| log.class == EventClass::Critical) {
             for (number, index) in log.numbered() {
                 let sightings = truth.facts.shown.critical.get(&(device, place, number)).map_or(&[][..], Vec::as_slice);
-                let (sample, seen_at_ic) =
-                    (emissions.sample(index), truth.facts.shown.seen_at_ic((device, place, number)));
+                let (sample, key) = (emissions.sample(index), (device, place, number));
                 let detail = &emissions.details[&index];
                 let flow = Flow::of(device, detail.is_mayday());
-                let event = Critical { truth, device, log, number, sample, flow, sightings, seen_at_ic };
-                event.judge_arrival(findings);
+                let event = Critical { truth, device, log, number, sample, flow, sightings, key };
+                truth.tree.posts().for_each(|post| event.judge_arrival(post, findings));
                 event.judge_holders(findings);
 
-                let path = truth.path(device, NodeId::IC);
-                match passage(&path, detail.due, seen_at_ic, event.lost().min(truth.facts.now)) {
+                let path = truth.path_to_command(device);
+                match passage(&path, detail.due, truth.seen_in_command(key), event.lost().min(truth.facts.now)) {
                     Passage::Direct(wait) => {
                         direct.push(wait);
                         detail.label.iter().for_each(|label| labelled.entry(label).or_default().push(wait));
@@ -75,14 +76,26 @@ impl Critical<'_> {
         faults.lost_at(faults.over_by(self.sample.sent, self.sample.done()))
     }
 
-    fn judge_arrival(&self, findings: &mut Findings) {
-        let (truth, seen) = (self.truth, self.seen_at_ic);
-        let able = truth.path(self.device, NodeId::IC).minus(&truth.facts.faults.of(NodeId::IC).disk_full);
+    /// The deputy is owed only what is sent while it is in charge.
+    fn judge_arrival(&self, post: NodeId, findings: &mut Findings) {
+        let (truth, seen) = (self.truth, self.truth.facts.shown.seen_at(post, self.key));
+        let path = match post {
+            TOP => Spans::clone(&truth.path(self.device, TOP)),
+            _ if post == truth.post_in_charge(self.sample.sent) => truth.path_to_deputy(self.device),
+            _ => return,
+        };
+        let able = path.minus(&truth.facts.faults.of(post).disk_full);
         let windows = able.within(self.sample.done(), self.lost());
-        if let Some(deadline) = truth.event_deadline(&windows, self.flow, self.device, NodeId::IC) {
-            let breach = Breach::unsettled_if(seen == NEVER && self.lost() == NEVER);
+        if let Some(deadline) = truth.event_deadline(&windows, self.flow, self.device, post) {
+            let breach = Breach::unsettled_if(seen == NEVER && self.lost() == NEVER && post == TOP);
             findings.check_as(breach, Promise::Critical, seen <= deadline, || {
-                format!("{} was due at ic by {}, and came {}", self.describe(), Secs(deadline), when(seen))
+                format!(
+                    "{} was due at {} by {}, and came {}",
+                    self.describe(),
+                    truth.name(post),
+                    Secs(deadline),
+                    when(seen)
+                )
             });
         }
     }
@@ -100,16 +113,22 @@ impl Critical<'_> {
         } else if !self.sightings.iter().any(|&(node, at)| faults.of(node).keeps(at)) {
             return;
         }
-        let mut crews: Vec<_> = truth.placements.of(device).crews_within(sample.sent, NEVER).collect();
-        crews.dedup();
+        let eras = truth.facts.tree.eras().filter(|&(_, end, _)| end > sample.sent);
+        let crews = || truth.placements.of(device).crews_within(sample.sent, NEVER);
+        let mut chains: Vec<Vec<_>> =
+            eras.flat_map(|(.., tree)| crews().map(|crew| tree.lineage(crew).collect())).collect();
+        chains.sort_unstable();
+        chains.dedup();
         // Nothing brings it back to a unit that lost its disk after the device had left.
         let excused =
             |unit| !truth.placements.ends_in(device, unit) && faults.of(unit).lost_disk_within(sample.sent, NEVER);
-        let lacking = |crew| truth.tree.lineage(crew).filter(|&unit| !holds(unit) && !excused(unit));
+        let lacks = |&unit: &NodeId| !holds(unit) && !excused(unit);
         let promise = if durable || sample.fate != Fate::Saved { Promise::Critical } else { Promise::CaughtUp };
-        findings.check_settled(promise, crews.iter().any(|&crew| lacking(crew).next().is_none()), || {
-            let names = |&crew: &NodeId| lacking(crew).map(|unit| truth.name(unit)).collect::<Vec<_>>().join(", ");
-            let chains: Vec<_> = crews.iter().map(names).collect();
+        findings.check_settled(promise, chains.iter().any(|chain| !chain.iter().any(lacks)), || {
+            let names = |chain: &Vec<NodeId>| {
+                chain.iter().copied().filter(lacks).map(|unit| truth.name(unit)).collect::<Vec<_>>().join(", ")
+            };
+            let chains: Vec<_> = chains.iter().map(names).collect();
             format!(
                 "{} is missing at the check from {}",
                 self.describe(),

@@ -29,19 +29,23 @@ pub fn judge(
     }
     if !is_current && !read.is_final {
         let since = read.sent.saturating_sub(GRACE);
-        let is_in_touch = |node| truth.steady(node, NodeId::IC).covers(since, read.at);
-        // A device that has moved has new units to hear from.
-        let has_moved = |device| {
-            truth
-                .placements
-                .of(device)
-                .moves
-                .iter()
-                .any(|moved| moved.version.sent <= read.at && moved.version.done >= since)
+        let is_in_touch = |node| truth.steady(node, truth.post_in_charge(read.at)).covers(since, read.at);
+        // One that has moved has new units to hear from.
+        let has_moved = || {
+            if truth.tree.is_device(read.node) {
+                return truth.placements.of(read.node).has_shifted(since, read.at);
+            }
+            let mut moves = truth.tree.units().flat_map(|unit| truth.chains().transfers(unit));
+            moves.any(|moved| moved.call.sent <= read.at && moved.saved >= since)
+        };
+        // The other post keeps no picture stale, nor does a unit that is new or has gone.
+        let is_needed = |&unit: &NodeId| {
+            !truth.tree.is_post(unit) && [since, read.at].iter().all(|&at| truth.tree_at(at).exists(unit))
         };
         let is_due = since >= truth.facts.load
-            && !(truth.tree.is_device(read.node) && has_moved(read.node))
-            && [read.node].into_iter().chain(truth.tree.units()).all(is_in_touch);
+            && truth.chains().retirement(read.node).is_none_or(|call| call.sent > read.at)
+            && [read.node].into_iter().chain(truth.tree.units().filter(is_needed)).all(is_in_touch)
+            && !has_moved();
         findings.check_as(Breach::Late, Promise::CaughtUp, !is_due, || {
             format!("{} gave its {what} as stale, after 60 s with every unit in reach", shown())
         });
@@ -63,30 +67,38 @@ struct Hearing<'a> {
 impl Hearing<'_> {
     /// A unit that a read about `unit` needs word of, and can't have had it from.
     fn unheard(&self, unit: NodeId, start: Micros) -> Option<NodeId> {
-        let (tree, node) = (self.truth.tree, self.read.node);
+        let (tree, node) = (self.truth.tree_at(self.read.at), self.read.node);
         if tree.is_device(node) {
             let crew = self.truth.placements.of(node).crews_at(start)[0];
             return (!self.truth.had_company(node, start, self.read.at)).then_some(crew);
         }
-        if !tree.contains(unit, node) {
+        // Which units a change to the tree makes it wait for depends on whether it has heard of that.
+        if ![unit, node].iter().all(|&unit| self.truth.chains().has_stayed(unit, self.read.at)) {
+            return None;
+        }
+        if !tree.commands(unit, node) {
             let mut holders = tree.lineage(unit).take_while(|&above| above != node);
             return (!holders.any(|holder| self.has_news(holder, start)) && !self.is_heard(unit, start))
                 .then_some(unit);
         }
         // With no other child to wait for, a dead parent counts as heard.
         let parent = tree.parent(node).filter(|&parent| {
-            let mut outside = tree.units().filter(|&other| !tree.contains(node, other));
-            tree.children(parent).count() > 1 && !outside.any(|other| self.has_news(other, start))
+            let mut outside = tree
+                .units()
+                .filter(|&other| !tree.contains(node, other) || !self.truth.chains().has_stayed(other, self.read.at));
+            self.child_units(parent).count() > 1 && !outside.any(|other| self.has_news(other, start))
         });
-        parent.or_else(|| self.child_units(node).find(|&child| !self.is_heard(child, start)))
+        parent.or_else(|| self.child_units(tree.scope(node)).find(|&child| !self.is_heard(child, start)))
     }
 
     fn has_news(&self, from: NodeId, since: Micros) -> bool {
         self.truth.has_news(from, self.read.node, since, self.read.at)
     }
 
+    /// Only those that have been its children all along.
     fn child_units(&self, unit: NodeId) -> impl Iterator<Item = NodeId> {
-        self.truth.tree.children(unit).filter(|&child| self.truth.tree.is_unit(child))
+        let is_fixed = |child| self.truth.chains().is_fixed(child, self.read.at);
+        self.truth.tree.natives(unit).filter(move |&child| self.truth.tree.is_unit(child) && is_fixed(child))
     }
 
     /// A unit is heard if it has spoken, having heard its own children since its own start, or if all its children are.
@@ -100,7 +112,7 @@ impl Hearing<'_> {
             return has_heard_below(since);
         }
         let stayed = |&device: &NodeId| truth.placements.surely_in(device, unit).covers(0, self.read.at);
-        truth.tree.children(unit).filter(stayed).all(|device| self.has_news(device, since))
+        truth.tree.natives(unit).filter(stayed).all(|device| self.has_news(device, since))
     }
 }
 
@@ -116,7 +128,7 @@ pub fn held_at_start<'a, T>(truth: &Truth, read: Read, replies: &'a [T], of: imp
 /// Whether a current reply about `unit` speaks for what `neighbour` held. A child that the read does not cover may
 /// still be unheard, until the node has said that it has heard everyone.
 pub fn speaks_for(truth: &Truth, read: Read, unit: NodeId, neighbour: NodeId) -> bool {
-    let (tree, start) = (truth.tree, truth.facts.faults.of(read.node).last_start(read.sent).unwrap_or(0));
+    let (tree, start) = (truth.tree_at(read.at), truth.facts.faults.of(read.node).last_start(read.sent).unwrap_or(0));
     let is_covered = tree.contains(unit, neighbour) || tree.contains(neighbour, unit);
     let mut statuses = truth.facts.pictures.statuses.iter().filter(|status| status.read.node == read.node);
     is_covered
@@ -126,13 +138,18 @@ pub fn speaks_for(truth: &Truth, read: Read, unit: NodeId, neighbour: NodeId) ->
 
 /// Whether `earlier` was read on a neighbour that has run ever since, and for which no other node can have stood in.
 fn is_witness(truth: &Truth, earlier: Read, start: Micros, read: Read) -> bool {
-    let (tree, node, witness) = (truth.tree, read.node, earlier.node);
+    let (tree, node, witness) = (truth.tree_at(read.at), read.node, earlier.node);
     let is_neighbour = if tree.is_device(node) {
         tree.is_crew(witness) && truth.placements.surely_in(node, witness).covers(0, read.at)
     } else {
         tree.is_unit(witness) && (tree.parent(node) == Some(witness) || tree.parent(witness) == Some(node))
     };
-    if !is_neighbour || !truth.facts.faults.of(witness).running().covers(earlier.sent, read.at) {
+    let has_stayed = |unit| truth.chains().has_stayed(unit, read.at);
+    if !is_neighbour
+        || !has_stayed(node)
+        || !has_stayed(witness)
+        || !truth.facts.faults.of(witness).running().covers(earlier.sent, read.at)
+    {
         return false;
     }
     let in_reach = if tree.is_device(node) {
@@ -144,10 +161,11 @@ fn is_witness(truth: &Truth, earlier: Read, start: Micros, read: Read) -> bool {
     let below = if tree.is_crew(witness) {
         truth.placements.visitors(&witness).to_vec()
     } else {
-        tree.children(witness).collect()
+        tree.natives(witness).chain(tree.children(witness)).collect()
     };
-    let stand_ins = below.into_iter().chain(tree.parent(witness)).filter(|&other| other != node);
-    let is_only_child = tree.contains(witness, node) && tree.children(witness).count() == 1;
+    let stand_ins = below.into_iter().chain(tree.parent(witness)).chain(tree.deputy()).filter(|&other| other != node);
+    let is_only_child = tree.contains(witness, node)
+        && tree.children(witness).into_iter().all(|child| child == node || !has_stayed(child));
     // A team or division that everyone has left keeps no one stale while it is out of reach.
     let parted = in_reach.latest(start).unwrap_or(0);
     let has_stayed = |&device: &NodeId| truth.placements.surely_in(device, witness).covers(parted, read.at);

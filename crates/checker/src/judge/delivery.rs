@@ -39,13 +39,15 @@ struct Errand<'a> {
     /// When it was first seen applied or repeated, or [`NEVER`].
     seen: Micros,
     confirmed: Option<Confirmation>,
+    /// When the device was first ready, if it was added. Or else zero.
+    came: Micros,
 }
 
 pub fn judge(truth: &Truth, confirmations: &Confirmations, findings: &mut Findings, report: &mut Report) {
     let labels = truth.facts.commands.issues.iter().filter_map(|issue| issue.value.label.as_deref());
     let mut waits: BTreeMap<&str, OrderWaits> =
         labels.chain([POOLED_LABEL]).map(|label| (label, OrderWaits::default())).collect();
-    let mut first_orders = Waits::default();
+    let (mut first_orders, first_ready) = (Waits::default(), first_ready(truth));
     for device in truth.devices() {
         let mut entries: HashMap<Id, Vec<&Appearance>> = HashMap::new();
         for entry in &truth.facts.inboxes[device.0 as usize].appearances {
@@ -61,12 +63,11 @@ pub fn judge(truth: &Truth, confirmations: &Confirmations, findings: &mut Findin
                 truth,
                 device,
                 order,
-                bound: if is_owed { truth.placements.surely_in(device, truth.reach(order)) } else { Spans::default() },
-                bound_finally: is_owed
-                    && order.end == End::Standing
-                    && truth.placements.ends_in(device, truth.reach(order)),
+                bound: if is_owed { truth.surely_bound(order, device) } else { Spans::default() },
+                bound_finally: is_owed && order.end == End::Standing && truth.ends_bound(order, device),
                 seen: entries.iter().find(|entry| entry.kind != EntryType::Cancelled).map_or(NEVER, |entry| entry.seen),
                 confirmed: confirmations.get(&(order.id, device)).copied(),
+                came: truth.tree.added_with(device).map_or(0, |_| first_ready.get(&device).copied().unwrap_or(NEVER)),
             };
             errand.judge_arrival(findings);
             errand.judge_refill(entries, findings);
@@ -89,6 +90,12 @@ pub fn judge(truth: &Truth, confirmations: &Confirmations, findings: &mut Findin
         };
         report.orders.insert(label.to_owned(), spreads);
     }
+}
+
+/// By when each node had been ready.
+fn first_ready(truth: &Truth) -> HashMap<NodeId, Micros> {
+    let ready = truth.facts.pictures.statuses.iter().rev().filter(|status| status.ready);
+    ready.map(|status| (status.read.node, status.read.at)).collect()
 }
 
 impl Errand<'_> {
@@ -165,6 +172,7 @@ impl Errand<'_> {
         let (path, due) = (truth.path(device, order.issuer), order.issue.due);
         let owed_until = order.stands_until().min(order.lost).min(truth.facts.now);
         match passage(&path, due, seen, owed_until.min(left)) {
+            Passage::Direct(wait) if due < self.came => return waits.late_applied.push(wait),
             Passage::Direct(wait) => waits.applied.push(wait),
             Passage::Late { returned, wait } => {
                 waits.late_applied.push(wait);

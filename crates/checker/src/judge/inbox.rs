@@ -11,7 +11,7 @@ use crate::facts::inbox::Appearance;
 use crate::findings::{Breach, Findings};
 use crate::history::Micros;
 use crate::report::{Promise, Repeats};
-use crate::spans::NEVER;
+use crate::spans::{NEVER, Spans};
 use crate::time::{GRACE, MILLISECOND, SETTLING, Secs};
 use crate::truth::Truth;
 use crate::truth::orders::Order;
@@ -75,7 +75,8 @@ struct Replay<'a> {
     /// The last entry that applied or repeated each command, and the last that cancelled it.
     taken: HashMap<Id, &'a Appearance>,
     cancelled: HashMap<Id, &'a Appearance>,
-    newest: HashMap<NodeId, Newest<'a>>,
+    /// By issuer. A stolen relay's commands are in no order with those of the new one.
+    newest: HashMap<(NodeId, bool), Newest<'a>>,
     /// The reads of its status that said so.
     ready: Vec<Read>,
     repeats: &'a mut Repeats,
@@ -98,11 +99,11 @@ impl<'a> Replay<'a> {
         findings.check(Promise::CancelWins, cancellation.is_none(), || {
             format!("{}, having shown its cancellation at {}", what(), Secs(cancellation.unwrap_or_default()))
         });
-        let is_in = |unit| truth.placements.maybe_in(device, unit).touches(entry.earliest.max(order.sent), entry.seen);
+        let is_now = |when: Spans| when.touches(entry.earliest.max(order.sent), entry.seen);
         let is_bound = if truth.is_one_act(order) {
-            is_in(order.issuer) && truth.listed(order, device) != Some(false)
+            is_now(truth.placements.maybe_in(device, order.issuer)) && truth.listed(order, device) != Some(false)
         } else {
-            is_in(truth.reach(order)) && (truth.tree.is_unit(order.target) || order.target == device)
+            is_now(truth.maybe_bound(order, device)) && (truth.tree.is_unit(order.target) || order.target == device)
         };
         findings.check(Promise::OnceInOrder, is_bound, || format!("{}, which did not bind it then", what()));
         // A repeat may come from a node that can't know the command's age. What is applied must be proved.
@@ -120,7 +121,7 @@ impl<'a> Replay<'a> {
             format!("{}, which was in its inbox at {}", what(), Secs(twice.unwrap_or_default()))
         });
 
-        let newest = self.newest.entry(order.issuer).or_default();
+        let newest = self.newest.entry((order.issuer, order.call.is_stolen)).or_default();
         let later = if is_applied { newest.taken } else { newest.applied.filter(|_| before.is_none()) };
         let later = later.filter(|later| later.sent > order.done);
         newest.note(order, is_applied);
@@ -154,7 +155,7 @@ impl<'a> Replay<'a> {
         });
         !passed_over
             && entry.seen < earlier.stands_until()
-            && truth.placements.surely_in(self.device, truth.reach(earlier)).covers(0, entry.seen)
+            && truth.surely_bound(earlier, self.device).covers(0, entry.seen)
             && !faults.of(self.device).lost_disk_within(0, entry.seen)
             && !faults.of(later.issuer).lost_disk_within(earlier.sent, later.done)
     }
@@ -172,7 +173,7 @@ impl<'a> Replay<'a> {
             let knows = |crew| truth.path(crew, cancel.node).covers(cancel.done, entry.seen);
             cancel.done + GRACE <= entry.earliest
                 && truth.placements.surely_in(self.device, team).covers(order.sent, entry.seen)
-                && truth.tree.children(team).all(knows)
+                && truth.tree_at(entry.seen).children(team).into_iter().all(knows)
         });
         (faults.lost_at(seen) > entry.seen || neighbours_know).then_some(seen)
     }
@@ -188,13 +189,13 @@ impl<'a> Replay<'a> {
             .last();
         let Some(since) = settled.map(|(_, end)| end - SETTLING) else { return false };
         let placement = truth.placements.of(device);
-        let division =
-            truth.tree.ancestor(placement.crews_at(since)[0], Tier::Division).expect("a crew has a division");
+        let tree = truth.tree_at(since);
+        let division = tree.ancestor(placement.crews_at(since)[0], Tier::Division).expect("a crew has a division");
         let is_calm = |unit| {
             !faults.of(unit).started_within(since, entry.seen) && !faults.of(unit).lost_disk_within(0, entry.seen)
         };
         let mut units =
-            [Tier::Division, Tier::Strike, Tier::Crew].into_iter().flat_map(|tier| truth.tree.below(division, tier));
+            [Tier::Division, Tier::Strike, Tier::Crew].into_iter().flat_map(|tier| tree.below(division, tier));
         path.contains(entry.seen)
             && !placement.moved_within(since, entry.seen, order.id)
             && is_calm(order.issuer)

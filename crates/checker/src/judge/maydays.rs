@@ -6,6 +6,7 @@ use echelon_incident::{NodeId, Tier};
 
 use super::currency::held_at_start;
 use super::positions::overdue;
+use crate::chart::TOP;
 use crate::facts::events::Sample;
 use crate::facts::maydays::{List, MaydayId};
 use crate::facts::{Call, Fate, Read};
@@ -26,6 +27,8 @@ struct Case {
     sample: Sample,
     /// The first call that may have cleared it, or [`NEVER`].
     clearing_sent: Micros,
+    /// The same, but for those of a stolen relay. What they clear is listed again.
+    true_clearing_sent: Micros,
     /// Those that did.
     clearings: Vec<Call>,
     /// Whether it must be open at the check, or must not, if the history can tell.
@@ -51,7 +54,8 @@ pub fn judge(truth: &Truth, members: &Members, findings: &mut Findings) {
         let (node, at) = (list.read.node, list.read.at);
         let crew =
             || if list.read.is_final { truth.placements.unit(node) } else { truth.placements.of(node).crews_at(at)[0] };
-        let scope = list.unit.or_else(|| truth.tree.ancestor(crew(), Tier::Strike)).expect("a crew has a strike team");
+        let scope =
+            list.unit.or_else(|| truth.tree_at(at).ancestor(crew(), Tier::Strike)).expect("a crew has a strike team");
         if list.read.is_final {
             judge_strangers(truth, list, scope, findings);
         }
@@ -81,9 +85,10 @@ pub fn judge(truth: &Truth, members: &Members, findings: &mut Findings) {
 /// At the check, a list that is given as current has no mayday of a device that is elsewhere.
 fn judge_strangers(truth: &Truth, list: &List, scope: NodeId, findings: &mut Findings) {
     for mayday in list.open.iter().map(|open| truth.facts.maydays.get(open.0)) {
-        // The maydays of a radio that was replaced stay where it was.
-        let belongs =
-            truth.placements.ends_in(mayday.device, scope) || truth.placements.of(mayday.device).was_replaced();
+        // The maydays of a radio that was replaced or has gone stay where it was.
+        let belongs = truth.placements.ends_in(mayday.device, scope)
+            || !truth.tree.exists(mayday.device)
+            || truth.placements.of(mayday.device).was_replaced();
         findings.check_settled(Promise::Converged, belongs || list.stale, || {
             format!(
                 "{} listed the mayday {}, of a device outside {}",
@@ -103,7 +108,15 @@ fn cases(truth: &Truth) -> Vec<Case> {
         .map(|(id, mayday)| {
             let (device, sample) = (mayday.device, facts.events.of(mayday.device).sample(mayday.sample));
             let ends_open = is_durable(&sample, facts.faults.of(device)).then_some(true);
-            Case { id, device, sample, clearing_sent: NEVER, clearings: Vec::new(), ends_open }
+            Case {
+                id,
+                device,
+                sample,
+                clearing_sent: NEVER,
+                true_clearing_sent: NEVER,
+                clearings: Vec::new(),
+                ends_open,
+            }
         })
         .collect();
     for list in &maydays.lists {
@@ -116,11 +129,14 @@ fn cases(truth: &Truth) -> Vec<Case> {
     for clearing in maydays.clearings.iter().filter(|clearing| clearing.call.fate != Fate::Refused) {
         let case = &mut cases[clearing.value.0 as usize];
         case.clearing_sent = case.clearing_sent.min(clearing.call.sent);
+        if !clearing.call.is_stolen {
+            case.true_clearing_sent = case.true_clearing_sent.min(clearing.call.sent);
+        }
         case.clearings.extend(Some(clearing.call).filter(|call| call.fate == Fate::Saved));
     }
     // Where a clearing may have been lost, or never happened, all must end as `ic` does.
-    let at_ic = maydays.lists.iter().rfind(|list| list.read.is_final && list.read.node == NodeId::IC && list.is_whole);
-    for case in cases.iter_mut().filter(|case| case.clearing_sent != NEVER) {
+    let at_ic = maydays.lists.iter().rfind(|list| list.read.is_final && list.read.node == TOP && list.is_whole);
+    for case in cases.iter_mut().filter(|case| case.true_clearing_sent != NEVER) {
         let is_kept = case.clearings.iter().any(|call| facts.faults.of(call.node).keeps(call.done));
         case.ends_open = if is_kept { Some(false) } else { at_ic.map(|list| list.has(case.id)) };
     }
@@ -195,7 +211,9 @@ impl Look<'_> {
         let is_astray = placement.was_replaced()
             && placement.crews_within(0, NEVER).any(|crew| !truth.tree.contains(self.scope, crew));
         if is_final {
-            let belongs = truth.placements.ends_in(case.device, self.scope) && !is_astray;
+            // Those of a retired radio stay open at the posts.
+            let is_left_behind = self.scope == TOP && !truth.tree.exists(case.device);
+            let belongs = (truth.placements.ends_in(case.device, self.scope) && !is_astray) || is_left_behind;
             findings.check_settled(Promise::Critical, !belongs || case.ends_open != Some(true), || {
                 self.what("ended without")
             });
@@ -254,7 +272,9 @@ impl Look<'_> {
         let faults = truth.facts.faults.of(node);
         let cleared_here = |call: &Call| call.node == node && call.done < sent && faults.lost_at(call.done) > at;
         let had_closed = self.before.is_some_and(|before| {
-            case.clearing_sent <= before.dropped && before.dropped < sent && !faults.started_within(before.shown, at)
+            case.true_clearing_sent <= before.dropped
+                && before.dropped < sent
+                && !faults.started_within(before.shown, at)
         });
         let is_reopened = had_closed || case.clearings.iter().any(cleared_here);
         let is_closed = is_reopened || (is_final && case.ends_open == Some(false));
@@ -267,7 +287,7 @@ impl Look<'_> {
                 .congestions(call.node, self.scope, Direction::Up)
                 .iter()
                 .any(|wait| wait.from <= at && wait.until >= call.sent);
-            let due = truth.deadline(&self.windows(call.node, call.done), node, NodeId::IC, Direction::Down);
+            let due = truth.deadline(&self.windows(call.node, call.done), node, TOP, Direction::Down);
             !waits && due.is_some()
         };
         let late = case.clearings.iter().find(is_due).filter(|_| !is_closed && self.since == 0);

@@ -17,7 +17,9 @@ mod roll_call;
 mod roster;
 mod summary;
 mod telemetry;
+mod thefts;
 mod totals;
+mod tree;
 mod usage;
 
 use crate::findings::Findings;
@@ -67,6 +69,8 @@ fn judge_writes(truth: &Truth, findings: &mut Findings, report: &mut Report) {
     command_lists::judge(truth, findings);
     moves::judge(truth, findings);
     names::judge(truth, findings);
+    tree::judge(truth, findings);
+    thefts::judge(truth, findings);
 
     critical::judge(truth, findings, report);
     telemetry::judge(truth, findings, report);

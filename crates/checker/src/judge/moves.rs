@@ -4,6 +4,7 @@ mod heirs;
 
 use echelon_incident::NodeId;
 
+use crate::chart::TOP;
 use crate::findings::Findings;
 use crate::history::Micros;
 use crate::report::Promise;
@@ -69,7 +70,7 @@ impl<'a> Contest<'a> {
         // A reassignment moves once, and the new radio starts from all that `ic` had heard of.
         let is_spent = |moved: &Move| {
             let mut same = all.iter().filter(|old| matches!(old.cause, Cause::Order(_)) && old.cause == moved.cause);
-            same.any(|old| old.version.done < truth.knew_since(device, NodeId::IC, enrolled))
+            same.any(|old| old.version.done < truth.knew_since(device, TOP, enrolled))
         };
         let moves = all.iter().filter(|moved| moved.version.done >= enrolled && !is_spent(moved));
         Self { truth, device, moves: moves.collect() }
@@ -100,8 +101,8 @@ impl<'a> Contest<'a> {
         let (truth, version) = (self.truth, moved.version);
         let keeps = |unit| !truth.facts.faults.of(unit).lost_disk_within(version.sent, NEVER);
         version.lost == NEVER
-            || (truth.heard_by(self.device, NodeId::IC, version.done) <= version.lost
-                && truth.tree.lineage(version.value).all(keeps))
+            || (truth.heard_by(self.device, TOP, version.done) <= version.lost
+                && truth.units_above(version.value).into_iter().all(keeps))
     }
 
     /// Whether one move surely wins against another.

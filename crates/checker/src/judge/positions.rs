@@ -3,6 +3,7 @@
 use echelon_incident::NodeId;
 
 use super::rejoin::{Part, Returns};
+use crate::chart::TOP;
 use crate::facts::events::{Emissions, Sample, Spot};
 use crate::facts::pictures::{Positions, Sighting, hash_of};
 use crate::facts::{Fate, Read};
@@ -18,16 +19,17 @@ use crate::waits::Waits;
 /// How many samples past the oldest fit are searched for an exact one.
 const EXACT_SEARCH_MAX: usize = 64;
 
-/// Gives the ages of the positions at `ic`.
+/// Gives the ages of the positions at the post in charge.
 pub fn judge(truth: &Truth, members: &Members, returns: &mut Returns, findings: &mut Findings) -> Spread {
     let (facts, mut ages) = (truth.facts, Waits::default());
     for positions in &facts.pictures.positions {
         let read = positions.read;
-        let is_measured = read.node == NodeId::IC
-            && positions.unit == Some(NodeId::IC)
-            && (facts.load..facts.heal).contains(&read.at);
-        let is_reachable =
-            |device| truth.path(device, NodeId::IC).covers(read.sent.saturating_sub(GRACE).max(facts.load), read.at);
+        let is_measured =
+            truth.is_measured(read) && positions.unit == Some(TOP) && (facts.load..facts.heal).contains(&read.at);
+        let is_reachable = |device| {
+            truth.path(device, read.node).covers(read.sent.saturating_sub(GRACE).max(facts.load), read.at)
+                && truth.chains().retirement(device).is_none_or(|call| call.sent > read.at)
+        };
         for sighting in &positions.sightings {
             judge_due(truth, positions, sighting, findings);
             let Some(sample) = identify(truth, read, sighting, findings) else { continue };
@@ -43,7 +45,7 @@ pub fn judge(truth: &Truth, members: &Members, returns: &mut Returns, findings: 
                     .is_none_or(|last| sample.sent >= last.sent)
             });
         }
-        // A device that `ic` can't yet place has waited since its first position.
+        // A device that the post can't yet place has waited since its first position.
         for device in
             truth.devices().take_while(|_| is_measured).filter(|&device| sighting_of(positions, device).is_none())
         {
@@ -63,7 +65,9 @@ pub fn judge(truth: &Truth, members: &Members, returns: &mut Returns, findings: 
 /// A heal mends much, as each device then reports to its own crew again. So what a detour loses shows only before the check.
 fn judge_due(truth: &Truth, positions: &Positions, sighting: &Sighting, findings: &mut Findings) {
     let (read, device) = (positions.read, sighting.device);
-    if positions.stale || read.is_final || truth.tree.is_device(read.node) {
+    // The deputy is sent positions only while it is in charge.
+    let is_standing_by = Some(read.node) == truth.tree.deputy() && !truth.is_measured(read);
+    if positions.stale || read.is_final || truth.tree.is_device(read.node) || is_standing_by {
         return;
     }
     let path = || truth.path(device, read.node).and(&truth.placements.surely_in(device, read.node));
@@ -95,8 +99,8 @@ pub fn overdue(
         return None;
     }
     let started = truth.facts.faults.of(read.node).last_start(read.at).unwrap_or(0);
-    let mut waits = truth.congestions(device, NodeId::IC, Direction::Down).into_iter();
-    let due = truth.deadline(&path().within(last.done().max(started), read.sent), device, NodeId::IC, Direction::Up);
+    let mut waits = truth.congestions(device, TOP, Direction::Down).into_iter();
+    let due = truth.deadline(&path().within(last.done().max(started), read.sent), device, TOP, Direction::Up);
     due.filter(|_| !waits.any(|wait| wait.from <= read.at && wait.until >= last.sent))
 }
 

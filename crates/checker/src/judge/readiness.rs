@@ -45,7 +45,7 @@ pub fn judge(truth: &Truth, findings: &mut Findings) {
     let lists = facts.maydays.lists.iter().filter(|list| list.read.is_final);
     let gave_teams: HashSet<_> =
         lists.filter(|list| list.unit == truth.tree.parent(list.read.node)).map(|list| list.read.node).collect();
-    for node in truth.tree.nodes() {
+    for node in truth.tree.nodes().filter(|&node| truth.tree.exists(node)) {
         let mut missing: Vec<_> =
             answered.iter().filter(|(_, nodes)| !nodes.contains(&node)).map(|kind| kind.0).collect();
         if [EventClass::Critical, EventClass::Telemetry]
@@ -53,6 +53,10 @@ pub fn judge(truth: &Truth, findings: &mut Findings) {
             .any(|&class| !facts.shown.read_out.contains(&(node, class)))
         {
             missing.push("events");
+        }
+        // While `ic` lives, the deputy is owed no telemetry, and only some critical events.
+        if Some(node) == truth.tree.deputy() {
+            missing.retain(|what| !["positions", "summary", "events"].contains(what));
         }
         if truth.tree.is_crew(node) && !gave_teams.contains(&node) {
             missing.push("strike team's maydays");

@@ -11,6 +11,7 @@ use crate::report::Promise;
 use crate::time::GRACE;
 use crate::truth::Truth;
 use crate::truth::members::Members;
+use crate::truth::network::Certainty;
 
 pub fn judge(truth: &Truth, members: &Members, returns: &mut Returns, findings: &mut Findings) {
     for roster in &truth.facts.pictures.rosters {
@@ -46,14 +47,16 @@ fn row_of(roster: &Roster, device: NodeId) -> Option<&Row> {
 
 fn judge_sample(truth: &Truth, members: &Members, roster: &Roster, findings: &mut Findings) {
     let (read, unit, placements) = (roster.read, roster.unit, &truth.placements);
-    let is_ancestor = truth.tree.is_unit(read.node) && truth.tree.contains(read.node, unit);
+    let is_ancestor = truth.tree.is_unit(read.node)
+        && truth.chains().under(unit, truth.tree.scope(read.node), Certainty::Surely).contains(read.at);
     let presence = Presence::new(truth, read);
     let required = |device| is_ancestor.then(|| presence.required(device)).flatten();
     for row in roster.rows.iter() {
         let what = || format!("{} had {}", heading(truth, roster), describe(truth, Some(row)));
         let required = required(row.device);
         let was_there = |since| {
-            truth.tree.contains(unit, row.crew)
+            truth.tree.is_crew(row.crew)
+                && truth.chains().under(row.crew, unit, Certainty::Maybe).touches(since, read.at)
                 && placements.of(row.device).crews_within(since, read.at).any(|crew| crew == row.crew)
         };
         let in_place = was_there(if required == Some(true) { read.sent - GRACE } else { 0 });
@@ -96,7 +99,8 @@ fn judge_refilled(truth: &Truth, roster: &Roster, findings: &mut Findings) {
                 Some(row) => crews.any(|crew| crew == row.crew),
                 None => {
                     !placements.surely_in(known.device, roster.unit).covers(earlier.read.sent, read.at)
-                        || crews.any(|crew| !truth.tree.contains(roster.unit, crew))
+                        || crews
+                            .any(|crew| !truth.chains().under(crew, roster.unit, Certainty::Surely).covers(0, read.at))
                 }
             };
             findings.check(Promise::CaughtUp, is_as_new, || {

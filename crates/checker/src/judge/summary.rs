@@ -1,4 +1,4 @@
-//! That summaries read during the run count no one twice and state their true age, and how old those at `ic` were.
+//! That summaries read during the run count no one twice and state their true age, and how old those at the post in charge were.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -6,6 +6,7 @@ use echelon_incident::NodeId;
 use rayon::prelude::*;
 
 use super::presence::Presence;
+use crate::chart::TOP;
 use crate::facts::pictures::Summary;
 use crate::findings::{Breach, Findings};
 use crate::history::Micros;
@@ -14,6 +15,7 @@ use crate::spans::{NEVER, Spans};
 use crate::time::{GRACE, SECOND, Secs};
 use crate::truth::Truth;
 use crate::truth::members::Members;
+use crate::truth::network::Certainty;
 use crate::waits::Waits;
 
 /// Checks that go over every member are made this often for each node and unit.
@@ -41,7 +43,7 @@ impl Bounds {
             bounds.joins.extend(maybe.first());
             bounds.leaves.extend(surely.around(0).map(|span| span.1));
             for (start, end) in maybe.minus(&surely).or(&truth.placements.of(device).swaps).iter() {
-                let path = truth.steady(device, NodeId::IC).and(&truth.steady(unit, NodeId::IC)).within(end, NEVER);
+                let path = truth.steady(device, TOP).and(&truth.steady(unit, TOP)).within(end, NEVER);
                 let known = path.iter().find(|(start, end)| end - start >= GRACE).map_or(NEVER, |span| span.0 + GRACE);
                 bounds.unsettled.insert(start, known);
             }
@@ -62,7 +64,7 @@ impl Bounds {
     }
 }
 
-/// Gives the ages of the summaries at `ic`.
+/// Gives the ages of the summaries at the post in charge.
 pub fn judge(truth: &Truth, members: &Members, findings: &mut Findings) -> Spread {
     let mut bounds = HashMap::new();
     let mut surveyed: HashMap<(NodeId, NodeId), Micros> = HashMap::new();
@@ -80,10 +82,10 @@ pub fn judge(truth: &Truth, members: &Members, findings: &mut Findings) -> Sprea
         }
         if read.node == unit {
             own.entry(unit).or_default().push(summary);
-        } else if let Some(own) = own.get(&unit).filter(|_| read.node == NodeId::IC && !read.is_final) {
+        } else if let Some(own) = own.get(&unit).filter(|_| truth.is_measured(read) && unit != TOP && !read.is_final) {
             let Some(shown_at) = date_by_tally(truth, summary, own, bounds, findings) else { continue };
             let since = read.sent.saturating_sub(GRACE).max(truth.facts.load);
-            if read.at < truth.facts.heal && truth.path(unit, NodeId::IC).covers(since, read.at) {
+            if read.at < truth.facts.heal && truth.path(unit, read.node).covers(since, read.at) {
                 ages.push(read.at - shown_at);
             }
         }
@@ -119,9 +121,13 @@ fn judge_age(truth: &Truth, summary: &Summary, findings: &mut Findings) {
     let (read, unit) = (summary.read, summary.unit);
     let Some(age_ms) = summary.body.age_ms else { return };
     // A node above a unit may work it out from its devices' rows, and pass that down.
-    let is_above = truth.tree.contains(read.node, unit);
-    let devices = truth.placements.visitors(&unit).iter().copied().filter(|_| is_above);
-    let makers = || truth.tree.lineage(unit).filter(|&maker| maker == unit || !is_above).chain(devices.clone());
+    let above = |certainty| truth.chains().under(unit, truth.tree.scope(read.node), certainty);
+    let (was_above, is_above) =
+        (above(Certainty::Maybe).touches(0, read.at), above(Certainty::Surely).covers(0, read.at));
+    let devices = truth.placements.visitors(&unit).iter().copied().filter(|_| was_above);
+    let units = truth.units_above(unit).into_iter().chain(truth.tree.deputy());
+    let units: Vec<_> = units.filter(|&maker| truth.tree.scope(maker) == unit || !is_above).collect();
+    let makers = || units.iter().copied().chain(devices.clone());
     let is_true = makers().any(|maker| truth.has_news(maker, read.node, truth.dated(read, age_ms), read.at));
     findings.check(Promise::TrueAge, is_true, || {
         let last = makers().map(|maker| truth.news(maker, read.node, read.at)).max().unwrap_or(0);
@@ -159,7 +165,7 @@ fn survey(truth: &Truth, summary: &Summary, findings: &mut Findings) {
             )
         });
     }
-    if read.node == unit {
+    if truth.tree.scope(read.node) == unit {
         let presence = Presence::new(truth, read);
         let required: Vec<_> = devices.iter().map(|&device| presence.required(device)).collect();
         let count = |present| required.iter().filter(|&&required| required == Some(present)).count() as u64;

@@ -35,7 +35,8 @@ pub fn judge(truth: &Truth, findings: &mut Findings, report: &mut Report) {
         traffic.iter().map(|counts| counts.values().sum::<u64>() * DISK_BYTES_PER_EVENT <= cap_bytes).collect();
     for device in truth.devices() {
         let lineage: Vec<_> = truth.placements.lineage(device).collect();
-        let stayed = truth.placements.of(device).timeline.len() == 1;
+        let stayed = truth.placements.of(device).timeline.len() == 1
+            && lineage.iter().all(|&node| truth.chains().transfers(node).is_empty());
         for (height, &node) in lineage.iter().enumerate() {
             if !truth.facts.shown.read_out.contains(&(node, EventClass::Telemetry)) {
                 continue;

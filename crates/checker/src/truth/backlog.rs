@@ -13,7 +13,7 @@ use echelon_api::EventClass;
 use echelon_incident::{Duplex, NodeId, Tier};
 
 use super::Truth;
-use super::network::team;
+
 use super::orders::Order;
 use super::turns::{Arrival, Flow, Turn, turns};
 use crate::facts::Fate;
@@ -59,7 +59,7 @@ struct Load {
 
 pub fn backlogs(truth: &Truth) -> Backlogs {
     let (mut backlogs, mut channels) = (Backlogs::default(), Channels::default());
-    for (node, upward) in truth.tree.nodes().zip(upward_loads(truth)).skip(1) {
+    for (node, upward) in truth.tree.nodes().zip(upward_loads(truth)).skip(truth.tree.posts().count()) {
         let open = open(truth, node);
         let [mut up, mut down] = arrivals(truth, node, &open, [upward, downward_loads(truth, node)]);
         channels.add(truth, node, &open, &up, &down);
@@ -107,7 +107,9 @@ fn queue(mut arrivals: Vec<Arrival>, goodput: impl Fn(Micros) -> f64) -> (Vec<Co
 fn upward_loads(truth: &Truth) -> Vec<Vec<Load>> {
     let mut loads = vec![Vec::new(); truth.tree.node_count() as usize];
     let mut add = |origin: NodeId, first_unit: NodeId, load: Load, expired: Micros, at_ic: Micros| {
-        let units = truth.tree.lineage(first_unit).filter(|&unit| unit != origin);
+        // If it has to wait, it goes by whichever units are above when it can.
+        let leaves = truth.path_to_command(origin).within(load.at, NEVER).first().unwrap_or(load.at);
+        let units = truth.tree_at(leaves).lineage(first_unit).filter(|&unit| unit != origin);
         let reached =
             units.map(|unit| (unit, truth.path(origin, unit).within(load.at, NEVER).first().unwrap_or(load.at)));
         let chain: Vec<_> = [(origin, load.at)].into_iter().chain(reached.filter(|&(_, at)| at < expired)).collect();
@@ -132,7 +134,7 @@ fn upward_loads(truth: &Truth) -> Vec<Vec<Load>> {
             {
                 let bytes = CRITICAL_BYTES + detail.text.as_ref().map_or(0, String::len) as u64;
                 // If it has to wait, it goes by whichever crew the device is in when it can.
-                let path = truth.path(device, NodeId::IC).within(sample.sent, NEVER);
+                let path = truth.path_to_command(device).within(sample.sent, NEVER);
                 let crew = truth.placements.of(device).crews_at(path.first().unwrap_or(sample.sent))[0];
                 let flow = Flow::of(device, detail.is_mayday());
                 let load = Load { at: sample.sent, bytes, flow, is_queued: true, needed_until: NEVER };
@@ -145,13 +147,13 @@ fn upward_loads(truth: &Truth) -> Vec<Vec<Load>> {
     loads
 }
 
-/// By sample: when `ic` first showed each of a device's critical events.
+/// By sample: when the post in charge first showed each of a device's critical events.
 fn shown_at_ic(truth: &Truth, device: NodeId) -> BTreeMap<usize, Micros> {
     let logs = truth.facts.events.of(device).logs.iter().enumerate();
     let logs = logs.filter(|(_, log)| log.class == EventClass::Critical);
     let events =
         logs.flat_map(|(place, log)| log.numbered().map(move |(number, index)| (index, (device, place, number))));
-    events.map(|(index, key)| (index, truth.facts.shown.seen_at_ic(key))).collect()
+    events.map(|(index, key)| (index, truth.seen_in_command(key))).collect()
 }
 
 /// Whether an event went with its device's disk before any other node could have had it.
@@ -166,16 +168,17 @@ fn command_load(order: &Order) -> Load {
     Load { at: order.sent, bytes, flow: Flow::Shared, is_queued: true, needed_until: order.stands_until() }
 }
 
-/// The commands in a node's view that were issued outside it.
+/// The commands in a node's view that were issued outside it. Each change to the tree counts as one.
 fn downward_loads(truth: &Truth, node: NodeId) -> Vec<Load> {
     let outside = truth.orders_in_view(node).filter(|order| !truth.tree.contains(node, order.issuer));
-    outside.map(command_load).collect()
+    let change = |at| Load { at, bytes: COMMAND_BYTES, flow: Flow::Shared, is_queued: true, needed_until: NEVER };
+    outside.map(command_load).chain(truth.facts.tree.changes().map(|write| change(write.call.sent))).collect()
 }
 
-/// A unit's parent, or each crew that a device has been in.
+/// Each parent that a unit may have had, or each crew that a device has been in.
 fn parents(truth: &Truth, node: NodeId) -> Vec<NodeId> {
     if truth.tree.is_unit(node) {
-        return truth.tree.parent(node).into_iter().collect();
+        return truth.chains().parents(node);
     }
     truth.placements.of(node).units.iter().copied().filter(|&unit| truth.tree.is_crew(unit)).collect()
 }
@@ -184,7 +187,7 @@ fn parents(truth: &Truth, node: NodeId) -> Vec<NodeId> {
 fn open(truth: &Truth, node: NodeId) -> Spans {
     parents(truth, node)
         .into_iter()
-        .chain([NodeId::IC])
+        .chain(truth.tree.posts())
         .fold(Spans::default(), |all, above| all.or(&truth.path(node, above)))
 }
 
@@ -217,14 +220,14 @@ fn arrivals(truth: &Truth, node: NodeId, open: &Spans, loads: [Vec<Load>; 2]) ->
 
 /// Of the best way up that a node has.
 fn goodput(truth: &Truth, node: NodeId, at: Micros) -> f64 {
-    let (tree, faults) = (truth.tree, &truth.facts.faults);
+    let (tree, faults) = (truth.tree_at(at), &truth.facts.faults);
     let running = |other: &NodeId| !faults.of(*other).dead.contains(at) && !faults.of(*other).paused.contains(at);
     let direct = |other: NodeId| faults.goodput(node, other, at);
     if tree.is_device(node) {
         let crew = truth.placements.of(node).crews_at(at)[0];
-        return team(tree, crew).filter(running).map(direct).fold(direct(crew), f64::max);
+        return tree.team(crew).into_iter().filter(running).map(direct).fold(direct(crew), f64::max);
     }
-    let parent = tree.parent(node).expect("ic has no uplink");
+    let parent = tree.parent(node).expect("a post has no uplink");
     let standby = tree.standby(node).filter(running).map(direct);
     let ring = tree.ring_next(node).filter(running).map(|next| direct(next).min(faults.goodput(next, parent, at)));
     standby.into_iter().chain(ring).filter(|_| truth.facts.setup.header.neighbours).fold(direct(parent), f64::max)

@@ -44,18 +44,17 @@ impl Truth<'_> {
 
     /// Whether a command's issuer listed a device in its reach when it issued it, if the history can tell.
     pub fn listed(&self, order: &Order, device: NodeId) -> Option<bool> {
-        let (placements, reach) = (&self.placements, self.reach(order));
-        let (placement, before) = (placements.of(device), order.sent.saturating_sub(1));
-        let since = if placement.moves.is_empty() { 0 } else { self.knew_since(device, order.issuer, order.sent) };
+        let (placement, before) = (self.placements.of(device), order.sent.saturating_sub(1));
+        let since = if placement.is_rooted() { 0 } else { self.knew_since(device, order.issuer, order.sent) };
         // One that has never left its home crew is listed there by any disk.
         let is_home = !order.is_reassign() && !placement.moved_within(0, before, order.id);
-        let until = if is_home || placement.moves.is_empty() { order.done } else { self.listed_by(order, device) };
+        let until = if is_home || placement.is_rooted() { order.done } else { self.listed_by(order, device) };
         if placement.moved_within(order.sent, until, order.id) {
             None
-        } else if placements.surely_in(device, reach).covers(since, before) {
+        } else if self.surely_bound(order, device).covers(since, before) {
             Some(true)
         } else {
-            let may_be_in = placements.maybe_in(device, reach).touches(since, before);
+            let may_be_in = self.maybe_bound(order, device).touches(since, before);
             (!may_be_in && !self.may_hear_of_old_visit(order, device)).then_some(false)
         }
     }

@@ -4,6 +4,7 @@ use std::ops::RangeInclusive;
 
 use echelon_incident::NodeId;
 
+use crate::chart::TOP;
 use crate::facts::events::{Emissions, Log, Sample, Spot};
 use crate::facts::faults::NodeFaults;
 use crate::facts::{Facts, Fate};
@@ -56,7 +57,7 @@ impl Latest {
         // What `ic` ends up showing was saved, whatever became of the call or the disk.
         let least = emissions.logs.iter().filter(is_own).map(|log| {
             let durable = log.numbered().rfind(|&(_, index)| is_durable(&emissions.sample(index), faults));
-            let shown = log.holding(NodeId::IC).map_or(0, |holding| holding.final_covered.total());
+            let shown = log.holding(TOP).map_or(0, |holding| holding.final_covered.total());
             shown.max(durable.map_or(0, |(number, _)| number))
         });
         let most =

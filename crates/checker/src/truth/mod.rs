@@ -1,19 +1,24 @@
 //! What was so, worked out from the writes and faults with the whole history in hand.
 
 pub mod backlog;
+mod binding;
+pub mod chains;
 mod hearsay;
 pub mod latest;
 pub mod members;
 pub mod network;
 pub mod orders;
 pub mod placement;
+mod posts;
 pub mod register;
 pub mod turns;
 
 use std::sync::Arc;
 
-use echelon_incident::{NodeId, Tier, Tree};
+use echelon_incident::{NodeId, Tier};
+use rustc_hash::FxHashMap;
 
+use crate::chart::Chart;
 use crate::facts::commands::Id;
 use crate::facts::{Facts, Read};
 use crate::history::Micros;
@@ -21,6 +26,7 @@ use crate::report::Direction;
 use crate::spans::{NEVER, Spans};
 use crate::time::{FAULT_LAG_MAX, GRACE};
 use backlog::{Backlogs, Congestion};
+use chains::Chains;
 use network::{Certainty, Network};
 use orders::{Order, Orders};
 use placement::Placements;
@@ -28,7 +34,8 @@ use turns::Flow;
 
 pub struct Truth<'a> {
     pub facts: &'a Facts,
-    pub tree: &'a Tree,
+    /// As it is at the check.
+    pub tree: &'a Chart,
     pub orders: Orders<'a>,
     pub placements: Placements<'a>,
     pub backlogs: Backlogs,
@@ -37,6 +44,7 @@ pub struct Truth<'a> {
     network: Network<'a>,
     /// By unit: the commands whose target is it, a unit below it, or a device that was ever in it.
     inside: Vec<Vec<Id>>,
+    retired_may_know: FxHashMap<NodeId, Micros>,
 }
 
 impl<'a> Truth<'a> {
@@ -45,14 +53,25 @@ impl<'a> Truth<'a> {
         let placements = Placements::new(facts, &orders);
         let inside = vec![Vec::new(); tree.unit_count() as usize];
         let (backlogs, degraded, network) = (Backlogs::default(), facts.faults.degraded(), Network::new(facts));
-        let mut truth = Self { facts, tree, orders, placements, backlogs, degraded, network, inside };
+        let retired_may_know = FxHashMap::default();
+        let mut truth = Self { facts, tree, orders, placements, backlogs, degraded, network, inside, retired_may_know };
         for order in truth.orders.iter() {
             for unit in truth.units_above(order.target) {
                 truth.inside[unit.0 as usize].push(order.id);
             }
         }
+        truth.retired_may_know = truth.date_retirements();
         truth.backlogs = backlog::backlogs(&truth);
         truth
+    }
+
+    /// As it stood on the ground.
+    pub fn tree_at(&self, at: Micros) -> &'a Chart {
+        self.facts.tree.at(at)
+    }
+
+    pub fn chains(&self) -> &Chains<'a> {
+        &self.placements.chains
     }
 
     pub fn name(&self, node: NodeId) -> String {
@@ -68,13 +87,18 @@ impl<'a> Truth<'a> {
         self.facts.setup.header.clocks.dated(read.sent, age_ms)
     }
 
+    /// Those that never came, and those that have gone, too.
     pub fn devices(&self) -> impl Iterator<Item = NodeId> + use<> {
-        self.tree.below(NodeId::IC, Tier::Device)
+        self.tree.devices()
     }
 
-    /// A unit and those above it, or every unit that a device may ever have been in.
+    /// Every unit that a node may ever have been in, itself included. For either post, that is the top.
     pub fn units_above(&self, node: NodeId) -> Vec<NodeId> {
-        if self.tree.is_unit(node) { self.tree.lineage(node).collect() } else { self.placements.of(node).units.clone() }
+        if self.tree.is_unit(node) {
+            self.chains().ever_above(self.tree.scope(node))
+        } else {
+            self.placements.of(node).units.clone()
+        }
     }
 
     /// When a node certainly had a path to a unit.
@@ -147,9 +171,10 @@ impl<'a> Truth<'a> {
             let contacts = self.network.contacts(device, self.placements.of(device));
             contacts.iter().any(|(crew, linked)| (node == device || node == *crew) && linked.touches(from, to))
         };
+        let teams = || self.chains().parents(node).into_iter();
         match self.tree.tier(node) {
             Tier::Device => heard(node),
-            Tier::Crew if self.placements.visitors(&self.view(node)).iter().copied().any(heard) => true,
+            Tier::Crew if teams().any(|team| self.placements.visitors(&team).iter().copied().any(heard)) => true,
             _ => self.network.in_earshot(node).touches(from, to),
         }
     }
@@ -164,12 +189,12 @@ impl<'a> Truth<'a> {
 
     /// The node within which this one holds every command at the check: itself, or its strike team.
     pub fn view(&self, node: NodeId) -> NodeId {
-        self.tree.ancestor(self.placements.unit(node), Tier::Strike).unwrap_or(node)
+        self.tree.ancestor(self.placements.unit(node), Tier::Strike).unwrap_or(self.tree.scope(node))
     }
 
-    /// The commands that bind a unit or anything that was ever in it.
+    /// The commands that may ever have bound a unit, or anything that was ever in it.
     pub fn orders_about(&self, unit: NodeId) -> impl Iterator<Item = &Order<'a>> {
-        let above = self.placements.lineage(unit).skip(1).flat_map(|above| self.orders.addressed_to(above));
+        let above = self.units_above(unit).into_iter().skip(1).flat_map(|above| self.orders.addressed_to(above));
         above.chain(self.orders_inside(unit))
     }
 
@@ -179,7 +204,7 @@ impl<'a> Truth<'a> {
 
     /// The unit that a device must be in for a command to bind it.
     pub fn reach(&self, order: &Order) -> NodeId {
-        if self.tree.is_unit(order.target) { order.target } else { order.issuer }
+        if self.tree.is_unit(order.target) { order.target } else { self.tree.scope(order.issuer) }
     }
 
     /// Whether a command binds only those whom its issuer listed, and not whoever is in its target.
@@ -189,16 +214,16 @@ impl<'a> Truth<'a> {
 
     /// Whether a command is surely owed to a device while that is in its reach.
     pub fn is_owed(&self, order: &Order, device: NodeId) -> bool {
-        !self.is_one_act(order) || self.listed(order, device) == Some(true)
+        !order.call.is_stolen && (!self.is_one_act(order) || self.listed(order, device) == Some(true))
     }
 
-    /// Whether a command binds a unit or anything in it at the check. `None` for one to a device that has left its
+    /// Whether a command binds a unit or anything in it at the check. `None` for one whose target has left its
     /// issuer's unit: it binds no one, but still stands.
     pub fn binds(&self, order: &Order, unit: NodeId) -> Option<bool> {
         let placements = &self.placements;
         let related = placements.ends_in(order.target, unit) || placements.ends_in(unit, order.target);
         let strayed = !placements.ends_in(order.target, order.issuer);
-        (!strayed || !(related || self.tree.contains(unit, order.issuer))).then_some(related)
+        (!strayed || !(related || self.tree.commands(unit, order.issuer))).then_some(related)
     }
 
     /// The congestion on the uplinks between a node and a unit above it.
@@ -216,7 +241,7 @@ impl<'a> Truth<'a> {
     /// The nodes whose uplinks may lie between a node and a unit above it.
     fn uplinks(&self, node: NodeId, unit: NodeId) -> impl Iterator<Item = NodeId> {
         let device = self.tree.is_device(node).then_some(node);
-        self.units_above(node).into_iter().chain(device).filter(move |&below| !self.tree.contains(below, unit))
+        self.units_above(node).into_iter().chain(device).filter(move |&below| !self.tree.commands(below, unit))
     }
 
     /// By when something must have passed between a node and a unit, given the windows in which it had all it needed.

@@ -1,16 +1,17 @@
 //! Who could reach whom, and when.
 
 use std::cell::RefCell;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 use std::hash::Hash;
 use std::sync::{Arc, OnceLock};
 
-use echelon_incident::{NodeId, Tree};
+use echelon_incident::NodeId;
 use petgraph::unionfind::UnionFind;
 use rustc_hash::FxHashMap;
 use thread_local::ThreadLocal;
 
 use super::placement::Placement;
+use crate::chart::Chart;
 use crate::facts::Facts;
 use crate::history::Micros;
 use crate::spans::{NEVER, Spans};
@@ -27,10 +28,9 @@ struct Epochs {
 
 impl Epochs {
     /// `usable` gives when a link counts and, for a unit and itself, when that unit does.
-    fn new(facts: &Facts, usable: impl Fn(NodeId, NodeId) -> Spans) -> Self {
-        let tree = &facts.setup.tree;
-        let ends = tree.units().flat_map(|unit| uppers(facts, unit).map(move |upper| (unit, upper)));
-        let links: Vec<_> = ends.map(|(unit, upper)| (unit.0, upper.0, usable(unit, upper))).collect();
+    fn new(tree: &Chart, links: &[Link], usable: impl Fn(NodeId, NodeId) -> Spans) -> Self {
+        let links: Vec<_> =
+            links.iter().map(|(unit, upper, when)| (unit.0, upper.0, usable(*unit, *upper).and(when))).collect();
         let running: Vec<_> = tree.units().map(|unit| usable(unit, unit)).collect();
         let mut edges: Vec<_> =
             links.iter().map(|link| &link.2).chain(&running).flat_map(Spans::edges).chain([0]).collect();
@@ -90,16 +90,19 @@ impl Epochs {
     }
 }
 
-/// A unit's parent, the next in its ring and its standby.
-fn uppers(facts: &Facts, unit: NodeId) -> impl Iterator<Item = NodeId> + use<> {
-    let (tree, neighbours) = (&facts.setup.tree, facts.setup.header.neighbours);
-    let spares = [tree.ring_next(unit), tree.standby(unit)].into_iter().flatten().filter(move |_| neighbours);
-    tree.parent(unit).into_iter().chain(spares)
-}
+/// Two units, and when they had a link.
+type Link = (NodeId, NodeId, Spans);
 
-/// The crews that a device in this crew has links to.
-pub fn team(tree: &Tree, crew: NodeId) -> impl Iterator<Item = NodeId> + use<> {
-    tree.children(tree.parent(crew).expect("a crew has a strike team"))
+/// For each unit, each one that `related` gives for it in some era, and when.
+fn over_time(facts: &Facts, related: impl Fn(&Chart, NodeId) -> Vec<NodeId>) -> Vec<Vec<(NodeId, Spans)>> {
+    let of = |unit| {
+        let mut all: BTreeMap<NodeId, Spans> = BTreeMap::new();
+        for (start, end, tree) in facts.tree.eras() {
+            related(tree, unit).into_iter().for_each(|other| all.entry(other).or_default().insert(start, end));
+        }
+        Vec::from_iter(all)
+    };
+    facts.setup.tree.units().map(of).collect()
 }
 
 /// Each thread has its own, so that none waits for another.
@@ -123,6 +126,9 @@ impl<K: Hash + Eq + Send, V: Send + Sync> Memo<K, V> {
 
 pub struct Network<'a> {
     facts: &'a Facts,
+    links: Vec<Link>,
+    /// By crew: the crews that a device in it had links to, and when.
+    teams: Vec<Vec<(NodeId, Spans)>>,
     two_way: Epochs,
     /// A link that works one way is no path, but news can cross it.
     any_way: Epochs,
@@ -135,19 +141,40 @@ pub struct Network<'a> {
     news: Memo<(NodeId, usize), Vec<Micros>>,
 }
 
-/// For a device whose crew is in doubt: whether something must hold in each of the crews, or in any.
+/// For a node whose parent is in doubt: whether something must hold under each of the parents, or under any.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Certainty {
     Surely,
     Maybe,
 }
 
+impl Certainty {
+    /// When something holds, given each stretch's possible parents and when it holds under each.
+    pub fn over(self, timeline: &[(Micros, Micros, Vec<NodeId>)], holds: impl Fn(NodeId) -> Spans) -> Spans {
+        let combine = |all: Spans, one: Spans| if self == Self::Surely { all.and(&one) } else { all.or(&one) };
+        timeline.iter().fold(Spans::default(), |all, (start, end, parents)| {
+            all.or(&parents
+                .iter()
+                .map(|&parent| holds(parent))
+                .reduce(combine)
+                .unwrap_or_default()
+                .within(*start, *end))
+        })
+    }
+}
+
 impl<'a> Network<'a> {
     pub fn new(facts: &'a Facts) -> Self {
+        let tree = &facts.setup.tree;
+        let uppers = tree.units().zip(over_time(facts, |tree, unit| tree.uppers(unit, facts.setup.header.neighbours)));
+        let links: Vec<Link> =
+            uppers.flat_map(|(unit, all)| all.into_iter().map(move |(upper, when)| (unit, upper, when))).collect();
         Self {
             facts,
-            two_way: Epochs::new(facts, |a, b| facts.faults.two_way(a, b)),
-            any_way: Epochs::new(facts, |a, b| facts.faults.any_way(a, b)),
+            two_way: Epochs::new(tree, &links, |a, b| facts.faults.two_way(a, b)),
+            any_way: Epochs::new(tree, &links, |a, b| facts.faults.any_way(a, b)),
+            links,
+            teams: over_time(facts, |tree, unit| if tree.is_crew(unit) { tree.team(unit) } else { Vec::new() }),
             senders: OnceLock::new(),
             unit_paths: Memo::new(),
             device_paths: Memo::new(),
@@ -163,17 +190,14 @@ impl<'a> Network<'a> {
 
     pub fn device_path(&self, device: NodeId, placement: &Placement, unit: NodeId, certainty: Certainty) -> Arc<Spans> {
         let through = |relay| self.facts.faults.two_way(device, relay).and(&self.unit_path(relay, unit));
-        let from = |&crew: &NodeId| {
-            team(&self.facts.setup.tree, crew).fold(Spans::default(), |all, relay| all.or(&through(relay)))
+        let from = |crew: NodeId| {
+            self.teams[crew.0 as usize]
+                .iter()
+                .fold(Spans::default(), |all, (relay, when)| all.or(&through(*relay).and(when)))
         };
-        let combine =
-            |all: Spans, one: Spans| if certainty == Certainty::Surely { all.and(&one) } else { all.or(&one) };
         self.device_paths.get((device, unit, certainty), || {
             let stays = self.facts.stays.of(device).iter();
-            let as_guest = stays.fold(Spans::default(), |all, (crew, when)| all.or(&from(crew).and(when)));
-            placement.timeline.iter().fold(as_guest, |all, (start, end, crews)| {
-                all.or(&crews.iter().map(from).reduce(combine).unwrap_or_default().within(*start, *end))
-            })
+            stays.fold(certainty.over(&placement.timeline, from), |all, (crew, when)| all.or(&from(*crew).and(when)))
         })
     }
 
@@ -181,15 +205,15 @@ impl<'a> Network<'a> {
     pub fn contacts(&self, device: NodeId, placement: &Placement) -> Arc<Vec<(NodeId, Spans)>> {
         self.contacts.get(device, || {
             let mut contacts = Vec::new();
-            for (start, end, crews) in &placement.timeline {
-                for relay in crews.iter().flat_map(|&crew| team(&self.facts.setup.tree, crew)) {
-                    contacts.push((relay, self.facts.faults.any_way(device, relay).within(*start, *end)));
+            let mut stand = |crew: NodeId, when: &Spans| {
+                for (relay, in_team) in &self.teams[crew.0 as usize] {
+                    contacts.push((*relay, self.facts.faults.any_way(device, *relay).and(in_team).and(when)));
                 }
+            };
+            for (start, end, crews) in &placement.timeline {
+                crews.iter().for_each(|&crew| stand(crew, &Spans::of(*start, *end)));
             }
-            for (crew, when) in self.facts.stays.of(device) {
-                let linked = |relay| (relay, self.facts.faults.any_way(device, relay).and(when));
-                contacts.extend(team(&self.facts.setup.tree, *crew).map(linked));
-            }
+            self.facts.stays.of(device).iter().for_each(|(crew, when)| stand(*crew, when));
             contacts
         })
     }
@@ -200,10 +224,9 @@ impl<'a> Network<'a> {
         let (tree, faults) = (&self.facts.setup.tree, &self.facts.faults);
         let senders = self.senders.get_or_init(|| {
             let mut senders = vec![Vec::new(); tree.unit_count() as usize];
-            for (unit, upper) in tree.units().flat_map(|unit| uppers(self.facts, unit).map(move |upper| (unit, upper)))
-            {
-                senders[upper.0 as usize].push((unit, faults.one_way(unit, upper)));
-                senders[unit.0 as usize].push((upper, faults.one_way(upper, unit)));
+            for &(unit, upper, ref when) in &self.links {
+                senders[upper.0 as usize].push((unit, faults.one_way(unit, upper).and(when)));
+                senders[unit.0 as usize].push((upper, faults.one_way(upper, unit).and(when)));
             }
             senders
         });

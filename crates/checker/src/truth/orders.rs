@@ -14,13 +14,14 @@ use crate::time::{GRACE, SECOND, Secs};
 pub enum End {
     Standing,
     Gone,
-    /// It expires near the check, so nodes may differ.
+    /// Nodes may differ: it expires near the check, a stolen relay issued or cancelled it, or its issuer or target has gone.
     Either,
 }
 
 pub struct Order<'a> {
     pub id: Id,
     pub issue: &'a Issue,
+    pub call: Call,
     pub issuer: NodeId,
     pub target: NodeId,
     /// It was issued between these two times.
@@ -126,7 +127,13 @@ impl<'a> Orders<'a> {
         for cancel in facts.commands.cancels.iter().filter(|cancel| cancel.call.fate != Fate::Refused) {
             cancels[cancel.value.0 as usize].push(cancel.call);
         }
-        let anyone_dead = tree.nodes().fold(Spans::default(), |all, node| all.or(&facts.faults.of(node).dead));
+        // A node holds nothing before it is added, and never gives up what it held when it went.
+        let down = |node| {
+            let faults = facts.faults.of(node);
+            let came = tree.added_with(node).map_or(0, |_| faults.starts.first().copied().unwrap_or(NEVER));
+            faults.dead.within(came, faults.gone.unwrap_or(NEVER))
+        };
+        let anyone_dead = tree.nodes().fold(Spans::default(), |all, node| all.or(&down(node)));
         let mut orders = Self { facts, by_id: Vec::new(), addressed: vec![Vec::new(); tree.node_count() as usize] };
         for (index, call) in calls_by_id(facts).into_iter().enumerate() {
             let order =
@@ -171,9 +178,9 @@ fn order<'a>(
     cancels: &[Call],
     anyone_dead: &Spans,
 ) -> Order<'a> {
-    let (Call { node: issuer, sent, fate, .. }, issue) = (write.call, &write.value);
+    let (Call { node: issuer, sent, fate, is_stolen, .. }, issue) = (write.call, &write.value);
     let faults = facts.faults.of(issuer);
-    let lost = faults.lost_at(faults.over_by(sent, done));
+    let lost = if is_stolen { sent } else { faults.lost_at(faults.over_by(sent, done)) };
     let kept_by_issuer = fate == Fate::Saved && lost == NEVER;
     let survives = kept_by_issuer || seen.on_surviving_disk;
 
@@ -193,10 +200,12 @@ fn order<'a>(
     let cancel_survives =
         seen.cancelled_on_surviving_disk || saved().any(|call| facts.faults.of(call.node).keeps(call.done));
     // A cancellation that may be lost, or never happened, is settled by what the nodes end up with.
-    let cancelled = !cancels.is_empty() && (cancel_survives || !seen.standing_at_the_end);
+    let cancelled = cancels.iter().any(|call| !call.is_stolen) && (cancel_survives || !seen.standing_at_the_end);
+    let is_tainted = is_stolen || (!cancels.is_empty() && cancels.iter().all(|call| call.is_stolen));
+    let is_orphan = [issuer, issue.target].iter().any(|&node| !facts.setup.tree.exists(node));
     let end = if !survives || cancelled || expired < facts.check {
         End::Gone
-    } else if expires <= facts.now + GRACE {
+    } else if expires <= facts.now + GRACE || is_tainted || is_orphan {
         End::Either
     } else {
         End::Standing
@@ -204,6 +213,7 @@ fn order<'a>(
     Order {
         id,
         issue,
+        call: write.call,
         issuer,
         target: issue.target,
         sent,

@@ -1,10 +1,13 @@
 //! Which crew each device was in. While a move is under way or in doubt, there are several answers.
 
 use echelon_api::EntryType;
-use echelon_incident::{NodeId, Tier, Tree};
+use echelon_incident::NodeId;
 
+use super::chains::{Chains, Paper};
+use super::network::Certainty;
 use super::orders::{Order, Orders};
 use super::register::{Register, Version, versions};
+use crate::chart::Chart;
 use crate::facts::commands::Id;
 use crate::facts::pictures::Status;
 use crate::facts::{Change, Facts, Fate, Write};
@@ -37,6 +40,10 @@ pub struct Placement {
     pub revoked: Spans,
     /// From each call that may have changed its radio, until the next new one started.
     pub swaps: Spans,
+    /// Whether no change to the tree touched it, or any unit that it has been in.
+    pub is_fixed: bool,
+    /// While such a change may have been under way.
+    shifts: Spans,
     /// Each stretch's start and end, and the crews that the device may be in.
     pub timeline: Vec<(Micros, Micros, Vec<NodeId>)>,
     /// Every unit that it may ever have been in, from the top down.
@@ -62,6 +69,22 @@ impl Placement {
     pub fn moved_within(&self, from: Micros, to: Micros, but: Id) -> bool {
         let others = self.moves.iter().filter(|moved| moved.cause != Cause::Order(but));
         others.map(|moved| moved.version).any(|version| version.sent <= to && version.done >= from)
+            || self.shifts.touches(from, to)
+    }
+
+    /// Whether it may itself have changed crews in `from..=to`.
+    pub fn has_moved(&self, from: Micros, to: Micros) -> bool {
+        self.moves.iter().any(|moved| moved.version.sent <= to && moved.version.done >= from)
+    }
+
+    /// Whether it may have come under other units in `from..=to`, by its own move or by a change to the tree.
+    pub fn has_shifted(&self, from: Micros, to: Micros) -> bool {
+        self.has_moved(from, to) || self.shifts.touches(from, to)
+    }
+
+    /// Whether it has had the same units above it from first to last.
+    pub fn is_rooted(&self) -> bool {
+        self.is_fixed && self.moves.is_empty()
     }
 
     pub fn was_replaced(&self) -> bool {
@@ -74,7 +97,8 @@ impl Placement {
 }
 
 pub struct Placements<'a> {
-    tree: &'a Tree,
+    tree: &'a Chart,
+    pub chains: Chains<'a>,
     devices: Vec<Placement>,
     /// By unit: the devices that may ever have been in it, and those in it at the check.
     visitors: Vec<Vec<NodeId>>,
@@ -93,7 +117,7 @@ fn changes(facts: &Facts, device: NodeId) -> impl Iterator<Item = (&Write<Change
 }
 
 /// All that may have moved a device.
-fn moves(facts: &Facts, orders: &Orders, device: NodeId) -> Vec<Move> {
+fn moves(facts: &Facts, orders: &Orders, chains: &Chains, device: NodeId) -> Vec<Move> {
     let (tree, faults, index) = (&facts.setup.tree, facts.faults.of(device), device.0 as usize);
     let own = versions(&facts.moves[index], faults).map(|version| Move { version, cause: Cause::Own });
     let new_radios = changes(facts, device).filter_map(|(write, done)| {
@@ -130,7 +154,7 @@ fn moves(facts: &Facts, orders: &Orders, device: NodeId) -> Vec<Move> {
         let this_radio = new_radio.map_or(0, |other| other.started)..=loss.killed;
         for order in orders.iter().filter(|order| order.sent <= loss.killed) {
             let mut crews = moves.iter().map(|moved| moved.version.value).chain(tree.parent(device));
-            let may_bind = order.target == device || crews.any(|crew| tree.contains(order.target, crew));
+            let may_bind = order.target == device || crews.any(|crew| chains.ever_above(crew).contains(&order.target));
             let is_seen = moves
                 .iter()
                 .any(|moved| moved.cause == Cause::Order(order.id) && this_radio.contains(&moved.version.done));
@@ -180,29 +204,43 @@ fn register(facts: &Facts, orders: &Orders, device: NodeId, moves: &[Move], stat
     register
 }
 
+/// While a device was being added, a unit that it has been in was being moved, and from its retirement on.
+fn shifts(chains: &Chains, device: NodeId, units: &[NodeId]) -> Spans {
+    let moves = units.iter().flat_map(|&unit| chains.transfers(unit)).map(|moved| (moved.call.sent, moved.saved));
+    let added = chains.addition(device).map(|call| (call.sent, call.done));
+    let retired = chains.retirement(device).map(|call| (call.sent, NEVER));
+    moves.chain(added).chain(retired).map(|(first, last)| (first, last.saturating_add(1))).collect()
+}
+
 impl<'a> Placements<'a> {
     pub fn new(facts: &'a Facts, orders: &Orders) -> Self {
         let tree = &facts.setup.tree;
         let mut statuses = vec![Vec::new(); tree.node_count() as usize];
         facts.pictures.statuses.iter().for_each(|status| statuses[status.read.node.0 as usize].push(status));
         let by_unit = vec![Vec::new(); tree.unit_count() as usize];
-        let mut all = Self { tree, devices: Vec::new(), visitors: by_unit.clone(), members: by_unit };
-        for device in tree.below(NodeId::IC, Tier::Device) {
-            let (moves, statuses) = (moves(facts, orders, device), &statuses[device.0 as usize]);
+        let mut all =
+            Self { tree, chains: Chains::new(facts), devices: Vec::new(), visitors: by_unit.clone(), members: by_unit };
+        for device in tree.devices() {
+            let chains = &all.chains;
+            let (moves, statuses) = (moves(facts, orders, chains, device), &statuses[device.0 as usize]);
             let timeline = register(facts, orders, device, &moves, statuses).timeline();
             let crews = timeline.iter().flat_map(|stretch| &stretch.2);
-            let mut units: Vec<_> = crews.flat_map(|&crew| tree.lineage(crew)).collect();
+            let mut units: Vec<_> = crews.flat_map(|&crew| chains.ever_above(crew)).collect();
             units.sort_unstable();
             units.dedup();
             let last = &timeline[timeline.len() - 1].2;
             let testimony = statuses.last().filter(|status| status.read.is_final).and_then(|status| status.parent);
             let crew = testimony.filter(|crew| last.contains(crew)).unwrap_or(last[last.len() - 1]);
             units.iter().for_each(|unit| all.visitors[unit.0 as usize].push(device));
-            tree.lineage(crew).for_each(|unit| all.members[unit.0 as usize].push(device));
+            tree.lineage(crew)
+                .filter(|_| tree.exists(device))
+                .for_each(|unit| all.members[unit.0 as usize].push(device));
             let revocations = changes(facts, device).filter(|(write, _)| write.value.is_revocation);
             let revoked = revocations.map(|(write, until)| (write.call.sent, until)).collect();
             let swaps = changes(facts, device).map(|(write, until)| (write.call.sent, until)).collect();
-            all.devices.push(Placement { moves, revoked, swaps, timeline, units, crew });
+            let is_fixed = units.iter().chain([&device]).all(|&node| chains.is_fixed(node, NEVER));
+            let shifts = shifts(chains, device, &units);
+            all.devices.push(Placement { moves, revoked, swaps, is_fixed, shifts, timeline, units, crew });
         }
         all
     }
@@ -231,18 +269,31 @@ impl<'a> Placements<'a> {
         self.tree.is_device(node).then_some(node).into_iter().chain(self.tree.lineage(self.unit(node)))
     }
 
-    /// Whether `node` is `above`, or in it at the check.
+    /// Whether `node` is `above`, or in its scope at the check.
     pub fn ends_in(&self, node: NodeId, above: NodeId) -> bool {
-        node == above || self.tree.contains(above, self.unit(node))
+        node == above || (self.tree.exists(node) && self.tree.commands(above, self.unit(node)))
     }
 
     pub fn surely_in(&self, device: NodeId, unit: NodeId) -> Spans {
-        let placement = self.of(device);
-        let inside = placement.when(|crews| device == unit || crews.iter().all(|&crew| self.tree.contains(unit, crew)));
-        if placement.revoked.first().is_some() { inside.minus(&placement.revoked) } else { inside }
+        self.inside(device, unit, Certainty::Surely, &|_| Vec::new()).and(&self.chains.life(device, Certainty::Surely))
     }
 
     pub fn maybe_in(&self, device: NodeId, unit: NodeId) -> Spans {
-        self.of(device).when(|crews| device == unit || crews.iter().any(|&crew| self.tree.contains(unit, crew)))
+        self.inside(device, unit, Certainty::Maybe, &|_| Vec::new()).and(&self.chains.life(device, Certainty::Maybe))
+    }
+
+    /// Whether or not it had yet to be added, or had been retired.
+    pub(super) fn inside(&self, device: NodeId, unit: NodeId, certainty: Certainty, paper: Paper) -> Spans {
+        let (placement, unit) = (self.of(device), self.tree.scope(unit));
+        let is_in = |&crew: &NodeId| device == unit || self.tree.contains(unit, crew);
+        let inside = match certainty {
+            _ if !placement.is_fixed && device != unit => {
+                certainty.over(&placement.timeline, |crew| self.chains.chain(crew, unit, certainty, paper))
+            }
+            Certainty::Surely => placement.when(|crews| crews.iter().all(is_in)),
+            Certainty::Maybe => placement.when(|crews| crews.iter().any(is_in)),
+        };
+        let may_be_revoked = certainty == Certainty::Surely && placement.revoked.first().is_some();
+        if may_be_revoked { inside.minus(&placement.revoked) } else { inside }
     }
 }

@@ -107,6 +107,8 @@ pub fn story() -> Vec<Record> {
     let (link, catalogue) = (LinkConditions::default(), Catalogue::default());
     let header = Header {
         shape,
+        deputy: false,
+        additions: Vec::new(),
         neighbours: true,
         link,
         nets: None,

@@ -18,7 +18,7 @@ impl Replay<'_> {
         let what =
             || format!("{} had {} {pending} times as pending its cancellation", self.what(roll), truth.name(device));
         let is_target = (truth.tree.is_unit(order.target) || device == order.target)
-            && truth.placements.maybe_in(device, truth.reach(order)).touches(0, at);
+            && truth.maybe_bound(order, device).touches(0, at);
         findings.check(Promise::TrueAcknowledgments, applied.max(pending).max(left) <= i64::from(is_target), what);
         if roll.read.node != order.issuer || at + GRACE >= order.expiry.0 {
             return;
@@ -37,9 +37,9 @@ impl Replay<'_> {
             findings.check(Promise::TrueAcknowledgments, !is_known || self.may_have_told_holder(roll, device), || {
                 format!("{}, though it had shown the command and not its end", what())
             });
-        } else if roll.read.is_final && order.end == End::Gone {
+        } else if roll.read.is_final && order.end == End::Gone && truth.tree.exists(device) {
             let has_it = self.deeds.cancelled.get(&(order.id, device)).is_some_and(|entry| entry.lost == NEVER);
-            let is_owed = truth.is_owed(order, device) && truth.placements.ends_in(device, truth.reach(order));
+            let is_owed = truth.is_owed(order, device) && truth.ends_bound(order, device);
             findings.check_settled(Promise::Converged, !has_it && !is_owed, || format!("{}, at the check", what()));
         }
     }
@@ -49,13 +49,7 @@ impl Replay<'_> {
         let (truth, order) = (self.truth, self.order);
         let spoke = truth.news(device, roll.read.node, roll.read.at);
         let mut calls = truth.facts.commands.cancels.iter().filter(|cancel| cancel.value == order.id);
-        calls.any(|cancel| {
-            let has_reached = |node, at| truth.has_news(cancel.call.node, node, cancel.call.sent, at);
-            // A device that moves hands on the cancellations that it holds.
-            let mut carriers = truth.devices().filter(|&other| !truth.placements.of(other).moves.is_empty());
-            has_reached(device, spoke)
-                || carriers.any(|carrier| has_reached(carrier, truth.news(carrier, device, spoke)))
-        })
+        calls.any(|cancel| truth.may_have_word(cancel.call, device, spoke))
     }
 
     /// Whoever has been shown the command, on any disk, is shown its cancellation before that is confirmed.

@@ -2,6 +2,7 @@
 
 mod cancelled;
 mod reassigned;
+mod reshaped;
 mod sight;
 mod standing;
 
@@ -16,7 +17,7 @@ use crate::facts::{Call, Fate};
 use crate::findings::Findings;
 use crate::history::{Micros, RollList};
 use crate::report::Promise;
-use crate::spans::NEVER;
+use crate::spans::{NEVER, Spans};
 use crate::time::{FAULT_LAG_MAX, Secs};
 use crate::truth::Truth;
 use crate::truth::orders::{End, Order};
@@ -63,12 +64,13 @@ pub fn judge(truth: &Truth, findings: &mut Findings) -> Confirmations {
     let mut confirmations = Confirmations::new();
     let commands = &truth.facts.commands;
     for order in truth.orders.iter() {
-        let mut replays = Vec::new();
-        for (_, rolls) in commands.rolls.range((order.id, NodeId::IC)..=(order.id, NodeId(u32::MAX))) {
+        let (mut replays, on_paper) = (Vec::new(), reshaped::bound_on_paper(truth, order));
+        for (_, rolls) in commands.rolls.range((order.id, NodeId::MIN)..=(order.id, NodeId(u32::MAX))) {
             let mut replay = Replay {
                 truth,
                 deeds: &deeds,
                 order,
+                on_paper: &on_paper,
                 names: BTreeMap::new(),
                 named_at: HashMap::new(),
                 applied_since: BTreeMap::new(),
@@ -95,6 +97,7 @@ struct Replay<'a> {
     truth: &'a Truth<'a>,
     deeds: &'a Deeds<'a>,
     order: &'a Order<'a>,
+    on_paper: &'a [(NodeId, Spans)],
     names: BTreeMap<NodeId, Counts>,
     /// The first read that named each device, and the last that is known to have.
     named_at: HashMap<NodeId, (Micros, Micros)>,
@@ -227,6 +230,9 @@ impl<'a> Replay<'a> {
                 self.judge_listing(roll, device, findings);
             }
         }
+        if self.is_complete {
+            self.judge_on_paper(roll, findings);
+        }
         if self.is_complete && roll.read.is_final && order.end == End::Standing {
             visitors.iter().for_each(|&device| self.judge_outcome(roll, device, findings));
         }
@@ -263,7 +269,7 @@ impl<'a> Replay<'a> {
         };
         let first = self.deeds.taken.get(&key);
         let may_have_come = first.is_none_or(|entry| entry.earliest <= roll.read.at) || is_lost_before(first);
-        let unwitnessed = may_have_come && is_lost_before(taken);
+        let unwitnessed = may_have_come && is_lost_before(taken) && self.may_have_applied_unseen(roll, device);
         let since = taken.filter(|_| !unwitnessed).map_or(0, |entry| entry.earliest).max(self.order.sent);
         let fault = match taken {
             _ if faults.disk_full.covers(since.saturating_sub(FAULT_LAG_MAX), roll.read.at) => {
@@ -284,8 +290,11 @@ impl<'a> Replay<'a> {
 
     fn judge_released(&self, roll: &Roll, device: NodeId, findings: &mut Findings) {
         let was_revoked = self.truth.placements.of(device).revoked.touches(0, roll.read.at);
-        findings.check(Promise::TrueAcknowledgments, was_revoked, || {
-            format!("{} named {} as released, which no one had revoked", self.what(roll), self.truth.name(device))
+        findings.check(Promise::TrueAcknowledgments, was_revoked || self.may_be_released(roll, device), || {
+            let is_retired = self.truth.chains().retirement(device).is_some_and(|call| call.sent <= roll.read.at);
+            let why =
+                if is_retired { "can't have said that it has saved its retirement" } else { "no one had revoked" };
+            format!("{} named {} as released, which {why}", self.what(roll), self.truth.name(device))
         });
     }
 
@@ -299,8 +308,8 @@ impl<'a> Replay<'a> {
         }
         if self.is_in(RollList::Maybe, device) {
             let placement = truth.placements.of(device);
-            let has_cause = truth.placements.maybe_in(device, truth.reach(self.order)).touches(0, roll.read.at)
-                && (placement.was_replaced() || placement.moves.iter().any(|moved| moved.version.sent <= roll.read.at));
+            let has_cause = truth.maybe_bound(self.order, device).touches(0, roll.read.at)
+                && (placement.was_replaced() || placement.has_shifted(0, roll.read.at));
             findings
                 .check(Promise::TrueAcknowledgments, has_cause && places == [0; 3], || what("had no cause to doubt"));
         }

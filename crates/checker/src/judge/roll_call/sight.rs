@@ -21,7 +21,10 @@ impl Replay<'_> {
             return;
         }
         let since = read.at.saturating_sub(NOTICED_WITHIN);
-        let mut units = truth.tree.units().filter(|&unit| truth.tree.contains(order.target, unit));
+        let mut units = truth
+            .tree
+            .units()
+            .filter(|&unit| truth.tree_at(0).contains(order.target, unit) && truth.chains().has_stayed(unit, read.at));
         let lost = units.find(|&unit| !truth.has_news(unit, read.node, since, read.at));
         findings.check(Promise::TrueAcknowledgments, lost.is_none(), || {
             let lost = lost.map(|unit| truth.name(unit)).unwrap_or_default();
@@ -32,7 +35,7 @@ impl Replay<'_> {
     /// A unit above the issuer may be late with a receipt, but must then say so.
     pub(super) fn judge_copy(&self, issuers: &Self, findings: &mut Findings) {
         let (truth, issuer) = (self.truth, self.order.issuer);
-        let is_copy = |roll: &&Roll| roll.read.node != issuer && truth.tree.contains(roll.read.node, issuer);
+        let is_copy = |roll: &&Roll| roll.read.node != issuer && truth.tree.commands(roll.read.node, issuer);
         let Some(roll) = self.last.filter(is_copy).filter(|roll| roll.named && !roll.stale && !roll.partial) else {
             return;
         };

@@ -15,14 +15,14 @@ impl Replay<'_> {
     /// No one is named twice, no target is left out, and no one else is named.
     pub(super) fn judge_listing(&self, roll: &Roll, device: NodeId, findings: &mut Findings) {
         let (truth, order, at) = (self.truth, self.order, roll.read.at);
-        let reach = truth.reach(order);
+
         let is_target = truth.tree.is_unit(order.target) || device == order.target;
-        let stayed = truth.placements.surely_in(device, reach).covers(0, at);
+        let stayed = truth.surely_bound(order, device).covers(0, at);
         let places @ [.., left] = self.places(device);
         let has_left = left > 0 && !self.may_be_overruled(device);
         let is_right = match places.iter().sum() {
             0 => !(self.is_complete && is_target && stayed),
-            1 => is_target && truth.placements.maybe_in(device, reach).touches(0, at) && !(stayed && has_left),
+            1 => is_target && truth.maybe_bound(order, device).touches(0, at) && !(stayed && has_left),
             _ => false,
         };
         let what = || {
@@ -44,7 +44,7 @@ impl Replay<'_> {
                 && self.was_in_reach(device, at);
             findings.check(Promise::TrueAcknowledgments, !vanished, || format!("{}, having named it before", what()));
         } else if !roll.stale {
-            let joined = !truth.is_one_act(order) && truth.placements.maybe_in(device, reach).touches(order.sent, at);
+            let joined = !truth.is_one_act(order) && truth.maybe_bound(order, device).touches(order.sent, at);
             let is_right = joined || truth.listed(order, device) != Some(false);
             findings.check(Promise::TrueAcknowledgments, is_right, || format!("{}, which was no target", what()));
         }
@@ -57,7 +57,7 @@ impl Replay<'_> {
         let heard = truth.knew_since(device, order.issuer, at).max(order.done);
         let (from, until) =
             if self.named_as_current.contains(&device) { (order.sent, NEVER) } else { (order.done, heard) };
-        truth.is_owed(order, device) && truth.placements.surely_in(device, truth.reach(order)).touches(from, until)
+        truth.is_owed(order, device) && truth.surely_bound(order, device).touches(from, until)
     }
 
     /// At the check, a node has each device in the same list as the issuer. Below the issuer it answers for its own only.
@@ -69,7 +69,7 @@ impl Replay<'_> {
             return;
         };
         let covers = |device| {
-            truth.tree.contains(roll.read.node, self.order.issuer) || truth.placements.ends_in(device, roll.read.node)
+            truth.tree.commands(roll.read.node, self.order.issuer) || truth.placements.ends_in(device, roll.read.node)
         };
         let mut devices = self.names.keys().chain(issuers.names.keys()).copied();
         let odd = devices.find(|&device| covers(device) && self.places(device) != issuers.places(device));
@@ -87,10 +87,13 @@ impl Replay<'_> {
     /// At the check, each device is where it belongs.
     pub(super) fn judge_outcome(&self, roll: &Roll, device: NodeId, findings: &mut Findings) {
         let (truth, order) = (self.truth, self.order);
+        if !truth.tree.exists(device) {
+            return self.judge_retired(roll, device, findings);
+        }
         let faults = truth.facts.faults.of(device);
         let [applied, pending, left] = self.places(device).map(|count| count > 0);
         let taken = self.deeds.taken.get(&(order.id, device));
-        let inside = truth.placements.ends_in(device, truth.reach(order));
+        let inside = truth.ends_bound(order, device);
         let (expected, is_right) = match taken {
             _ if inside && !truth.is_owed(order, device) && taken.is_none_or(|entry| entry.lost != NEVER) => {
                 ("anything", true)

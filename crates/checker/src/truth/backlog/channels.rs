@@ -10,7 +10,7 @@ use crate::history::Micros;
 use crate::report::Direction;
 use crate::spans::{NEVER, Spans};
 use crate::truth::Truth;
-use crate::truth::network::team;
+
 use crate::truth::turns::{Arrival, Flow};
 
 #[derive(Default)]
@@ -31,7 +31,10 @@ pub(super) fn is_on_net(truth: &Truth, node: NodeId) -> bool {
 }
 
 fn head_at(truth: &Truth, child: NodeId, at: Micros) -> NodeId {
-    if truth.tree.is_device(child) { truth.placements.of(child).crews_at(at)[0] } else { parents(truth, child)[0] }
+    if truth.tree.is_device(child) {
+        return truth.placements.of(child).crews_at(at)[0];
+    }
+    truth.tree_at(at).parent(child).expect("a post is on no net")
 }
 
 impl Channels {
@@ -41,7 +44,12 @@ impl Channels {
         if truth.tree.is_crew(node) && truth.facts.setup.header.runs_net(truth.tree.tier(node)) {
             // A mayday also goes down to each other crew of its team.
             for mayday in up.iter().filter(|(.., flow)| matches!(flow, Flow::Maydays(_))).filter_map(when_open) {
-                team(truth.tree, node).filter(|&crew| crew != node).for_each(|crew| self.of(crew).up.push(mayday));
+                truth
+                    .tree_at(mayday.0)
+                    .team(node)
+                    .into_iter()
+                    .filter(|&crew| crew != node)
+                    .for_each(|crew| self.of(crew).up.push(mayday));
             }
         }
         if !is_on_net(truth, node) {

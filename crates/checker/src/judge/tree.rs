@@ -1,0 +1,67 @@
+//! That each unit ends where the posts moved it, and that a retirement lists those who were there and no others.
+
+use echelon_incident::NodeId;
+
+use crate::chart::TreeChange;
+use crate::facts::{Call, Fate};
+use crate::findings::Findings;
+use crate::report::Promise;
+use crate::time::Secs;
+use crate::truth::Truth;
+use crate::truth::chains::Transfer;
+use crate::truth::network::Certainty;
+
+pub fn judge(truth: &Truth, findings: &mut Findings) {
+    for unit in truth.tree.units().filter(|&unit| truth.tree.exists(unit)) {
+        judge_parent(truth, unit, findings);
+    }
+    for write in truth.facts.tree.changes().filter(|write| write.call.fate == Fate::Saved) {
+        if let TreeChange::Retire { unit } = write.value.change {
+            judge_retirement(truth, write.call, unit, &write.value.listed, findings);
+        }
+    }
+}
+
+/// A move wins against one that its post had seen. Of two that conflict, either may.
+fn judge_parent(truth: &Truth, unit: NodeId, findings: &mut Findings) {
+    let transfers = truth.chains().transfers(unit);
+    let is_kept = |call: &Call| call.fate == Fate::Saved && truth.facts.faults.of(call.node).keeps(call.done);
+    let kept: Vec<_> = transfers.iter().map(|moved| moved.call).filter(is_kept).collect();
+    if kept.is_empty() {
+        return;
+    }
+    let is_beaten = |moved: &&Transfer| kept.iter().any(|later| truth.heard_of(moved.call, later.node) < later.sent);
+    let winners: Vec<_> = transfers.iter().filter(|moved| !is_beaten(moved)).map(|moved| moved.to).collect();
+    let parent = truth.tree.parent(unit).expect("a post does not move");
+    findings.check_settled(Promise::Converged, winners.contains(&parent), || {
+        let names: Vec<_> = winners.iter().map(|&winner| truth.name(winner)).collect();
+        let (unit, parent) = (truth.name(unit), truth.name(parent));
+        format!("{unit} ended under {parent}, but the move that wins is to {}", names.join(" or "))
+    });
+}
+
+fn judge_retirement(truth: &Truth, call: Call, unit: NodeId, listed: &[NodeId], findings: &mut Findings) {
+    let inside = |node, certainty| match certainty {
+        _ if truth.tree.is_unit(node) => truth.chains().under(node, unit, certainty),
+        Certainty::Surely => truth.placements.surely_in(node, unit),
+        Certainty::Maybe => truth.placements.maybe_in(node, unit),
+    };
+    for node in truth.tree.nodes() {
+        let is_listed = listed.contains(&node);
+        if !is_listed && inside(node, Certainty::Surely).first().is_none() {
+            continue;
+        }
+        let since = truth.knew_since(node, call.node, call.sent);
+        let (is_right, verb, why) = if is_listed {
+            (inside(node, Certainty::Maybe).touches(since, call.done), "took", "which was not in it")
+        } else {
+            let was_there = inside(node, Certainty::Surely).covers(since, call.sent.saturating_sub(1));
+            let has_left = truth.tree.is_device(node) && truth.placements.of(node).has_moved(call.sent, call.done);
+            (!was_there || has_left, "left out", "which it knew to be there")
+        };
+        findings.check(Promise::CountedOnce, is_right, || {
+            let [post, unit, node] = [call.node, unit, node].map(|node| truth.name(node));
+            format!("{post} at {} retired {unit}, and {verb} {node}, {why}", Secs(call.done))
+        });
+    }
+}

@@ -1,0 +1,89 @@
+//! When a command binds a device. That is while the device is in the command's reach, and the target is under the issuer.
+//!
+//! An evacuation binds for longer, as a change on paper takes no one off the ground. It binds a moved unit by both of its
+//! chains until that has saved the move, and a retired radio until that has saved its retirement.
+
+use echelon_api::CommandKind;
+use echelon_incident::NodeId;
+use rustc_hash::FxHashMap;
+
+use super::Truth;
+use super::chains::{Paper, Transfer};
+use super::network::Certainty;
+use super::orders::Order;
+use crate::facts::Call;
+use crate::history::Micros;
+use crate::spans::{NEVER, Spans};
+
+impl Truth<'_> {
+    pub fn surely_bound(&self, order: &Order, device: NodeId) -> Spans {
+        let life = self.chains().life(device, Certainty::Surely);
+        if order.issue.command.kind != CommandKind::Evacuate {
+            return self.bound(order, device, Certainty::Surely, &|_| Vec::new()).and(&life);
+        }
+        let both_chains = |moved: &Transfer| {
+            // One that the unit never saves has lost to another.
+            let heard = if moved.saved == NEVER { NEVER } else { self.heard_of(moved.call, order.issuer) };
+            let (old, new) = ((moved.call.sent, moved.unsaved_until), (heard, moved.saved.saturating_add(1)));
+            vec![(moved.from, Spans::of(old.0, old.1)), (moved.to, Spans::of(new.0, new.1))]
+        };
+        let life = Spans::of(life.first().unwrap_or(NEVER), self.may_know_retired(device));
+        self.bound(order, device, Certainty::Surely, &both_chains).and(&life)
+    }
+
+    pub fn maybe_bound(&self, order: &Order, device: NodeId) -> Spans {
+        let life = self.chains().life(device, Certainty::Maybe);
+        self.bound(order, device, Certainty::Maybe, &|_| Vec::new()).and(&life)
+    }
+
+    fn bound(&self, order: &Order, device: NodeId, certainty: Certainty, paper: Paper) -> Spans {
+        let inside = self.placements.inside(device, self.reach(order), certainty, paper);
+        if self.tree.is_device(order.target) || self.chains().has_stayed(order.target, NEVER) {
+            return inside;
+        }
+        inside.and(&self.chains().chain(order.target, self.tree.scope(order.issuer), certainty, paper))
+    }
+
+    /// At the check.
+    pub fn ends_bound(&self, order: &Order, device: NodeId) -> bool {
+        let has_strayed = self.tree.is_unit(order.target) && !self.tree.commands(order.issuer, order.target);
+        self.placements.ends_in(device, self.reach(order)) && !has_strayed
+    }
+
+    /// By when a node surely had a post's change for good. Or else [`NEVER`].
+    pub fn heard_of(&self, change: Call, node: NodeId) -> Micros {
+        if [change.node, node].iter().any(|&node| self.facts.faults.of(node).lost_disk_within(change.sent, NEVER)) {
+            NEVER
+        } else if node == change.node {
+            change.done
+        } else {
+            self.heard_by(node, change.node, change.done)
+        }
+    }
+
+    /// Whether a device can, at `at`, have what a call saved. A device that moves hands on what it holds.
+    pub fn may_have_word(&self, call: Call, device: NodeId, at: Micros) -> bool {
+        let has_reached = |node, at| self.has_news(call.node, node, call.sent, at);
+        let mut carriers = self.devices().filter(|&other| !self.placements.of(other).moves.is_empty());
+        has_reached(device, at) || carriers.any(|carrier| has_reached(carrier, self.news(carrier, device, at)))
+    }
+
+    /// The earliest time at which a radio can have saved its retirement, or at which it was switched off. [`NEVER`] for
+    /// one that was not retired.
+    pub fn may_know_retired(&self, device: NodeId) -> Micros {
+        self.retired_may_know.get(&device).copied().unwrap_or(NEVER)
+    }
+
+    pub(super) fn date_retirements(&self) -> FxHashMap<NodeId, Micros> {
+        let date = |device| {
+            let call = self.chains().retirement(device)?;
+            let (mut early, mut late) = (call.sent, self.facts.faults.of(device).gone.unwrap_or(self.facts.now));
+            while early < late {
+                let middle = early.midpoint(late);
+                if self.may_have_word(call, device, middle) { late = middle } else { early = middle + 1 }
+            }
+            Some((device, early))
+        };
+        self.devices().filter_map(date).collect()
+    }
+}
