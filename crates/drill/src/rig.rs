@@ -203,7 +203,9 @@ impl Rig {
             Action::Pause { node } => self.fleet.order(node, Order::Paused(true)),
             Action::Resume { node } => self.fleet.order(node, Order::Paused(false)),
             Action::DiskFull { node, full } => self.fleet.order(node, Order::DiskFull(full)),
-            Action::DiskUnreadable { .. } | Action::Tune { .. } => unreachable!("a drill refuses such a scenario"),
+            Action::DiskUnreadable { .. } | Action::Tune { .. } | Action::Tree(_) => {
+                unreachable!("a drill refuses such a scenario")
+            }
             Action::NewKey { node, key } => self.fleet.order(node, Order::NewKey(key)),
             Action::Clock { node, offset_s } => self.fleet.order(node, Order::Clock(offset_s)),
         }

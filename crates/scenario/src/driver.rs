@@ -6,7 +6,7 @@ use echelon_api::Request;
 use echelon_incident::NodeId;
 use echelon_radio::{LinkConditions, RadioId, Tuning};
 
-use crate::Phase;
+use crate::{Phase, TreeChange};
 
 /// The longest `wait` that the conductor puts on a read, in seconds.
 pub const POLL_WAIT_S: f64 = 120.0;
@@ -19,7 +19,7 @@ pub struct CallId(pub u64);
 pub struct SnapshotId(pub u64);
 
 /// Something for the driver to do now. Actions on one node must take effect in order; calls need not wait for each
-/// other.
+/// other. A node is given by its slot in the scenario's [`Chart`](crate::Chart).
 #[derive(Debug, Clone, PartialEq)]
 pub enum Action {
     /// Every call gets exactly one outcome, unless the run ends first. Never retry one. A call to a paused node waits.
@@ -42,7 +42,7 @@ pub enum Action {
     Kill {
         node: NodeId,
     },
-    /// The node was killed. It starts unpaused.
+    /// The node was killed, or has just been added. It starts unpaused.
     Start {
         node: NodeId,
         disk: StartDisk,
@@ -79,8 +79,26 @@ pub enum Action {
         node: NodeId,
         offset_s: i64,
     },
+    /// Only a scenario that changes the tree has these.
+    Tree(TreeAction),
     /// A part of the run begins. Count usage from `Load`, and hand it in at `Heal`.
     Phase(Phase),
+}
+
+#[derive(Debug, Clone, PartialEq)]
+pub enum TreeAction {
+    /// Ask a post for a change, and give its one outcome to [`handle_tree_outcome`](crate::Conductor::handle_tree_outcome).
+    /// Keep the folders that it makes, as the new nodes start from those. A change with no answer is asked for again with
+    /// the same `key`, which must make it once at most.
+    Change { id: CallId, post: NodeId, key: u64, change: TreeChange<NodeId> },
+    /// In place of an [`Action::Kill`], and the same for all later actions. But the process lives on, unpaused, as the unit's
+    /// stolen relay, which ignores its revocation. It sends and hears wherever the unit has a link or a radio. It takes the
+    /// place of any earlier one.
+    Steal { node: NodeId },
+    /// The unit is killed. From its next start it is the relay that a post last made for it.
+    NewRelay { node: NodeId },
+    /// As an [`Action::Call`], to the relay that was stolen from the unit.
+    CallStolen { id: CallId, node: NodeId, request: Request },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

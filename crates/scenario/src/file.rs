@@ -9,12 +9,14 @@ use echelon_incident::{Settings, Shape, Tree};
 use echelon_radio::LinkConditions;
 use serde::Deserialize;
 
-use crate::{Error, Fault, Micros, Nets, SECOND, START_UP_USUAL, Step, micros};
+use crate::plan::Plan;
+use crate::{Chart, Deed, Error, Fault, Micros, Nets, SECOND, START_UP_USUAL, Step, micros};
 
 /// Ten years, which keeps every sum of times far from overflow.
 pub(crate) const SECONDS: RangeInclusive<f64> = 0.0..=315_360_000.0;
 /// What the promises allow for converging.
 const QUIET_S_MIN: f64 = 60.0;
+const POSTS_KBPS_USUAL: f64 = 256.0;
 
 #[derive(Debug, Clone, PartialEq)]
 pub struct Scenario {
@@ -27,6 +29,10 @@ pub struct Scenario {
     pub seed: u64,
     /// Whether ring and standby links exist.
     pub neighbours: bool,
+    /// Whether `ic2` exists.
+    pub deputy: bool,
+    /// The rate of the link between the posts.
+    pub posts_kbps: f64,
     pub link: LinkConditions,
     pub net: Option<Nets>,
     pub load: Load,
@@ -95,6 +101,9 @@ struct TopLevel {
     seed: Option<u64>,
     neighbours: Option<bool>,
     #[serde(default)]
+    deputy: bool,
+    posts_kbps: Option<f64>,
+    #[serde(default)]
     link: LinkConditions,
     net: Option<toml::Table>,
     #[serde(default)]
@@ -109,8 +118,34 @@ impl Scenario {
         text.parse().map_err(|error| Error::Scenario(format!("{}: {error}", path.display())))
     }
 
+    /// As `init` makes it.
     pub fn tree(&self) -> Tree {
         Tree::from_shape(self.shape)
+    }
+
+    /// As the run begins, with a slot for every node that it may have. Panics unless the scenario is valid.
+    pub fn chart(&self) -> Chart {
+        self.plan().chart
+    }
+
+    pub(crate) fn plan(&self) -> Plan {
+        Plan::new(self).expect("the scenario was validated")
+    }
+
+    /// The first thing in it that needs a deputy, or a tree that can change.
+    pub(crate) fn beyond_a_fixed_tree(&self) -> Option<String> {
+        let step = self.steps.iter().zip(1..).find_map(|(step, number)| match &step.deed {
+            Deed::Tree(step) => Some(format!("step {number} ({})", step.verb.name())),
+            _ => None,
+        });
+        step.or(self.deputy.then(|| "`deputy = true`".to_owned()))
+    }
+
+    /// For a driver of real nodes, which have no deputy and one tree for life.
+    pub fn require_fixed_tree(&self) -> Result<(), Error> {
+        self.beyond_a_fixed_tree().map_or(Ok(()), |what| {
+            Err(Error::Scenario(format!("{what} can't be run yet: nodes have no deputy, and their tree can't change")))
+        })
     }
 
     pub fn start_up(&self) -> Micros {
@@ -139,10 +174,21 @@ impl Scenario {
 
     /// The first record of a history, for nodes with this setting.
     pub fn header(&self, telemetry_cap_kib: u32) -> Header {
-        let &Self { shape, neighbours, seed, .. } = self;
+        let (&Self { shape, deputy, neighbours, seed, .. }, additions) = (self, self.plan().additions);
         let (link, catalogue) = (goodput_terms(&self.link), self.settings().catalogue);
         let nets = self.net.as_ref().map(Nets::terms);
-        Header { shape, neighbours, link, nets, catalogue, telemetry_cap_kib, seed, clocks: history::Clocks::default() }
+        Header {
+            shape,
+            deputy,
+            additions,
+            neighbours,
+            link,
+            nets,
+            catalogue,
+            telemetry_cap_kib,
+            seed,
+            clocks: history::Clocks::default(),
+        }
     }
 
     /// Parsing does this already. It is for a scenario that was built or changed in code.
@@ -153,14 +199,17 @@ impl Scenario {
         let link =
             self.link.validate().and_then(|()| Settings { radio: self.link.radio(), ..Settings::default() }.validate());
         link.map_err(|error| Error::Scenario(format!("[link]: {error}")))?;
+        let posts_link = LinkConditions { kbps: self.posts_kbps, ..self.link };
+        posts_link.validate().map_err(|error| Error::Scenario(format!("posts_kbps: {error}")))?;
         self.net.iter().try_for_each(Nets::validate).map_err(in_net)?;
         self.load.validate().map_err(|error| Error::Scenario(format!("[load]: {error}")))?;
         let partitions = self.steps.iter().filter(|step| step.is_partition()).count();
         within("the count of partition steps", partitions as f64, 0.0..=u64::BITS.into()).map_err(Error::Scenario)?;
-        let tree = self.tree();
-        let mut steps = self.steps.iter().enumerate();
-        steps.try_for_each(|(index, step)| {
-            step.validate(&tree, self.net.as_ref(), self.duration_s).map_err(in_step(index))
+        let steps = || self.steps.iter().enumerate();
+        steps().try_for_each(|(index, step)| step.validate_times(self.duration_s).map_err(in_step(index)))?;
+        let plan = Plan::new(self)?;
+        steps().try_for_each(|(index, step)| {
+            step.validate(&plan, self.net.as_ref(), self.duration_s).map_err(in_step(index))
         })
     }
 }
@@ -174,7 +223,7 @@ fn in_net(error: String) -> Error {
     Error::Scenario(format!("[net]: {error}"))
 }
 
-fn in_step(index: usize) -> impl FnOnce(String) -> Error {
+pub(crate) fn in_step(index: usize) -> impl FnOnce(String) -> Error {
     move |error| Error::Scenario(format!("step {}: {error}", index + 1))
 }
 
@@ -183,6 +232,11 @@ impl FromStr for Scenario {
 
     fn from_str(text: &str) -> Result<Self, Error> {
         let top: TopLevel = toml::from_str(text).map_err(|error| Error::Scenario(error.to_string()))?;
+        if top.posts_kbps.is_some() && !top.deputy {
+            return Err(Error::Scenario(
+                "`posts_kbps` needs `deputy = true`, as one post has no link to another".to_owned(),
+            ));
+        }
         let steps = top.step.into_iter().enumerate();
         let scenario = Self {
             shape: top.shape,
@@ -191,6 +245,8 @@ impl FromStr for Scenario {
             quiet_s: top.quiet_s.unwrap_or(QUIET_S_MIN),
             seed: top.seed.unwrap_or(1),
             neighbours: top.neighbours.unwrap_or(true),
+            deputy: top.deputy,
+            posts_kbps: top.posts_kbps.unwrap_or(POSTS_KBPS_USUAL),
             link: top.link,
             net: top.net.map(|keys| Nets::from_keys(keys, top.link)).transpose().map_err(in_net)?,
             load: top.load,

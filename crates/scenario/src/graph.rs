@@ -4,7 +4,8 @@ mod nets;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use echelon_incident::{NodeId, Tier, Tree};
+use echelon_checker::chart::{Chart, Groundwork};
+use echelon_incident::{NodeId, Tier};
 use echelon_radio::{LinkConditions, RadioId, Sides, Tuning};
 
 use crate::{Fault, HostId, LinkEnds, LinkState, Nets, Share, Whereabouts};
@@ -47,6 +48,8 @@ pub struct LinkGraph {
     stays: BTreeMap<NodeId, NodeId>,
     neighbours: bool,
     conditions: LinkConditions,
+    /// The rate of the link between the posts.
+    posts_kbps: f64,
     /// For each node, in the order in which they began.
     faults: Vec<Vec<(FaultId, Fault)>>,
     /// For each node, the links of which it is the lower end, as last given out.
@@ -63,11 +66,12 @@ pub struct LinkGraph {
 
 impl LinkGraph {
     /// The first [`changes`](Self::changes) are all the links.
-    pub fn new(tree: Tree, neighbours: bool, conditions: LinkConditions) -> Self {
-        Self::shared(Share::whole(&tree), tree, neighbours, conditions)
+    pub fn new(tree: impl Into<Chart>, neighbours: bool, conditions: LinkConditions) -> Self {
+        let tree = tree.into();
+        Self::shared(Share::whole_chart(&tree), tree, neighbours, conditions)
     }
 
-    pub(crate) fn shared(share: Share, tree: Tree, neighbours: bool, conditions: LinkConditions) -> Self {
+    pub(crate) fn shared(share: Share, tree: Chart, neighbours: bool, conditions: LinkConditions) -> Self {
         let nodes = tree.node_count() as usize;
         let (faults, given) = (vec![Vec::new(); nodes], vec![Vec::new(); nodes]);
         let whereabouts = Whereabouts::new(tree);
@@ -84,6 +88,7 @@ impl LinkGraph {
             stays,
             neighbours,
             conditions,
+            posts_kbps: conditions.kbps,
             faults,
             given,
             nets,
@@ -98,6 +103,15 @@ impl LinkGraph {
     #[must_use]
     pub fn with_nets(self, nets: Option<Nets>, seed: u64) -> Self {
         Self { nets, seed, ..self }
+    }
+
+    #[must_use]
+    pub fn with_posts_kbps(self, posts_kbps: f64) -> Self {
+        Self { posts_kbps, ..self }
+    }
+
+    pub(crate) fn tree(&self) -> &Chart {
+        self.whereabouts.tree()
     }
 
     /// As they were last given out.
@@ -188,6 +202,25 @@ impl LinkGraph {
         self.changes_at(device)
     }
 
+    /// Changes the tree, and gives the changes to the links. Those that are gone come first, as a pair in a ring that has
+    /// changed may get its link back the other way round.
+    pub fn do_groundwork(&mut self, work: &Groundwork) -> Result<Vec<LinkChange>, String> {
+        self.whereabouts.apply(work)?;
+        let mut changes = self.changes();
+        changes.sort_by_key(|(_, state)| state.is_some());
+        Ok(changes)
+    }
+
+    /// Those of a unit's present parent and standby to which its link works both ways.
+    pub(crate) fn new_ways_up(&self, unit: NodeId) -> impl Iterator<Item = NodeId> + '_ {
+        let ways = [self.tree().parent(unit), self.tree().standby(unit)];
+        let links = self.given[unit.0 as usize].iter();
+        let working = links.filter(|(_, state)| !state.cut_up && !state.cut_down && state.conditions.loss < 1.0);
+        working
+            .map(|&(upper, _)| upper)
+            .filter(move |&upper| ways.contains(&Some(upper)) && !self.tree().old_parents(unit).contains(&upper))
+    }
+
     /// What faults have done to the links since the last call.
     pub fn changes(&mut self) -> Vec<LinkChange> {
         self.share.nodes().flat_map(|node| self.changes_at(node)).collect()
@@ -195,7 +228,7 @@ impl LinkGraph {
 
     /// Whether a `cut` or a `partition` lies between two nodes.
     pub(crate) fn is_ridge_between(&self, whereabouts: &Whereabouts, one: NodeId, other: NodeId) -> bool {
-        self.ground(whereabouts.lineage(one)).is_apart_from(self.ground(whereabouts.lineage(other)))
+        self.ground(whereabouts.surroundings(one)).is_apart_from(self.ground(whereabouts.surroundings(other)))
     }
 
     /// `lineage` is a node, and then each unit above the place where it stands.
@@ -214,8 +247,10 @@ impl LinkGraph {
 
     /// A device that stays shares the ridges of the crew that it stands beside.
     fn ground_of(&self, node: NodeId) -> Ground {
-        let beside = self.stays_beside(node).or(self.whereabouts.parent(node));
-        self.ground([node].into_iter().chain(beside.into_iter().flat_map(|unit| self.whereabouts.lineage(unit))))
+        match self.stays_beside(node) {
+            Some(crew) => self.ground([node].into_iter().chain(self.whereabouts.surroundings(crew))),
+            None => self.ground(self.whereabouts.surroundings(node)),
+        }
     }
 
     /// A device that stays hears only the team that it stands in.
@@ -240,23 +275,26 @@ impl LinkGraph {
     /// The far ends of the links of which this node is the lower end.
     fn uppers(&self, lower: NodeId) -> Vec<NodeId> {
         let tree = self.whereabouts.tree();
-        let Some(parent) = self.whereabouts.parent(lower) else { return Vec::new() };
-        if tree.is_device(lower) {
-            let team = tree.parent(parent).expect("a crew has a strike team");
-            let host_team = self.stays_beside(lower).and_then(|crew| tree.parent(crew)).filter(|&host| host != team);
-            let crews: Vec<_> = [team].into_iter().chain(host_team).flat_map(|team| tree.children(team)).collect();
-            let added = self.added.iter().filter(|&&(device, crew)| device == lower && !crews.contains(&crew));
-            return crews.iter().copied().chain(added.map(|&(_, crew)| crew)).collect();
+        if tree.is_unit(lower) {
+            return tree.uppers(lower, self.neighbours);
         }
-        let spare = tree.spare_neighbours(lower).filter(|_| self.neighbours);
-        std::iter::once(parent).chain(spare).collect()
+        if !tree.exists(lower) {
+            return Vec::new();
+        }
+        let crew = self.whereabouts.unit(lower);
+        let host = self.stays_beside(lower).filter(|&host| tree.parent(host) != tree.parent(crew));
+        let crews: Vec<_> = [crew].into_iter().chain(host).flat_map(|crew| tree.team(crew)).collect();
+        let added = self.added.iter().filter(|&&(device, crew)| device == lower && !crews.contains(&crew));
+        crews.iter().copied().chain(added.map(|&(_, crew)| crew)).collect()
     }
 
     fn state(&self, lower: NodeId, upper: NodeId) -> LinkState {
         let cut = (self.is_out_of_range(lower, upper) && !self.added.contains(&(lower, upper)))
             || self.silent.contains(&self.share.owner(upper))
             || self.severed.contains(&(lower, upper));
-        let mut state = LinkState { conditions: self.conditions, cut_up: cut, cut_down: cut };
+        let kbps = if self.tree().is_post(lower) { self.posts_kbps } else { self.conditions.kbps };
+        let mut state =
+            LinkState { conditions: LinkConditions { kbps, ..self.conditions }, cut_up: cut, cut_down: cut };
         for fault in self.faults(lower).filter(|_| self.whereabouts.parent(lower) == Some(upper)) {
             match fault {
                 Fault::CutUplink { direction } => {

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use echelon_checker::chart::Chart;
 use echelon_incident::{NodeId, Tier, Tree};
 
 /// A host's place in the list of hosts.
@@ -20,6 +21,11 @@ impl Share {
     /// One host runs every node.
     pub fn whole(tree: &Tree) -> Self {
         Self::deal(tree, 1, 0)
+    }
+
+    /// The same, with those that are added later.
+    pub(crate) fn whole_chart(chart: &Chart) -> Self {
+        Self { host: 0, hosts: 1, owners: chart.nodes().map(|_| 0).collect() }
     }
 
     /// `ic` has the first host to itself, as its clients read the whole incident. The others take equal runs of crews

@@ -1,18 +1,19 @@
 //! A `[[step]]`: something that happens during the load.
 
 use echelon_api::{CommandKind, EventClass, TEXT_BYTES_MAX};
-use echelon_incident::{NodeId, Tier, Tree};
+use echelon_incident::Tier;
 use echelon_radio::{LinkOverride, Voice};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use toml::{Table, Value};
 
-use crate::Nets;
 use crate::file::{SECONDS, within};
 use crate::nets::validate_fault;
+use crate::plan::Plan;
+use crate::{Micros, Nets, TreeStep, micros};
 
-/// In place of a crew's name: one drawn at random.
-pub const ANY_CREW: &str = "any";
+/// In place of a unit's name: one drawn at random.
+pub const ANY: &str = "any";
 
 #[derive(Debug, Clone, PartialEq)]
 pub struct Step {
@@ -58,6 +59,7 @@ pub enum Deed {
     Burst(BurstStep),
     Clear(ClearStep),
     Replace(ReplaceStep),
+    Tree(TreeStep),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Deserialize)]
@@ -262,6 +264,7 @@ impl Step {
             "burst" => Deed::Burst(parse(keys)?),
             "clear" => Deed::Clear(parse(keys)?),
             "replace" => Deed::Replace(parse(keys)?),
+            "add_unit" | "move_unit" | "replace_relay" | "retire" => Deed::Tree(TreeStep::from_keys(verb, keys)?),
             "cut" | "cut_uplink" | "link" | "share_channel" | "busy" | "stay" | "kill" | "pause" | "clock"
             | "disk_full" | "disk_unreadable" => {
                 let for_s = take(&mut keys, "for_s")?;
@@ -270,7 +273,7 @@ impl Step {
             _ => {
                 return Err(format!(
                     "do = {verb:?} is unknown; give cut, cut_uplink, partition, link, share_channel, busy, stay, kill, pause, clock, \
-                     disk_full, disk_unreadable, command, move, burst, clear or replace"
+                     disk_full, disk_unreadable, command, move, burst, clear, replace, add_unit, move_unit, replace_relay or retire"
                 ));
             }
         };
@@ -285,11 +288,26 @@ impl Step {
         if let Deed::Fault { fault, .. } = self.deed { Some(fault) } else { None }
     }
 
-    pub(crate) fn validate(&self, tree: &Tree, nets: Option<&Nets>, duration_s: f64) -> Result<(), String> {
+    /// From the start of the load.
+    pub(crate) fn round_at(&self, round: u32) -> Micros {
+        micros(self.at_s + self.every_s * f64::from(round))
+    }
+
+    /// Each round that falls within the load, with its time.
+    pub(crate) fn rounds(&self, duration: Micros) -> impl Iterator<Item = (u32, Micros)> + '_ {
+        (0..self.times).map(|round| (round, self.round_at(round))).take_while(move |&(_, at)| at <= duration)
+    }
+
+    pub(crate) fn validate_times(&self, duration_s: f64) -> Result<(), String> {
         within("at_s", self.at_s, 0.0..=duration_s).map_err(|error| error + ", which is duration_s")?;
         within("every_s", self.every_s, SECONDS)?;
-        within("times", self.times.into(), 1.0..=1e6)?;
-        let tiers = self.nodes.tiers(tree)?;
+        within("times", self.times.into(), 1.0..=1e6)
+    }
+
+    /// A name will do if it does so in the step's last round.
+    pub(crate) fn validate(&self, plan: &Plan, nets: Option<&Nets>, duration_s: f64) -> Result<(), String> {
+        let names = Names { plan, at: self.rounds(micros(duration_s)).last().map_or(0, |(_, at)| at) };
+        let tiers = self.nodes.tiers(names, matches!(self.deed, Deed::Clear(_)))?;
         match &self.deed {
             Deed::Fault { fault, for_s } => {
                 for_s.iter().try_for_each(|&for_s| within("for_s", for_s, SECONDS))?;
@@ -300,10 +318,11 @@ impl Step {
                 for_s.iter().try_for_each(|&for_s| within("for_s", for_s, SECONDS))?;
                 self.nodes.validate_sides(first_side)
             }
-            Deed::Command(command) => command.validate(tree),
-            Deed::Move(MoveStep { to }) => only_devices(&tiers, "move").and_then(|()| validate_crew(tree, to)),
+            Deed::Command(command) => command.validate(names),
+            Deed::Move(MoveStep { to }) => only_devices(&tiers, "move").and_then(|()| validate_crew(names, to)),
             Deed::Burst(burst) => burst.validate(),
-            Deed::Clear(_) => Ok(()),
+            // Making the plan has tried each change.
+            Deed::Clear(_) | Deed::Tree(_) => Ok(()),
             Deed::Replace(ReplaceStep { revoked_for_s }) => {
                 revoked_for_s.iter().try_for_each(|&for_s| within("revoked_for_s", for_s, SECONDS))?;
                 only_devices(&tiers, "are replaced")
@@ -325,10 +344,11 @@ impl Nodes {
     }
 
     /// Checks the names, and gives the tiers of the nodes that may be chosen.
-    fn tiers(&self, tree: &Tree) -> Result<Vec<Tier>, String> {
+    fn tiers(&self, names: Names, may_be_stolen: bool) -> Result<Vec<Tier>, String> {
         match self {
-            Self::Named(names) => names.iter().map(|name| Ok(tree.tier(find(tree, "nodes", name)?))).collect(),
-            Self::Drawn(Draw { tier, under: Some(under), .. }) if tree.tier(find(tree, "under", under)?) > *tier => {
+            Self::Named(all) if may_be_stolen => all.iter().map(|name| names.tier_of_writer("nodes", name)).collect(),
+            Self::Named(all) => all.iter().map(|name| names.tier("nodes", name)).collect(),
+            Self::Drawn(Draw { tier, under: Some(under), .. }) if names.tier("under", under)? > *tier => {
                 Err(format!("there is no {} under {under}; give a lower tier or a higher unit", tier.name()))
             }
             Self::Drawn(draw) => Ok(vec![draw.tier]),
@@ -370,19 +390,21 @@ impl BurstStep {
 }
 
 impl CommandStep {
-    fn validate(&self, tree: &Tree) -> Result<(), String> {
-        if tree.is_device(find(tree, "issuer", &self.issuer)?) {
+    fn validate(&self, names: Names) -> Result<(), String> {
+        if names.tier_of_writer("issuer", &self.issuer)? == Tier::Device {
             return Err(format!("issuer {} is a device; only units issue commands", self.issuer));
         }
         match (self.kind == CommandKind::Reassign, &self.to) {
-            (true, Some(to)) => validate_crew(tree, to)?,
-            (true, None) => return Err(format!("a reassign needs `to`: a crew, or {ANY_CREW:?}")),
+            (true, Some(to)) => validate_crew(names, to)?,
+            (true, None) => return Err(format!("a reassign needs `to`: a crew, or {ANY:?}")),
             (false, Some(_)) => return Err("`to` is only for kind = \"reassign\"".to_owned()),
             (false, None) => {}
         }
+        self.cancel_after_s.iter().try_for_each(|&after_s| within("cancel_after_s", after_s, SECONDS))?;
+        let later = Names { at: names.at + self.cancel_after_s.map_or(0, micros), ..names };
         match &self.cancel_by {
             Some(_) if self.cancel_after_s.is_none() => return Err("`cancel_by` needs `cancel_after_s`".to_owned()),
-            Some(unit) if tree.is_device(find(tree, "cancel_by", unit)?) => {
+            Some(unit) if later.tier_of_writer("cancel_by", unit)? == Tier::Device => {
                 return Err(format!("cancel_by {unit} is a device; only units cancel commands"));
             }
             _ => {}
@@ -391,16 +413,26 @@ impl CommandStep {
             return Err("label \"all\" is the report's name for every command; choose another".to_owned());
         }
         within("expires_s", self.expires_s.into(), 1.0..=*SECONDS.end())?;
-        self.cancel_after_s.iter().try_for_each(|&after_s| within("cancel_after_s", after_s, SECONDS))?;
+
         validate_text_bytes(self.text_bytes)
     }
 }
 
-fn find(tree: &Tree, key: &str, name: &str) -> Result<NodeId, String> {
-    tree.find(name).ok_or_else(|| {
-        let last = tree.name(NodeId(tree.node_count() - 1));
-        format!("{key}: this shape has no node {name:?}; names run from ic, d1 and d1-s1 to {last}")
-    })
+/// The names that there are at one time of the load.
+#[derive(Clone, Copy)]
+struct Names<'a> {
+    plan: &'a Plan,
+    at: Micros,
+}
+
+impl Names<'_> {
+    fn tier(self, key: &str, name: &str) -> Result<Tier, String> {
+        Ok(self.plan.chart.tier(self.plan.find(key, name, self.at)?))
+    }
+
+    fn tier_of_writer(self, key: &str, name: &str) -> Result<Tier, String> {
+        Ok(self.plan.chart.tier(self.plan.find_writer(key, name, self.at)?))
+    }
 }
 
 fn only_devices(tiers: &[Tier], deed: &str) -> Result<(), String> {
@@ -410,11 +442,11 @@ fn only_devices(tiers: &[Tier], deed: &str) -> Result<(), String> {
     }
 }
 
-fn validate_crew(tree: &Tree, to: &str) -> Result<(), String> {
-    if to == ANY_CREW || tree.is_crew(find(tree, "to", to)?) {
+fn validate_crew(names: Names, to: &str) -> Result<(), String> {
+    if to == ANY || names.tier("to", to)? == Tier::Crew {
         return Ok(());
     }
-    Err(format!("to: {to} is not a crew; give one such as d1-s1-c1, or {ANY_CREW:?}"))
+    Err(format!("to: {to} is not a crew; give one such as d1-s1-c1, or {ANY:?}"))
 }
 
 fn validate_text_bytes(text_bytes: usize) -> Result<(), String> {

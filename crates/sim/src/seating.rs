@@ -3,7 +3,8 @@
 //! A strike team stays together with its crews and devices, as nine packets in ten never leave it. The nodes above
 //! have a shard each, and come first, so that the longest jobs of a window start first.
 
-use echelon_incident::{NodeId, Tier, Tree};
+use echelon_incident::{NodeId, Tier};
+use echelon_scenario::Chart;
 
 /// Below this, a window holds less work than it costs to share out.
 const PARALLEL_NODES_MIN: u32 = 500;
@@ -17,7 +18,7 @@ pub(crate) struct Seat {
     pub(crate) place: u32,
 }
 
-/// It depends on the tree alone.
+/// It depends on the slots alone. A unit that moves keeps its seat, and its packets then cross shards.
 pub(crate) struct Seating {
     seats: Vec<Seat>,
     /// For each shard, its nodes by place.
@@ -25,8 +26,8 @@ pub(crate) struct Seating {
 }
 
 impl Seating {
-    pub(crate) fn new(tree: &Tree) -> Self {
-        let teams = tree.ids_below(NodeId::IC, Tier::Strike);
+    pub(crate) fn new(tree: &Chart) -> Self {
+        let teams = tree.ids(Tier::Strike);
         let teams_per_shard = (teams.len() as u32).div_ceil(TEAM_SHARDS);
         let mut seating = Self { seats: Vec::new(), shards: Vec::new() };
         for node in tree.nodes() {

@@ -61,7 +61,7 @@ impl World {
     /// their cap on telemetry.
     pub(crate) fn new(tree: Tree, settings: Settings, upper_cap_kib: u32, seed: u64) -> Result<Self, Error> {
         let authority = Authority::from_seed(generator(seed, "authority", 0).random());
-        let seating = Seating::new(&tree);
+        let seating = Seating::new(&tree.clone().into());
         let incident = Incident::new(tree, settings, &authority)?;
         let mut upper_incident = incident.clone();
         upper_incident.settings.telemetry_cap_kib = upper_cap_kib;
@@ -146,6 +146,7 @@ impl World {
                     .retunings
                     .push_back((at, radio, tuning));
             }
+            Action::Tree(_) => unreachable!("the simulator refuses such a scenario"),
             Action::Phase(Phase::Check) => return self.window = self.window.min(CHECK_WINDOW_MAX),
             // A node is never told the wall clock, so there is none to set.
             Action::Clock { .. } | Action::Phase(_) => return,

@@ -62,6 +62,7 @@ pub fn run(args: &DrillArgs) -> Result<ExitCode> {
     if scenario.steps.iter().any(|step| matches!(step.deed, Deed::Fault { fault: Fault::DiskUnreadable { .. }, .. })) {
         bail!("a drill can't make a real disk fail its reads; run a scenario with disk_unreadable in `echelon sim`");
     }
+    scenario.require_fixed_tree()?;
     if scenario.net.is_some() {
         bail!("a node can't use a net's radio yet, so run a scenario with [net] in `echelon sim`");
     }

@@ -43,6 +43,11 @@ impl Disks {
         }
     }
 
+    /// For a node that has just been added, and so has lost nothing.
+    pub(super) fn first(&mut self) {
+        self.next = Some((StartDisk::Empty, Disk::Kept));
+    }
+
     pub(super) fn replace_radio(&mut self) {
         self.next = Some((StartDisk::Empty, Disk::NewRadio));
     }

@@ -5,7 +5,7 @@ use echelon_incident::NodeId;
 
 use super::disks::Snapshot;
 use super::{Conductor, Contact, Task};
-use crate::{Action, DiskFate, Fault, FaultId, Micros};
+use crate::{Action, DiskFate, Fault, FaultId, Micros, TreeAction};
 
 /// A paused node's clients hold a connection open for each call, so they give up beyond this many.
 const PAUSED_WRITES_MAX: u32 = 64;
@@ -19,10 +19,14 @@ pub(super) struct Outage {
 /// What the driver has been told of a node.
 #[derive(Default)]
 pub(super) struct Health {
+    /// So is one that has yet to be added, or has gone.
     pub(super) killed: bool,
     pub(super) paused: bool,
     /// How often it has been killed.
     pub(super) boot: u32,
+    /// Its next kill leaves its process running as a stolen relay, and whether one has.
+    pub(super) is_being_stolen: bool,
+    pub(super) was_stolen: bool,
     disk_full: bool,
     /// The share of its reads that fail.
     unreadable: f64,
@@ -64,6 +68,7 @@ impl Conductor {
         let id = FaultId(self.next_id());
         for &(node, snapshot) in victims {
             match (snapshot, fault) {
+                _ if !self.tree().exists(node) => {}
                 (Some(snapshot), _) => self.contact(node).disks.restore(snapshot),
                 (_, Fault::Kill { disk: DiskFate::Empty, .. }) => self.contact(node).disks.empty(),
                 (_, Fault::Kill { disk: DiskFate::Swapped, .. }) => {
@@ -110,7 +115,8 @@ impl Conductor {
     }
 
     fn settle_health(&mut self, node: NodeId) {
-        let (mut killed, mut paused, mut full, mut offset_s) = (self.is_away, false, false, 0);
+        let (mut killed, mut paused, mut full, mut offset_s) =
+            (self.is_away || !self.tree().exists(node), false, false, 0);
         let mut unreadable = 0.0;
         for fault in self.graph.faults(node) {
             match fault {
@@ -145,7 +151,10 @@ impl Conductor {
         let (dies, starts) = (killed && !health.killed, !killed && health.killed);
         let mut lost_disk = false;
         if dies {
-            changes.push((Entry::Killed { node: name() }, Some(Action::Kill { node })));
+            let is_stolen = std::mem::take(&mut health.is_being_stolen);
+            health.was_stolen |= is_stolen;
+            let action = if is_stolen { Action::Tree(TreeAction::Steal { node }) } else { Action::Kill { node } };
+            changes.push((Entry::Killed { node: name() }, Some(action)));
         } else if starts {
             let (disk, recorded) = disks.take_for_start(self.now);
             lost_disk = !matches!(recorded, Disk::Kept | Disk::NewRadio);

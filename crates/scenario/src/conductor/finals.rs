@@ -35,6 +35,10 @@ impl Finals {
         is_new
     }
 
+    pub(super) fn nodes_to_read(&self) -> u64 {
+        u64::from(self.nodes_begun) + self.waiting.len() as u64
+    }
+
     pub(super) fn nodes_read(&self) -> u64 {
         u64::from(self.nodes_begun) - self.reading.len() as u64
     }
@@ -48,7 +52,7 @@ impl Conductor {
     /// A larger incident is read more nodes at a time, so that the check takes under a minute or so. More would
     /// hold gigabytes of replies at once.
     pub(super) fn begin_finals(&mut self) {
-        self.finals.waiting = self.share().nodes().collect();
+        self.finals.waiting = self.share().nodes().filter(|&node| self.tree().exists(node)).collect();
         let least = if self.share().is_whole() { 32 } else { SHARE_NODES_AT_ONCE };
         (0..(self.own_nodes / 256).max(least)).for_each(|_| self.begin_next_node());
         self.finals.last_outcome = self.now;
@@ -78,8 +82,13 @@ impl Conductor {
             self.all_maydays(node),
             Request::Summary(UnitQuery::default()),
         ]);
+        // While `ic` lives, the deputy is owed no telemetry, and only some critical events.
+        if Some(node) == tree.deputy() {
+            reads.retain(|read| !matches!(read, Request::Positions(_) | Request::Summary(_)));
+            return reads.into_iter().chain(issued.into_iter().map(roll_call)).collect();
+        }
         let above = tree.lineage(self.whereabouts().unit(node)).skip(1);
-        let below = tree.children(node).filter(|&child| tree.is_unit(child));
+        let below = tree.children(node).into_iter().filter(|&child| tree.is_unit(child));
         reads.extend(above.chain(below).map(|unit| Request::Summary(of(unit))));
         if tree.is_device(node) {
             reads.push_back(Request::Inbox(CursorQuery::default()));
@@ -131,7 +140,7 @@ impl Conductor {
     fn has_second_opinion(&self, node: NodeId, command: &Command) -> bool {
         let tree = self.tree();
         let Some((issuer, target)) = tree.find(&command.issuer).zip(tree.find(&command.target)) else { return false };
-        node != issuer && tree.contains(node, if tree.is_unit(target) { target } else { issuer })
+        node != issuer && tree.commands(node, if tree.is_unit(target) { target } else { issuer })
     }
 
     pub(super) fn give_up_finals(&mut self) {

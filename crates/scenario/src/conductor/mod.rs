@@ -10,6 +10,7 @@ mod moves;
 mod observers;
 mod recorder;
 mod replacements;
+mod reshaping;
 mod shared;
 mod stages;
 mod steps;
@@ -23,9 +24,10 @@ use echelon_incident::{NodeId, Tree};
 use echelon_radio::LinkConditions;
 
 use crate::load::{Stream, Traffic};
+use crate::plan::Plan;
 use crate::{
-    Action, CallId, Error, FaultId, Generator, LinkChange, LinkGraph, Load, Micros, Nets, Outcome, Report, Scenario,
-    Share, Stage, Usage, Whereabouts, generator, micros,
+    Action, CallId, Chart, Error, FaultId, Generator, LinkChange, LinkGraph, Load, Micros, Nets, Outcome, Report,
+    Scenario, Share, Stage, Usage, Whereabouts, generator, micros,
 };
 use disks::Disks;
 use faults::{Health, Outage};
@@ -35,9 +37,10 @@ use observers::{Poll, Sample};
 use recorder::Recorder;
 pub use recorder::Recording;
 use replacements::Replacement;
+use reshaping::{Chore, Reshaping};
 pub use stages::START_UP_USUAL;
 use steps::{Burst, Round, Script};
-use writes::Write;
+use writes::{Desk, Write};
 
 /// An incident that runs until it is stopped, with no steps and no check. Its links follow devices wherever they go.
 #[derive(Debug, Clone)]
@@ -63,9 +66,10 @@ enum Task {
     Draw { step: usize, round: u32 },
     Play(Round),
     Burst(Burst),
-    Cancel { by: NodeId, issuer: NodeId, id: String },
+    Cancel { by: Desk, issuer: NodeId, id: String },
     EndFault(FaultId),
     EnrolAgain(Replacement),
+    Chore(Chore),
     Poll(Box<Poll>),
     Sample(Sample),
     Locate { device: NodeId, turn: u64 },
@@ -86,7 +90,8 @@ enum Purpose {
     Locate { turn: u64 },
     Glance,
     Adopt,
-    Clear { count: usize },
+    Transit,
+    Clear { desk: Desk, count: usize },
     Final,
 }
 
@@ -111,7 +116,7 @@ struct Contact {
 
 /// Plays a scenario. Time is in microseconds on the driver's clock, which reads 0 when start-up begins.
 ///
-/// The driver starts every node itself, on an empty disk. The first actions give every link. After any `handle_*`
+/// The driver starts every node that exists at first itself, on an empty disk. The first actions give every link. After any `handle_*`
 /// call, and when the time from `poll_timeout` comes, call `poll_action` until it gives `None`. Once `is_done`, call
 /// `finish`.
 pub struct Conductor {
@@ -137,6 +142,7 @@ pub struct Conductor {
     script: Option<Script>,
     recorder: Option<Recorder>,
     outages: BTreeMap<FaultId, Outage>,
+    reshaping: Reshaping,
     finals: Finals,
     /// For the observers alone.
     rng: Generator,
@@ -151,16 +157,18 @@ impl Conductor {
 
     fn scripted(scenario: &Scenario, share: Share, now: Micros, telemetry_cap_kib: u32) -> Result<Self, Error> {
         scenario.validate()?;
-        let &Scenario { neighbours, link, load, seed, .. } = scenario;
-        let (net, start_up) = (scenario.net.clone(), scenario.start_up());
-        let endless = Endless { tree: scenario.tree(), neighbours, link, net, start_up, load: Some(load), seed };
-        let mut conductor = Self::endless(endless, share, now);
+        let (&Scenario { neighbours, link, load, seed, .. }, Plan { chart, changes, .. }) = (scenario, scenario.plan());
+        let share = if share.is_whole() { Share::whole_chart(&chart) } else { share };
+        let graph = LinkGraph::shared(share, chart, neighbours, link).with_nets(scenario.net.clone(), seed);
+        let mut conductor =
+            Self::begin(graph.with_posts_kbps(scenario.posts_kbps), Some(load), seed, now, scenario.start_up());
         conductor.script = Some(Script {
             seed,
             quiet_min: micros(scenario.quiet_s),
             fixed_quiet: None,
             duration: micros(scenario.duration_s),
             steps: scenario.steps.iter().zip(0..).map(|(step, n)| (step.clone(), generator(seed, "step", n))).collect(),
+            changes,
             polls_telemetry: observers::may_reach_cap(scenario, telemetry_cap_kib),
         });
         Ok(conductor)
@@ -169,12 +177,23 @@ impl Conductor {
     /// For all of the nodes or some, with start-up beginning at `now`.
     pub fn endless(endless: Endless, share: Share, now: Micros) -> Self {
         let Endless { tree, neighbours, link, net, start_up, load, seed } = endless;
+        Self::begin(
+            LinkGraph::shared(share, tree.into(), neighbours, link).with_nets(net, seed),
+            load,
+            seed,
+            now,
+            start_up,
+        )
+    }
+
+    fn begin(graph: LinkGraph, load: Option<Load>, seed: u64, now: Micros, start_up: Micros) -> Self {
+        let (tree, share) = (graph.tree(), graph.share());
         let mut conductor = Self {
             now,
             stage: Stage::StartUp,
             stage_began: now,
             stage_ends: None,
-            own_nodes: share.nodes().count() as u32,
+            own_nodes: share.nodes().filter(|&node| tree.exists(node)).count() as u32,
             ready_nodes: 0,
             is_away: false,
             agenda: BTreeMap::new(),
@@ -183,11 +202,12 @@ impl Conductor {
             // Ids differ between hosts, and from those of a host's earlier conductors.
             serial: (u64::from(share.host()) << 52) + (now << 4),
             contacts: tree.nodes().map(|node| Contact { name: tree.name(node), ..Contact::default() }).collect(),
-            traffic: load.map(|load| Traffic::new(&tree, &share, load, seed)),
-            graph: LinkGraph::shared(share, tree, neighbours, link).with_nets(net, seed),
+            traffic: load.map(|load| Traffic::new(tree, share, load, seed)),
+            graph,
             script: None,
             recorder: None,
             outages: BTreeMap::new(),
+            reshaping: Reshaping::default(),
             finals: Finals::default(),
             rng: generator(seed, "observers", 0),
         };
@@ -233,7 +253,8 @@ impl Conductor {
                     Purpose::Glance => self.follow_glance(at, node, &outcome),
                     Purpose::Final => self.follow_final(at, node, &request, &outcome),
                     Purpose::Adopt => self.follow_adoption(at, node, &outcome),
-                    Purpose::Clear { count } => self.clear_listed(at, node, count, &outcome),
+                    Purpose::Transit => self.follow_transit(at, node, &outcome),
+                    Purpose::Clear { desk, count } => self.clear_listed(at, desk, count, &outcome),
                     Purpose::Sample => true,
                 };
                 if is_news && matches!(outcome, Outcome::Reply(_) | Outcome::Refused(_)) {
@@ -283,6 +304,7 @@ impl Conductor {
             Task::Cancel { by, issuer, id } => self.cancel(due, by, issuer, id),
             Task::EndFault(id) => self.end_faults(vec![id]),
             Task::EnrolAgain(replacement) => self.enrol(due, replacement),
+            Task::Chore(chore) => self.do_chore(due, chore),
             Task::Poll(_)
             | Task::Sample(_)
             | Task::Locate { .. }
@@ -313,11 +335,11 @@ impl Conductor {
         self.agenda.insert((due, order), task);
     }
 
-    fn read(&mut self, node: NodeId, request: Request, purpose: Purpose) {
-        let id = CallId(self.next_id());
+    fn read(&mut self, desk: impl Into<Desk>, request: Request, purpose: Purpose) {
+        let (id, desk) = (CallId(self.next_id()), desk.into());
         let errand = Errand::Read { sent_us: self.now, request: Box::new(request.clone()), purpose };
-        self.errands.insert(id, (node, errand));
-        self.actions.push_back(Action::Call { id, node, request });
+        self.errands.insert(id, (desk.node, errand));
+        self.actions.push_back(desk.call(id, request));
     }
 
     fn change_links(&mut self, at: Micros, changes: Vec<LinkChange>) {
@@ -361,7 +383,7 @@ impl Conductor {
         self.graph.whereabouts()
     }
 
-    fn tree(&self) -> &Tree {
+    fn tree(&self) -> &Chart {
         self.whereabouts().tree()
     }
 

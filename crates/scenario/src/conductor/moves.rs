@@ -124,8 +124,12 @@ impl Conductor {
     pub(super) fn relocate(&mut self, at: Micros, device: NodeId, crew: NodeId) {
         if self.tree().is_device(device) {
             self.contact(device).trail.lost = false;
+            let has_moved = self.whereabouts().unit(device) != crew;
             let changes = self.graph.relocate(device, crew);
             self.change_links(at, changes);
+            if has_moved {
+                self.look_for_crew(device);
+            }
         }
     }
 }

@@ -4,6 +4,7 @@ use echelon_api::{
     CommandState, CommandsQuery, CursorQuery, EventClass, EventsQuery, MaydaysQuery, NodeState, Reply, Request,
     RollCall, RollCallQuery, UnitQuery,
 };
+use echelon_checker::chart::TOP;
 use echelon_incident::{NodeId, Tier};
 use rand::Rng;
 
@@ -54,11 +55,11 @@ enum Subject {
 pub(super) enum Sample {
     /// A division's summary, as it shows it.
     OwnSummary(NodeId),
-    /// A division's summary, as `ic` shows it.
-    SummaryAtIc(NodeId),
-    PictureAtIc,
+    /// A division's summary, as the post in charge shows it.
+    SummaryAtPost(NodeId),
+    PictureAtPost,
     RandomPictures,
-    /// A unit that has come back, as `ic` shows it.
+    /// A unit that has come back, as the post in charge shows it.
     Return {
         unit: NodeId,
         until: Micros,
@@ -69,8 +70,8 @@ impl Sample {
     fn period(self) -> Micros {
         match self {
             Self::OwnSummary(_) => 200 * MILLISECOND,
-            Self::SummaryAtIc(_) => SECOND,
-            Self::PictureAtIc | Self::RandomPictures => 5 * SECOND,
+            Self::SummaryAtPost(_) => SECOND,
+            Self::PictureAtPost | Self::RandomPictures => 5 * SECOND,
             Self::Return { .. } => 500 * MILLISECOND,
         }
     }
@@ -93,15 +94,17 @@ impl Conductor {
         for device in self.own_devices() {
             self.watch(self.now, device, Subject::Inbox);
         }
-        self.watch(self.now, NodeId::IC, Subject::Events(EventClass::Critical));
-        for division in self.tree().children(NodeId::IC) {
+        for post in self.tree().posts() {
+            self.watch(self.now, post, Subject::Events(EventClass::Critical));
+        }
+        for division in self.tree().ids(Tier::Division).map(NodeId) {
             if self.script.as_ref().is_some_and(|script| script.polls_telemetry) {
                 self.watch(self.now, division, Subject::Events(EventClass::Telemetry));
             }
             self.schedule(self.now, Task::Sample(Sample::OwnSummary(division)));
-            self.schedule_sample(Sample::SummaryAtIc(division));
+            self.schedule_sample(Sample::SummaryAtPost(division));
         }
-        self.schedule_sample(Sample::PictureAtIc);
+        self.schedule_sample(Sample::PictureAtPost);
         self.schedule_sample(Sample::RandomPictures);
     }
 
@@ -111,23 +114,33 @@ impl Conductor {
 
     /// For a node that was killed, this comes just before its start.
     pub(super) fn watch_return(&mut self, node: NodeId) {
-        if self.contact(node).health.killed && self.script.is_some() {
+        if self.script.is_none() || !self.tree().exists(node) {
+            return;
+        }
+        if self.contact(node).health.killed {
             self.watch_start(node);
         }
-        if node != NodeId::IC && self.script.is_some() {
-            let unit = self.graph.planned().unit(node);
-            self.schedule_sample(Sample::Return { unit, until: self.now + RETURN_WATCHED_FOR });
+        if !self.tree().is_post(node) {
+            self.watch_picture_of(self.graph.planned().unit(node));
         }
+    }
+
+    pub(super) fn watch_picture_of(&mut self, unit: NodeId) {
+        self.schedule_sample(Sample::Return { unit, until: self.now + RETURN_WATCHED_FOR });
     }
 
     /// What the node gives as current will be held against what its neighbours show now.
     fn watch_start(&mut self, node: NodeId) {
-        let children = self.tree().children(node).filter(|&child| self.tree().is_unit(child));
+        let children = self.tree().children(node).into_iter().filter(|&child| self.tree().is_unit(child));
         let neighbours: Vec<_> = self.whereabouts().parent(node).into_iter().chain(children).collect();
         for neighbour in neighbours {
             self.look(neighbour, None, &[Request::Roster]);
             self.look_at_lists(neighbour);
         }
+        self.watch_readiness(node);
+    }
+
+    pub(super) fn watch_readiness(&mut self, node: NodeId) {
         let boot = self.contact(node).health.boot;
         self.watch(self.now, node, Subject::Start { boot, at: self.now });
     }
@@ -215,29 +228,30 @@ impl Conductor {
 
     pub(super) fn sample(&mut self, sample: Sample) {
         const PICTURE: [fn(UnitQuery) -> Request; 3] = [Request::Positions, Request::Roster, Request::Summary];
+        let post = self.tree().post_in_charge(self.contacts[TOP.0 as usize].health.killed);
         match sample {
             Sample::OwnSummary(division) => self.look(division, None, &[Request::Summary]),
-            Sample::SummaryAtIc(division) => self.look(NodeId::IC, Some(division), &[Request::Summary]),
-            Sample::PictureAtIc => {
-                self.look(NodeId::IC, None, &PICTURE);
-                self.look_at_lists(NodeId::IC);
+            Sample::SummaryAtPost(division) => self.look(post, Some(division), &[Request::Summary]),
+            Sample::PictureAtPost => {
+                self.look(post, None, &PICTURE);
+                self.look_at_lists(post);
             }
             Sample::RandomPictures => (0..RANDOM_NODES).for_each(|_| {
                 // By tier first, or nearly all would be devices.
                 let tier = Tier::ALL[self.rng.random_range(1..Tier::ALL.len())];
-                let ids = self.tree().ids_below(NodeId::IC, tier);
+                let ids = self.tree().ids(tier);
                 let node = NodeId(self.rng.random_range(ids));
                 self.look(node, None, &PICTURE);
                 self.look_at_lists(node);
             }),
             Sample::Return { until, .. } if self.now > until => return,
-            Sample::Return { unit, .. } => self.look(NodeId::IC, Some(unit), &PICTURE[..2]),
+            Sample::Return { unit, .. } => self.look(post, Some(unit), &PICTURE[..2]),
         }
         self.schedule_sample(sample);
     }
 
     fn look(&mut self, node: NodeId, unit: Option<NodeId>, reads: &[fn(UnitQuery) -> Request]) {
-        if self.can_look_at(node) {
+        if self.can_look_at(node) && unit.is_none_or(|unit| self.tree().exists(unit)) {
             let query = UnitQuery { unit: unit.map(|unit| self.name(unit)), stale: None };
             reads.iter().for_each(|request| self.read(node, request(query.clone()), Purpose::Sample));
         }

@@ -5,11 +5,10 @@ use std::path::Path;
 
 use echelon_checker::Checker;
 use echelon_checker::history::{Entry, Record};
-use echelon_incident::Tree;
 
 use super::judge::{Batch, Judge};
 use crate::file::goodput_terms;
-use crate::{Error, LinkEnds, LinkGraph, LinkState, MILLISECOND, Micros, SECOND, Scenario};
+use crate::{Chart, Error, LinkEnds, LinkGraph, LinkState, MILLISECOND, Micros, SECOND, Scenario};
 
 /// How long a record is held, so that one stamped earlier can still go before it.
 pub(super) const HOLD: Micros = SECOND;
@@ -71,7 +70,7 @@ impl Recorder {
     }
 
     /// Records how a link differs from what the history last said of that pair.
-    pub(super) fn record_link(&mut self, at: Micros, tree: &Tree, ends: LinkEnds, new: LinkState) {
+    pub(super) fn record_link(&mut self, at: Micros, tree: &Chart, ends: LinkEnds, new: LinkState) {
         let old =
             if new == self.whole_link { self.faulty_links.remove(&ends) } else { self.faulty_links.insert(ends, new) };
         let old = old.unwrap_or(self.whole_link);
@@ -94,10 +93,15 @@ impl Recorder {
         }
     }
 
+    /// For a pair that has no link any more.
+    pub(super) fn forget_link(&mut self, at: Micros, tree: &Chart, ends: LinkEnds) {
+        self.record_link(at, tree, ends, self.whole_link);
+    }
+
     /// At the heal, for the pairs whose link went away while it was faulty.
     pub(super) fn record_lost_links_whole(&mut self, at: Micros, graph: &LinkGraph) {
         for ends in Vec::from_iter(self.faulty_links.keys().copied().filter(|&ends| !graph.has_link(ends))) {
-            self.record_link(at, graph.whereabouts().tree(), ends, self.whole_link);
+            self.forget_link(at, graph.tree(), ends);
         }
     }
 

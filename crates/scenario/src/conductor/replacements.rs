@@ -1,15 +1,16 @@
 //! Swaps a device's radio: the old one is switched off, `ic` enrols another, and that starts in the crew that `ic` names.
 
 use echelon_api::{NewDevice, Reply, Request, Revocation};
+use echelon_checker::chart::TOP;
 use echelon_incident::NodeId;
 
 use super::writes::Write;
 use super::{Conductor, Task};
 use crate::{Action, DiskFate, Fault, FaultId, Micros, Outcome, SECOND, Stage};
 
-const SWITCH_OFF: Fault = Fault::Kill { disk: DiskFate::Kept, old_by_s: 0.0 };
-const SWAP_TAKES: Micros = SECOND;
-const ASK_AGAIN_AFTER: Micros = SECOND;
+pub(super) const SWITCH_OFF: Fault = Fault::Kill { disk: DiskFate::Kept, old_by_s: 0.0 };
+pub(super) const SWAP_TAKES: Micros = SECOND;
+pub(super) const ASK_AGAIN_AFTER: Micros = SECOND;
 
 pub(super) struct Replacement {
     device: NodeId,
@@ -21,13 +22,13 @@ pub(super) struct Replacement {
 impl Conductor {
     /// Nothing happens while `ic` is away, or to a device that is off already.
     pub(super) fn replace(&mut self, due: Micros, device: NodeId, revoked_for: Option<Micros>) {
-        if self.contact(NodeId::IC).health.is_running() && !self.contact(device).health.killed {
+        if self.contact(TOP).health.is_running() && !self.contact(device).health.killed {
             let switched_off = self.begin_fault(SWITCH_OFF, &[(device, None)], None);
             let replacement = Replacement { device, switched_off, is_in_doubt: false };
             let Some(revoked_for) = revoked_for else { return self.enrol(due, replacement) };
             let enrol_at = (due + revoked_for).min(self.stage_began + self.script().duration);
             let request = Request::Revoke { revocation: Revocation { device: self.name(device) }, key: None };
-            self.write(due, NodeId::IC, request, None, Write::Revoke { replacement, enrol_at });
+            self.write(due, TOP, request, None, Write::Revoke { replacement, enrol_at });
         }
     }
 
@@ -39,7 +40,7 @@ impl Conductor {
     pub(super) fn enrol(&mut self, due: Micros, replacement: Replacement) {
         if self.stage < Stage::Check {
             let device = NewDevice { device: self.name(replacement.device), replace: true, ..NewDevice::default() };
-            self.write(due, NodeId::IC, Request::Enrol { device, key: None }, None, Write::Enrol(replacement));
+            self.write(due, TOP, Request::Enrol { device, key: None }, None, Write::Enrol(replacement));
         }
     }
 

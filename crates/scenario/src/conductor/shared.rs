@@ -28,6 +28,11 @@ impl Conductor {
                 "cancel_by needs one host, as nothing carries a command's id from its issuer's host to another";
             return Err(Error::Scenario(problem.to_owned()));
         }
+        if let Some(what) = scenario.beyond_a_fixed_tree().filter(|_| !share.is_whole()) {
+            return Err(Error::Scenario(format!(
+                "{what} needs one host, as hosts share out only the tree that init makes"
+            )));
+        }
         let mut conductor = Self::scripted(scenario, share, now, scenario.settings().telemetry_cap_kib)?;
         conductor.begin_recording(Recorder::unjudged(scenario));
         conductor.script().fixed_quiet = Some(quiet.max(conductor.script().quiet_min));

@@ -20,7 +20,7 @@ impl Conductor {
         let (done, total) = match self.stage {
             Stage::StartUp => (self.ready_nodes.into(), nodes),
             Stage::Load | Stage::Quiet => (seconds_until(self.now), self.stage_ends.map_or(0, seconds_until)),
-            Stage::Check | Stage::Done | Stage::Merge => (self.finals.nodes_read(), nodes),
+            Stage::Check | Stage::Done | Stage::Merge => (self.finals.nodes_read(), self.finals.nodes_to_read()),
         };
         let late_nodes = if self.stage == Stage::StartUp { 0 } else { nodes - u64::from(self.ready_nodes) };
         Progress { stage: self.stage, done, total, late_nodes }
@@ -30,8 +30,12 @@ impl Conductor {
         let links = self.graph.changes();
         self.change_links(self.now, links);
         for node in self.share().nodes() {
+            if !self.tree().exists(node) {
+                self.contact(node).health.killed = true;
+                continue;
+            }
             // A roster gives its own capabilities.
-            let is_listed = self.tree().listings().is_some();
+            let is_listed = self.tree().is_listed();
             self.contact(node).equipped = self.traffic.is_none() || self.tree().is_unit(node) || is_listed;
             self.schedule(self.now, Task::Greet(node));
         }

@@ -1,17 +1,19 @@
 //! Plays the scenario's steps.
 
+use std::collections::BTreeMap;
+
 use echelon_api::{NewCommand, Request};
-use echelon_incident::{NodeId, Tier, Tree};
+use echelon_checker::chart::{Chart, TOP, TreeChange};
+use echelon_checker::history::STOLEN_SUFFIX;
+use echelon_incident::{NodeId, Tier};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::disks::Snapshot;
-use super::writes::Write;
+use super::writes::{Desk, Write};
 use super::{Conductor, Task};
 use crate::load::Wish;
-use crate::{
-    ANY_CREW, BurstStep, CommandStep, Deed, DiskFate, Fault, Generator, Micros, Nodes, Step, generator, micros,
-};
+use crate::{ANY, BurstStep, CommandStep, Deed, DiskFate, Fault, Generator, Micros, Nodes, Step, generator, micros};
 
 pub(super) struct Script {
     pub(super) seed: u64,
@@ -21,12 +23,15 @@ pub(super) struct Script {
     pub(super) fixed_quiet: Option<Micros>,
     /// Each has its own random numbers, so that adding a step changes no other's.
     pub(super) steps: Vec<(Step, Generator)>,
+    /// The changes to the tree, by step and round.
+    pub(super) changes: BTreeMap<(usize, u32), Vec<TreeChange>>,
     pub(super) polls_telemetry: bool,
 }
 
 /// One round of a step, with its nodes drawn.
 pub(super) struct Round {
     step: usize,
+    number: u32,
     nodes: Vec<(NodeId, Option<Snapshot>)>,
 }
 
@@ -39,11 +44,6 @@ pub(super) struct Burst {
 }
 
 impl Step {
-    /// From the start of the load.
-    fn round_at(&self, round: u32) -> Micros {
-        micros(self.at_s + self.every_s * f64::from(round))
-    }
-
     /// How long before a kill its nodes' disks are copied, if they are.
     fn snapshot_lead(&self) -> Option<Micros> {
         match self.deed {
@@ -53,8 +53,12 @@ impl Step {
     }
 }
 
-fn find(tree: &Tree, name: &str) -> NodeId {
-    tree.find(name).expect("the scenario's names were validated")
+fn find(tree: &Chart, name: &str) -> NodeId {
+    tree.find(name.strip_suffix(STOLEN_SUFFIX).unwrap_or(name)).expect("the scenario's names were validated")
+}
+
+fn desk(tree: &Chart, name: &str) -> Desk {
+    Desk { node: find(tree, name), is_stolen: name.ends_with(STOLEN_SUFFIX) }
 }
 
 impl Conductor {
@@ -90,20 +94,29 @@ impl Conductor {
                 *rng = generator(this.script().seed, "round", (index as u64) << 32 | u64::from(round));
             }
             let nodes = this.choose(step, rng).into_iter();
-            let nodes = nodes.map(|node| (node, step.snapshot_lead().map(|_| this.snapshot(node)))).collect();
-            this.schedule(this.stage_began + step.round_at(round), Task::Play(Round { step: index, nodes }));
+            let nodes = nodes
+                .map(|node| {
+                    (node, step.snapshot_lead().filter(|_| this.tree().exists(node)).map(|_| this.snapshot(node)))
+                })
+                .collect();
+            this.schedule(
+                this.stage_began + step.round_at(round),
+                Task::Play(Round { step: index, number: round, nodes }),
+            );
         });
         self.schedule_draw(index, round + 1);
     }
 
     fn choose(&self, step: &Step, rng: &mut Generator) -> Vec<NodeId> {
         let draw = match &step.nodes {
+            // The plan has drawn these.
+            _ if matches!(step.deed, Deed::Tree(_)) => return Vec::new(),
             Nodes::Named(names) => return names.iter().map(|name| find(self.tree(), name)).collect(),
             Nodes::Drawn(draw) => draw,
         };
         let under = match (&draw.under, &step.deed) {
             (Some(name), _) | (None, Deed::Command(CommandStep { issuer: name, .. })) => find(self.tree(), name),
-            (None, _) => NodeId::IC,
+            (None, _) => TOP,
         };
         self.graph.planned().below(under, draw.tier).choose_multiple(rng, draw.count).copied().collect()
     }
@@ -121,11 +134,19 @@ impl Conductor {
                     this.begin_fault(Fault::Side { partition, side }, nodes, for_s.map(|s| due + micros(s)));
                 }
             }
-            Deed::Clear(step) => nodes.for_each(|node| this.clear(node, step.count)),
+            Deed::Clear(clear) => match &step.nodes {
+                Nodes::Named(names) => names.iter().for_each(|name| this.clear(desk(this.tree(), name), clear.count)),
+                Nodes::Drawn(_) => nodes.for_each(|node| this.clear(node.into(), clear.count)),
+            },
+            Deed::Tree(step) => {
+                let changes =
+                    this.script().changes.remove(&(round.step, round.number)).expect("each round was planned");
+                changes.into_iter().for_each(|change| this.change_tree(find(this.tree(), &step.issuer), change));
+            }
             Deed::Replace(step) => nodes.for_each(|device| this.replace(due, device, step.revoked_for_s.map(micros))),
             Deed::Command(command) => nodes.for_each(|target| this.command(due, command, target, rng)),
             Deed::Move(step) => nodes.for_each(|device| {
-                let crew = this.destination(&step.to, NodeId::IC, device, rng);
+                let crew = this.destination(&step.to, TOP, device, rng);
                 this.graph.plan_move(device, crew);
                 this.grant(due, device, Wish::Move { crew }, None);
             }),
@@ -142,31 +163,37 @@ impl Conductor {
     }
 
     fn command(&mut self, due: Micros, step: &CommandStep, target: NodeId, rng: &mut Generator) {
-        let issuer = find(self.tree(), &step.issuer);
+        let issuer = desk(self.tree(), &step.issuer);
         let text = self.traffic().command_text(rng, step.text_bytes);
-        let to = step.to.as_ref().map(|to| self.destination(to, issuer, target, rng));
+        let to = step.to.as_ref().map(|to| self.destination(to, issuer.node, target, rng));
         if let Some(crew) = to {
             self.graph.plan_move(target, crew);
         }
         let command = NewCommand {
             kind: step.kind,
-            target: self.name(target),
+            target: self.name(self.tree().scope(target)),
             text,
             to: to.map(|crew| self.name(crew)),
             expires_s: Some(step.expires_s),
         };
-        let by = step.cancel_by.as_ref().map_or(issuer, |unit| find(self.tree(), unit));
+        let by = step.cancel_by.as_ref().map_or(issuer, |unit| desk(self.tree(), unit));
         let cancel = step.cancel_after_s.map(|after_s| (due + micros(after_s), by));
-        self.write(due, issuer, Request::Issue { command, key: None }, step.label.clone(), Write::Issue { cancel });
+        self.write(
+            due,
+            issuer,
+            Request::Issue { command, key: None },
+            step.label.clone(),
+            Write::Issue { cancel, is_stolen: issuer.is_stolen },
+        );
     }
 
     /// The crew named, or one drawn from `under`: another than the mover's own, if there is one.
     fn destination(&self, to: &str, under: NodeId, mover: NodeId, rng: &mut Generator) -> NodeId {
-        if to != ANY_CREW {
+        if to != ANY {
             return find(self.tree(), to);
         }
         let own = self.graph.planned().unit(mover);
-        let others: Vec<_> = self.tree().below(under, Tier::Crew).filter(|&crew| crew != own).collect();
+        let others: Vec<_> = self.tree().below(under, Tier::Crew).into_iter().filter(|&crew| crew != own).collect();
         others.choose(rng).copied().unwrap_or(own)
     }
 

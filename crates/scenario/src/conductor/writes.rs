@@ -1,13 +1,37 @@
 //! The clients that write. They are open loop: none waits for an earlier call, and none tries again.
 
 use echelon_api::{Placement, Reply, Request};
-use echelon_checker::history::Entry;
+use echelon_checker::history::{Entry, STOLEN_SUFFIX};
 use echelon_incident::NodeId;
 
 use super::replacements::Replacement;
 use super::{Conductor, Errand, Task};
 use crate::load::{Stream, Traffic, Wish};
-use crate::{Action, CallId, Micros, Outcome};
+use crate::{Action, CallId, Micros, Outcome, TreeAction};
+
+/// Where a call goes: to a node, or to the relay that was stolen from it.
+#[derive(Clone, Copy)]
+pub(super) struct Desk {
+    pub(super) node: NodeId,
+    pub(super) is_stolen: bool,
+}
+
+impl From<NodeId> for Desk {
+    fn from(node: NodeId) -> Self {
+        Self { node, is_stolen: false }
+    }
+}
+
+impl Desk {
+    pub(super) fn call(self, id: CallId, request: Request) -> Action {
+        let node = self.node;
+        if self.is_stolen {
+            Action::Tree(TreeAction::CallStolen { id, node, request })
+        } else {
+            Action::Call { id, node, request }
+        }
+    }
+}
 
 /// What has to follow a write.
 pub(super) enum Write {
@@ -16,9 +40,10 @@ pub(super) enum Write {
     Move {
         crew: NodeId,
     },
-    /// With when it is to be cancelled, and by which unit.
+    /// With when it is to be cancelled, and by whom. No client reads a stolen relay's roll calls.
     Issue {
-        cancel: Option<(Micros, NodeId)>,
+        cancel: Option<(Micros, Desk)>,
+        is_stolen: bool,
     },
     Cancel {
         issuer: NodeId,
@@ -60,26 +85,35 @@ impl Conductor {
             Wish::Move { crew } => (Request::Place(Placement { crew: self.name(crew) }), Write::Move { crew }),
             Wish::Issue { command, cancel_after } => (
                 Request::Issue { command, key: None },
-                Write::Issue { cancel: cancel_after.map(|gap| (due + gap, node)) },
+                Write::Issue { cancel: cancel_after.map(|gap| (due + gap, node.into())), is_stolen: false },
             ),
         };
         self.write(due, node, request, label, write);
     }
 
-    pub(super) fn cancel(&mut self, due: Micros, by: NodeId, issuer: NodeId, id: String) {
+    pub(super) fn cancel(&mut self, due: Micros, by: Desk, issuer: NodeId, id: String) {
         self.write(due, by, Request::Cancel { id, key: None }, None, Write::Cancel { issuer });
     }
 
-    pub(super) fn write(&mut self, due: Micros, node: NodeId, request: Request, label: Option<String>, write: Write) {
-        if self.is_away || !self.share().has(node) {
+    pub(super) fn write(
+        &mut self,
+        due: Micros,
+        desk: impl Into<Desk>,
+        request: Request,
+        label: Option<String>,
+        write: Write,
+    ) {
+        let desk @ Desk { node, is_stolen } = desk.into();
+        if self.is_away || !self.share().has(node) || (is_stolen && !self.contact(node).health.was_stolen) {
             return;
         }
         let id = CallId(self.next_id());
-        let call = Entry::Call { id: id.0, node: self.name(node), due_us: due, label, request: request.clone() };
+        let name = self.name(node) + if is_stolen { STOLEN_SUFFIX } else { "" };
+        let call = Entry::Call { id: id.0, node: name, due_us: due, label, request: request.clone() };
         self.record(self.now, call);
         self.errands.insert(id, (node, Errand::Write(write)));
-        if self.contact(node).health.admits_write() {
-            self.actions.push_back(Action::Call { id, node, request });
+        if is_stolen || self.contact(node).health.admits_write() {
+            self.actions.push_back(desk.call(id, request));
         } else {
             self.handle_outcome(self.now, id, Outcome::NotSent);
         }
@@ -94,8 +128,8 @@ impl Conductor {
             }
             (Write::Enrol(replacement), outcome) => self.follow_enrolment(at, replacement, outcome),
             (Write::Move { crew }, outcome) => self.follow_move(at, node, crew, outcome),
-            (Write::Issue { cancel }, Outcome::Reply(Reply::Issued(issued))) => {
-                if self.script.is_some() && self.finals.note_issued(node, &issued.id) {
+            (Write::Issue { cancel, is_stolen }, Outcome::Reply(Reply::Issued(issued))) => {
+                if self.script.is_some() && !is_stolen && self.finals.note_issued(node, &issued.id) {
                     self.watch_roll_call(at, node, &issued.id);
                 }
                 if let Some((cancel_at, by)) = cancel {

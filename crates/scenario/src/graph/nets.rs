@@ -16,7 +16,11 @@ fn radio(node: NodeId, role: Role) -> RadioId {
 impl LinkGraph {
     /// Whether a pair has no link of its own, so that a net carries whatever passes between them.
     pub fn is_on_net(&self, ends: LinkEnds) -> bool {
-        self.net_of(ends.lower).is_some()
+        self.is_child_on_net(ends.lower)
+    }
+
+    pub(crate) fn is_child_on_net(&self, node: NodeId) -> bool {
+        self.net_of(node).is_some()
     }
 
     /// The radios that have appeared or been retuned since the last call.
@@ -26,7 +30,7 @@ impl LinkGraph {
 
     /// Gives out a node's radio on its parent's net, and the head's and the standby's on its own.
     pub(super) fn retune(&mut self, node: NodeId) {
-        let Some(nets) = &self.nets else { return };
+        let Some(nets) = self.nets.as_ref().filter(|_| self.tree().exists(node)) else { return };
         let below = self.net_of(node).map(|head| (radio(node, Role::Child), head));
         let head = nets.runs(self.whereabouts.tree().tier(node)).then_some(node);
         let standby = head.and_then(|head| self.standby_of(head)).map(|next| (radio(next, Role::Standby), node));

@@ -7,7 +7,8 @@ mod text;
 use std::collections::BTreeSet;
 
 use echelon_api::{Capabilities, CommandKind, EventClass, NewCommand, NewEvent};
-use echelon_incident::{NodeId, Tier, Tree};
+use echelon_checker::chart::Chart;
+use echelon_incident::{NodeId, Tier};
 use rand::Rng;
 use rand::distr::weighted::WeightedIndex;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -48,8 +49,8 @@ pub(crate) enum Wish {
 pub(crate) struct Traffic {
     load: Load,
     first_device: u32,
-    /// Strike teams, divisions and `ic`, which come first in the tree's order.
-    issuer_count: u32,
+    /// `ic`, divisions and strike teams.
+    issuers: Vec<NodeId>,
     devices: Vec<Device>,
     /// `None` if the share has no devices.
     event_rates: Option<WeightedIndex<f64>>,
@@ -63,19 +64,19 @@ pub(crate) struct Traffic {
 }
 
 impl Traffic {
-    pub(crate) fn new(tree: &Tree, share: &Share, load: Load, seed: u64) -> Self {
+    pub(crate) fn new(tree: &Chart, share: &Share, load: Load, seed: u64) -> Self {
         let rng = &mut generator(seed, "devices", 0);
-        let count = tree.ids_below(NodeId::IC, Tier::Device).len();
+        let count = tree.ids(Tier::Device).len();
         let mut kinds: Vec<_> = (0..count).map(|n| Kind::at_quantile((n as f64 + 0.5) / count as f64)).collect();
         kinds.shuffle(rng);
 
-        let mut patches = vec![[0.0; 2]];
-        for unit in tree.units().skip(1) {
-            let parent = tree.parent(unit).expect("only ic has no parent");
+        let mut patches = vec![[0.0; 2]; tree.posts().count()];
+        for unit in tree.units().skip(patches.len()) {
+            let parent = tree.parent(unit).expect("only a post has no parent");
             let spread_m = [20_000.0, 5_000.0, 800.0][tree.tier(parent) as usize];
             patches.push(near(rng, patches[parent.0 as usize], spread_m));
         }
-        let homes = tree.below(NodeId::IC, Tier::Device).filter_map(|device| tree.parent(device));
+        let homes = tree.devices().filter_map(|device| tree.parent(device));
         let devices = homes.zip(kinds).map(|(crew, kind)| Device::new(rng, kind, patches[crew.0 as usize])).collect();
 
         let mut rates: Vec<_> = (1..=count).map(|rank| (rank as f64).powf(-load.skew)).collect();
@@ -85,13 +86,13 @@ impl Traffic {
         ranks.shuffle(rng);
         // Weights only share out the total rate, which scales them back to the mean.
         let capped = rates.iter().map(|rate| rate.min(cap));
-        let own = capped.clone().zip(tree.below(NodeId::IC, Tier::Device));
+        let own = capped.clone().zip(tree.devices());
         let own: Vec<_> = own.map(|(rate, device)| if share.has(device) { rate } else { 0.0 }).collect();
         let host = |stream| if stream == Stream::Events { u64::from(share.host()) << 32 } else { 0 };
         Self {
             load,
             first_device: tree.unit_count(),
-            issuer_count: tree.ids_below(NodeId::IC, Tier::Strike).end,
+            issuers: tree.units().filter(|&unit| !tree.is_crew(unit) && Some(unit) != tree.deputy()).collect(),
             devices,
             event_share: own.iter().sum::<f64>() / capped.sum::<f64>(),
             event_rates: WeightedIndex::new(own).ok(),
@@ -108,12 +109,12 @@ impl Traffic {
             Stream::Events => devices * self.load.events_per_s * self.event_share,
             Stream::Capabilities => devices * self.load.capability_changes_per_h / 3600.0,
             Stream::Moves => devices * self.load.moves_per_h / 3600.0,
-            Stream::Commands => f64::from(self.issuer_count) * self.load.commands_per_min / 60.0,
+            Stream::Commands => self.issuers.len() as f64 * self.load.commands_per_min / 60.0,
         };
         (per_s > 0.0).then(|| micros(self.rngs[stream as usize].sample::<f64, _>(Exp1) / per_s))
     }
 
-    /// `None` if the arrival comes to nothing, as when a device has nowhere to go.
+    /// `None` if the arrival comes to nothing, as when a device has nowhere to go, has yet to be added, or has gone.
     pub(crate) fn arrival(&mut self, stream: Stream, at: Micros, graph: &LinkGraph) -> Option<(NodeId, Wish)> {
         let mut rng = self.rngs[stream as usize].clone();
         let arrival = match stream {
@@ -137,7 +138,7 @@ impl Traffic {
             Stream::Commands => self.notice(&mut rng, graph.planned()),
         };
         self.rngs[stream as usize] = rng;
-        arrival
+        arrival.filter(|&(node, _)| graph.tree().exists(node))
     }
 
     pub(crate) fn capabilities(&mut self, device: NodeId) -> Capabilities {
@@ -179,7 +180,7 @@ impl Traffic {
 
     fn notice(&mut self, rng: &mut Generator, whereabouts: &Whereabouts) -> Option<(NodeId, Wish)> {
         let tree = whereabouts.tree();
-        let issuer = NodeId(rng.random_range(0..self.issuer_count));
+        let issuer = self.issuers[rng.random_range(0..self.issuers.len() as u32) as usize];
         let mut targets = match rng.random::<f64>() {
             ..0.2 => vec![issuer],
             ..0.7 => Tier::ALL[tree.tier(issuer) as usize + 1..4].iter().flat_map(|&t| tree.below(issuer, t)).collect(),

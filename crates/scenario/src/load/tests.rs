@@ -7,8 +7,8 @@ use super::*;
 use crate::{Fault, FaultId};
 
 fn setup(shape: &str, load: Load) -> (Traffic, LinkGraph) {
-    let tree = Tree::from_shape(shape.parse().unwrap());
-    (Traffic::new(&tree, &Share::whole(&tree), load, 1), LinkGraph::new(tree, true, LinkConditions::default()))
+    let tree = Chart::new(shape.parse().unwrap(), false, &[]).unwrap();
+    (Traffic::new(&tree, &Share::whole_chart(&tree), load, 1), LinkGraph::new(tree, true, LinkConditions::default()))
 }
 
 fn play(traffic: &mut Traffic, graph: &LinkGraph, stream: Stream, seconds: u64) -> Vec<(NodeId, Wish)> {
