@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # 222: One start under a misspelt catalogue locks a node out of the right one
 
@@ -22,11 +22,16 @@ since the new catalogue may be the wrong one, and the value returns if its name 
 
 A critical event also gets such a value at the end of its text, as in `[wnid_kph=80.5]`. So it reaches `ic` under the name that it was given, with no guess at what was meant.
 
+The name can't be guessed: a radio that saved `co_ppm` by a slip for `co2_ppm` has the same disk and the same mended file as one that did measure `co_ppm`. But the operator knows, and can say so in a table `[renamed]` of `settings.toml`.
+The conversion then goes by that. It is a table of its own, since a capability is only a name and has no entry that could take a field, and it is no part of what nodes must agree on.
+
+Until the node has reached `ic`, its status lists the names that have no place, as the doubt `unplaced_values`. Then a radio reports its own such values in one critical event, as in `wnid_kph=80.5 (from 3 to 91)`
+(`disk/conversion/set_aside.rs`). That is the last value and the extremes, which is what a range of telemetry would have had. The event and the record that it has been made are one batch.
+
 Bug 239 has the disks of older releases.
 
 ## What is left
-Telemetry and capabilities that were saved under a misspelt name stay on the radio's disk, and so does a critical event's reading if the text has no room. An earlier start's telemetry travels as a range, and neither
-that nor a card has any text. Nor can the name be guessed: a radio that saved `co_ppm` by a slip for `co2_ppm` has the same disk and the same mended file as one that did measure `co_ppm`.
+Once `ic` has been reached, `[renamed]` comes too late, and the values stay text.
 
 ## What failed
 A model that tested the first version from outside broke two of its rules. The rest were judged on paper.
@@ -35,11 +40,13 @@ A model that tested the first version from outside broke two of its rules. The r
 - Taking any link as proof. A crew and its radio that shared a misspelt file vouched for each other, and were both locked out.
 - Saving the catalogue only once a link has come up. A radio that saved under a wrong order of entries would then have its values relabelled, which is bug 208.
 - Accepting a rename in place and nothing else. A wrong order or resolution would still lock a mayday in.
+- Sending that text at the conversion. The new catalogue may be the wrong one, and the event would then outlive the values' return.
+- Sending it as telemetry. A restart or a busy link would fold it into a range, which has no text.
 - Refusing when a name is gone. A radio with one entry too many could then never start under the right file.
 
 ## Cost
-Three bytes in the row `L`, which is written once more when a disk first reaches `ic`. A conversion reads all of the disk's events. A critical event's text can grow after it was saved.
+Three bytes in the row `L`, which is written once more when a disk first reaches `ic`. A conversion reads all of the disk's events. A critical event's text can grow after it was saved. A radio with unplaced values saves one event that no client gave it.
 
 ## Test
 The suite `catalogues`, and `a_mayday_that_was_saved_under_a_misspelt_catalogue_leaves_once_that_is_mended` in `crates/cli/tests/radio.rs`, on real processes.
-`catalogues::open_telemetry_that_was_saved_under_a_misspelt_name_reaches_ic` is expected to fail.
+`values_that_were_saved_under_a_misspelt_name_reach_ic_once_as_text` takes the place of an expected failure, and `…_reach_ic_under_the_name_that_a_person_gives` has `[renamed]`.

@@ -124,7 +124,7 @@ impl Boot {
         if !writes.is_empty() {
             commit(&writes)?;
             warn!(
-                set_aside = Vec::from_iter(set_aside).join(", "),
+                set_aside = set_aside.names().join(", "),
                 "the catalogue has changed; saved values have been converted by name"
             );
         }

@@ -1,5 +1,6 @@
 //! The settings of an incident, and how a bad one is refused.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
@@ -56,6 +57,9 @@ pub struct Settings {
     pub catalogue: Catalogue,
     #[serde(default, skip_serializing_if = "Ranges::is_usual")]
     pub ranges: Ranges,
+    /// For a name under which this node saved values by mistake, the catalogue's. It need not be the same on other nodes.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub renamed: BTreeMap<String, String>,
 }
 
 impl Default for Settings {
@@ -66,6 +70,7 @@ impl Default for Settings {
             radio: Radio::default(),
             catalogue: Catalogue::default(),
             ranges: Ranges::default(),
+            renamed: BTreeMap::new(),
         }
     }
 }
@@ -87,6 +92,12 @@ impl Settings {
         }
         if self.telemetry_cap_kib < 16 {
             return Err(SettingError(format!("telemetry_cap_kib is {}; give at least 16", self.telemetry_cap_kib)));
+        }
+        let is_known = |name: &str| self.catalogue.reading(name).or(self.catalogue.capability(name)).is_some();
+        if let Some((old, new)) = self.renamed.iter().find(|(old, new)| is_known(old) || !is_known(new)) {
+            return Err(SettingError(format!(
+                "[renamed] has {old} = {new:?}; put a name that the catalogue lacks on the left, and one that it has on the right"
+            )));
         }
         self.ranges.validate(&self.catalogue)?;
         self.catalogue.validate()

@@ -25,30 +25,47 @@ pub struct Accepted {
     pub(super) readings: u32,
     /// Whether `ic` has been reached under this very catalogue.
     pub(super) has_linked: bool,
-    /// From an upgrade until then, the values that may have been saved under another.
-    pub(super) inherited: Option<Inherited>,
+    /// Until then, which values may have been saved under another.
+    pub(super) inherited: Inherited,
 }
 
-/// It ends its row.
+/// What follows the counts. The first two are all that records 3 had.
+const UNLINKED: u8 = 0;
+const LINKED: u8 = 1;
+const WITH_INHERITED: u8 = 2;
+
 impl Encode<Stored> for Accepted {
     fn encode(&self, out: &mut Vec<u8>) {
-        Encode::<Stored>::encode(&(self.capabilities, self.readings, self.has_linked), out);
-        self.inherited.iter().for_each(|inherited| inherited.encode(out));
+        let counts = (self.capabilities, self.readings);
+        if self.inherited == Inherited::default() {
+            Encode::<Stored>::encode(&(counts, if self.has_linked { LINKED } else { UNLINKED }), out);
+        } else {
+            Encode::<Stored>::encode(&(counts, WITH_INHERITED, &self.inherited), out);
+        }
     }
 }
 
 impl Decode<Stored> for Accepted {
     fn decode(bytes: &mut &[u8]) -> layout::Result<Self> {
-        let (capabilities, readings, has_linked) = Decode::<Stored>::decode(bytes)?;
-        let inherited = (!bytes.is_empty()).then(|| Inherited::decode(bytes)).transpose()?;
-        Ok(Self { capabilities, readings, has_linked, inherited })
+        let (capabilities, readings, form): (_, _, u8) = Decode::<Stored>::decode(bytes)?;
+        let inherited = if form == WITH_INHERITED { Inherited::decode(bytes)? } else { Inherited::default() };
+        Ok(Self { capabilities, readings, has_linked: form == LINKED, inherited })
+    }
+}
+
+/// The rest of a row.
+struct Rest(Vec<u8>);
+
+impl Decode<Stored> for Rest {
+    fn decode(bytes: &mut &[u8]) -> layout::Result<Self> {
+        Ok(Self(std::mem::take(bytes).into()))
     }
 }
 
 impl Accepted {
     pub(super) fn all_of(catalogue: &Catalogue) -> Self {
         let (capabilities, readings) = (catalogue.capabilities.len() as u32, catalogue.readings.len() as u32);
-        Self { capabilities, readings, has_linked: true, inherited: None }
+        Self { capabilities, readings, has_linked: true, inherited: Inherited::default() }
     }
 
     /// What is left of it once `catalogue` has taken the place of `saved`.
@@ -94,28 +111,33 @@ pub(super) fn put_catalogue(catalogue: &Catalogue, accepted: &Accepted) -> Write
     put(Table::Catalogue.key(&[]), &(entries(catalogue), accepted))
 }
 
-pub(super) fn read_catalogue(disk: &dyn Disk) -> Result<Option<(Entries, Accepted)>, DiskError> {
+pub(super) fn read_catalogue(disk: &dyn Disk, me: NodeId) -> Result<Option<(Entries, Accepted)>, DiskError> {
     let key = Table::Catalogue.key(&[]);
     let Some(saved) = get::<Entries>(disk, &key)? else { return Ok(None) };
-    if let Ok(whole @ Some(_)) = get(disk, &key) {
-        return Ok(whole);
+    let Ok(Some((_, mut accepted, Rest(rest)))) = get::<(Entries, Accepted, Rest)>(disk, &key) else {
+        // The row of an earlier build has only the entries. A disk that has caught up has had a link.
+        let has_linked = get::<Meta>(disk, &Table::Meta.key(&[]))?.is_none_or(|meta| meta.filled);
+        let accepted = if has_linked { Accepted::all_of(&parse_entries(&saved)) } else { Accepted::default() };
+        return Ok(Some((saved, accepted)));
+    };
+    if !rest.is_empty() {
+        accepted.inherited = Inherited::of_records_3(&rest, disk, me)?;
     }
-    // The row of an earlier build has only the entries. A disk that has caught up has had a link.
-    let has_linked = get::<Meta>(disk, &Table::Meta.key(&[]))?.is_none_or(|meta| meta.filled);
-    let accepted = if has_linked { Accepted::all_of(&parse_entries(&saved)) } else { Accepted::default() };
     Ok(Some((saved, accepted)))
 }
 
 impl Saver {
     /// For a start whose catalogue has passed its check. An older release's disk has values under a catalogue that is not
     /// known, so this one is taken only as that of the values to come.
-    pub fn adopt_catalogue(&mut self, replica: &Replica) -> Result<(), DiskError> {
+    pub fn adopt_catalogue(&mut self, replica: &Replica, me: NodeId) -> Result<(), DiskError> {
         let disk = &*self.disk;
-        self.accepted = Some(match read_catalogue(disk)? {
+        let mut accepted = match read_catalogue(disk, me)? {
             Some((saved, accepted)) => accepted.under(&saved, &replica.incident.settings.catalogue),
             None if get::<u32>(disk, &Table::Format.key(&[]))?.is_none() => Accepted::default(),
-            None => Accepted { inherited: Some(Inherited::of(disk, replica)?), ..Accepted::default() },
-        });
+            None => Accepted { inherited: Inherited::of_old_disk(replica, me), ..Accepted::default() },
+        };
+        accepted.inherited.note(TrackId { device: me, incarnation: self.incarnation }, false);
+        self.accepted = Some(accepted);
         self.dirty.insert(Row::Catalogue);
         Ok(())
     }

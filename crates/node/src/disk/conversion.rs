@@ -4,7 +4,9 @@
 //! the same mistake have seen those values, so each can give them new places by their names. What an earlier release saved keeps its
 //! places, as their names are not known.
 
-use std::collections::{BTreeMap, BTreeSet};
+mod set_aside;
+
+use std::collections::BTreeMap;
 
 use echelon_api::TEXT_BYTES_MAX;
 use echelon_crdt::{Card, Incarnation, Sample, Track, TrackId, Values};
@@ -13,12 +15,14 @@ use echelon_incident::{Catalogue, Credentials, Incident, NodeId, ReadingKind};
 
 use super::catalogue::{Accepted, Entries, entries, is_enrolled_from, parse_entries, put_catalogue, read_catalogue};
 use super::criticals::CriticalRow;
+use super::inherited::Naming;
 use super::layouts::Stored;
 use super::maydays::OpenRow;
 use super::salvage::parse_critical_key;
 use super::schema::{FORMAT_VERSION, Logged, Meta, Questions, Table, decode, get, put};
 use crate::telemetry::badness;
 use crate::{Disk, DiskError, Write};
+use set_aside::SetAside;
 
 /// A row that has lost a value, with the catalogue that it was saved under, and what it has become.
 type Original = (Entries, Vec<u8>, Vec<u8>);
@@ -27,8 +31,7 @@ type Original = (Entries, Vec<u8>, Vec<u8>);
 pub struct Conversion {
     /// The batch to write before the node starts.
     pub writes: Vec<Write>,
-    /// The entries that have values for which the new catalogue has no place.
-    pub set_aside: BTreeSet<String>,
+    pub set_aside: SetAside,
 }
 
 /// It has no writes unless the catalogue has changed, and only in entries under which the node has never reached `ic`.
@@ -40,14 +43,19 @@ pub fn convert_catalogue(
     let new = &incident.settings.catalogue;
     let is_ours = get::<u32>(disk, &Table::Format.key(&[]))? <= Some(FORMAT_VERSION)
         && get::<Meta>(disk, &Table::Meta.key(&[]))?.is_none_or(|meta| meta.certificate == credentials.certificate);
-    let saved = if is_ours { read_catalogue(disk)? } else { None };
+    let saved = if is_ours { read_catalogue(disk, credentials.node)? } else { None };
     let Some((saved, accepted)) = saved else { return Ok(Conversion::default()) };
     let (present, kept) = (entries(new), accepted.under(&saved, new));
-    if saved == present || (kept.capabilities, kept.readings) != (accepted.capabilities, accepted.readings) {
+    // A line under `renamed` may give a place to what the last conversion set aside.
+    let is_same =
+        saved == present && !set_aside::names_on(disk).iter().any(|name| incident.settings.renamed.contains_key(name));
+    if is_same || (kept.capabilities, kept.readings) != (accepted.capabilities, accepted.readings) {
         return Ok(Conversion::default());
     }
     let is_extended = present.0.starts_with(&saved.0) && present.1.starts_with(&saved.1);
-    let mut converting = Converting { disk, saved, new, accepted: &accepted, done: Conversion::default(), fits: true };
+    let renamed = &incident.settings.renamed;
+    let mut converting =
+        Converting { disk, saved, new, renamed, accepted: &accepted, done: Conversion::default(), fits: true };
     if is_extended && (accepted.has_linked || converting.keys(Table::Originals)?.is_empty()) {
         return Ok(Conversion::default());
     }
@@ -61,6 +69,7 @@ struct Converting<'a> {
     disk: &'a dyn Disk,
     saved: Entries,
     new: &'a Catalogue,
+    renamed: &'a BTreeMap<String, String>,
     accepted: &'a Accepted,
     done: Conversion,
     /// Whether the new catalogue is long enough for the values that keep their places.
@@ -72,11 +81,11 @@ impl Converting<'_> {
         // Summaries come again from the units that make them.
         let dropped = [self.keys(Table::Originals)?, self.keys(Table::Summaries)?].concat();
         self.done.writes = dropped.into_iter().map(|key| Write::Delete { key }).collect();
-        let origins = self.accepted.inherited.as_ref().map(|found| found.on(self.disk, me)).transpose()?;
-        let inherited = origins.as_ref();
-        let is_old = |track| inherited.is_some_and(|origins| origins.is_old(track));
+        let inherited = &self.accepted.inherited;
+        let is_old = |track| inherited.is_unnamed(track);
         self.table(Table::Criticals, |map, key, CriticalRow { event, .. }: &mut CriticalRow| {
-            map.is_inherited = parse_critical_key(key).is_some_and(|(track, _)| is_old(track));
+            let track = parse_critical_key(key).map(|(track, _)| track);
+            (map.is_inherited, map.tells) = (track.is_some_and(is_old), track.is_some_and(|track| track.device == me));
             map.critical(event);
         })?;
         self.table(Table::Maydays, |map, _, (id, _, call, _): &mut OpenRow| {
@@ -87,8 +96,9 @@ impl Converting<'_> {
         })?;
         self.table(Table::History, |map, _, (_, chunk): &mut (Incarnation, Vec<Logged>)| {
             for entry in chunk {
-                map.is_inherited = is_old(entry.track);
+                (map.is_inherited, map.tells) = (is_old(entry.track), entry.track.device == me);
                 map.readings(&mut entry.sample.readings);
+                map.tells = false;
                 entry.folded.iter_mut().for_each(|(_, worst)| map.worst(worst));
             }
         })?;
@@ -98,19 +108,22 @@ impl Converting<'_> {
             map.worst(&mut track.worst);
         })?;
         self.table(Table::Cards, |map, _, (device, card): &mut (NodeId, Card)| {
-            map.is_inherited = inherited.is_some_and(|old| old.has_old_capabilities(*device, card));
-            // Until a device sets its capabilities they are the roster's, whose places are those of the right catalogue.
-            if card.capabilities.version > 0 {
-                map.capabilities(&mut card.capabilities.value);
+            let (naming, saved) = (inherited.naming_of(card, *device == me), card.capabilities.value.clone());
+            (map.is_inherited, map.tells) = (matches!(naming, Naming::Unnamed), matches!(naming, Naming::Named));
+            map.capabilities(&mut card.capabilities.value);
+            // By name and by place they differ. The node forgets them, and whoever knows which is right brings them again.
+            if matches!(naming, Naming::Unknown) && card.capabilities.value != saved {
+                (card.capabilities, card.past.set_by, card.past.maybe_set) = Default::default();
             }
+            (map.is_inherited, map.tells) = (false, false);
             card.past.maybe_set.iter_mut().for_each(|other| map.capabilities(other));
         })?;
         self.table(Table::Questions, |map, _, (_, capabilities): &mut Questions| {
             if let Some(other) = capabilities {
-                map.is_inherited = inherited.is_some_and(|old| old.has_question(other.version));
                 map.capabilities(&mut other.value);
             }
         })?;
+        self.done.writes.extend(self.done.set_aside.row());
         self.done.writes.push(put_catalogue(self.new, &Accepted { has_linked: false, ..self.accepted.clone() }));
         Ok(())
     }
@@ -150,6 +163,8 @@ impl Converting<'_> {
             let mut mapping = Mapping {
                 old,
                 new: self.new,
+                renamed: self.renamed,
+                tells: false,
                 set_aside: &mut self.done.set_aside,
                 has_lost: false,
                 is_inherited: false,
@@ -172,7 +187,10 @@ impl Converting<'_> {
 struct Mapping<'a> {
     old: &'a Catalogue,
     new: &'a Catalogue,
-    set_aside: &'a mut BTreeSet<String>,
+    renamed: &'a BTreeMap<String, String>,
+    set_aside: &'a mut SetAside,
+    /// Whether the values at hand are this node's to report, if they find no place.
+    tells: bool,
     has_lost: bool,
     /// Whether the values at hand are an earlier release's.
     is_inherited: bool,
@@ -180,27 +198,29 @@ struct Mapping<'a> {
 }
 
 impl Mapping<'_> {
-    /// Only the very same name will do, as `co_ppm` is not `co2_ppm`.
-    fn place(&mut self, place: u8, names: fn(&Catalogue) -> Vec<&str>) -> Option<u8> {
-        let name = *names(self.old).get(usize::from(place))?;
-        let same = names(self.new).iter().position(|&other| other == name);
-        if same.is_none() {
-            self.set_aside(name);
-        }
-        same.map(|place| place as u8)
+    /// Only the very same name will do, as `co_ppm` is not `co2_ppm`, or one that a person has given for it.
+    fn place(&self, name: &str, place_of: fn(&Catalogue, &str) -> Option<u8>) -> Option<u8> {
+        place_of(self.new, name).or_else(|| place_of(self.new, self.renamed.get(name)?))
     }
 
-    fn set_aside(&mut self, name: &str) {
+    fn set_aside(&mut self, name: &str, value: f64) {
         self.has_lost = true;
-        self.set_aside.insert(name.to_owned());
+        self.set_aside.add(name, self.tells.then_some(value));
     }
 
     fn capabilities(&mut self, values: &mut Values) {
         if self.is_inherited {
             return self.fits &= values.fits(self.new.capabilities.len());
         }
-        let names: fn(&Catalogue) -> Vec<&str> = |all| all.capabilities.iter().map(String::as_str).collect();
-        *values = values.iter().filter_map(|(place, amount)| Some((self.place(place, names)?, amount))).collect();
+        let convert = |(from, amount): (u8, i32)| {
+            let name = self.old.capabilities.get(usize::from(from))?;
+            let to = self.place(name, Catalogue::capability);
+            if to.is_none() {
+                self.set_aside(name, amount.into());
+            }
+            Some((to?, amount))
+        };
+        *values = values.iter().filter_map(convert).collect();
     }
 
     fn readings(&mut self, values: &mut Values) {
@@ -211,29 +231,35 @@ impl Mapping<'_> {
     }
 
     fn reading(&mut self, (from, steps): (u8, i32)) -> Option<(u8, i32)> {
-        let to = self.place(from, |all| all.readings.iter().map(|kind| kind.name.as_str()).collect())?;
-        let [old, new]: [&ReadingKind; 2] =
-            [&self.old.readings[usize::from(from)], &self.new.readings[usize::from(to)]];
-        let converted =
-            if old.resolution == new.resolution { Some(steps) } else { new.quantise(old.value(steps.into())) };
-        match converted {
-            None => self.set_aside(&old.name),
-            Some(converted) => self.has_lost |= new.value(converted.into()) != old.value(steps.into()),
+        let old: &ReadingKind = self.old.readings.get(usize::from(from))?;
+        let value = old.value(steps.into());
+        let converted = self.place(&old.name, Catalogue::reading).and_then(|to| {
+            let new = &self.new.readings[usize::from(to)];
+            let steps = if old.resolution == new.resolution { steps } else { new.quantise(value)? };
+            self.has_lost |= new.value(steps.into()) != value;
+            Some((to, steps))
+        });
+        if converted.is_none() {
+            self.set_aside(&old.name, value);
         }
-        Some((to, converted?))
+        converted
     }
 
     /// A reading that has no place goes at the end of the text, under the name that it was given, if there is room.
     fn critical(&mut self, event: &mut Sample) {
+        let tells = std::mem::take(&mut self.tells);
         for pair @ (place, steps) in event.readings.clone().iter() {
             if !self.is_inherited
                 && self.reading(pair).is_none()
                 && let Some(kind) = self.old.readings.get(usize::from(place))
             {
-                let text = format!("{} [{}={}]", event.text(), kind.name, kind.value(steps.into()));
+                let value = kind.value(steps.into());
+                let text = format!("{} [{}={value}]", event.text(), kind.name);
                 let text = if event.text().is_empty() { text.trim_start().to_owned() } else { text };
                 if text.len() <= TEXT_BYTES_MAX {
                     event.note.get_or_insert_default().text = Some(text);
+                } else {
+                    self.set_aside.add(&kind.name, tells.then_some(value));
                 }
             }
         }

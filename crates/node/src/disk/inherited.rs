@@ -1,129 +1,129 @@
-//! Tells the values that an earlier release saved from those that were saved since.
+//! Tells the values whose names are known from those that an earlier release saved.
 //!
-//! That release did not save its catalogue. Until the node has reached `ic`, the one that it now runs under may be another.
+//! That release did not save its catalogue, so its values have only places. Until a node has reached `ic`, the catalogue that it
+//! runs under may be another, and may be mended. Meanwhile it keeps which starts have such *unnamed* values, and tells each
+//! neighbour along with the values.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use echelon_crdt::{Card, Incarnation, Sample, Track, TrackId};
+use echelon_crdt::{Card, Time, Track, TrackId};
 use echelon_incident::NodeId;
-use echelon_incident::layout::{Decode, Encode, Result as Decoded, decode_list, encode_list};
+use echelon_incident::layout::{self, Decode, Encode, decode_list, encode_list};
 
+use super::Saver;
 use super::layouts::Stored;
-use super::maydays::OpenRow;
-use super::salvage::parse_critical_key;
-use super::schema::{Logged, Questions, Row, Table, decode, get};
+use super::schema::{Row, Table};
 use crate::replica::Replica;
 use crate::{Disk, DiskError};
 
-/// The starts that have an age in a row, from its key and value.
-type StartsIn<'a> = &'a dyn Fn(&[u8], &[u8]) -> Option<Vec<TrackId>>;
+/// A bound on what a captured neighbour can add. It is more than one start for each device of the largest incident.
+const EXCEPTIONS_MAX: usize = 65_536;
 
-/// How far each kind of record had got at the first start after the upgrade.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Inherited {
-    /// Of each device's last start.
-    ranks: BTreeMap<NodeId, u32>,
-    /// Of each device's capabilities.
-    versions: BTreeMap<NodeId, u64>,
-    /// The starts with an open mayday. A node has no track of a team-mate's.
-    callers: BTreeSet<TrackId>,
-    /// Of the capabilities that a device asked its holder about.
-    asked_version: Option<u64>,
+    /// Whether an earlier release wrote this disk. Every start is then unnamed, and otherwise none, but for the exceptions.
+    is_old_disk: bool,
+    exceptions: BTreeSet<TrackId>,
+    /// The versions of a device's own capabilities that an earlier release left here, and that a neighbour has brought.
+    old_version: u64,
+    heard_version: u64,
+}
+
+/// What is known of the names of some capabilities.
+pub(super) enum Naming {
+    Named,
+    Unnamed,
+    /// A neighbour has brought them, and a card does not say.
+    Unknown,
 }
 
 impl Inherited {
-    /// `replica` has just been read from the disk.
-    pub(super) fn of(disk: &dyn Disk, replica: &Replica) -> Result<Self, DiskError> {
-        let mut ranks = BTreeMap::new();
-        for (id, track) in replica.tracks() {
-            let rank = ranks.entry(id.device).or_default();
-            *rank = track.rank.max(*rank);
+    /// `replica` has just been read from an earlier release's disk.
+    pub(super) fn of_old_disk(replica: &Replica, me: NodeId) -> Self {
+        let old_version = replica.cards().get(&me).map_or(0, |card| card.capabilities.version);
+        Self { is_old_disk: true, old_version, ..Self::default() }
+    }
+
+    pub(super) fn is_unnamed(&self, id: TrackId) -> bool {
+        self.is_old_disk != self.exceptions.contains(&id)
+    }
+
+    /// Returns whether that is news.
+    pub(super) fn note(&mut self, id: TrackId, is_unnamed: bool) -> bool {
+        is_unnamed != self.is_old_disk && self.exceptions.len() < EXCEPTIONS_MAX && self.exceptions.insert(id)
+    }
+
+    pub(super) fn naming_of(&self, card: &Card, is_own: bool) -> Naming {
+        match card.capabilities.version {
+            // Until a device sets its capabilities they are the roster's, whose places are those of the right catalogue.
+            0 => Naming::Unnamed,
+            version if is_own && version <= self.old_version => Naming::Unnamed,
+            version if is_own && version > self.heard_version => Naming::Named,
+            _ => Naming::Unknown,
         }
-        let questions: Option<Questions> = get(disk, &Table::Questions.key(&[]))?;
+    }
+
+    /// Records 3 had each device's last rank and version at the upgrade. Of another device's later starts, only one with an age was
+    /// known to be no earlier release's.
+    pub(super) fn of_records_3(mut bytes: &[u8], disk: &dyn Disk, me: NodeId) -> Result<Self, DiskError> {
+        let mut list = || decode_list::<Stored, (NodeId, u64), BTreeMap<_, _>>(&mut bytes).unwrap_or_default();
+        let (ranks, versions, mut exceptions) = (list(), list(), BTreeSet::new());
+        Table::Tracks.scan(disk, &Table::Tracks.key(&[]), |(id, track): (TrackId, Track), _| {
+            let is_later = Some(&track.rank.into()) > ranks.get(&id.device);
+            exceptions.extend((is_later && (id.device == me || track.snapshot.at.is_some())).then_some(id));
+            true
+        })?;
         Ok(Self {
-            ranks,
-            versions: replica.cards().iter().map(|(device, card)| (device, card.capabilities.version)).collect(),
-            callers: replica.maydays.open().keys().map(|id| id.track).collect(),
-            asked_version: questions.and_then(|(_, capabilities)| Some(capabilities?.version)),
+            is_old_disk: true,
+            exceptions,
+            old_version: versions.get(&me).copied().unwrap_or(0),
+            heard_version: 0,
         })
     }
-
-    /// Reads which of the starts that have come since are known to be this release's.
-    pub(super) fn on<'a>(&'a self, disk: &'a dyn Disk, me: NodeId) -> Result<Origins<'a>, DiskError> {
-        let mut dated = BTreeSet::new();
-        // A row that can't be decoded is damage, which is for others to find.
-        let mut scan = |table: Table, starts_in: StartsIn| {
-            disk.scan(&table.key(&[]), &[table as u8 + 1], &mut |key, bytes| {
-                dated.extend(starts_in(key, bytes).into_iter().flatten());
-                true
-            })
-        };
-        scan(Table::Criticals, &|key, bytes| {
-            let (_, event): (Incarnation, Sample) = decode(bytes).ok()?;
-            event.at.and(parse_critical_key(key)).map(|(track, _)| vec![track])
-        })?;
-        scan(Table::History, &|_, bytes| {
-            let (_, chunk): (Incarnation, Vec<Logged>) = decode(bytes).ok()?;
-            Some(chunk.iter().filter_map(|entry| entry.sample.at.and(Some(entry.track))).collect())
-        })?;
-        scan(Table::Tracks, &|_, bytes| {
-            let (id, track): (TrackId, Track) = decode(bytes).ok()?;
-            track.snapshot.at.map(|_| vec![id])
-        })?;
-        scan(Table::Maydays, &|_, bytes| {
-            let (id, _, call, _): OpenRow = decode(bytes).ok()?;
-            call.event.at.map(|_| vec![id.track])
-        })?;
-        Ok(Origins { found: self, disk, me, dated })
-    }
 }
 
-/// A neighbour may bring old values after the upgrade. Those have no age, as its restart has lost it. So another device's
-/// values count as old unless their start has come with one.
-pub(super) struct Origins<'a> {
-    found: &'a Inherited,
-    disk: &'a dyn Disk,
-    me: NodeId,
-    dated: BTreeSet<TrackId>,
-}
-
-impl Origins<'_> {
-    /// By the rank that it has on the disk. One that can't be read counts as the lowest.
-    pub(super) fn is_old(&self, id: TrackId) -> bool {
-        let row = get::<(TrackId, u32)>(self.disk, &Row::Track(id).key());
-        let rank = row.ok().flatten().map_or(0, |(_, rank)| rank);
-        self.found.callers.contains(&id)
-            || self.found.ranks.get(&id.device).is_some_and(|&last| rank <= last)
-            || (id.device != self.me && !self.dated.contains(&id))
+impl Saver {
+    pub fn is_unnamed(&self, id: TrackId) -> bool {
+        self.accepted.as_ref().is_some_and(|accepted| accepted.inherited.is_unnamed(id))
     }
 
-    pub(super) fn has_old_capabilities(&self, device: NodeId, card: &Card) -> bool {
-        let setter = card.past.set_by.last().map(|incarnation| TrackId { device, incarnation });
-        self.found.versions.get(&device).is_some_and(|&last| card.capabilities.version <= last)
-            || (device != self.me && setter.is_none_or(|start| self.is_old(start)))
+    /// A neighbour has sent values of this start.
+    pub fn note_naming(&mut self, now: Time, id: TrackId, is_unnamed: bool) {
+        if self
+            .accepted
+            .as_mut()
+            .is_some_and(|accepted| !accepted.has_linked && accepted.inherited.note(id, is_unnamed))
+        {
+            self.mark(now, Row::Catalogue);
+        }
     }
 
-    pub(super) fn has_question(&self, version: u64) -> bool {
-        self.found.asked_version == Some(version)
+    /// Before a batch. A device saves the capabilities that it sets before they count, so any that its disk lacks are a neighbour's.
+    pub(super) fn note_heard_capabilities(&mut self, replica: &Replica, me: NodeId) {
+        if !self.is_dirty(Row::Card(me)) || self.accepted.as_ref().is_none_or(|accepted| accepted.has_linked) {
+            return;
+        }
+        let saved = self.get::<(NodeId, Card)>(&Row::Card(me).key()).ok().flatten();
+        let held = replica.card(me).capabilities;
+        if let Some(accepted) = &mut self.accepted
+            && saved.is_none_or(|(_, saved)| saved.capabilities != held)
+        {
+            accepted.inherited.heard_version = held.version;
+            self.dirty.insert(Row::Catalogue);
+        }
     }
 }
 
 impl Encode<Stored> for Inherited {
     fn encode(&self, out: &mut Vec<u8>) {
-        encode_list::<Stored>(self.ranks.len(), self.ranks.iter(), out);
-        encode_list::<Stored>(self.versions.len(), self.versions.iter(), out);
-        encode_list::<Stored>(self.callers.len(), self.callers.iter(), out);
-        Encode::<Stored>::encode(&self.asked_version, out);
+        Encode::<Stored>::encode(&(self.is_old_disk, self.old_version, self.heard_version), out);
+        encode_list::<Stored>(self.exceptions.len(), self.exceptions.iter(), out);
     }
 }
 
 impl Decode<Stored> for Inherited {
-    fn decode(bytes: &mut &[u8]) -> Decoded<Self> {
-        Ok(Self {
-            ranks: decode_list::<Stored, (NodeId, u32), _>(bytes)?,
-            versions: decode_list::<Stored, (NodeId, u64), _>(bytes)?,
-            callers: decode_list::<Stored, TrackId, _>(bytes)?,
-            asked_version: Decode::<Stored>::decode(bytes)?,
-        })
+    fn decode(bytes: &mut &[u8]) -> layout::Result<Self> {
+        let (is_old_disk, old_version, heard_version) = Decode::<Stored>::decode(bytes)?;
+        Ok(Self { is_old_disk, old_version, heard_version, exceptions: decode_list::<Stored, TrackId, _>(bytes)? })
     }
 }

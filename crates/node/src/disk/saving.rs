@@ -118,6 +118,7 @@ impl Saving<'_> {
     fn write_replica(&mut self, batch: &mut Batch, draft: &mut OwnWrites, history_cap: u64) -> Vec<Write> {
         let saver = &mut self.saver;
         saver.due = self.now + CLOCK_PERIOD;
+        saver.note_heard_capabilities(self.replica, self.me);
         (batch.rows, batch.history) = saver.take_unsaved(self.now, &draft.writes);
         batch.replies = std::mem::take(&mut saver.replies);
         if !saver.has_held_back && std::mem::take(&mut saver.has_hole) {

@@ -438,8 +438,8 @@ impl<'a> Composer<'a> {
         // The item's tag and length take three bytes at most.
         let room = (self.capacity - self.payload.len()).saturating_sub(3);
         let must = self.payload.is_empty() && self.exchange.outbox.message_count() < MESSAGES_MAX;
-        let encoded =
-            self.exchange.telemetry.encode(self.records.replica, self.records.recent, self.records.now, room, must);
+        let Records { replica, recent, saver, now, .. } = self.records;
+        let encoded = self.exchange.telemetry.encode(replica, recent, |id| saver.is_unnamed(id), now, room, must);
         let Some((bytes, devices)) = encoded else { return };
         self.exchange.telemetry.sent_at = self.records.now;
         match self.place(Class::Readings, &Item::Readings(bytes)) {

@@ -1,6 +1,6 @@
 //! Turns a queued key into its item, from the record as it is at this moment.
 
-use echelon_crdt::{Card, CommandId, IdSet, IssuedAt, Sample, Time};
+use echelon_crdt::{Card, CommandId, EventId, IdSet, IssuedAt, Sample, Time};
 use echelon_incident::NodeId;
 
 use crate::DiskError;
@@ -9,7 +9,7 @@ use crate::peer::Exchange;
 use crate::peer::{Class, Key, Part};
 use crate::replica::{Call, Replica};
 use crate::sync::{Custody, Hearsay, bare, dates_item, mayday_ages_item};
-use crate::telemetry::{Recent, encode_samples};
+use crate::telemetry::{Recent, encode_marked};
 use crate::wire::{Age, Background, Dating, Item, Signed, Stay, Whereabouts};
 
 /// The rest go in a later frame.
@@ -33,7 +33,9 @@ impl Records<'_> {
     /// `None` if the record is gone, or no longer worth sending.
     pub fn read(&self, exchange: &Exchange, key: Key) -> Result<Option<Item>, DiskError> {
         let Self { replica, saver, now, .. } = *self;
-        let encode = |sample: &Sample| encode_samples(&replica.incident.settings.catalogue, now, &[sample]);
+        let catalogue = &replica.incident.settings.catalogue;
+        let encode =
+            |id: EventId, sample: &Sample| encode_marked(catalogue, now, &[sample], saver.is_unnamed(id.track));
         Ok(match key {
             // No node shows the event of an open mayday without listing it, whichever way it comes.
             Key::Critical(id) | Key::Mayday(id) if replica.maydays.open().contains_key(&id) => {
@@ -55,7 +57,7 @@ impl Records<'_> {
                         self.card(id.device()).filter(|_| !is_known).and_then(|(card, stay)| Some((card, stay?)));
                     Item::Mayday {
                         id,
-                        sample: encode(&sample),
+                        sample: encode(id, &sample),
                         whereabouts,
                         background,
                         witness,
@@ -66,8 +68,8 @@ impl Records<'_> {
             }
             Key::Critical(id) => {
                 let sample = match self.custody.event(id) {
-                    Some(event) => Some(encode(event)),
-                    None => saver.critical(id)?.as_ref().map(encode),
+                    Some(event) => Some(encode(id, event)),
+                    None => saver.critical(id)?.as_ref().map(|event| encode(id, event)),
                 };
                 sample.map(|sample| Item::Critical { track: id.track, number: id.number, sample })
             }
@@ -80,7 +82,11 @@ impl Records<'_> {
             Key::Start(id) if replica.tracks_in_order(id.device).last().is_some_and(|&(latest, _)| latest == id) => {
                 None
             }
-            Key::Start(id) => saver.track(replica, id)?.map(|track| Item::Start { id, track: bare(track) }),
+            Key::Start(id) => saver.track(replica, id)?.map(|track| Item::Start {
+                id,
+                track: bare(track),
+                is_unnamed: saver.is_unnamed(id),
+            }),
             _ => self.item(exchange, key),
         })
     }

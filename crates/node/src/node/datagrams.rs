@@ -95,6 +95,10 @@ impl Node {
             Item::Presence(report) => self.presence().receive_presence(origin.peer, origin.built_at, report),
             Item::Readings(bytes) => {
                 if let Some(mut readings) = self.framer().decode_readings(origin, frame, &bytes)? {
+                    readings
+                        .namings
+                        .iter()
+                        .for_each(|&(id, is_unnamed)| self.saver.note_naming(self.now, id, is_unnamed));
                     self.replicator().learn_peaks(&mut readings);
                     self.replicator().merge_readings(readings, origin.peer);
                 }

@@ -110,7 +110,7 @@ impl Node {
             credentials,
             incident,
         };
-        node.saver.adopt_catalogue(&node.replica)?;
+        node.saver.adopt_catalogue(&node.replica, me)?;
         node.replicator().adopt_old_maydays();
         node.router().choose_neighbours();
         node.pass_on_changes();

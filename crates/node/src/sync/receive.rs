@@ -1,6 +1,6 @@
 //! Checks each item that a neighbour has sent, and merges or answers it.
 
-use echelon_crdt::{CommandId, Entry, Header, IssuedAt, SECOND, Sighting, Time};
+use echelon_crdt::{CommandId, Entry, Header, IssuedAt, SECOND, Sample, Sighting, Time, TrackId};
 use echelon_incident::NodeId;
 
 use super::probe::Probe;
@@ -9,7 +9,7 @@ use crate::coding::Malformed;
 use crate::peer::{Key, Peer};
 use crate::replica::{Call, LastMove, Published, Watermark, is_mayday};
 use crate::signing::{self, Statement};
-use crate::telemetry::{Received, Update, decode_samples};
+use crate::telemetry::{Received, Update, decode_marked, decode_samples};
 use crate::wire::{Age, Dating, Item, Message, Signed, Stay};
 
 /// Where an item came from, and the earliest and latest that it can have been encoded.
@@ -24,10 +24,15 @@ pub struct Origin {
 }
 
 impl Replicating<'_> {
+    fn read_event(&mut self, built_at: Time, track: TrackId, bytes: &[u8]) -> Result<Sample, Malformed> {
+        let (mut samples, is_unnamed) = decode_marked(&self.incident.settings.catalogue, built_at, bytes)?;
+        self.saver.note_naming(self.now, track, is_unnamed);
+        samples.pop().ok_or(Malformed)
+    }
+
     pub fn receive_item(&mut self, origin: Origin, item: Item) -> Result<(), Malformed> {
         let Origin { peer, built_at, built_by, .. } = origin;
         let (source, catalogue) = (Some(peer), &self.incident.settings.catalogue);
-        let event = |bytes: &[u8]| decode_samples(catalogue, built_at, bytes)?.pop().ok_or(Malformed);
         match item {
             Item::Message { serial, message } => self.receive_message(origin, serial, message),
             Item::Command { id, header, dated, age, slack, signed } => {
@@ -73,10 +78,11 @@ impl Replicating<'_> {
                 );
             }
             Item::Critical { track, number, sample } => {
-                self.merge_critical(track.event(number), event(&sample)?, source);
+                let sample = self.read_event(built_at, track, &sample)?;
+                self.merge_critical(track.event(number), sample, source);
             }
             Item::Mayday { id, sample, whereabouts, background, witness, wants_confirmation, .. } => {
-                let sample = Some(event(&sample)?).filter(is_mayday).ok_or(Malformed)?;
+                let sample = Some(self.read_event(built_at, id.track, &sample)?).filter(is_mayday).ok_or(Malformed)?;
                 let location = whereabouts.and_then(|told| told.sighting(built_at, Some((id, &sample))));
                 let location = location.map(|location| self.located(id.device(), location));
                 self.receive_mayday(id, Call { event: sample, witness }, location, background, peer);
@@ -85,7 +91,8 @@ impl Replicating<'_> {
                 }
             }
             Item::Confirmation(id) => self.receive_confirmation(id),
-            Item::Start { id, track } => {
+            Item::Start { id, track, is_unnamed } => {
+                self.saver.note_naming(self.now, id, is_unnamed);
                 self.merge_update(Update { id, track: bare(track), samples: Vec::new() }, source);
             }
             Item::MaydayFix { device, whereabouts } => {

@@ -69,6 +69,7 @@ struct Flags {
     worst: Odds,
     peaks: Odds,
     exact: Odds,
+    unnamed: Odds,
     note: Odds,
     stamp: Odds,
 }
@@ -90,6 +91,7 @@ const FLAGS: Flags = Flags {
     worst: Odds::LIKELY,
     peaks: Odds::EVEN,
     exact: Odds::LIKELY,
+    unnamed: Odds::UNLIKELY,
     note: Odds::UNLIKELY,
     stamp: Odds::UNLIKELY,
 };
@@ -356,6 +358,11 @@ impl<'a, C: Channel> Coder<'a, C> {
         self.channel.flag(&mut self.flags.exact, is_exact)
     }
 
+    /// Whether the values were saved by a release that did not record their names. `disk/inherited.rs` has more.
+    pub fn is_unnamed(&mut self, is_unnamed: bool) -> Coded<bool> {
+        self.channel.flag(&mut self.flags.unnamed, is_unnamed)
+    }
+
     /// A snapshot's position, which is usually that of its newest event.
     fn fix(&mut self, base: &mut Base, newest: Moment, to: &Snapshot) -> Coded<Fix> {
         let Fix { point, at } = to.fix.unwrap_or(Fix { point: Point::default(), at: None });
@@ -370,14 +377,24 @@ impl<'a, C: Channel> Coder<'a, C> {
 
 /// Events that stand alone: a critical one, or telemetry to fill in a coarsened range.
 pub fn encode_samples(catalogue: &Catalogue, now: Time, samples: &[impl Borrow<Sample>]) -> Vec<u8> {
+    encode_marked(catalogue, now, samples, false)
+}
+
+/// For events that may come ahead of their track, and so say themselves whether their values are unnamed.
+pub fn encode_marked(catalogue: &Catalogue, now: Time, samples: &[impl Borrow<Sample>], is_unnamed: bool) -> Vec<u8> {
     let mut coder = Coder::new(Writer::default(), catalogue, now);
     // An event that breaks a limit can only have come from a damaged disk. The peer refuses it at the same point.
-    _ = coder.run(&mut Base::default(), samples);
+    _ = coder.run(&mut Base::default(), samples).and_then(|_| coder.is_unnamed(is_unnamed));
     coder.channel.into_bytes()
 }
 
 pub fn decode_samples(catalogue: &Catalogue, built_at: Time, bytes: &[u8]) -> Coded<Vec<Sample>> {
-    Coder::new(Reader::new(bytes)?, catalogue, built_at).run(&mut Base::default(), NO_SAMPLES)
+    Ok(decode_marked(catalogue, built_at, bytes)?.0)
+}
+
+pub fn decode_marked(catalogue: &Catalogue, built_at: Time, bytes: &[u8]) -> Coded<(Vec<Sample>, bool)> {
+    let mut coder = Coder::new(Reader::new(bytes)?, catalogue, built_at);
+    Ok((coder.run(&mut Base::default(), NO_SAMPLES)?, coder.is_unnamed(false)?))
 }
 
 /// What a reader passes for a run.

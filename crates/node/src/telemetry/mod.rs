@@ -19,7 +19,7 @@ mod tests;
 mod watermark;
 
 pub use carriage::Carriage;
-pub use codec::{decode_samples, encode_samples};
+pub use codec::{decode_marked, decode_samples, encode_marked, encode_samples};
 use echelon_crdt::Values;
 use echelon_incident::Catalogue;
 pub use peaks::{AllPeaks, Peaks, SavedPeaks, Worst};

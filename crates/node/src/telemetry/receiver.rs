@@ -25,6 +25,8 @@ pub struct Received {
     pub updates: Vec<Update>,
     /// For the tracks that are new on this link.
     pub peaks: Vec<(TrackId, Peaks)>,
+    /// For those tracks too, whether their values are unnamed.
+    pub namings: Vec<(TrackId, bool)>,
     /// The leaps whose worst readings are those of their own events, with the counts before and after.
     pub exact_leaps: Vec<(TrackId, Range<u32>)>,
     pub summaries: Vec<(NodeId, Published)>,
@@ -119,6 +121,9 @@ impl Receiver {
             let id = TrackId { device, incarnation: state.incarnation };
             if step == Step::Start && coder.has_peaks(false)? {
                 received.peaks.push((id, Peaks::default().code(&mut coder.channel, state.snapshot.telemetry, &worst)?));
+            }
+            if step == Step::Start {
+                received.namings.push((id, coder.is_unnamed(false)?));
             }
             if step == Step::Leap && !worst.is_empty() && coder.is_exact(false)? {
                 received.exact_leaps.push((id, from..state.snapshot.telemetry));

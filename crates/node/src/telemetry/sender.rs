@@ -240,6 +240,7 @@ impl Sender {
         &mut self,
         replica: &Replica,
         recent: &Recent,
+        is_unnamed: impl Fn(TrackId) -> bool,
         now: Time,
         room: usize,
         must: bool,
@@ -272,7 +273,11 @@ impl Sender {
                 let written = |run: &[Sample]| {
                     let mut coder = coder.clone();
                     let peaks = || recent.peaks.get(id, track);
-                    cursor.write(&mut coder, id, track, run, may_round, peaks).ok().map(|flight| (coder, flight))
+                    let flight = cursor.write(&mut coder, id, track, run, may_round, peaks).ok()?;
+                    if cursor.base.is_none() {
+                        coder.is_unnamed(is_unnamed(id)).ok()?;
+                    }
+                    Some((coder, flight))
                 };
                 let fitting = written(&run).filter(|(coder, _)| fits(coder));
                 let Some((longer, flight)) = fitting.or_else(|| (must && devices.is_empty()).then(|| written(&[]))?)

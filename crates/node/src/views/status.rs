@@ -77,7 +77,11 @@ impl View<'_> {
             stranger: self.route.hosts.stranger.map(|crew| self.name(crew)),
             maybe_crew: self.own.card.maybe_crew().or_else(|| self.crew_before_late_move()).map(|crew| self.name(crew)),
             maybe_capabilities: self.own.card.maybe_capabilities().map(|values| self.capabilities(values)),
-            doubts: self.doubts_of_inbox().chain(self.clash_doubts(&self.replica.placed_in(self.me))).collect(),
+            doubts: self
+                .doubts_of_inbox()
+                .chain(self.clash_doubts(&self.replica.placed_in(self.me)))
+                .chain(self.saver.doubt_of_unplaced_values())
+                .collect(),
         }
     }
 }

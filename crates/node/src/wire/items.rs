@@ -362,6 +362,8 @@ pub enum Item {
     Start {
         id: TrackId,
         track: Track,
+        /// Whether a release that did not record their names saved its values.
+        is_unnamed: bool,
     },
     MaydayFix {
         device: NodeId,

@@ -57,7 +57,7 @@ impl Item {
             Self::Critical { track, number: first, .. } | Self::Backfill { track, first, .. } => {
                 tree.is_device(track.device) && EventId::NUMBERS.contains(first)
             }
-            Self::Start { id, track } => {
+            Self::Start { id, track, .. } => {
                 tree.is_device(id.device)
                     && [&track.snapshot.readings, &track.worst]
                         .iter()

@@ -75,6 +75,12 @@ impl Drafting<'_> {
             draft.track = Some(track);
             self.record_old_verdicts(&mut draft);
         }
+        if let Some((events, done)) = self.saver.unplaced_values_due()
+            && events.iter().all(|event| self.draft_event(&mut draft, event, Default::default()).is_ok())
+        {
+            draft.own.writes.push(done);
+            draft.own.needs_meta = true;
+        }
         match std::mem::take(&mut self.own.inbox_may_grow) {
             true if self.is_device => {
                 self.draft_receipts(&mut draft);

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use echelon_api::{Capabilities, EventClass, EventsQuery, NewEvent, Reply, Request, Stale, UnitQuery};
+use echelon_api::{Capabilities, Doubt, EventClass, EventsQuery, NewEvent, Readings, Reply, Request, Stale, UnitQuery};
 use echelon_incident::{Catalogue, Incident, ReadingKind, Worst};
 use echelon_node::{Output, StartError};
 use echelon_sim::{Cluster, Solo, StartDisk};
@@ -179,18 +179,67 @@ fn a_mayday_s_reading_that_was_saved_under_a_misspelt_name_reaches_ic_in_its_tex
 
 const MISSPELL_WIND: Edit = |catalogue| catalogue.readings[4].name = "wnid_kph".into();
 
-/// Any name would do. The value was confirmed as saved.
+/// A radio's disk with three reports and a capability under misspelt names.
+fn misspelt(cluster: &Cluster) -> Image {
+    let mistake: Edit = |catalogue| {
+        MISSPELL_WIND(catalogue);
+        catalogue.capabilities[0] = "medik".into();
+    };
+    let mut radio = start_node_under(cluster, DEVICE, Image::new(), mistake).unwrap();
+    for wind in [3.0, 91.0, 80.5] {
+        call(&mut radio, emit(reading("wnid_kph", wind)));
+    }
+    call(&mut radio, Request::SetCapabilities([("medik".to_owned(), 2)].into()));
+    radio.image()
+}
+
+fn doubts_of(node: &mut Solo) -> Vec<Doubt> {
+    let Reply::Status(status) = call(node, Request::Status) else { panic!() };
+    status.doubts
+}
+
 #[test]
-#[should_panic(expected = "bug 222")]
-fn open_telemetry_that_was_saved_under_a_misspelt_name_reaches_ic() {
+fn values_that_were_saved_under_a_misspelt_name_reach_ic_once_as_text() {
     let mut cluster = Cluster::ready("1x1x1x1", 1);
-    let mut radio = start_node_under(&cluster, DEVICE, Image::new(), MISSPELL_WIND).unwrap();
-    call(&mut radio, emit(reading("wnid_kph", 80.5)));
+    let mut mended = start_node_under(&cluster, DEVICE, misspelt(&cluster), |_| ()).unwrap();
+    assert!(doubts_of(&mut mended)[0].text.contains("lacks: medik, wnid_kph."));
     cluster.kill(DEVICE);
-    let mut mended = Guest::start(&cluster, DEVICE, cluster.id(DEVICE), radio.image(), 0).unwrap();
-    mended.run_for(&mut cluster, MINUTE);
-    let events = cluster.at("ic").page(EventClass::Telemetry, None).events;
-    assert!(format!("{events:?}").contains("80.5"), "bug 222");
+    let mut image = mended.image();
+    for _ in 0..2 {
+        let mut radio = Guest::start(&cluster, DEVICE, cluster.id(DEVICE), image, 0).unwrap();
+        radio.run_for(&mut cluster, 2 * MINUTE);
+        assert!(matches!(radio.call(Request::Status), Ok(Reply::Status(status)) if status.doubts.is_empty()));
+        image = radio.image();
+    }
+    let told = Vec::from_iter(cluster.at("ic").criticals().into_iter().filter_map(|event| event.text));
+    assert_eq!(told, ["Saved earlier, under names that the catalogue lacks: medik=2, wnid_kph=80.5 (from 3 to 91)"]);
+}
+
+#[test]
+fn values_that_were_saved_under_a_misspelt_name_reach_ic_under_the_name_that_a_person_gives() {
+    for has_started_without in [false, true] {
+        let mut cluster = Cluster::ready("1x1x1x1", 1);
+        let mut image = misspelt(&cluster);
+        if has_started_without {
+            let mut radio = start_node_under(&cluster, DEVICE, image, |_| ()).unwrap();
+            radio.drain();
+            image = radio.image();
+        }
+        let mut incident = Incident::clone(cluster.incident());
+        incident.settings.renamed =
+            [("wnid_kph", "wind_kph"), ("medik", "medic")].map(|(old, new)| (old.into(), new.into())).into();
+        let credentials = cluster.authority().credentials(cluster.id(DEVICE));
+        let mut mended = Solo::start(incident.into(), credentials, image, [200; 32], 0).unwrap();
+        assert_eq!(doubts_of(&mut mended), []);
+        cluster.kill(DEVICE);
+        Guest::start(&cluster, DEVICE, cluster.id(DEVICE), mended.image(), 0)
+            .unwrap()
+            .run_for(&mut cluster, 2 * MINUTE);
+        let range = cluster.at("ic").page(EventClass::Telemetry, None).events.remove(0);
+        assert_eq!([range.readings["wind_kph"], range.worst["wind_kph"]], [80.5, 91.0]);
+        assert_eq!(cluster.at("ic").member(DEVICE).capabilities, [("medic".to_owned(), 2)].into());
+        assert_eq!(cluster.at("ic").criticals(), []);
+    }
 }
 
 /// A radio's disk as an earlier release left it, with a capability and a critical event.
@@ -238,42 +287,112 @@ fn an_upgrade_under_a_wrong_catalogue_relabels_neither_the_old_values_nor_the_ne
     assert_eq!(cluster.at("ic").member(DEVICE).capabilities, [("sawyer".to_owned(), 2)].into());
 }
 
-/// A crew is upgraded, and then gets a wind of 80 from a start that it had not heard of. Gives that event's readings once
-/// the catalogue has been reversed, which puts the temperature in the place of the wind.
-fn reversed_on_an_upgraded_crew(radio_restarts_first: bool) -> echelon_api::Readings {
+const MEDIC: fn() -> Capabilities = || [("medic".to_owned(), 1)].into();
+
+/// The reads of a node that starts on this disk under the reversed catalogue, which puts the temperature in the place of the wind.
+fn reversed(cluster: &Cluster, node: &str, image: Image) -> (Vec<Readings>, Capabilities, Image) {
+    let mut edited = start_node_under(cluster, node, image, REVERSE_ALL).unwrap();
+    let Reply::Events(page) = call(&mut edited, Request::Events(EventsQuery::default())) else { panic!() };
+    let query = UnitQuery { stale: Some(Stale::Ok), ..Default::default() };
+    let Reply::Roster(mut roster) = call(&mut edited, Request::Roster(query)) else { panic!() };
+    (
+        page.events.into_iter().map(|event| event.readings).collect(),
+        roster.members.remove(0).capabilities,
+        edited.image(),
+    )
+}
+
+/// With `ic` off, the crew is upgraded. It then gets a wind of 80 and a medic from a radio that has restarted since it saved them.
+fn upgraded_crew_with_late_values() -> (Cluster, Image) {
     let mut cluster = Cluster::ready("1x1x1x1", 1);
     cluster.run_for(MINUTE);
+    ["ic", CREW].iter().for_each(|node| cluster.kill(node));
     let mut image = cluster.disk(CREW);
     image.remove(&b"L"[..]).unwrap();
-    let mut upgraded = start_node_under(&cluster, CREW, image, |_| ()).unwrap();
-    upgraded.drain();
-    cluster.cut(DEVICE);
     cluster.restart(DEVICE, StartDisk::Kept);
+    cluster.at(DEVICE).emit(reading("wind_kph", 80.0));
     cluster.at(DEVICE).emit(NewEvent { class: EventClass::Critical, ..reading("wind_kph", 80.0) });
-    if radio_restarts_first {
-        cluster.restart(DEVICE, StartDisk::Kept);
-    }
-    cluster.heal();
+    cluster.call(DEVICE, Request::SetCapabilities(MEDIC())).unwrap();
+    cluster.restart(DEVICE, StartDisk::Kept);
     cluster.run_for(MINUTE);
-    let mut image = cluster.disk(CREW);
-    image.extend(upgraded.image().into_iter().filter(|(key, _)| key == b"L"));
-    let mut crew = start_node_under(&cluster, CREW, image, REVERSE_ALL).unwrap();
-    let Reply::Events(mut page) = call(&mut crew, Request::Events(EventsQuery::default())) else { panic!() };
-    page.events.remove(0).readings
+    let mut crew = Guest::start(&cluster, CREW, cluster.id(CREW), image, 0).unwrap();
+    crew.run_for(&mut cluster, 3 * MINUTE);
+    assert_eq!(crew.member(DEVICE).capabilities, MEDIC());
+    (cluster, crew.image())
+}
+
+/// With `ic` off, a crew on an empty disk gets a wind of 80 and a medic that an earlier release saved on its radio.
+fn new_crew_with_old_values() -> Cluster {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    ["ic", CREW, DEVICE].iter().for_each(|node| cluster.kill(node));
+    let image = saved_under(&cluster, Image::new(), |_| (), &[("wind_kph", 80.0)]);
+    let mut radio = start_node_under(&cluster, DEVICE, image, |_| ()).unwrap();
+    call(&mut radio, Request::SetCapabilities(MEDIC()));
+    call(&mut radio, emit(NewEvent { class: EventClass::Critical, ..reading("wind_kph", 80.0) }));
+    let mut image = radio.image();
+    image.remove(&b"L"[..]).unwrap();
+    cluster.run_for(MINUTE);
+    cluster.start(CREW, StartDisk::Empty);
+    Guest::start(&cluster, DEVICE, cluster.id(DEVICE), image, 0).unwrap().run_for(&mut cluster, 3 * MINUTE);
+    cluster
 }
 
 #[test]
-fn a_crew_converts_only_the_values_that_it_knows_to_be_from_after_an_upgrade() {
-    assert_eq!(reversed_on_an_upgraded_crew(false), reading("wind_kph", 80.0).readings);
-    // The radio's restart was its upgrade, and the reversal puts back the catalogue of the earlier release.
-    assert_eq!(reversed_on_an_upgraded_crew(true), reading("temperature_c", 80.0).readings);
+fn a_crew_keeps_the_name_of_a_value_whose_radio_restarted_before_it_sent_it() {
+    let (cluster, image) = upgraded_crew_with_late_values();
+    let (shown, ..) = reversed(&cluster, CREW, image);
+    assert!(shown.len() >= 2 && shown.iter().all(|shown| *shown == reading("wind_kph", 80.0).readings), "{shown:?}");
 }
 
-/// The crew's disk is that of the last test, but the radio had been upgraded before it saved the value.
+/// The reversal puts back the catalogue of that release.
 #[test]
-#[should_panic(expected = "bug 239")]
-fn open_a_crew_keeps_the_name_of_a_value_whose_radio_restarted_before_it_sent_it() {
-    assert_eq!(reversed_on_an_upgraded_crew(true), reading("wind_kph", 80.0).readings, "bug 239");
+fn a_crew_keeps_the_place_of_a_value_that_an_earlier_release_saved_on_its_radio() {
+    let cluster = new_crew_with_old_values();
+    let (shown, ..) = reversed(&cluster, CREW, cluster.disk(CREW));
+    assert!(
+        shown.len() >= 3 && shown.iter().all(|shown| *shown == reading("temperature_c", 80.0).readings),
+        "{shown:?}"
+    );
+}
+
+#[test]
+fn a_crew_forgets_the_capabilities_that_a_new_catalogue_puts_in_doubt_until_their_radio_brings_them() {
+    let (mut cluster, image) = upgraded_crew_with_late_values();
+    let (_, capabilities, mut image) = reversed(&cluster, CREW, image);
+    assert_eq!(capabilities, Capabilities::new());
+    // With no copy of its own to go back to.
+    image.retain(|key, _| key[0] != b'l');
+    let mut crew = Guest::start(&cluster, CREW, cluster.id(CREW), image, 0).unwrap();
+    crew.run_for(&mut cluster, 2 * MINUTE);
+    assert_eq!(crew.member(DEVICE).capabilities, MEDIC());
+}
+
+#[test]
+fn a_wiped_radio_gives_no_name_to_the_old_capabilities_that_its_crew_has_brought_back() {
+    let mut cluster = new_crew_with_old_values();
+    cluster.start(DEVICE, StartDisk::Empty);
+    cluster.run_for(3 * MINUTE);
+    assert_eq!(cluster.at(DEVICE).member(DEVICE).capabilities, MEDIC());
+    assert_eq!(reversed(&cluster, DEVICE, cluster.disk(DEVICE)).1, Capabilities::new());
+}
+
+/// That row ends in each device's last rank and version, the starts with an open mayday, and a question's version.
+#[test]
+fn a_disk_that_records_3_had_upgraded_still_tells_its_old_values_from_its_new() {
+    let (cluster, image) = of_older_release();
+    let mut image = saved_under(&cluster, image, |_| (), &[("wind_kph", 80.0)]);
+    let rank_in = |(key, row): (&Vec<u8>, &Vec<u8>)| (key[0] == b'T').then(|| row[5]);
+    let (device, old_rank) = (cluster.id(DEVICE).0 as u8, image.iter().filter_map(rank_in).min().unwrap());
+    let row = image.get_mut(&b"L"[..]).unwrap();
+    row.truncate(
+        row.iter().rposition(|&byte| byte == b')').filter(|&at| row[at + 1..].starts_with(&[0, 0, 2])).unwrap() + 1,
+    );
+    row.extend([0, 0, 0, 1, device, old_rank, 1, device, 1, 0, 0]);
+    let mut edited = start_node_under(&cluster, DEVICE, image, REVERSE_ALL).unwrap();
+    let query = EventsQuery { class: Some(EventClass::Critical), ..Default::default() };
+    let Reply::Events(page) = call(&mut edited, Request::Events(query)) else { panic!() };
+    let expected = [reading("battery_pct", 1_850.0).readings, reading("wind_kph", 80.0).readings];
+    assert_eq!(Vec::from_iter(page.events.into_iter().map(|event| event.readings)), expected);
 }
 
 #[test]

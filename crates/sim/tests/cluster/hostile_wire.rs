@@ -107,7 +107,7 @@ fn written_items(cluster: &Cluster, captured: &Captured, device: &str) -> Vec<It
         Item::Clearing { id: track.event(3), clearing: echelon_crdt::Clearing::Own(None) },
         Item::MaydayAges { first: track.event(0), ages: vec![(2, Age::at_most(0))], is_question: true },
         Item::Message { serial: 3, message: Message::LostMove(track.device, Box::new(card.clone())) },
-        Item::Start { id: track, track: Default::default() },
+        Item::Start { id: track, track: Default::default(), is_unnamed: false },
         own_order,
         command_item(id, header.clone(), reassignment),
         Item::Gap { stream: id.stream, gap: echelon_crdt::Gap::of(2, crew) },
