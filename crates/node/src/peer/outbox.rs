@@ -373,12 +373,6 @@ impl Outbox {
         self.held_maydays.get(&id.track).is_some_and(|numbers| numbers.contains(id.number))
     }
 
-    /// Those of one caller whose clearings the peer has not acknowledged.
-    pub fn held_maydays_of(&self, device: NodeId) -> impl Iterator<Item = EventId> {
-        let tracks = self.held_maydays.range(TrackId::all_of(device));
-        tracks.flat_map(|(track, numbers)| numbers.iter().map(|number| track.event(number)))
-    }
-
     pub fn forget_held_maydays(&mut self, is_open: impl Fn(EventId) -> bool) {
         self.held_maydays.retain(|track, numbers| {
             *numbers = numbers.iter().filter(|&number| is_open(track.event(number))).collect();

@@ -3,8 +3,6 @@
 //! They and their clearings are compared with the roster, so two nodes that are level have the same ones open and the same ones cleared.
 //! Only this record opens a mayday. The critical event alone, as history brings it back, does not.
 
-mod other_crews;
-
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
@@ -349,12 +347,10 @@ impl Replicating<'_> {
             self.replica.maydays.page_out();
         }
         if self.is_device {
-            self.call_other_crews();
             self.ask_after_lost_moves();
         } else {
             let callers: Vec<NodeId> = self.replica.maydays.callers().collect();
             callers.into_iter().for_each(|device| self.spread_location(device, None));
-            self.ask_callers_of_other_crews();
         }
         let MaydayWatch { strays_at, has_signed, .. } = self.state.mayday_watch;
         if self.progress.ready && (!has_signed || self.now >= strays_at) {
@@ -364,9 +360,8 @@ impl Replicating<'_> {
             self.state.mayday_watch.strays_at = self.now + STRAYS_PERIOD;
             self.clear_by_notices();
             self.review_stray_maydays();
-            // A caller may still owe another crew the clearing.
-            let is_kept = |id: EventId| id.device() == self.me || self.replica.maydays.open().contains_key(&id);
-            self.peers.exchanges_mut().for_each(|with| with.outbox.forget_held_maydays(is_kept));
+            let is_open = |id: EventId| self.replica.maydays.open().contains_key(&id);
+            self.peers.exchanges_mut().for_each(|with| with.outbox.forget_held_maydays(is_open));
         }
     }
 }
