@@ -175,6 +175,6 @@ A reading whose round trip is negative is now dropped, and an allowance of a sec
 ## Open
 
 - With faults, positions at `ic` were 202 s old at p99, and 1,669 of 41,320 returns never had their picture in the run. My guess
-  is that divisions which carry others' teams spend their uplinks on repair. It was not traced.
+  is that divisions which carry others' teams spend their uplinks on repair. [K23](bugs/K23-large-incident-under-faults.md) has since shown them to be late, and not lost.
 - One division reached 66 MiB, against 32. It was probably the one that all others turn to while `ic` is dead.
 - A pause of a whole machine ends, in the history, any `pause` step that was in force on its nodes.

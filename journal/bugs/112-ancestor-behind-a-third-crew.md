@@ -28,6 +28,7 @@ would start comparisons with every crew, as they learn of it at different moment
 ## Cost
 
 Such a device sends its events once more for each part of the incident that it joins. That was not measured. A cut-off crew hears of a clearing from the caller for 120 s only.
+The fix of [707](707-team-mate-in-range-misses-a-mayday.md) has since replaced the caller's part of this, and has no such limit.
 
 ## Test
 

@@ -27,6 +27,16 @@ In the first row, `d2` has stood in for both dead nodes, and has held two divisi
 In the last row, the link from `ic` to the emptied division is full for over 60 s, and the division hears its parent's side only near the end of that. Its emptied teams wait for that word.
 With one division, or with half as many teams, no deadline was missed in four runs of 100 s.
 
+**The returns that never had their picture are only late.** A return counts so if its path lasts for 60 s and then ends before `ic` has shown the device's position. We played the first row on `2x40x5x10` for 260 s, with one seed:
+
+| after the nodes' return | returns | never had their picture | the longest wait | wrong results |
+| --- | ---: | ---: | ---: | ---: |
+| no other fault | 4,000 | 0 | 109 s | 0 |
+| `d2` is cut off 70 s later, for 80 s | 5,997 | 1,766 | | 0 |
+
+So about one division's worth goes without only if the next fault comes first, which fits the 1,669. The run across machines also held every promise at its check, where `ic` must have each device's newest position.
+That run's own record was not read again. In the first of these runs, 24 reads of a status were still stale 60 s after the return.
+
 The 66 MiB were not looked into.
 
 ## Fix

@@ -252,12 +252,7 @@ impl Exchange {
         let outbox = &self.outbox;
         let lazy_since = &mut self.scheduler.lazy_since;
         let roster = outbox.waiting(Class::Roster).next().map(|_| {
-            let may_wait = |key| match key {
-                Key::Summary(_) | Key::Card(_) => true,
-                // Over a spare link it comes from the caller, and hurries the card that its mayday needs.
-                Key::MaydayFix(_) => role.is_in_tree,
-                _ => false,
-            };
+            let may_wait = |key| matches!(key, Key::Summary(_) | Key::Card(_) | Key::MaydayFix(_));
             let is_news = |(index, key)| index < FULL_FRAME_ITEMS && may_wait(key);
             let is_lazy = !role.is_upstream
                 && !self.resync.is_answering()

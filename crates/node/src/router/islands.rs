@@ -45,16 +45,18 @@ impl Routing<'_> {
         let is_of_use = |id: NodeId, crew: &Peer, top: NodeId| {
             let missed = self.units_needed().filter(|&unit| !is_reached(unit));
             let is_calling = has_maydays || crew.advert().is_some_and(|advert| advert.has_maydays);
-            used().all(|peer| root(peer) != Some(top))
-                && (may_hold(tree, top, missed) || (is_calling && !self.is_strange(id)))
+            may_hold(tree, top, missed) || (is_calling && !self.is_strange(id))
         };
         let is_up = |id: NodeId, peer: &Peer| peer.is_up(now, self.endpoint.session(id).map(|it| it.confirmed_at()));
         let others = self.peers.iter().filter(|&(id, peer)| {
             self.is_device && used().next().is_some() && !upstreams.contains(id) && is_up(*id, peer)
         });
-        let apart: Vec<(NodeId, NodeId)> =
-            others.filter_map(|(&id, peer)| Some((id, root(peer).filter(|&top| is_of_use(id, peer, top))?))).collect();
-        if apart.is_empty() {
+        let is_apart = |&top: &NodeId| used().all(|peer| root(peer) != Some(top));
+        let mut apart = Vec::from_iter(others.filter_map(|(&id, peer)| Some((id, root(peer).filter(is_apart)?))));
+        // The wait runs for any part of its own team, so that it is over by the time of a mayday.
+        let is_team_split = apart.iter().any(|&(id, _)| !self.is_strange(id));
+        apart.retain(|&(id, top)| is_of_use(id, &self.peers[&id], top));
+        if apart.is_empty() && !is_team_split {
             self.route.apart_since = None;
             return Vec::new();
         }

@@ -48,7 +48,7 @@ pub struct Route {
     detour_wanted_since: Option<Time>,
     /// Once this start has been level with an upstream, how long it waits there for word of whom that has heard.
     first_way_until: Option<Time>,
-    /// Since when a device has heard a crew that leads to units above it which its upstreams don't reach.
+    /// Since when a device has heard a crew of its team, or one that leads to units above it, which its upstreams don't reach.
     pub(super) apart_since: Option<Time>,
 }
 

@@ -72,3 +72,14 @@ fn a_cut_off_crew_lists_a_mayday_from_a_caller_that_it_cannot_hear() {
         cluster.expect("it has crossed the ridge", |cluster| last_lat(cluster, DEVICE) == Some(39.3));
     }
 }
+
+#[test]
+fn a_mayday_does_not_wait_for_the_parts_to_settle_if_they_have_long_been_apart() {
+    let is_quick = |&seed: &u64| {
+        let mut cluster = behind_a_ridge(seed);
+        call_from(&mut cluster, BRIDGE, 39.3);
+        cluster.run_until(9 * SECOND, |cluster| list(cluster, DEVICE).total == 1)
+    };
+    // That wait is 10 s. A spare link's losses can add as much now and then.
+    assert!((6..16).filter(is_quick).count() >= 8);
+}
