@@ -9,7 +9,7 @@ use std::sync::Arc;
 use echelon_api::Request;
 use echelon_incident::{Authority, Credentials, Incident, NodeId, Tier};
 use echelon_node::{Address, DiskError, Node, Output, RadioId, Write};
-use echelon_scenario::{CallId, Generator, Micros, Outcome, SnapshotId, StartDisk, generator};
+use echelon_scenario::{CallId, Generator, Micros, Outcome, SECOND, SnapshotId, StartDisk, generator};
 use rand::Rng;
 
 use crate::air::Packet;
@@ -24,6 +24,8 @@ const SOCKET_DATAGRAMS: usize = 256;
 const OUTPUTS_MAX: u32 = 1_000_000;
 const SPINS_MAX: u32 = 10_000;
 const EVENTS_PER_RETREE: u64 = 16;
+/// How often a busy node's invariants are checked. Most faults in them last, and a check takes as long as many events.
+const CHECK_PERIOD: Micros = 2 * SECOND;
 const FIRST_ADDRESS: u32 = Ipv4Addr::LOCALHOST.to_bits();
 
 /// No socket is opened: the address is only the name by which a node knows a sender.
@@ -82,6 +84,7 @@ struct Process {
     due: Micros,
     /// Events in a row after which the node's timeout was still in the past.
     spins: u32,
+    check_at: Micros,
     calls: BTreeSet<CallId>,
     batch: Option<Vec<Write>>,
     /// While it is paused, what waits for it.
@@ -237,6 +240,7 @@ impl Station {
             timer: Micros::MAX,
             due: Micros::MAX,
             spins: 0,
+            check_at: now,
             calls: BTreeSet::new(),
             batch: None,
             backlog: None,
@@ -276,6 +280,10 @@ impl Station {
             }
         }
         process.set_timer(now, effects);
+        if now >= process.check_at {
+            process.check_at = now + CHECK_PERIOD;
+            self.read_errors.suspend(|| process.node.check()).unwrap_or_else(|breach| panic!("{breach}"));
+        }
     }
 }
 
