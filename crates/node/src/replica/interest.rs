@@ -16,7 +16,7 @@ pub struct Interest {
     tops: Vec<NodeId>,
     /// A device needs what binds its crew, but is no one's ancestor.
     device: Option<NodeId>,
-    /// The devices whose crews are on that side.
+    /// The devices whose crews are on that side. A radio whose enrolment has yet to come counts only away from home.
     members: IdSet,
     guests: Guests,
 }
@@ -34,7 +34,10 @@ impl Interest {
     pub fn of_units(replica: &Replica, tops: Vec<NodeId>) -> Self {
         let mut members = IdSet::default();
         tops.iter().for_each(|&top| _ = members.join(&replica.placed_in(top)));
-        Self { tops, members, ..Self::default() }
+        let mut side = Self { tops, members, ..Self::default() };
+        let unenrolled = replica.away.keys().filter(|&&device| replica.lacks_enrolment(device));
+        unenrolled.for_each(|&device| side.follow_move(replica, device));
+        side
     }
 
     /// The units of a set that have no ancestor in it.
@@ -81,8 +84,9 @@ impl Interest {
         self.device.is_some()
     }
 
-    pub fn follow_move(&mut self, tree: &Topology, device: NodeId, crew: NodeId) {
-        if self.has_over(tree, crew) {
+    pub fn follow_move(&mut self, replica: &Replica, device: NodeId) {
+        let counts = !replica.lacks_enrolment(device) || replica.away.contains_key(&device);
+        if counts && self.has_over(replica.tree(), replica.crew_of(device)) {
             self.members.insert(device.0);
         } else if !self.is_device() {
             self.members.remove(device.0);

@@ -65,17 +65,15 @@ impl Routing<'_> {
     }
 
     fn follow_move(&mut self, device: NodeId) {
-        let crew = self.replica.crew_of(device);
-        let tree = &self.incident.tree;
         let was_ours = self.route.interest.members().contains(device.0);
-        self.route.interest.follow_move(tree, device, crew);
+        self.route.interest.follow_move(self.replica, device);
         // What it brings is passed on only if it is new to us.
         let is_known_newcomer = !was_ours
             && self.route.interest.members().contains(device.0)
             && (self.replica.tracks().range(TrackId::all_of(device)).next().is_some()
                 || self.replica.receipts.values().flat_map(Receipts::rungs).any(|(_, all)| all.contains(device.0)));
         for exchange in self.peers.exchanges_mut() {
-            exchange.interest.follow_move(tree, device, crew);
+            exchange.interest.follow_move(self.replica, device);
             if is_known_newcomer {
                 exchange.resync.note(self.now, Cue::MayDiffer);
             }

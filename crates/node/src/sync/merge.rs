@@ -130,9 +130,8 @@ impl Replicating<'_> {
     pub(crate) fn disown(&mut self, device: NodeId) {
         self.replica.drop_card(device);
         // It counts as at home again. Our own side has neither crew, but a neighbour's that is not part of ours may.
-        let home = self.replica.crew_of(device);
         for side in self.peers.values_mut().filter(|peer| peer.is_attached()).flat_map(|peer| &mut peer.exchange) {
-            side.interest.follow_move(&self.incident.tree, device, home);
+            side.interest.follow_move(self.replica, device);
         }
         self.compare_maydays_of(device);
         self.saver.mark(self.now, Row::Card(device));
