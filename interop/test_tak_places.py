@@ -1,14 +1,8 @@
-"""The gateway gives the device's position from the right handset, and admits the right handsets."""
+"""The gateway gives the device's position from the right handset."""
 
 import re
-import shutil
-import ssl
-import subprocess
 import time
-from configparser import ConfigParser
 from datetime import timedelta
-
-from pytak.client_functions import get_ssl_ctx, read_pref_package  # type: ignore[import-untyped]
 
 from interop.gateway import UNITS, GatewayCase
 from interop.handset import RIDGE, Handset, remarks
@@ -264,110 +258,3 @@ class PositionTest(GatewayCase):
         handset.send(re.sub(b'start=".*?"', old, handset.position(more="<emergency/>")).replace(b'Z"', b'"'))
         self.assertIn("Was at 39.1", eventually(self.texts)[0])
         self.assertEqual(self.latitudes(), [])
-
-
-class DoorTest(GatewayCase):
-    def make_certificates(self, *names: str) -> None:
-        commands = [["echelon", "tak-cert", name, "--host", "127.0.0.1", "--node", DEVICE] for name in names]
-        runs = [subprocess.Popen(command, cwd=self.home, stdout=subprocess.DEVNULL) for command in commands]
-        self.assertEqual([run.wait() for run in runs], [0] * len(names))
-
-    def serve(self) -> None:
-        self.start("tak", "tak", "--node", DEVICE, "--tls")
-
-    def secure(self, name: str) -> Handset:
-        settings = read_pref_package(str(self.home / f"{name}.zip"))
-        config = ConfigParser()
-        config[name] = settings
-        context = get_ssl_ctx(config[name])
-        context.load_verify_locations(settings["PYTAK_TLS_CLIENT_CAFILE"])
-        handset = self.nameless(name, 8089)
-        handset.socket = self.enterContext(context.wrap_socket(handset.socket, server_hostname="127.0.0.1"))
-        handset.settle()
-        return handset
-
-    def test_packages_that_are_made_at_once_all_connect(self) -> None:
-        names = [f"saw-{n}" for n in range(10)]
-        self.make_certificates(*names)
-        self.serve()
-        for name in names:
-            self.secure(name)
-
-    def test_a_revoked_handset_gives_up_the_position(self) -> None:
-        self.make_certificates("lost")
-        self.make_certificates("spare")
-        self.start(DEVICE)
-        self.serve()
-        lost, spare = self.secure("lost"), self.secure("spare")
-        lost.send(lost.position())
-        eventually(self.latitudes)
-        self.run_verb("tak-cert", "lost", "--revoke", "--node", DEVICE)
-        self.assertRaises((ssl.SSLError, ConnectionError), lost.expect, "nothing")
-        spare.send(spare.position(NORTH))
-        eventually(lambda: 39.5 in self.latitudes())
-
-    def test_a_node_that_hangs_does_not_keep_the_port_closed(self) -> None:
-        self.start(DEVICE)
-        self.pause(DEVICE)
-        began = time.monotonic()
-        self.gateway()
-        self.assertLess(time.monotonic() - began, 9, "a call to the node is given up after 10 s")
-        self.handset()
-
-    def revoke_and_restore(self, *names: str) -> None:
-        """Leaves the node stopped, and these of its folders as they were before `lost` was revoked."""
-        folder = self.home / "incident/nodes" / DEVICE
-        self.make_certificates("lost", "spare")
-        self.stop(DEVICE)
-        shutil.copytree(folder, self.home / "backup")
-        self.start(DEVICE)
-        self.assertEqual(self.run_verb("tak-cert", "lost", "--revoke", "--node", DEVICE), "Revoked lost.\n")
-        if "data" in names:
-            eventually(lambda: self.saved("tak_revocation", "ic"))
-        self.stop(DEVICE)
-        for name in names:
-            shutil.rmtree(folder / name)
-            shutil.copytree(self.home / "backup" / name, folder / name)
-
-    def test_the_radio_keeps_a_revocation_that_a_restored_folder_lacks(self) -> None:
-        self.start(DEVICE)
-        self.revoke_and_restore("tak")
-        self.start(DEVICE)
-        self.serve()
-        self.assertRaises((ssl.SSLError, ConnectionError), self.secure, "lost")
-        self.secure("spare")
-
-    def test_a_restored_radio_gets_a_revocation_back_from_its_crew(self) -> None:
-        self.start_all()
-        self.revoke_and_restore("tak", "data")
-        self.serve()
-        lost = self.secure("lost")
-        self.start(DEVICE)
-        self.assertRaises((ssl.SSLError, ConnectionError), lost.expect, "nothing")
-        self.secure("spare")
-
-    def test_open_a_replacement_radio_keeps_a_revoked_handset_out_of_a_restored_folder(self) -> None:
-        self.start_all()
-        self.revoke_and_restore("tak", "data")
-        self.run_verb("enrol", DEVICE, "--replace")
-        shutil.copytree(self.home / "backup/tak", self.home / "incident/nodes" / DEVICE / "tak")
-        self.start(DEVICE)
-        self.await_contact()
-        self.serve()
-        # Expected to fail, and only here.
-        shut_out = self.assertRaises((ssl.SSLError, ConnectionError), msg="bug T4")
-        with self.assertRaisesRegex(AssertionError, "bug T4"), shut_out:
-            self.secure("lost")
-
-    def test_open_a_restored_folder_keeps_a_revoked_handset_out(self) -> None:
-        self.make_certificates("lost")
-        folder = self.home / "incident/nodes" / DEVICE / "tak"
-        shutil.copytree(folder, self.home / "backup")
-        self.run_verb("tak-cert", "lost", "--revoke", "--node", DEVICE)
-        shutil.rmtree(folder)
-        shutil.copytree(self.home / "backup", folder)
-        self.serve()
-        # Expected to fail, and only here.
-        shut_out = self.assertRaises((ssl.SSLError, ConnectionError), msg="bug T4")
-        with self.assertRaisesRegex(AssertionError, "bug T4"), shut_out:
-            self.secure("lost")

@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # T4: A restored folder lets a revoked handset in again
 
@@ -12,20 +12,30 @@ A certificate was revoked, the gateway's folder was put back from a backup, and 
 A revocation was the removal of a file in that folder, and nothing else knew of it.
 
 ## Fix
-On a device, a revocation is also a critical event, which `tak-cert` or else the gateway saves (`revocations.rs`). The gateway reads those before it listens and then every second,
-and revokes what they name. So the radio's store mends a restored folder, and a restored radio gets the event back from its crew.
+A revocation is also a *ban* at the node, which `tak-cert` or else the gateway saves (`POST /v1/bans`). It is an amendment that changes no roster, so it has the amendments' item, row, comparison and fence, and no protocol of its own.
+The node signs it, and it carries that node's key and certificate, since no directory has a device's key. Every unit keeps every ban, and a device keeps those of its own name. So a restored radio, a replacement in any crew and a unit all get theirs back.
 
-Still open: the handset gets in while the node is down, or is itself restored and has heard no one. It also does if the node never ran between the revocation and the restore, and `tak-cert`
-then says to repeat it. A unit saves no events, so its gateway has no such record. A model testing from outside showed that a replacement radio has none either, as the events are its predecessor's.
+The gateway reads the bans before it listens and then every second, and revokes what they name. It also keeps them in memory, which mends a folder that is restored under it.
+
+Until its node has answered and has heard a unit, a gateway that has just started can't know whether its folder is an old one. It then serves every listed handset, and raises their emergencies marked `(certificate not checked)`.
+Cancels and answers wait, and are dropped if the certificate proves revoked. Positions are refused in chat.
 
 ## What failed
-Any record beside the folder is restored with it. Until the radio hears someone, it is byte for byte what it would be had nothing been revoked, and then the handset's 911 must get in.
-So that part has no fix. For a unit, a notice would carry the record, but it would go to every device's inbox. A new kind of replicated record was not attempted.
-A radio gets only its own events back, so the gateway of a replacement has nothing to read. Shutting out every certificate of a folder that another radio has used would turn away the crew's 911s.
+The first fix saved a revocation as a critical event. A unit saves no events, and a radio gets only its own back, so units and replacements had no record. Those events are still read, and become bans.
+
+Three other ways were ruled out on paper.
+
+- A notice would carry the record, but it would go to every device's inbox, and end with its sweep.
+- Keying the record by the gateway's authority needs no signature of the node. But any relay could then write any number of records, so none could be bounded. Signed by its node, a captured key costs each unit 256 records at most.
+- Waiting until the node is not stale is the strictest check. But a division that restarts while it is cut off stays stale for the whole outage, and would get no position or answer from any handset. One unit's word is enough, as every unit keeps every ban.
+
+## What is left
+A revoked handset is served as a good one if the only units that the node has heard lack the ban too, until one that has it is in reach. A ban that never left the node is lost with its disk, like any other write.
+A handset that is not yet checked is sent the orders and maydays, since an honest one must have them.
 
 ## Cost
-One critical event for each revocation, which command sees as a report. A gateway with TLS makes two more local reads a second.
+A ban is about 185 B, counted, once on each link between units and once to its device. A gateway with TLS makes four local reads a second. After a start with no unit in reach, its handsets' positions are not saved until one is heard.
 
 ## Test
-`test_the_radio_keeps_a_revocation_that_a_restored_folder_lacks` and `test_a_restored_radio_gets_a_revocation_back_from_its_crew`, and for what is open
-`test_open_a_restored_folder_keeps_a_revoked_handset_out` and `test_open_a_replacement_radio_keeps_a_revoked_handset_out_of_a_restored_folder`, in `interop/test_tak_places.py`.
+`crates/sim/tests/cluster/bans.rs` covers the record. The gateway's tests are in `interop/test_tak_revocations.py`. That of a unit fails on `ab17874`. Those of a replacement and of a handset that is not yet checked replace the two open tests that showed the bug.
+The last also found that an answer which waited behind another handset's was never told that it waited. It now is.

@@ -1,5 +1,6 @@
 //! The requests and replies of a node's public interface. The JSON of the HTTP API is these types.
 
+mod ban;
 mod doubt;
 mod enrolment;
 mod error;
@@ -9,6 +10,7 @@ mod partial;
 mod reply;
 mod request;
 
+pub use ban::{Ban, Bans};
 pub use doubt::Doubt;
 pub use enrolment::*;
 pub use error::{ApiError, ErrorCode};

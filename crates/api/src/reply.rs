@@ -37,6 +37,8 @@ pub enum Reply {
     Tallies(Tallies),
     Enrolled(Enrolled),
     Revoked(Revoked),
+    Banned(crate::Ban),
+    Bans(crate::Bans),
 }
 
 fn is_false(flag: &bool) -> bool {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Clearing, MaydaysQuery, NewDevice, Revocation};
+use crate::{Ban, Clearing, MaydaysQuery, NewDevice, Revocation};
 
 use crate::{KIND_BYTES_MAX, PAGE_EVENTS_MAX, TEXT_BYTES_MAX, WAIT_S_MAX};
 
@@ -57,6 +57,10 @@ pub enum Request {
     Enrol { device: NewDevice, key: Option<String> },
     /// `POST /v1/revocations`
     Revoke { revocation: Revocation, key: Option<String> },
+    /// `POST /v1/bans`
+    Ban(Ban),
+    /// `GET /v1/bans`
+    Bans,
 }
 
 pub type Capabilities = BTreeMap<String, i64>;

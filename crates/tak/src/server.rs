@@ -20,9 +20,9 @@ use crate::handset::{Histories, Marks, Post};
 use crate::memory::{Kept, Memory};
 use crate::node::{Finder, Node, RETRY, ask};
 use crate::places::Places;
-use crate::revocations::Revocations;
+use crate::revocations::{Revocations, Standing};
 use crate::uplink::Uplink;
-use crate::{Certificates, fingerprint, handover, handset};
+use crate::{Certificates, fingerprint, handover, handset, tls};
 
 const HANDSETS_MAX: usize = 128;
 /// Strangers wait in places of their own, so they can't take those of handsets.
@@ -64,6 +64,7 @@ pub(crate) struct Gateway {
     /// How many there have been.
     pub connections: AtomicU64,
     certificates: Option<Certificates>,
+    pub revocations: Revocations,
     pub handsets: Places,
     handshakes: Places,
 }
@@ -86,10 +87,8 @@ async fn serve(Options { listen, certificates, folder, unit, find_node }: Option
     let node = Node::new(find_node)?;
     let attempt = timeout(FIRST_ANSWER_WAIT, first_status(&node, &unit)).await;
     let attempt = attempt.unwrap_or_else(|_| Ok(Err(CallError::Unreachable("it has not answered yet".into()))))?;
-    let mut revocations = Revocations::default();
-    if let Some(certificates) =
-        certificates.as_ref().filter(|_| attempt.as_ref().is_ok_and(|status| status.tier == "device"))
-    {
+    let revocations = Revocations::default();
+    if let Some(certificates) = certificates.as_ref().filter(|_| attempt.is_ok()) {
         _ = timeout(FIRST_ANSWER_WAIT, revocations.exchange(&node, certificates)).await;
     }
     // Even if the node is down: ATAK sends an emergency only once, and only if it is connected.
@@ -112,12 +111,13 @@ async fn serve(Options { listen, certificates, folder, unit, find_node }: Option
         memory,
         connections: AtomicU64::new(0),
         certificates,
+        revocations,
         handsets: Places::new(HANDSETS_MAX),
         handshakes: Places::new(HANDSHAKES_MAX),
     });
     tokio::select! {
         biased;
-        result = gateway.follow_nodes(attempt, unit, revocations) => result,
+        result = gateway.follow_nodes(attempt, unit) => result,
         _ = async { tokio::join!(gateway.memory.keep(&gateway), accept(&gateway, listener)) } => Ok(()),
     }
 }
@@ -168,6 +168,11 @@ async fn accept(gateway: &Arc<Gateway>, listener: TcpListener) {
 }
 
 impl Gateway {
+    /// Of a certificate, by its fingerprint. A gateway that has none of its own can check none, and waits for no check.
+    pub fn standing(&self, certificate: Option<&String>) -> Standing {
+        self.revocations.standing(certificate.filter(|_| self.certificates.is_some()))
+    }
+
     /// A node that has yet to answer is taken for a device, so that an emergency waits for it.
     pub fn is_device(&self) -> bool {
         self.role.borrow().as_ref().is_none_or(|role| role.is_device)
@@ -184,29 +189,19 @@ impl Gateway {
         Contact { uid: format!("Echelon-{}", fingerprint(&name)), callsign: format!("Echelon {name}") }
     }
 
-    async fn follow_nodes(
-        &self,
-        mut attempt: Result<Status, CallError>,
-        unit: Option<String>,
-        mut revocations: Revocations,
-    ) -> Result<()> {
+    async fn follow_nodes(&self, mut attempt: Result<Status, CallError>, unit: Option<String>) -> Result<()> {
         loop {
             // Whatever was under way with one node ends before the next is called.
             attempt = tokio::select! {
                 biased;
                 status = self.node.replaced() => Ok(status),
-                result = self.follow_node(attempt, &unit, &mut revocations) => return result,
+                result = self.follow_node(attempt, &unit)  => return result,
                 () = self.uplink.carry(self) => return Ok(()),
             };
         }
     }
 
-    async fn follow_node(
-        &self,
-        mut attempt: Result<Status, CallError>,
-        unit: &Option<String>,
-        revocations: &mut Revocations,
-    ) -> Result<()> {
+    async fn follow_node(&self, mut attempt: Result<Status, CallError>, unit: &Option<String>) -> Result<()> {
         if let Err(error) = &attempt {
             warn!(%error, "waiting for the node");
             self.feeds.reach.send_replace(Some(Reach::NoNode));
@@ -221,8 +216,8 @@ impl Gateway {
         handover::adopt(self);
         publish(&self.role, Some(Role { name: status.node.clone(), is_device: status.tier == "device" }));
         let exchange = async {
-            if let Some(certificates) = self.certificates.as_ref().filter(|_| self.is_device()) {
-                revocations.follow(&self.node, certificates).await;
+            if let Some(certificates) = &self.certificates {
+                self.revocations.follow(&self.node, certificates).await;
             }
         };
         tokio::join!(self.feeds.follow(self, &status, unit.clone()), exchange, self.uplink.accepted.follow(self));
@@ -232,7 +227,7 @@ impl Gateway {
     async fn admit(&self, socket: TcpStream, from: SocketAddr) -> Result<()> {
         let host = from.ip().to_string().into_bytes();
         let Some(certificates) = &self.certificates else {
-            return Ok(handset::converse(self, self.handsets.take(host), socket).await?);
+            return Ok(handset::converse(self, self.handsets.take(host), None, socket).await?);
         };
         let stream = {
             let place = self.handshakes.take(host);
@@ -245,7 +240,10 @@ impl Gateway {
             stream.get_ref().1.peer_certificates().and_then(<[_]>::first).context("it has no certificate")?;
         let certificate = certificate.clone();
         // A revoked one is turned away before it takes anyone's place.
-        let conversation = async { handset::converse(self, self.handsets.take(certificate.to_vec()), stream).await };
+        let conversation = async {
+            let place = self.handsets.take(certificate.to_vec());
+            handset::converse(self, place, Some(tls::fingerprint(&certificate)), stream).await
+        };
         tokio::select! {
             biased;
             () = certificates.revoked(&certificate) => bail!("its certificate is revoked"),

@@ -156,6 +156,10 @@ routes! {
     POST "/v1/enrolments": Enrol { key: key, device: body } => CREATED Enrolled;
     /// Shut a device's radio out, and take it off the roster, on `ic`
     POST "/v1/revocations": Revoke { key: key, revocation: body } => OK Revoked;
+    /// Record that a certificate of this node's TAK gateway is revoked
+    POST "/v1/bans": Ban { 0: body } => OK Banned;
+    /// The certificates that this node's TAK gateway must shut out
+    GET "/v1/bans": Bans {} => OK Bans;
     /// How often each part of the node's picture has changed
     GET "/v1/revisions": Revisions { 0: query } => OK Revisions;
     /// The maydays that no one has cleared

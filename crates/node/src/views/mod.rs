@@ -1,5 +1,6 @@
 //! Clients' reads, and those that wait for news. No read changes what the node knows.
 
+mod bans;
 mod given;
 mod held;
 mod history;
@@ -137,6 +138,7 @@ impl Serving<'_> {
     fn read(&mut self, id: RequestId, request: Request) {
         let read = match &request {
             Request::Status => Ok(Reply::Status(self.view.status()).into()),
+            Request::Bans => Ok(Reply::Bans(self.view.bans()).into()),
             Request::Roster(query) => self.view.roster(query),
             Request::Positions(query) => self.view.positions(query),
             Request::Summary(query) => self.view.summary(query).map(Reply::Summary).map(Read::from),

@@ -102,9 +102,11 @@ impl Own {
             | Cancel { .. }
             | Enrol { .. }
             | Revoke { .. }
+            | Ban(_)
             | ClearMayday { .. }
             | Answer { .. } => true,
             Status
+            | Bans
             | Events(_)
             | Roster(_)
             | Positions(_)

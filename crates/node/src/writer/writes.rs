@@ -56,6 +56,7 @@ impl Drafting<'_> {
             Request::Issue { command, .. } => self.draft_order(draft, command).map(Reply::Issued),
             Request::Enrol { device, .. } => self.draft_enrolment(draft, device).map(Reply::Enrolled),
             Request::Revoke { revocation, .. } => self.draft_revocation(draft, revocation).map(Reply::Revoked),
+            Request::Ban(ban) => self.draft_ban(draft, ban).map(Reply::Banned),
             Request::Cancel { id, .. } => self.draft_cancel(draft, id),
             Request::Answer { id, answer, .. } => self.draft_answer(draft, id, answer.reply).map(Reply::Answered),
             Request::ClearMayday { id, clearing, .. } => {

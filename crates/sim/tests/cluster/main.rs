@@ -10,6 +10,7 @@ mod authentic;
 mod authentic_relay;
 mod authentic_roster;
 mod bad_links;
+mod bans;
 mod bulk;
 mod captured_limits;
 mod catalogues;

@@ -14,6 +14,7 @@ use super::Handset;
 use super::history::Trouble;
 use super::sequence::{Line, Mark};
 use crate::cot::{self, Alert, Evidence, Frame, Framer, Incoming, Item, ItemClass, Message, Report, Sender, Source};
+use crate::revocations::Standing;
 use crate::server::Gateway;
 use crate::uplink::{self, Caller, Emergency, Errand, Fix, Refusal, Sample};
 use crate::words;
@@ -102,7 +103,13 @@ impl<'a> Listener<'a> {
     }
 
     fn take(&mut self, frame: &Frame) {
-        let Incoming { time, uid, sender, is_exercise, messages } = cot::read(frame);
+        let Incoming { time, uid, sender, is_exercise, mut messages } = cot::read(frame);
+        match self.standing() {
+            Standing::Good => {}
+            Standing::Unchecked => messages.iter_mut().for_each(mark_unchecked),
+            // It is about to be dropped.
+            Standing::Revoked => return,
+        }
         if uid.is_some_and(|uid| cot::write::is_own_uid(&uid, &self.gateway.node_name())) {
             return self.handset.notes.refuse("", "what came from Echelon, and was sent back to it.");
         }
@@ -195,7 +202,18 @@ impl<'a> Listener<'a> {
     }
 
     fn send(&self, errand: Errand) {
-        self.gateway.uplink.errands.add(self.gateway, errand, self.handset.uid(), self.handset.notes.clone());
+        let unchecked = self.handset.certificate.clone().filter(|_| self.standing() == Standing::Unchecked);
+        self.gateway.uplink.errands.add(
+            self.gateway,
+            errand,
+            self.handset.uid(),
+            self.handset.notes.clone(),
+            unchecked,
+        );
+    }
+
+    fn standing(&self) -> Standing {
+        self.gateway.standing(self.handset.certificate.as_ref())
     }
 
     fn is_overtaken(&self, subject: &str, mark: Mark, now: Timestamp) -> bool {
@@ -223,6 +241,9 @@ impl<'a> Listener<'a> {
         let notes = &self.handset.notes;
         if !self.gateway.is_device() {
             return notes.position(Err(format!("{} is a unit, which has none.", self.gateway.node_name())));
+        }
+        if self.standing() == Standing::Unchecked {
+            return notes.position(Err(format!("{}. Your emergencies are still sent.", words::UNCHECKED)));
         }
         if report.has_remarks && !is_emergency && !std::mem::replace(&mut self.has_refused_remarks, true) {
             notes.say("NOT PASSED ON: the remarks on your own marker. Put them on a new marker.");
@@ -320,6 +341,18 @@ impl<'a> Listener<'a> {
             }
             Err(refusal) => self.handset.notes.say(refusal),
         }
+    }
+}
+
+/// For what goes to command before its sender's certificate has been checked.
+fn mark_unchecked(message: &mut Message) {
+    const MARK: &str = "(certificate not checked)";
+    match message {
+        Message::Alert(alert) => alert.what = format!("{} {MARK}", alert.what),
+        Message::Item(item) | Message::Unit(_, item) => {
+            item.remarks = format!("{MARK} {}", item.remarks).trim_end().to_owned()
+        }
+        _ => {}
     }
 }
 

@@ -42,6 +42,8 @@ struct Handset {
     pinged: Notify,
     notes: Notes,
     place: Arc<Place>,
+    /// The fingerprint of its certificate.
+    certificate: Option<String>,
 }
 
 impl Handset {
@@ -59,10 +61,15 @@ impl Handset {
     }
 }
 
-pub async fn converse(gateway: &Gateway, place: Arc<Place>, stream: impl AsyncRead + AsyncWrite) -> io::Result<()> {
+pub async fn converse(
+    gateway: &Gateway,
+    place: Arc<Place>,
+    certificate: Option<String>,
+    stream: impl AsyncRead + AsyncWrite,
+) -> io::Result<()> {
     let (input, mut output) = tokio::io::split(stream);
     let (sender, clock, pinged, notes) = Default::default();
-    let handset = Handset { sender, clock, pinged, notes, place };
+    let handset = Handset { sender, clock, pinged, notes, place, certificate };
     let telling = async {
         let result = tokio::select! {
             result = tell::tell(gateway, &handset, &mut output) => result,

@@ -83,7 +83,7 @@ impl Certificates {
 
     /// The fingerprints of those that were revoked.
     pub(crate) fn revocations(&self) -> HashSet<String> {
-        self.files(REVOKED).filter_map(|path| Some(path.file_name()?.to_str()?.to_owned())).collect()
+        self.files(REVOKED).filter_map(|record| fingerprint_of(&record)).collect()
     }
 
     /// A disk with no room for the record still shuts the handset out.
@@ -180,7 +180,11 @@ fn leaf(name: &str, hosts: Vec<String>, purpose: ExtendedKeyUsagePurpose) -> Res
 }
 
 fn fingerprint_of(listing: &Path) -> Option<String> {
-    Some(blake3::hash(&CertificateDer::from_pem_file(listing).ok()?).to_hex()[..32].to_owned())
+    CertificateDer::from_pem_file(listing).ok().as_ref().map(fingerprint)
+}
+
+pub(crate) fn fingerprint(certificate: &CertificateDer) -> String {
+    blake3::hash(certificate).to_hex()[..32].to_owned()
 }
 
 fn read_pem<T: PemObject>(path: &Path) -> Result<T> {

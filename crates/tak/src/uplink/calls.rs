@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch::Sender;
 use tokio::time::{Instant, sleep};
 
-use super::{Emergency, Errand};
+use super::Emergency;
 use crate::cot::Alert;
 use crate::feeds::End;
 use crate::handset::Notes;
@@ -255,7 +255,7 @@ impl Calls {
             due.extend(later.max_by_key(|call| call.serial).and_then(|mut call| call.take_alert()));
         }
         for Heard { emergency, handset, notes, heard_at } in due {
-            gateway.uplink.errands.add_late(gateway, Errand::Raise(emergency), handset, notes, Some(heard_at));
+            gateway.uplink.errands.raise_again(gateway, emergency, handset, notes, heard_at);
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use echelon_api::{Answer, Command};
+use echelon_api::{Answer, ApiError, Command, ErrorCode};
 use echelon_daemon::CallError;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch::Sender;
@@ -15,6 +15,7 @@ use crate::cot::{Item, ItemClass};
 use crate::handset::Notes;
 use crate::moment::Moment;
 use crate::node::{RETRY, code, may_pass};
+use crate::revocations::Standing;
 use crate::server::Gateway;
 use crate::words;
 
@@ -83,6 +84,9 @@ pub struct Waiting {
     pub key: String,
     errand: Errand,
     pub handset: Option<String>,
+    /// The fingerprint of its handset's certificate, if that had not been checked.
+    #[serde(default)]
+    unchecked: Option<String>,
     /// Whether it has been sent again while it waited, and whether from another place.
     pub is_repeated: bool,
     pub has_moved: bool,
@@ -170,17 +174,37 @@ impl Queue {
 pub struct Errands(pub Sender<Queue>);
 
 impl Errands {
-    pub fn add(&self, gateway: &Gateway, errand: Errand, handset: Option<String>, notes: Notes) {
-        self.add_late(gateway, errand, handset, notes, None);
-    }
-
-    /// `earlier` is when it was heard, if that is not now.
-    pub fn add_late(
+    /// `unchecked` is the handset's certificate, if that has not been checked.
+    pub fn add(
         &self,
         gateway: &Gateway,
         errand: Errand,
         handset: Option<String>,
         notes: Notes,
+        unchecked: Option<String>,
+    ) {
+        self.insert(gateway, errand, handset, notes, unchecked, None);
+    }
+
+    pub fn raise_again(
+        &self,
+        gateway: &Gateway,
+        emergency: Emergency,
+        handset: Option<String>,
+        notes: Notes,
+        heard_at: Moment,
+    ) {
+        self.insert(gateway, Errand::Raise(emergency), handset, notes, None, Some(heard_at));
+    }
+
+    /// `earlier` is when it was heard, if that is not now.
+    fn insert(
+        &self,
+        gateway: &Gateway,
+        errand: Errand,
+        handset: Option<String>,
+        notes: Notes,
+        unchecked: Option<String>,
         earlier: Option<Moment>,
     ) {
         let heard_at = earlier.unwrap_or_else(Moment::now);
@@ -194,8 +218,9 @@ impl Errands {
                 if !queue.iter().any(|earlier| earlier.errand.is_related(&errand)) {
                     follows_version = gateway.uplink.accepted.version(&order.id);
                 }
-                // One from the disk may wait for the radio to catch up, and this one replaces it.
-                queue.retain(|earlier| !(earlier.is_from_disk && earlier.errand.is_related(&errand)));
+                // One from the disk may wait for the radio to catch up, and this one replaces it, unless it may be a thief's.
+                let is_replaced = |earlier: &Waiting| earlier.is_from_disk && earlier.errand.is_related(&errand);
+                queue.retain(|earlier| unchecked.is_some() || !is_replaced(earlier));
             }
             match queue.iter_mut().rfind(|earlier| earlier.errand.is_related(&errand)) {
                 Some(last) if earlier.is_none() && last.errand.repeats(&errand) && last.notes.is_same(&notes) => {
@@ -217,6 +242,7 @@ impl Errands {
                         key: new_key(),
                         errand,
                         handset,
+                        unchecked,
                         is_repeated: false,
                         has_moved: false,
                         follows_accept,
@@ -250,9 +276,10 @@ impl Errands {
         cancels.map(|waiting| waiting.serial).max()
     }
 
-    /// Whether a related one has come after it.
+    /// Whether a related one has come after it, from a handset that had been checked.
     pub fn is_followed(&self, Waiting { serial, errand, .. }: &Waiting) -> bool {
-        self.0.borrow().waiting.iter().any(|other| other.serial > *serial && other.errand.is_related(errand))
+        let is_later = |other: &Waiting| other.serial > *serial && other.unchecked.is_none();
+        self.0.borrow().waiting.iter().any(|other| is_later(other) && other.errand.is_related(errand))
     }
 
     pub fn drop_answers(&self, gateway: &Gateway, why: &str) {
@@ -285,10 +312,14 @@ impl Errands {
     fn settle(&self, gateway: &Gateway, tried: &Waiting, outcome: Result<(), CallError>, kept: u64) {
         self.0.send_modify(|Queue { waiting: queue, .. }| match outcome {
             Err(error) if may_pass(&error) => {
-                // A node that gives no answer would give none to the others.
+                // A node that gives no answer would give none to the others, and an answer waits behind an earlier one.
+                let is_held_too = |waiting: &Waiting| {
+                    code(&error).is_none()
+                        || (matches!(tried.errand, Errand::Answer(..)) && waiting.errand.is_related(&tried.errand))
+                };
                 for waiting in queue
                     .iter_mut()
-                    .filter(|waiting| waiting.key == tried.key || (code(&error).is_none() && waiting.serial <= kept))
+                    .filter(|waiting| waiting.key == tried.key || (is_held_too(waiting) && waiting.serial <= kept))
                 {
                     if waiting.retry_at.replace(Instant::now() + RETRY).is_none() {
                         let name = waiting.errand.name();
@@ -349,6 +380,14 @@ async fn save(gateway: &Gateway, waiting: &Waiting) -> Result<(), CallError> {
     let role = gateway.role.borrow().clone();
     let device = role.ok_or_else(|| CallError::Unreachable("it has not answered yet".into()))?.name;
     let attempt = Attempt { gateway, waiting, device };
+    if matches!(waiting.errand, Errand::Cancel(_) | Errand::Answer(..)) {
+        let refuse = |code, why| Err(CallError::Refused(ApiError::new(code, why)));
+        match gateway.standing(waiting.unchecked.as_ref()) {
+            Standing::Good => {}
+            Standing::Unchecked => return refuse(ErrorCode::CatchingUp, words::UNCHECKED),
+            Standing::Revoked => return refuse(ErrorCode::Forbidden, "your certificate is revoked"),
+        }
+    }
     match &waiting.errand {
         Errand::Raise(emergency) => emergency.raise(&attempt).await,
         Errand::Cancel(uids) => emergencies::cancel(uids, &attempt).await,

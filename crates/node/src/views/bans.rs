@@ -1,0 +1,24 @@
+//! The certificates that this node's TAK gateway must shut out.
+
+use std::collections::BTreeSet;
+
+use echelon_api::{Bans, Doubt};
+use echelon_incident::NodeId;
+
+use super::View;
+
+const UNCHECKED: &str = "This node has heard no unit since it started, so it may lack bans that its disk has lost. \
+    Count no certificate as good until it has.";
+
+impl View<'_> {
+    pub(super) fn bans(&self) -> Bans {
+        let amendments = &self.replica.amendments;
+        let bans = amendments.with_predecessors(self.me).flat_map(|node| amendments.bans_by(node));
+        let certificates: BTreeSet<_> = bans.map(|(_, ban)| hex::encode(ban.fingerprint)).collect();
+        let tree = &self.incident.tree;
+        let is_heard = |unit: NodeId| unit != self.me && self.progress.heard.has(unit);
+        let has_heard_any = tree.units_in(tree.top()).iter().map(NodeId).any(is_heard);
+        let doubt = (!has_heard_any).then(|| Doubt::new("bans_unchecked", UNCHECKED));
+        Bans { certificates: Vec::from_iter(certificates), doubts: Vec::from_iter(doubt) }
+    }
+}
