@@ -5,6 +5,8 @@ No handset was at hand. The formats come from ATAK-CIV's source (`ChatMessagePar
 They are tested against `pytak`, and the certificates also with `openssl` and `keytool`. Only the chosen options below
 were built; the others were ruled out by argument.
 
+[The finer rules](tak-rules.md) has the cases that the manual leaves out.
+
 ## A process of its own, with nothing on disk
 
 The node has 4 MiB and must not stall, and a gateway parses strangers' XML and TLS. As a client of the API it can do
