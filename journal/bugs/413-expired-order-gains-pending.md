@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed, as a doubt
 
 # An expired order gained targets
 
@@ -17,9 +17,9 @@ a paused relay can't make a move look late. `ic` has the proof when it enrols a 
 
 **What can't be known.** No node reads a wall clock, so a restart loses a span of time. Take a radio that is off for an hour and then joins the crew out of range, and one that joins at once and is then off for an hour.
 If an order stood for a while in that hour, only the second was its target. Each comes back with the same disk, and every node is in the same state.
-It is pending at every node, as a missing name is the worse mistake. A radio whose card doesn't date its arrival is treated alike: one that has restarted, placed itself again or moved on within the target before the issuer has heard.
+So the issuer lists a device after an expiry only on proof that it came in time, and otherwise puts it on a [second list](../roll-calls.md). Every node names it under `maybe_targets`, outside `targets`, and a wait exits 3. A radio whose card doesn't date its arrival is treated alike: one that has restarted, placed itself again or moved on within the target before the issuer has heard.
 
-The same goes for an enrolment, if `ic` restarts before it hears of the order, and for one that an earlier release made after an expiry. That release recorded nothing that puts the two in order for a command to
+The same goes for an enrolment, if `ic` restarts before it hears of the order. One that an earlier release made after an expiry may still be pending. That release recorded nothing that puts the two in order for a command to
 the whole incident or to a device. The name is pending until the order is swept, an hour after its expiry, as it was under that release.
 
 ## What failed
@@ -35,4 +35,4 @@ By count, one receipt for each latecomer and expired order, and 1 or 2 B on a ca
 ## Test
 `last_word_roll_calls::an_expired_order_gains_no_target` and `an_expired_order_gains_no_target_when_its_issuer_restarts`. `a_replacement_is_not_pending_for_an_order_that_had_expired_before_ic_heard_of_it` has the late order. Three more there hold that no real target is dropped.
 
-`open_an_expired_order_gains_no_target_whose_restart_has_lost_the_time_of_its_move` shows what is left.
+`an_expired_order_only_may_have_been_for_one_whose_restart_has_lost_the_time_of_its_move` covers the doubt, and fails with the planted bug `take-a-latecomer-for-a-target`. Two tests that had required `pending` of a target whose move can't be dated now require `maybe_targets`.

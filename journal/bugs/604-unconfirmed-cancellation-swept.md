@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed, as a doubt
 
 # An order that some radios still obeyed vanished at the sweep
 
@@ -23,9 +23,11 @@ A unit saves when each of its absent devices was last heard (`replica/silences.r
 It also keeps when each crew went out of reach. At first a team was judged by its radios alone, so one that took an order behind a ridge while they were all off kept nothing.
 
 The limit of 64 is left for guesses: a radio that was silent well before the issue and may have come back unheard while the issuer was off, and one that is heard after the cancellation, or whose team is, and does not confirm it.
-Unexpired commands come first, then evacuations, then the newest. Past that the order still vanishes from the lists, and only the inbox gets its cancellation.
+Unexpired commands come first, then evacuations, then the newest. Past that the order is swept, and the issuer saves a count for each radio that had not confirmed. Its lists of commands then have the doubt `may_still_obey`, with the names and counts.
+That ends once the radio has been in contact for a minute, in which its inbox gets the cancellations, or when it is replaced or revoked. An order with an expiry is not counted, as that has passed by the sweep.
+Only the issuer has the count, so it goes with that disk. An issuer below `ic` can't hear a radio that has gone to another division, and keeps the doubt.
 
-No fix is possible for a radio that comes back unheard. In one history it returns behind a ridge and takes the orders that its crew holds, and that crew loses its disk and comes back. In the other it is lost for good. The issuer's disk and packets are the same in both.
+The orders themselves can't be kept for a radio that comes back unheard. In one history it returns behind a ridge and takes the orders that its crew holds, and that crew loses its disk and comes back. In the other it is lost for good. The issuer's disk and packets are the same in both.
 The first needs every order kept, and promise 12 forbids that in the second.
 
 ## What failed
@@ -36,14 +38,14 @@ These were ruled out on paper. Waiting for every pending target keeps every orde
 receipts misses a radio whose receipt was cut off. Keeping the roll call on disk would need no bound, but relays refuse receipts for a swept command, so it could never fill.
 
 ## Cost
-Every holder keeps the commands that a lost radio may have until it returns or is revoked, and up to 64 more of each issuer. A unit has one more row, which it writes at most every ten minutes. In the memory test's outage of twelve hours, a device outside the ridge peaked at 50,959 B with the wait and 49,566 B without.
+Every holder keeps the commands that a lost radio may have until it returns or is revoked, and up to 64 more of each issuer. A unit has one more row, which it writes at most every ten minutes. It has another of about 10 B for each radio with a count. In the memory test's outage of twelve hours, a device outside the ridge peaked at 50,959 B with the wait and 49,566 B without.
 
 ## Test
 `sweeps.rs`: `an_order_stays_until_an_hour_after_those_who_have_it_confirm_its_cancellation` and `an_order_stays_for_a_radio_that_got_it_from_a_team_that_was_cut_off_since`, which both
 failed without the fix. `an_issuer_names_a_lost_radio_in_the_roll_call_of_every_order_that_it_may_have_and_keeps_no_others` failed under the first bound.
 `a_restarted_issuer_keeps_every_order_from_before_a_radio_fell_silent_and_few_others` failed without the saved times, and `every_order_stays_that_a_crew_took_behind_a_ridge_while_its_radios_were_off` without those of crews.
 `reassignments::unsaved::any_number_of_cancellations_wait_for_a_radio_that_is_present_with_a_full_disk` holds that the limit spares a radio which has shown its orders unsaved.
-`open_an_issuer_names_a_radio_that_came_back_unheard_in_any_number_of_roll_calls` shows what is left.
+`an_issuer_names_a_radio_whose_cancellations_it_has_swept_until_that_catches_up_or_is_revoked` covers the doubt.
 
 One test required a lost radio that had applied 641 orders to keep only 64 in memory. It now requires that of a radio with no receipts and a restarted issuer, if the radio had been off for 15 minutes at the issue and its crew is in reach.
 

@@ -159,6 +159,8 @@ impl Saving<'_> {
                 self.saver.accepted.as_ref().map(|part| put_catalogue(&self.incident.settings.catalogue, part))
             }
             Row::Silences => Some(put(key, &replica.silences)),
+            Row::Retirement(id) => replica.notes.newest_at_retirement.get(&id).map(|newest| put(key, &(id, newest))),
+            Row::Unconfirmed(id) => replica.notes.unconfirmed.get(&id).map(|count| put(key, &(id, count))),
             Row::MaydaysAdopted => Some(put(key, &true)),
             Row::Sweep(id) => replica.sweeps().get(&id).map(|sweep| put(key, &(id, sweep))),
             Row::Receipts(id) => replica.receipts.get(&id).map(|receipts| put_receipts(id, receipts)),

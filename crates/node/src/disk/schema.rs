@@ -41,6 +41,10 @@ pub enum Table {
     Receipts = b'R',
     /// One row, on a unit: when each of its absent devices, and each crew out of reach, was last heard.
     Silences = b's',
+    /// On a unit, by retired radio: the newest of its own commands when it heard of that.
+    Retirements = b'r',
+    /// On a unit, by radio: how many of its cancellations were swept unconfirmed.
+    Unconfirmed = b'u',
     Summaries = b'S',
     Sweeps = b'W',
     Tracks = b'T',
@@ -169,6 +173,8 @@ pub enum Row {
     Sweep(StreamId),
     Catalogue,
     Silences,
+    Retirement(NodeId),
+    Unconfirmed(NodeId),
 }
 
 impl Row {
@@ -195,6 +201,8 @@ impl Row {
             Self::MaydaysAdopted => Table::MaydaysAdopted.key(&[]),
             Self::Catalogue => Table::Catalogue.key(&[]),
             Self::Silences => Table::Silences.key(&[]),
+            Self::Retirement(radio) => Table::Retirements.key(&radio.0.to_be_bytes()),
+            Self::Unconfirmed(radio) => Table::Unconfirmed.key(&radio.0.to_be_bytes()),
         }
     }
 }

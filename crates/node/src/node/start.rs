@@ -145,6 +145,16 @@ fn read_replica(
     // Without them an issuer only keeps some cancellations for longer.
     let silences: Silences = get(disk, &Row::Silences.key()).ok().flatten().unwrap_or_default();
     replica.silences = silences.into_iter().filter(|&(at, _)| sound::time(at)).collect();
+    Table::Retirements.each(
+        disk,
+        |&(radio, _)| tree.is_device(radio),
+        |(radio, newest)| _ = replica.notes.newest_at_retirement.insert(radio, newest),
+    )?;
+    Table::Unconfirmed.each(
+        disk,
+        |&(radio, _)| tree.is_device(radio),
+        |(radio, count)| _ = replica.notes.unconfirmed.insert(radio, count),
+    )?;
     let (mut last_device, mut last_with_peaks) = (None, None);
     Table::Amendments.each(
         disk,

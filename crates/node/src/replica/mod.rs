@@ -6,6 +6,7 @@ mod check;
 mod commands;
 mod contest;
 mod interest;
+mod issuer_notes;
 pub mod limits;
 mod mayday_text;
 mod maydays;
@@ -29,6 +30,7 @@ use echelon_crdt::{
 };
 use echelon_incident::{Incident, NodeId, Tier, Topology};
 pub use interest::{Guests, Interest};
+use issuer_notes::IssuerNotes;
 pub use mayday_text::{cleared_by, clearing_in, clearing_text, is_mayday, parse_clearing};
 pub use maydays::{Call, Cleared, Maydays, is_sound_clearing};
 use past::Past;
@@ -41,7 +43,7 @@ pub use watermarks::Watermark;
 use watermarks::Watermarks;
 
 /// A device that shows as present was heard at most this long ago.
-const PRESENCE_LAG: Time = 60 * SECOND;
+pub const PRESENCE_LAG: Time = 60 * SECOND;
 
 /// When a device came to its present crew. No disk keeps this.
 #[derive(Clone, Copy)]
@@ -86,6 +88,7 @@ pub struct Replica {
     reviewed_at: Time,
     present: IdSet,
     pub silences: Silences,
+    pub notes: IssuerNotes,
     tracks: BTreeMap<TrackId, Track>,
     pasts: BTreeMap<NodeId, Past>,
     pub starts_heard: StartsHeard,
@@ -134,6 +137,7 @@ impl Replica {
             watermarks: Watermarks::default(),
             present: IdSet::default(),
             silences: Silences::new(),
+            notes: IssuerNotes::default(),
             tracks: BTreeMap::new(),
             summaries: BTreeMap::new(),
             pasts: BTreeMap::new(),

@@ -55,6 +55,7 @@ impl Replicating<'_> {
         let class =
             if self.replica.amendments.awaited.contains_key(&id.device) { Class::Urgent } else { Class::Roster };
         self.list_released(amendment, source);
+        self.note_retirements(amendment);
         self.replica.date_retirements(amendment, self.now);
         if !self.replica.join_amendment(amendment) {
             return;

@@ -89,22 +89,20 @@ impl Replicating<'_> {
             return;
         }
         let leavers = self.leavers();
-        let has_left = |&id: &CommandId| {
-            leavers.answers_for(id, device)
-                && visits.iter().any(|visit| match leavers.judge(id, device, visit) {
-                    Departure::Left => true,
-                    // For a command that it has lost, it may have heard of this stay before, and known better.
-                    Departure::MayHaveLeft => {
-                        self.is_kept(id)
-                            && leavers.keeps_card_of(device)
-                            && leavers.ended_in_time(id, device, visit)
-                            && !self.replica.has_receipt(id, Receipts::MAYBE, device)
-                    }
-                    Departure::WasNoTarget => false,
-                })
+        let list_for = |id, visit| match leavers.judge(id, device, visit) {
+            Departure::Left => Some(Receipts::LISTED),
+            // For a command that it has lost, it may have heard of this stay before, and known better.
+            Departure::MayHaveLeft
+                if self.is_kept(id) && leavers.keeps_card_of(device) && leavers.ended_in_time(id, device, visit) =>
+            {
+                self.list_for_undated_stay(id, device)
+            }
+            _ => None,
         };
-        for id in self.replica.commands().keys().copied().filter(has_left).collect::<Vec<_>>() {
-            self.merge_receipts(id, Receipts::LISTED, &IdSet::of(device.0), None);
+        let ids = self.replica.commands().keys().copied().filter(|&id| leavers.answers_for(id, device));
+        let stays = ids.flat_map(|id| visits.iter().map(move |visit| (id, visit)));
+        for (id, rung) in Vec::from_iter(stays.filter_map(|(id, visit)| Some((id, list_for(id, visit)?)))) {
+            self.merge_receipts(id, rung, &IdSet::of(device.0), None);
         }
     }
 

@@ -1,5 +1,5 @@
 //! A cancelled command is not swept while a device may still obey it. So its roll call goes on naming that device, and the
-//! device gets the cancellation itself when it returns.
+//! device gets the cancellation itself when it returns. Past the bound on guesses, the issuer keeps only a count for each radio.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -8,6 +8,8 @@ use echelon_crdt::{Action, CommandId, Entry, IdSet, Receipts, SECOND, Time};
 use echelon_incident::NodeId;
 
 use super::Replicating;
+use super::listed::Contacts;
+use crate::change::Change;
 use crate::disk::Row;
 
 /// A radio that is lost never confirms. It can hold only the commands that stood when it was last heard, but where that is unknown
@@ -16,13 +18,20 @@ const GUESSED_MAX: usize = 64;
 /// A device can get a command for this long after the last time that it is known to have been heard.
 const UNSEEN_CONTACT: Time = 120 * SECOND;
 
-/// On an issuer, the last time that each of its cancellations was found to be outstanding.
+/// A radio that has been in contact for this long has had the sweeps that it missed.
+const CATCHING_UP_TAKES: Time = 60 * SECOND;
+
 #[derive(Default)]
-pub struct Outstanding(BTreeMap<CommandId, Time>);
+pub struct Outstanding {
+    /// On an issuer, the last time that each of its cancellations was found to be outstanding.
+    last_at: BTreeMap<CommandId, Time>,
+    /// Of the radios whose cancellations were swept unconfirmed.
+    contacts: Contacts,
+}
 
 impl Outstanding {
     pub fn last_at(&self, id: CommandId) -> Option<Time> {
-        self.0.get(&id).copied()
+        self.last_at.get(&id).copied()
     }
 }
 
@@ -49,18 +58,47 @@ impl Replicating<'_> {
         let ranked: BTreeSet<_> = cancelled.filter_map(rank).collect();
         let (shown, guessed): (Vec<_>, Vec<_>) =
             ranked.into_iter().partition(|Reverse((.., evidence, _))| *evidence != Evidence::Guess);
-        let all = &mut self.state.outstanding.0;
+        let all = &mut self.state.outstanding.last_at;
         let kept = shown.into_iter().chain(guessed.into_iter().take(GUESSED_MAX));
         all.extend(kept.map(|Reverse((.., id))| (id, self.now)));
         all.retain(|id, _| self.replica.commands().contains_key(id));
+    }
+
+    /// For a command that is about to be swept. One that has an expiry has ended by then, wherever it is.
+    pub(super) fn count_unconfirmed(&mut self, id: CommandId) {
+        let is_cancelled = |entry: &&Entry| entry.cancel.is_some() && entry.header.expires_s.is_none();
+        let entry = self.replica.commands().get(&id).filter(is_cancelled);
+        let Some(entry) = entry.filter(|entry| self.may_be_obeyed(id, entry).is_some()) else { return };
+        for radio in self.yet_to_confirm(id, entry).iter().map(NodeId) {
+            let count = self.replica.notes.unconfirmed.entry(radio).or_default();
+            *count = count.saturating_add(1);
+            self.saver.mark(self.now, Row::Unconfirmed(radio));
+        }
+    }
+
+    /// At every tick. A count ends when its radio has caught up, or has been retired.
+    pub(super) fn review_unconfirmed(&mut self) {
+        let awaited: IdSet = self.replica.notes.unconfirmed.keys().map(|radio| radio.0).collect();
+        let caught_up = self.state.outstanding.contacts.review(&awaited, CATCHING_UP_TAKES, self.replica, self.now);
+        for radio in IdSet::union([caught_up, awaited.intersection(self.replica.amendments.retired())]).iter() {
+            self.replica.notes.unconfirmed.remove(&NodeId(radio));
+            self.saver.mark(self.now, Row::Unconfirmed(NodeId(radio)));
+            self.changes.push_back(Change::Command);
+        }
+    }
+
+    fn yet_to_confirm(&self, id: CommandId, entry: &Entry) -> IdSet {
+        let replica = &self.replica;
+        let rung = |rung| replica.receipts.get(&id).and_then(|all| all.rung(rung)).cloned().unwrap_or_default();
+        let targets = IdSet::union(Receipts::MAY_HAVE.map(rung).into_iter().chain([replica.bound_by(id, entry)]));
+        replica.on_roster(&targets).minus(&rung(Receipts::ENDED))
     }
 
     /// Why a target that has not confirmed the cancellation may have the command.
     fn may_be_obeyed(&self, id: CommandId, entry: &Entry) -> Option<Evidence> {
         let (replica, tree) = (&self.replica, &self.incident.tree);
         let rung = |rung| replica.receipts.get(&id).and_then(|all| all.rung(rung)).cloned().unwrap_or_default();
-        let targets = IdSet::union(Receipts::MAY_HAVE.map(rung).into_iter().chain([replica.bound_by(id, entry)]));
-        let pending = replica.on_roster(&targets).minus(&rung(Receipts::ENDED));
+        let pending = self.yet_to_confirm(id, entry);
         if pending.meets(&rung(Receipts::APPLIED)) || pending.meets(&rung(Receipts::SHOWN)) {
             return Some(Evidence::Receipt);
         }

@@ -163,6 +163,7 @@ impl Replicating<'_> {
         self.publish_summaries();
         self.review_names();
         self.review_possible_targets();
+        self.review_unconfirmed();
         self.review_criticals();
         self.review_maydays();
         self.review_clashes();

@@ -47,6 +47,7 @@ impl Replicating<'_> {
             self.recall_sweep(stream);
             let last = self.replica.sweeps().get(&stream).map(|last| last.numbers.clone()).unwrap_or_default();
             let Some(numbers) = widened(&last, &over) else { continue };
+            over.intersection(&numbers).iter().for_each(|number| self.count_unconfirmed(stream.command(number)));
             let signature = Statement::Sweep(stream, &numbers).sign(self.signing_key);
             self.merge_sweep(stream, Arc::new(Sweep { numbers, signature }), None);
         }

@@ -147,6 +147,14 @@ impl View<'_> {
         let tallies = commands.iter().map(tally).collect();
         let node = query.unit.as_deref().map_or(Ok(self.me), |name| self.find(name))?;
         let (stale, unheard) = self.staleness(node);
-        Ok(Tallies { tallies, total, standing, stale, unheard, partial: self.sight_of_commands(node) })
+        Ok(Tallies {
+            tallies,
+            total,
+            standing,
+            stale,
+            unheard,
+            partial: self.sight_of_commands(node),
+            doubts: self.doubts_of_commands(node),
+        })
     }
 }

@@ -73,7 +73,7 @@ impl View<'_> {
             stale,
             unheard,
             partial: self.sight_of_commands(node),
-            doubts: Vec::new(),
+            doubts: self.doubts_of_commands(node),
         })
     }
 

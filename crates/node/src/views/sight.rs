@@ -1,10 +1,13 @@
 //! How far a reply sees: what this node does not hold, and whom it can't hear now.
 
-use echelon_api::Partial;
+use echelon_api::{Doubt, Partial};
 use echelon_crdt::{CommandId, Entry, IdSet, fingerprint};
 use echelon_incident::NodeId;
 
 use super::{Sources, View};
+
+/// How many names a doubt's text gives.
+const NAMES_IN_A_TEXT: usize = 5;
 
 impl Sources<'_> {
     /// Changes whenever the units that are in reach, or behind, do.
@@ -55,6 +58,25 @@ impl View<'_> {
             absent: 0,
         }
         .if_any()
+    }
+
+    /// A list of commands no longer has the cancellations that were swept unconfirmed. The issuer's own list names every such radio.
+    pub(super) fn doubts_of_commands(&self, node: NodeId) -> Vec<Doubt> {
+        let is_listed = |radio| node == self.me || self.incident.tree.contains(node, self.replica.crew_of(radio));
+        let counts = self.replica.notes.unconfirmed.iter().filter(|&(&radio, _)| is_listed(radio));
+        let counts = Vec::from_iter(counts.map(|(&radio, count)| (self.name(radio), count)));
+        if counts.is_empty() {
+            return Vec::new();
+        }
+        let mut told =
+            Vec::from_iter(counts.iter().take(NAMES_IN_A_TEXT).map(|(name, count)| format!("{name} ({count})")));
+        told.extend((counts.len() > told.len()).then(|| format!("{} more", counts.len() - told.len())));
+        let text = format!(
+            "These never confirmed cancellations that are no longer listed, and may still obey those orders: {}. Reach them \
+             another way, or revoke their radios if they are lost.",
+            told.join(", ")
+        );
+        vec![Doubt::new("may_still_obey", text).about(counts.into_iter().map(|(name, _)| name))]
     }
 
     /// The maydays of other crews come through `scope` and the units in it. A device stays present for a minute after it

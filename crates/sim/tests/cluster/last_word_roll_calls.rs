@@ -344,7 +344,9 @@ fn leavers_once_a_replaced_radio_s_move_is_heard_of(is_issued_first: bool, resta
     cluster.start(RELAY, StartDisk::Kept);
     cluster.heal();
     cluster.run_for(MINUTE);
-    cluster.at("ic").roll_call(&id).left
+    let roll = cluster.at("ic").roll_call(&id);
+    assert_eq!(roll.maybe_left, [""; 0]);
+    roll.left
 }
 
 #[test]
@@ -356,9 +358,11 @@ fn a_replaced_radio_s_stay_makes_no_leaver_for_an_order_given_since() {
 }
 
 #[test]
-#[should_panic(expected = "bug 423")]
-fn open_a_replaced_radio_s_stay_makes_no_leaver_though_the_issuer_has_restarted() {
-    assert_eq!(leavers_once_a_replaced_radio_s_move_is_heard_of(false, true, 1), [""; 0], "bug 423");
+fn a_replaced_radio_s_stay_makes_no_leaver_though_the_issuer_has_restarted() {
+    for seed in 1..=4 {
+        assert_eq!(leavers_once_a_replaced_radio_s_move_is_heard_of(false, true, seed), [""; 0]);
+        assert_eq!(leavers_once_a_replaced_radio_s_move_is_heard_of(true, true, seed), [JOINER]);
+    }
 }
 
 #[test]

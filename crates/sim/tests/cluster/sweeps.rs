@@ -1,6 +1,6 @@
 //! A cancellation outlives what it ends, however long a radio or its disk has been away.
 
-use echelon_api::{CommandState, EntryType, ErrorCode, NewCommand, Request, RollCallQuery};
+use echelon_api::{CommandState, EntryType, ErrorCode, NewCommand, Reply, Request, RollCallQuery};
 use echelon_sim::{Cluster, Micros, SECOND, StartDisk};
 
 use crate::support::*;
@@ -180,10 +180,33 @@ fn a_restarted_issuer_keeps_every_order_from_before_a_radio_fell_silent_and_few_
 
 /// To `ic` it looks like a radio that has been lost for good, whose orders it can't keep all season.
 #[test]
-#[should_panic(expected = "bug 604")]
-fn open_an_issuer_names_a_radio_that_came_back_unheard_in_any_number_of_roll_calls() {
-    let (mut cluster, ids) = lost_with_unconfirmed_orders(15 * MINUTE, 64);
-    assert!(!ids.iter().any(|id| is_gone(&mut cluster, "ic", id)), "bug 604");
+fn an_issuer_names_a_radio_whose_cancellations_it_has_swept_until_that_catches_up_or_is_revoked() {
+    let doubts = |cluster: &mut Cluster| {
+        let reads = [Request::Commands, Request::Tallies].map(|read| cluster.call("ic", read(Default::default())));
+        let [Ok(Reply::Commands(list)), Ok(Reply::Tallies(tallies))] = reads else { panic!("{reads:?}") };
+        assert_eq!(list.doubts, tallies.doubts);
+        list.doubts
+    };
+    for returns in [true, false] {
+        let (mut cluster, ids) = lost_with_unconfirmed_orders(15 * MINUTE, 75);
+        assert_eq!(ids.iter().filter(|id| is_gone(&mut cluster, "ic", id)).count(), 12);
+        cluster.restart("ic", StartDisk::Kept);
+        cluster.run_for(2 * MINUTE);
+        let [doubt] = &doubts(&mut cluster)[..] else { panic!("there should be one doubt") };
+        assert_eq!((&*doubt.code, &doubt.names), ("may_still_obey", &vec![DEVICE.to_owned()]));
+        assert!(doubt.text.contains(&format!("{DEVICE} (12)")), "{}", doubt.text);
+
+        if returns {
+            cluster.heal()
+        } else {
+            revoke(&mut cluster, DEVICE)
+        }
+        assert!(cluster.run_until(3 * MINUTE, |cluster| doubts(cluster).is_empty()));
+        assert!(!returns || cluster.at(DEVICE).standing().is_empty());
+        cluster.run_for(5 * SECOND);
+        cluster.restart("ic", StartDisk::Kept);
+        assert!(!cluster.disk("ic").keys().any(|key| key[0] == b'u'));
+    }
 }
 
 #[test]

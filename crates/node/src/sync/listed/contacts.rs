@@ -2,24 +2,21 @@
 
 use std::collections::BTreeMap;
 
-use echelon_crdt::{IdSet, SECOND, Time};
+use echelon_crdt::{IdSet, Time};
 use echelon_incident::NodeId;
 
-use crate::replica::Replica;
-
-/// A device that is present has answered within this long.
-const PRESENCE_LASTS: Time = 60 * SECOND;
+use crate::replica::{PRESENCE_LAG, Replica};
 
 /// Since when each has been present.
 #[derive(Default)]
 pub struct Contacts(BTreeMap<NodeId, Time>);
 
 impl Contacts {
-    /// At every tick, with the awaited devices below this node. Returns those that have answered `span` after they were first present.
+    /// At every tick, with the awaited devices. Returns those that have answered `span` after they were first present.
     pub fn review(&mut self, awaited: &IdSet, span: Time, replica: &Replica, now: Time) -> IdSet {
         let present = awaited.iter().map(NodeId).filter(|&device| replica.is_present(device));
         self.0 = present.map(|device| (device, self.0.get(&device).copied().unwrap_or(now))).collect();
-        let heard = |device| replica.heard_at(device).max(Some(now - PRESENCE_LASTS));
+        let heard = |device| replica.heard_at(device).max(Some(now - PRESENCE_LAG));
         let lasting = self.0.iter().filter(|&(&device, since)| heard(device) > Some(since + span));
         lasting.map(|(device, _)| device.0).collect()
     }

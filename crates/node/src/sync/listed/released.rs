@@ -1,9 +1,11 @@
 //! A target that is revoked stays on the roll call. Nothing else says whether a revocation came before a command or after it,
-//! so the issuer lists the radio as it leaves the roster, even for a command that otherwise needs no list.
+//! so the issuer lists the radio as it leaves the roster, even for a command that otherwise needs no list. It also notes which of its
+//! commands came first, as word of a retired radio's last stay may come much later.
 
 use echelon_crdt::{CommandId, IdSet, Receipts};
 use echelon_incident::{Amendment, Change, NodeId};
 
+use crate::disk::Row;
 use crate::peer::Source;
 use crate::replica::Replica;
 use crate::sync::Replicating;
@@ -41,6 +43,31 @@ impl Replicating<'_> {
                     self.merge_receipts(id, Receipts::LISTED, &radios, None);
                 }
             }
+        }
+    }
+
+    /// Before an amendment is joined. Until it has heard everyone, a unit may yet get back commands that it has lost.
+    pub(in crate::sync) fn note_retirements(&mut self, amendment: &Amendment) {
+        if self.is_device || !self.progress.heard.lacking(self.replica).is_empty() {
+            return;
+        }
+        let newest = self.replica.own_commands().last().map(|(&id, _)| id);
+        for &radio in amendment.retires() {
+            if !self.replica.amendments.retired().contains(radio.0) {
+                self.replica.notes.newest_at_retirement.insert(radio, newest);
+                self.saver.mark(self.now, Row::Retirement(radio));
+            }
+        }
+    }
+
+    /// The list for a stay that can't be dated, and that the issuer of a kept command had not heard of. That makes the device a
+    /// target, unless its radio was retired before the issue.
+    pub(super) fn list_for_undated_stay(&self, id: CommandId, radio: NodeId) -> Option<u8> {
+        match self.replica.notes.newest_at_retirement.get(&radio) {
+            Some(&newest) if Some(id) > newest => None,
+            None if self.replica.amendments.retired().contains(radio.0) => Some(Receipts::MAYBE),
+            _ if self.replica.has_receipt(id, Receipts::MAYBE, radio) => Some(Receipts::MAYBE),
+            _ => Some(Receipts::LISTED),
         }
     }
 
