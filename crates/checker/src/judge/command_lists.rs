@@ -112,7 +112,7 @@ fn judge_states(truth: &Truth, findings: &mut Findings) {
                 let near = read.at + GRACE >= order.expiry.0;
                 findings.check(Promise::Delivered, near, || format!("{}, long before its time", what()));
             }
-            (CommandState::Standing, Some(&(since, durable))) if since < read.sent => {
+            (CommandState::Standing, Some(&(since, durable))) if since < read.sent && !order.is_falsely_cancelled => {
                 let forgot =
                     if durable { faults.lost_at(since) <= read.at } else { faults.dead.touches(since, read.at) };
                 findings.check(Promise::CancelWins, forgot, || {

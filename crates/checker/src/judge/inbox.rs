@@ -165,7 +165,7 @@ impl<'a> Replay<'a> {
         let (truth, faults) = (self.truth, self.truth.facts.faults.of(self.device));
         let in_inbox = self.cancelled.get(&entry.id).map(|cancelled| cancelled.seen);
         let listed = self.listed_cancelled.get(&entry.id).copied().filter(|&at| at < entry.earliest);
-        let seen = in_inbox.or(listed)?;
+        let seen = in_inbox.or(listed).filter(|_| !order.is_falsely_cancelled)?;
         // After a lost disk the device must ask a neighbour. Each has it, if the whole team was in touch with the
         // unit that cancelled, and kept its disks.
         let neighbours_know = order.cancel.is_some_and(|cancel| {

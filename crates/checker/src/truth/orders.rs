@@ -37,6 +37,8 @@ pub struct Order<'a> {
     pub cancel_sent: Micros,
     /// The first call that did.
     pub cancel: Option<Call>,
+    /// Whether only a stolen relay was asked to cancel it. A node that learns of the theft may then undo that.
+    pub is_falsely_cancelled: bool,
     /// It expires no sooner than the first, and every node knows so by the second.
     pub expiry: (Micros, Micros),
     /// By the history's clock it has expired by then, whoever knows.
@@ -201,11 +203,11 @@ fn order<'a>(
         seen.cancelled_on_surviving_disk || saved().any(|call| facts.faults.of(call.node).keeps(call.done));
     // A cancellation that may be lost, or never happened, is settled by what the nodes end up with.
     let cancelled = cancels.iter().any(|call| !call.is_stolen) && (cancel_survives || !seen.standing_at_the_end);
-    let is_tainted = is_stolen || (!cancels.is_empty() && cancels.iter().all(|call| call.is_stolen));
+    let is_falsely_cancelled = !cancels.is_empty() && cancels.iter().all(|call| call.is_stolen);
     let is_orphan = [issuer, issue.target].iter().any(|&node| !facts.setup.tree.exists(node));
     let end = if !survives || cancelled || expired < facts.check {
         End::Gone
-    } else if expires <= facts.now + GRACE || is_tainted || is_orphan {
+    } else if expires <= facts.now + GRACE || is_stolen || is_falsely_cancelled || is_orphan {
         End::Either
     } else {
         End::Standing
@@ -223,6 +225,7 @@ fn order<'a>(
         rescued: survives && lost != NEVER,
         cancel_sent: cancels.first().map_or(NEVER, |call| call.sent),
         cancel: saved().next().copied(),
+        is_falsely_cancelled,
         expiry: (expires, expiry(&anyone_off).1),
         expired: issue.command.expires_s.map_or(NEVER, |seconds| done + Micros::from(seconds) * SECOND),
         end,

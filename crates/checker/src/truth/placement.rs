@@ -269,9 +269,10 @@ impl<'a> Placements<'a> {
         self.tree.is_device(node).then_some(node).into_iter().chain(self.tree.lineage(self.unit(node)))
     }
 
-    /// Whether `node` is `above`, or in its scope at the check.
+    /// Whether `node` is `above`, or in its scope at the check. A crew that has gone still is, as a device may be left in it.
     pub fn ends_in(&self, node: NodeId, above: NodeId) -> bool {
-        node == above || (self.tree.exists(node) && self.tree.commands(above, self.unit(node)))
+        let has_gone = self.tree.is_device(node) && !self.tree.exists(node);
+        node == above || (!has_gone && self.tree.commands(above, self.unit(node)))
     }
 
     pub fn surely_in(&self, device: NodeId, unit: NodeId) -> Spans {

@@ -6,6 +6,7 @@ mod broken_events;
 mod broken_pictures;
 mod currency;
 mod deadlines;
+mod deputy;
 mod files;
 mod maydays;
 mod measures;
@@ -13,7 +14,9 @@ mod model;
 mod moves;
 mod presence;
 mod repeats;
+mod reshaping;
 mod roll_calls;
+mod thefts;
 mod verdicts;
 mod whole_roll_calls;
 
@@ -46,7 +49,11 @@ const EVERY_NODE: &str = "";
 
 impl History {
     fn new() -> Self {
-        Self(model::story())
+        Self::of(model::Plot::default())
+    }
+
+    fn of(plot: model::Plot) -> Self {
+        Self(model::story(plot))
     }
 
     fn add(&mut self, records: impl IntoIterator<Item = Record>) {

@@ -10,17 +10,23 @@
 //! | 100 to 200 | `d1-s1` is behind a ridge |
 //! | 260, 320 | the heal and the check |
 
+mod plot;
+
 use std::collections::BTreeMap;
 
 use echelon_api::*;
+use echelon_checker::chart::{Chart, Groundwork, TOP};
 use echelon_checker::history::{Entry, Header, LinkConditions, Micros, Outcome, Phase, Record};
 use echelon_incident::{Catalogue, NodeId, Tier, Tree};
+
+pub use plot::{Plot, tree_call};
 
 pub const WITNESS: &str = "d2-s1-c1-u1";
 pub const MOVER: &str = "d2-s1-c1-u2";
 pub const HIDDEN: &str = "d1-s1-c1-u1";
 pub const CHECK: Micros = s(320);
 const SHAPE: &str = "2x2x2x2";
+const CANCELLED: &str = "o3";
 const NEW_CREW: &str = "d2-s2-c1";
 const RIDGE: std::ops::Range<Micros> = s(100)..s(200);
 const CROSSING: Micros = 300_000;
@@ -72,9 +78,8 @@ pub fn events_page(at: Micros, node: &str, query: EventsQuery, events: Vec<Event
 
 /// A whole, current list of the maydays of these devices.
 pub fn maydays(at: Micros, node: &str, callers: &[impl AsRef<str>]) -> Record {
-    let tree = Tree::from_shape(SHAPE.parse().unwrap());
     let mayday = |device: &str| Mayday {
-        last_position: Some(position(tree.find(device).unwrap(), 50)),
+        last_position: Some(position(device, 50)),
         id: mayday_id(device),
         device: device.into(),
         text: "mayday".into(),
@@ -85,7 +90,8 @@ pub fn maydays(at: Micros, node: &str, callers: &[impl AsRef<str>]) -> Record {
     read(at, node, Request::Maydays(MaydaysQuery::default()), Reply::Maydays(list))
 }
 
-fn position(device: NodeId, tick: u64) -> Position {
+fn position(device: &str, tick: u64) -> Position {
+    let device = Tree::from_shape(SHAPE.parse().unwrap()).find(device).unwrap_or_default();
     Position { lat: 40.0 + tick as f64 * 0.001, lon: f64::from(device.0) }
 }
 
@@ -94,7 +100,10 @@ pub fn mayday_id(device: &str) -> String {
 }
 
 struct Model {
-    tree: Tree,
+    plot: Plot,
+    /// As the story begins.
+    tree: Chart,
+    groundwork: Vec<(Micros, Groundwork)>,
     records: Vec<Record>,
     /// By device, with the time of each call.
     events: BTreeMap<NodeId, Vec<(Micros, Event)>>,
@@ -102,13 +111,13 @@ struct Model {
     standing: Vec<Command>,
 }
 
-pub fn story() -> Vec<Record> {
+pub fn story(plot: Plot) -> Vec<Record> {
     let shape = SHAPE.parse().unwrap();
     let (link, catalogue) = (LinkConditions::default(), Catalogue::default());
     let header = Header {
         shape,
-        deputy: false,
-        additions: Vec::new(),
+        deputy: plot.ic_dead.is_some(),
+        additions: plot.additions.clone(),
         neighbours: true,
         link,
         nets: None,
@@ -117,19 +126,22 @@ pub fn story() -> Vec<Record> {
         seed: 1,
         clocks: Default::default(),
     };
-    let (events, inboxes) = (BTreeMap::new(), BTreeMap::new());
-    let mut model = Model { tree: Tree::from_shape(shape), records: Vec::new(), events, inboxes, standing: Vec::new() };
+    let (groundwork, records, events, inboxes, standing) = Default::default();
+    let tree = Chart::new(shape, header.deputy, &header.additions).unwrap();
+    let mut model = Model { plot, tree, groundwork, records, events, inboxes, standing };
     model.note(0, Entry::Header(header));
     for (at, phase) in [(s(2), Phase::Load), (s(260), Phase::Heal), (CHECK, Phase::Check)] {
         model.note(at, Entry::Phase(phase));
     }
+    model.play_plot();
     model.ridge();
     model.load();
     model.orders();
     for at in [s(93), s(183), s(203)] {
         model.sample(at);
     }
-    model.tree.nodes().for_each(|node| model.final_reads(node));
+    let last = model.tree_at(CHECK);
+    last.nodes().filter(|&node| last.exists(node)).for_each(|node| model.final_reads(node));
     model.records.sort_by_key(|record| record.at_us);
     model.records
 }
@@ -152,8 +164,19 @@ impl Model {
     }
 
     fn members(&self, node: NodeId, at: Micros) -> Vec<NodeId> {
-        let devices = self.tree.below(NodeId::IC, Tier::Device);
-        devices.filter(|&device| device == node || self.tree.contains(node, self.crew(device, at))).collect()
+        self.ever_in(node, at).into_iter().filter(|&device| self.life(device).contains(&at)).collect()
+    }
+
+    /// With those that have been retired.
+    fn ever_in(&self, node: NodeId, at: Micros) -> Vec<NodeId> {
+        let tree = self.tree_at(at);
+        tree.devices().filter(|&device| device == node || tree.commands(node, self.crew(device, at))).collect()
+    }
+
+    /// Those whom a command has bound  by `at`.
+    fn targets(&self, target: &str, issued: Micros, at: Micros) -> Vec<NodeId> {
+        let is_bound = |&device: &NodeId| [issued, at].iter().any(|&at| self.is_bound(device, self.id(target), at));
+        self.tree.devices().filter(is_bound).collect()
     }
 
     fn is_hidden(&self, node: NodeId, at: Micros) -> bool {
@@ -162,7 +185,7 @@ impl Model {
 
     /// When something that leaves a device or `ic` at `at` comes to the other.
     fn arrival(&self, device: NodeId, at: Micros) -> Micros {
-        CROSSING + if self.is_hidden(device, at) { RIDGE.end } else { at }
+        CROSSING + if self.is_hidden(device, at) { RIDGE.end } else { at.max(self.life(device).start) }
     }
 
     fn ridge(&mut self) {
@@ -180,23 +203,29 @@ impl Model {
     }
 
     fn load(&mut self) {
-        for device in self.members(NodeId::IC, 0) {
+        for device in self.tree.devices() {
+            let life = self.life(device);
             let (set, offset) = (Self::capabilities(device), u64::from(device.0) * 10_000);
             self.write(
-                s(1) + offset,
+                life.start + s(1) + offset,
                 &self.tree.name(device),
                 Request::SetCapabilities(set.clone()),
                 Reply::Capabilities(set),
             );
-            for tick in 1..=50 {
-                self.emit(s(tick * 5) + offset, device, EventClass::Telemetry, tick);
+            let times = (1..=50).map(|tick| s(tick * 5) + offset).filter(|at| life.contains(at));
+            for (at, number) in times.zip(1..) {
+                self.emit(at, device, EventClass::Telemetry, number);
             }
         }
         for (at, name) in [(s(30), WITNESS), (s(120), HIDDEN)] {
             let event = self.emit(at, self.id(name), EventClass::Critical, 1);
             let query =
                 EventsQuery { class: Some(EventClass::Critical), after: Some(String::new()), ..EventsQuery::default() };
-            self.records.push(events_page(self.arrival(self.id(name), at), "ic", query, vec![event]));
+            let (came, post) = (self.arrival(self.id(name), at), self.post(at));
+            if let Some(dead) = self.plot.ic_dead.as_ref().filter(|_| post != TOP) {
+                self.records.push(events_page(dead.end + CROSSING, "ic", query.clone(), vec![event.clone()]));
+            }
+            self.records.push(events_page(came, &self.tree.name(post), query, vec![event]));
         }
         let placement = Placement { crew: NEW_CREW.into() };
         self.write(s(70), MOVER, Request::Place(placement.clone()), Reply::Placed(placement));
@@ -207,7 +236,7 @@ impl Model {
         let (position, readings, text) = match class {
             EventClass::Critical => (None, Readings::new(), Some("mayday".to_owned())),
             EventClass::Telemetry => {
-                let position = position(device, number);
+                let position = position(&origin, number);
                 (
                     Some(position),
                     [("wind_kph".to_owned(), ((number * 7 + u64::from(device.0)) % 30) as f64)].into(),
@@ -243,24 +272,30 @@ impl Model {
     }
 
     fn orders(&mut self) {
-        self.issue(s(20), "o1", "ic");
+        self.issue(s(20), "o1", None, "ic");
         let request = Request::Answer { id: "o1".into(), answer: NewAnswer { reply: Answer::Accepted }, key: None };
         self.write(s(25), WITNESS, request, Reply::Answered(Answered { id: "o1".into(), reply: Answer::Accepted }));
-        self.issue(s(40), "o2", "ic");
-        self.issue(s(50), "o3", "d2");
+        self.issue(s(40), "o2", None, "ic");
+        self.issue(s(50), CANCELLED, None, "d2");
         let cancelled = Command { state: CommandState::Cancelled, ..self.standing.pop().unwrap() };
-        self.write(s(55), "ic", Request::Cancel { id: "o3".into(), key: None }, Reply::Cancelled(cancelled));
-        self.deliver(s(55), "d2", &entry(EntryType::Cancelled, "o3"));
-        self.issue(s(150), "o4", "ic");
+        let issuer = cancelled.issuer.clone();
+        self.write(s(55), &issuer, Request::Cancel { id: CANCELLED.into(), key: None }, Reply::Cancelled(cancelled));
+        self.deliver(s(55), "d2", &InboxEntry { issuer, ..entry(EntryType::Cancelled, CANCELLED) });
+        self.issue(s(150), "o4", None, "ic");
+        for (at, id, unit) in self.plot.orders.clone() {
+            self.issue(at, id, Some(unit), unit);
+        }
     }
 
-    fn issue(&mut self, at: Micros, id: &str, target: &str) {
-        let applied = entry(EntryType::Applied, id);
+    /// By a unit, or else by the post in charge.
+    fn issue(&mut self, at: Micros, id: &str, unit: Option<&str>, target: &str) {
+        let issuer = unit.map_or_else(|| self.tree.name(self.post(at)), str::to_owned);
+        let applied = InboxEntry { issuer, ..entry(EntryType::Applied, id) };
         let InboxEntry { id, issuer, kind, text, .. } = applied.clone();
         let command = NewCommand { kind, target: target.into(), text: text.clone(), to: None, expires_s: Some(3600) };
         self.write(
             at,
-            "ic",
+            &issuer,
             Request::Issue { command, key: None },
             Reply::Issued(Issued { id: id.clone(), issuer: issuer.clone(), devices: None }),
         );
@@ -277,8 +312,9 @@ impl Model {
             note: None,
             doubts: Vec::new(),
         };
-        for polled in [at + CROSSING / 2, at + 2 * CROSSING, RIDGE.end + 2 * CROSSING, CHECK + s(1)] {
-            if polled < at + s(1) || target == "ic" {
+        let polls = [at + CROSSING / 2, at + 2 * CROSSING, RIDGE.end + 2 * CROSSING, CHECK + s(1)];
+        for polled in polls.into_iter().chain(unit.map(|_| RIDGE.end - s(15))) {
+            if polled < at + s(1) || command.id != CANCELLED {
                 self.roll_call(polled, at, &command);
             }
         }
@@ -286,7 +322,7 @@ impl Model {
     }
 
     fn deliver(&mut self, at: Micros, target: &str, entry: &InboxEntry) {
-        for device in self.members(self.id(target), at) {
+        for device in self.targets(target, at, if entry.id == CANCELLED { at } else { CHECK }) {
             self.records.push(inbox_page(
                 self.arrival(device, at),
                 &self.tree.name(device),
@@ -298,14 +334,21 @@ impl Model {
     }
 
     fn roll_call(&mut self, at: Micros, issued: Micros, command: &Command) {
-        let targets = self.members(self.id(&command.target), at);
+        let targets = self.targets(&command.target, issued, at);
+        let released = targets.iter().filter(|&&device| self.is_released(device, at));
+        let released = released.map(|&device| Released {
+            device: self.tree.name(device),
+            had_order: true,
+            reply: None,
+            had_cancellation: false,
+        });
         let names = |applied| -> Vec<_> {
             let devices = targets.iter().filter(|&&device| (self.arrival(device, issued) < at) == applied);
             devices.map(|&device| self.tree.name(device)).collect()
         };
         let accepted = Vec::from_iter((command.id == "o1" && at > s(26)).then(|| WITNESS.to_owned()));
         let roll = RollCall {
-            released: Vec::new(),
+            released: released.collect(),
             shown_unsaved: Vec::new(),
             maybe_left: Vec::new(),
             maybe_targets: Vec::new(),
@@ -325,7 +368,7 @@ impl Model {
             unheard: Vec::new(),
         };
         let request = Request::RollCall { id: command.id.clone(), query: RollCallQuery::default() };
-        self.records.push(read(at, "ic", request, Reply::RollCall(roll)));
+        self.records.push(read(at, &command.issuer, request, Reply::RollCall(roll)));
     }
 
     /// What a node outside the ridge has of a device.
@@ -384,7 +427,7 @@ impl Model {
         let wind = ReadingSummary { count: devices.len() as u64, sum: winds().sum(), min, max };
         let present = roster.members.iter().filter(|member| member.present).count();
         let unheard_ms = if present < devices.len() { (at - RIDGE.start) / 1000 } else { 0 };
-        let inside = self.standing.iter().filter(|command| self.tree.contains(unit, self.id(&command.target)));
+        let inside = self.standing.iter().filter(|command| self.tree_at(at).contains(unit, self.id(&command.target)));
         Summary {
             unit: roster.unit,
             age_ms: Some(if self.is_hidden(unit, at) { unheard_ms } else { 0 }),
@@ -395,7 +438,7 @@ impl Model {
             events: devices.iter().map(|&device| self.known(device, at).count() as u64).sum(),
             readings: [("wind_kph".to_owned(), wind)].into(),
             roster_digest: roster.digest,
-            commands_digest: inside.count().to_string(),
+            commands_digest: inside.map(|command| command.id.as_str()).collect(),
             stale: false,
             unheard: Vec::new(),
             doubts: Vec::new(),
@@ -406,7 +449,7 @@ impl Model {
         let (name, query) = (self.tree.name(node), UnitQuery::default);
         self.records.push(read(at, &name, Request::Roster(query()), Reply::Roster(self.roster(unit, at))));
         self.records.push(read(at, &name, Request::Positions(query()), Reply::Positions(self.positions(node, at))));
-        self.tree.lineage(unit).collect::<Vec<_>>().into_iter().for_each(|above| self.read_summary(node, above, at));
+        self.tree_at(at).lineage(unit).for_each(|above| self.read_summary(node, above, at));
     }
 
     fn read_summary(&mut self, node: NodeId, unit: NodeId, at: Micros) {
@@ -415,16 +458,16 @@ impl Model {
     }
 
     fn sample(&mut self, at: Micros) {
-        self.picture(NodeId::IC, NodeId::IC, at);
-        self.read_summary(NodeId::IC, self.id("d1-s1"), at);
+        let post = self.post(at);
+        self.picture(post, TOP, at);
+        self.read_summary(post, self.id("d1-s1"), at);
         self.read_summary(self.id("d2"), self.id("d2"), at - CROSSING);
-        self.read_summary(NodeId::IC, self.id("d2"), at);
+        self.read_summary(post, self.id("d2"), at);
     }
 
-    fn final_reads(&mut self, node: NodeId) {
-        let (at, name, tier) = (CHECK + s(1), self.tree.name(node), self.tree.tier(node));
-        let parent = if tier == Tier::Device { Some(self.crew(node, at)) } else { self.tree.parent(node) };
-        self.picture(node, parent.filter(|_| tier == Tier::Device).unwrap_or(node), at);
+    fn read_status(&mut self, node: NodeId, at: Micros) {
+        let (name, tier) = (self.tree.name(node), self.tree.tier(node));
+        let parent = if tier == Tier::Device { Some(self.crew(node, at)) } else { self.tree_at(at).parent(node) };
         let status = Status {
             node: name.clone(),
             tier: tier.name().into(),
@@ -444,8 +487,18 @@ impl Model {
             doubts: Vec::new(),
         };
         self.records.push(read(at, &name, Request::Status, Reply::Status(status)));
+    }
+
+    fn final_reads(&mut self, node: NodeId) {
+        let (at, name, tier, tree) = (CHECK + s(1), self.tree.name(node), self.tree.tier(node), self.tree_at(CHECK));
+        let unit = if tier == Tier::Device { self.crew(node, at) } else { tree.scope(node) };
+        self.picture(node, unit, at);
+        self.read_status(node, at);
+        let binds = |command: &&Command| {
+            tree.contains(self.id(&command.target), unit) || tree.contains(unit, self.id(&command.target))
+        };
         let commands = Commands {
-            commands: self.standing.clone(),
+            commands: self.standing.iter().filter(binds).cloned().collect(),
             unordered: Vec::new(),
             partial: None,
             stale: false,
@@ -453,16 +506,15 @@ impl Model {
             doubts: Vec::new(),
         };
         self.records.push(read(at, &name, Request::Commands(CommandsQuery::default()), Reply::Commands(commands)));
-        let crew = if tier == Tier::Device { self.crew(node, at) } else { node };
-        let scope = self.tree.ancestor(crew, Tier::Strike).unwrap_or(node);
-        let callers = self.members(scope, at).into_iter().map(|device| self.tree.name(device));
+        let scope = tree.ancestor(unit, Tier::Strike).unwrap_or(unit);
+        let callers = self.ever_in(scope, at).into_iter().map(|device| self.tree.name(device));
         let callers: Vec<_> = callers.filter(|name| [WITNESS, HIDDEN].contains(&name.as_str())).collect();
         let mut list = maydays(at, &name, &callers);
         if let (Tier::Crew, Entry::Read { request: Request::Maydays(query), .. }) = (tier, &mut list.entry) {
             query.unit = Some(self.tree.name(scope));
         }
         self.records.push(list);
-        let held = self.members(node, at).into_iter().flat_map(|device| &self.events[&device]);
+        let held = self.ever_in(node, at).into_iter().flat_map(|device| &self.events[&device]);
         let events = held.map(|(sent, event)| Event { age_ms: Some((at - sent) / 1000), ..event.clone() }).collect();
         self.records.push(events_page(at, &name, EventsQuery::default(), events));
         self.records.extend(self.inboxes.get(&node).map(|entries| inbox_page(at, &name, true, entries.clone())));

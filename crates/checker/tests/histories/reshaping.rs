@@ -1,0 +1,295 @@
+//! Units that are added, moved and retired.
+
+use echelon_api::{EntryType, Member, Released, RollCall};
+use echelon_checker::chart::{Addition, Groundwork, TreeChange};
+use echelon_checker::history::{Entry, Micros, Record, TreeOutcome};
+use echelon_checker::{Checker, Promise};
+
+use crate::model::{CHECK, HIDDEN, MOVER, Plot, WITNESS, entry, mayday_id, s, tree_call};
+use crate::{EVERY_NODE, History, alter};
+
+const NEWCOMER: &str = "d2-s2-c3-u1";
+
+fn moving(unit: &str, parent: &str) -> TreeChange {
+    TreeChange::MoveUnit { unit: unit.into(), parent: parent.into() }
+}
+
+/// A crew of two comes at 140 s, ten seconds before `o4`.
+fn with_new_crew(ready_after: Micros) -> History {
+    let additions = vec![Addition { parent: "d2-s2".into(), shape: vec![2] }];
+    let changes = vec![(s(140), TreeChange::AddUnit { unit: "d2-s2-c3".into() })];
+    History::of(Plot { additions, ready_after, changes, ..Plot::default() })
+}
+
+/// The team behind the ridge is moved at 110 s, and saves that when it is back. Meanwhile both divisions order everyone out.
+fn with_moved_team() -> History {
+    let orders = vec![(s(151), "old", "d1"), (s(152), "new", "d2")];
+    History::of(Plot { changes: vec![(s(110), moving("d1-s1", "d2"))], orders, ..Plot::default() })
+}
+
+fn with_retired(unit: &str, at: Micros) -> History {
+    History::of(Plot { changes: vec![(at, TreeChange::Retire { unit: unit.into() })], ..Plot::default() })
+}
+
+/// The crew behind the ridge is retired just before `o4`, hears of both at 200 s, and is switched off at 205 s.
+fn with_hidden_crew_retired() -> History {
+    with_retired("d1-s1-c1", s(145))
+}
+
+/// Takes a device off a roll call of this command, and says whether it was on it.
+fn strike_off(roll: &mut RollCall, id: &str, device: &str) -> bool {
+    let applied = roll.applied_names.as_mut().unwrap();
+    let before = applied.len() + roll.pending.len();
+    for list in [&mut *applied, &mut roll.pending] {
+        list.retain(|name| roll.command.id != id || name != device);
+    }
+    roll.released.retain(|released| roll.command.id != id || released.device != device);
+    let was_named = applied.len() + roll.pending.len() < before;
+    (roll.applied, roll.targets) = (applied.len() as u64, roll.targets - u64::from(was_named));
+    was_named
+}
+
+fn give_up_on(roll: &mut RollCall, id: &str, device: &str) {
+    if strike_off(roll, id, device) {
+        roll.left.push(device.into());
+        roll.targets += 1;
+    }
+}
+
+fn retired_list(history: &mut History) -> &mut Vec<String> {
+    let list = history.0.iter_mut().find_map(|record| match &mut record.entry {
+        Entry::TreeReturn { outcome: TreeOutcome::Saved { retired }, .. } => Some(retired),
+        _ => None,
+    });
+    list.unwrap()
+}
+
+#[test]
+fn an_added_device_is_owed_the_orders_that_stand() {
+    let mut history = with_new_crew(s(3));
+    history.passes();
+    let mut entries = history.inbox(NEWCOMER);
+    entries[2].0 = s(211);
+    history.set_inbox(NEWCOMER, &entries);
+    alter!(history, "ic", ..s(211), RollCall(roll) => crate::unconfirm(roll, "o4", NEWCOMER));
+    history.is_late(Promise::Delivered, "was due in the inbox of d2-s2-c3-u1 by 210");
+}
+
+#[test]
+fn an_added_device_is_counted_only_from_its_addition_and_is_there_at_the_check() {
+    let mut history = with_new_crew(s(3));
+    alter!(history, "ic", s(93)..s(94), Roster(roster) => {
+        let first = roster.members[0].clone();
+        roster.members.push(Member { device: NEWCOMER.into(), crew: "d2-s2-c3".into(), present: false, capabilities: [].into(), ..first });
+    });
+    history.breaks(&[Promise::CountedOnce], "which is not where it was");
+
+    let mut history = with_new_crew(s(3));
+    alter!(history, "d2", CHECK.., Roster(roster) => roster.members.retain(|member| member.device != NEWCOMER));
+    history.breaks(&[Promise::Converged], "where the truth is d2-s2-c3-u1");
+}
+
+#[test]
+fn an_addition_that_is_never_made_is_owed_nothing() {
+    let mut history = History::new();
+    let Entry::Header(header) = &mut history.0[0].entry else { unreachable!() };
+    header.additions.push(Addition { parent: "ic".into(), shape: vec![1, 1, 1] });
+    history.passes();
+}
+
+#[test]
+fn an_added_device_counts_as_late_until_it_is_first_ready() {
+    let counts = |history: History| {
+        let spreads = &history.report().orders["all"];
+        (spreads.applied_ms.n, spreads.late_applied_ms.n)
+    };
+    let (applied, late) = counts(History::new());
+    assert_eq!(counts(with_new_crew(s(9))), (applied + 2, late));
+    assert_eq!(counts(with_new_crew(s(11))), (applied, late + 2));
+}
+
+#[test]
+fn a_moved_team_stays_pending_on_its_old_chain_until_it_has_saved_the_move() {
+    let mut history = with_moved_team();
+    history.passes();
+    alter!(history, "d1", s(170)..s(200), RollCall(roll) => give_up_on(roll, "old", HIDDEN));
+    history.breaks(&[Promise::TrueAcknowledgments], "wrongly had d1-s1-c1-u1");
+}
+
+#[test]
+fn a_moved_team_is_pending_on_its_new_chain_once_that_has_heard_of_the_move() {
+    let mut history = with_moved_team();
+    alter!(history, "d2", ..s(170), RollCall(roll) => strike_off(roll, "new", HIDDEN));
+    history.passes();
+    alter!(history, "d2", ..s(200), RollCall(roll) => strike_off(roll, "new", HIDDEN));
+    history.breaks(&[Promise::TrueAcknowledgments], "did not await d1-s1-c1-u1");
+}
+
+#[test]
+fn the_old_chain_binds_a_moved_team_no_more_once_it_has_saved_the_move() {
+    let late_order = |at| {
+        let mut history = with_moved_team();
+        let order = echelon_api::InboxEntry { issuer: "d1".into(), ..entry(EntryType::Applied, "later") };
+        history.issue(at, &order, "d1", 5);
+        history.deliver(HIDDEN, at + s(1) / 10, order);
+        history
+    };
+    late_order(s(200) + 300_001).passes();
+    late_order(s(210)).breaks(&[Promise::OnceInOrder], "which did not bind it then");
+}
+
+#[test]
+fn a_moved_team_is_counted_once_while_it_moves() {
+    for (devices, words) in [(20, "counted 20 devices"), (12, "counted 12 devices")] {
+        let mut history = with_moved_team();
+        alter!(history, "ic", s(183)..s(184), Summary(summary) => if summary.unit == "ic" {
+            summary.devices = devices;
+        });
+        history.breaks(&[Promise::CountedOnce], words);
+    }
+}
+
+#[test]
+fn a_unit_ends_under_the_parent_of_the_move_that_wins() {
+    let moved_back_by = |post, at| {
+        let changes = vec![(s(110), moving("d2-s1-c2", "d2-s2"))];
+        let mut history = History::of(Plot { ic_dead: Some(s(26)..s(95)), changes, ..Plot::default() });
+        history.add(tree_call(at, post, moving("d2-s1-c2", "d1-s2"), Vec::new()));
+        history
+    };
+    moved_back_by("ic2", s(111)).passes();
+    for (post, at) in [("ic", s(111)), ("ic2", s(171))] {
+        moved_back_by(post, at).breaks(&[Promise::Converged], "ended under d2-s2, but the move that wins is to d1-s2");
+    }
+}
+
+#[test]
+fn news_of_a_moved_crew_comes_by_its_old_uplink_only_until_it_has_settled() {
+    let mut history = History::of(Plot { changes: vec![(s(10), moving("d2-s1-c2", "d1-s2"))], ..Plot::default() });
+    let new_neighbours = ["d1-s1", "d1-s2", "d1-s2-c1", "d1-s2-c2"];
+    history.cut_both_ways(&["d2-s1-c2", "d2-s1-c2-u1", "d2-s1-c2-u2"], &new_neighbours, s(5)..s(99));
+    history.breaks(&[Promise::TrueAge], "ic at 93.000 s placed d2-s1-c2-u1");
+    history.0.retain(|record| !matches!(record.entry, Entry::Groundwork(Groundwork::Settled { .. })));
+    history.passes();
+}
+
+#[test]
+fn a_retired_radio_stays_pending_until_it_can_have_saved_its_retirement() {
+    with_hidden_crew_retired().passes();
+
+    let mut history = with_hidden_crew_retired();
+    alter!(history, "ic", s(150)..s(200), RollCall(roll) => strike_off(roll, "o4", HIDDEN));
+    history.breaks(&[Promise::TrueAcknowledgments], "wrongly had d1-s1-c1-u1");
+
+    let mut history = with_hidden_crew_retired();
+    alter!(history, "ic", s(150)..s(200), RollCall(roll) => {
+        give_up_on(roll, "o4", HIDDEN);
+        roll.released.push(Released { device: HIDDEN.into(), had_order: false, reply: None, had_cancellation: false });
+    });
+    history.breaks(&[Promise::TrueAcknowledgments], "can't have said that it has saved its retirement");
+}
+
+#[test]
+fn a_roll_call_keeps_a_retired_target_as_released() {
+    with_retired("d2-s1-c2", s(125)).passes();
+
+    let mut history = with_retired("d2-s1-c2", s(125));
+    alter!(history, "ic", s(126).., RollCall(roll) => strike_off(roll, "o1", "d2-s1-c2-u1"));
+    history.breaks(&[Promise::TrueAcknowledgments], "having named it before");
+
+    let mut history = with_retired("d2-s1-c2", s(125));
+    alter!(history, "ic", .., RollCall(roll) => roll.released.clear());
+    history.is_late(Promise::Converged, "had not released d2-s1-c2-u1");
+}
+
+#[test]
+fn switching_a_radio_off_does_not_excuse_a_receipt_that_it_never_gave() {
+    let mut history = with_retired("d2-s1-c2", s(125));
+    let mut entries = history.inbox("d2-s1-c2-u1");
+    entries.remove(1);
+    history.set_inbox("d2-s1-c2-u1", &entries);
+    history.0.retain(|record| {
+        record.at_us < CHECK || !matches!(&record.entry, Entry::Read { node, .. } if node == "d2-s1-c2-u1")
+    });
+    history.breaks(&[Promise::TrueAcknowledgments], "its inbox never had it");
+}
+
+#[test]
+fn a_retired_radios_mayday_and_events_stay_but_it_leaves_the_roster() {
+    let mut history = with_hidden_crew_retired();
+    alter!(history, "ic", CHECK.., Maydays(list) => {
+        list.maydays.retain(|mayday| mayday.id != mayday_id(HIDDEN));
+        list.total -= 1;
+    });
+    history.breaks(&[Promise::Critical], "ended without the mayday d1-s1-c1-u1");
+
+    let mut history = with_hidden_crew_retired();
+    alter!(history, "d1", CHECK.., Events(page) => page.events.retain(|event| event.id != mayday_id(HIDDEN)));
+    history.breaks(&[Promise::CaughtUp], "is missing at the check from d1");
+
+    let mut history = with_hidden_crew_retired();
+    alter!(history, "ic", CHECK.., Roster(roster) => {
+        roster.members.push(Member { device: HIDDEN.into(), crew: "d1-s1-c1".into(), ..roster.members[0].clone() });
+    });
+    history.breaks(&[Promise::Converged], "where the truth is no row");
+}
+
+#[test]
+fn a_device_that_had_moved_in_unknown_to_the_post_stays_on_the_roster() {
+    let mut history = with_retired("d2-s2-c1", s(70) + 100_000);
+    history.passes();
+    alter!(history, EVERY_NODE, CHECK.., Roster(roster) => roster.members.retain(|member| member.device != MOVER));
+    history.breaks(&[Promise::Converged], "where the truth is d2-s1-c1-u2");
+}
+
+#[test]
+fn a_retirement_lists_all_whom_its_post_knew_to_be_there_and_no_others() {
+    with_retired("d2-s2-c1", s(135)).breaks(&[Promise::CountedOnce], "left out d2-s1-c1-u2");
+
+    let mut history = with_retired("d2-s1-c2", s(125));
+    retired_list(&mut history).push(WITNESS.into());
+    history.breaks(&[Promise::CountedOnce], "took d2-s1-c1-u1, which was not in it");
+}
+
+#[test]
+fn a_change_counts_as_a_command_toward_an_extension() {
+    let with_changes = |count| {
+        let mut history = History::new();
+        let change = || TreeChange::ReplaceRelay { unit: "d2-s2".into(), stolen: false };
+        history.add((1..=count).flat_map(|n| tree_call(s(230) + n, "ic", change(), Vec::new())));
+        history.report().extensions.len()
+    };
+    assert!(with_changes(1) == 0 && with_changes(500) > 0);
+}
+
+#[test]
+fn the_quiet_period_begins_when_retired_radios_go_off() {
+    let mut history = History::new();
+    history.add(tree_call(s(259), "ic", TreeChange::Retire { unit: "d1".into() }, Vec::new()));
+    assert_eq!(history.checker().quiet_until_us() / s(1), 259 + 60 + 60);
+}
+
+#[test]
+fn a_history_that_no_run_could_make_is_refused_with_its_cause() {
+    let moved = Groundwork::Moved { unit: "d1-s1".into(), parent: "d2".into() };
+    let call = |node: &str, change| Entry::TreeCall { id: 1, node: node.into(), change };
+    for (entry, words) in [
+        (Entry::Groundwork(moved), "where no post was asked to move it"),
+        (call("d1", moving("d1-s1", "d2")), "which only a post can"),
+        (call("ic2", moving("d1-s1", "d2")), "has no node \"ic2\""),
+        (call("ic", TreeChange::AddUnit { unit: "d3".into() }), "no node \"d3\""),
+        (Entry::TreeReturn { id: 1, outcome: TreeOutcome::NotSent }, "not in flight"),
+    ] {
+        let error = Checker::new(&History::new().0[0]).unwrap().feed(&Record { at_us: 1, entry }).unwrap_err();
+        assert!(error.0.contains(words), "{error}");
+    }
+}
+
+#[test]
+fn a_history_with_changes_reads_back_from_json() {
+    for History(records) in [with_new_crew(s(3)), with_moved_team(), with_hidden_crew_retired()] {
+        for record in records.iter().filter(|record| !matches!(record.entry, Entry::Read { .. })) {
+            assert_eq!(serde_json::from_str::<Record>(&serde_json::to_string(record).unwrap()).unwrap(), *record);
+        }
+    }
+}

@@ -1,0 +1,71 @@
+//! A relay that is replaced as stolen, and goes on running.
+
+use echelon_api::{Clearing, EntryType, InboxEntry, NewCommand, Request};
+use echelon_checker::chart::TreeChange;
+use echelon_checker::history::{Micros, Outcome};
+use echelon_checker::{Checker, Promise};
+
+use crate::model::{CHECK, Plot, WITNESS, entry, mayday_id, maydays, s, write};
+use crate::{History, alter};
+
+const THIEF: &str = "d2-s1@old";
+
+/// At 60 s. Its team surely has the news a minute after the new relay's start.
+fn with_theft() -> History {
+    let change = TreeChange::ReplaceRelay { unit: "d2-s1".into(), stolen: true };
+    History::of(Plot { changes: vec![(s(60), change)], ..Plot::default() })
+}
+
+fn with_forged_order(at: Micros) -> (History, InboxEntry) {
+    let (mut history, order) =
+        (with_theft(), InboxEntry { issuer: "d2-s1".into(), ..entry(EntryType::Applied, "forged") });
+    let command =
+        NewCommand { kind: order.kind, target: "d2-s1".into(), text: order.text.clone(), to: None, expires_s: None };
+    history.add(write(at, THIEF, Request::Issue { command, key: None }, Outcome::Unknown));
+    (history, order)
+}
+
+#[test]
+fn a_stolen_relays_order_is_owed_to_no_one_and_wrong_for_one_who_has_the_news() {
+    let (mut history, order) = with_forged_order(s(62));
+    history.passes();
+    history.deliver(WITNESS, s(63), order);
+    history.passes();
+
+    let (mut history, order) = with_forged_order(s(130));
+    history.deliver(WITNESS, s(131), order);
+    history.breaks(&[Promise::OnceInOrder], "from a relay that it knew was stolen");
+}
+
+#[test]
+fn a_stolen_relays_cancellation_is_wrong_for_one_who_has_the_news() {
+    let cancelled_at = |at| {
+        let mut history = with_theft();
+        history.add(write(at, THIEF, Request::Cancel { id: "o2".into(), key: None }, Outcome::Unknown));
+        history.deliver(WITNESS, at + s(1), entry(EntryType::Cancelled, "o2"));
+        history
+    };
+    cancelled_at(s(62)).passes();
+    cancelled_at(s(130)).breaks(&[Promise::CancelWins], "had taken the cancellation of command o2");
+}
+
+#[test]
+fn a_mayday_that_a_stolen_relay_cleared_is_listed_again() {
+    let mut history = with_theft();
+    let request = Request::ClearMayday { id: mayday_id(WITNESS), clearing: Clearing::default(), key: None };
+    history.add(write(s(62), THIEF, request, Outcome::Unknown));
+    history.add([maydays(s(61), "d2", &[WITNESS]), maydays(s(63), "d2", &[""; 0]), maydays(s(70), "d2", &[WITNESS])]);
+    history.passes();
+    alter!(history, "ic", CHECK.., Maydays(list) => {
+        list.maydays.retain(|mayday| mayday.device != WITNESS);
+        list.total -= 1;
+    });
+    history.breaks(&[Promise::Critical], "ic at 321.000 s ended without");
+}
+
+#[test]
+fn a_relay_that_was_not_stolen_has_no_old_name() {
+    let [call, _] = write(1, THIEF, Request::Cancel { id: "o1".into(), key: None }, Outcome::Unknown);
+    let error = Checker::new(&History::new().0[0]).unwrap().feed(&call).unwrap_err();
+    assert!(error.0.contains("there is no d2-s1@old"), "{error}");
+}
