@@ -1,5 +1,7 @@
 //! What the conductor tells a driver, against stand-ins that answer just enough to be conducted.
 
+mod reshaping;
+
 use std::collections::BTreeMap;
 
 use echelon_api::{
@@ -7,15 +9,16 @@ use echelon_api::{
     Request, Status,
 };
 use echelon_checker::history::{Disk, Entry};
-use echelon_incident::{NodeId, Tree};
+use echelon_incident::NodeId;
 use echelon_scenario::{
-    Action, CallId, Conductor, Endless, LinkState, Load, Micros, Outcome, Phase, Recording, Report, SECOND,
-    START_UP_USUAL, Scenario, Share, StartDisk,
+    Action, CallId, Chart, Conductor, Endless, LinkState, Load, Micros, Outcome, Phase, Recording, Report, SECOND,
+    START_UP_USUAL, Scenario, Share, StartDisk, TreeAction,
 };
 
 /// They pass nothing to each other, except that a `reassign` goes straight to its target's inbox.
 struct StandIns {
-    tree: Tree,
+    tree: Chart,
+    posts: reshaping::Posts,
     /// The crews that moved devices believe they are in.
     crews: BTreeMap<NodeId, String>,
     inbox_polls: BTreeMap<NodeId, CallId>,
@@ -28,19 +31,23 @@ struct StandIns {
 }
 
 impl StandIns {
-    fn new(tree: Tree) -> Self {
-        let (crews, inbox_polls) = Default::default();
-        Self { tree, crews, inbox_polls, never_ready: None, strayed: None, load_began: 0, log: Vec::new() }
+    fn new(tree: impl Into<Chart>) -> Self {
+        let (tree, (posts, crews, inbox_polls)) = (tree.into(), Default::default());
+        Self { tree, posts, crews, inbox_polls, never_ready: None, strayed: None, load_began: 0, log: Vec::new() }
     }
 
     fn drive(&mut self, conductor: &mut Conductor, until: Micros) {
         while !conductor.is_done() && conductor.poll_timeout() < until {
             let now = conductor.poll_timeout();
+            self.save_moves(now);
             while let Some(action) = conductor.poll_action(now) {
                 match &action {
                     Action::Phase(Phase::Load) => (self.load_began, self.log) = (now, Vec::new()),
                     Action::Start { node, disk: StartDisk::Empty } => drop(self.crews.remove(node)),
-                    Action::Call { id, node, request } => {
+                    &Action::Tree(TreeAction::Change { id, change, .. }) => {
+                        conductor.handle_tree_outcome(now, id, self.change_tree(now, change))
+                    }
+                    Action::Call { id, node, request } | Action::Tree(TreeAction::CallStolen { id, node, request }) => {
                         for (id, outcome) in self.answer(*id, *node, request) {
                             conductor.handle_outcome(now, id, outcome);
                         }
@@ -159,7 +166,7 @@ fn scenario(steps: &[&str]) -> Scenario {
 }
 
 fn conduct(scenario: &Scenario, recording: Recording) -> (StandIns, Report) {
-    let (mut conductor, mut nodes) = (Conductor::new(scenario, recording).unwrap(), StandIns::new(scenario.tree()));
+    let (mut conductor, mut nodes) = (Conductor::new(scenario, recording).unwrap(), StandIns::new(scenario.chart()));
     nodes.drive(&mut conductor, Micros::MAX);
     (nodes, conductor.finish().unwrap())
 }
@@ -354,7 +361,7 @@ fn an_endless_run_without_a_load_only_follows_devices_that_others_move() {
     let Scenario { link, .. } = scenario(&[]);
     let mut nodes = StandIns::new(scenario(&[]).tree());
     let endless = Endless {
-        tree: nodes.tree.clone(),
+        tree: scenario(&[]).tree(),
         neighbours: true,
         link,
         net: None,
@@ -362,7 +369,7 @@ fn an_endless_run_without_a_load_only_follows_devices_that_others_move() {
         load: None,
         seed: 1,
     };
-    let mut conductor = Conductor::endless(endless, Share::whole(&nodes.tree), 0);
+    let mut conductor = Conductor::endless(endless, Share::whole(&scenario(&[]).tree()), 0);
     nodes.drive(&mut conductor, 1001 * SECOND);
     nodes.crews.insert(nodes.id(DEVICE), "d1-s2-c1".to_owned());
     nodes.drive(&mut conductor, 1010 * SECOND);
