@@ -17,7 +17,7 @@ that the unit was above the caller, as cards are not signed. A relay's key is in
 Each mayday has a *seal* of 8 B, which no one but its radio can foresee. A clearing names the seal, and holds for no other. A node that lacks the mayday keeps the clearing, and drops it when the mayday
 comes with another seal. So nothing that a relay says in advance hides a mayday.
 
-Every clearing of a sealed mayday is signed. A unit signs the caller, the seal and its reason. The seal is itself the hash of a secret, so the caller signs by giving that away, in 8 B. A replacement radio does not know the secret,
+Every clearing of a sealed mayday is signed. A unit signs the id, the seal and its reason. The seal is itself the hash of a secret, so the caller signs by giving that away, in 8 B. A replacement radio does not know the secret,
 and sends a whole signature with its key and certificate. A mayday of an earlier release has no seal, and is cleared as before.
 
 ## What is left
@@ -49,10 +49,13 @@ We took a device's signature to cost 160 B, and so to be too dear for a season's
 | the device signs each mayday, and a clearing quotes that | 160 B on the mayday's own way |
 | check that the clearer is above the caller by the roster | the relay first sends a card that puts the caller in its crew |
 
+At first a unit signed the seal and not the id, so that its clearing held for every try of a call, and a caller's proof needed no crew's word. Reading that again showed that any captured radio could then fill
+every disk, with one true clearing under endless ids or with made-up proofs. A copy for another try now says which id was signed, and counts against the caller's limit. From another radio it is taken only for an open mayday.
+
 ## Cost
-By count, a mayday is 8 B longer on the air and 12 B on disk, and a unit's clearing and its notice 8 B each. A caller's own clearing is 7 B longer on its way up. To its team-mates it is 58 B shorter, as it needs no crew's signature.
+By count, a mayday is 8 B longer on the air and 12 B on disk, and a clearing, with its notice or its event, 8 or 9 B each.
 A replacement's is about 170 B. A node reads the clearing from its disk when a cleared mayday comes again.
 
 ## Test
-`clearings::forged`. Two of its tests were expected failures. The third requires what is left, in place of one that wanted it impossible. `open_bounds::open_a_captured_relay_cannot_confirm_for_a_device_that_is_off` shows the limit.
+`clearings::forged`. Two of its tests were expected failures. A third requires what is left, in place of one that wanted it impossible. `open_bounds::open_a_captured_relay_cannot_confirm_for_a_device_that_is_off` shows the limit.
 Lies about ages and order have no such test.

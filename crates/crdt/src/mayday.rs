@@ -4,7 +4,7 @@ use echelon_incident::{NodeId, RadioSignature};
 use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
 
-use crate::{Fix, Incarnation, Proof, Seal};
+use crate::{EventId, Fix, Incarnation, Proof, Seal};
 
 /// A crew's word that a device has raised or cleared a mayday. A device is believed only about itself, so this lets its
 /// team-mates hand the record back if they hold the last copies. It costs the way up nothing.
@@ -22,19 +22,39 @@ pub enum Clearing {
     /// The signature covers the mayday's id and the text.
     ByUnit { unit: NodeId, text: String, signature: Signature },
     /// Only the radio that called knows what its seal is the hash of.
-    ByCaller(Proof),
-    /// By a radio that can't give that proof, such as the caller's replacement. The signature covers the caller and the seal.
-    ByRadio { seal: Seal, signature: Box<RadioSignature> },
-    /// The signature covers the caller, the seal and the text.
-    SealedByUnit { unit: NodeId, text: String, seal: Seal, signature: Signature },
+    ByCaller(Proof, Option<Witness>),
+    /// By a radio that can't give that proof, such as the caller's replacement. It signs as a unit does.
+    ByRadio { seal: Seal, signature: Box<RadioSignature>, copied_from: Option<EventId> },
+    /// The signature covers the seal, the text and the mayday's id, or that of the other try which it was copied from.
+    SealedByUnit { unit: NodeId, text: String, seal: Seal, signature: Signature, copied_from: Option<EventId> },
 }
 
 impl Clearing {
+    /// This clearing of `id`, for another try of the same call.
+    pub fn copy_of(&self, id: EventId) -> Self {
+        let mut copy = self.clone();
+        match &mut copy {
+            Self::ByCaller(_, witness) => *witness = None,
+            Self::ByRadio { copied_from, .. } | Self::SealedByUnit { copied_from, .. } => {
+                _ = copied_from.get_or_insert(id)
+            }
+            Self::Own(_) | Self::ByUnit { .. } => {}
+        }
+        copy
+    }
+
+    pub fn copied_from(&self) -> Option<EventId> {
+        match *self {
+            Self::ByRadio { copied_from, .. } | Self::SealedByUnit { copied_from, .. } => copied_from,
+            Self::Own(_) | Self::ByUnit { .. } | Self::ByCaller(..) => None,
+        }
+    }
+
     /// The unit and its reason, unless a radio has cleared it.
     pub fn by_unit(&self) -> Option<(NodeId, &str)> {
         match self {
             Self::ByUnit { unit, text, .. } | Self::SealedByUnit { unit, text, .. } => Some((*unit, text)),
-            Self::Own(_) | Self::ByCaller(_) | Self::ByRadio { .. } => None,
+            Self::Own(_) | Self::ByCaller(..) | Self::ByRadio { .. } => None,
         }
     }
 }

@@ -53,8 +53,8 @@ pub enum Statement<'a> {
     ClearedOwn(EventId),
     /// A command that has a token.
     Keyed(CommandId, &'a Header, &'a Action, &'a str, OrderToken),
-    /// This radio's mayday that has this seal, and why it is over. It names no id, and so holds for every try of that call.
-    ClearSealed(NodeId, Seal, &'a str),
+    /// As `Clear`, for a mayday that has this seal.
+    ClearSealed(EventId, Seal, &'a str),
 }
 
 impl<'a> Statement<'a> {
@@ -78,7 +78,7 @@ impl<'a> Statement<'a> {
             Self::Raised(id, event) => numbered(5, (id, event)),
             Self::ClearedOwn(id) => numbered(6, id),
             Self::Keyed(id, header, action, text, token) => numbered(7, (id, header, action, text, token)),
-            Self::ClearSealed(caller, seal, reason) => numbered(8, (caller, seal, reason)),
+            Self::ClearSealed(id, seal, reason) => numbered(8, (id, seal, reason)),
         }
     }
 
@@ -153,7 +153,7 @@ pub fn seal_of(caller: NodeId, proof: Proof) -> Seal {
 pub fn seal_in(caller: NodeId, clearing: &Clearing) -> Option<Seal> {
     match *clearing {
         Clearing::Own(_) | Clearing::ByUnit { .. } => None,
-        Clearing::ByCaller(proof) => Some(seal_of(caller, proof)),
+        Clearing::ByCaller(proof, _) => Some(seal_of(caller, proof)),
         Clearing::ByRadio { seal, .. } | Clearing::SealedByUnit { seal, .. } => Some(seal),
     }
 }
@@ -210,7 +210,7 @@ mod tests {
                 Statement::Keyed(id, &header, &Action::Evacuate, "Go", [9; 4]),
                 "0703c80101020304ac020601901c0103c80101020304010002476f09090909",
             ),
-            (Statement::ClearSealed(NodeId(400), [9; 8], "Safe"), "08900309090909090909090453616665"),
+            (Statement::ClearSealed(event, [9; 8], "Safe"), "089003050607080909090909090909090453616665"),
         ] {
             assert_eq!(hex::encode(statement.bytes()), hex::encode(b"\x13echelon 1 statement") + released);
         }

@@ -84,9 +84,11 @@ layouts! { Stored:
     enum Clearing {
         0 = Own { 0: Option<Witness> },
         1 = ByUnit { unit: NodeId, text: String, signature: Signature },
-        2 = ByCaller { 0: [u8; 8] },
-        3 = ByRadio { seal: [u8; 8], signature: Box<RadioSignature> },
-        4 = SealedByUnit { unit: NodeId, text: String, seal: [u8; 8], signature: Signature },
+        2 = ByCaller { 0: [u8; 8], 1: Option<Witness> },
+        3 = ByRadio { seal: [u8; 8], signature: Box<RadioSignature>, copied_from: Option<EventId> },
+        4 = SealedByUnit {
+            unit: NodeId, text: String, seal: [u8; 8], signature: Signature, copied_from: Option<EventId>
+        },
     }
     struct RadioSignature { radio: NodeId, key: [u8; 32], certificate: Signature, signature: Signature }
 }

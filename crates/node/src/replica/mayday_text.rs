@@ -39,7 +39,9 @@ pub fn clearing_in(id: CommandId, entry: &Entry) -> Option<(EventId, Clearing)> 
     let (unit, text) = (id.issuer(), reason.to_owned());
     let clearing = match &entry.body.as_ref()?.action {
         Action::Clear(signature) => Clearing::ByUnit { unit, text, signature: **signature },
-        Action::ClearSealed(sealed) => Clearing::SealedByUnit { unit, text, seal: sealed.0, signature: sealed.1 },
+        Action::ClearSealed(sealed) => {
+            Clearing::SealedByUnit { unit, text, seal: sealed.0, signature: sealed.1, copied_from: None }
+        }
         _ => return None,
     };
     Some((mayday, clearing))

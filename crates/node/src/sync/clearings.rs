@@ -50,7 +50,7 @@ impl Replicating<'_> {
             None => {}
         }
         let tries = stamp.token.and_then(|token| self.saver.tries(id.device(), token).ok()).unwrap_or_default();
-        let clearing_of = |other| self.saver.clearing(&self.replica.maydays, other).ok()?;
+        let clearing_of = |other| Some(self.saver.clearing(&self.replica.maydays, other).ok()??.copy_of(other));
         if let Some(clearing) = tries.into_iter().filter_map(clearing_of).find(covers) {
             self.merge_clearing(id, clearing, None);
         }
@@ -64,26 +64,30 @@ impl Replicating<'_> {
     }
 
     pub(crate) fn receive_clearing(&mut self, id: EventId, clearing: Clearing, source: Source) {
+        // A radio also speaks for those that it replaces.
+        let heir = self.replica.amendments.current_radio(id.device());
+        let is_told = !source.is_some_and(|from| from != heir && self.is_from_bystander(id, from));
+        // Any other radio must show that there was such a mayday, or it could use up the caller's limit.
+        let (maydays, signed_id) = (&self.replica.maydays, clearing.copied_from().unwrap_or(id));
+        let is_real = is_told || (maydays.open().contains_key(&id) && !maydays.is_open_despite(id, &clearing));
+        let may_be_copy = signed_id == id || (is_real && signed_id.device() == id.device());
         let holds = match &clearing {
-            Clearing::Own(witness) => {
-                // A radio also speaks for those that it replaces.
-                let heir = self.replica.amendments.current_radio(id.device());
-                !source.is_some_and(|from| from != heir && self.is_from_bystander(id, from))
-                    || self.is_witnessed(&Statement::ClearedOwn(id), witness.as_ref())
-            }
+            Clearing::Own(witness) => is_told || self.is_witnessed(&Statement::ClearedOwn(id), witness.as_ref()),
             Clearing::ByUnit { unit, text, signature } => {
                 self.is_witnessed(&Statement::Clear(id, text), Some(&Witness { unit: *unit, signature: *signature }))
             }
-            // Any other proof is one of a seal that no mayday has.
-            Clearing::ByCaller(_) => true,
-            Clearing::ByRadio { seal, signature } => {
-                let is_signed = Statement::ClearSealed(id.device(), *seal, "").is_by_radio(self.incident, signature);
-                self.counters.signatures_refused += u64::from(!is_signed);
-                is_signed && self.replica.amendments.speaks_for(signature.radio, id.device())
+            // A false proof is one of a seal that no mayday has.
+            Clearing::ByCaller(_, witness) => {
+                is_real || self.is_witnessed(&Statement::ClearedOwn(id), witness.as_ref())
             }
-            Clearing::SealedByUnit { unit, text, seal, signature } => {
+            Clearing::ByRadio { seal, signature, .. } => {
+                let is_signed = Statement::ClearSealed(signed_id, *seal, "").is_by_radio(self.incident, signature);
+                self.counters.signatures_refused += u64::from(!is_signed);
+                may_be_copy && is_signed && self.replica.amendments.speaks_for(signature.radio, id.device())
+            }
+            Clearing::SealedByUnit { unit, text, seal, signature, .. } => {
                 let signer = Witness { unit: *unit, signature: *signature };
-                self.is_witnessed(&Statement::ClearSealed(id.device(), *seal, text), Some(&signer))
+                may_be_copy && self.is_witnessed(&Statement::ClearSealed(signed_id, *seal, text), Some(&signer))
             }
         };
         if holds {
@@ -109,7 +113,7 @@ impl Replicating<'_> {
             let maydays = &self.replica.maydays;
             let is_known = |id: &EventId| maydays.open().contains_key(id) || maydays.is_cleared(*id) == Some(true);
             let known = self.replica.amendments.with_predecessors(id.device()).map(of).find(is_known);
-            let clearing = event.stamp().proof.map_or(Clearing::Own(None), Clearing::ByCaller);
+            let clearing = event.stamp().proof.map_or(Clearing::Own(None), |proof| Clearing::ByCaller(proof, None));
             self.merge_clearing(known.unwrap_or(mayday), clearing, source);
         }
     }
@@ -120,7 +124,8 @@ impl Replicating<'_> {
             return;
         }
         let has_room = !self.saver.is_failing || self.replica.maydays.unsaved().len() < WAITING_MAX;
-        let is_over_limit = clearing.by_unit().is_none() && self.replica.is_full_of_clearings(id.device());
+        let is_by_unit = clearing.by_unit().is_some() && clearing.copied_from().is_none();
+        let is_over_limit = !is_by_unit && self.replica.is_full_of_clearings(id.device());
         match self.is_cleared(id) {
             Ok(true) => self.close_mayday(id, &clearing),
             _ if is_over_limit => self.counters.records_over_limit += 1,
@@ -156,15 +161,15 @@ impl Replicating<'_> {
     fn take_clearing(&mut self, id: EventId, clearing: Clearing, source: Source) {
         self.save_mayday_row(Row::Clearing(id));
         self.add_clearing(id, clearing.clone(), source);
-        self.clear_other_tries(id.device(), &clearing);
+        self.clear_other_tries(id, &clearing);
     }
 
-    fn clear_other_tries(&mut self, caller: NodeId, clearing: &Clearing) {
-        let maydays = &self.replica.maydays;
+    fn clear_other_tries(&mut self, cleared: EventId, clearing: &Clearing) {
+        let (maydays, caller) = (&self.replica.maydays, cleared.device());
         let tries = maydays.sealed_with(caller, seal_in(caller, clearing)).map(|(id, _)| id);
         for id in Vec::from_iter(tries.filter(|id| !maydays.undecided.contains_key(id))) {
             self.save_mayday_row(Row::Clearing(id));
-            self.add_clearing(id, clearing.clone(), None);
+            self.add_clearing(id, clearing.copy_of(cleared), None);
         }
     }
 
@@ -172,12 +177,12 @@ impl Replicating<'_> {
     pub(crate) fn own_clearing_was_saved(&mut self, id: EventId, clearing: Clearing) {
         if !self.replica.maydays.unsaved().contains_key(&id) {
             self.add_clearing(id, clearing.clone(), None);
-            self.clear_other_tries(id.device(), &clearing);
+            self.clear_other_tries(id, &clearing);
         }
     }
 
     fn add_clearing(&mut self, id: EventId, mut clearing: Clearing, source: Source) {
-        if let Clearing::Own(witness) = &mut clearing {
+        if let Clearing::Own(witness) | Clearing::ByCaller(_, witness) = &mut clearing {
             *witness = self.witness(&Statement::ClearedOwn(id)).or(witness.take());
         }
         let was_open = self.replica.maydays.open().contains_key(&id);

@@ -86,10 +86,10 @@ impl Drafting<'_> {
         let proof = proof_of(self.signing_key, id, stamp.token);
         Ok(match self.replica.maydays.open()[&id].seal {
             None => Clearing::Own(None),
-            Some(seal) if seal == seal_of(id.device(), proof) => Clearing::ByCaller(proof),
+            Some(seal) if seal == seal_of(id.device(), proof) => Clearing::ByCaller(proof, None),
             Some(seal) => {
-                let signature = Statement::ClearSealed(id.device(), seal, "").sign_as_radio(self.credentials);
-                Clearing::ByRadio { seal, signature: Box::new(signature) }
+                let signature = Statement::ClearSealed(id, seal, "").sign_as_radio(self.credentials);
+                Clearing::ByRadio { seal, signature: Box::new(signature), copied_from: None }
             }
         })
     }
@@ -99,9 +99,9 @@ impl Drafting<'_> {
         let (unit, text) = (self.me, reason.to_owned());
         match self.replica.maydays.open()[&id].seal {
             Some(seal) => {
-                let signature = Statement::ClearSealed(id.device(), seal, reason).sign(self.signing_key);
+                let signature = Statement::ClearSealed(id, seal, reason).sign(self.signing_key);
                 (
-                    Clearing::SealedByUnit { unit, text, seal, signature },
+                    Clearing::SealedByUnit { unit, text, seal, signature, copied_from: None },
                     Action::ClearSealed(Box::new((seal, signature))),
                 )
             }
@@ -132,7 +132,7 @@ impl Drafting<'_> {
                 self.require_room_for_own_clearing(id.device())?;
                 let (class, kind, text) = (EventClass::Critical, Some(CLEAR_KIND.to_owned()), Some(text));
                 let clearing = self.own_clearing(id)?;
-                let proof = if let Clearing::ByCaller(proof) = clearing { Some(proof) } else { None };
+                let proof = if let Clearing::ByCaller(proof, _) = clearing { Some(proof) } else { None };
                 let event = NewEvent { class, position: None, readings: [].into(), kind, text };
                 self.draft_event(draft, &event, Stamp { proof, ..Stamp::default() })?;
                 (clearing, None)

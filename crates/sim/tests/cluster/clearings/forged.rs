@@ -1,4 +1,4 @@
-//! What a captured relay can do to another crew's maydays.
+//! What a captured relay can do to another crew's maydays, and a captured radio to another's.
 
 use echelon_crdt::{Clearing, EventId, IdSet, Note, Sample, Seal, Stamp};
 use echelon_incident::NodeId;
@@ -33,17 +33,21 @@ fn beside_a_mayday() -> (Cluster, Captured, EventId, Seal) {
 
 /// Every kind that the relay can make in the caller's name.
 fn as_the_caller(relay: &Captured, id: EventId, seal: Seal) -> Vec<Clearing> {
-    let signature = Statement::ClearSealed(id.device(), seal, "").sign_as_radio(&relay.credentials);
+    let signature = Statement::ClearSealed(id, seal, "").sign_as_radio(&relay.credentials);
     let renamed = echelon_incident::RadioSignature { radio: id.device(), ..signature.clone() };
-    let signed = [signature, renamed].map(|signature| Clearing::ByRadio { seal, signature: signature.into() });
-    [Clearing::Own(None), Clearing::ByCaller(seal)].into_iter().chain(signed).collect()
+    let signed = [signature, renamed].map(|signature| Clearing::ByRadio {
+        seal,
+        signature: signature.into(),
+        copied_from: None,
+    });
+    [Clearing::Own(None), Clearing::ByCaller(seal, None)].into_iter().chain(signed).collect()
 }
 
 fn as_itself(relay: &Captured, id: EventId, seal: Seal) -> [Clearing; 2] {
     let (unit, key) = (relay.id(), relay.credentials.signing_key());
-    let signature = Statement::ClearSealed(id.device(), seal, "").sign(&key);
+    let signature = Statement::ClearSealed(id, seal, "").sign(&key);
     let unsealed = Clearing::ByUnit { unit, text: String::new(), signature: Statement::Clear(id, "").sign(&key) };
-    [Clearing::SealedByUnit { unit, text: String::new(), seal, signature }, unsealed]
+    [Clearing::SealedByUnit { unit, text: String::new(), seal, signature, copied_from: None }, unsealed]
 }
 
 #[test]
@@ -96,4 +100,21 @@ fn one_that_it_clears_is_cleared_in_its_own_name_and_the_caller_is_shown_that() 
     relay.say(&mut cluster, STRIKE, &[Item::Clearing { id, clearing }]);
     relay.run_for(&mut cluster, MINUTE);
     assert_eq!(list(&mut cluster, DEVICE).cleared[0].by, "d1-s1-c2");
+}
+
+#[test]
+fn a_captured_team_mate_can_make_no_node_keep_clearings_of_maydays_that_never_were() {
+    let mut cluster = Cluster::ready("1x1x1x2", 1);
+    let mut mate = Captured::take(&mut cluster, MATE);
+    mate.link(&mut cluster, CREW);
+    let (id, seal) = (track_of(cluster.id(DEVICE)).event(1), [7; 8]);
+    let signature =
+        Statement::ClearSealed(id, seal, "").sign(&cluster.authority().credentials(NodeId::IC).signing_key());
+    let genuine = Clearing::SealedByUnit { unit: NodeId::IC, text: String::new(), seal, signature, copied_from: None };
+    let made_up = [genuine.clone(), genuine.copy_of(id), Clearing::ByCaller(seal, None)];
+    for (number, clearing) in (2..).zip(made_up).chain([(id.number, genuine)]) {
+        mate.say(&mut cluster, CREW, &[Item::Clearing { id: id.track.event(number), clearing }]);
+    }
+    mate.run_for(&mut cluster, MINUTE);
+    assert_eq!(cluster.disk("ic").keys().filter(|key| key[0] == b'y').count(), 1);
 }
