@@ -49,7 +49,8 @@ test_releases!(
     ffcb3ca: "releases/ffcb3ca.tar.gz",
     ffcb3ca_reassigned: "releases/ffcb3ca-reassigned.tar.gz",
     at_5f514d1: "releases/5f514d1.tar.gz",
-    ab17874: "releases/ab17874.tar.gz"
+    ab17874: "releases/ab17874.tar.gz",
+    ab17874_swept: "releases/ab17874-swept.tar.gz"
 );
 
 /// The incident, with nothing running, and what the release answered just before its nodes were killed.
