@@ -144,6 +144,12 @@ enum Command {
     /// Shut a stolen radio out, and take it off the roster
     #[command(after_help = examples!("revoke d1-s1-c1-u1"))]
     Revoke(enrol::RevokeArgs),
+    /// Say that an earlier release's roster shows the right capabilities, once you have checked them
+    #[command(after_help = examples!("confirm-capabilities incident/nodes/ic"))]
+    ConfirmCapabilities {
+        /// The folder of `ic`. The nodes below take its word
+        folder: std::path::PathBuf,
+    },
     /// Run a scenario on real processes, and check every promise
     #[command(after_help = examples!("drill scenarios/ridge.toml", "drill scenarios/division.toml --report report.json"))]
     #[cfg(feature = "test-bench")]
@@ -192,6 +198,7 @@ impl Command {
             Self::Orders(args) => return orders::orders(args),
             Self::Init(args) => init::run(args),
             Self::Node(args) => node::run(args),
+            Self::ConfirmCapabilities { folder } => node::confirm_capabilities(&folder),
             Self::Tak(args) => tak::serve(args),
             Self::TakCert(args) => tak::cert(args),
             Self::Completions { shell } => completions(shell),

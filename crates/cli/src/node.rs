@@ -1,12 +1,14 @@
-//! `echelon node`
+//! `echelon node` and `confirm-capabilities`, which work on a node's folder.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use echelon_daemon::Overrides;
+use echelon_daemon::folder::NodeFolder;
 
 use crate::logging::LogArgs;
+use crate::output::line;
 use crate::parse;
 
 #[derive(clap::Args)]
@@ -32,4 +34,13 @@ pub struct NodeArgs {
 pub fn run(NodeArgs { folder, listen, api, peers, addresses, log }: NodeArgs) -> Result<()> {
     let _log = log.start();
     Ok(echelon_daemon::run(&folder, &Overrides { listen, api, addresses, peers })?)
+}
+
+pub fn confirm_capabilities(folder: &Path) -> Result<()> {
+    match NodeFolder::open(folder)?.confirm_capabilities()?.join(", ").as_str() {
+        "" => line("The roster has no capabilities to confirm."),
+        names => {
+            line(format_args!("The roster's capabilities are fixed as {names}. Restart this node if it is running."))
+        }
+    }
 }

@@ -310,20 +310,24 @@ fn a_replacement_neither_awaits_nor_repeats_an_old_reassignment_that_the_last_ra
 
 /// Its `directory.bin` has capabilities by their place alone, so these files are also those of a roster that meant the other order.
 #[test]
-#[should_panic(expected = "bug 231")]
-fn open_an_edit_that_would_relabel_an_earlier_releases_roster_is_refused_before_a_first_start() {
-    let (incident, _) = released(include_bytes!("releases/5f514d1.tar.gz"));
+fn the_capabilities_of_an_earlier_releases_roster_are_in_doubt_until_they_are_confirmed_at_ic() {
+    let (mut incident, _) = released(include_bytes!("releases/5f514d1.tar.gz"));
+    let is_in_doubt = |reply: &Value| reply["doubts"].to_string().contains("capabilities_unchecked");
+    let reads = ["roster d1", "summary", "summary --node d1", &format!("roster d1-s1-c1 --node {DEVICE}")];
+    UNITS.into_iter().chain([DEVICE]).for_each(|name| incident.start(name));
+    reads.iter().for_each(|line| assert!(is_in_doubt(&incident.until(line, |_| true)), "{line}"));
+    assert!(incident.ok("roster d1").contains("IN DOUBT about d1: An earlier release made this roster"));
+
+    assert!(incident.ok("confirm-capabilities incident/nodes/ic").contains("fixed as medic, "));
+    incident.stop("ic", Signal::TERM);
+    incident.start("ic");
+    reads.iter().for_each(|line| _ = incident.until(line, |reply| !is_in_doubt(reply)));
+
+    incident.stop("ic", Signal::TERM);
     fs::remove_dir_all(incident.folder("ic").data()).unwrap();
     let path = incident.folder("ic").path().join("settings.toml");
-    let right = fs::read_to_string(&path).unwrap();
-    assert!(right.contains("[\"medic\""));
-    fs::write(&path, right.replace("[\"medic\"", "[\"canoe\", \"medic\"")).unwrap();
-    let mut node = incident.command("node incident/nodes/ic --listen 127.0.0.1:0 --api 127.0.0.1:0").spawn().unwrap();
-    let has_started = || incident.folder("ic").bound().map(|_| true);
-    let has_started = common::eventually(|| node.try_wait().unwrap().map(|_| false).or_else(has_started));
-    _ = node.kill();
-    node.wait().unwrap();
-    assert!(!has_started, "bug 231");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("[\"medic\"", "[\"canoe\", \"medic\"")).unwrap();
+    incident.refused("node incident/nodes/ic --listen 127.0.0.1:0 --api 127.0.0.1:0", "to start with medic");
 }
 
 #[test]

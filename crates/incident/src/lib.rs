@@ -40,6 +40,8 @@ pub struct Incident {
     pub founding: Arc<Tree>,
     pub settings: Settings,
     pub keys: Arc<PublicKeys>,
+    /// Whether the roster has capabilities by their places, and its file does not say what those stood for.
+    pub has_unnamed_capabilities: bool,
     fingerprint: OnceLock<[u8; 32]>,
 }
 
@@ -52,7 +54,14 @@ impl Incident {
 
     pub fn from_parts(tree: Tree, settings: Settings, keys: PublicKeys) -> Self {
         let founding = Arc::new(tree);
-        Self { tree: founding.clone().into(), founding, settings, keys: Arc::new(keys), fingerprint: OnceLock::new() }
+        Self {
+            tree: founding.clone().into(),
+            founding,
+            settings,
+            keys: Arc::new(keys),
+            has_unnamed_capabilities: false,
+            fingerprint: OnceLock::new(),
+        }
     }
 
     /// Whether these are a node's of this incident, with its enrolment if it needs one.

@@ -136,14 +136,28 @@ pub fn read_key(path: &Path) -> Result<Credentials, FolderError> {
     }
 }
 
-pub fn write_directory(folder: &Path, Incident { founding, keys, settings, .. }: &Incident) -> Result<(), FolderError> {
-    let (path, tree) = (folder.join(DIRECTORY), &**founding);
+pub fn write_directory(folder: &Path, incident: &Incident) -> Result<(), FolderError> {
+    write_directory_to(&folder.join(DIRECTORY), incident)
+}
+
+/// Gives the roster's capabilities the names that the catalogue has now, in one step. Other folders keep the file that they share.
+pub fn name_capabilities(folder: &Path, incident: &Incident) -> Result<(), FolderError> {
+    let (path, draft) = (folder.join(DIRECTORY), folder.join(DIRECTORY).with_extension("new"));
+    // There may be none, and `write_new` reports one that stays.
+    let _ = fs::remove_file(&draft);
+    write_directory_to(&draft, incident)?;
+    fs::File::open(&draft).and_then(|file| file.sync_all()).and_then(|()| fs::rename(&draft, &path)).at(&path)?;
+    fs::File::open(folder).and_then(|folder| folder.sync_all()).at(folder)
+}
+
+fn write_directory_to(path: &Path, Incident { founding, keys, settings, .. }: &Incident) -> Result<(), FolderError> {
+    let tree = &**founding;
     match tree.listings() {
         Some(listings) => {
             let names = &settings.catalogue.capabilities[..listings.places_used()];
-            write_binary(&path, PUBLIC, LISTED, &(tree, keys, listings, names))
+            write_binary(path, PUBLIC, LISTED, &(tree, keys, listings, names))
         }
-        None => write_binary(&path, PUBLIC, PLAIN, &(tree, keys)),
+        None => write_binary(path, PUBLIC, PLAIN, &(tree, keys)),
     }
 }
 
@@ -169,7 +183,10 @@ pub fn read_incident(folder: &Path) -> Result<Incident, FolderError> {
         return Err(format!("the roster needs the capabilities to start with {names}; add others only after those"))
             .at(&path);
     }
-    Ok(Incident::from_parts(tree, settings, keys))
+    let has_unnamed_capabilities = tree.listings().is_some_and(|listings| listings.places_used() > names.len());
+    let mut incident = Incident::from_parts(tree, settings, keys);
+    incident.has_unnamed_capabilities = has_unnamed_capabilities;
+    Ok(incident)
 }
 
 pub fn random_bytes() -> [u8; 32] {

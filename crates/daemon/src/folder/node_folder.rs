@@ -122,6 +122,16 @@ impl NodeFolder {
         Ok((incident, credentials))
     }
 
+    /// Records that the roster's capabilities have the right names, and gives those.
+    pub fn confirm_capabilities(&self) -> Result<Vec<String>, FolderError> {
+        let incident = files::read_incident(&self.0)?;
+        if incident.has_unnamed_capabilities {
+            files::name_capabilities(&self.0, &incident)?;
+        }
+        let used = incident.founding.listings().map_or(0, |listings| listings.places_used());
+        Ok(incident.settings.catalogue.capabilities[..used].to_vec())
+    }
+
     pub fn token(&self) -> Result<String, FolderError> {
         let path = self.0.join(files::TOKEN);
         let token = fs::read_to_string(&path).at(&path)?.trim().to_owned();

@@ -17,6 +17,8 @@ impl Routing<'_> {
         let (tree, me) = (&self.incident.tree, self.me);
         let is_device = self.is_device;
         let above = self.peers.live_upstreams().find_map(|(_, peer)| peer.advert());
+        self.route.has_named_roster |=
+            !self.incident.has_unnamed_capabilities || above.is_some_and(|advert| advert.has_named_roster);
         let mut path = above.map(|advert| advert.path.clone()).unwrap_or_default();
         let leads_down = path.first().is_some_and(|&root| tree.rank(root) > tree.rank(me));
         if path.contains(&me) || path.len() >= Advert::PATH_MAX || leads_down {
@@ -53,6 +55,7 @@ impl Routing<'_> {
                 path: told.to_vec(),
                 is_poor: self.route.is_poor && !peer.is_upstream && !is_device,
                 has_maydays: has_maydays && tree.is_device(id),
+                has_named_roster: self.route.has_named_roster && is_attached,
                 crew: is_device.then(|| self.replica.crew_of(me)),
                 attachment,
                 readiness: if is_attached { readiness } else { Readiness::default() },

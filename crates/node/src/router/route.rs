@@ -39,6 +39,8 @@ pub struct Route {
     pub(super) is_poor: bool,
     /// Whether a mayday of its strike team was open then, on a crew or a device.
     pub(super) has_maydays: bool,
+    /// Whether our own directory, or an upstream, has vouched for the names of the roster's capabilities.
+    pub has_named_roster: bool,
     /// The units on our side of the upstream link, and what they need.
     pub below: IdSet,
     pub interest: Interest,

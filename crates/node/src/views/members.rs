@@ -105,7 +105,11 @@ impl View<'_> {
             name: self.name(unit),
             staleness: self.staleness(unit),
             digest: 0,
-            doubts: self.clash_doubts(&self.replica.placed_in(unit)),
+            doubts: self
+                .doubt_of_roster_names()
+                .into_iter()
+                .chain(self.clash_doubts(&self.replica.placed_in(unit)))
+                .collect(),
             members: BTreeMap::new(),
         };
         Ok(Read::listing(Lane::Picture, self.replica.members(unit), rows))
@@ -116,5 +120,14 @@ impl View<'_> {
         let node = self.own_or_below(query.unit.as_deref(), "positions")?;
         let (devices, (stale, unheard)) = (self.replica.members(node), self.staleness(node));
         Ok(Read::listing(Lane::Picture, devices, Positions { features: Vec::new(), stale, unheard }))
+    }
+}
+
+impl View<'_> {
+    pub(super) fn doubt_of_roster_names(&self) -> Option<api::Doubt> {
+        let text = "An earlier release made this roster, and the names of its capabilities come from today's catalogue. \
+                    Check them against your own roster, and then run `echelon confirm-capabilities` on ic's folder.";
+        (self.incident.has_unnamed_capabilities && !self.route.has_named_roster)
+            .then(|| api::Doubt::new("capabilities_unchecked", text))
     }
 }

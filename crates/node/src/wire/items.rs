@@ -59,6 +59,8 @@ pub struct Advert {
     pub is_poor: bool,
     /// From a crew that can't reach the top, to a device: whether it has a mayday of its strike team open.
     pub has_maydays: bool,
+    /// To a neighbour that has chosen it: whether the roster's capabilities are known to have the catalogue's names.
+    pub has_named_roster: bool,
     /// From a device: its crew.
     pub crew: Option<NodeId>,
     /// To the neighbour that it has chosen as its upstream.
