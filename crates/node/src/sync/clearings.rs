@@ -241,7 +241,7 @@ impl Replicating<'_> {
     /// For a neighbour that may lack some. If the disk can't list them, the link is not level until it has, and they have crossed.
     pub(super) fn clearings_for(&mut self, peer: NodeId, device: NodeId) -> Vec<Key> {
         self.clearing_keys(device).unwrap_or_else(|_| {
-            self.peers.exchange_mut(peer).into_iter().for_each(|with| _ = with.resync.unlisted.insert(device));
+            self.peers.exchange_mut(peer).into_iter().for_each(|with| _ = with.resync.await_listing(device));
             Vec::new()
         })
     }

@@ -119,7 +119,7 @@ pub struct Resync {
 
     // On both.
     /// The devices whose clearings the peer may lack, and the disk has failed to list.
-    pub unlisted: BTreeSet<NodeId>,
+    unlisted: BTreeSet<NodeId>,
 }
 
 // How far it has come.
@@ -262,7 +262,6 @@ impl Resync {
     }
 
     /// The peer may lack a device's clearings, which the disk has failed to list. Returns whether that is news.
-    #[cfg(test)]
     pub fn await_listing(&mut self, device: NodeId) -> bool {
         self.unlisted.insert(device)
     }
