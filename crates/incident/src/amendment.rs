@@ -32,7 +32,7 @@ pub struct Heritage {
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Change {
+pub enum Edit {
     Enrol(Box<Newcomer>),
     Revoke(NodeId),
     /// An enrolment for a call sign that has been moved or reassigned.
@@ -42,7 +42,7 @@ pub enum Change {
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Amendment {
-    pub change: Change,
+    pub change: Edit,
     pub signature: Signature,
 }
 
@@ -62,7 +62,7 @@ layouts! { Signed:
     }
     struct Heritage { decided_by: Option<[u8; 4]>, overruled: Vec<[u8; 4]> }
     struct Ban { by: NodeId, fingerprint: [u8; 16], key: [u8; 32], key_certificate: Signature }
-    enum Change {
+    enum Edit {
         0 = Enrol { 0: Box<Newcomer> }, 1 = Revoke { 0: NodeId }, 2 = Replace { 0: Box<Newcomer>, 1: Box<Heritage> },
         3 = Ban { 0: Box<Ban> },
     }
@@ -74,19 +74,19 @@ impl Newcomer {
     }
 }
 
-impl Change {
+impl Edit {
     fn signed_bytes(&self) -> Vec<u8> {
         layout::to_bytes::<Signed>(&("echelon 1 amendment", self))
     }
 }
 
 impl Amendment {
-    pub fn sign(change: Change, ic: &Credentials) -> Self {
+    pub fn sign(change: Edit, ic: &Credentials) -> Self {
         Self::sign_marked(change, ic, &[])
     }
 
     /// One change makes a record of its own under each [mark](sign_marked).
-    pub fn sign_marked(change: Change, ic: &Credentials, mark: &[u8]) -> Self {
+    pub fn sign_marked(change: Edit, ic: &Credentials, mark: &[u8]) -> Self {
         Self { signature: sign_marked(&ic.signing_key(), mark, &change.signed_bytes()), change }
     }
 
@@ -96,32 +96,32 @@ impl Amendment {
 
     pub fn id(&self) -> AmendmentId {
         let device = match &self.change {
-            Change::Enrol(newcomer) | Change::Replace(newcomer, _) => newcomer.device,
-            Change::Revoke(device) => *device,
-            Change::Ban(ban) => ban.by,
+            Edit::Enrol(newcomer) | Edit::Replace(newcomer, _) => newcomer.device,
+            Edit::Revoke(device) => *device,
+            Edit::Ban(ban) => ban.by,
         };
         let [a, b, c, d, ..] = *self.signature.r_bytes();
         AmendmentId { device, tag: u32::from_be_bytes([a, b, c, d]) }
     }
 
     pub fn newcomer(&self) -> Option<&Newcomer> {
-        if let Change::Enrol(newcomer) | Change::Replace(newcomer, _) = &self.change { Some(newcomer) } else { None }
+        if let Edit::Enrol(newcomer) | Edit::Replace(newcomer, _) = &self.change { Some(newcomer) } else { None }
     }
 
     pub fn heritage(&self) -> Option<&Heritage> {
-        if let Change::Replace(_, heritage) = &self.change { Some(heritage) } else { None }
+        if let Edit::Replace(_, heritage) = &self.change { Some(heritage) } else { None }
     }
 
     pub fn ban(&self) -> Option<&Ban> {
-        if let Change::Ban(ban) = &self.change { Some(ban) } else { None }
+        if let Edit::Ban(ban) = &self.change { Some(ban) } else { None }
     }
 
     /// The devices whose keys it kills.
     pub fn retires(&self) -> &[NodeId] {
         match &self.change {
-            Change::Enrol(newcomer) | Change::Replace(newcomer, _) => &newcomer.replaces,
-            Change::Revoke(device) => std::slice::from_ref(device),
-            Change::Ban(_) => &[],
+            Edit::Enrol(newcomer) | Edit::Replace(newcomer, _) => &newcomer.replaces,
+            Edit::Revoke(device) => std::slice::from_ref(device),
+            Edit::Ban(_) => &[],
         }
     }
 

@@ -3,7 +3,7 @@
 use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
 
-use crate::{Amendment, Change, Credentials, NodeId, RadioSignature};
+use crate::{Amendment, Credentials, Edit, NodeId, RadioSignature};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ban {
@@ -23,7 +23,7 @@ impl Ban {
     pub fn sign(fingerprint: [u8; 16], by: &Credentials) -> Amendment {
         let key = by.signing_key().verifying_key().to_bytes();
         let ban = Self { by: by.node, fingerprint, key, key_certificate: by.certificate };
-        Amendment::sign(Change::Ban(Box::new(ban)), by)
+        Amendment::sign(Edit::Ban(Box::new(ban)), by)
     }
 
     pub(crate) fn signed_with(&self, signature: Signature) -> RadioSignature {

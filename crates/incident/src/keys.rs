@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Topology;
 use crate::layout::{self, layouts};
-use crate::{Amendment, Amounts, Ban, Change, Heritage, Incident, Newcomer, NodeId, Tree};
+use crate::{Amendment, Amounts, Ban, Edit, Heritage, Incident, Newcomer, NodeId, Tree};
 
 /// The incident's root secret. The key of every node of the tree derives from it; no node holds it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -66,13 +66,13 @@ enum EnrolledKey {}
 
 layouts! { EnrolledKey:
     struct Credentials { node: NodeId, secret: [u8; 32], certificate: Signature, enrolment: Option<Arc<Amendment>> }
-    struct Amendment { change: Change, signature: Signature }
+    struct Amendment { change: Edit, signature: Signature }
     struct Newcomer {
         device: NodeId, name: String, kind: String, capabilities: Amounts, replaces: Vec<NodeId>, moves: Vec<u32>,
     }
     struct Heritage { decided_by: Option<[u8; 4]>, overruled: Vec<[u8; 4]> }
     struct Ban { by: NodeId, fingerprint: [u8; 16], key: [u8; 32], key_certificate: Signature }
-    enum Change {
+    enum Edit {
         0 = Enrol { 0: Box<Newcomer> }, 1 = Revoke { 0: NodeId }, 2 = Replace { 0: Box<Newcomer>, 1: Box<Heritage> },
         3 = Ban { 0: Box<Ban> },
     }

@@ -18,7 +18,7 @@ mod tree;
 
 use std::sync::{Arc, OnceLock};
 
-pub use amendment::{Amendment, AmendmentId, Change, Heritage, Newcomer};
+pub use amendment::{Amendment, AmendmentId, Edit, Heritage, Newcomer};
 pub use ban::Ban;
 pub use catalogue::{Catalogue, ReadingKind, Worst};
 pub use id_set::IdSet;

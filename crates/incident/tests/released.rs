@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use echelon_incident::{Amendment, Authority, Change, Newcomer, NodeId};
+use echelon_incident::{Amendment, Authority, Edit, Newcomer, NodeId};
 
 /// Signatures are deterministic, so each text also pins what was signed and how the keys are derived.
 #[test]
@@ -16,8 +16,8 @@ fn amendments_and_an_enrolled_key_have_their_released_bytes() {
         replaces: vec![NodeId(9)],
         moves: vec![2],
     };
-    let enrolled = ic.for_newcomer(Arc::new(Amendment::sign(Change::Enrol(newcomer.into()), &ic)));
-    let revocation = Amendment::sign(Change::Revoke(NodeId(9)), &ic).signature;
+    let enrolled = ic.for_newcomer(Arc::new(Amendment::sign(Edit::Enrol(newcomer.into()), &ic)));
+    let revocation = Amendment::sign(Edit::Revoke(NodeId(9)), &ic).signature;
     // As a disk holds it: the variant, the device and the signature.
     let revocation = [&[1, 9][..], &revocation.to_bytes()].concat();
     assert_eq!(format!("{}\n{}\n", enrolled.to_text(), hex::encode(revocation)), include_str!("released.txt"));

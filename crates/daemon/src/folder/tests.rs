@@ -1,7 +1,7 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 
-use echelon_incident::{Amendment, Authority, Change, Newcomer, NodeId, Settings, Tree};
+use echelon_incident::{Amendment, Authority, Edit, Newcomer, NodeId, Settings, Tree};
 use tempfile::TempDir;
 
 use super::*;
@@ -99,7 +99,7 @@ fn enrolled(ic: &NodeFolder) -> echelon_api::Enrolled {
     let (name, kind) = ("Drone".to_owned(), String::new());
     let newcomer =
         Newcomer { device, name, kind, capabilities: Default::default(), replaces: Vec::new(), moves: Vec::new() };
-    let key = credentials.for_newcomer(Amendment::sign(Change::Enrol(newcomer.into()), &credentials).into()).to_text();
+    let key = credentials.for_newcomer(Amendment::sign(Edit::Enrol(newcomer.into()), &credentials).into()).to_text();
     echelon_api::Enrolled { device: "Drone".to_owned(), crew: "d1-s1-c1".to_owned(), key, ..Default::default() }
 }
 

@@ -9,7 +9,7 @@ use echelon_crdt::{
     Sweep, Totals, Track, TrackId, Values, Visit, Visits, Witness, load_version, store_version,
 };
 use echelon_incident::layout::{Decode, Encode, Result, Tail, encode_list, layouts};
-use echelon_incident::{Amendment, Amounts, Ban, Change, Heritage, Newcomer, NodeId, RadioSignature};
+use echelon_incident::{Amendment, Amounts, Ban, Edit, Heritage, Newcomer, NodeId, RadioSignature};
 use ed25519_dalek::Signature;
 
 use super::schema::{CardParts, Counts, InboxLine, Ledger, LineKind, Meta};
@@ -26,13 +26,13 @@ layouts! { Stored:
     struct Ledger { incarnation: [u8; 4], counts: Counts, first_chunk: u64, history_bytes: u64 }
     struct Counts { inbox: u64, criticals: u64, chunks: u64, replies: u64 }
 
-    struct Amendment { change: Change, signature: Signature }
+    struct Amendment { change: Edit, signature: Signature }
     struct Newcomer {
         device: NodeId, name: String, kind: String, capabilities: Amounts, replaces: Vec<NodeId>, moves: Vec<u32>,
     }
     struct Heritage { decided_by: Option<[u8; 4]>, overruled: Vec<[u8; 4]> }
     struct Ban { by: NodeId, fingerprint: [u8; 16], key: [u8; 32], key_certificate: Signature }
-    enum Change {
+    enum Edit {
         0 = Enrol { 0: Box<Newcomer> }, 1 = Revoke { 0: NodeId }, 2 = Replace { 0: Box<Newcomer>, 1: Box<Heritage> },
         3 = Ban { 0: Box<Ban> },
     }

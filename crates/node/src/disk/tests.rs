@@ -5,7 +5,7 @@ use std::sync::Arc;
 use echelon_api::Request;
 use echelon_crdt::*;
 use echelon_incident::layout::{Decode, Encode};
-use echelon_incident::{Amendment, Catalogue, Change, Heritage, Newcomer, NodeId, ReadingKind, Worst};
+use echelon_incident::{Amendment, Catalogue, Edit, Heritage, Newcomer, NodeId, ReadingKind, Worst};
 use ed25519_dalek::Signature;
 use proptest::collection::vec;
 use proptest::prelude::{any, prop_assert_eq};
@@ -180,7 +180,7 @@ impl Dump {
             replaces: vec![NodeId(9)],
             moves: vec![2],
         };
-        for change in [Change::Enrol(newcomer.into()), Change::Revoke(NodeId(9))] {
+        for change in [Edit::Enrol(newcomer.into()), Edit::Revoke(NodeId(9))] {
             let amendment = Amendment { change, signature: signature() };
             self.put(Row::Amendment(amendment.id()).key(), amendment);
         }
@@ -222,7 +222,7 @@ impl Dump {
         let (capabilities, replaces, moves) = Default::default();
         let newcomer = Newcomer { device: NodeId(400), name, kind, capabilities, replaces, moves };
         let heritage = Heritage { decided_by: Some([1, 1, 2, 2]), overruled: vec![[4, 3, 2, 1]] };
-        let amendment = Amendment { change: Change::Replace(newcomer.into(), heritage.into()), signature: signature() };
+        let amendment = Amendment { change: Edit::Replace(newcomer.into(), heritage.into()), signature: signature() };
         self.put(Row::Amendment(amendment.id()).key(), amendment);
         self.put(Table::OpenRevocations.nth(9), (NodeId(9), [0x5a_u8; 4]));
 

@@ -54,7 +54,7 @@ impl Node {
 #[cfg(test)]
 mod tests {
     use echelon_crdt::{Entry, Header, IssuedAt, StreamId};
-    use echelon_incident::{Amendment, Authority, Change, Incident, NodeId, Settings, Tree};
+    use echelon_incident::{Amendment, Authority, Edit, Incident, NodeId, Settings, Tree};
 
     use super::*;
     use crate::peer::{Exchange, Peer};
@@ -96,7 +96,7 @@ mod tests {
 
     fn keep_a_revoked_radio(node: &mut Node) {
         let (radio, post) = (id(node, "d1-s1-c1-u1"), authority().credentials(id(node, "ic")));
-        node.replica.join_amendment(&Amendment::sign(Change::Revoke(radio), &post).into());
+        node.replica.join_amendment(&Amendment::sign(Edit::Revoke(radio), &post).into());
         node.peers.insert(radio, Peer::default());
     }
 

@@ -258,7 +258,7 @@ impl Replica {
 
 #[cfg(test)]
 mod tests {
-    use echelon_incident::{Authority, Change, Incident, Settings, Tree};
+    use echelon_incident::{Authority, Edit, Incident, Settings, Tree};
 
     use super::*;
 
@@ -277,7 +277,7 @@ mod tests {
             moves: vec![0, 0],
         };
         let mut replica = Replica::new(incident, command, 0);
-        let amendment = Amendment::sign(Change::Enrol(newcomer.into()), &authority.credentials(command));
+        let amendment = Amendment::sign(Edit::Enrol(newcomer.into()), &authority.credentials(command));
         replica.join_amendment(&Arc::new(amendment));
         assert_eq!(replica.name(lost), "d1-s1-c1-u1");
     }

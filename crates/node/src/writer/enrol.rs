@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use echelon_api::{ApiError, Doubt, Enrolled, ErrorCode, NewDevice, Reply, Revocation, Revoked};
 use echelon_crdt::{Receipts, fingerprint};
-use echelon_incident::{Amendment, AmendmentId, Change, Credentials, Heritage, Newcomer, NodeId, name};
+use echelon_incident::{Amendment, AmendmentId, Credentials, Edit, Heritage, Newcomer, NodeId, name};
 
 use super::Draft;
 use super::Drafting;
@@ -174,8 +174,8 @@ impl Drafting<'_> {
             replaces,
         };
         let change = match heritage == Heritage::default() {
-            true => Change::Enrol(Box::new(newcomer)),
-            false => Change::Replace(Box::new(newcomer), Box::new(heritage)),
+            true => Edit::Enrol(Box::new(newcomer)),
+            false => Edit::Replace(Box::new(newcomer), Box::new(heritage)),
         };
         let enrolment = self.draft_amendment(draft, change, &draft.mark.clone());
         let key = self.credentials.for_newcomer(enrolment).to_text();
@@ -212,12 +212,12 @@ impl Drafting<'_> {
         let name = self.name_as(last, device);
         let last = self.draft_stand_in(draft, &name, radios.clone()).unwrap_or(last);
         for radio in radios.into_iter().filter(|&radio| radio != last && self.replica.is_on_roster(radio)) {
-            self.draft_amendment(draft, Change::Revoke(radio), &[]);
+            self.draft_amendment(draft, Edit::Revoke(radio), &[]);
         }
         // A stolen radio can't wait for every unit to be heard, as its own silence may be what keeps one unheard.
         let is_open = !self.unheard(self.me).is_empty();
         let mark = if is_open && draft.mark.is_empty() { self.incarnation.into() } else { draft.mark.clone() };
-        let revocation = self.draft_amendment(draft, Change::Revoke(last), &mark);
+        let revocation = self.draft_amendment(draft, Edit::Revoke(last), &mark);
         if is_open {
             draft.own.writes.push(put(
                 open_revocation(last),
@@ -234,7 +234,7 @@ impl Drafting<'_> {
         let device = tree.lineage(home).find_map(|unit| self.free_id(unit).ok())?;
         let (name, kind, capabilities, moves) = (name.to_owned(), String::new(), Default::default(), Vec::new());
         let newcomer = Newcomer { device, name, kind, capabilities, replaces, moves };
-        self.draft_amendment(draft, Change::Enrol(Box::new(newcomer)), &[]);
+        self.draft_amendment(draft, Edit::Enrol(Box::new(newcomer)), &[]);
         Some(device)
     }
 
@@ -260,7 +260,7 @@ impl Drafting<'_> {
             };
             let heirs = self.replica.amendments.named(&self.name(radio));
             for heir in heirs.filter(|&heir| self.replica.is_on_roster(heir) && !came_later(heir)) {
-                self.draft_amendment(draft, Change::Revoke(heir), &[]);
+                self.draft_amendment(draft, Edit::Revoke(heir), &[]);
             }
             draft.own.writes.extend(is_current.then(|| Write::Delete { key: open_revocation(radio) }));
         }
@@ -268,11 +268,11 @@ impl Drafting<'_> {
         draft.amends = false;
     }
 
-    fn draft_amendment(&self, draft: &mut Draft, change: Change, mark: &[u8]) -> Arc<Amendment> {
+    fn draft_amendment(&self, draft: &mut Draft, change: Edit, mark: &[u8]) -> Arc<Amendment> {
         let amendment = Arc::new(Amendment::sign_marked(change, self.credentials, mark));
         draft.own.writes.push(put(Row::Amendment(amendment.id()).key(), &amendment));
         draft.own.effects.push(Effect::Amendment(amendment.clone()));
-        if let Change::Revoke(radio) = amendment.change {
+        if let Edit::Revoke(radio) = amendment.change {
             self.keep_on_roll_calls(draft, radio);
         }
         draft.amends = true;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crate::support::*;
 use echelon_api::{Bans, ErrorCode, Reply, Request};
-use echelon_incident::{Amendment, Ban, Change};
+use echelon_incident::{Amendment, Ban, Edit};
 use echelon_node::wire::Item;
 use echelon_scenario::StartDisk;
 use echelon_sim::{Cluster, SECOND};
@@ -58,7 +58,7 @@ fn a_captured_relay_bans_for_no_other_node_and_fills_no_memory() {
     let mut cluster = Cluster::ready("1x1x2x2", 1);
     let mut relay = Captured::take(&mut cluster, CREW);
     relay.link(&mut cluster, STRIKE);
-    let forge = |ban: Ban| Item::Amendment(Arc::new(Amendment::sign(Change::Ban(ban.into()), &relay.credentials)));
+    let forge = |ban: Ban| Item::Amendment(Arc::new(Amendment::sign(Edit::Ban(ban.into()), &relay.credentials)));
     let genuine = Ban::sign([0; 16], &cluster.authority().credentials(cluster.id(DEVICE))).ban().unwrap().clone();
     let own = Ban::sign([0; 16], &relay.credentials).ban().unwrap().clone();
     let forged = [forge(Ban { by: genuine.by, ..own }), forge(genuine)];

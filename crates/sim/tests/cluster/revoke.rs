@@ -7,7 +7,7 @@ use crate::support::*;
 use echelon_api::{
     Clearing, ErrorCode, EventClass, MaydaysQuery, NewDevice, NewEvent, Reply, Request, Revocation, Revoked,
 };
-use echelon_incident::{Amendment, Change, NodeId};
+use echelon_incident::{Amendment, Edit, NodeId};
 use echelon_link::Endpoint;
 use echelon_node::wire::Item;
 use echelon_scenario::StartDisk;
@@ -114,7 +114,7 @@ fn a_captured_relay_can_neither_revoke_nor_enrol() {
     relay.link(&mut cluster, STRIKE);
     let mut newcomer = genuine.newcomer().unwrap().clone();
     newcomer.device = NodeId(cluster.incident().founding.spare_ids(cluster.id("d1-s1-c2")).start);
-    let changes = [Change::Revoke(cluster.id("d1-s1-c2-u1")), Change::Enrol(Box::new(newcomer))];
+    let changes = [Edit::Revoke(cluster.id("d1-s1-c2-u1")), Edit::Enrol(Box::new(newcomer))];
     let forged = changes.map(|change| Arc::new(Amendment::sign(change, &relay.credentials)));
     relay.say(&mut cluster, STRIKE, &forged.clone().map(Item::Amendment));
     assert_eq!(cluster.at(STRIKE).counter("signatures_refused"), 2);
@@ -245,9 +245,9 @@ fn a_radio_is_retired_by_nothing_but_ics_signature_on_its_own_retirement() {
     let mut cluster = cluster();
     let (device, crew) = (cluster.id(DEVICE), cluster.id(CREW));
     let [ic, relay, own] = [NodeId::IC, crew, device].map(|node| cluster.authority().credentials(node));
-    let forged = Amendment::sign(Change::Revoke(device), &relay);
-    let anothers = Amendment::sign(Change::Revoke(cluster.id(MATE)), &ic);
-    let genuine = Amendment::sign(Change::Revoke(device), &ic);
+    let forged = Amendment::sign(Edit::Revoke(device), &relay);
+    let anothers = Amendment::sign(Edit::Revoke(cluster.id(MATE)), &ic);
+    let genuine = Amendment::sign(Edit::Revoke(device), &ic);
     for (amendment, outcome) in [(forged, [0, 1]), (anothers, [0, 2]), (genuine, [1, 2])] {
         let [mut dialler, mut relay] =
             [&own, &relay].map(|keys| Endpoint::<()>::new(cluster.incident().clone(), keys, [7; 32]));

@@ -3,7 +3,7 @@
 //! commands came first, as word of a retired radio's last stay may come much later.
 
 use echelon_crdt::{CommandId, IdSet, Receipts};
-use echelon_incident::{Amendment, Change, NodeId};
+use echelon_incident::{Amendment, Edit, NodeId};
 
 use crate::disk::Row;
 use crate::peer::Source;
@@ -32,7 +32,7 @@ impl Replicating<'_> {
     /// Before an amendment is joined. `ic` lists a radio in the batch that revokes it, and any revocation that it is told of is old.
     /// So are those that a disk gets as it first catches up.
     pub(in crate::sync) fn list_released(&mut self, amendment: &Amendment, source: Source) {
-        let Change::Revoke(radio) = amendment.change else { return };
+        let Edit::Revoke(radio) = amendment.change else { return };
         if self.incident.tree.is_post(self.me) {
             if source.is_none() && self.replica.is_on_roster(radio) {
                 self.replica.amendments.revoked_here.insert(radio.0);
