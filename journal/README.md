@@ -15,6 +15,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [Every fixed cap, and what happens past it](caps.md)
 - [A fresh reading](reading.md)
 - [What using it found that the tests had not](first-use.md)
+- [One way to say a doubt](doubts.md)
 
 ## Orders and roll calls
 
@@ -26,6 +27,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [Moves, capabilities and leavers that versions can't order](unordered-moves.md)
 - [The model check of commands](model-check.md)
 - [Compaction](compaction.md)
+- [A roll call is evidence](roll-calls.md)
 
 ## Maydays and events
 
@@ -52,6 +54,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [The minute after a team returns](returns.md)
 - [Floods and refills on slow links](bulk.md)
 - [The store](store.md)
+- [Comparing a track that never holds still](tracks-in-comparisons.md)
 
 ## Rosters and clients
 
@@ -60,6 +63,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [The console](console.md)
 - [Keeping what is new in view](console-layout.md)
 - [The TAK gateway](tak.md)
+- [The TAK gateway's finer rules](tak-rules.md)
 
 ## Speed
 

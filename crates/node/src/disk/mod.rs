@@ -1,4 +1,8 @@
 //! What is saved, and where.
+//!
+//! A node's own writes take effect only after their fsync. Others' records can be fetched again, so they are saved
+//! lazily. Events and the inbox are read from the disk, and are not kept in memory. What a disk refuses or stalls on is
+//! shown from memory, and only receipts wait for it.
 
 mod batch;
 mod catalogue;

@@ -1,6 +1,13 @@
 //! Each node sends up through one neighbour, its upstream: its parent, unless another leads somewhere better. The
 //! choices make a spanning tree of whatever is connected, whose root is its highest unit. Records flow on that tree
 //! to wherever they are needed, so any path will do, and no node's place in the chain of command changes.
+//!
+//! Paths are advertised in full, so there are no loops. A link is dead after 10 s without an acknowledgment, or up to
+//! 50 s if it is slow or lossy. A detour is taken only once it has looked better for some seconds. A unit that makes
+//! its start's first comparison on a detour finishes it before it returns to its parent.
+//!
+//! An ancestor that a detour bypasses still gets its descendants' events, from above, as a record flows down any link
+//! whose side needs it.
 
 use echelon_crdt::{IdSet, Join, SECOND, Time};
 use echelon_incident::NodeId;
