@@ -143,9 +143,14 @@ mod tests {
         let (mut truth, mut heard) = (Sightings::default(), Sightings::default());
         let (mut teller, mut listener, mut on_the_way) = (Teller::default(), Listener::default(), Vec::new());
         let steady: IdSet = (0..40).map(|device| 3 * device).collect();
+        // A set of sightings has only the earliest time of its devices, so each one's own is kept apart.
+        let mut answered = [None; 120];
         for now in (0..600).map(|second| second * SECOND) {
-            truth.record(now, now - 2 * SECOND, &steady);
-            truth.record(now, now - random.random_range(0..30 * SECOND), &IdSet::of(random.random_range(0..120)));
+            let stray = (now - random.random_range(0..30 * SECOND), IdSet::of(random.random_range(0..120)));
+            for (at, devices) in [(now - 2 * SECOND, steady.clone()), stray] {
+                truth.record(now, at, &devices);
+                devices.iter().for_each(|device| answered[device as usize] = answered[device as usize].max(Some(at)));
+            }
             truth.drop_before(now - PRESENT_FOR);
             on_the_way.push((now, teller.report(now, &truth, &(0..100).into())));
             if on_the_way.len() > 2 {
@@ -158,7 +163,8 @@ mod tests {
                 }
             }
             heard.drop_before(now - PRESENT_FOR);
-            assert!(heard.groups().all(|(at, devices)| truth.oldest_of(devices) >= Some(at)), "at {now}");
+            let is_true = |(at, devices): (Time, &IdSet)| devices.iter().all(|one| answered[one as usize] >= Some(at));
+            assert!(heard.groups().all(is_true), "at {now}");
             assert!(now < 60 * SECOND || heard.oldest_of(&steady).is_some(), "at {now}");
         }
     }
