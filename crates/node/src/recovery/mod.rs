@@ -45,6 +45,8 @@ pub struct Progress {
     pub readiness: Readiness,
     /// It has what the nodes below it hold. Until it is ready, one that comes into reach undoes this.
     pub gathered: bool,
+    /// It has been level with an upstream. One that keeps changing may never be so at the moment when the rest is gathered.
+    has_been_level: bool,
     /// It has caught up, and answers clients' reads.
     pub ready: bool,
     pub heard: Heard,
@@ -97,6 +99,7 @@ impl Progress {
             caught_up: IdSet::of(me.0),
             late_copies: LateCopies::default(),
             gathered: false,
+            has_been_level: false,
             ready: false,
             may_apply: false,
             host_awaited_since: None,
@@ -193,7 +196,9 @@ impl Recovering<'_> {
             .replica
             .units_above()
             .all(|unit| self.replica.summaries.contains_key(&unit) || !self.replica.reach().contains(unit.0));
-        if (is_level || is_root) && gathered && (has_summaries || waited) && may_show {
+        let is_told = has_summaries || waited;
+        self.progress.has_been_level |= is_level && is_told;
+        if (self.progress.has_been_level || (is_root && is_told)) && gathered && may_show {
             self.progress.ready = true;
             self.changes.push_back(Change::Ready);
             self.mark_if_filled();
