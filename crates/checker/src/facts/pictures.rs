@@ -25,6 +25,8 @@ pub struct Status {
     pub parent: Option<NodeId>,
     /// The crew that it asks its holder about.
     pub maybe_crew: Option<NodeId>,
+    /// Likewise the capabilities.
+    pub maybe_capabilities: Option<CapabilitySet>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
@@ -130,7 +132,9 @@ impl Pictures {
     pub fn status(&mut self, setup: &Setup, read: Read, status: &api::Status) {
         let [parent, maybe_crew] = [&status.parent, &status.maybe_crew].map(|name| setup.tree.find(name.as_ref()?));
         let ready = status.state == NodeState::Ready;
-        self.statuses.push(Status { read, ready, current: ready && status.unheard.is_empty(), parent, maybe_crew });
+        let (current, maybe_capabilities) =
+            (ready && status.unheard.is_empty(), status.maybe_capabilities.as_ref().map(|set| self.intern(set)));
+        self.statuses.push(Status { read, ready, current, parent, maybe_crew, maybe_capabilities });
     }
 
     pub fn roster(

@@ -39,9 +39,10 @@ impl Totals {
         let mut totals = Self::default();
         for member in truth.placements.members(&unit).iter().map(|&device| members.of(device)) {
             totals.devices += 1;
+            let other = truth.facts.pictures.capabilities(member.maybe_capabilities.unwrap_or(member.row.capabilities));
             for (name, &amount) in truth.facts.pictures.capabilities(member.row.capabilities) {
                 let total = totals.capabilities.entry(name.clone()).or_default();
-                *total = total.saturating_add(amount);
+                *total = total.saturating_add(amount.min(other.get(name).copied().unwrap_or(0)));
             }
             totals.events =
                 [totals.events[0] + member.latest.events.start(), totals.events[1] + member.latest.events.end()];

@@ -13,6 +13,8 @@ pub struct Member {
     pub capabilities: Register<CapabilitySet>,
     /// At the check.
     pub row: Row,
+    /// The other capabilities that it asks its holder about at the check, if it has cause. Totals count what both sets have.
+    pub maybe_capabilities: Option<CapabilitySet>,
     pub latest: Latest,
 }
 
@@ -32,6 +34,9 @@ impl Members {
             .filter(|roster| roster.read.is_final && truth.tree.is_device(roster.read.node));
         let own_rows = finals.filter_map(|roster| roster.rows.iter().find(|row| row.device == roster.read.node));
         let testimony: HashMap<_, _> = own_rows.map(|row| (row.device, row.capabilities)).collect();
+        let statuses = facts.pictures.statuses.iter().filter(|status| status.read.is_final);
+        let asked: HashMap<_, _> =
+            statuses.filter_map(|status| Some((status.read.node, status.maybe_capabilities?))).collect();
         let member = |device: NodeId| {
             let capabilities = Register::new(
                 CapabilitySet::default(),
@@ -40,7 +45,12 @@ impl Members {
             let sets = capabilities.candidates(facts.now, facts.now);
             let set = testimony.get(&device).copied().filter(|set| sets.contains(set)).unwrap_or(sets[sets.len() - 1]);
             let row = Row { device, crew: truth.placements.unit(device), present: true, capabilities: set };
-            Member { capabilities, row, latest: Latest::new(facts, device) }
+            let has_cause = |other: &CapabilitySet| {
+                facts.faults.of(device).lost_disk_within(0, facts.now)
+                    && capabilities.candidates(0, facts.now).contains(other)
+            };
+            let maybe_capabilities = asked.get(&device).copied().filter(has_cause);
+            Member { capabilities, row, maybe_capabilities, latest: Latest::new(facts, device) }
         };
         Self { first: truth.tree.unit_count(), devices: truth.devices().map(member).collect() }
     }

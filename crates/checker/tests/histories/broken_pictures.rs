@@ -81,6 +81,16 @@ fn a_roster_with_old_capabilities() {
 }
 
 #[test]
+fn a_summary_that_counts_capabilities_which_their_device_has_cause_to_doubt() {
+    let mut history = History::new();
+    history.read_again(HIDDEN, CHECK, |reply| matches!(reply, echelon_api::Reply::Status(_)));
+    alter!(history, HIDDEN, CHECK.., Status(status) => status.maybe_capabilities = Some(Default::default()));
+    history.passes();
+    history.restart(HIDDEN, s(1), s(2), echelon_checker::history::Disk::Empty);
+    history.breaks(&[Exact], "the capabilities");
+}
+
+#[test]
 fn digests_that_differ() {
     let mut history = History::new();
     alter!(history, HIDDEN, CHECK.., Summary(summary) => summary.commands_digest.push('x'));
