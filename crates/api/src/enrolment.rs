@@ -31,6 +31,19 @@ pub struct Enrolled {
     pub doubts: Vec<Doubt>,
 }
 
+impl Enrolled {
+    /// For a repeat, from a node that has not heard these units since it started. It may be on an old disk.
+    pub fn doubt_key(&mut self, unheard: Vec<String>) {
+        let text = format!(
+            "{} has not been heard since this node started. If this node has been restored from a backup, {} may have been \
+             replaced or revoked since this key was made. The radio will then say that it is revoked.",
+            unheard.join(", "),
+            self.device
+        );
+        self.doubts.extend((!unheard.is_empty()).then(|| Doubt::new("key_may_be_dead", text).about(unheard)));
+    }
+}
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Revocation {

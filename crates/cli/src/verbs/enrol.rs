@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use echelon_api::{NewDevice, Request, Revocation, Revoked, UnitQuery};
+use echelon_api::{NewDevice, NodeState, Request, Revocation, Revoked, UnitQuery};
 use echelon_daemon::folder::SpareFolder;
 use echelon_incident::name;
 
@@ -52,13 +52,19 @@ pub fn enrol(args: EnrolArgs) -> Result<()> {
     let spare = SpareFolder::prepare(&args.session.target.dir, &device, args.out.as_deref(), keyed)
         .with_context(|| format!("{device:?} was not enrolled, as its folder can't be made"))?;
     let enrolled = match spare.first_result() {
-        Some(enrolled) => {
+        Some(mut enrolled) => {
+            anyhow::ensure!(
+                session.status()?.state == NodeState::Ready,
+                "{device:?} was enrolled by this request, but this node is catching up, and can't tell yet whether it has been \
+                 replaced or revoked since; nothing was changed. Try again shortly"
+            );
             let roster = call!(session, Request::Roster(UnitQuery::default()) => Roster)?;
             let holders = Vec::from_iter(roster.members.iter().filter(|member| member.device == enrolled.device));
             let fate = if holders.is_empty() { "has been revoked since" } else { "another radio has that name now" };
             // An earlier release names no radios.
             let is_live = holders.iter().any(|holder| holder.radio.is_none() || holder.radio == spare.radio(&enrolled));
             anyhow::ensure!(is_live, "{device:?} was enrolled by this request, but {fate}; nothing was changed");
+            enrolled.doubt_key(roster.unheard);
             enrolled
         }
         None => {

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use echelon_api::{ApiError, Doubt, Enrolled, ErrorCode, NewDevice, Reply, Revocation, Revoked};
+use echelon_api::{ApiError, Enrolled, ErrorCode, NewDevice, Reply, Revocation, Revoked};
 use echelon_crdt::{Receipts, fingerprint};
 use echelon_incident::{Amendment, AmendmentId, Credentials, Edit, Heritage, Newcomer, NodeId, name};
 
@@ -68,7 +68,8 @@ impl Drafting<'_> {
                 .records()
                 .get(&AmendmentId { device: NodeId(device.parse().ok()?), tag: tag.parse().ok()? })
         };
-        if let Reply::Enrolled(Enrolled { device, key, doubts, .. }) = &mut reply {
+        if let Reply::Enrolled(enrolled) = &mut reply {
+            let Enrolled { device, key, .. } = enrolled;
             self.require_caught_up()?;
             // An earlier release kept the key itself.
             let kept = Credentials::from_text(key).and_then(|credentials| credentials.enrolment);
@@ -85,21 +86,11 @@ impl Drafting<'_> {
             if kept.is_none() {
                 *key = self.credentials.for_newcomer(enrolment.clone()).to_text();
             }
-            doubts.extend(self.doubt_of_key(device, enrolment.id().device));
+            if self.replica.amendments.enrolled_here.iter().all(|&(_, radio)| radio != enrolment.id().device) {
+                enrolled.doubt_key(self.unheard(self.me));
+            }
         }
         Ok(reply)
-    }
-
-    /// For a radio of an earlier start. An old disk may not know that it has been replaced since.
-    fn doubt_of_key(&self, name: &str, radio: NodeId) -> Option<Doubt> {
-        let is_new = self.replica.amendments.enrolled_here.iter().any(|&(_, other)| other == radio);
-        let unheard = Some(self.unheard(self.me)).filter(|unheard| !unheard.is_empty() && !is_new)?;
-        let text = format!(
-            "This key was made before this node's last start, and {} has not been heard since. If this node has been restored from \
-             a backup, {name} may have been replaced or revoked meanwhile. The radio will then say that it is revoked.",
-            unheard.join(", ")
-        );
-        Some(Doubt::new("key_may_be_dead", text).about(unheard))
     }
 
     fn require_caught_up(&self) -> Outcome<()> {
