@@ -106,3 +106,17 @@ fn what_this_machine_cannot_run_is_refused_before_anything_starts() {
         assert!(!home.path("scratch").exists());
     }
 }
+
+#[test]
+fn what_nodes_cannot_do_yet_is_refused_by_the_drill_and_the_simulator_before_anything_starts() {
+    let (deputy, retire) = (format!("deputy = true\n{LONG_PAUSE}"), LONG_PAUSE.replace("pause", "retire"));
+    for (scenario, cause) in
+        [(deputy, "`deputy = true` can't be run yet"), (retire, "step 1 (retire) can't be run yet")]
+    {
+        let home = with_scenario(&scenario);
+        for command in [DRILL, "sim scenario.toml"] {
+            home.refused(&format!("{command} --history history.jsonl"), cause);
+        }
+        assert!(!home.path("scratch").exists() && !home.path("history.jsonl").exists());
+    }
+}

@@ -65,9 +65,8 @@ pub fn judge(truth: &Truth, members: &Members, returns: &mut Returns, findings: 
 /// A heal mends much, as each device then reports to its own crew again. So what a detour loses shows only before the check.
 fn judge_due(truth: &Truth, positions: &Positions, sighting: &Sighting, findings: &mut Findings) {
     let (read, device) = (positions.read, sighting.device);
-    // The deputy is sent positions only while it is in charge.
-    let is_standing_by = Some(read.node) == truth.tree.deputy() && !truth.is_measured(read);
-    if positions.stale || read.is_final || truth.tree.is_device(read.node) || is_standing_by {
+
+    if positions.stale || read.is_final || truth.tree.is_device(read.node) || truth.is_standing_by(read) {
         return;
     }
     let path = || truth.path(device, read.node).and(&truth.placements.surely_in(device, read.node));

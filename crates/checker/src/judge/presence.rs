@@ -32,7 +32,7 @@ impl<'a> Presence<'a> {
                 .congestions(device, read.node, Direction::Up)
                 .iter()
                 .any(|wait| wait.from <= read.at && wait.until >= since);
-            let started_up = since >= truth.facts.load;
+            let started_up = since >= truth.facts.load && !truth.is_standing_by(read);
             return (started_up && !congested && truth.placements.surely_in(device, read.node).covers(since, read.at))
                 .then_some(true);
         }

@@ -24,6 +24,11 @@ impl Truth<'_> {
         read.node == self.post_in_charge(read.at) && (read.node == TOP || has_taken_over())
     }
 
+    /// Whether a read is on the deputy, before that is owed positions or presence.
+    pub fn is_standing_by(&self, read: Read) -> bool {
+        Some(read.node) == self.tree.deputy() && !self.is_measured(read)
+    }
+
     /// When a node had a path to the deputy, with `ic` dead.
     pub fn path_to_deputy(&self, node: NodeId) -> Spans {
         self.tree

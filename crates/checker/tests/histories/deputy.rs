@@ -34,6 +34,17 @@ fn the_deputys_picture_counts_from_30_s_after_ic_falls_silent() {
 }
 
 #[test]
+fn the_deputy_must_show_a_reachable_device_as_present_from_then_too() {
+    let with_one_absent = |killed| {
+        let mut history = with_ic_dead_from(killed);
+        alter!(history, "ic2", s(93)..s(94), Roster(roster) => roster.members[0].present = false);
+        history
+    };
+    with_one_absent(s(64)).passes();
+    with_one_absent(s(62)).is_late(Promise::CountedOnce, "after 60 s with a path");
+}
+
+#[test]
 fn a_mayday_is_due_at_the_deputy_while_ic_is_dead() {
     let mut history = with_ic_dead();
     history.0.retain(
