@@ -58,6 +58,8 @@ A failing test showed the second and the third. The others were seen while the c
 Before and after the checker and the conductor moved onto the chart, the `traces` example gave the same 48 hashes. The reports of the swarm's first 120 seeds were
 the same too, down to the count of checks of each promise. Nothing in the node changed, so nothing is longer on the air or the disk.
 
+The histories of 80 seeds were also judged again with three additions in the header that are never made, which shifts the slots of all but the first units. Their violations, extensions and waits for orders, critical events and positions were the same.
+
 Each rule has a history that keeps it and one that breaks it, made from the ideal incident in `crates/checker/tests/histories`. The conductor plays the whole shift change against stand-ins.
 **No real node has met these rules.** The old rules needed many corrections once the swarm ran, and these will too.
 
