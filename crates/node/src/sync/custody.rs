@@ -23,6 +23,8 @@ use crate::peer::{Class, Key, Outbox, Peer, Source};
 const WHILE_OVERDUE: Range<Time> = 500 * MILLISECOND..30 * SECOND;
 /// Nearly every confirmation comes within this. A relay that answers may still be unable to pass a mayday on.
 const CONFIRMED_WITHIN: Time = 1_500 * MILLISECOND;
+/// A question that is asked while the last copy of the same mayday is on its way counts as delivered with it, and is never answered.
+const ASKED_AGAIN_AFTER: Time = 8 * SECOND;
 /// By then a relay has passed a record on, or has tried its own standby link.
 const PASSED_ON_WITHIN: Time = 2 * SECOND;
 /// A new mayday can't wait for the next tick.
@@ -194,6 +196,7 @@ impl Replicating<'_> {
     pub fn review_custody(&mut self) {
         let now = self.now;
         self.release_passed_on();
+        self.ask_again_for_confirmations();
         self.divert();
         let custody = &mut self.state.custody;
         let is_new_mayday = |key: &Key, held: &Held| {
@@ -201,6 +204,23 @@ impl Replicating<'_> {
         };
         custody.review_at =
             custody.held.iter().any(|(key, held)| is_new_mayday(key, held)).then_some(now + REVIEW_PERIOD);
+    }
+
+    fn ask_again_for_confirmations(&mut self) {
+        let (now, tree) = (self.now, &self.incident.tree);
+        for (&key, held) in self.state.custody.held.iter_mut().filter(|(_, held)| now - held.since > ASKED_AGAIN_AFTER)
+        {
+            if !matches!(key, Key::Mayday(id) if !self.replica.maydays.is_in_flood(id, now)) {
+                continue;
+            }
+            for peer in
+                self.peers.values_mut().filter(|peer| peer.is_upstream && peer.is_alive && peer.leads_to_post(tree))
+            {
+                held.since = now;
+                peer.exchange.iter_mut().for_each(|with| held.queue(key, &mut with.outbox, Class::Urgent));
+                peer.wake();
+            }
+        }
     }
 
     fn release_passed_on(&mut self) {

@@ -126,7 +126,11 @@ const CALLER: &str = "d2-s1-c1-u1";
 
 /// `DEVICE` alone remembers that `CALLER` has joined its crew. The caller is paused, and within reach of `within_reach`.
 fn after_a_lost_move(within_reach: &str) -> (Cluster, String) {
-    let mut cluster = Cluster::ready("3x1x1x1", 17);
+    after_a_lost_move_with(17, within_reach)
+}
+
+fn after_a_lost_move_with(seed: u64, within_reach: &str) -> (Cluster, String) {
+    let mut cluster = Cluster::ready("3x1x1x1", seed);
     let id = cluster.at(CALLER).emit(critical("mayday", "trapped"));
     expect_open(&mut cluster, &["ic"], &[&id]);
     cluster.cut(CREW);
@@ -164,6 +168,17 @@ fn a_mayday_that_is_listed_by_a_move_that_all_others_have_lost_ends_with_its_cle
     cluster.at(CALLER).call(place("d3-s1-c1")).unwrap();
     expect_open(&mut cluster, &[DEVICE], &[]);
     expect_open(&mut cluster, &["d3-s1-c1"], &[&id]);
+}
+
+/// The team-mate asks every ten seconds. In one run of twenty, a relay once lost a confirmation meanwhile, and passed no question on again.
+#[test]
+fn no_relay_stops_asking_after_a_caller_for_want_of_one_confirmation() {
+    for seed in 1..=60 {
+        let (mut cluster, _) = after_a_lost_move_with(seed, "d3-s1-c1");
+        cluster.resume(CALLER);
+        cluster.at(CALLER).call(place("d3-s1-c1")).unwrap();
+        cluster.expect(&format!("seed {seed}"), |cluster| list(cluster, DEVICE).total == 0);
+    }
 }
 
 #[test]
