@@ -16,6 +16,8 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [A fresh reading](reading.md)
 - [What using it found that the tests had not](first-use.md)
 - [One way to say a doubt](doubts.md)
+- [A manual that a newcomer can read](manual.md)
+- [The tree as a value, and invariants that are checked](tree-as-a-value.md)
 
 ## Orders and roll calls
 
@@ -45,6 +47,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [Links that are slow, shared or nearly useless](links.md)
 - [One estimate of a link, and what a lossy link sends](link-estimate.md)
 - [Handshakes that can't be replayed away, and links that say why they fail](handshakes.md)
+- [The radio decides when, and the node decides what](radio-and-node.md)
 
 ## Restarts and disks
 
@@ -55,6 +58,7 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [Floods and refills on slow links](bulk.md)
 - [The store](store.md)
 - [Comparing a track that never holds still](tracks-in-comparisons.md)
+- [The comparison as a state machine](comparison-as-a-machine.md)
 
 ## Rosters and clients
 
@@ -93,3 +97,4 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [The outside check](audit.md)
 - [A review of the tests that changed with the safe rule](test-review.md)
 - [Running the checks side by side](ci.md)
+- [A test bench for a tree that changes](changing-tree-bench.md)

@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # 273: After an upgrade, a salvage made an open mayday of an old plain event
 
@@ -21,7 +21,7 @@ Only a kind that was not always a mayday's can be marked. An event of the kind `
 
 ## What is left
 A store of `ab17874` has no such bits. If it has got such an event from a neighbour, and is damaged before its first start on records 4, the salvage lists the event. That store has the event and no mayday's row,
-just like one that had the only copy of a true `May Day` and lost its row. We take the safe answer.
+just like one that had the only copy of a true `May Day` and lost its row. We take the safe answer. A second reader, a model, noted that the list states it as fact, where it should have a doubt. That is not built.
 
 ## What failed
 - Going by the old rule in every salvage was ruled out on paper, as it would drop that true mayday.

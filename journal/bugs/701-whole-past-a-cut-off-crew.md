@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # 701: A roll call said "everyone" past a crew that was cut off
 
@@ -19,6 +19,11 @@ A dead relay looks the same as one that is cut off, so its roll calls are partia
 
 ## What failed
 Nothing. Having each crew confirm an order too would close the 75 s. It was not built, as it adds bytes to every order's way back and still misses the radio that no one has heard.
+
+## What is left
+A second reader, a model, did not accept that window as a limit, since a design that closes it is known. An order that is given just after a ridge can still pass for whole:
+`open_no_roll_call_is_whole_before_a_ridge_has_been_noticed` shows that. The roll call should stay `partial` until each crew in the target has confirmed the order, and the checker and
+the audit should then require word of each since the issue. Receipts outrank cards on a link, so a crew's confirmation must also not overtake its newcomers' cards.
 
 ## Cost
 Nothing on the air or on disk.

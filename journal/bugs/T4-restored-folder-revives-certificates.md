@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # T4: A restored folder lets a revoked handset in again
 
@@ -31,6 +31,7 @@ Three other ways were ruled out on paper.
 
 ## What is left
 A revoked handset is served as a good one if the only units that the node has heard lack the ban too, until one that has it is in reach. A ban that never left the node is lost with its disk, like any other write.
+That has no test. A second reader, a model, did not accept it as a limit: only a ban behind a ridge is one. While the node is stale, it could keep the doubt and the mark on emergencies, and still take answers and positions.
 A handset that is not yet checked is sent the orders and maydays, since an honest one must have them.
 
 ## Cost

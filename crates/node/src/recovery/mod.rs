@@ -1,4 +1,8 @@
 //! Catching up. Any start may be from an old or empty disk, so every start goes through it.
+//!
+//! A node is `ready` once it is level with its upstream and has all that its live children hold. It waits only so long
+//! for a neighbour that it doesn't hear, counted afresh after a pause or an outage of all its links, and longer if it
+//! is alone on an empty disk. Being ready does not make its picture current: see `heard.rs`.
 
 mod caught_up;
 mod fence;

@@ -16,15 +16,32 @@ fn out_of_reach(unit: &str) -> Option<Partial> {
 }
 
 /// Only the relay and its newcomer are behind the ridge, so no device is known to be missing.
-fn with_a_newcomer_behind_a_ridge() -> Cluster {
+fn as_a_newcomer_goes_behind_a_ridge() -> Cluster {
     let mut cluster = Cluster::ready("1x2x2x1", 1);
     cluster.walk("d1-s1-c2-u1", CREW);
     move_to(&mut cluster, "d1-s1-c2-u1", CREW);
     cluster.cut(RIDGE);
     cluster.walk(NEWCOMER, RIDGE);
     cluster.at(NEWCOMER).call(place(RIDGE)).unwrap();
+    cluster
+}
+
+fn with_a_newcomer_behind_a_ridge() -> Cluster {
+    let mut cluster = as_a_newcomer_goes_behind_a_ridge();
     cluster.run_for(80 * SECOND);
     cluster
+}
+
+#[test]
+#[should_panic(expected = "bug 701")]
+fn open_no_roll_call_is_whole_before_a_ridge_has_been_noticed() {
+    let mut cluster = as_a_newcomer_goes_behind_a_ridge();
+    let id = cluster.at("ic").evacuate(STRIKE);
+    for _ in 0..80 {
+        cluster.run_for(SECOND);
+        let roll = cluster.at("ic").roll_call(&id);
+        assert!(roll.stale || roll.partial.is_some() || !roll.pending.is_empty(), "bug 701");
+    }
 }
 
 #[test]
