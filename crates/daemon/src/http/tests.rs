@@ -115,6 +115,8 @@ async fn every_request_survives_the_trip() {
         {"summaries": {"unit": "ic"}},
         {"whereabouts": {"stale": "ok"}},
         {"tallies": {"state": "all"}},
+        {"ban": {"certificate": "00112233445566778899aabbccddeeff"}},
+        "bans",
     ]);
     let requests: Vec<Request> = from_value(requests).unwrap();
     assert_eq!(requests.len(), routes::all().filter(|route| matches!(route.success, Success::Json(..))).count());
