@@ -36,18 +36,29 @@ impl Peers {
         is_news
     }
 
-    /// The neighbours from which such maydays are to come. A crew may have found a device present that has turned to another.
-    /// A device counts though its link is dead, since it shows as present for longer.
-    pub fn holding_back<'a>(&'a self, tree: &'a Topology) -> impl Iterator<Item = (NodeId, &'a Peer)> {
-        let all = self.holding_back.iter().filter_map(|id| Some((NodeId(id), self.get(&NodeId(id))?)));
-        all.filter(|&(id, peer)| tree.is_device(id) || (peer.is_alive && (peer.is_upstream || peer.is_attached())))
+    /// For a new session.
+    pub fn keep_held_back(&mut self, id: NodeId, tree: &Topology, now: Time) {
+        if tree.is_unit(id) && self.holding_back.contains(id.0) && self.get(&id).is_some_and(Peer::is_attached) {
+            self.held_back_before.insert(id, now);
+        }
     }
 
-    /// A silent device's mark lapses once no node shows it as present. Returns whether any has.
-    pub fn drop_held_back(&mut self, has_lapsed: impl Fn(NodeId) -> bool) -> bool {
-        let lapsed: IdSet = self.holding_back.iter().filter(|&id| has_lapsed(NodeId(id))).collect();
+    /// The neighbours from which such maydays are to come. A crew may have found a device present that has turned to another.
+    /// One below counts though its link is dead or its session over, since the callers still show as present.
+    pub fn holding_back<'a>(&'a self, tree: &'a Topology) -> impl Iterator<Item = (NodeId, &'a Peer)> {
+        let with_peer = |id: NodeId| Some((id, self.get(&id)?));
+        let counts = |&(id, peer): &(NodeId, &Peer)| {
+            tree.is_device(id) || peer.is_attached() || (peer.is_alive && peer.is_upstream)
+        };
+        let marked = self.holding_back.iter().map(NodeId).filter_map(with_peer).filter(counts);
+        marked.chain(self.held_back_before.keys().copied().filter_map(with_peer))
+    }
+
+    /// Drops the marks that were last seen before `since`, given when each neighbour was last heard. Returns whether there were any.
+    pub fn drop_held_back(&mut self, since: Time, heard_at: impl Fn(NodeId) -> Option<Time>) -> bool {
+        let lapsed: IdSet = self.holding_back.iter().filter(|&id| heard_at(NodeId(id)) < Some(since)).collect();
         self.holding_back = self.holding_back.minus(&lapsed);
-        !lapsed.is_empty()
+        self.held_back_before.extract_if(.., |_, at| *at < since).count() > 0 || !lapsed.is_empty()
     }
 
     /// Whether our next frame to a neighbour must say so.

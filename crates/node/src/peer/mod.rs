@@ -223,6 +223,8 @@ pub struct Peers {
     all: BTreeMap<NodeId, Peer>,
     /// Those whose latest frame said that old maydays are still to come.
     holding_back: IdSet,
+    /// The units below whose last session ended so, each with when. A new start can't know what its callers had yet to send.
+    held_back_before: BTreeMap<NodeId, Time>,
 }
 
 impl Peers {

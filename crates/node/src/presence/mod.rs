@@ -105,9 +105,9 @@ impl Watching<'_> {
         self.presence.below.drop_before(self.now - PRESENT_FOR);
         let lasts = if self.is_device { PRESENT_ON_DEVICE_FOR } else { PRESENT_FOR };
         let gone = self.presence.all.drop_before(self.now - lasts);
-        let is_silent =
-            |id| self.endpoint.session(id).is_none_or(|it| self.now - it.heard_at() > PRESENT_ON_DEVICE_FOR);
-        let has_lapsed = self.peers.drop_held_back(|id| self.incident.tree.is_device(id) && is_silent(id));
+        // By then no node shows a caller as present by a frame that had the mark.
+        let heard_at = |id| Some(self.endpoint.session(id)?.heard_at());
+        let has_lapsed = self.peers.drop_held_back(self.now - PRESENT_ON_DEVICE_FOR, heard_at);
         if self.replica.drop_present(self.now, &gone) || has_lapsed {
             self.changes.push_back(Change::Presence);
         }

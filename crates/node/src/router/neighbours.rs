@@ -98,6 +98,7 @@ impl Routing<'_> {
             return Err(Refused);
         }
         self.counters.sessions_opened += 1;
+        self.peers.keep_held_back(id, tree, self.now);
         let interest = Interest::of_bystander(id, self.replica.unit_of(id));
         let mut exchange = Exchange { interest, ..Exchange::default() };
         exchange.resync.note(self.now, Cue::NewRole);
