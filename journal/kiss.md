@@ -1,6 +1,7 @@
 # KISS modems
 
-> Shared channels were never finished, and their code is not in the product. This entry is kept for what was measured and learned.
+> The first code for this was lost. The framing has been built again, and [the last section](#the-second-build) says what differs. All before
+> that section is of the lost code: today's daemon opens no modem, and no node has a protocol for a net.
 
 The node times turns on a net from the moments at which it hears frames. So the path between it and the modem must add little
 delay, and above all little jitter, and must never hold a frame back to send it later. This entry has what was chosen for that
@@ -102,3 +103,26 @@ whole machine, and can't be unplugged while the modem lives.
   was passed over, as systemd looks their names up when the unit starts, which may be before the radio's driver is loaded.
 
 `variants` wrote 52 forms of a roster with the new column. None changed a label silently, and each refusal named its row or its cause.
+
+## The second build
+
+`crates/kiss` has the framing for both ends, with no IO: data frames on port 0, P and the slot time. The first build judged the libraries by their
+descriptions. This time the source of each was read, and that changed the choice.
+
+| crate | what its source shows |
+| --- | --- |
+| `kiss-tnc` 0.2.2 | Only the host's end: it refuses every frame but data, so a modem could not read P. It needs Tokio, has no cap on a frame's length, and refuses a frame that shares its delimiter with the last |
+| `ax25_tnc` 0.4.0 | Its KISS module is private, and owns its socket or serial port |
+| `serial-line-ip` 0.5.0 | SLIP into a fixed buffer. It fails on a stream that doesn't begin with a delimiter, and a bad escape doesn't say how many bytes were used |
+| **`slip-codec` 0.4.0** | Chosen. KISS's delimiter and escapes are SLIP's. It needs no other crate, works on slices, and keeps its state between reads |
+
+`slip-codec` can't serve as it is, for two reasons.
+
+- A sink that is full makes it fail without skipping to the next delimiter, so the rest of a long frame would pass for a new one. Our sink takes every byte, keeps those that fit, and notes the rest.
+- An escape that a delimiter cuts short uses up that delimiter, and the next frame is skipped too. So each delimiter gets a fresh decoder. Without that, `a_fault_is_counted_once_and_spares_a_frame_that_shares_its_delimiter` fails.
+
+The library therefore does only the escapes, and the decoder is no shorter than the 100 lines of the first build. The first byte, the cap and the counts are ours.
+
+**What comes before a connection's first delimiter is garbled,** even if it looks like data, as a serial port may be opened in the middle of a frame. The price is the first frame of a modem that sends no opening delimiter.
+
+Not built yet: the daemon's end, serial ports, and the TX delay and tail. The emulator counts those two commands and ignores them, as the scenario sets the key-up.

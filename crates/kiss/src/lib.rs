@@ -1,0 +1,48 @@
+//! KISS, as a node and its radio's modem speak it on port 0. Both ends use the same framing, and this crate has no IO.
+//!
+//! A KISS frame is a SLIP frame whose first byte holds a port and a command.
+//!
+//! ```
+//! use echelon_kiss::{Decoder, Frame};
+//!
+//! let bytes = Frame::Data(b"hello".to_vec()).encode();
+//! let mut decoder = Decoder::new(228);
+//! assert_eq!(decoder.feed(&bytes[..4]), []);
+//! assert_eq!(decoder.feed(&bytes[4..]), [Frame::Data(b"hello".to_vec())]);
+//! ```
+
+mod decoder;
+
+pub use decoder::{Decoder, Dropped};
+use slip_codec::SlipEncoder;
+
+const DATA: u8 = 0;
+const PERSISTENCE: u8 = 2;
+const SLOT_TIME: u8 = 3;
+
+/// The unit of [`Frame::SlotTime`], in microseconds.
+pub const SLOT_UNIT_US: u64 = 10_000;
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Frame {
+    /// To be sent on the air, or heard there.
+    Data(Vec<u8>),
+    /// P: the modem takes a free channel with the chance (P + 1) / 256.
+    Persistence(u8),
+    /// How long it otherwise waits before it looks again, in units of [`SLOT_UNIT_US`].
+    SlotTime(u8),
+}
+
+impl Frame {
+    /// With a delimiter at each end, so that noise on the line before it does it no harm.
+    pub fn encode(&self) -> Vec<u8> {
+        let body = match self {
+            Self::Data(payload) => [&[DATA], &payload[..]].concat(),
+            Self::Persistence(persistence) => vec![PERSISTENCE, *persistence],
+            Self::SlotTime(units) => vec![SLOT_TIME, *units],
+        };
+        let mut bytes = Vec::new();
+        SlipEncoder::new(true).encode(&body, &mut bytes).expect("a Vec takes every write");
+        bytes
+    }
+}
