@@ -9,6 +9,7 @@ mod driver;
 mod file;
 mod graph;
 mod load;
+mod net_reading;
 mod nets;
 mod plan;
 mod random;
@@ -27,6 +28,7 @@ pub use echelon_checker::history::{ChannelUsage, Micros, NetUsage, Outcome, Phas
 pub use echelon_checker::{Promise, Report};
 pub use file::{Load, Scenario};
 pub use graph::{FaultId, LinkChange, LinkGraph};
+pub use net_reading::NetReading;
 pub use nets::Nets;
 pub use random::{Generator, generator};
 pub use report_file::{clear_report, print, publish_report};

@@ -6,13 +6,11 @@
 use std::collections::VecDeque;
 
 use echelon_incident::{NodeId, Tree};
-use echelon_radio::{Medium, RadioId, Reception, Role, Tuning, Use};
-use echelon_scenario::{ChannelUsage, Micros, NetUsage, Nets};
+use echelon_radio::{Medium, RadioId, Reception, Role, Tuning};
+use echelon_scenario::{Micros, NetReading, Nets};
 use rustc_hash::FxHashMap;
 
 use crate::air::Packet;
-
-const ROLES: [Role; 3] = [Role::Child, Role::Head, Role::Standby];
 
 pub(crate) struct NetAir {
     nets: Nets,
@@ -76,25 +74,14 @@ impl NetAir {
 
     /// The sender's radio on a net on which a path may join the two.
     fn radio_towards(&self, from: NodeId, to: NodeId) -> Option<RadioId> {
-        let [senders, receivers] = [from, to].map(|node| ROLES.map(|role| RadioId { station: node.0, role }));
+        let [senders, receivers] = [from, to].map(|node| Role::ALL.map(|role| RadioId { station: node.0, role }));
         senders.into_iter().find(|sender| {
             let is_joined = |to: &RadioId| to.role != sender.role && self.heads.get(to) == self.heads.get(sender);
             self.heads.contains_key(sender) && receivers.iter().any(is_joined)
         })
     }
 
-    /// So far, by the node's radios and on the net that it heads.
-    pub(crate) fn used(&mut self, now: Micros, node: NodeId) -> [Option<Use>; 3] {
-        ROLES.map(|role| self.medium.used(now, RadioId { station: node.0, role }))
-    }
-
-    /// What a node used between two readings of [`used`](Self::used). `None` if it has no radio.
-    pub(crate) fn usage(&self, before: [Option<Use>; 3], after: [Option<Use>; 3]) -> Option<NetUsage> {
-        let used @ [_, as_head, _] = [0, 1, 2].map(|role| Some(after[role]? - before[role].unwrap_or_default()));
-        let sending = used.into_iter().flatten().map(|used| used.sending).reduce(|sum, more| sum + more)?;
-        Some(NetUsage {
-            sent_bytes: (sending as f64 * self.nets.conditions.pair.kbps / 8e3) as u64,
-            own: as_head.map(|used| ChannelUsage { busy_us: used.busy, collided_us: used.collided }),
-        })
+    pub(crate) fn reading(&mut self, now: Micros, node: NodeId) -> NetReading {
+        NetReading::take(&mut self.medium, now, node)
     }
 }

@@ -5,8 +5,9 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use echelon_incident::{NodeId, Settings, Tree};
-use echelon_radio::Use;
-use echelon_scenario::{Action, Conductor, Micros, Phase, ProgressView, Recording, Report, Scenario, Usage};
+use echelon_scenario::{
+    Action, Conductor, Micros, NetReading, Phase, ProgressView, Recording, Report, Scenario, Usage,
+};
 
 use crate::Error;
 use crate::world::World;
@@ -129,13 +130,13 @@ struct AirMeter {
     since: Micros,
     bytes: Vec<[u64; 2]>,
     /// Empty if there are no nets.
-    radios: Vec<[Option<Use>; 3]>,
+    radios: Vec<NetReading>,
 }
 
 impl AirMeter {
     fn start(world: &mut World, now: Micros) -> Self {
         let (nodes, window_began) = (world.incident().founding.nodes(), world.now());
-        let radios = world.nets.as_mut().map(|nets| nodes.map(|node| nets.used(window_began, node)).collect());
+        let radios = world.nets.as_mut().map(|nets| nodes.map(|node| nets.reading(window_began, node)).collect());
         Self { since: now, bytes: world.air_bytes(), radios: radios.unwrap_or_default() }
     }
 
@@ -148,7 +149,7 @@ impl AirMeter {
                 over_us: now - self.since,
                 air_up_bytes: last.bytes[at][0] - self.bytes[at][0],
                 air_down_bytes: last.bytes[at][1] - self.bytes[at][1],
-                net: world.nets.as_ref().and_then(|nets| nets.usage(self.radios[at], last.radios[at])),
+                net: self.radios.get(at).and_then(|before| last.radios[at].since(before)),
                 ..Usage::default()
             }
         };

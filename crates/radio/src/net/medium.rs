@@ -76,6 +76,10 @@ impl Medium {
         Self { terrain: Terrain { seed, conditions }, seats, channels, agenda, receptions }
     }
 
+    pub fn conditions(&self) -> &NetConditions {
+        &self.terrain.conditions
+    }
+
     /// Adds a radio, or changes its tuning. A frame that it is sending is lost if its channel changes.
     pub fn tune(&mut self, now: Micros, id: RadioId, tuning: Tuning) {
         self.run_until(now);

@@ -16,6 +16,10 @@ pub enum Role {
     Standby,
 }
 
+impl Role {
+    pub const ALL: [Self; 3] = [Self::Child, Self::Head, Self::Standby];
+}
+
 /// A station has at most one radio in each role.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct RadioId {
