@@ -132,7 +132,7 @@ paths are exactly the pairs that the medium carries. Only the queues and the roo
 
 - The larger graph of who may overhear whom. No node uses what it overhears, so the checker would call a relay that repeats a sibling's receipt a liar.
 - A medium for each band of channels. One thread runs them all in `sim`. `Medium::take` and `put` move a radio between media, and are tested.
-- The KISS ports of `drill` and `up`. A drill refuses a scenario that has nets.
+- A node that can use the emulator's [KISS modems](net-emulator.md#the-second-build). Until then a drill refuses a scenario that has nets.
 - Nets in the swarm.
 
 Two nets that share a channel each keep their whole goodput in the checker, which is the strict reading.

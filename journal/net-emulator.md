@@ -1,6 +1,7 @@
 # Nets between real processes, and the peer on them
 
-> Shared channels were never finished, and their code is not in the product. This entry is kept for what was measured and learned.
+> The first code for this was lost. The modems have been built again for one machine, and [the last section](#the-second-build) says what differs.
+> All before that section, with its figures, the floor's script and NORM, is of the lost code.
 
 ## The problem
 
@@ -211,3 +212,23 @@ Not tried: streams in place of objects, NORM's congestion control, and a persist
 
 At first all five crews of a team gave orders at one instant. That is five independent nets for NORM, but Echelon gives every device its whole team's orders, so each of its nets
 carried five, and confirmed in 12 s. Now one crew in each team gives orders. The tuning for nets of 10 and 40 used the earlier shapes, which for NORM changes only which pairs are hidden.
+
+## The second build
+
+`crates/drill/src/emulator/modems/` gives each tuned radio a TCP port at its node's loopback address, and a frame enters the medium at the kernel's stamp, as above.
+No node can use a radio yet, so `drill` still refuses `[net]`, and the only clients are those of the tests. Its lateness under a division's load has not been measured.
+
+| choice | why |
+| --- | --- |
+| one thread and one medium, behind a lock | It is the plain design that "Time" passed over. With no protocol there is no load to judge bands by, and `Medium::take` and `put` are ready for them |
+| a retuning or a reading first reads every socket | a frame that was written before the knob was turned is then queued before it, whichever thread runs first |
+| a port follows from the node and the role | a node's command line is made before the conductor tunes its radio. A run now takes five ports, so it draws from 600,000 blocks of addresses and not 1.5 million |
+| the latest client to dial has the modem | a restarted node may dial before its old connection is seen to end. The radio keeps its queue, P and slot time |
+| a stalled client keeps its socket's buffers and the rest of one frame | later frames are dropped whole and counted, so it wakes to a stream that is still in step. Closing it would make a paused node lose its radio, which a real one doesn't |
+
+**A test of a collision can't rest on two writes being close in time,** as a busy machine may part them by any amount. So a third radio holds the channel with a frame of
+130 s while two children queue theirs, and is then tuned away. Both look at the channel at that instant. With no key-up, hidden children collide for exactly their 60 ms, and others take turns.
+
+`NetReading` in `crates/scenario` turns the medium's totals into a node's usage for both `sim` and `drill`.
+
+Left for when a node can use a radio: its `--radio` arguments, two descriptors for each radio in the rig's check of open files, and `up --nets`.

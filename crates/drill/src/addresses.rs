@@ -3,26 +3,27 @@
 use std::net::{Ipv4Addr, SocketAddr};
 
 use echelon_incident::NodeId;
+use echelon_radio::RadioId;
 use rand::Rng;
 
-/// A block of loopback addresses, `127.N.0.0/16`, and two ports. Each node has one address of the block for the whole
+/// A block of loopback addresses, `127.N.0.0/16`, and five ports. Each node has one address of the block for the whole
 /// run. The ports are below those that the kernel hands out, so nothing takes a node's place while it is down.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Addresses {
     first: u32,
     nodes: u32,
-    /// Even, so that two runs share both ports or neither.
+    /// A multiple of five, so that two runs share all their ports or none.
     proxy_port: u16,
 }
 
 impl Addresses {
     pub const NODES_MAX: u32 = 65_534;
 
-    /// Picks one of 1.5 million. A run holds it by binding the proxies.
+    /// Picks one of 600,000. A run holds it by binding the proxies.
     pub(crate) fn draw(nodes: u32) -> Self {
         let mut rng = rand::rng();
         let first = Ipv4Addr::new(127, rng.random_range(1..=254), 0, 1).to_bits();
-        Self { first, nodes, proxy_port: 2 * rng.random_range(10_000..16_000) }
+        Self { first, nodes, proxy_port: 5 * rng.random_range(4_000..6_400) }
     }
 
     /// The emulator's stand-in for a node: all that other nodes ever see of it.
@@ -33,6 +34,11 @@ impl Addresses {
     /// Where the node itself listens, for packets and for HTTP.
     pub fn own(&self, node: NodeId) -> SocketAddr {
         (self.proxy(node).ip(), self.proxy_port + 1).into()
+    }
+
+    /// Where a radio on a net speaks KISS over TCP, once it has been tuned.
+    pub fn modem(&self, radio: RadioId) -> SocketAddr {
+        (self.proxy(NodeId(radio.station)).ip(), self.proxy_port + 2 + radio.role as u16).into()
     }
 
     /// The node whose own address this is.

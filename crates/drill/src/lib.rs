@@ -21,6 +21,6 @@ pub mod up;
 pub use addresses::Addresses;
 pub use check::CheckArgs;
 pub use drill::DrillArgs;
-pub use emulator::{Emulator, EmulatorStats};
+pub use emulator::{Emulator, EmulatorStats, ModemStats};
 use stopwatch::Stopwatch;
 pub use up::UpArgs;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use echelon_daemon::folder::{AddressBook, IncidentDir};
 use echelon_incident::{NodeId, Tree};
-use echelon_scenario::{Action, Conductor, Micros, Phase, Share, StartDisk};
+use echelon_scenario::{Action, Conductor, Micros, Nets, Phase, Share, StartDisk};
 
 use crate::event::Event;
 use crate::fleet::{FILES_PER_NODE, Fleet, NodePlan, Order};
@@ -95,6 +95,10 @@ impl Site {
 
     pub fn addresses(&self) -> Addresses {
         self.emulator.addresses()
+    }
+
+    pub fn add_nets(&mut self, nets: &Nets, seed: u64) -> Result<()> {
+        self.emulator.add_nets(nets.conditions, seed)
     }
 
     /// Makes ready to start this host's nodes. `adjust` may add to each one's plan. On one machine, time begins now.
@@ -203,7 +207,8 @@ impl Rig {
             Action::Pause { node } => self.fleet.order(node, Order::Paused(true)),
             Action::Resume { node } => self.fleet.order(node, Order::Paused(false)),
             Action::DiskFull { node, full } => self.fleet.order(node, Order::DiskFull(full)),
-            Action::DiskUnreadable { .. } | Action::Tune { .. } | Action::Tree(_) => {
+            Action::Tune { radio, tuning } => self.emulator.tune(radio, tuning)?,
+            Action::DiskUnreadable { .. } | Action::Tree(_) => {
                 unreachable!("a drill refuses such a scenario")
             }
             Action::NewKey { node, key } => self.fleet.order(node, Order::NewKey(key)),

@@ -78,11 +78,7 @@ pub fn run(args: &DrillArgs) -> Result<ExitCode> {
     let recording = Recording { telemetry_cap_kib: settings.telemetry_cap_kib, history: args.run.history.as_deref() };
     let mut conductor = Conductor::new(&scenario, recording)?;
 
-    let (scratch, addresses) = (make_scratch(args)?, site.addresses());
-    let book = AddressBook::from_fn(&tree, |unit| addresses.proxy(unit));
-    let dir = IncidentDir::create(scratch.path(), tree.clone(), settings, fresh_authority(), &book)?;
-    dir.add_nodes(tree.nodes(), |node| Endpoints { listen: addresses.own(node), api: addresses.own(node) })?;
-    let mut rig = site.launch(&dir, |node, plan| give_clock(args, &scenario, &tree, node, plan))?;
+    let (_scratch, mut rig) = launch(args, &scenario, site)?;
     rig.start_nodes();
 
     let played = play(&mut rig, &mut conductor, &tree, |_, _| {});
@@ -100,6 +96,19 @@ pub fn run(args: &DrillArgs) -> Result<ExitCode> {
     print(format_args!("{stats}\n\n"));
     publish_report(args.report.as_deref(), &report)?;
     Ok(if report.ok { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Makes the nodes' folders and radios on one machine. The rig must be dropped before the folder.
+fn launch(args: &DrillArgs, scenario: &Scenario, mut site: Site) -> Result<(TempDir, Rig)> {
+    if let Some(nets) = &scenario.net {
+        site.add_nets(nets, scenario.seed)?;
+    }
+    let (tree, scratch, addresses) = (scenario.tree(), make_scratch(args)?, site.addresses());
+    let book = AddressBook::from_fn(&tree, |unit| addresses.proxy(unit));
+    let dir = IncidentDir::create(scratch.path(), tree.clone(), scenario.settings(), fresh_authority(), &book)?;
+    dir.add_nodes(tree.nodes(), |node| Endpoints { listen: addresses.own(node), api: addresses.own(node) })?;
+    let rig = site.launch(&dir, |node, plan| give_clock(args, scenario, &tree, node, plan))?;
+    Ok((scratch, rig))
 }
 
 fn make_scratch(args: &DrillArgs) -> Result<TempDir> {
@@ -164,6 +173,9 @@ fn play(
     }
     Ok([start, end])
 }
+
+#[cfg(test)]
+mod net_tests;
 
 #[cfg(test)]
 mod tests {

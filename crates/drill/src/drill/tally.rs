@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use echelon_incident::NodeId;
-use echelon_scenario::{Micros, Usage};
+use echelon_scenario::{Micros, NetReading, Usage};
 use procfs::{Current, CurrentSI, KernelStats, Meminfo};
 
 use crate::EmulatorStats;
@@ -14,6 +14,8 @@ use crate::rig::Rig;
 pub(super) struct Tally {
     at: Micros,
     air_bytes: Vec<[u64; 2]>,
+    /// Empty if there are no nets.
+    radios: Vec<NetReading>,
     spent: Vec<Spent>,
     kernel: KernelStats,
     memory: Meminfo,
@@ -24,8 +26,9 @@ pub(super) struct Tally {
 impl Tally {
     pub fn take(rig: &Rig) -> Result<Self> {
         let (air_bytes, emulator) = (rig.emulator().air_bytes(), rig.emulator().take_stats());
+        let radios = rig.emulator().net_readings()?;
         let (kernel, memory) = (KernelStats::current()?, Meminfo::current()?);
-        Ok(Self { at: rig.now(), air_bytes, spent: rig.meter().spent(), kernel, memory, emulator })
+        Ok(Self { at: rig.now(), air_bytes, radios, spent: rig.meter().spent(), kernel, memory, emulator })
     }
 
     pub fn usage_since(&self, start: &Self, node: NodeId, name: String, memory_kib: Option<u64>) -> Usage {
@@ -35,7 +38,7 @@ impl Tally {
             over_us: self.at - start.at,
             air_up_bytes: self.air_bytes[index][0] - start.air_bytes[index][0],
             air_down_bytes: self.air_bytes[index][1] - start.air_bytes[index][1],
-            net: None,
+            net: self.radios.get(index).and_then(|reading| reading.since(&start.radios[index])),
             memory_kib,
             cpu_us: Some(self.spent[index].cpu_us - start.spent[index].cpu_us),
             write_bytes: Some(self.spent[index].write_bytes - start.spent[index].write_bytes),

@@ -7,8 +7,11 @@
 //! On several machines, each has proxies for its own nodes and for those that they talk to. A link lives, with both of
 //! its directions, on the host of its lower end. A packet crosses to the other host at once, with its time on it, so
 //! the real network's delay is hidden inside the link's.
+//!
+//! Radios on nets are KISS modems, which `modems` serves on one machine.
 
 mod links;
+mod modems;
 mod port;
 mod shard;
 mod stats;
@@ -18,15 +21,17 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use echelon_incident::NodeId;
-use echelon_scenario::{LinkEnds, LinkState};
+use echelon_radio::{NetConditions, RadioId, Tuning};
+use echelon_scenario::{LinkEnds, LinkState, NetReading};
 use links::Links;
+use modems::Modems;
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 use parking_lot::Mutex;
 pub(crate) use port::Port;
 use shard::Shard;
-pub use stats::EmulatorStats;
+pub use stats::{EmulatorStats, ModemStats};
 
 use crate::hosts::Mesh;
 use crate::{Addresses, Stopwatch};
@@ -83,6 +88,7 @@ impl Air {
 /// Runs on threads of its own until it is dropped.
 pub struct Emulator {
     air: Arc<Air>,
+    modems: Option<Arc<Modems>>,
     threads: Vec<JoinHandle<io::Result<()>>>,
 }
 
@@ -121,7 +127,7 @@ impl Emulator {
         if let Some(mesh) = &air.mesh {
             air.epolls[0].add(&mesh.port.socket, EpollEvent::new(EpollFlags::EPOLLIN, Air::MESH))?;
         }
-        let mut emulator = Self { air: Arc::new(air), threads: Vec::new() };
+        let mut emulator = Self { air: Arc::new(air), modems: None, threads: Vec::new() };
         for index in 0..shards {
             let shard = Shard::new(emulator.air.clone(), index);
             emulator.threads.push(thread::Builder::new().name(format!("radio-{index}")).spawn(|| shard.run())?);
@@ -143,6 +149,30 @@ impl Emulator {
         self.air.links.set(ends, state);
     }
 
+    /// Makes ready for radios on nets, once. Each will take two file descriptors.
+    pub fn add_nets(&mut self, conditions: NetConditions, seed: u64) -> Result<()> {
+        ensure!(self.air.mesh.is_none(), "nets can't span machines, so run them without --hosts");
+        let air = self.air.clone();
+        let modems = Arc::new(Modems::new(air.addresses, air.clock.clone(), seed, conditions)?);
+        self.modems = Some(modems.clone());
+        self.threads.push(thread::Builder::new().name("modems".to_owned()).spawn(move || modems.run(&air.stopping))?);
+        Ok(())
+    }
+
+    /// Opens a radio's modem at [`Addresses::modem`], or retunes it. A client that it has stays connected.
+    pub fn tune(&self, radio: RadioId, tuning: Tuning) -> Result<()> {
+        let modems = self.modems.as_ref().context("the emulator has no nets to tune a radio to")?;
+        let tuned = modems.with_bank(|bank| bank.tune(radio, tuning));
+        tuned.with_context(|| format!("can't serve a radio's modem at {}", self.addresses().modem(radio)))
+    }
+
+    /// One for each node, or none if there are no nets.
+    pub fn net_readings(&self) -> Result<Vec<NetReading>> {
+        let Some(modems) = &self.modems else { return Ok(Vec::new()) };
+        let nodes = (0..self.air.ports.len() as u32).map(NodeId);
+        modems.with_bank(|bank| Ok(nodes.map(|node| bank.reading(node)).collect())).context("the radio emulator failed")
+    }
+
     /// For each node, the air bytes up and down on all links of which it was ever the lower end.
     pub fn air_bytes(&self) -> Vec<[u64; 2]> {
         self.air.links.air_bytes(self.air.ports.len())
@@ -150,7 +180,8 @@ impl Emulator {
 
     /// The figures since they were last taken.
     pub fn take_stats(&self) -> EmulatorStats {
-        self.air.stats.iter().map(|stats| std::mem::take(&mut *stats.lock())).sum()
+        let shards = self.air.stats.iter().map(|stats| std::mem::take(&mut *stats.lock()));
+        shards.chain(self.modems.as_deref().map(Modems::take_stats)).sum()
     }
 
     /// Fails if a thread has stopped, which would otherwise pass for a radio fault.

@@ -1,7 +1,7 @@
-//! A UDP socket that knows when each packet reached it, and how many it had no room for.
+//! Reads that know when their bytes reached the socket, and a UDP socket that also knows how many packets it had no room for.
 
 use std::io::{self, IoSliceMut};
-use std::net::{SocketAddr, UdpSocket};
+use std::net::{SocketAddr, TcpStream, UdpSocket};
 use std::os::fd::AsRawFd;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::{Duration, UNIX_EPOCH};
@@ -9,6 +9,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use echelon_radio::Micros;
 use nix::errno::Errno;
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, SockaddrIn, recvmsg, setsockopt, sockopt};
+use nix::sys::time::TimeSpec;
 
 use crate::Stopwatch;
 
@@ -41,6 +42,26 @@ impl Default for Buffers {
     }
 }
 
+impl Buffers {
+    /// One read of a stream, and when the last of it came.
+    pub fn read(&mut self, stream: &TcpStream, clock: &Stopwatch) -> io::Result<(Micros, &[u8])> {
+        let mut parts = [IoSliceMut::new(&mut self.payload)];
+        let message = recvmsg::<()>(stream.as_raw_fd(), &mut parts, Some(&mut self.control), MsgFlags::empty())?;
+        let stamp = message.cmsgs()?.find_map(|note| match note {
+            ControlMessageOwned::ScmTimestampns(stamp) => Some(stamp),
+            _ => None,
+        });
+        let length = message.bytes;
+        Ok((time_of(stamp, clock), &self.payload[..length]))
+    }
+}
+
+/// A stamp of the kernel's, on the run's clock. What has none came just now.
+fn time_of(stamp: Option<TimeSpec>, clock: &Stopwatch) -> Micros {
+    let waited = stamp.and_then(|stamp| (UNIX_EPOCH + Duration::from(stamp)).elapsed().ok()).unwrap_or_default();
+    clock.now().saturating_sub(waited.as_micros() as Micros)
+}
+
 impl Port {
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
         let socket = UdpSocket::bind(address)?;
@@ -57,19 +78,17 @@ impl Port {
             Err(Errno::EAGAIN) => return Ok(None),
             message => message?,
         };
-        let (mut waited, mut overflowed) = (Duration::ZERO, 0);
+        let (mut stamp, mut overflowed) = (None, 0);
         for note in message.cmsgs()? {
             match note {
-                ControlMessageOwned::ScmTimestampns(stamp) => {
-                    waited = (UNIX_EPOCH + Duration::from(stamp)).elapsed().unwrap_or_default();
-                }
+                ControlMessageOwned::ScmTimestampns(time) => stamp = Some(time),
                 ControlMessageOwned::RxqOvfl(total) => {
                     overflowed = total.wrapping_sub(self.overflowed.swap(total, Ordering::Relaxed));
                 }
                 _ => {}
             }
         }
-        let at = clock.now().saturating_sub(waited.as_micros() as Micros);
+        let at = time_of(stamp, clock);
         let (source, length) = (message.address.expect("a UDP packet has a source").into(), message.bytes);
         Ok(Some(Packet { source, at, bytes: &buffers.payload[..length], overflowed }))
     }

@@ -19,7 +19,7 @@ use super::{Air, EmulatorStats};
 use crate::hosts::Radio;
 
 /// How soon an idle shard sees that it must stop.
-const SLEEP_MAX: Duration = Duration::from_millis(50);
+pub(super) const SLEEP_MAX: Duration = Duration::from_millis(50);
 /// The longest that a busy shard leaves its proxies unread.
 const NAP_MAX: Duration = Duration::from_millis(4);
 /// The shortest nap, so that in a burst one waking serves several packets.
