@@ -1,6 +1,6 @@
 //! A command's roll call, as sets of devices that only grow.
 
-use echelon_incident::NodeId;
+use echelon_incident::{NodeId, Topology};
 use serde::{Deserialize, Serialize};
 
 use crate::{IdSet, Join, Said};
@@ -49,13 +49,20 @@ impl Receipts {
     /// Those whom the issuer would list, but that it has no proof that they were in the target while the command stood. It may
     /// yet list them, and they may be found late.
     pub const MAYBE: u8 = 39;
-    pub const RUNGS: u8 = 40;
+    /// The crews that have had the command, and whose newcomers' cards have come ahead. No other rung holds units.
+    pub const CREWS: u8 = 40;
+    pub const RUNGS: u8 = 41;
     /// The issuer's lists.
     pub const LISTS: [u8; 2] = [Self::LISTED, Self::MAYBE];
     /// Whoever is on one of these may have the command.
     pub const MAY_HAVE: [u8; 4] = [Self::APPLIED, Self::LISTED, Self::MAYBE, Self::SHOWN];
     /// What became of a reassignment. That is a matter of the call sign, so a new radio inherits it.
     pub const OUTCOMES: [u8; 2] = [Self::OVERRULED, Self::MOVED];
+
+    /// Whether all of these are of the kind that the rung holds.
+    pub fn fits(tree: &Topology, rung: u8, nodes: &IdSet) -> bool {
+        if rung == Self::CREWS { tree.are_units(nodes) } else { rung < Self::RUNGS && tree.are_devices(nodes) }
+    }
 
     pub fn rung(&self, rung: u8) -> Option<&IdSet> {
         self.rungs().find_map(|(other, devices)| (other == rung).then_some(devices))

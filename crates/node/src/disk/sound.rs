@@ -34,8 +34,9 @@ pub fn track(Incident { tree, settings, .. }: &Incident, (id, track): &(TrackId,
 }
 
 pub fn receipts(tree: &Topology, (id, receipts, leavers): &(CommandId, Option<Receipts>, Option<IdSet>)) -> bool {
-    let rungs = receipts.iter().flat_map(Receipts::rungs).map(|(_, devices)| devices);
-    tree.is_unit(id.issuer()) && rungs.chain(leavers).all(|devices| tree.are_devices(devices))
+    tree.is_unit(id.issuer())
+        && receipts.iter().flat_map(Receipts::rungs).all(|(rung, nodes)| Receipts::fits(tree, rung, nodes))
+        && leavers.iter().all(|devices| tree.are_devices(devices))
 }
 
 pub fn inbox_line(tree: &Topology, line: &InboxLine) -> bool {

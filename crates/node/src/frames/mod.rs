@@ -1,5 +1,6 @@
 //! Frames: what goes in each, when it is sent, and the items in those that come.
 
+mod behind_cards;
 mod compose;
 mod deadlines;
 mod fill;

@@ -1,8 +1,9 @@
 //! Turns a queued key into its item, from the record as it is at this moment.
 
-use echelon_crdt::{Card, CommandId, EventId, IdSet, IssuedAt, Sample, Time};
+use echelon_crdt::{Card, CommandId, EventId, IdSet, IssuedAt, Receipts, Sample, Time};
 use echelon_incident::NodeId;
 
+use super::behind_cards::crews_of_owed_cards;
 use crate::DiskError;
 use crate::disk::Saver;
 use crate::peer::Exchange;
@@ -194,6 +195,12 @@ impl Records<'_> {
     fn receipts(&self, exchange: &Exchange, id: CommandId, rung: u8) -> Option<IdSet> {
         let owed = exchange.outbox.owed_receipts(id, rung)?.runs().take(RECEIPT_RUNS_MAX);
         let held = self.replica.receipts.get(&id)?.rung(rung)?;
-        Some(if self.is_upstream { owed.flat_map(|run| held.runs_meeting(run)).collect() } else { owed.collect() })
+        let all: IdSet =
+            if self.is_upstream { owed.flat_map(|run| held.runs_meeting(run)).collect() } else { owed.collect() };
+        Some(if rung == Receipts::CREWS {
+            all.minus(&crews_of_owed_cards(self.replica, &exchange.outbox))
+        } else {
+            all
+        })
     }
 }

@@ -78,6 +78,7 @@ impl Framing<'_> {
     }
 
     pub fn settle_frames(&mut self, id: NodeId) {
+        let is_in_use = self.peers.get(&id).is_some_and(|peer| peer.is_upstream || peer.is_attached());
         let Some(Peer { exchange: Some(exchange), .. }) = self.peers.get_mut(&id) else { return };
         let Some(session) = self.endpoint.session_mut(id) else { return };
         while let Some(Fate { number, delivered, token }) = session.poll_fate(self.now) {
@@ -102,6 +103,12 @@ impl Framing<'_> {
                     Sent::Backfill(track, numbers) => exchange.telemetry.give_back(track, numbers),
                 }
             }
+        }
+        if is_in_use {
+            exchange.scheduler.behind_cards.release(self.replica, &mut exchange.outbox);
+        } else {
+            // Their cards go by another link, whose comparison brings them too.
+            exchange.scheduler.behind_cards = Default::default();
         }
         if !exchange.readings_in_pieces.is_empty() && exchange.outbox.queued(Class::Readings).next().is_none() {
             exchange.readings_in_pieces.drain(..).for_each(|device| exchange.telemetry.settle(self.now, device, true));

@@ -6,6 +6,7 @@ use echelon_crdt::{LONG_AGO, MILLISECOND, SECOND, Time};
 use echelon_link::{Ask, Grant};
 
 use super::Sent;
+use super::behind_cards::BehindCards;
 use super::deadlines::{Deadlines, Due};
 use super::shares::Shares;
 use crate::peer::Exchange;
@@ -70,11 +71,13 @@ pub struct Scheduler {
     pub repeat_at: Option<Time>,
     pub shares: Shares,
     pub deadlines: Deadlines,
+    pub(super) behind_cards: BehindCards,
 }
 
 impl Default for Scheduler {
     fn default() -> Self {
         Self {
+            behind_cards: BehindCards::default(),
             asked_at: LONG_AGO,
             heard_at: LONG_AGO,
             sent_at: [LONG_AGO; _],

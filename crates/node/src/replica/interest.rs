@@ -224,6 +224,10 @@ impl Interest {
         if self.holds_roll_call(replica, id) {
             return devices.clone();
         }
+        if rung == Receipts::CREWS {
+            let tops = self.tops.iter().filter(|_| !self.is_device());
+            return IdSet::union(tops.map(|&top| devices.intersection(&replica.tree().units_in(top))));
+        }
         let here = IdSet::union(self.served().map(|served| devices.intersection(served)));
         match replica.commands().get(&id).filter(|_| Receipts::LISTS.contains(&rung)) {
             Some(entry) => {

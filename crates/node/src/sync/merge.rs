@@ -186,6 +186,7 @@ impl Replicating<'_> {
                 self.spread_command(id, part, source);
             }
         }
+        self.answer_as_crew(id);
     }
 
     pub(super) fn command_changed(&mut self, id: CommandId) {
@@ -238,6 +239,9 @@ impl Replicating<'_> {
         self.changes.push_back(Change::Receipts { rung });
         self.saver.mark(self.now, Row::Receipts(id));
         self.spread_receipts(id, rung, &new, source);
+        if rung == Receipts::CREWS {
+            return;
+        }
         self.pass_outcome_to_heirs(id, rung, &new);
         new.minus(&self.replica.on_roster(&new)).iter().for_each(|device| self.ask_name(NodeId(device), source));
         if source.is_some() && rung < Receipts::LADDER && new.contains(self.me.0) {

@@ -38,6 +38,7 @@ mod reopening;
 mod repair;
 mod replicator;
 mod resync;
+mod roll_call_crews;
 pub mod shared;
 mod spread;
 mod starts;

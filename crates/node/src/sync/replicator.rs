@@ -204,11 +204,15 @@ impl Replicating<'_> {
             Change::Compared(Section::Orders, _) => {
                 self.state.arrival = None;
                 self.ask_about_hearsay_afresh();
+                self.answer_all_as_crew();
             }
             Change::Readiness | Change::Link => self.ask_about_hearsay(),
             Change::Compared(Section::History, id) => self.survey_stray_criticals(id),
             Change::Heard => self.list_heard_targets(),
-            Change::Ready => self.recall_uncounted_criticals(),
+            Change::Ready => {
+                self.recall_uncounted_criticals();
+                self.answer_all_as_crew();
+            }
             _ => {}
         }
     }

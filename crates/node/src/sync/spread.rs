@@ -172,7 +172,7 @@ impl Replicating<'_> {
             !awaited.minus(applied).iter().any(|device| self.replica.is_present(NodeId(device)))
         });
         let is_own = self.is_device && source.is_none();
-        if is_own || (class_up == Class::Urgent && are_last.is_none()) {
+        if is_own || (class_up == Class::Urgent && are_last.is_none() && rung != Receipts::CREWS) {
             self.guard_receipts(id, rung, devices, source);
         }
         let standby = self.replica.parent().and_then(|crew| self.incident.tree.ring_next(crew)).filter(|_| is_own);

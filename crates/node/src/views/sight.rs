@@ -1,8 +1,8 @@
 //! How far a reply sees: what this node does not hold, and whom it can't hear now.
 
 use echelon_api::{Doubt, Partial};
-use echelon_crdt::{CommandId, Entry, IdSet, fingerprint};
-use echelon_incident::NodeId;
+use echelon_crdt::{CommandId, Entry, IdSet, Receipts, fingerprint};
+use echelon_incident::{NodeId, Tier};
 
 use super::{Sources, View};
 
@@ -104,6 +104,28 @@ impl View<'_> {
         Partial { whole_on: None, out_of_reach, behind, absent: absent.len() }.if_any()
     }
 
+    /// The crews of `target` that seem to be in reach, but have not answered a command. A unit stands for its crews if that
+    /// is true of them all.
+    fn yet_to_answer(&self, id: CommandId, target: NodeId) -> Vec<NodeId> {
+        let (tree, receipts) = (&self.incident.tree, self.replica.receipts_of(id));
+        let crews = |unit| tree.units_of_tier(unit, Tier::Crew);
+        let mut awaited = crews(target).intersection(self.replica.reach());
+        if let Some(answered) = receipts.as_deref().and_then(|all| all.rung(Receipts::CREWS)) {
+            awaited = awaited.minus(answered);
+        }
+        [self.me, id.issuer()].into_iter().for_each(|crew| _ = awaited.remove(crew.0));
+        let (mut named, mut next) = (Vec::new(), vec![target]);
+        while let Some(unit) = next.pop() {
+            match crews(unit) {
+                all if !all.meets(&awaited) => {}
+                all if unit != self.me && all.minus(&awaited).is_empty() => named.push(unit),
+                _ => next.extend(tree.children(unit)),
+            }
+        }
+        named.sort();
+        named
+    }
+
     /// A node that does not hold a roll call counts its own devices, which is everyone only if the order is for one of them.
     ///
     /// Any unit in the target may have a newcomer of which only it knows, and the issuer names those who have left. Only an
@@ -116,7 +138,7 @@ impl View<'_> {
         if !is_whole {
             return Some(Partial { whole_on: Some(self.name(issuer)), ..Partial::default() });
         }
-        let (mut sources, mut lost) = (IdSet::default(), Vec::new());
+        let (mut sources, mut lost, mut awaited) = (IdSet::default(), Vec::new(), Vec::new());
         if tree.is_unit(target) || tree.contains(self.me, issuer) {
             sources.insert(issuer.0);
             lost.extend(self.is_out_of_reach(issuer).then_some(issuer));
@@ -125,11 +147,15 @@ impl View<'_> {
             sources.insert_all(&tree.units_in(target));
             lost.extend((target != issuer && self.is_out_of_reach(target)).then_some(target));
             lost.extend(self.lost_within(target));
+            awaited = self.yet_to_answer(id, target);
         }
         let out_of_reach = lost.into_iter().map(|unit| self.name(unit)).collect();
         let mut behind = self.behind(&sources);
-        if self.progress.late_copies.below.contains(issuer.0) && !behind.contains(&self.name(issuer)) {
-            behind.push(self.name(issuer));
+        awaited.extend(self.progress.late_copies.below.contains(issuer.0).then_some(issuer));
+        for name in awaited.into_iter().map(|unit| self.name(unit)) {
+            if !behind.contains(&name) {
+                behind.push(name);
+            }
         }
         Partial { out_of_reach, behind, ..Partial::default() }.if_any()
     }

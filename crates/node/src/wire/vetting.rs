@@ -45,9 +45,7 @@ impl Item {
                 let is_sound = |body: &Body| body.text.len() <= TEXT_BYTES_MAX && body.action.fits(tree);
                 header.fits(tree, *id) && signed.body().is_none_or(|body| is_sound(body))
             }
-            Self::Receipts { id, rung, devices } => {
-                tree.is_unit(id.issuer()) && *rung < Receipts::RUNGS && are_devices(devices)
-            }
+            Self::Receipts { id, rung, devices } => tree.is_unit(id.issuer()) && Receipts::fits(tree, *rung, devices),
             Self::Answer { id, device, said } => {
                 tree.is_unit(id.issuer())
                     && tree.is_device(*device)

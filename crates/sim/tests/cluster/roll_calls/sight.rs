@@ -3,7 +3,7 @@
 use echelon_api::{CommandsQuery, NewCommand, Partial, Reply, Request, RollCallQuery};
 use echelon_crdt::fingerprint;
 use echelon_radio::LinkOverride;
-use echelon_sim::{Cluster, SECOND};
+use echelon_sim::{Cluster, SECOND, StartDisk};
 
 use crate::last_word_roll_calls::move_to;
 use crate::support::*;
@@ -33,8 +33,7 @@ fn with_a_newcomer_behind_a_ridge() -> Cluster {
 }
 
 #[test]
-#[should_panic(expected = "bug 701")]
-fn open_no_roll_call_is_whole_before_a_ridge_has_been_noticed() {
+fn no_roll_call_is_whole_before_a_ridge_has_been_noticed() {
     let mut cluster = as_a_newcomer_goes_behind_a_ridge();
     let id = cluster.at("ic").evacuate(STRIKE);
     for _ in 0..80 {
@@ -63,6 +62,61 @@ fn no_roll_call_is_whole_until_it_names_the_newcomer_of_a_crew_that_was_cut_off(
         cluster.expect("it is whole", |cluster| cluster.at(issuer).roll_call(&id).partial.is_none());
         assert_eq!(cluster.at(issuer).roll_call(&id).targets, known + 1);
     }
+}
+
+/// The ridge lasts too short a time to be noticed, so the order and the newcomer's card set out together.
+#[test]
+fn no_crew_s_receipt_overtakes_its_newcomer_s_card() {
+    for seed in 1..=12 {
+        let mut cluster = Cluster::ready("1x2x2x1", seed);
+        cluster.walk("d1-s1-c2-u1", CREW);
+        move_to(&mut cluster, "d1-s1-c2-u1", CREW);
+        cluster.cut(RIDGE);
+        cluster.walk(NEWCOMER, RIDGE);
+        cluster.at(NEWCOMER).call(place(RIDGE)).unwrap();
+        cluster.run_for(5 * SECOND);
+        let id = cluster.at("ic").evacuate(STRIKE);
+        cluster.run_for(SECOND);
+        cluster.heal();
+        cluster.expect("it is whole", |cluster| cluster.at("ic").roll_call(&id).partial.is_none());
+        assert_eq!(cluster.at("ic").roll_call(&id).targets, 3, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_roll_call_becomes_whole_again_whoever_loses_a_disk() {
+    let mut cluster = Cluster::ready("1x2x2x1", 1);
+    let brief = NewCommand { expires_s: Some(5), ..evacuation(STRIKE) };
+    let ridge = cluster.cut(RIDGE);
+    let ids = [("ic", evacuation("ic")), ("ic", brief), (STRIKE, notice(STRIKE))]
+        .map(|(issuer, order)| cluster.at(issuer).issue(order));
+    cluster.run_for(MINUTE);
+    cluster.mend(ridge);
+    for lost in [&[][..], &["ic"], &[STRIKE, CREW], &[CREW, RIDGE]] {
+        lost.iter().for_each(|node| cluster.restart(node, StartDisk::Empty));
+        cluster.run_until_ready();
+        cluster.run_for(MINUTE);
+        for id in &ids {
+            assert_eq!(cluster.at("ic").roll_call(id).partial, None, "{id} after {lost:?}");
+        }
+    }
+}
+
+#[test]
+fn a_calm_roll_call_is_whole_about_when_its_last_receipt_comes() {
+    let mut cluster = Cluster::ready("1x8x5x4", 1);
+    let (mut confirmed, mut whole) = (Vec::new(), Vec::new());
+    for _ in 0..20 {
+        let id = cluster.at("ic").evacuate("ic");
+        let rolls = Vec::from_iter((0..100).map(|_| {
+            cluster.run_for(SECOND / 10);
+            cluster.at("ic").roll_call(&id)
+        }));
+        confirmed.push(rolls.iter().position(|roll| roll.pending.is_empty()).unwrap());
+        whole.push(rolls.iter().position(|roll| roll.pending.is_empty() && roll.partial.is_none()).unwrap());
+    }
+    println!("in tenths of a second, confirmed {confirmed:?} and whole {whole:?}");
+    assert!(whole.iter().sum::<usize>() <= confirmed.iter().sum::<usize>() + 5 * whole.len());
 }
 
 #[test]

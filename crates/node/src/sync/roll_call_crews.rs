@@ -1,0 +1,34 @@
+//! A crew may have a newcomer of which only it knows, and a lost path takes a while to notice. So each crew in a command's
+//! target adds its own id to the receipts, and the roll call is partial until all have.
+//!
+//! That id stands for the cards that the crew held. No link lets it overtake them (`frames/behind_cards.rs`), and it takes
+//! no spare link, as they take none.
+
+use echelon_crdt::{CommandId, IdSet, Receipts};
+
+use super::Replicating;
+
+impl Replicating<'_> {
+    /// A start may lack its newcomers' cards until it is ready.
+    fn may_answer_as_crew(&self) -> bool {
+        self.progress.ready && self.incident.tree.is_crew(self.me)
+    }
+
+    /// A crew that gives a command lists its targets itself, and a reassignment can gain no one.
+    pub(super) fn answer_as_crew(&mut self, id: CommandId) {
+        let Some(entry) = self.replica.commands().get(&id).filter(|_| self.may_answer_as_crew()) else { return };
+        let (tree, target) = (&self.incident.tree, entry.header.target);
+        if id.issuer() != self.me && !entry.is_reassignment() && tree.is_unit(target) && tree.contains(target, self.me)
+        {
+            self.merge_receipts(id, Receipts::CREWS, &IdSet::of(self.me.0), None);
+        }
+    }
+
+    /// For the commands that it had before it was ready, or before it came under their target.
+    pub(super) fn answer_all_as_crew(&mut self) {
+        if self.may_answer_as_crew() {
+            let ids = Vec::from_iter(self.replica.commands().keys().copied());
+            ids.into_iter().for_each(|id| self.answer_as_crew(id));
+        }
+    }
+}
