@@ -122,10 +122,15 @@ fn a_calm_roll_call_is_whole_about_when_its_last_receipt_comes() {
 #[test]
 fn a_ridge_leaves_whole_the_roll_calls_that_can_gain_no_one_behind_it() {
     let mut cluster = with_a_newcomer_behind_a_ridge();
-    for order in [evacuation(CREW), evacuation("d1-s1-c2-u1"), reassignment(STRIKE, CREW)] {
+    for order in [evacuation("d1-s1-c2-u1"), reassignment(STRIKE, CREW)] {
         let id = cluster.at("ic").issue(order);
         assert_eq!(cluster.at("ic").roll_call(&id).partial, None);
     }
+    let id = cluster.at("ic").evacuate(CREW);
+    let unanswered = Partial { behind: vec![CREW.to_owned()], ..Partial::default() };
+    assert_eq!(cluster.at("ic").roll_call(&id).partial, Some(unanswered));
+    cluster.run_for(3 * SECOND);
+    assert_eq!(cluster.at("ic").roll_call(&id).partial, None);
 }
 
 #[test]
