@@ -32,6 +32,21 @@ The last was chosen, and `shown_unsaved` is likewise a mark on names that are in
 
 Only the last was built.
 
+## How a roll call knows that no crew is hiding a newcomer
+
+Reach is up to 75 s out of date, so it is no proof. The proof must be younger than the order, and come behind the crew's cards.
+
+| option | why not |
+| --- | --- |
+| Watermarks | They vouch for readings and not cards, and each hop claims one only every 5 s |
+| Presence, or a member's receipt | An empty crew has neither, and a member can answer through the next crew |
+| `caught_up` | It changes only once an outage has been noticed |
+| The crew answers once its own link has acknowledged its cards | The answer could still overtake them on the next link |
+| Each crew adds its id to rung 40, and each link holds that id while it owes a card of that crew's | Chosen. Comparisons, the disk and the way to the issuer are those of any receipt |
+
+Only the last was built. A link holds back only the crews concerned, so a stream of moves elsewhere can't starve a roll call.
+A crew answers all that it holds as it becomes ready, so orders on released or lost disks need no migration.
+
 ## Wrong guesses
 
 - We took the next rung to be free. But a row with 40 sets meant that a list of answers follows, so rung 39 would have been misread. That now holds for 40 sets or more.
