@@ -113,7 +113,7 @@ impl View<'_> {
         if let Some(answered) = receipts.as_deref().and_then(|all| all.rung(Receipts::CREWS)) {
             awaited = awaited.minus(answered);
         }
-        [self.me, id.issuer()].into_iter().for_each(|crew| _ = awaited.remove(crew.0));
+        [self.me, id.issuer()].into_iter().for_each(|crew| awaited.remove(crew.0));
         let (mut named, mut next) = (Vec::new(), vec![target]);
         while let Some(unit) = next.pop() {
             match crews(unit) {
