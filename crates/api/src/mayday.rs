@@ -197,6 +197,8 @@ pub struct Maydays {
     /// If more are open than this reply and those before it have listed, the `from` that reads on.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rest: Option<String>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub doubts: Vec<Doubt>,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

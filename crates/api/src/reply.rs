@@ -179,6 +179,8 @@ pub struct Events {
     /// Whether `after` was of entries that this disk never had, so that the page starts earlier and may repeat some.
     #[serde(default, skip_serializing_if = "is_false")]
     pub rewound: bool,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub doubts: Vec<Doubt>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
@@ -467,6 +469,8 @@ pub struct Inbox {
     /// Whether `after` was of entries that this disk never had, so that the page starts earlier and may repeat some.
     #[serde(default, skip_serializing_if = "is_false")]
     pub rewound: bool,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub doubts: Vec<Doubt>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

@@ -176,9 +176,6 @@ impl Driver {
                 Output::Reply(id, mut reply) => {
                     if let Ok(Reply::Status(status)) = &mut reply {
                         status.counters.extend(self.counters().map(|(name, count)| (name.to_owned(), count)));
-                        if let Storage::Awaited(stopgap) = storage {
-                            status.doubts.extend(stopgap.doubt());
-                        }
                     }
                     reply.iter().for_each(monitor::log_reply);
                     if let Some(responder) = self.waiting.remove(&id) {

@@ -64,7 +64,12 @@ pub fn entry(entry_type: EntryType, id: &str) -> InboxEntry {
 
 pub fn inbox_page(at: Micros, device: &str, from_start: bool, entries: Vec<InboxEntry>) -> Record {
     let query = CursorQuery { after: (!from_start).then(String::new), wait: None };
-    read(at, device, Request::Inbox(query), Reply::Inbox(Inbox { entries, next: String::new(), rewound: false }))
+    read(
+        at,
+        device,
+        Request::Inbox(query),
+        Reply::Inbox(Inbox { entries, next: String::new(), rewound: false, doubts: Vec::new() }),
+    )
 }
 
 pub fn events_page(at: Micros, node: &str, query: EventsQuery, events: Vec<Event>) -> Record {
@@ -72,7 +77,7 @@ pub fn events_page(at: Micros, node: &str, query: EventsQuery, events: Vec<Event
         at,
         node,
         Request::Events(query),
-        Reply::Events(Events { events, next: String::new(), more: false, rewound: false }),
+        Reply::Events(Events { events, next: String::new(), more: false, rewound: false, doubts: Vec::new() }),
     )
 }
 

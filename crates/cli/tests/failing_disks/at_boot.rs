@@ -117,14 +117,43 @@ fn a_relay_with_no_room_for_a_store_relays_and_makes_one_when_it_can() {
     }
 }
 
+fn pull_card(incident: &Incident, name: &str) {
+    let data = incident.folder(name).path().join("data");
+    fs::rename(&data, incident.path("pulled")).unwrap();
+    std::os::unix::fs::symlink(incident.path("slot"), data).unwrap();
+}
+
+fn put_card_back(incident: &Incident) {
+    fs::rename(incident.path("pulled"), incident.path("slot")).unwrap();
+}
+
 #[test]
 fn a_relay_whose_card_is_missing_relays_and_takes_up_its_store_when_that_is_back() {
-    let fault = |incident: &Incident| {
-        fs::rename(card(incident).join("data"), incident.path("pulled")).unwrap();
-        std::os::unix::fs::symlink(incident.path("slot"), card(incident).join("data")).unwrap();
-    };
-    let repair = |incident: &Incident| fs::rename(incident.path("pulled"), incident.path("slot")).unwrap();
-    assert_eq!(assert_relays_and_recovers(fault, repair)[0]["code"], "store_unread");
+    assert_eq!(assert_relays_and_recovers(|it| pull_card(it, CREW), put_card_back)[0]["code"], "store_unread");
+}
+
+#[test]
+fn no_list_gives_an_all_clear_while_a_node_cannot_read_its_store() {
+    for (name, own_read) in [(DEVICE, "inbox"), (CREW, "roster")] {
+        let mut incident = Incident::whole();
+        let is_whole = |list: &Value| list["stale"] == false && list["partial"].is_null();
+        incident.until("maydays", is_whole);
+        let node = Rebooted::after(&mut incident, name, |incident| pull_card(incident, name));
+        node.until(&incident, "status", |status| status["state"] == "ready" && status["unheard"].is_null());
+        for read in ["maydays", "events", "orders", "positions", own_read] {
+            let reply = node.until(&incident, read, |_| true);
+            assert!(reply["stale"] == true || reply["doubts"][0]["code"] == "store_unread", "{name}, {read}: {reply}");
+        }
+        let said = incident.ok(&format!("maydays {}", node.at));
+        assert!(said.contains("there may be one") && said.contains("can't open its store"), "{said}");
+        // An order that has gone down and been confirmed shows that nothing else is on its way.
+        incident.ok("order notice d1-s1-c1-u2 check --wait");
+        assert_eq!(incident.json("maydays")["partial"]["behind"][0], "d1");
+
+        put_card_back(&incident);
+        node.until(&incident, "maydays", |list| is_whole(list) && list["doubts"].is_null());
+        incident.until("maydays", is_whole);
+    }
 }
 
 #[test]

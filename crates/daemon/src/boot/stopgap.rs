@@ -7,7 +7,6 @@
 use std::thread;
 use std::time::{Duration, Instant};
 
-use echelon_api::Doubt;
 use echelon_node::{Disk, DiskError, Node, Visit};
 use echelon_store::{Contents, Reader, StoreError};
 use tokio::sync::oneshot;
@@ -24,8 +23,6 @@ const PAUSE_MAX: Duration = Duration::from_secs(30);
 pub struct Stopgap {
     /// Why the store can't be written.
     pub cause: String,
-    /// Whether the node runs without the store's rows.
-    is_unread: bool,
     opened: oneshot::Receiver<Opened>,
 }
 
@@ -49,15 +46,6 @@ impl Stopgap {
     pub async fn opened(&mut self) -> Opened {
         (&mut self.opened).await.expect("the thread tries for as long as anyone waits")
     }
-
-    pub fn doubt(&self) -> Option<Doubt> {
-        let text = format!(
-            "This node can't open its store ({}), so it runs as on an empty disk. Whatever only that store holds, \
-             such as a mayday that had yet to leave, is missing until it can. Check the disk.",
-            self.cause
-        );
-        self.is_unread.then(|| Doubt::new("store_unread", text))
-    }
 }
 
 impl Boot {
@@ -72,10 +60,13 @@ impl Boot {
         };
         warn!(error = %cause, "the store can't be written; the node relays, and saves nothing until it can");
         node.expect_refusals();
+        if contents.is_none() {
+            node.note_unread_store(cause.to_string());
+        }
         let (boot, (sender, opened)) = (self.clone(), oneshot::channel());
         let retry = move || boot.open_when_able(contents.unwrap_or_default(), sender);
         thread::Builder::new().name("reopen".into()).spawn(retry).map_err(StoreError::from)?;
-        Ok((node, Storage::Awaited(Stopgap { cause: cause.to_string(), is_unread: contents.is_none(), opened })))
+        Ok((node, Storage::Awaited(Stopgap { cause: cause.to_string(), opened })))
     }
 
     fn open_to_read(&self) -> Result<(Node, Contents), BootError> {

@@ -1,6 +1,6 @@
 //! Which reads a node may answer: none while it catches up, and only of the units in its view.
 
-use echelon_api::{ApiError, ErrorCode, Stale};
+use echelon_api::{ApiError, Doubt, ErrorCode, Stale};
 use echelon_incident::NodeId;
 
 use super::Lookup;
@@ -19,6 +19,7 @@ impl Lookup<'_> {
     /// For a write whose right depends on the roster, from a node that is catching up or stale.
     pub fn cannot_tell(&self, what: &str, otherwise: &str) -> ApiError {
         let why = match self.unheard(self.me) {
+            _ if self.saver.unread.is_some() => "can't open its store".to_owned(),
             unheard if self.progress.ready => format!("has not heard from {} since it started", unheard.join(", ")),
             _ => "is catching up".to_owned(),
         };
@@ -36,7 +37,18 @@ impl Lookup<'_> {
     /// A reply's `stale` and `unheard`.
     pub fn staleness(&self, unit: NodeId) -> (bool, Vec<String>) {
         let unheard = self.unheard(unit);
-        (!self.progress.ready || !unheard.is_empty(), unheard)
+        (!self.progress.ready || !unheard.is_empty() || self.saver.unread.is_some(), unheard)
+    }
+
+    /// For the replies that have no `stale`, and for the maydays.
+    pub fn doubts_of_store(&self) -> Vec<Doubt> {
+        let text = |cause| {
+            format!(
+                "This node can't open its store ({cause}), so it runs as on an empty disk. Whatever only that store holds, \
+                 such as a mayday that had yet to leave, is missing until it can. Check the disk."
+            )
+        };
+        self.saver.unread.iter().map(|cause| Doubt::new("store_unread", text(cause))).collect()
     }
 
     /// The unit that a query names, if `is_in_view`. `what` says what the view is.

@@ -39,6 +39,8 @@ pub struct Saver {
     pub is_failing: bool,
     /// Whether the disk has stalled or has refused a vital batch, since it last took one.
     pub cannot_save: bool,
+    /// Why the node runs without its store's rows, if it does.
+    pub unread: Option<String>,
     /// Whether the last batch was refused though it was vital.
     pub(super) has_refused_vital: bool,
     /// The rows of orders and maydays that the disk has refused as they now are, and that are shown all the same.
@@ -70,6 +72,7 @@ impl Saver {
             has_hole: false,
             is_failing: false,
             cannot_save: false,
+            unread: None,
             has_refused_vital: false,
             refused: BTreeSet::new(),
             has_held_back: false,
@@ -82,6 +85,7 @@ impl Saver {
     }
 
     pub fn replace_disk(&mut self, disk: Box<dyn Disk>) -> Box<dyn Disk> {
+        self.unread = None;
         std::mem::replace(&mut self.disk, disk)
     }
 

@@ -60,7 +60,9 @@ impl Framing<'_> {
     /// Fills a frame of at most `room_bytes` from the present state. `None` if what was due is no longer worth sending.
     pub(super) fn compose(&mut self, id: NodeId, turn: Turn, room_bytes: usize) -> Option<Filled> {
         let now = self.now;
-        let mark = self.peers.holds_back_from(id, self.replica, self.me, now).then_some(Item::HeldBack);
+        // A store that can't be read may have a mayday that has yet to leave.
+        let holds_back = self.saver.unread.is_some() || self.peers.holds_back_from(id, self.replica, self.me, now);
+        let mark = holds_back.then_some(Item::HeldBack);
         let mark = mark.map(|item| postcard::to_stdvec(&item).expect("an item serialises")).unwrap_or_default();
         let (peer, number) = (self.peers.get_mut(&id)?, self.endpoint.session(id)?.next_number());
         let (leads_up, is_upstream, is_alive) = (!peer.is_attached(), peer.is_upstream, peer.is_alive);

@@ -149,6 +149,12 @@ impl Node {
         (self.saver.is_failing, self.saver.cannot_save) = (true, true);
     }
 
+    /// For a start on no rows, in place of a store that can't be read. Until [`Self::replace_disk`], no read passes for whole,
+    /// and the neighbours are told that maydays may yet come from here.
+    pub fn note_unread_store(&mut self, cause: String) {
+        self.saver.unread = Some(cause);
+    }
+
     /// `disk` must have the same rows as the one that this gives back.
     pub fn replace_disk(&mut self, disk: Box<dyn Disk>) -> Box<dyn Disk> {
         self.saver.replace_disk(disk)

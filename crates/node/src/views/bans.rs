@@ -19,6 +19,9 @@ impl View<'_> {
         let is_heard = |unit: NodeId| unit != self.me && self.progress.heard.has(unit);
         let has_heard_any = tree.units_in(tree.top()).iter().map(NodeId).any(is_heard);
         let doubt = (!has_heard_any).then(|| Doubt::new("bans_unchecked", UNCHECKED));
-        Bans { certificates: Vec::from_iter(certificates), doubts: Vec::from_iter(doubt) }
+        Bans {
+            certificates: Vec::from_iter(certificates),
+            doubts: doubt.into_iter().chain(self.doubts_of_store()).collect(),
+        }
     }
 }

@@ -70,7 +70,12 @@ impl View<'_> {
         // No other start may take it for a place among the entries that this one has shown unsaved.
         let ledger = &self.saver.meta.ledger;
         let start = if next > ledger.counts.inbox { self.incarnation } else { ledger.incarnation };
-        Ok(Inbox { entries: entries.into_entries(), next: cursor(start, &[next]), rewound })
+        Ok(Inbox {
+            entries: entries.into_entries(),
+            next: cursor(start, &[next]),
+            rewound,
+            doubts: self.doubts_of_store(),
+        })
     }
 
     fn event(&self, class: EventClass, entry: Logged) -> Event {
@@ -133,6 +138,7 @@ impl View<'_> {
             next: cursor(start, &[critical, chunk]) + &rest + &given,
             more,
             rewound,
+            doubts: self.doubts_of_store(),
         })
     }
 }

@@ -113,7 +113,18 @@ impl View<'_> {
         }
         let maydays = newest_first.iter().filter_map(|id| listed.remove(id)).collect();
         let (total, stale) = (open.len() as u64, stale || has_unread);
-        Ok(Some(Maydays { maydays, total, next, stale, unheard, cleared, is_cleared, partial, rest }))
+        Ok(Some(Maydays {
+            maydays,
+            total,
+            next,
+            stale,
+            unheard,
+            cleared,
+            is_cleared,
+            partial,
+            rest,
+            doubts: self.doubts_of_store(),
+        }))
     }
 
     fn holds_clearing(&self, id: EventId) -> Outcome<bool> {

@@ -81,6 +81,7 @@ impl View<'_> {
                 .doubts_of_inbox()
                 .chain(self.clash_doubts(&self.replica.placed_in(self.me)))
                 .chain(self.saver.doubt_of_unplaced_values())
+                .chain(self.doubts_of_store())
                 .collect(),
         }
     }

@@ -106,7 +106,8 @@ impl StandIns {
                         reason: None,
                         doubts: Vec::new(),
                     }];
-                    let inbox = Reply::Inbox(Inbox { entries, next: unique.clone(), rewound: false });
+                    let inbox =
+                        Reply::Inbox(Inbox { entries, next: unique.clone(), rewound: false, doubts: Vec::new() });
                     outcomes.push((self.inbox_polls.remove(&target).unwrap(), Outcome::Reply(inbox)));
                 }
                 Reply::Issued(Issued { id: unique, issuer: name, devices: None })
@@ -119,7 +120,9 @@ impl StandIns {
                 self.inbox_polls.insert(node, id);
                 return outcomes;
             }
-            Request::Inbox(_) => Reply::Inbox(Inbox { entries: Vec::new(), next: unique, rewound: false }),
+            Request::Inbox(_) => {
+                Reply::Inbox(Inbox { entries: Vec::new(), next: unique, rewound: false, doubts: Vec::new() })
+            }
             _ => return vec![(id, Outcome::Refused(ApiError::new(ErrorCode::CatchingUp, "a stand-in")))],
         };
         outcomes.insert(0, (id, Outcome::Reply(reply)));
