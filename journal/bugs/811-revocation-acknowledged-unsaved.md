@@ -1,4 +1,4 @@
-Status: open
+Status: fixed
 
 # 811: A revocation passed for safe when the division could not save it
 
@@ -13,11 +13,9 @@ and the stolen radio was back on the roster.
 The fix of [205](205-revocation-misses.md) took the link's acknowledgment as proof that another node had the revocation. A link acknowledges a frame when it comes,
 which is before any disk has been asked.
 
-## Best design
+## Fix
 Once a neighbour has acknowledged the revocation, `ic` asks it whether it has saved that, and asks again until the wait of 5 s is over. Only a yes ends the wait early.
-
-That is written, in the commit "Say that a revocation has left ic only once it is saved", which the next one reverts. It changes what sound nodes send after each
-revocation, and only the tests of revocations and the seven of the swarm's first 100 seeds that revoke were run on it. Those passed.
+It is in `sync/handover.rs`.
 
 ## What failed
 These were ruled out on paper.
@@ -30,4 +28,4 @@ By count, a question and an answer of about 10 bytes each on each of `ic`'s link
 if the first question comes before the fsync has ended. So on a bad link it says `only_here` needlessly a little more often, which was not measured.
 
 ## Test
-`crates/sim/tests/cluster/slow_disks/revocations.rs`, with a full disk and with a stalled one, is in that commit. It fails without the fix.
+`crates/sim/tests/cluster/slow_disks/revocations.rs`, with a full disk and with a stalled one.

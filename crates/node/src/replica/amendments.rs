@@ -2,7 +2,7 @@
 
 mod clashes;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use echelon_crdt::{IdSet, Time, Visit};
@@ -16,6 +16,8 @@ pub const NAME_WAIT: Time = 20 * SECOND;
 
 #[derive(Default)]
 pub struct Amendments {
+    /// On `ic`: the revocations that a neighbour has said are on its disk.
+    pub saved_elsewhere: BTreeSet<AmendmentId>,
     records: BTreeMap<AmendmentId, Arc<Amendment>>,
     /// The spare ids that have been given out, whether or not they have been retired since.
     enrolled: IdSet,

@@ -1,7 +1,7 @@
 //! Checks each item that a neighbour has sent, and merges or answers it.
 
 use echelon_crdt::{CommandId, Entry, Header, IssuedAt, SECOND, Sample, Sighting, Time, TrackId};
-use echelon_incident::NodeId;
+use echelon_incident::{AmendmentId, NodeId};
 
 use super::probe::Probe;
 use super::{Replicating, bare};
@@ -231,6 +231,8 @@ impl Replicating<'_> {
             }
             Message::AskStock(stream) => self.tell_stock(origin.peer, stream),
             Message::Stock(stream, stock) => self.receive_stock(origin.peer, stream, &stock),
+            Message::IsSaved(device, tag) => self.tell_if_saved(AmendmentId { device, tag }, origin.peer),
+            Message::Saved(device, tag) => self.receive_saved(AmendmentId { device, tag }, origin.peer),
             Message::WhoIs(device) => self.tell_name(device, origin.peer),
             Message::LostMove(device, card) => self.receive_lost_move(device, *card, origin.peer),
             Message::SinceWhen(device, version) => self.tell_since_when(device, version, origin.peer),

@@ -220,6 +220,9 @@ pub enum Message {
         numbers: IdSet,
         backing: Backing,
     },
+    /// Asks whether the revocation of this radio, with this tag, is on the receiver's disk. No answer means not yet.
+    IsSaved(NodeId, u32),
+    Saved(NodeId, u32),
 }
 
 /// Who says that a command stands.

@@ -1,6 +1,7 @@
 //! What a node shows while its disk has only its reserve, or has stalled.
 
 mod orders;
+mod revocations;
 
 use echelon_api::*;
 use echelon_node::{DiskError, Output};
