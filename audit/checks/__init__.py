@@ -61,6 +61,7 @@ CHECKS: dict[str, list[Callable[[Facts, Verdict], None]]] = {
         doubts.maybe_left_has_cause,
         doubts.maybe_targets_have_cause,
         doubts.crew_doubts_have_cause,
+        doubts.entry_doubts_have_cause,
     ],
     "cancel wins": [cancellations.cancel_wins, cancellations.neighbours_tell_first],
     "true acknowledgments": [
@@ -68,6 +69,7 @@ CHECKS: dict[str, list[Callable[[Facts, Verdict], None]]] = {
         roll_calls.everyone_is_listed,
         roll_calls.complete_at_end,
         evidence.revoked_are_released,
+        evidence.released_rows_match,
         evidence.whole_means_in_reach,
         cancellations.cancellations_name_the_missing,
     ],

@@ -41,11 +41,22 @@ def second_process_refused(facts: Facts, verdict: Verdict) -> None:
     verdict.expect(status == 1, "a second process on one folder ended with status", status)
 
 
+def _was_current(facts: Facts, call: Call) -> bool:
+    """Whether the node was ready and had heard everyone, by its last status before a call and by any next one."""
+    statuses = [status for status in facts.reads("status", call.node) if status.boot == call.boot]
+    before = [status for status in statuses if status.end < call.start][-1:]
+    after = [status for status in statuses if status.start > call.end][:1]
+    replies = (status.reply for status in before + after)
+    return bool(before) and all(reply["state"] == "ready" and not reply.get("unheard") for reply in replies)
+
+
 def writes_succeed(facts: Facts, verdict: Verdict) -> None:
     """A running node takes writes at once, even while it catches up, under ids that never collide."""
     for call in facts.writes.answered:
         if call.status == 403 and facts.radios.is_revoked(call.node, call.end):
             continue
+        if call.status == 503:
+            verdict.expect(not _was_current(facts, call), call, "was put off by a current node:", call.reply)
         if call.route.endswith(("/cancel", "/reply")) and call.status in (404, 409, 503):
             # A node may not know the command yet, or any more, and an answer may contradict an earlier one.
             command = facts.commands[call.route.split("/")[3]]

@@ -1,10 +1,13 @@
 """What a node says that it can't tell. Each doubt must have a cause, and end when a person answers it."""
 
-from audit.checks.left import is_visitor
+from audit.checks.left import is_visitor, knew_it_there
+from audit.checks.repeats import SETTLED_S
 from audit.checks.verdict import Verdict
 from audit.model.facts import Facts
+from audit.model.paths import covered
+from audit.model.writes import Command
 from audit.record import Call
-from audit.tree import tier
+from audit.tree import chain, tier
 
 
 def _answered_at(facts: Facts, call: Call, what: str) -> float | None:
@@ -54,17 +57,18 @@ def capability_doubts_have_cause(facts: Facts, verdict: Verdict) -> None:
 
 def maybe_left_has_cause(facts: Facts, verdict: Verdict) -> None:
     """It names devices that have been in the command's reach and out of it, and that are in no other list. Only `ic` and an
-    issuer that has lost its disk give it, unless the issuer may have had no proof of a stay."""
+    issuer that has lost its disk give it, unless the issuer may have had no proof of a stay. No node gives it for one that
+    the issuer knew to be there at the issue."""
     for call in facts.reads("roll_call"):
         roll, command = call.reply, facts.commands[call.reply["id"]]
         has_lost_it = call.node == command.issuer and not facts.disks.keeps(command.issue, call.end)
         for device in roll.get("maybe_left", []):
-            lacks_proof = (
-                roll["state"] != "standing" or is_visitor(command, device) or device in facts.tree.changes
+            lacks_proof = roll["state"] != "standing" or is_visitor(command, device)
+            may_doubt = call.node == "ic" or has_lost_it or lacks_proof
+            has_cause = device in facts.tree.changes or (
+                may_doubt and not knew_it_there(facts, command, device)
             )
-            verdict.expect(
-                call.node == "ic" or has_lost_it or lacks_proof, call, "has no cause to doubt", device
-            )
+            verdict.expect(has_cause, call, "has no cause to doubt", device)
             has_left = any(
                 facts.visited(radio, command.reach, 0, call.end)
                 and not facts.stayed_in(radio, command.reach, 0, call.end)
@@ -87,6 +91,36 @@ def maybe_targets_have_cause(facts: Facts, verdict: Verdict) -> None:
             is_listed = device in roll["applied_names"] + roll["pending"] + roll["left"]
             has_cause = roll["state"] == "expired" and has_come and not is_listed
             verdict.expect(has_cause, call, "has no cause to doubt", device)
+
+
+def _may_lack_age(facts: Facts, command: Command, call: Call) -> bool:
+    """A command loses its age where a unit on its way restarts. It may also come without, if it follows a device
+    that moves or goes round a break by way of another device."""
+    span = (command.issue.start, call.end)
+    crews = facts.crews(call.node, *span)
+    units = {command.issuer, *(unit for crew in crews for unit in chain(crew))}
+    return (
+        len(crews) > 1
+        or any(facts.disks.started_at(unit, call.end) > command.issue.start for unit in units)
+        or not covered(facts.paths.with_path(call.node, command.issuer), *span)
+    )
+
+
+def entry_doubts_have_cause(facts: Facts, verdict: Verdict) -> None:
+    """An entry can be late only if the radio has started since the issue. A cancellation's order may be unseen if the radio
+    can't prove it younger than its start."""
+    for call in facts.reads("inbox"):
+        started = facts.disks.started_at(call.node, call.end)
+        for entry in call.reply["entries"]:
+            codes, command = (
+                {doubt["code"] for doubt in entry.get("doubts", [])},
+                facts.commands.get(entry["id"]),
+            )
+            if command and "maybe_late" in codes:
+                verdict.expect(started > command.issue.start, call, "has no cause for maybe_late on", command)
+            if command and "maybe_unseen" in codes:
+                has_cause = started > command.issue.start - SETTLED_S or _may_lack_age(facts, command, call)
+                verdict.expect(has_cause, call, "has no cause for maybe_unseen on", command)
 
 
 def strangers_were_heard(facts: Facts, verdict: Verdict) -> None:

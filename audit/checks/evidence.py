@@ -44,6 +44,17 @@ def revoked_are_released(facts: Facts, verdict: Verdict) -> None:
                 verdict.expect(device in still, call, "has dropped the revoked", device)
 
 
+def released_rows_match(facts: Facts, verdict: Verdict) -> None:
+    """A released device's row says what the lists do. A reassignment counts as applied only once it has moved."""
+    for call in facts.reads("roll_call"):
+        roll, command = call.reply, facts.commands[call.reply["id"]]
+        for row in roll.get("released", []):
+            listed = [row["device"] in roll[part] for part in ("applied_names", "accepted_names", "unable")]
+            had_order = row["had_order"] and (listed[0] or not command.reassigns)
+            said = [had_order, row["reply"] == "accepted", row["reply"] == "unable"]
+            verdict.expect(said == listed, call, "contradicts its lists in", row)
+
+
 def whole_means_in_reach(facts: Facts, verdict: Verdict) -> None:
     """Any unit in the target may have a newcomer who lacks the command, unless that is a reassignment."""
     for call in facts.reads("roll_call"):

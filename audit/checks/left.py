@@ -24,13 +24,14 @@ def left_converges(facts: Facts, verdict: Verdict) -> None:
 
 
 def _was_awaited(facts: Facts, command: Command, device: str) -> bool:
-    """Whether it was a target at the issue, and known as one: from the start, or by a roll call on a kept disk."""
+    """Whether it was a target at the issue, and known as one: from the start, or by a read on a kept disk."""
     issue = command.issue
     if not facts.bound(command, device, issue.start, issue.end):
         return False
     rolls = (call for call in command.shown if "pending" in call.reply and facts.disks.keeps(call))
     from_the_start = facts.stayed_in(device, command.reach, 0, issue.end)
-    return from_the_start or any(device in call.reply["pending"] for call in rolls)
+    was_pending = any(device in call.reply["pending"] for call in rolls)
+    return from_the_start or was_pending or knew_it_there(facts, command, device)
 
 
 def is_visitor(command: Command, device: str) -> bool:
@@ -38,14 +39,30 @@ def is_visitor(command: Command, device: str) -> bool:
     return command.issuer != "ic" and command.issuer.split("-")[0] != device.split("-")[0]
 
 
+def knew_it_there(facts: Facts, command: Command, device: str) -> bool:
+    """Whether a current roster of the issuing start had a device in the command's reach, where it stayed until the issue."""
+    issue = command.issue
+    if not (facts.disks.keeps(issue) and facts.bound(command, device, issue.start, issue.end)):
+        return False
+    return any(
+        (call.boot == issue.boot and call.end < issue.start and not call.stale)
+        and any(
+            row["device"] == device and within(row["crew"], command.reach) for row in call.reply["members"]
+        )
+        and facts.stayed_in(device, command.reach, call.start, issue.end)
+        for call in facts.reads("roster", command.issuer)
+    )
+
+
 def leavers_are_named(facts: Facts, verdict: Verdict) -> None:
     """A target never drops out of the roll call, whoever has lost a disk."""
     for command, calls in _final_roll_calls(facts):
         for device in set(facts.tree.devices) - set(facts.tree.late):
             if command.reach not in facts.final_chain(device) and _was_awaited(facts, command, device):
+                may_doubt = is_visitor(command, device) and not knew_it_there(facts, command, device)
                 for call in calls:
                     named = device in call.reply["left"] + call.reply["applied_names"]
-                    named |= is_visitor(command, device) and device in call.reply.get("maybe_left", [])
+                    named |= may_doubt and device in call.reply.get("maybe_left", [])
                     verdict.expect(named, call, "has dropped", device, "which left after the issue")
 
 

@@ -3,6 +3,7 @@
 from audit.checks.doubts import (
     capability_doubts_have_cause,
     crew_doubts_have_cause,
+    entry_doubts_have_cause,
     maybe_left_has_cause,
     maybe_targets_have_cause,
     strangers_were_heard,
@@ -80,3 +81,44 @@ class Doubts(Staged):
     def test_maybe_left_of_one_that_never_moved(self) -> None:
         self.roll_call("ic", self.issue("d1-s1", CREW, -30), 0)["maybe_left"] = [DEVICE]
         self.assert_wrong(maybe_left_has_cause)
+
+    def test_a_visitor_whom_the_issuer_knew_to_be_there_has_left_for_certain(self) -> None:
+        host = "d2-s1-c1"
+        self.move(host, -40)
+        command = self.issue("d2", host, -30)
+        self.roll_call("d2", command, -29.5, pending=[DEVICE])
+        self.move(CREW, -29)
+        roll = self.roll_call("d2", command, 0)
+        roll["maybe_left"] = [DEVICE]
+
+        def is_dropped() -> bool:
+            return any(f"has dropped {DEVICE} " in text for text in self.failures(leavers_are_named).wrong)
+
+        self.assert_holds(maybe_left_has_cause)
+        self.assertFalse(is_dropped())
+        self.roster("d2", -35, host)
+        self.assert_wrong(maybe_left_has_cause)
+        self.assertTrue(is_dropped())
+        roll["left"] = roll.pop("maybe_left")
+        self.assertFalse(is_dropped())
+
+    def needs_a_restart(self, type_: str, code: str) -> None:
+        self.fault("kill", [DEVICE], -200, -199)
+        self.enter(self.issue("ic", "ic", -30), -20, type_, doubts=[{"code": code}])
+        self.assert_wrong(entry_doubts_have_cause)
+        self.fault("kill", [DEVICE], -25, -24)
+        self.assert_holds(entry_doubts_have_cause)
+
+    def test_maybe_late(self) -> None:
+        self.needs_a_restart("applied", "maybe_late")
+
+    def test_maybe_unseen(self) -> None:
+        self.needs_a_restart("cancelled", "maybe_unseen")
+
+    def test_a_restart_of_its_crew_explains_only_maybe_unseen(self) -> None:
+        command = self.issue("ic", "ic", -30)
+        self.fault("kill", [CREW], -25, -24)
+        self.enter(command, -20, "cancelled", doubts=[{"code": "maybe_unseen"}])
+        self.assert_holds(entry_doubts_have_cause)
+        self.enter(command, -10, doubts=[{"code": "maybe_late"}])
+        self.assert_wrong(entry_doubts_have_cause)

@@ -1,6 +1,6 @@
 """Roll calls that look complete when they are not."""
 
-from audit.checks.evidence import revoked_are_released, whole_means_in_reach
+from audit.checks.evidence import released_rows_match, revoked_are_released, whole_means_in_reach
 from audit.checks.roster import revoked_stay_uncounted
 from audit.record import Json
 from audit.tests.doctor import CREW, DEVICE, Staged
@@ -36,6 +36,18 @@ class Evidence(Staged):
     def test_one_is_released_that_no_one_revoked(self) -> None:
         release(self.roll_call("ic", self.issue("ic", "ic", -30), 0, left=[DEVICE]), DEVICE)
         self.assert_wrong(revoked_are_released)
+
+    def test_a_released_row_contradicts_the_lists(self) -> None:
+        roll = self.roll_call("ic", self.issue("ic", "ic", -30), 0, applied_names=[self.revoked])
+        release(roll, self.revoked)
+        self.assert_wrong(released_rows_match)
+        roll["released"][0]["had_order"] = True
+        self.assert_holds(released_rows_match)
+        for part, reply in (("unable", "unable"), ("accepted_names", "accepted")):
+            roll |= {"unable": [], part: [self.revoked]}
+            self.assert_wrong(released_rows_match)
+            roll["released"][0]["reply"] = reply
+            self.assert_holds(released_rows_match)
 
     def test_a_roll_call_is_whole_past_a_silent_crew(self) -> None:
         roll = self.roll_call("ic", self.issue("ic", "d1-s1", -30), 0)

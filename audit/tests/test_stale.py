@@ -1,5 +1,6 @@
 """Which reads must say that they may be old, and what presence must rest on."""
 
+from audit.checks.calls import writes_succeed
 from audit.checks.presence import presence_follows_paths, present_means_heard
 from audit.checks.roster import revoked_are_told
 from audit.checks.stale import catching_up_ends, current_means_heard, stale_names_the_unheard
@@ -16,6 +17,14 @@ class Current(Staged):
             c for c in self.record.calls if c.end < since or c.method != "GET" or c.route == "/v1/status"
         ]
         return self.read(node, path, -10, commands=[])
+
+    def test_only_a_stale_node_puts_off_an_order(self) -> None:
+        self.post(OTHER_CREW, "commands", -10, {"kind": "notice", "target": DEVICE}).status = 503
+        self.assert_wrong(writes_succeed)
+        status = self.read(OTHER_CREW, "status", -10.002, state="ready", unheard=["d1-s1"])
+        self.assert_holds(writes_succeed)
+        status.reply = {"state": "catching_up"}
+        self.assert_holds(writes_succeed)
 
     def test_alone_for_however_long(self) -> None:
         call = self.restart_and_read("ic")

@@ -310,6 +310,10 @@ pub enum RollList {
     Pending,
     Left,
     Released,
+    /// Those of `released` that have `had_order`, and each `reply`.
+    ReleasedWithOrder,
+    ReleasedAccepted,
+    ReleasedUnable,
     /// `maybe_left` and `maybe_targets`.
     Maybe,
 }

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use echelon_api::{Reply, RollCall};
+use echelon_api::{Answer, Released, Reply, RollCall};
 
 use crate::history::{Entry, ListChange, Micros, Outcome, Record, RollCallChange, RollList};
 
@@ -21,7 +21,9 @@ impl RollLog {
 
     pub fn change(&mut self, node: &str, sent_us: Micros, roll: &RollCall) -> RollCallChange {
         let kept = self.0.entry((node.to_owned(), roll.command.id.clone())).or_default();
-        let released = roll.released.iter().map(|released| released.device.clone()).collect();
+        let released = |is_wanted: fn(&Released) -> bool| -> Vec<String> {
+            roll.released.iter().filter(|row| is_wanted(row)).map(|row| row.device.clone()).collect()
+        };
         let maybe = [&roll.maybe_left[..], &roll.maybe_targets].concat();
         let lists = [
             (RollList::Applied, roll.applied_names.as_ref()),
@@ -29,7 +31,10 @@ impl RollLog {
             (RollList::Unable, Some(&roll.unable)),
             (RollList::Pending, Some(&roll.pending)),
             (RollList::Left, Some(&roll.left)),
-            (RollList::Released, Some(&released)),
+            (RollList::Released, Some(&released(|_| true))),
+            (RollList::ReleasedWithOrder, Some(&released(|row| row.had_order))),
+            (RollList::ReleasedAccepted, Some(&released(|row| row.reply == Some(Answer::Accepted)))),
+            (RollList::ReleasedUnable, Some(&released(|row| row.reply == Some(Answer::Unable)))),
             (RollList::Maybe, Some(&maybe)),
         ];
         let changes = lists.into_iter().filter_map(|(list, names)| update(list, &mut kept[list as usize], names?));

@@ -217,6 +217,10 @@ fn assert_carries_on(archive: &[u8]) {
     incident.until("events --class critical", |page| texts(&page["events"]) == criticals);
     let events = answers["reads"]["ic"]["summary"]["events"].as_u64().unwrap();
     incident.until("summary", |summary| summary["events"] == events + 1);
+    // Everyone is now running and in reach.
+    for line in ["maydays", "orders", &format!("orders {evacuation}")] {
+        incident.until(line, |reply| reply["stale"] != true && reply.get("partial").is_none());
+    }
     for node in newcomers.into_iter().chain(["d1-s1-c2"]) {
         assert_eq!(incident.json(&format!("status --node {node}"))["counters"]["signatures_refused"], 0, "{node}");
     }

@@ -50,6 +50,8 @@ pub struct List {
     /// `None` for a device's own crew.
     pub unit: Option<NodeId>,
     pub stale: bool,
+    /// The units that its `partial` names.
+    pub unseen: Vec<NodeId>,
     pub commands: Vec<(Id, CommandState)>,
 }
 
@@ -71,6 +73,8 @@ pub struct Commands {
     ids: HashMap<String, Id>,
     pub names: Vec<Name>,
     pub issues: Vec<Write<Issue>>,
+    /// The places in `issues` of the orders to devices that were refused as their issuers were catching up.
+    pub put_off: Vec<usize>,
     pub cancels: Vec<Write<Id>>,
     pub answers: Vec<Write<(Id, Answer)>>,
     pub lists: Vec<List>,
@@ -162,7 +166,7 @@ impl Commands {
     ) {
         let sight = |command: &Command| (self.sight_in_full(setup, read, command, findings), command.state);
         let commands = list.commands.iter().map(sight).collect();
-        self.lists.push(List { read, unit, stale: list.stale, commands });
+        self.lists.push(List { read, unit, stale: list.stale, unseen: setup.unseen(list.partial.as_ref()), commands });
     }
 
     pub fn roll_call(&mut self, setup: &Setup, read: Read, roll: &RollCallChange, findings: &mut Findings) {

@@ -1,5 +1,7 @@
 //! A device's inbox, pieced together from pages, across restarts and lost disks.
 
+use std::collections::BTreeMap;
+
 use echelon_api::{self as api, CursorQuery, EntryType, InboxEntry};
 
 use super::commands::{Commands, Id, Wording};
@@ -42,6 +44,8 @@ pub struct Appearance {
 #[derive(Debug, Clone, Default)]
 pub struct Inbox {
     pub appearances: Vec<Appearance>,
+    /// When an entry of each command first had each doubt, by its code.
+    pub doubted: BTreeMap<(Id, String), Micros>,
     /// The appearances that the present disk should hold.
     held: Vec<usize>,
     /// What each lost disk held, as an old copy may bring it back.
@@ -102,13 +106,16 @@ impl Inbox {
         let lately = read.at.saturating_sub(POLL_LAG_MAX);
         let waited = read.sent < lately && faults.of(read.node).running().covers(lately, read.at);
         let earliest = if waited { lately } else { self.last_sent };
-        for InboxEntry { entry_type: kind, id, issuer, kind: command_kind, text, to, reason, .. } in &page.entries {
+        for InboxEntry { entry_type: kind, id, issuer, kind: command_kind, text, to, reason, doubts } in &page.entries {
             let wording =
                 Wording { issuer: issuer.as_str(), kind: *command_kind, text, to: to.as_deref(), target: None };
             let id = commands.sight(setup, read, id, wording, findings);
             findings.check(Promise::OnceInOrder, reason.is_some() == (*kind == EntryType::Repeat), || {
                 format!("{} showed {} as {kind:?} with the reason {reason:?}", setup.shown(read), commands.name(id))
             });
+            for doubt in doubts {
+                self.doubted.entry((id, doubt.code.clone())).or_insert(read.at);
+            }
             match self.held.get(self.cursor).map(|&index| &mut self.appearances[index]) {
                 Some(known) if (known.id, known.kind) == (id, *kind) => known.lost = NEVER,
                 _ => {

@@ -28,6 +28,8 @@ pub struct List {
     /// `None` for a device's own strike team.
     pub unit: Option<NodeId>,
     pub stale: bool,
+    /// The units that its `partial` names.
+    pub unseen: Vec<NodeId>,
     /// Whether all that are open fitted in the reply.
     pub is_whole: bool,
     /// Sorted, each with where its device was last seen.
@@ -91,7 +93,14 @@ impl Maydays {
         findings.check(Promise::Critical, open.is_sorted_by(|a, b| a.0 < b.0) && count <= list.total, || {
             format!("{} listed a mayday twice, or more than its total of {}", setup.shown(read), list.total)
         });
-        self.lists.push(List { read, unit, stale: list.stale, is_whole: count >= list.total, open });
+        self.lists.push(List {
+            read,
+            unit,
+            stale: list.stale,
+            unseen: setup.unseen(list.partial.as_ref()),
+            is_whole: count >= list.total,
+            open,
+        });
     }
 
     /// An id that no reply has given belongs to a call that has not been answered.

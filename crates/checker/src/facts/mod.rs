@@ -14,7 +14,7 @@ mod writes;
 
 use std::collections::HashMap;
 
-use echelon_api::{Reply, Request};
+use echelon_api::{Partial, Reply, Request};
 use echelon_incident::{Catalogue, NodeId};
 
 use crate::HistoryError;
@@ -57,6 +57,12 @@ impl Setup {
     /// What a reply or a command is about. The deputy's name stands for the top.
     fn scope(&self, name: &str) -> Result<NodeId, HistoryError> {
         Ok(self.tree.scope(self.node(name)?))
+    }
+
+    /// The units that a reply names as out of reach, or as behind.
+    fn unseen(&self, partial: Option<&Partial>) -> Vec<NodeId> {
+        let names = partial.into_iter().flat_map(|partial| partial.out_of_reach.iter().chain(&partial.behind));
+        names.filter_map(|name| self.tree.find(name)).collect()
     }
 
     fn device(&self, name: &str) -> Option<NodeId> {

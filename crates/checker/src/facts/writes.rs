@@ -173,7 +173,11 @@ impl Facts {
             // Only a post knows without a roster that a device is its own.
             let is_to_device = || self.setup.tree.is_device(self.commands.issues[slot].value.target);
             let needs_roster = matches!(kind, Kind::Issue) && !self.setup.tree.is_post(call.node) && is_to_device();
-            self.judge_outcome(call, outcome, needs_roster, findings);
+            if needs_roster && matches!(outcome, Outcome::Refused(error) if error.code == ErrorCode::CatchingUp) {
+                self.commands.put_off.push(slot);
+            } else {
+                self.judge_outcome(call, outcome, findings);
+            }
         }
         let node = call.node.0 as usize;
         match (kind, outcome) {
@@ -212,8 +216,8 @@ impl Facts {
         Ok(())
     }
 
-    /// For events and commands, which always need the disk. Unless they need the roster too, they never wait for a node to catch up.
-    fn judge_outcome(&self, call: Call, outcome: &Outcome, needs_roster: bool, findings: &mut Findings) {
+    /// For events and commands, which always need the disk, and never wait for a node to catch up.
+    fn judge_outcome(&self, call: Call, outcome: &Outcome, findings: &mut Findings) {
         let write = || format!("a write sent to {} at {}", self.setup.tree.name(call.node), Secs(call.sent));
         match outcome {
             Outcome::Reply(_) => {
@@ -221,7 +225,7 @@ impl Facts {
                     self.faults.of(call.node).disk_full.covers(call.sent.saturating_sub(FAULT_LAG_MAX), call.done);
                 findings.check(Promise::Saved, !full, || format!("{} succeeded while the disk was full", write()));
             }
-            Outcome::Refused(error) if error.code == ErrorCode::CatchingUp && !needs_roster => {
+            Outcome::Refused(error) if error.code == ErrorCode::CatchingUp => {
                 findings.fail(Promise::CaughtUp, || format!("{} was refused as the node was catching up", write()));
             }
             _ => {}

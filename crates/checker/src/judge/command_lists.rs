@@ -220,7 +220,8 @@ fn judge_refilled(truth: &Truth, list: &List, listed: &HashSet<Id>, findings: &m
         return;
     }
     let stayed_in = |device, unit| truth.placements.surely_in(device, unit).covers(0, at);
-    for earlier in held_at_start(truth, list.read, &truth.facts.commands.lists, |list| list.read) {
+    for earlier in held_at_start(truth, (list.read, Some(&list.unseen)), &truth.facts.commands.lists, |list| list.read)
+    {
         let standing = earlier.commands.iter().filter(|command| command.1 == CommandState::Standing);
         for order in standing.filter_map(|command| truth.orders.get(command.0)) {
             let binds = if truth.tree.is_unit(order.target) {

@@ -58,6 +58,34 @@ pub fn judge(
     }
 }
 
+/// Whether a team or division may have had no one in it at a read. It then keeps no one stale.
+fn is_deserted(truth: &Truth, unit: NodeId, read: Read) -> bool {
+    let is_there = |&device: &NodeId| truth.placements.surely_in(device, unit).covers(read.sent, read.at);
+    !truth.tree.is_crew(unit) && !truth.placements.visitors(&unit).iter().any(is_there)
+}
+
+/// A deserted unit may still hold commands and maydays. So a current list that has had no word of it has it among the
+/// `unseen` of its `partial`.
+pub fn judge_deserted(
+    truth: &Truth,
+    what: &str,
+    (read, unit): (Read, Option<NodeId>),
+    unseen: &[NodeId],
+    findings: &mut Findings,
+) {
+    let start = truth.facts.faults.of(read.node).last_start(read.sent);
+    let Some((start, unit)) = start.zip(unit).filter(|_| truth.tree.is_unit(read.node)) else { return };
+    let hearing = Hearing { truth, read };
+    for child in hearing.child_units(read.node).filter(|&child| truth.tree.contains(unit, child)) {
+        if is_deserted(truth, child, read) && !hearing.has_news(child, start) {
+            findings.check(Promise::CaughtUp, unseen.contains(&child), || {
+                let (who, name) = (truth.shown(read), truth.name(child));
+                format!("{who} gave its {what} as whole, with no word of the deserted {name} since its start")
+            });
+        }
+    }
+}
+
 /// Whom a node can have heard by one read.
 struct Hearing<'a> {
     truth: &'a Truth<'a>,
@@ -117,12 +145,17 @@ impl Hearing<'_> {
 }
 
 /// The replies, of some in time order, that show what a node's neighbours held at its last start before `read`. If
-/// `read` is not stale, the node must have had all that from them.
-pub fn held_at_start<'a, T>(truth: &Truth, read: Read, replies: &'a [T], of: impl Fn(&T) -> Read) -> Vec<&'a T> {
+/// `read` is not stale, the node must have had all that from them. `unseen` is what its `partial` names, if it can have one.
+pub fn held_at_start<'a, T>(
+    truth: &Truth,
+    (read, unseen): (Read, Option<&[NodeId]>),
+    replies: &'a [T],
+    of: impl Fn(&T) -> Read,
+) -> Vec<&'a T> {
     let Some(start) = truth.facts.faults.of(read.node).last_start(read.sent) else { return Vec::new() };
     let from = replies.partition_point(|reply| of(reply).at + WITNESS_GAP_MAX < start);
     let near = replies[from..].iter().take_while(|reply| of(reply).at <= start + WITNESS_GAP_MAX);
-    near.filter(|reply| of(reply).sent <= start && is_witness(truth, of(reply), start, read)).collect()
+    near.filter(|reply| of(reply).sent <= start && is_witness(truth, of(reply), start, (read, unseen))).collect()
 }
 
 /// Whether a current reply about `unit` speaks for what `neighbour` held. A child that the read does not cover may
@@ -137,7 +170,7 @@ pub fn speaks_for(truth: &Truth, read: Read, unit: NodeId, neighbour: NodeId) ->
 }
 
 /// Whether `earlier` was read on a neighbour that has run ever since, and for which no other node can have stood in.
-fn is_witness(truth: &Truth, earlier: Read, start: Micros, read: Read) -> bool {
+fn is_witness(truth: &Truth, earlier: Read, start: Micros, (read, unseen): (Read, Option<&[NodeId]>)) -> bool {
     let (tree, node, witness) = (truth.tree_at(read.at), read.node, earlier.node);
     let is_neighbour = if tree.is_device(node) {
         tree.is_crew(witness) && truth.placements.surely_in(node, witness).covers(0, read.at)
@@ -166,15 +199,12 @@ fn is_witness(truth: &Truth, earlier: Read, start: Micros, read: Read) -> bool {
     let stand_ins = below.into_iter().chain(tree.parent(witness)).chain(tree.deputy()).filter(|&other| other != node);
     let is_only_child = tree.contains(witness, node)
         && tree.children(witness).into_iter().all(|child| child == node || !has_stayed(child));
-    // A team or division that everyone has left keeps no one stale while it is out of reach.
-    let parted = in_reach.latest(start).unwrap_or(0);
-    let has_stayed = |&device: &NodeId| truth.placements.surely_in(device, witness).covers(parted, read.at);
-    let is_deserted = !tree.is_crew(witness)
-        && tree.parent(witness) == Some(node)
-        && !truth.placements.visitors(&witness).iter().any(has_stayed);
+    let is_excused = tree.parent(witness) == Some(node)
+        && is_deserted(truth, witness, read)
+        && unseen.is_none_or(|unseen| unseen.contains(&witness));
     alone.iter().all(|(from, until)| {
         !is_only_child
-            && !is_deserted
+            && !is_excused
             && tree.is_unit(node)
             && stand_ins.clone().all(|other| !truth.has_news(other, node, from, until))
     })

@@ -46,8 +46,39 @@ pub fn judge(truth: &Truth, findings: &mut Findings) -> Repeats {
                 replay.entry(entry, order, findings);
             }
         }
+        judge_doubts(truth, device, findings);
     }
     repeats
+}
+
+/// An entry can be late only if the radio has started since the issue. A cancellation's order may be unseen if the radio can't
+/// prove it younger than its start.
+fn judge_doubts(truth: &Truth, device: NodeId, findings: &mut Findings) {
+    let faults = truth.facts.faults.of(device);
+    for ((id, code), &at) in &truth.facts.inboxes[device.0 as usize].doubted {
+        let Some(order) = truth.orders.get(*id) else { continue };
+        let has_cause = match code.as_str() {
+            "maybe_late" => faults.started_within(order.sent, at),
+            "maybe_unseen" => {
+                faults.started_within(order.sent.saturating_sub(SETTLING), at) || may_lack_age(truth, order, device, at)
+            }
+            _ => continue,
+        };
+        findings.check(Promise::OnceInOrder, has_cause, || {
+            let (name, order) = (truth.name(device), truth.orders.describe(order));
+            format!("{name} at {} had the doubt {code} about {order}, with no restart to cause it", Secs(at))
+        });
+    }
+}
+
+/// A command loses its age where a unit on its way restarts. It may also come without, if it follows a device that moves or
+/// goes round a break by way of another device.
+fn may_lack_age(truth: &Truth, order: &Order, device: NodeId, at: Micros) -> bool {
+    let placement = truth.placements.of(device);
+    let mut units = placement.units.iter().chain([&order.issuer]);
+    placement.has_shifted(order.sent, at)
+        || !truth.path(device, order.issuer).covers(order.sent, at)
+        || units.any(|&unit| truth.facts.faults.of(unit).started_within(order.sent, at))
 }
 
 /// Of one issuer's commands that a device has had, those issued last.

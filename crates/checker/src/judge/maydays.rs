@@ -59,7 +59,8 @@ pub fn judge(truth: &Truth, members: &Members, findings: &mut Findings) {
         if list.read.is_final {
             judge_strangers(truth, list, scope, findings);
         }
-        let witnesses = held_at_start(truth, list.read, &truth.facts.maydays.lists, |list| list.read);
+        let witnesses =
+            held_at_start(truth, (list.read, Some(&list.unseen)), &truth.facts.maydays.lists, |list| list.read);
         for case in by_unit.get(&scope).into_iter().flatten() {
             let mut in_scope = truth.placements.surely_in(case.device, scope);
             if truth.tree.is_device(node) {

@@ -6,9 +6,11 @@ use echelon_api::EventClass;
 use echelon_incident::NodeId;
 
 use super::currency;
+use crate::facts::Write;
 use crate::findings::Findings;
 use crate::report::Promise;
 use crate::spans::NEVER;
+use crate::time::Secs;
 use crate::truth::Truth;
 
 pub fn judge(truth: &Truth, findings: &mut Findings) {
@@ -27,6 +29,13 @@ pub fn judge(truth: &Truth, findings: &mut Findings) {
             currency::judge(truth, what, (read, unit), is_current, findings);
         }
     }
+    for list in facts.commands.lists.iter().filter(|list| !list.stale) {
+        currency::judge_deserted(truth, "commands", (list.read, list.unit), &list.unseen, findings);
+    }
+    for list in facts.maydays.lists.iter().filter(|list| !list.stale) {
+        currency::judge_deserted(truth, "maydays", (list.read, list.unit), &list.unseen, findings);
+    }
+    judge_put_off(truth, findings);
     for status in pictures.statuses.iter().filter(|status| status.read.is_final) {
         let node = status.read.node;
         let parent = truth.placements.lineage(node).nth(1);
@@ -66,6 +75,21 @@ pub fn judge(truth: &Truth, findings: &mut Findings) {
         }
         findings.check_settled(Promise::Converged, missing.is_empty(), || {
             format!("{} did not give its {} at the check", truth.name(node), missing.join(", "))
+        });
+    }
+}
+
+/// Any disk lists a device that has always been where it is, with its first radio. So an order to it need not wait.
+fn judge_put_off(truth: &Truth, findings: &mut Findings) {
+    let commands = &truth.facts.commands;
+    for Write { call, value: issue } in commands.put_off.iter().map(|&slot| &commands.issues[slot]) {
+        let placement = truth.placements.of(issue.target);
+        let has_cause = placement.has_shifted(0, call.done)
+            || placement.swaps.touches(0, call.done)
+            || !truth.placements.surely_in(issue.target, call.node).covers(0, call.done);
+        findings.check(Promise::CaughtUp, has_cause, || {
+            let (issuer, sent, target) = (truth.name(call.node), Secs(call.sent), truth.name(issue.target));
+            format!("{issuer} at {sent} was catching up for an order to {target}, which had always been its own")
         });
     }
 }

@@ -85,7 +85,7 @@ fn judge_sample(truth: &Truth, members: &Members, roster: &Roster, findings: &mu
 /// A roster given as current has each move that the node's neighbours showed when it started, or a later one.
 fn judge_refilled(truth: &Truth, roster: &Roster, findings: &mut Findings) {
     let (read, placements) = (roster.read, &truth.placements);
-    let earlier = held_at_start(truth, read, &truth.facts.pictures.rosters, |roster| roster.read);
+    let earlier = held_at_start(truth, (read, None), &truth.facts.pictures.rosters, |roster| roster.read);
     let is_binding = |earlier: &&Roster| !roster.stale && speaks_for(truth, read, roster.unit, earlier.read.node);
     for earlier in earlier.into_iter().filter(is_binding) {
         for known in earlier.rows.iter().filter(|row| truth.tree.parent(row.device) != Some(row.crew)) {

@@ -1,10 +1,12 @@
 //! A picture is current only with word of the node's neighbours, and with all that they held.
 
-use echelon_api::{EntryType, Member, Placement, Reply, Request};
+use echelon_api::{
+    ApiError, CommandKind, EntryType, ErrorCode, Member, NewCommand, Partial, Placement, Reply, Request,
+};
 use echelon_checker::Promise::{CaughtUp, Delivered};
-use echelon_checker::history::{Disk, Outcome};
+use echelon_checker::history::{Disk, Micros, Outcome};
 
-use crate::model::{CHECK, MOVER, entry, s, write};
+use crate::model::{CHECK, HIDDEN, MOVER, WITNESS, entry, s, write};
 use crate::{History, alter};
 
 fn is_status(reply: &Reply) -> bool {
@@ -137,4 +139,81 @@ fn a_standing_command_comes_back_to_a_device_that_lost_its_disk() {
     history.breaks(&[Delivered], "never came back");
     alter!(history, MOVER, CHECK.., Inbox(inbox) => inbox.entries.push(entry(EntryType::Repeat, "o4")));
     history.passes();
+}
+
+#[test]
+fn an_order_to_a_device_waits_for_no_roster_if_that_has_always_been_in_the_unit() {
+    let put_off = |target: &str| {
+        let mut history = History::new();
+        let command = NewCommand {
+            kind: CommandKind::Notice,
+            target: target.into(),
+            text: "x".into(),
+            to: None,
+            expires_s: None,
+        };
+        let refusal = Outcome::Refused(ApiError::new(ErrorCode::CatchingUp, "can't tell yet"));
+        history.add(write(s(80), "d2", Request::Issue { command, key: None }, refusal));
+        history
+    };
+    put_off(WITNESS).breaks(&[CaughtUp], "which had always been its own");
+    put_off(MOVER).passes();
+    put_off(HIDDEN).passes();
+}
+
+fn place(history: &mut History, at: Micros, device: &str, crew: &str) {
+    let to = Placement { crew: crew.into() };
+    history.add(write(at, device, Request::Place(to.clone()), Outcome::Reply(Reply::Placed(to))));
+}
+
+/// Everyone leaves `d1-s1` while it is behind the ridge, and then `d1` starts on an empty disk.
+fn deserted_team() -> History {
+    let mut history = History::new();
+    for (second, device) in (101..).zip([HIDDEN, "d1-s1-c1-u2", "d1-s1-c2-u1", "d1-s1-c2-u2"]) {
+        place(&mut history, s(second), device, "d1-s2-c1");
+    }
+    history.restart("d1", s(110), s(112), Disk::Empty);
+    history
+}
+
+fn says(history: &History, words: &str) -> bool {
+    history.report().promises[&CaughtUp].examples.iter().any(|example| example.contains(words))
+}
+
+fn out_of_reach(unit: &str) -> Option<Partial> {
+    Some(Partial { out_of_reach: vec![unit.into()], ..Partial::default() })
+}
+
+#[test]
+fn a_current_list_names_a_deserted_team_that_it_has_not_heard() {
+    for (partial, is_wrong) in [(None, true), (out_of_reach("d1-s2"), true), (out_of_reach("d1-s1"), false)] {
+        let mut history = deserted_team();
+        history.read_again("d1", s(113), |reply| matches!(reply, Reply::Commands(_)));
+        history.read_again("d1", s(113), |reply| matches!(reply, Reply::Maydays(_)));
+        alter!(history, "d1", ..CHECK, Commands(list) => list.partial = partial.clone());
+        alter!(history, "d1", ..CHECK, Maydays(list) => list.partial = partial.clone());
+        for what in ["commands", "maydays"] {
+            assert_eq!(says(&history, &format!("{what} as whole, with no word of the deserted d1-s1")), is_wrong);
+        }
+    }
+}
+
+#[test]
+fn only_a_team_that_is_empty_and_named_excuses_the_lack_of_its_commands() {
+    for (is_manned, partial, is_wrong) in
+        [(false, out_of_reach("d1-s1"), false), (true, out_of_reach("d1-s1"), true), (false, None, true)]
+    {
+        let mut history = deserted_team();
+        if is_manned {
+            place(&mut history, s(100) + 500_000, "d1-s2-c1-u1", "d1-s1-c1");
+        }
+        for (node, at, count) in [("d1-s1", s(112), 2), ("d1", s(113), 1)] {
+            history.read_again(node, at, |reply| matches!(reply, Reply::Commands(_)));
+            alter!(history, node, ..CHECK, Commands(list) => list.commands.truncate(count));
+        }
+        // Nothing else can have brought them.
+        history.cut_both_ways(&["d1"], &["ic", "d2", "d1-s2", "d1-s2-c1", "d1-s2-c2"], s(109)..s(115));
+        alter!(history, "d1", ..CHECK, Commands(list) => list.partial = partial.clone());
+        assert_eq!(says(&history, "which d1-s1 at 112.000 s had listed"), is_wrong, "{is_manned} {partial:?}");
+    }
 }

@@ -1,7 +1,7 @@
 //! `applied` is certain, and a repeat is only a cost.
 
 use echelon_api::EntryType::{self, Applied, Repeat};
-use echelon_api::{Placement, Reply, Request};
+use echelon_api::{Doubt, Placement, Reply, Request};
 use echelon_checker::Promise::OnceInOrder;
 use echelon_checker::history::{Disk, Micros, Outcome};
 use echelon_checker::report::Repeats;
@@ -124,4 +124,33 @@ fn what_is_out_of_order_with_a_repeat_is_a_repeat_too() {
     swapped(Repeat, Repeat).passes();
     swapped(Repeat, Applied).breaks(&[OnceInOrder], "after the later command o2");
     swapped(Applied, Repeat).breaks(&[OnceInOrder], "after the later command o2");
+}
+
+/// At the check, the last entry of a command in `WITNESS`'s inbox has a doubt.
+fn doubting(id: &str, code: &str) -> History {
+    let mut history = History::new();
+    alter!(history, WITNESS, CHECK.., Inbox(inbox) => {
+        inbox.entries.iter_mut().rfind(|entry| entry.id == id).unwrap().doubts = vec![Doubt::new(code, "In doubt.")]
+    });
+    history
+}
+
+#[test]
+fn an_entry_is_late_or_unseen_only_by_a_restart_since_the_issue() {
+    for (id, code) in [("o2", "maybe_late"), ("o3", "maybe_unseen")] {
+        let mut history = doubting(id, code);
+        history.restart(WITNESS, s(3), s(4), Disk::Kept);
+        history.breaks(&[OnceInOrder], "with no restart to cause it");
+        history.restart(WITNESS, s(251), s(252), Disk::Kept);
+        history.passes();
+    }
+}
+
+#[test]
+fn a_restart_of_its_crew_may_leave_an_order_unseen_but_no_entry_late() {
+    for (id, code, is_right) in [("o2", "maybe_late", false), ("o3", "maybe_unseen", true)] {
+        let mut history = doubting(id, code);
+        history.restart("d2-s1-c1", s(251), s(252), Disk::Kept);
+        assert_eq!(history.report().ok, is_right, "{code}");
+    }
 }

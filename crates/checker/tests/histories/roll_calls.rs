@@ -131,7 +131,7 @@ fn nodes_agree_on_who_left() {
     let (mut history, command) = evacuation(JUST_BEFORE_THE_MOVE, &[MOVER]);
     history.add([roll_call(CHECK + s(1), "d2-s1", &command, [&TEAM, &[], &[]])]);
     history.passes();
-    with_division(&[]).breaks(&[Converged], "had d2-s1-c1-u2 [0, 0, 0] times");
+    with_division(&[]).breaks(&[Converged], "had d2-s1-c1-u2 [0, 0, 0, 0, 0] times");
 }
 
 /// `o3`, which is cancelled at 55 s, has these pending at `at`. `WITNESS` saves the cancellation at 60 s.

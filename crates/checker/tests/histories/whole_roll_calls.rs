@@ -1,13 +1,15 @@
 //! A roll call that looks complete when it is not: past a ridge, or for want of a name that was revoked.
 
 use echelon_api::EntryType::Applied;
-use echelon_api::{Command, InboxEntry, Partial, Released, Reply, Request, Revocation, Revoked, RollCall};
-use echelon_checker::Promise::TrueAcknowledgments;
-use echelon_checker::history::{Entry, Outcome, Record};
+use echelon_api::{
+    Answer, Command, CommandState, InboxEntry, Partial, Released, Reply, Request, Revocation, Revoked, RollCall,
+};
+use echelon_checker::Promise::{Converged, TrueAcknowledgments};
+use echelon_checker::history::{Disk, Entry, Micros, Outcome, Record};
 
-use crate::History;
 use crate::model::{CHECK, HIDDEN, MOVER, WITNESS, entry, s, write};
 use crate::roll_calls::roll_call;
+use crate::{History, alter};
 
 const TEAM: [&str; 4] = [HIDDEN, "d1-s1-c1-u2", "d1-s1-c2-u1", "d1-s1-c2-u2"];
 
@@ -19,6 +21,26 @@ fn changed(mut record: Record, change: impl FnOnce(&mut RollCall)) -> Record {
 
 fn says(history: &History, words: &str) -> bool {
     history.report().promises[&TrueAcknowledgments].examples.iter().any(|example| example.contains(words))
+}
+
+fn revocation(at: Micros, device: &str) -> [Record; 2] {
+    let request = Request::Revoke { revocation: Revocation { device: device.into() }, key: None };
+    write(at, "ic", request, Outcome::Reply(Reply::Revoked(Revoked { device: device.into(), only_here: false })))
+}
+
+fn released(device: &str) -> Released {
+    Released { device: device.into(), had_order: false, reply: None, had_cancellation: false }
+}
+
+fn doubting_mover(record: Record) -> Record {
+    changed(record, |roll| roll.maybe_left = vec![MOVER.into()])
+}
+
+/// `ic` evacuates the crew that `MOVER` leaves at 70 s.
+fn movers_crew(issued: Micros) -> (History, Command) {
+    let mut history = History::new();
+    let command = history.issue(issued, &entry(Applied, "x"), "d2-s1-c1", 3600);
+    (history, command)
 }
 
 /// `ic` evacuates the team that is behind the ridge.
@@ -44,13 +66,9 @@ fn a_revoked_target_is_released_and_no_one_else_is() {
     let with = |is_revoked: bool, left: &[&str]| {
         let (mut history, command) = evacuation();
         history.add([roll_call(s(112), "ic", &command, [&[], &TEAM, &[]])]);
-        let request = Request::Revoke { revocation: Revocation { device: HIDDEN.into() }, key: None };
-        let reply = Reply::Revoked(Revoked { device: HIDDEN.into(), only_here: false });
-        history.add(write(s(115), "ic", request, Outcome::Reply(reply)).into_iter().filter(|_| is_revoked));
-        let gone =
-            |name: &&str| Released { device: name.to_string(), had_order: false, reply: None, had_cancellation: false };
+        history.add(revocation(s(115), HIDDEN).into_iter().filter(|_| is_revoked));
         let later = roll_call(s(116), "ic", &command, [&[], &TEAM[1..], left]);
-        history.add([changed(later, |roll| roll.released = left.iter().map(gone).collect())]);
+        history.add([changed(later, |roll| roll.released = left.iter().copied().map(released).collect())]);
         history
     };
     assert!(!says(&with(true, &[HIDDEN]), "ic at 116"));
@@ -61,8 +79,7 @@ fn a_revoked_target_is_released_and_no_one_else_is() {
 #[test]
 fn only_one_that_has_moved_may_be_in_doubt() {
     for (name, is_wrong) in [(MOVER, false), (WITNESS, true)] {
-        let mut history = History::new();
-        let command = history.issue(s(75), &entry(Applied, "x"), "d2-s1-c1", 3600);
+        let (mut history, command) = movers_crew(s(75));
         let pending = Vec::from_iter([WITNESS].into_iter().filter(|&other| other != name));
         history.add([changed(roll_call(s(80), "ic", &command, [&[], &pending, &[]]), |roll| {
             roll.maybe_left = vec![name.into()]
@@ -84,4 +101,93 @@ fn a_copy_that_has_long_lacked_a_receipt_is_partial() {
         })]);
         assert_eq!(says(&history, "passed for whole without the receipt"), is_wrong);
     }
+}
+
+#[test]
+fn a_target_that_was_in_doubt_stays_in_some_list() {
+    for (issued, left, has_restarted, is_wrong) in
+        [(69, &[][..], false, true), (69, &[MOVER], false, false), (69, &[], true, false), (75, &[], false, false)]
+    {
+        let (mut history, command) = movers_crew(s(issued));
+        history.add([doubting_mover(roll_call(s(80), "ic", &command, [&[], &[WITNESS], &[]]))]);
+        if has_restarted {
+            history.restart("ic", s(81), s(82), Disk::Empty);
+        }
+        history.add([roll_call(s(85), "ic", &command, [&[], &[WITNESS], left])]);
+        assert_eq!(says(&history, "having had it in doubt"), is_wrong);
+    }
+}
+
+#[test]
+fn a_receipt_comes_into_doubt_only_with_its_radio() {
+    for is_changed in [false, true] {
+        let (mut history, command) = movers_crew(s(75));
+        history.add([roll_call(s(80), "ic", &command, [&[MOVER], &[WITNESS], &[]])]);
+        history.add(revocation(s(82), MOVER).into_iter().filter(|_| is_changed));
+        history.add([doubting_mover(roll_call(s(85), "ic", &command, [&[], &[WITNESS], &[]]))]);
+        assert_eq!(says(&history, "had named as applied, and now doubted"), !is_changed);
+    }
+}
+
+#[test]
+fn no_one_gets_out_of_a_cancellation_by_way_of_a_doubt() {
+    let pending = |names| move |command: &Command, at| roll_call(at, "ic", command, [&[], names, &[]]);
+    let (awaited, dropped) = (pending(&[WITNESS, MOVER]), pending(&[WITNESS]));
+    for (was_pending, is_pending) in [(true, false), (false, false), (true, true), (false, true)] {
+        let (mut history, command) = movers_crew(s(75));
+        let cancelled = Command { state: CommandState::Cancelled, ..command.clone() };
+        let request = Request::Cancel { id: "x".into(), key: None };
+        history.note(s(81), Entry::Paused { node: MOVER.into() });
+        history.add(write(s(84), "ic", request, Outcome::Reply(Reply::Cancelled(cancelled.clone()))));
+        history.note(s(86), Entry::Resumed { node: MOVER.into() });
+        history.add([if was_pending { awaited(&command, s(80)) } else { doubting_mover(dropped(&command, s(80))) }]);
+        history.add([match (was_pending, is_pending) {
+            (_, true) => awaited(&cancelled, s(85)),
+            (true, false) => doubting_mover(dropped(&cancelled, s(85))),
+            (false, false) => dropped(&cancelled, s(85)),
+        }]);
+        assert_eq!(says(&history, "can't have said that it has that"), !is_pending, "{was_pending}");
+    }
+}
+
+#[test]
+fn nodes_agree_on_who_is_in_doubt_and_who_is_released() {
+    let changes: [fn(&mut RollCall); 2] =
+        [|roll| roll.maybe_left = vec![MOVER.into()], |roll| roll.released = vec![released(WITNESS)]];
+    for (change, on_both) in changes.into_iter().flat_map(|change| [(change, false), (change, true)]) {
+        let (mut history, command) = movers_crew(s(95));
+        let on = |node| roll_call(CHECK + s(1), node, &command, [&[], &[], &[WITNESS]]);
+        history.add([changed(on("ic"), change), if on_both { changed(on("d2"), change) } else { on("d2") }]);
+        let examples = history.report().promises[&Converged].examples.join("\n");
+        assert_eq!(examples.contains("in doubt and released, but"), !on_both, "{examples}");
+    }
+}
+
+#[test]
+fn a_node_keeps_a_doubt_to_itself_only_after_a_restart_or_a_move_close_to_the_issue() {
+    for (issued, has_restarted, is_wrong) in [(95, true, false), (95, false, true), (75, false, false)] {
+        let (mut history, command) = movers_crew(s(issued));
+        if has_restarted {
+            history.restart("ic", s(240), s(241), Disk::Kept);
+        }
+        let on = |node| roll_call(CHECK + s(1), node, &command, [&[], &[WITNESS], &[]]);
+        history.add([doubting_mover(on("ic")), on("d2")]);
+        let examples = history.report().promises[&Converged].examples.join("\n");
+        assert_eq!(examples.contains("in doubt and released, but"), is_wrong, "{examples}");
+    }
+}
+
+#[test]
+fn the_row_of_one_who_is_released_says_what_the_lists_do() {
+    // `WITNESS` has applied `o1`, and accepted it.
+    let with = |had_order, reply| {
+        let mut history = History::new();
+        history.add(revocation(s(199), WITNESS));
+        alter!(history, "ic", s(200)..s(201), RollCall(roll) => if roll.command.id == "o1" {
+            roll.released = vec![Released { had_order, reply, ..released(WITNESS) }]
+        });
+        says(&history, "contradicted its lists")
+    };
+    assert!(!with(true, Some(Answer::Accepted)));
+    assert!(with(false, Some(Answer::Accepted)) && with(true, None) && with(true, Some(Answer::Unable)));
 }

@@ -24,13 +24,16 @@ impl Replay<'_> {
             return;
         }
 
-        let is_in_doubt = self.is_in(RollList::Maybe, device) && !self.was_listed(device);
+        let is_in_doubt =
+            self.is_in(RollList::Maybe, device) && !self.was_listed(device) && !self.was_named(roll, device);
         if self.is_in(RollList::Released, device) || is_in_doubt {
             return;
         }
         if pending == 0 {
-            let is_known =
-                applied > 0 || self.was_named(roll, device) || (self.is_whole(roll) && self.was_listed(device));
+            let is_known = applied > 0
+                || self.was_named(roll, device)
+                || self.was_in(RollList::Maybe, roll, device)
+                || (self.is_whole(roll) && self.was_listed(device));
             findings.check(Promise::TrueAcknowledgments, !is_known || self.may_have_saved(roll, device), || {
                 format!("{}, though it can't have said that it has that", what())
             });

@@ -73,6 +73,7 @@ pub fn judge(truth: &Truth, findings: &mut Findings) -> Confirmations {
                 on_paper: &on_paper,
                 names: BTreeMap::new(),
                 named_at: HashMap::new(),
+                listed_at: HashMap::new(),
                 applied_since: BTreeMap::new(),
                 named_as_current: HashSet::new(),
                 totals: Counts::default(),
@@ -101,6 +102,8 @@ struct Replay<'a> {
     names: BTreeMap<NodeId, Counts>,
     /// The first read that named each device, and the last that is known to have.
     named_at: HashMap<NodeId, (Micros, Micros)>,
+    /// The same for one list, which is that of the applied or of those in doubt.
+    listed_at: HashMap<(NodeId, RollList), (Micros, Micros)>,
     /// When each last came to be named as applied.
     applied_since: BTreeMap<NodeId, Micros>,
     /// Those whom a read that was not stale is known to have named.
@@ -173,10 +176,17 @@ impl<'a> Replay<'a> {
 
     /// Whether an earlier read named a device, and this one can't have forgotten it.
     fn was_named(&self, roll: &Roll, device: NodeId) -> bool {
-        self.named_at.get(&device).is_some_and(|&(first, last)| {
-            let is_same_start = !self.truth.facts.faults.of(roll.read.node).started_within(last, roll.read.at);
-            is_same_start || (self.is_same_radio(device) && roll.read.is_final && self.had_spread(device, first))
-        })
+        self.named_at.get(&device).is_some_and(|&reads| self.remembers(roll, device, reads))
+    }
+
+    /// The same for one list.
+    fn was_in(&self, list: RollList, roll: &Roll, device: NodeId) -> bool {
+        self.listed_at.get(&(device, list)).is_some_and(|&reads| self.remembers(roll, device, reads))
+    }
+
+    fn remembers(&self, roll: &Roll, device: NodeId, (first, last): (Micros, Micros)) -> bool {
+        let is_same_start = !self.truth.facts.faults.of(roll.read.node).started_within(last, roll.read.at);
+        is_same_start || (self.is_same_radio(device) && roll.read.is_final && self.had_spread(device, first))
     }
 
     fn roll(&mut self, roll: &'a Roll, confirmations: &mut Confirmations, findings: &mut Findings) {
@@ -200,13 +210,21 @@ impl<'a> Replay<'a> {
                 RollList::Accepted => self.judge_answer(roll, device, Answer::Accepted, findings),
                 RollList::Unable => self.judge_answer(roll, device, Answer::Unable, findings),
                 RollList::Released => self.judge_released(roll, device, findings),
-                RollList::Pending | RollList::Left | RollList::Maybe => {}
+                RollList::ReleasedWithOrder => self.judge_applied(roll, device, findings),
+                _ => {}
             }
             // A name that is taken off a list was on it at the last read.
             let naming = self.last.filter(|_| sign < 0).unwrap_or(roll);
-            if self.is_whole(naming) && list != RollList::Maybe {
-                let at = naming.read.at;
-                self.named_at.entry(device).and_modify(|named| named.1 = named.1.max(at)).or_insert((at, at));
+            if !self.is_whole(naming) {
+                continue;
+            }
+            let at = naming.read.at;
+            let extend = |reads: &mut (Micros, Micros)| reads.1 = reads.1.max(at);
+            if matches!(list, RollList::Applied | RollList::Maybe) {
+                self.listed_at.entry((device, list)).and_modify(extend).or_insert((at, at));
+            }
+            if list != RollList::Maybe {
+                self.named_at.entry(device).and_modify(extend).or_insert((at, at));
                 self.named_as_current.extend((!naming.stale).then_some(device));
             }
         }
@@ -298,13 +316,20 @@ impl<'a> Replay<'a> {
         });
     }
 
-    /// One that is released is not awaited. One that may have been a target is in no other list, has been in the command's
-    /// reach, and has moved or had another radio.
+    /// One that is released is not awaited, and its row says what the lists do. One that may have been a target is in no other
+    /// list, has been in the command's reach, and has moved or had another radio. Only a new radio puts a receipt in doubt.
     fn judge_asides(&self, roll: &Roll, device: NodeId, findings: &mut Findings) {
         let (truth, places @ [_, pending, _]) = (self.truth, self.places(device));
         let what = |fault| format!("{} {fault} {}", self.what(roll), truth.name(device));
         if self.is_in(RollList::Released, device) {
             findings.check(Promise::TrueAcknowledgments, pending == 0, || what("both awaited and released"));
+            let is_in = |list| self.is_in(list, device);
+            // One that has had a reassignment counts as applied only once it has moved.
+            let may_be_unmoved = self.order.is_reassign() && !is_in(RollList::Applied);
+            let agrees = (may_be_unmoved || is_in(RollList::ReleasedWithOrder) == is_in(RollList::Applied))
+                && is_in(RollList::ReleasedAccepted) == is_in(RollList::Accepted)
+                && is_in(RollList::ReleasedUnable) == is_in(RollList::Unable);
+            findings.check(Promise::TrueAcknowledgments, agrees, || what("contradicted its lists on the released"));
         }
         if self.is_in(RollList::Maybe, device) {
             let placement = truth.placements.of(device);
@@ -312,6 +337,8 @@ impl<'a> Replay<'a> {
                 && (placement.was_replaced() || placement.has_shifted(0, roll.read.at));
             findings
                 .check(Promise::TrueAcknowledgments, has_cause && places == [0; 3], || what("had no cause to doubt"));
+            let is_revised = self.was_in(RollList::Applied, roll, device) && !placement.swaps.touches(0, roll.read.at);
+            findings.check(Promise::TrueAcknowledgments, !is_revised, || what("had named as applied, and now doubted"));
         }
     }
 

@@ -10,6 +10,10 @@ use crate::findings::Findings;
 use crate::history::{Micros, RollList};
 use crate::report::Promise;
 use crate::spans::NEVER;
+use crate::time::SECOND;
+
+/// How far out a node's idea of a command's age may be.
+const AGE_ERROR_MAX: Micros = 20 * SECOND;
 
 impl Replay<'_> {
     /// No one is named twice, no target is left out, and no one else is named.
@@ -43,6 +47,11 @@ impl Replay<'_> {
                 && self.was_named(roll, device)
                 && self.was_in_reach(device, at);
             findings.check(Promise::TrueAcknowledgments, !vanished, || format!("{}, having named it before", what()));
+            let is_dropped = roll.read.node == order.issuer
+                && [RollList::Maybe, RollList::Released].iter().all(|&list| !self.is_in(list, device))
+                && self.was_in(RollList::Maybe, roll, device)
+                && self.was_target(device, at);
+            findings.check(Promise::TrueAcknowledgments, !is_dropped, || format!("{}, having had it in doubt", what()));
         } else if !roll.stale {
             let joined = !truth.is_one_act(order) && truth.maybe_bound(order, device).touches(order.sent, at);
             let is_right = joined || truth.listed(order, device) != Some(false);
@@ -60,6 +69,27 @@ impl Replay<'_> {
         truth.is_owed(order, device) && truth.surely_bound(order, device).touches(from, until)
     }
 
+    /// Whether it was surely in reach while the command stood. Proof may yet come that ends a doubt about any other.
+    fn was_target(&self, device: NodeId, at: Micros) -> bool {
+        let (truth, order) = (self.truth, self.order);
+        truth.is_owed(order, device) && truth.surely_bound(order, device).touches(order.done, at.min(order.expiry.0))
+    }
+
+    /// Whether a post or the issuer doubts a device as it can't tell its stay from the issue: the two were close, or a
+    /// restart has lost their times. It tells no other node of such a doubt.
+    fn has_own_doubt(&self, device: NodeId) -> bool {
+        let (truth, order, placement) = (self.truth, self.order, self.truth.placements.of(device));
+        let has_started = |node, since| truth.facts.faults.of(node).started_within(since, NEVER);
+        let lacks_times = |node| {
+            placement.has_moved(order.sent.saturating_sub(AGE_ERROR_MAX), order.done)
+                || [node, device].iter().any(|&node| has_started(node, 0))
+                || placement.units.iter().any(|&unit| has_started(unit, order.sent))
+        };
+        let node =
+            self.last.map(|roll| roll.read.node).filter(|&node| node == order.issuer || truth.tree.is_post(node));
+        self.is_in(RollList::Maybe, device) && node.is_some_and(lacks_times)
+    }
+
     /// At the check, a node has each device in the same list as the issuer. Below the issuer it answers for its own only.
     pub(super) fn judge_agreement(&self, issuers: &Self, findings: &mut Findings) {
         let truth = self.truth;
@@ -71,13 +101,23 @@ impl Replay<'_> {
         let covers = |device| {
             truth.tree.commands(roll.read.node, self.order.issuer) || truth.placements.ends_in(device, roll.read.node)
         };
+        let places = |replay: &Self, device| {
+            let counts = replay.names.get(&device).copied().unwrap_or_default();
+            [RollList::Applied, RollList::Pending, RollList::Left, RollList::Maybe, RollList::Released]
+                .map(|list| counts[list as usize])
+        };
         let mut devices = self.names.keys().chain(issuers.names.keys()).copied();
-        let odd = devices.find(|&device| covers(device) && self.places(device) != issuers.places(device));
+        let is_excused = |device| {
+            [self, issuers].iter().any(|one| one.has_own_doubt(device))
+                && [self, issuers].iter().all(|one| one.places(device) == [0; 3])
+        };
+        let odd = devices
+            .find(|&device| covers(device) && places(self, device) != places(issuers, device) && !is_excused(device));
         findings.check_settled(Promise::Converged, odd.is_none(), || {
             let device = odd.unwrap_or_default();
-            let (name, here, there) = (truth.name(device), self.places(device), issuers.places(device));
+            let (name, here, there) = (truth.name(device), places(self, device), places(issuers, device));
             format!(
-                "{} had {name} {here:?} times as applied, pending and left, but {} had {there:?}",
+                "{} had {name} {here:?} times as applied, pending, left, in doubt and released, but {} had {there:?}",
                 self.what(roll),
                 truth.shown(original.read)
             )

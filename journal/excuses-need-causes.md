@@ -1,0 +1,31 @@
+# Each excuse of the judges needs a cause
+
+## The problem
+
+As doubts, `released` and `partial` came in, the checker and the audit were loosened to accept them. A model that read those changes found nine places where they accepted more than the node needs.
+
+## What they require now
+
+| answer | is accepted only if |
+| --- | --- |
+| `catching_up` for an order to a device | checker: the target has moved, is new, has had another radio, or is outside the unit. Audit: any 503 for a write comes from a node that is stale or catching up |
+| a current list with no word of a team or division | that is empty at the read, and the list's `partial` names it |
+| a cancellation that no longer awaits one who was pending or in doubt | it can have saved the cancellation |
+| an applied name that comes into doubt | its radio has been changed |
+| a row of `released` | `had_order` and `reply` say what the lists do, and every node has the same names |
+| `maybe_left` in the audit | the issuer's roster did not have the device there at the issue |
+| `maybe_late` | the radio has started since the issue |
+
+## Three rules that were too strict
+
+Each was built as asked, and run on swarm seeds 1 to 150 and then on the scenarios that once failed.
+
+- **`maybe_unseen` needs a restart of the radio since the issue.** Eight seeds failed. A radio can't tell its first start from one on an emptied disk, so it needs the order's age.
+  In seed 8 nothing restarts, and the cancellation follows a mover. The rule now also takes a start in the 10 s before, a restart of a unit above, a move or a broken path.
+- **A name in doubt stays in some list.** Seeds 56 and 103 failed, where the radio had gone before the issue. The node is meant to drop a name once a card proves that. The rule now holds for a true target.
+- **Every node has the same names in doubt.** Eight seeds failed. A stay whose times are lost or rough is on no replicated list, as the manual says of restarts. Only a post or the issuer may now differ, after a restart or a move within 20 s of the issue.
+  To forbid it for a true target as well shows [bug 800](bugs/800-ic-omits-a-visitor-that-the-issuer-doubts.md), so that part is reverted.
+
+## Cost
+
+None in the node.
