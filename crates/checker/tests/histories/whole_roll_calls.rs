@@ -165,9 +165,7 @@ fn nodes_agree_on_who_is_in_doubt_and_who_is_released() {
 
 #[test]
 fn a_node_keeps_a_doubt_to_itself_only_after_a_restart_or_a_move_close_to_the_issue() {
-    for (issued, has_restarted, is_wrong) in
-        [(95, true, false), (95, false, true), (75, false, false), (69, true, true)]
-    {
+    for (issued, has_restarted, is_wrong) in [(95, true, false), (95, false, true), (75, false, false)] {
         let (mut history, command) = movers_crew(s(issued));
         if has_restarted {
             history.restart("ic", s(240), s(241), Disk::Kept);

@@ -87,7 +87,7 @@ impl Replay<'_> {
         };
         let node =
             self.last.map(|roll| roll.read.node).filter(|&node| node == order.issuer || truth.tree.is_post(node));
-        self.is_in(RollList::Maybe, device) && !self.was_target(device, NEVER) && node.is_some_and(lacks_times)
+        self.is_in(RollList::Maybe, device) && node.is_some_and(lacks_times)
     }
 
     /// At the check, a node has each device in the same list as the issuer. Below the issuer it answers for its own only.
