@@ -397,10 +397,10 @@ mod tests {
 
     #[test]
     fn a_caller_s_new_position_waits_for_a_ride_only_on_its_way_down_the_tree() {
-        let due = |is_in_tree| {
+        let due = |is_upstream| {
             let role = Role {
-                is_upstream: false,
-                is_in_tree,
+                is_upstream,
+                is_in_tree: true,
                 tells_presence: false,
                 is_alive: true,
                 vigilance: None,
@@ -411,6 +411,6 @@ mod tests {
             exchange.outbox.mark(Class::Roster, Key::MaydayFix(NodeId(9)));
             exchange.fresh_work(SECOND, role)[Class::Roster as usize]
         };
-        assert_eq!([due(true), due(false)], [Some(SECOND + LAZY_FOR), Some(SECOND)]);
+        assert_eq!([due(false), due(true)], [Some(SECOND + LAZY_FOR), Some(SECOND)]);
     }
 }
