@@ -110,6 +110,7 @@ impl View<'_> {
             });
             commands.extend(past.into_iter().take(PAST_COMMANDS_MAX));
         }
+        commands.retain(|&(id, ..)| !replica.is_void_twin(id));
         let ids = BTreeSet::from_iter(commands.iter().map(|&(id, ..)| id));
         commands.retain(|&(id, ..)| !replica.is_lesser_twin(id, |twin| ids.contains(&twin)));
         Ok(commands)

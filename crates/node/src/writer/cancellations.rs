@@ -19,7 +19,8 @@ impl Drafting<'_> {
                 && (replica.binds(id, entry, self.me)
                     || replica.receipts.get(&id).is_some_and(|all| all.concerns(&IdSet::of(self.me.0))));
             // Its holder is told by the cancellation of the twin that was shown, which the issuer gives as well.
-            let twin = self.shown_twin(id).filter(|_| self.own.unshown.contains(&id) || !self.own.inbox.has(id));
+            let twin =
+                self.own.shown_twin(replica, id).filter(|_| self.own.unshown.contains(&id) || !self.own.inbox.has(id));
             if twin.is_some_and(|(_, twin)| twin.cancel.is_none()) {
                 continue;
             }
@@ -43,7 +44,9 @@ impl Drafting<'_> {
     /// `None` if its holder need not be told.
     fn line_for_cancellation(&self, id: CommandId, is_to_confirm: bool) -> Option<LineKind> {
         if self.own.inbox.has(id) {
-            return Some(LineKind::Cancelled);
+            // The twin whose cancellation stood for this one may have been swept since.
+            let was_told = self.own.unshown.contains(&id) && self.replica.has_receipt(id, Receipts::ENDED, self.me);
+            return (!was_told).then_some(LineKind::Cancelled);
         }
         let was_shown =
             [Receipts::APPLIED, Receipts::SHOWN].into_iter().any(|rung| self.replica.has_receipt(id, rung, self.me));

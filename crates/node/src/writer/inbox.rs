@@ -78,7 +78,10 @@ impl Drafting<'_> {
         if draft.card.is_none() && drafted.iter().any(|id| self.replica.commands()[id].is_reassignment()) {
             self.draft_late_move(draft);
         }
-        drafted.into_iter().for_each(|id| self.own.inbox.take_back(id));
+        for id in drafted {
+            self.own.inbox.take_back(id);
+            self.own.unshown.remove(&id);
+        }
         self.replicator.set_awaited(self.lookup.now, awaited);
     }
 
@@ -100,7 +103,9 @@ impl Drafting<'_> {
             let swept = replica.sweeps().get(&stream).map(|sweep| &sweep.numbers);
             IdSet::union(swept.into_iter().chain([&replica.gaps.apart_from(stream, &concerns).numbers]))
         };
-        let binds = |id, entry: &Entry| replica.binds(id, entry, self.me) && counts(id);
+        // They get no receipt either, so no roll call says that anyone obeys them.
+        let void = replica.twins_of_cancelled(issuer);
+        let binds = |id, entry: &Entry| replica.binds(id, entry, self.me) && !void.contains(&id) && counts(id);
         let held = Holdings { log: replica.commands(), now: self.now, binds: &binds, needless: &needless };
         self.own.inbox.next(&held, issuer)
     }
@@ -134,10 +139,10 @@ impl Drafting<'_> {
         (self.progress.may_apply || self.surely_binds(id)) && !lacks_card && !self.replicator.hearsay().bars(id)
     }
 
-    fn draft_delivery(&self, draft: &mut Draft, id: CommandId, doubt: Option<Doubt>) {
-        let (replica, entry) = (&self.replica, &self.replica.commands()[&id]);
+    fn draft_delivery(&mut self, draft: &mut Draft, id: CommandId, doubt: Option<Doubt>) {
+        let (replica, entry) = (self.lookup.replica, &self.lookup.replica.commands()[&id]);
         let kind = match doubt {
-            _ if self.shown_twin(id).is_some_and(|(_, twin)| twin.cancel.is_none()) => LineKind::Twin,
+            _ if self.own.shown_twin(replica, id).is_some() => LineKind::Twin,
             Some(Doubt::AgeUnknown) => LineKind::AgeUnknown,
             Some(Doubt::BeforeStart) => LineKind::BeforeStart,
             // Whatever age a relay gives it, a receipt shows that some start has had it.
@@ -145,6 +150,7 @@ impl Drafting<'_> {
             Some(Doubt::OrderUnknown) => LineKind::OrderUnknown,
             None => LineKind::Applied,
         };
+        self.own.unshown.extend((kind == LineKind::Twin).then_some(id));
         self.draft_line(draft, kind, id, entry.body.as_deref().expect("a command that is due has its body"));
         draft.own.effects.push(Effect::Receipt(id, Receipts::APPLIED));
     }

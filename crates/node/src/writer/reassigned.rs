@@ -48,14 +48,18 @@ impl Backlog {
 impl Own {
     /// Whether a reassignment will not move this device from now on.
     pub fn is_done_with(&self, replica: &Replica, me: NodeId, id: CommandId, card: &Card) -> bool {
+        // A twin has the outcome of the one that was shown.
+        let id = self.unshown.get(&id).and_then(|&id| self.shown_twin(replica, id)).map_or(id, |(twin, _)| twin);
         let has_moved_since = |order: &Register<NodeId>| order.version / OWN_MOVE < card.crew.version / OWN_MOVE;
         let is_over = |order| has_moved_since(&order) || !self.is_open(replica, me, id, card, &order);
         replica.move_for(id, &replica.commands()[&id], me).is_none_or(is_over)
     }
 
     /// Obeying one takes the card to its version or past it. So one that is below that is done with, unless it is undecided.
+    /// One that its holder was not shown moves no one.
     fn is_open(&self, replica: &Replica, me: NodeId, id: CommandId, card: &Card, order: &Register<NodeId>) -> bool {
         !card.is_decided_by(id, order)
+            && !self.unshown.contains(&id)
             && !self.has_outcome(replica, me, id, Receipts::OVERRULED)
             && (order.version >= card.crew.version || self.card.undecided.contains(&id))
     }

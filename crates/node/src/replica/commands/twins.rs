@@ -3,8 +3,10 @@
 //! Each is a command of its own to the protocol. People see one entry and one roll call, and to cancel one is to cancel all.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 
 use echelon_crdt::{Body, CommandId, Entry, Join, Receipts};
+use echelon_incident::NodeId;
 
 use crate::replica::Replica;
 
@@ -17,6 +19,28 @@ impl Replica {
             others.filter(move |&(&other, entry)| other != id && self.say_the_same(own, entry))
         });
         candidates.map(|(&id, entry)| (id, entry))
+    }
+
+    /// An issuer's commands whose twin is cancelled, and that it has yet to cancel. It will, once it holds both.
+    pub fn twins_of_cancelled(&self, issuer: NodeId) -> BTreeSet<CommandId> {
+        let token = |entry: &Entry| entry.body.as_ref()?.token;
+        let cancelled = self.cancelled.range(CommandId::all_of(issuer));
+        let ended = BTreeSet::from_iter(cancelled.filter_map(|(id, _)| token(&self.commands[id])));
+        if ended.is_empty() {
+            return BTreeSet::new();
+        }
+        let is_suspect = |entry: &Entry| entry.cancel.is_none() && token(entry).is_some_and(|it| ended.contains(&it));
+        let suspects = self.commands.range(CommandId::all_of(issuer)).filter(|(_, entry)| is_suspect(entry));
+        suspects.map(|(&id, _)| id).filter(|&id| self.twins(id).any(|(_, twin)| twin.cancel.is_some())).collect()
+    }
+
+    /// Whether its twin is cancelled, and no one is known to have been shown it. Lists leave such a one out.
+    pub fn is_void_twin(&self, id: CommandId) -> bool {
+        let is_shown =
+            |all: &Receipts| [Receipts::APPLIED, Receipts::SHOWN].iter().any(|&rung| all.rung(rung).is_some());
+        self.commands[&id].cancel.is_none()
+            && self.twins(id).any(|(_, twin)| twin.cancel.is_some())
+            && !self.receipts.get(&id).is_some_and(is_shown)
     }
 
     /// A token is short, so it alone proves nothing.

@@ -80,6 +80,96 @@ fn to_cancel_either_try_of_an_order_is_to_cancel_both_whether_or_not_the_other_i
     }
 }
 
+/// The issuer is cut off as soon as the crew has `id`, so it can't cancel that for its twin's sake.
+fn leave_with_the_crew(cluster: &mut Cluster, id: &str) {
+    let read = Request::RollCall { id: id.to_owned(), query: Default::default() };
+    cluster.heal();
+    assert!(cluster.run_until(MINUTE, |cluster| cluster.call(CREW, read.clone()).is_ok()));
+    cluster.cut("d1");
+    cluster.run_for(20 * SECOND);
+    assert_eq!(cluster.at(CREW).roll_call(id).command.state, CommandState::Standing, "its cancellation was too quick");
+}
+
+#[test]
+fn a_retry_of_an_order_that_was_cancelled_enters_no_inbox_and_no_list() {
+    let (mut cluster, write) = (Cluster::ready("1x1x1x2", 1), keyed(issue(evacuation("ic")), "a"));
+    let first = id_of(&mut cluster, "ic", &write);
+    cluster.run_for(20 * SECOND);
+    cluster.call("ic", cancel(&first)).unwrap();
+    cluster.run_for(20 * SECOND);
+    cluster.cut("d1");
+    cluster.restart("ic", StartDisk::Empty);
+    let second = id_of(&mut cluster, "ic", &write);
+    leave_with_the_crew(&mut cluster, &second);
+    let told = [EntryType::Applied, EntryType::Cancelled];
+    assert_eq!([DEVICE, MATE].map(|device| inbox(&mut cluster, device)), [told; 2]);
+    assert_eq!([CREW, DEVICE].map(|node| cluster.at(node).standing().len()), [0; 2]);
+    assert_eq!(cluster.at(CREW).roll_call(&second).applied, 0, "no one obeys it");
+
+    // It holds up no other, and ends once its issuer has the first back.
+    let next = cluster.at("ic").evacuate("ic");
+    settle(&mut cluster);
+    cluster.expect_delivery(DEVICE, &next);
+    assert_eq!(inbox(&mut cluster, DEVICE).len(), 3);
+    let call = cluster.at("ic").roll_call(&second);
+    assert_eq!((call.command.state, call.pending), (CommandState::Cancelled, Vec::new()));
+}
+
+#[test]
+fn a_first_try_that_comes_after_its_retry_s_cancellation_enters_no_inbox() {
+    let (mut cluster, write) = (Cluster::ready("1x1x1x2", 1), keyed(issue(evacuation("ic")), "a"));
+    // Only one radio keeps the first try.
+    cluster.cut(DEVICE);
+    let first = id_of(&mut cluster, "ic", &write);
+    cluster.expect_delivery(MATE, &first);
+    cluster.heal();
+    cluster.cut(MATE);
+    ["ic", "d1", "d1-s1", CREW].into_iter().for_each(|node| cluster.restart(node, StartDisk::Empty));
+    let second = id_of(&mut cluster, "ic", &write);
+    cluster.run_for(MINUTE);
+    cluster.call("ic", cancel(&second)).unwrap();
+    cluster.run_for(20 * SECOND);
+    let told = inbox(&mut cluster, DEVICE);
+    assert_eq!(told[1..], [EntryType::Cancelled]);
+
+    cluster.heal();
+    cluster.cut("d1");
+    cluster.run_for(MINUTE);
+    assert_eq!(inbox(&mut cluster, DEVICE), told);
+    assert_eq!(cluster.at(CREW).standing().len(), 1, "the other radio still obeys the first");
+    settle(&mut cluster);
+    assert_eq!(inbox(&mut cluster, DEVICE), told);
+    assert_eq!(inbox(&mut cluster, MATE), [EntryType::Applied, EntryType::Cancelled]);
+}
+
+#[test]
+fn a_retry_of_a_reassignment_does_not_undo_a_later_one() {
+    for target in [DEVICE, CREW] {
+        let (mut cluster, away) = (Cluster::ready("1x1x2x1", 1), "d1-s1-c2");
+        let write = keyed(issue(reassignment(target, away)), "a");
+        let first = id_of(&mut cluster, "ic", &write);
+        cluster.run_for(20 * SECOND);
+        let back = id_of(&mut cluster, "ic", &issue(reassignment(DEVICE, CREW)));
+        cluster.run_for(20 * SECOND);
+        cluster.cut("d1");
+        cluster.restart("ic", StartDisk::Empty);
+        let second = id_of(&mut cluster, "ic", &write);
+        assert_ne!(first, second);
+        for disk in [StartDisk::Kept, StartDisk::Empty] {
+            settle(&mut cluster);
+            assert_eq!(cluster.at(DEVICE).status().parent.as_deref(), Some(CREW), "{target}");
+            assert_eq!(inbox(&mut cluster, DEVICE).len(), 2);
+            cluster.restart(DEVICE, disk);
+        }
+        settle(&mut cluster);
+        assert_eq!(cluster.at(DEVICE).status().parent.as_deref(), Some(CREW), "{target}");
+        for id in [first, back, second] {
+            let call = cluster.at("ic").roll_call(&id);
+            assert_eq!((call.targets, call.applied), (1, 1), "{target}, {id}");
+        }
+    }
+}
+
 #[test]
 fn the_same_words_under_another_key_are_another_order_and_another_mayday() {
     let mut cluster = Cluster::ready("1x1x1x1", 1);
