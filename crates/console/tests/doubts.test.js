@@ -111,6 +111,24 @@ test("a doubt of any code is shown with its reply or row, on both pages", async 
   rig.run("clear", mayday.id, "Over");
 });
 
+test("a doubt of the list of orders is above the orders, and is there when the list is empty", async () => {
+  const { id } = json("order", "evacuate", "ic", "Listed", "--wait");
+  const text = "1 radio may still obey an order that was cancelled.";
+  const doubts = [{ code: "may_still_obey", text, names: ["Zed"] }];
+  /** @type {Changes} */
+  const changes = { "/v1/tallies": { doubts } };
+  const ic = await open("ic", changes, LAPTOP);
+  const [doubt, order] = [ic.getByText(`${text} (Zed)`), button(ic, /Listed/)];
+  await seeInView(ic, /1 radio may still obey/);
+  const [above, below] = [await doubt.boundingBox(), await order.boundingBox()];
+  assert.ok(above && below && above.y + above.height <= below.y);
+  changes["/v1/tallies"] = { doubts, tallies: [], total: 0, standing: 0 };
+  rig.run("cancel", id);
+  const fresh = await open("ic", changes, LAPTOP);
+  await seeInView(fresh, /1 radio may still obey/);
+  await assertUnsaid(fresh, /No orders|Listed/);
+});
+
 test("a doubt in the status about an evacuation is in view, and sounds, as an order does", async () => {
   const { id } = json("order", "evacuate", "Ortiz", LONG, "--wait");
   /** @type {Changes} */
