@@ -42,7 +42,7 @@ These were judged on paper.
 - **For K11, wait for a second disk with no limit.** A cut-off `ic` could then revoke no one, and the change would still be on its disk, neither made nor refused.
 
 ## The limit, and its proof
-The first half is fixed. K11 is a limit: a revocation is lost if `ic`'s disk is destroyed before any other node has heard of it.
+The first half is fixed, and since [793](793-revoked-name-stays-live.md) every revocation stays open for good. K11 is a limit: a revocation is lost if `ic`'s disk is destroyed before any other node has heard of it.
 
 Take two histories in which `ic` is cut off from some moment until it loses its disk. In one it revokes a radio meanwhile, and in the other it does not. No datagram has left it in that time, so every other node has had the same
 inputs in both. `ic` then starts from the same empty or old disk in both. From there on every node is in the same state in both, and the radio must go on working in the second. So it does in the first.

@@ -47,7 +47,7 @@ These are limits, and all err towards showing a write twice:
 - We wrote that no fix was possible for an order that has yet to come back, as the node can neither wait nor cancel the second. That was true of the node's state, and false of what people see.
 - A token of 4 B alone would join two different orders about once in 2,000 sets of 2,000, so twins must also have the same kind, text and target. Events are looked up by token alone, so theirs has 6 B.
 - One cancellation for the token, valid for every twin, was ruled out on paper. A cancellation travels with only its header, so a relay could put it on another command's id. The issuer signs one for each.
-- Hiding a retry whose first try was cancelled was ruled out too. Until the issuer has that back, its roll call would say that everyone has an evacuation which they were told to ignore.
+- Hiding a retry whose first try was cancelled was ruled out too. Until the issuer has that back, its roll call would say that everyone has an evacuation which they were told to ignore. That was a wrong guess, as [790](790-retry-revives-an-order.md) tells.
 
 ## Cost
 A row of about 100 B on disk for each keyed write that is not telemetry, by count of its fields. On the air a keyed order is 5 B longer, as measured, which is 2 ms on each hop and 4% of an order. An evacuation or notice with no key has the same bytes as before,

@@ -97,6 +97,8 @@ fn a_wait_succeeds_only_if_the_order_is_known_to_have_reached_everyone() {
         check(&wait(json!({"maybe_targets": ["Baker"]})), 3, &["perhaps after the order expired", "Baker"], &[]);
         let unsaved = json!({"applied": 1, "left": ["Baker"], "shown_unsaved": ["Baker"]});
         check(&wait(unsaved), 3, &["whose disk failed", "Baker"], &["Left before it came"]);
+        let unsaved = json!({"applied": 1, "state": "cancelled", "pending": ["Baker"], "shown_unsaved": ["Baker"]});
+        check(&wait(unsaved), 3, &["whose disk failed, and MISSING the cancellation", "Baker"], &[]);
         check(&wait(json!({"applied": 0, "state": "cancelled"})), 3, &["0 of 2 devices had"], &[]);
         check(&wait(unheard()), 3, &["that this node knows of", "not heard from Ridge, Valley"], &["catching up"]);
     }

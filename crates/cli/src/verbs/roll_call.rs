@@ -170,7 +170,10 @@ fn sought(roll_call: &RollCall) -> impl Iterator<Item = (&str, Vec<Sought<'_>>)>
         shown.extend(names.extract_if(.., |(name, _)| unsaved.contains(name)));
         (title, names)
     });
-    let shown = ("Shown on a radio whose disk failed, and NOT CONFIRMED", shown);
+    let shown = match is_cancelled {
+        true => ("Shown on a radio whose disk failed, and MISSING the cancellation, so they may still obey it", shown),
+        false => ("Shown on a radio whose disk failed, and NOT CONFIRMED", shown),
+    };
     lists.into_iter().chain([shown]).filter(|(_, names)| !names.is_empty())
 }
 

@@ -1,4 +1,4 @@
-//! The row of a revocation that `ic` made before it had heard every unit.
+//! The row of a revocation that `ic` has made. It also shuts out any earlier radio of that name that turns up.
 
 use echelon_incident::NodeId;
 use echelon_incident::layout::layouts;

@@ -137,7 +137,7 @@ impl View<'_> {
                 unable: roll.unable.len(),
                 pending: self.replica.head_count(&roll.pending),
                 left: self.replica.head_count(&roll.left),
-                released: roll.released.len(),
+                released: self.replica.head_count(&roll.released),
                 maybe_left: roll.maybe_left.len(),
                 maybe_targets: roll.maybe_targets.len(),
                 answer_version: said.map(|said| said.version),

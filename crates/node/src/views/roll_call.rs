@@ -63,6 +63,7 @@ impl View<'_> {
         let (replica, tree, receipts) = (&self.replica, &self.incident.tree, self.replica.receipts_of(id));
         let receipts = receipts.as_deref();
         let mut roll = Roll { released: receipts.map(|all| self.released(all)).unwrap_or_default(), ..Roll::default() };
+        roll.released.join(&self.shut_out_with_another(id));
         let released = roll.released.clone();
         let on_roll = |devices: &IdSet| IdSet::union([replica.on_roster(devices), released.intersection(devices)]);
         for (rung, devices) in receipts.into_iter().flat_map(Receipts::ladder) {
@@ -129,6 +130,7 @@ impl View<'_> {
         if entry.cancel.is_some() {
             let ended = rung(Receipts::ENDED).minus(&replica.amendments.contested());
             roll.pending = own_targets.minus(&ended).minus(&released);
+            roll.shown_unsaved = rung(Receipts::SHOWN).intersection(&roll.pending).minus(&roll.applied);
         } else {
             let gone = named.minus(&bound).minus(&roll.applied);
             let obeyed: IdSet =
@@ -190,6 +192,16 @@ impl View<'_> {
         let retired = IdSet::union(retired);
         let last = retired.iter().map(|radio| amendments.current_radio(NodeId(radio)));
         last.filter(|&radio| amendments.is_released(radio)).map(|radio| radio.0).collect()
+    }
+
+    /// A shared id has one heir, so its other name would drop out. That is awaited for every order until it is settled.
+    fn shut_out_with_another(&self, id: CommandId) -> IdSet {
+        let replica = self.replica;
+        let may_have = |&radio: &u32| {
+            !replica.unsettled_names(NodeId(radio)).is_empty()
+                || Receipts::MAY_HAVE.iter().any(|&rung| replica.has_receipt(id, rung, NodeId(radio)))
+        };
+        replica.shut_out_with_another().iter().filter(may_have).collect()
     }
 
     /// Those who were in the target at a time that no node can place before or after the issue. An issuer that has kept the

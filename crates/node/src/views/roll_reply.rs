@@ -33,7 +33,7 @@ impl Rows for RollRows {
         for (list, (_, names)) in lists {
             let sightings = self.sightings.as_mut().filter(|_| list < SOUGHT_LISTS);
             let place = sightings.map_or(0, |sightings| sightings.add(view, device));
-            names.extend(view.replica.names(device).into_iter().map(|name| ((name, device), place)));
+            names.extend(view.replica.names_on_roll(device).into_iter().map(|name| ((name, device), place)));
         }
     }
 
@@ -63,8 +63,9 @@ impl Sightings {
             columns.crews.push(view.name(crew));
         }
         let (point, age_ms) = if is_below { view.last_position(device) } else { (None, None) };
+        let is_told_apart = !view.replica.amendments.contested().contains(device.0);
         columns.crew.push(is_below.then(|| columns.crews.len() as u32 - 1));
-        columns.present.push(is_below && view.replica.is_present(device));
+        columns.present.push(is_below && is_told_apart && view.replica.is_present(device));
         columns.lat.push(point.map(|point| point.lat));
         columns.lon.push(point.map(|point| point.lon));
         columns.age_ms.push(age_ms);
@@ -83,24 +84,25 @@ impl Sightings {
 
 impl View<'_> {
     fn sorted_names(&self, devices: &IdSet) -> Vec<String> {
-        let mut names = Vec::from_iter(devices.iter().flat_map(|device| self.replica.names(NodeId(device))));
+        let mut names = Vec::from_iter(devices.iter().flat_map(|device| self.replica.names_on_roll(NodeId(device))));
         names.sort();
         names
     }
 
     fn show_released(&self, id: CommandId, roll: &Roll) -> Vec<Released> {
         let answers = [(&roll.accepted, Answer::Accepted), (&roll.unable, Answer::Unable)];
-        let show = |radio: NodeId| {
+        let show = |(radio, device): (NodeId, String)| {
             let is_told_apart = !self.replica.amendments.contested().contains(radio.0);
             let has = |rung| is_told_apart && self.replica.has_receipt(id, rung, radio);
             Released {
-                device: self.name(radio),
+                device,
                 had_order: roll.applied.contains(radio.0) || has(Receipts::APPLIED),
                 reply: answers.iter().find_map(|(devices, answer)| devices.contains(radio.0).then_some(*answer)),
                 had_cancellation: has(Receipts::ENDED),
             }
         };
-        let mut released = Vec::from_iter(roll.released.iter().map(NodeId).map(show));
+        let named = |radio| self.replica.names_on_roll(radio).into_iter().map(move |name| (radio, name));
+        let mut released = Vec::from_iter(roll.released.iter().map(NodeId).flat_map(named).map(show));
         released.sort_by(|a, b| a.device.cmp(&b.device));
         released
     }

@@ -109,7 +109,6 @@ impl Drafting<'_> {
                 },
             }
         }
-        self.own.has_no_open_revocation &= !draft.amends;
         if let Some(track) = &draft.track {
             draft.own.writes.push(put_track(self.own_track, track, &self.peaks_after(&draft.own.effects)));
         }

@@ -11,11 +11,11 @@ use echelon_incident::{Amendment, AmendmentId, Credentials, Edit, Heritage, Newc
 
 use super::Draft;
 use super::Drafting;
+use crate::DiskError;
 use crate::client::{Outcome, bad_request};
 use crate::disk::{Effect, OpenRevocation, Row, Table, put, put_receipts};
 use crate::replica::Replica;
 use crate::sync::to_list_on_release;
-use crate::{DiskError, Write};
 
 fn conflict(message: String) -> ApiError {
     ApiError::new(ErrorCode::Conflict, message)
@@ -196,7 +196,7 @@ impl Drafting<'_> {
         })
     }
 
-    /// Revoking a name again signs the same record, and so changes nothing. One that has a key, or stays open, is a record of its own.
+    /// Revoking a name again in one start signs the same record, and so changes nothing. One that has a key is a record of its own.
     pub(super) fn draft_revocation(&self, draft: &mut Draft, Revocation { device }: &Revocation) -> Outcome<Revoked> {
         let radios = self.radios_named(device)?;
         let last = *radios.last().ok_or_else(|| self.unknown_radio(device))?;
@@ -205,16 +205,11 @@ impl Drafting<'_> {
         for radio in radios.into_iter().filter(|&radio| radio != last && self.replica.is_on_roster(radio)) {
             self.draft_amendment(draft, Edit::Revoke(radio), &[]);
         }
-        // A stolen radio can't wait for every unit to be heard, as its own silence may be what keeps one unheard.
-        let is_open = !self.unheard(self.me).is_empty();
-        let mark = if is_open && draft.mark.is_empty() { self.incarnation.into() } else { draft.mark.clone() };
+        // It stays open for good. A lost disk's enrolment may be in that radio's folder alone, so to hear every unit proves nothing.
+        let mark = if draft.mark.is_empty() { self.incarnation.into() } else { draft.mark.clone() };
         let revocation = self.draft_amendment(draft, Edit::Revoke(last), &mark);
-        if is_open {
-            draft.own.writes.push(put(
-                open_revocation(last),
-                &OpenRevocation { radio: last, tag: revocation.id().tag.to_be_bytes() },
-            ));
-        }
+        let open = OpenRevocation { radio: last, tag: revocation.id().tag.to_be_bytes() };
+        draft.own.writes.push(put(open_revocation(last), &open));
         Ok(Revoked { device: name, only_here: false })
     }
 
@@ -242,8 +237,6 @@ impl Drafting<'_> {
     /// open revocation, and does not name that, is from before it, and was meant.
     pub(super) fn review_open_revocations(&mut self, draft: &mut Draft) {
         let Ok(open) = self.open_revocations() else { return };
-        self.own.has_no_open_revocation = open.is_empty();
-        let is_current = self.progress.ready && self.unheard(self.me).is_empty();
         for OpenRevocation { radio, tag } in open {
             let came_later = |heir| {
                 let mut heritages = self.replica.amendments.of(heir).filter_map(|enrolment| enrolment.heritage());
@@ -253,7 +246,10 @@ impl Drafting<'_> {
             for heir in heirs.filter(|&heir| self.replica.is_on_roster(heir) && !came_later(heir)) {
                 self.draft_amendment(draft, Edit::Revoke(heir), &[]);
             }
-            draft.own.writes.extend(is_current.then(|| Write::Delete { key: open_revocation(radio) }));
+        }
+        // What it has drafted may be refused, so only a review that finds nothing counts.
+        if !draft.amends {
+            self.own.amendments_reviewed = self.replica.amendments.records().len();
         }
         // Clients' writes need not wait for these, as no enrolment is among them.
         draft.amends = false;

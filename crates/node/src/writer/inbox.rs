@@ -19,6 +19,7 @@ impl Drafting<'_> {
         if draft.card.is_some() {
             self.own.inbox_may_grow = true;
         } else if self.saver.has_room_for_lines() {
+            self.draft_outlasting_twins(draft);
             self.draft_deliveries(draft);
         }
     }

@@ -107,8 +107,8 @@ impl Writing<'_> {
         self.outrun_lost_cards();
         self.seek_proof();
         self.review_stays();
-        self.own.reviews_revocations =
-            self.sync.incident.tree.is_post(self.sync.me) && !self.own.has_no_open_revocation;
+        self.own.reviews_revocations = self.sync.incident.tree.is_post(self.sync.me)
+            && self.own.amendments_reviewed != self.sync.replica.amendments.records().len();
     }
 
     /// Every arm that does not return has the inbox looked at again, and the empty ones do no more than that.
@@ -154,8 +154,11 @@ impl Writing<'_> {
     /// What this start has written comes after all that its disk had forgotten.
     fn stand_by(&mut self, forgotten: &Forgotten) {
         self.own_disk_was_old();
-        if let Forgotten::Receipt(id) = *forgotten {
-            self.sync.stand_by_first_answer(id, false);
+        match *forgotten {
+            Forgotten::Receipt(id) => self.sync.stand_by_first_answer(id, false),
+            // Its holder is shown this crew, so the next start must not go back on it.
+            Forgotten::Card => self.sync.saver.save_soon(self.sync.now),
+            _ => {}
         }
     }
 }

@@ -39,8 +39,8 @@ pub struct Own {
     /// It has compared commands with a unit in this start.
     pub(super) has_compared: bool,
 
-    /// On `ic`: whether the disk is known to have no open revocation, and whether a look at them is due.
-    pub(super) has_no_open_revocation: bool,
+    /// On `ic`: how many amendments it held at its last look at the open revocations, and whether another is due.
+    pub(super) amendments_reviewed: usize,
     pub(super) reviews_revocations: bool,
 
     pub card: OwnCard,
@@ -71,7 +71,11 @@ impl Own {
     }
 
     pub fn enter(&mut self, line: &InboxLine) {
-        self.unshown.extend((line.kind == LineKind::Twin).then_some(line.id));
+        match line.kind {
+            LineKind::Twin => _ = self.unshown.insert(line.id),
+            kind if kind.is_order() => _ = self.unshown.remove(&line.id),
+            _ => {}
+        }
         match line.kind {
             LineKind::Cancelled if self.ended_unseen.remove(&line.id).is_some() => {}
             LineKind::Cancelled | LineKind::CancelledAlone => _ = self.cancellations.insert(line.id),

@@ -146,7 +146,9 @@ impl Drafting<'_> {
         let replica = self.lookup.replica;
         for id in self.reassignments_in_inbox().chain(entering) {
             let entry = &replica.commands()[&id];
-            if entry.standing().and_then(|body| body.action.destination()) == Some(card.crew.value) {
+            if entry.standing().and_then(|body| body.action.destination()) == Some(card.crew.value)
+                || self.was_obeyed_unsaved(id, card)
+            {
                 self.tell_outcome(draft, id, Receipts::MOVED);
             } else if self.own.is_done_with(replica, self.me, id, card) {
                 self.tell_outcome(draft, id, Receipts::OVERRULED);
@@ -156,6 +158,16 @@ impl Drafting<'_> {
         if let Some(id) = replica.card(self.me).cause_in(replica.commands()) {
             self.tell_outcome(draft, id, Receipts::MOVED);
         }
+    }
+
+    /// A restart has lost the outcome. But it showed the order, and was where that leads until a later one moved it.
+    fn was_obeyed_unsaved(&self, id: CommandId, card: &Card) -> bool {
+        let was_there = |order: Register<NodeId>| {
+            let mut stays = card.past.visits.0.iter().filter(|visit| visit.crew == order.value);
+            stays.any(|visit| visit.version > order.version && visit.version / OWN_MOVE == order.version / OWN_MOVE)
+        };
+        self.replica.has_receipt(id, Receipts::SHOWN, self.me)
+            && self.replica.move_for(id, &self.replica.commands()[&id], self.me).is_some_and(was_there)
     }
 
     fn tell_outcome(&self, draft: &mut Draft, id: CommandId, rung: u8) {

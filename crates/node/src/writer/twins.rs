@@ -4,6 +4,7 @@
 use echelon_crdt::{CommandId, Entry};
 
 use super::{Draft, Drafting, Own};
+use crate::disk::LineKind;
 use crate::replica::Replica;
 
 impl Own {
@@ -15,6 +16,25 @@ impl Own {
 }
 
 impl Drafting<'_> {
+    /// Twins expire apart. Its holder must be told of one that stands once the one that was shown has expired.
+    pub(super) fn draft_outlasting_twins(&self, draft: &mut Draft) {
+        let replica = self.lookup.replica;
+        for &id in &self.own.unshown {
+            let entry = replica.commands().get(&id).filter(|entry| !entry.is_reassignment());
+            // One entry is enough for several.
+            let is_outdone = |(twin, other): (CommandId, &Entry)| {
+                other.cancel.is_some() || (self.own.unshown.contains(&twin) && twin > id && !other.is_dead())
+            };
+            if let Some(body) = entry.filter(|entry| replica.binds(id, entry, self.me)).and_then(Entry::standing)
+                && self.own.shown_twin(replica, id).is_none()
+                && !replica.twins(id).any(is_outdone)
+                && self.may_show(id)
+            {
+                self.draft_line(draft, LineKind::Repeat, id, body);
+            }
+        }
+    }
+
     /// A lost disk's order may come back after its twin was cancelled, or bring the cancellation that its twin lacks.
     pub(super) fn cancel_twins_of_cancelled(&self, draft: &mut Draft) {
         for id in self.replica.twins_of_cancelled(self.me) {

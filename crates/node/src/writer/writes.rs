@@ -231,7 +231,8 @@ impl Drafting<'_> {
     }
 
     pub(super) fn issued(&self, id: CommandId, entry: &Entry) -> Issued {
-        let devices = Some(self.replica.bound_by(id, entry).len());
+        let devices =
+            Some(IdSet::union([self.replica.bound_by(id, entry), self.replica.rivals(entry.header.target)]).len());
         Issued { id: self.command_name(id), issuer: self.name(self.me), devices }
     }
 

@@ -365,6 +365,29 @@ fn a_second_revocation_on_an_old_disk_shuts_out_the_radio_that_followed_the_firs
     assert!(cluster.at("ic").roster("ic").members.iter().all(|member| member.device != DEVICE));
 }
 
+/// `ic` has heard every unit, and the enrolment is in the new radio's folder alone.
+#[test]
+fn a_revocation_shuts_out_a_radio_of_that_name_from_a_lost_disk_whenever_it_turns_up() {
+    let mut cluster = cluster();
+    ["d1", "d2"].into_iter().for_each(|division| _ = cluster.cut(division));
+    let lost = enrol(&mut cluster, replacement(DEVICE));
+    cluster.restart("ic", StartDisk::Empty);
+    cluster.heal();
+    cluster.run_for(2 * MINUTE);
+    assert_eq!(cluster.at("ic").status().unheard, [""; 0]);
+    revoke(&mut cluster, DEVICE);
+    cluster.restart("ic", StartDisk::Kept);
+    cluster.run_for(10 * MINUTE);
+    let mut radio = switch_on(&cluster, lost);
+    radio.run_for(&mut cluster, 2 * MINUTE);
+    assert!(cluster.at("ic").roster("ic").members.iter().all(|member| member.device != DEVICE));
+    assert!(radio.status().revoked);
+
+    enrol(&mut cluster, newcomer(DEVICE, CREW));
+    cluster.run_for(MINUTE);
+    assert!(cluster.at("ic").roster("ic").members.iter().any(|member| member.device == DEVICE));
+}
+
 #[test]
 fn an_open_revocation_closes_on_a_disk_that_has_only_its_reserve() {
     let (mut cluster, _) = with_open_revocation(|cluster| cluster.set_disk_only_reserve("ic", true));

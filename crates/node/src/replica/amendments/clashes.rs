@@ -37,10 +37,26 @@ impl Replica {
         BTreeSet::from_iter(newcomers.map(|newcomer| newcomer.name.clone())).into_iter().collect()
     }
 
-    /// How many names these devices have.
+    /// Those that a roll call gives it. A name that has gone from a shared id to a radio on the roster is that radio's.
+    pub fn names_on_roll(&self, radio: NodeId) -> Vec<String> {
+        let mut names = self.names(radio);
+        if self.amendments.contested.contains(radio.0) && !self.is_on_roster(radio) {
+            names.retain(|name| !self.amendments.named(name).any(|other| self.is_on_roster(other)));
+        }
+        names
+    }
+
+    /// The shared ids that have been shut out, and have left a name with no radio.
+    pub fn shut_out_with_another(&self) -> IdSet {
+        let retired = self.amendments.contested.intersection(&self.amendments.retired);
+        retired.iter().filter(|&radio| !self.names_on_roll(NodeId(radio)).is_empty()).collect()
+    }
+
+    /// How many names these devices have in a roll call.
     pub fn head_count(&self, devices: &IdSet) -> u64 {
         let contested = devices.intersection(&self.amendments.contested);
-        devices.len() + contested.iter().map(|radio| self.names(NodeId(radio)).len() as u64 - 1).sum::<u64>()
+        let names = contested.iter().map(|radio| self.names_on_roll(NodeId(radio)).len() as u64);
+        devices.len() - contested.len() + names.sum::<u64>()
     }
 
     /// What a radio was listed with under one of its names.

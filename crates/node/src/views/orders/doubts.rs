@@ -36,6 +36,7 @@ impl View<'_> {
             self.expiry_unconfirmed(id),
             self.unconfirmed(id, entry),
             self.maybe_late(id),
+            self.not_sent_to_namesake(id, entry),
             unseen,
         ]
         .into_iter()
@@ -81,6 +82,22 @@ impl View<'_> {
                 "This order may have expired. It was to stand for {seconds} s, and no node in reach knows its age. {advice}"
             );
             Doubt::new("maybe_expired", text)
+        })
+    }
+
+    /// Its issuer knew of only one radio of that name. A node below the issuer can't tell, as it may not be sent the twin.
+    fn not_sent_to_namesake(&self, id: CommandId, entry: &Entry) -> Option<Doubt> {
+        let replica = self.replica;
+        let radio = |entry: &Entry| replica.amendments.current_radio(entry.header.target);
+        let can_tell = !self.is_device && self.incident.tree.may_command(self.me, id.issuer());
+        let is_missed = |rival| replica.twins(id).all(|(_, twin)| radio(twin).0 != rival);
+        (can_tell && !entry.is_dead() && replica.rivals(radio(entry)).iter().any(is_missed)).then(|| {
+            let name = self.name(entry.header.target);
+            let text = format!(
+                "This order goes to only one of the radios that are named {name}, and will never reach another. \
+                 Give it again, from a unit above them all."
+            );
+            Doubt::new("not_sent_to_namesake", text).about([name])
         })
     }
 

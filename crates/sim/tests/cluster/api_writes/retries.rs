@@ -1,6 +1,6 @@
 //! A write that is repeated on an emptied disk, before its first try has come back, is saved twice and shown once.
 
-use echelon_api::{Answer, CommandState, EntryType, EventClass, MaydaysQuery, NewEvent, Reply, Request};
+use echelon_api::{Answer, CommandState, EntryType, EventClass, MaydaysQuery, NewCommand, NewEvent, Reply, Request};
 use echelon_crdt::{Action, Body};
 use echelon_node::wire::Signed;
 use echelon_sim::{Cluster, SECOND, StartDisk};
@@ -168,6 +168,27 @@ fn a_retry_of_a_reassignment_does_not_undo_a_later_one() {
             assert_eq!((call.targets, call.applied), (1, 1), "{target}, {id}");
         }
     }
+}
+
+/// The two expire apart, and the roll call says that everyone has the second.
+#[test]
+fn a_retry_that_outlasts_its_first_try_is_shown_when_that_expires() {
+    let order = NewCommand { expires_s: Some(200), ..evacuation("ic") };
+    let (mut cluster, [first, second]) = tried_twice("ic", issue(order));
+    settle(&mut cluster);
+    assert_eq!(inbox(&mut cluster, DEVICE), [EntryType::Applied]);
+    cluster.run_for(130 * SECOND);
+    let states = [&first, &second].map(|id| cluster.at("ic").roll_call(id).command.state);
+    assert_eq!(states, [CommandState::Expired, CommandState::Standing]);
+    for _ in 0..2 {
+        assert_eq!(inbox(&mut cluster, DEVICE), [EntryType::Applied, EntryType::Repeat]);
+        assert_eq!(cluster.at(DEVICE).entries_for(&second).len(), 1);
+        cluster.restart(DEVICE, StartDisk::Kept);
+        cluster.run_for(3 * SECOND);
+    }
+    cluster.call("ic", cancel(&second)).unwrap();
+    settle(&mut cluster);
+    assert_eq!(cluster.at(DEVICE).entries_for(&second).len(), 2);
 }
 
 #[test]

@@ -24,14 +24,18 @@ fn across_a_lost_disk(mut cluster: Cluster, [lost, later]: [NewDevice; 2]) -> (C
     (cluster, [lost, later])
 }
 
-/// The crew has one spare id left, so both get it.
-fn with_one_id() -> (Cluster, [Credentials; 2]) {
+fn with_one_spare_id() -> Cluster {
     let mut cluster = Cluster::ready("2x1x1x1", 1);
     for name in (1..Tree::SPARES_PER_CREW).map(|number| format!("N{number}")) {
         enrol(&mut cluster, newcomer(&name, CREW));
         revoke(&mut cluster, &name);
     }
-    let (cluster, radios) = across_a_lost_disk(cluster, [newcomer("Ash", CREW), newcomer("Birch", CREW)]);
+    cluster
+}
+
+/// The crew has one spare id left, so both get it.
+fn with_one_id() -> (Cluster, [Credentials; 2]) {
+    let (cluster, radios) = across_a_lost_disk(with_one_spare_id(), [newcomer("Ash", CREW), newcomer("Birch", CREW)]);
     assert_eq!(radios[0].node, radios[1].node);
     (cluster, radios)
 }
@@ -95,6 +99,29 @@ fn two_radios_with_one_name_both_get_an_order_to_it_and_each_confirms_for_itself
 }
 
 #[test]
+fn an_order_from_before_a_name_was_known_to_be_doubled_says_that_it_goes_to_one_radio() {
+    let mut cluster = Cluster::ready("2x1x1x1", 1);
+    let old = cluster.snapshot("ic");
+    enrol(&mut cluster, newcomer("Ash", CREW));
+    cluster.run_for(10 * SECOND);
+    cluster.cut("d1");
+    cluster.restart("ic", old);
+    cluster.expect("ic is ready", |cluster| cluster.at("ic").is_ready());
+    enrol(&mut cluster, newcomer("Ash", FAR_CREW));
+    let before = cluster.at("ic").evacuate("Ash");
+    cluster.heal();
+    cluster.run_for(MINUTE);
+    let codes = |cluster: &mut Cluster, id| told(cluster.at("ic").roll_call(id).command.doubts);
+    assert!(codes(&mut cluster, &before).contains(&"not_sent_to_namesake: Ash".to_owned()));
+
+    let Ok(Reply::Issued(again)) = cluster.call("ic", issue(evacuation("Ash"))) else { panic!("it was refused") };
+    assert_eq!((again.devices, cluster.at("ic").roll_call(&again.id).targets), (Some(2), 2));
+    assert_eq!(codes(&mut cluster, &again.id), ["one_name_two_radios: Ash"]);
+    cluster.call("ic", cancel(&before)).unwrap();
+    assert_eq!(codes(&mut cluster, &before), ["one_name_two_radios: Ash"]);
+}
+
+#[test]
 fn two_radios_with_one_id_are_both_listed_and_get_orders_and_neither_confirms_for_the_other() {
     let (mut cluster, radios) = with_one_id();
     let status = cluster.at("ic").status();
@@ -132,6 +159,42 @@ fn two_radios_with_one_id_both_get_an_order_while_both_are_switched_on() {
     assert_eq!(run_for_a_minute(&mut cluster), [0, 0]);
     cluster.at("ic").evacuate("Birch");
     assert_eq!(run_for_a_minute(&mut cluster), [1, 1]);
+}
+
+#[test]
+fn a_name_that_is_shut_out_with_another_stays_in_the_roll_call() {
+    for has_confirmed in [true, false] {
+        let (mut cluster, [_, radio]) = with_one_id();
+        let order = cluster.at("ic").evacuate("ic");
+        if has_confirmed {
+            switch_on(&cluster, radio).run_for(&mut cluster, MINUTE);
+        }
+        let new = enrol(&mut cluster, NewDevice { replace: true, ..newcomer("Ash", FAR_CREW) });
+        switch_on(&cluster, new).run_for(&mut cluster, MINUTE);
+        let call = cluster.at("ic").roll_call(&order);
+        assert_eq!((call.targets, call.applied, call.left), (4, 3, vec!["Birch".to_owned()]));
+        cluster.call("ic", cancel(&order)).unwrap();
+        let released = cluster.at("ic").roll_call(&order).released;
+        let told = Vec::from_iter(released.iter().map(|it| (&*it.device, it.had_order, it.had_cancellation)));
+        assert_eq!(told, [("Birch", false, false)]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "bug 794")]
+fn open_a_name_whose_id_was_revoked_before_anyone_heard_of_it_is_told_of() {
+    let mut cluster = with_one_spare_id();
+    let old = cluster.snapshot("ic");
+    ["d1", "d2"].into_iter().for_each(|division| _ = cluster.cut(division));
+    let lost = enrol(&mut cluster, newcomer("Ash", CREW));
+    cluster.restart("ic", old);
+    cluster.heal();
+    cluster.run_for(MINUTE);
+    assert_eq!(enrol(&mut cluster, newcomer("Birch", CREW)).node, lost.node);
+    revoke(&mut cluster, "Birch");
+    cluster.run_for(MINUTE);
+    switch_on(&cluster, lost).run_for(&mut cluster, MINUTE);
+    assert_eq!(told(cluster.at("ic").status().doubts), ["shut_out_with_another: Ash"], "bug 794");
 }
 
 #[test]

@@ -104,6 +104,21 @@ fn an_order_that_was_shown_unsaved_comes_as_a_repeat_after_a_restart() {
 }
 
 #[test]
+fn a_radio_that_showed_an_order_unsaved_is_named_so_until_it_confirms_the_cancellation() {
+    let mut cluster = settled();
+    cluster.set_disk_full(DEVICE, true);
+    let order = cluster.at("ic").evacuate(DEVICE);
+    cluster.run_for(10 * SECOND);
+    cluster.call("ic", cancel(&order)).unwrap();
+    for names in [vec![DEVICE.to_owned()], Vec::new()] {
+        cluster.run_for(MINUTE);
+        let call = cluster.at("ic").roll_call(&order);
+        assert_eq!((&call.pending, &call.shown_unsaved), (&names, &names));
+        cluster.set_disk_full(DEVICE, false);
+    }
+}
+
+#[test]
 fn no_entry_appears_after_its_order_has_ended_whatever_becomes_of_a_slow_sync() {
     let orders = [evacuation(DEVICE), reassignment(DEVICE, OTHER_CREW)];
     for (order, expires_s) in orders.iter().flat_map(|order| [Some(3), Some(10), None].map(|after| (order, after))) {
