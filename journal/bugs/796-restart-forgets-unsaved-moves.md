@@ -27,4 +27,5 @@ We first took the checker to be at fault in both. The node had what it needed: t
 One more fsync when a radio gets its own card back. Nothing on the air.
 
 ## Test
-`scenarios/once-failed/96.toml` and `184.toml` broke a promise without the fix.
+`scenarios/once-failed/96.toml` and `184.toml` broke a promise without the fix. `reassignments::unsaved::the_first_of_two_unsaved_reassignments_is_settled_after_a_restart` required the wrong answer, `left`.
+It now checks that the radio did move, and requires `applied`.

@@ -20,6 +20,7 @@ fn the_first_of_two_unsaved_reassignments_is_settled_after_a_restart() {
         let mut cluster = with_a_full_disk();
         let first = cluster.at(issuer).issue(reassignment(DEVICE, CREWS[0]));
         cluster.run_for(20 * SECOND);
+        assert_eq!(cluster.at(DEVICE).status().parent.as_deref(), Some(CREWS[0]), "it has obeyed");
         let second = cluster.at("ic").issue(NewCommand { expires_s, ..reassignment(DEVICE, CREW) });
         cluster.run_for(MINUTE);
         if expires_s.is_none() {
@@ -32,7 +33,7 @@ fn the_first_of_two_unsaved_reassignments_is_settled_after_a_restart() {
         cluster.run_for(MINUTE);
         let (status, roll) = (cluster.at(DEVICE).status(), cluster.at("ic").roll_call(&first));
         assert_eq!((status.parent.as_deref(), status.maybe_crew), (Some(CREW), None), "{issuer} {expires_s:?}");
-        assert_eq!((roll.pending.len(), roll.left), (0, vec![DEVICE.to_owned()]));
+        assert_eq!((roll.pending.len(), roll.left.len(), roll.applied), (0, 0, 1), "{issuer} {expires_s:?}");
     }
 }
 
