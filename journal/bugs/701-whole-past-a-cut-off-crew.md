@@ -31,5 +31,17 @@ A radio that no crew has heard can't be named at all.
 By count, nothing on the order's way down. On the way up there is one more item of receipts on each link between units, and a unit's row of receipts grows by up to 40 empty sets and the crews' ids.
 In 20 calm evacuations of `1x8x5x4`, sampled every 0.1 s, each roll call was whole in the same sample as its last receipt, after 0.6 to 0.9 s.
 
+One run of `scenarios/division.toml` on each side kept every promise. Other changes landed between the two builds, and one run can't tell a cost from the draw.
+
+| measure | before | after |
+| --- | --- | --- |
+| last receipt of an order to everyone, p50 and max | 1,009 and 1,403 ms | 979 and 1,331 ms |
+| a strike team's and a crew's uplink | 700 and 548 B/s | 750 and 580 B/s |
+| age of positions, p99 | 13.6 s | 15.3 s |
+| the picture after a return, p50 and max | 2.8 and 6.7 s | 5.1 and 6.7 s |
+
+That report has no measure of when a roll call becomes whole.
+
 ## Test
 `roll_calls::sight`. With the planted bug `say-everyone-past-a-ridge`, four of its tests fail, and the checker fails 12 of the first 30 swarm seeds from 1000 that draw a newcomer behind a ridge. The audit has `whole_means_in_reach`.
+With `let-a-crew-s-receipt-overtake-cards`, `no_crew_s_receipt_overtakes_its_newcomer_s_card` fails on its eighth seed.
