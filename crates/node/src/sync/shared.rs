@@ -81,7 +81,7 @@ impl Interest {
             let unconfirmed = || rung(Receipts::ENDED).map_or_else(|| served.clone(), |ended| served.minus(ended));
             is_on(Receipts::APPLIED, served)
                 || is_on(Receipts::SHOWN, served)
-                || (is_on(Receipts::LISTED, served) && is_on(Receipts::LISTED, &unconfirmed()))
+                || Receipts::LISTS.iter().any(|&list| is_on(list, served) && is_on(list, &unconfirmed()))
                 || (self.is_device() && unconfirmed().iter().any(is_bound))
         };
         entry.cancel.is_some() && self.served().any(may_have_shown)

@@ -220,6 +220,26 @@ fn maybe_targets_after_unheard_moves(crews: &[&str]) -> Vec<String> {
 }
 
 #[test]
+fn a_cancellation_is_confirmed_by_one_that_may_have_been_a_target_and_has_gone_home() {
+    let (mut cluster, visitor) = (Cluster::ready("1x2x1x1", 1), "d1-s2-c1-u1");
+    let id = cluster.at(STRIKE).issue(NewCommand { expires_s: Some(8), ..evacuation(STRIKE) });
+    cluster.run_for(10 * SECOND);
+    cluster.cut(visitor);
+    cluster.at(visitor).call(place(CREW)).unwrap();
+    cluster.restart(visitor, StartDisk::Kept);
+    cluster.restart(STRIKE, StartDisk::Empty);
+    cluster.run_for(5 * SECOND);
+    cluster.heal();
+    cluster.run_for(MINUTE);
+    assert_eq!(cluster.at("ic").roll_call(&id).maybe_targets, [visitor]);
+    move_to(&mut cluster, visitor, OTHER_TEAM);
+    cluster.run_for(10 * SECOND);
+    cluster.call("d1", cancel(&id)).unwrap();
+    cluster.run_for(MINUTE);
+    assert_eq!(["ic", STRIKE].map(|node| cluster.at(node).roll_call(&id).pending.len()), [0; 2]);
+}
+
+#[test]
 fn a_target_that_joins_again_after_the_expiry_is_still_named() {
     assert_eq!(maybe_targets_after_unheard_moves(&[CREW]), [JOINER]);
     assert_eq!(maybe_targets_after_unheard_moves(&["d1-s1-c2", CREW]), [JOINER]);
