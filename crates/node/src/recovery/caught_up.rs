@@ -53,7 +53,7 @@ impl Recovering<'_> {
             let tops = side.tops().iter().chain(side.guests().keys());
             // What a stranger needs from above comes by a wider comparison.
             let mut above = self.peers.live_upstreams().flat_map(|(_, peer)| &peer.exchange);
-            let is_widening = above.any(|with| !with.resync.is_current());
+            let is_widening = above.any(|with| !with.resync.is_informed_for_side());
             if is_widening && !tops.clone().all(|&top| tree.contains(self.me, top)) {
                 caught_up = caught_up.intersection(&tree.units_in(self.me));
             }

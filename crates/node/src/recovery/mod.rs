@@ -49,8 +49,8 @@ pub struct Progress {
     pub readiness: Readiness,
     /// It has what the nodes below it hold. Until it is ready, one that comes into reach undoes this.
     pub gathered: bool,
-    /// It has been level with an upstream. One that keeps changing may never be so at the moment when the rest is gathered.
-    has_been_level: bool,
+    /// An upstream has informed it. One that keeps changing may never have done so at the moment when the rest is gathered.
+    has_been_informed: bool,
     /// It has caught up, and answers clients' reads.
     pub ready: bool,
     pub heard: Heard,
@@ -103,7 +103,7 @@ impl Progress {
             caught_up: IdSet::of(me.0),
             late_copies: LateCopies::default(),
             gathered: false,
-            has_been_level: false,
+            has_been_informed: false,
             ready: false,
             may_apply: false,
             host_awaited_since: None,
@@ -186,8 +186,7 @@ impl Recovering<'_> {
             self.changes.push_back(Change::Readiness);
         }
 
-        let (has_upstream, is_level) =
-            (self.peers.live_upstreams().next().is_some(), self.peers.is_level_with_upstream());
+        let has_upstream = self.peers.live_upstreams().next().is_some();
         // Orders for those below wait on this, so an outage does not put it off.
         if now - self.started_at > GRACE && !has_upstream {
             self.set_readiness(Readiness { informed: [true; 2] });
@@ -201,16 +200,20 @@ impl Recovering<'_> {
             .units_above()
             .all(|unit| self.replica.summaries.contains_key(&unit) || !self.replica.reach().contains(unit.0));
         let is_told = has_summaries || waited;
-        self.progress.has_been_level |= is_level && is_told;
-        if (self.progress.has_been_level || (is_root && is_told)) && gathered && may_show {
+        self.progress.has_been_informed |= self.is_informed() && is_told;
+        if (self.progress.has_been_informed || (is_root && is_told)) && gathered && may_show {
             self.progress.ready = true;
             self.changes.push_back(Change::Ready);
             self.mark_if_filled();
         }
     }
 
+    fn is_informed(&self) -> bool {
+        self.peers.live_upstreams().flat_map(|(_, peer)| &peer.exchange).any(|with| with.resync.is_informed())
+    }
+
     fn is_helped(&self) -> bool {
-        self.peers.is_level_with_upstream() || self.peers.values().any(|peer| peer.is_alive && peer.has_given_all())
+        self.is_informed() || self.peers.values().any(|peer| peer.is_alive && peer.has_given_all())
     }
 
     /// A disk has caught up only once a neighbour has given it what it had.

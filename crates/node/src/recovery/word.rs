@@ -1,7 +1,8 @@
 //! What neighbours tell each other of whom they have heard, and how far each can be believed.
 //!
 //! A word is given once all that was queued on the link has crossed. It counts only while the link is level, which
-//! covers all that was never queued.
+//! covers all that was never queued. An upstream's word vouches only for what comes down, so for that it is enough that
+//! the comparison has informed us.
 
 use echelon_crdt::IdSet;
 use echelon_incident::{NodeId, Tier};
@@ -20,15 +21,15 @@ fn proved_by(id: NodeId, advert: &Advert) -> IdSet {
 }
 
 impl Peer {
-    /// Its advert, if the link is level for our own unit.
+    /// Its advert, if we have all that it holds for our own unit.
     pub(super) fn own_level_advert(&self) -> Option<&Advert> {
-        let is_level = self.has_given_all() || (self.is_upstream && self.exchange.as_ref()?.resync.is_level());
+        let is_level = self.has_given_all() || (self.is_upstream && self.exchange.as_ref()?.resync.is_informed());
         self.advert().filter(|_| self.is_alive && is_level)
     }
 
-    /// Its advert, if the link is level for all that we carry as well.
+    /// Its advert, if that is so for all that we carry as well.
     fn level_advert(&self) -> Option<&Advert> {
-        let is_current = self.has_given_all() || self.exchange.as_ref()?.resync.is_current();
+        let is_current = self.has_given_all() || self.exchange.as_ref()?.resync.is_informed_for_side();
         self.own_level_advert().filter(|_| is_current)
     }
 }

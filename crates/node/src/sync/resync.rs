@@ -6,6 +6,7 @@
 //! [`Resync`] decides when to ask what. This file joins it to the node: it lends it the records and the link, and acts on
 //! what it finds.
 
+mod gifts;
 mod machine;
 mod sections;
 mod stall;
@@ -127,7 +128,7 @@ impl Replicating<'_> {
         for step in steps {
             match step {
                 Step::Began => self.counters.resync_rounds += 1,
-                Step::Level | Step::Current => self.changes.push_back(Change::Level),
+                Step::Informed | Step::Level | Step::Current => self.changes.push_back(Change::Level),
                 Step::Compared(section) => self.changes.push_back(Change::Compared(section, id)),
             }
         }
@@ -151,7 +152,9 @@ impl Replicating<'_> {
         lacked.iter().for_each(|&key| self.repair(id, key));
         lacked.retain(|_| rules(section).makes_level);
         self.ask_after_sweeps(id, &lacked);
+        let (gifts, lacked): (Vec<Key>, Vec<Key>) = lacked.into_iter().partition(|&key| self.is_gift(key));
         if let Some(exchange) = self.peers.exchange_mut(id) {
+            exchange.resync.await_gifts(&gifts);
             exchange.resync.await_delivery(&lacked);
             if !disowned.is_empty() {
                 // The upstream may have got it since it looked.

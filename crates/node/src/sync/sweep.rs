@@ -18,7 +18,7 @@ use crate::wire::Item;
 
 /// How long an ended command and its roll call can still be read. For a cancellation it counts from the last confirmation
 /// that was awaited.
-const KEPT_FOR: Time = 3_600 * SECOND;
+pub(super) const KEPT_FOR: Time = 3_600 * SECOND;
 /// The room for a sweep's numbers in its item.
 const NUMBERS_BYTES_MAX: usize = Item::BYTES_MAX - 128;
 

@@ -70,6 +70,8 @@ pub trait Upstream {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Step {
     Began,
+    /// See [`Resync::is_informed`] and [`Resync::is_informed_for_side`]. It is not told if the link is level too.
+    Informed,
     /// See [`Resync::is_level`].
     Level,
     /// See [`Resync::is_current`].
@@ -107,6 +109,8 @@ pub struct Resync {
     owes_tracks: bool,
     /// Whether a device has found rows that its crew lacks, and will drop them if a crew that reaches a post still does.
     awaits_post: bool,
+    is_informed: bool,
+    is_informed_for_side: bool,
     is_level: bool,
     is_current: bool,
     /// Whether our side has grown since this round began to compare commands and roster.
@@ -124,7 +128,18 @@ pub struct Resync {
 
 // How far it has come.
 impl Resync {
-    /// Whether a round has brought commands and roster level, both ways.
+    /// Whether a round has brought us the upstream's commands and roster, and given it all that it might correct. What we
+    /// may believe rests on this.
+    pub fn is_informed(&self) -> bool {
+        self.is_informed
+    }
+
+    /// Whether that was since our side last grew.
+    pub fn is_informed_for_side(&self) -> bool {
+        self.is_informed_for_side
+    }
+
+    /// Whether a round has brought commands and roster level, both ways. What we may claim upward rests on this.
     pub fn is_level(&self) -> bool {
         self.is_level
     }
@@ -144,8 +159,15 @@ impl Resync {
 impl Resync {
     pub fn note(&mut self, now: Time, cue: Cue) {
         match cue {
-            Cue::NewRole => (self.round, self.urgent, self.is_level, self.is_current) = (None, true, false, false),
-            Cue::SideGrew => (self.urgent, self.is_current, self.is_wider) = (true, false, true),
+            Cue::NewRole => {
+                (self.round, self.urgent) = (None, true);
+                (self.is_informed, self.is_informed_for_side) = (false, false);
+                (self.is_level, self.is_current) = (false, false);
+            }
+            Cue::SideGrew => {
+                (self.urgent, self.is_wider) = (true, true);
+                (self.is_informed_for_side, self.is_current) = (false, false);
+            }
             Cue::SideChanged => self.urgent = true,
             Cue::MayDiffer => self.start_by(now + SETTLING),
             Cue::LinkRevived => self.due = Some(now + SETTLING),
@@ -173,6 +195,12 @@ impl Resync {
             round.compare_picture_again();
         }
         let ended = round.advance(conditions, upstream);
+        if round.is_informed() && self.unlisted.is_empty() {
+            let is_news = !self.is_informed || !(self.is_wider || self.is_informed_for_side);
+            self.is_informed = true;
+            self.is_informed_for_side |= !self.is_wider;
+            steps.extend((is_news && !round.is_level()).then_some(Step::Informed));
+        }
         if round.is_level() && self.unlisted.is_empty() {
             steps.extend((!std::mem::replace(&mut self.is_level, true)).then_some(Step::Level));
             if !self.is_wider {
@@ -234,7 +262,7 @@ impl Resync {
         Some(difference)
     }
 
-    /// The link is not level until these have crossed, and any ages that they ask for have come.
+    /// We are not informed until these have crossed, and any ages that they ask for have come.
     pub fn await_delivery(&mut self, keys: &[Key]) {
         let Some(round) = &mut self.round else { return };
         let asks_dates = |key: &Key| if let Key::Dates(stream, _) = *key { Some(stream) } else { None };
@@ -242,11 +270,16 @@ impl Resync {
         round.pushed.extend(keys);
     }
 
+    /// The link is not level until these have crossed, but we can learn nothing by it.
+    pub fn await_gifts(&mut self, keys: &[Key]) {
+        self.round.iter_mut().for_each(|round| round.gifts.extend(keys));
+    }
+
     pub fn dates_have_come(&mut self, stream: StreamId) {
         self.round.iter_mut().for_each(|round| _ = round.undated.remove(&stream));
     }
 
-    /// Nor until the upstream has had its chance to answer a visitor's card with a later one.
+    /// Nor are we informed until the upstream has had its chance to answer a visitor's card with a later one.
     pub fn await_later_cards(&mut self) {
         self.round.iter_mut().for_each(|round| round.awaits_cards = true);
     }

@@ -38,7 +38,9 @@ pub(super) struct Round {
     asked: BTreeMap<u32, Box<Probe>>,
     /// Commands and roster records that the upstream lacked, or a device's questions about cards, until they are acknowledged.
     pub pushed: Vec<Key>,
-    /// Whether any was of a visitor's card. The upstream may answer one with a later card, which no comparison covers.
+    /// Likewise for those that the upstream can have no answer to. Only our word to it waits for them.
+    pub gifts: Vec<Key>,
+    /// Whether any push was of a visitor's card. The upstream may answer one with a later card, which no comparison covers.
     pub awaits_cards: bool,
     finished: Vec<Section>,
     /// Whether commands are being compared while the upstream still lacks those above it. That gets their receipts and
@@ -60,8 +62,12 @@ impl Round {
         sections_where(|rules| rules.makes_level).all(|section| self.finished.contains(&section)) && !self.awaits_cards
     }
 
-    pub fn is_level(&self) -> bool {
+    pub fn is_informed(&self) -> bool {
         self.has_taken_all() && self.pushed.is_empty()
+    }
+
+    pub fn is_level(&self) -> bool {
+        self.is_informed() && self.gifts.is_empty()
     }
 
     pub fn is_finished(&self) -> bool {
@@ -92,6 +98,7 @@ impl Round {
             self.end_early_comparison();
         }
         upstream.drop_delivered(&mut self.pushed);
+        upstream.drop_delivered(&mut self.gifts);
         self.ask_for_later_cards();
         self.unvouched.retain(|&stream| upstream.owes_stock(stream));
         self.send_probes(conditions, upstream);

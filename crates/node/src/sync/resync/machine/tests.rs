@@ -163,6 +163,31 @@ fn it_is_not_level_until_what_the_upstream_lacked_has_crossed() {
 }
 
 #[test]
+fn it_is_informed_before_its_gifts_have_crossed_but_not_before_its_other_pushes() {
+    let mut bench = Bench::new(Records::of(Section::Orders, [3]), Records::default());
+    bench.link.is_clogged = true;
+    bench.settle();
+    assert!(!bench.resync.is_informed());
+
+    let mut bench = Bench::empty();
+    bench.link.is_clogged = true;
+    bench.tick();
+    bench.resync.await_gifts(&[Key::Card(NodeId(3))]);
+    assert_eq!(bench.settle().iter().filter(|&&step| step == Step::Informed).count(), 1);
+    assert!(bench.resync.is_informed() && bench.resync.is_informed_for_side() && !bench.resync.is_level());
+
+    bench.resync.note(0, Cue::SideGrew);
+    bench.settle();
+    assert!(bench.resync.is_informed() && !bench.resync.is_informed_for_side());
+    bench.link.is_clogged = false;
+    bench.settle();
+    assert!(bench.resync.is_informed_for_side() && bench.resync.is_current());
+
+    bench.resync.note(0, Cue::NewRole);
+    assert!(!bench.resync.is_informed() && !bench.resync.is_informed_for_side());
+}
+
+#[test]
 fn a_routine_round_costs_one_probe_for_each_section_and_waits_for_a_backlog() {
     let records = Records::of(Section::Roster, 0..500);
     let mut bench = Bench::new(records.clone(), records);
