@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use echelon_crdt::{MILLISECOND, Time};
 
-use super::shared::{Detail, Record};
+use super::shared::Record;
 use crate::peer::Key;
 use crate::wire::{Message, Section, Verdict};
 
@@ -49,10 +49,11 @@ fn places_in_each_range(places: usize) -> usize {
 
 impl Probe {
     pub fn new(section: Section, whole: Range<u64>, records: &[Record], split: bool) -> Self {
-        let places = || records.chunk_by(|one, other| one.place == other.place).map(|there| there[0].place);
-        let step = if split { places_in_each_range(places().count()) } else { places().count().max(1) };
+        let mut places: Vec<u64> = records.iter().map(|record| record.place).collect();
+        places.dedup();
+        let step = if split { places_in_each_range(places.len()) } else { places.len().max(1) };
         let mut start = whole.start;
-        let ends = places().step_by(step).skip(1).chain([whole.end]);
+        let ends = places.into_iter().step_by(step).skip(1).chain([whole.end]);
         let ranges = ends.map(|end| std::mem::replace(&mut start, end)..end);
         let ranges = ranges.map(|range| (range.clone(), digest(within(records, &range), &range))).collect();
         let leaf = step == 1;
@@ -74,11 +75,6 @@ impl Probe {
     /// Whether asking about each of its few ranges at once would be quicker than waiting for its verdict.
     pub fn is_worth_skipping(&self, round_trip: Time) -> bool {
         !self.leaf && (2..=(round_trip / TRIP_PER_RANGE).min(4) as usize).contains(&self.ranges.len())
-    }
-
-    /// What its answer needs of our records.
-    pub fn detail(&self) -> Detail {
-        if self.leaf || self.ranges.len() > 1 { Detail::Each } else { Detail::Sum }
     }
 
     pub fn span(&self) -> Range<u64> {

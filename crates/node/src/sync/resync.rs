@@ -22,7 +22,7 @@ use sections::rules;
 use super::Replicating;
 use super::probe::{ANSWERS_MAX, Probe};
 use super::repair::MANY_STARTS;
-use super::shared::{Detail, Record, shared};
+use super::shared::{Record, shared};
 use crate::change::Change;
 use crate::peer::{Class, Cue, Exchange, Key, Part, Peer};
 use crate::replica::{Interest, Replica};
@@ -43,8 +43,8 @@ struct Uplink<'a> {
 }
 
 impl Upstream for Uplink<'_> {
-    fn shared(&self, section: Section, places: Range<u64>, detail: Detail) -> Vec<Record> {
-        shared(self.replica, self.side, Some(self.exchange.carriage()), section, places, detail)
+    fn shared(&self, section: Section, places: Range<u64>) -> Vec<Record> {
+        shared(self.replica, self.side, Some(self.exchange.carriage()), section, places)
     }
 
     fn ask(&mut self, probe: &Probe) -> u32 {
@@ -143,7 +143,7 @@ impl Replicating<'_> {
         let Some(exchange) = self.peers.exchange_mut(id) else { return };
         let difference = exchange.with_resync(|resync, exchange| {
             let uplink = Uplink { exchange, replica: self.replica, side: &self.route.interest, now: self.now };
-            resync.take_verdict(verdict, |section, places| uplink.shared(section, places, Detail::Each))
+            resync.take_verdict(verdict, |section, places| uplink.shared(section, places))
         });
         let Some(Difference { section, is_early, lacked }) = difference else { return };
         let (lacked, disowned) = self.sort_lacked(id, lacked);
@@ -221,14 +221,7 @@ impl Replicating<'_> {
             self.counters.items_unauthorised += 1;
             return;
         }
-        let records = shared(
-            self.replica,
-            &exchange.interest,
-            Some(exchange.carriage()),
-            probe.section,
-            probe.span(),
-            probe.detail(),
-        );
+        let records = shared(self.replica, &exchange.interest, Some(exchange.carriage()), probe.section, probe.span());
         let (verdict, mut owed) = probe.answer(serial, &records);
         let is_early = !exchange.ours.1.readiness.can_answer(Section::Orders);
         owed.retain(|record| !(is_early && may_be_cancelled(probe.section, record.key)));

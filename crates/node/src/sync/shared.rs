@@ -109,16 +109,7 @@ struct Listing<'a> {
     interest: &'a Interest,
     link: Option<Carriage<'a>>,
     places: Range<u64>,
-    detail: Detail,
     records: Vec<Record>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Detail {
-    Each,
-    /// Enough for one digest of the whole range, which is all that most rounds need. Once the records are in more than one
-    /// place, the hashes of the rest are added to the last, so the list takes no memory to speak of.
-    Sum,
 }
 
 /// Sorted by place. Without a `link`, no track has been carried.
@@ -128,13 +119,12 @@ pub fn shared(
     link: Option<Carriage>,
     section: Section,
     places: Range<u64>,
-    detail: Detail,
 ) -> Vec<Record> {
-    let mut listing = Listing { replica, interest, link, places, detail, records: Vec::new() };
+    let mut listing = Listing { replica, interest, link, places, records: Vec::new() };
     match section {
         Section::Orders => {
             // A device or a crew shares nearly all that it holds, and a list that doubles as it grows would set its peak of memory.
-            if detail == Detail::Each && replica.own_interest().tops().iter().all(|&top| replica.tree().is_crew(top)) {
+            if replica.own_interest().tops().iter().all(|&top| replica.tree().is_crew(top)) {
                 let rungs: usize = replica.receipts.values().map(|receipts| receipts.rungs().count()).sum();
                 listing
                     .records
@@ -162,12 +152,8 @@ pub fn shared(
 impl Listing<'_> {
     /// `hash` is `None` for a record that is not shared.
     fn add(&mut self, place: u64, key: Key, hash: impl FnOnce() -> Option<u64>) {
-        let Some(hash) = self.places.contains(&place).then(hash).flatten() else { return };
-        match &mut self.records[..] {
-            [first, .., last] if self.detail == Detail::Sum && first.place != last.place => {
-                last.hash = last.hash.wrapping_add(hash);
-            }
-            _ => self.records.push(Record { place, hash, key }),
+        if self.places.contains(&place) {
+            self.records.extend(hash().map(|hash| Record { place, hash, key }));
         }
     }
 

@@ -24,7 +24,7 @@ use super::sections::{rules, sections_where};
 use super::stall::Stall;
 use crate::peer::{Cue, Key};
 use crate::sync::probe::Probe;
-use crate::sync::shared::{Detail, Record};
+use crate::sync::shared::Record;
 use crate::wire::{Item, Message, Readiness, Section, Verdict};
 
 const PERIOD: Range<Time> = 40 * SECOND..50 * SECOND;
@@ -56,7 +56,7 @@ impl Conditions {
 /// What a round needs of the link and of our records.
 pub trait Upstream {
     /// Our records in these places, sorted.
-    fn shared(&self, section: Section, places: Range<u64>, detail: Detail) -> Vec<Record>;
+    fn shared(&self, section: Section, places: Range<u64>) -> Vec<Record>;
     /// Sends a probe, and returns the number that its verdict will quote.
     fn ask(&mut self, probe: &Probe) -> u32;
     /// Empties the list once all of it is delivered.

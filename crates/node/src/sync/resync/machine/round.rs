@@ -9,7 +9,7 @@ use super::{Conditions, Difference, Lack, Upstream};
 use crate::peer::Key;
 use crate::sync::probe::{Probe, probes_max, within};
 use crate::sync::resync::sections::{rules, sections_where};
-use crate::sync::shared::{Detail, Record};
+use crate::sync::shared::Record;
 use crate::wire::{Section, Verdict};
 
 const EVERYTHING: Range<u64> = 0..u64::MAX;
@@ -134,8 +134,7 @@ impl Round {
             let Some(Unasked { section, start, end, split }) = self.unasked.extract_if(.., may_ask).next() else {
                 return;
             };
-            let detail = if split { Detail::Each } else { Detail::Sum };
-            let probe = Probe::new(section, start..end, &upstream.shared(section, start..end, detail), split);
+            let probe = Probe::new(section, start..end, &upstream.shared(section, start..end), split);
             if split && probe.is_worth_skipping(trip) {
                 self.unasked.extend(probe.ranges().map(|range| Unasked::new(section, range, true)));
             } else {
@@ -158,8 +157,7 @@ impl Round {
         shared: impl FnOnce(Section, Range<u64>) -> Vec<Record>,
     ) -> Option<Difference> {
         let probe = self.asked.remove(&verdict.probe)?;
-        let has_final = probe.findings(verdict).any(|finding| finding.is_final);
-        let records = if has_final { shared(probe.section, probe.span()) } else { Vec::new() };
+        let records = if verdict.differs == 0 { Vec::new() } else { shared(probe.section, probe.span()) };
         let mut lacked = Vec::new();
         for finding in probe.findings(verdict) {
             if !finding.is_final {

@@ -40,7 +40,7 @@ struct Link {
 }
 
 impl Upstream for Link {
-    fn shared(&self, section: Section, places: Range<u64>, _: Detail) -> Vec<Record> {
+    fn shared(&self, section: Section, places: Range<u64>) -> Vec<Record> {
         self.ours.list(section, places)
     }
 
