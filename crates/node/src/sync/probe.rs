@@ -49,11 +49,10 @@ fn places_in_each_range(places: usize) -> usize {
 
 impl Probe {
     pub fn new(section: Section, whole: Range<u64>, records: &[Record], split: bool) -> Self {
-        let mut places: Vec<u64> = records.iter().map(|record| record.place).collect();
-        places.dedup();
-        let step = if split { places_in_each_range(places.len()) } else { places.len().max(1) };
+        let places = || records.chunk_by(|one, other| one.place == other.place).map(|there| there[0].place);
+        let step = if split { places_in_each_range(places().count()) } else { places().count().max(1) };
         let mut start = whole.start;
-        let ends = places.into_iter().step_by(step).skip(1).chain([whole.end]);
+        let ends = places().step_by(step).skip(1).chain([whole.end]);
         let ranges = ends.map(|end| std::mem::replace(&mut start, end)..end);
         let ranges = ranges.map(|range| (range.clone(), digest(within(records, &range), &range))).collect();
         let leaf = step == 1;
