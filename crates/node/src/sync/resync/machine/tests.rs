@@ -180,6 +180,7 @@ fn it_is_informed_before_its_gifts_have_crossed_but_not_before_its_other_pushes(
     bench.settle();
     assert!(bench.resync.is_informed() && !bench.resync.is_informed_for_side());
     bench.link.is_clogged = false;
+    assert_eq!(bench.tick(), [Step::Level]);
     bench.settle();
     assert!(bench.resync.is_informed_for_side() && bench.resync.is_current());
 

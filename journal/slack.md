@@ -1,0 +1,64 @@
+# Slack for the scenarios that pass by a hair
+
+Any change of timing draws every loss afresh, so a pinned scenario that is late in one draw of ten fails sooner or later. The `slack` example runs one under other seeds.
+With 40 draws, a difference of three or four is chance.
+
+## A unit believes its upstream before its own backlog has crossed
+
+In 33312 a restarted division had all of `ic`'s records, and then waited seconds more for the acknowledgment of up to 200 of its own commands and receipts. By then its uplink had failed again.
+A link now has two states. It is *informed* once we have all that the upstream holds or would correct, and *level* once the upstream has all of ours too.
+
+| 33312, each on the same commit | late in 40 |
+| --- | ---: |
+| before | 15 |
+| no push of a command, receipt or age is awaited (unsafe) | 5 |
+| **only gifts are not awaited** | **4** |
+| and awaited keys leave `Archive`, in a round and behind the fence, and a wider side is compared as soon as we are informed | 7 |
+
+As landed, on a later commit, it was late in 6 of 40. The last row gained nothing, and is out. It costs no bytes by itself.
+
+### Why it is safe
+
+Waiting for no push at all is not. A push can draw a correction that the comparison can't find, and the acknowledgment is what leaves time for it:
+
+- The upstream lists a cancellation for a side that has one of its targets, which it may learn only from our receipts or cards.
+- It does not list a finished stream's sweep, and sends that in answer to a swept command.
+- It answers a visitor's card with a later one, and an open mayday with its clearing.
+
+So those are still awaited, as is all that a device pushes. A *gift* is a command, receipt or answer of a command that both ends list by the tree alone: its issuer is on our side, or its target is a unit whose
+commands our side holds. If the upstream had its end, the comparison has brought that. A command itself is a gift only if it is known to be under half an hour old, as a sweep takes an hour.
+
+| rests on | what | why that is enough |
+| --- | --- | --- |
+| informed | taking the upstream's word, `ready`, and the mark that a disk has caught up | each says only what this node holds |
+| informed since our side grew | vouching for a unit on a detour, and passing on who is in touch | each says only what has come down, and goes behind that link's own fence |
+| level, as before | our word upward, compaction, backfill, and leaving a first detour | each says or assumes that the upstream has our records |
+
+The model check has no comparison, so it says nothing of this. The suites on staleness, catching up, ended orders, clearings, sweeps, strays and lost disks passed, but for one open test that we did not wait for.
+Of 300 swarm seeds none was wrong, and two were late: 127 with a bad link, and 268, which was [late in half its draws](bulk.md) before. A unit test covers the two states. No test plants a wrong gift.
+
+## 8529 is not mended
+
+| build | late in 40 |
+| --- | ---: |
+| `ab17874` | 2 |
+| before the change above | 4 |
+| after it | 3 |
+
+Those can't be told apart. In all of them a restarted team was stale for a few seconds too long. The late critical events of the pinned draw came in no other. There the only division's uplink began to fade
+while it still had a backlog, and had carried 35 maydays 73 times.
+
+In seed 38 a crew's first comparison with its restarted team took 61 s. The team sent it 61 commands 186 times, as orders are repeated until acknowledged, and in one stretch of 16 s a single verdict got through.
+Fewer copies for a long backlog of routine orders is the next thing to try.
+
+## The memory tests are not mended
+
+A backtrace at each new peak showed what a device's is made of. An order's receipts take it to 44.3 KB, and a comparison that falls then adds its list of 3.2 KB, and 0.65 KB of places.
+
+| `twelve_hours…`, half an hour and then twelve | the device, B | worst node |
+| --- | --- | ---: |
+| before | 44,405 and 48,827 | 9.96% |
+| a routine probe sums its records and lists none, and no probe lists places | 44,405 and 48,307 | 13.9%, which fails |
+
+The sum took up to 20 KB off the relays' peaks, but more off the short run's than the long one's, and the device's stayed, presumably as such a round differs and is split. It was reverted, and only the list of places is gone.
+What would do is a split that needs no list of whole records either.
