@@ -16,9 +16,12 @@ By reading, a stay whose times are lost is worked out by each node for itself (`
 
 ## Fix
 None yet. The issuer could put such a name on the [second list](../roll-calls.md), once no proof can come.
+But that list only grows, and a cancellation follows it, while today's doubt ends when proof comes. The issuer can't tell a true target from one that left before the issue, so it would send both.
+
+`ic` could instead work out the doubt for every visitor, which sends nothing. By reading, that would cover this seed, but not a device of the issuer's own division.
 
 ## What failed
-Nothing was tried.
+Neither was built.
 
 ## Cost
 None, as nothing has changed.

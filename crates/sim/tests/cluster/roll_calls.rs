@@ -529,3 +529,30 @@ fn a_card_drops_the_old_stays_that_were_heard_of_in_any_division_and_start() {
     // The last names three more starts than the first, and no more stays.
     assert!(sizes[3] <= sizes[0] + 3 * 4 + 4 && sizes[3] < sizes[2], "{sizes:?}");
 }
+
+/// Bug 801. The list of targets is lost, and so is the time of the placement.
+#[test]
+fn a_radio_that_was_never_outside_an_expired_order_s_target_is_not_in_doubt() {
+    let rolls = [CREW, "d1-s1-c2"].map(|crew| {
+        let mut cluster = Cluster::ready("1x1x2x1", 12);
+        cluster.at(DEVICE).call(place(crew)).unwrap();
+        cluster.run_for(20 * SECOND);
+        cluster.kill(DEVICE);
+        let id = cluster.at("ic").issue(NewCommand { expires_s: Some(10), ..evacuation("d1") });
+        cluster.run_for(30 * SECOND);
+        for node in [STRIKE, crew] {
+            cluster.restart(node, StartDisk::Kept);
+        }
+        for node in ["ic", "d1"] {
+            cluster.restart(node, StartDisk::Empty);
+        }
+        cluster.run_for(2 * MINUTE);
+        ["ic", "d1"].map(|node| {
+            let roll = cluster.at(node).roll_call(&id);
+            (roll.targets, roll.pending, roll.maybe_targets)
+        })
+    });
+    for roll in rolls.as_flattened() {
+        assert_eq!(*roll, (2, vec![DEVICE.to_owned()], Vec::new()), "{rolls:?}");
+    }
+}

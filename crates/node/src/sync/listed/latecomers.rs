@@ -45,15 +45,16 @@ impl Replicating<'_> {
         self.merge_receipts(id, Receipts::LATE, &late.collect(), None);
     }
 
-    /// Whether the device had surely joined its crew while the command stood.
+    /// Whether the device had surely come into the target by the expiry. One that was never outside it needs no times for that.
     pub(super) fn came_before_expiry(&self, id: CommandId, entry: &Entry, device: NodeId) -> bool {
         let replica = &*self.replica;
         let life = Time::from(entry.header.expires_s.unwrap_or(0)) * SECOND;
         let stood_until = id.earliest(replica.commands(), self.now).map(|issued| issued + life);
-        match replica.card(device).crew.version {
-            0 => self.incident.tree.is_listed(device),
-            _ => Some(replica.last_move(device).by) < stood_until,
-        }
+        let (tree, card) = (&self.incident.tree, replica.card(device));
+        // A card forgets old stays, so it may not have the one in the home crew.
+        let mut crews = card.past.visits.0.iter().map(|visit| visit.crew).chain(tree.parent(device));
+        let was_always_there = tree.is_listed(device) && crews.all(|crew| replica.binds_in(id, entry, device, crew));
+        was_always_there || (card.crew.version > 0 && Some(replica.last_move(device).by) < stood_until)
     }
 
     fn expired_by(&self, id: CommandId, entry: &Entry) -> Option<Time> {
