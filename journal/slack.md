@@ -15,7 +15,7 @@ A link now has two states. It is *informed* once we have all that the upstream h
 | **only gifts are not awaited** | **4** |
 | and awaited keys leave `Archive`, in a round and behind the fence, and a wider side is compared as soon as we are informed | 7 |
 
-As landed, on a later commit, it was late in 6 of 40. The last row gained nothing, and is out. It costs no bytes by itself.
+As landed, on a later commit, it was late in 6 of 40, and in 9 on a still later one. The last row gained nothing, and is out. It costs no bytes by itself.
 
 ### Why it is safe
 
@@ -51,6 +51,21 @@ while it still had a backlog, and had carried 35 maydays 73 times.
 In seed 38 a crew's first comparison with its restarted team took 61 s. The team sent it 61 commands 186 times, as orders are repeated until acknowledged, and in one stretch of 16 s a single verdict got through.
 Fewer copies for a long backlog of routine orders is the next thing to try.
 
+## 81305 has got worse, by another change
+
+The count is of draws in which some roster had not converged in time. Most builds differ in other ways too.
+
+| build | draws |
+| --- | ---: |
+| before a lost confirmation was [asked for again](bugs/762-lost-confirmation-is-never-asked-again.md) | 5 of 120 |
+| that build, with gifts | 7 of 120 |
+| a later one, without gifts | 10 of 60 |
+| a later one, with gifts | 24 of 120 |
+| and only one confirmation is asked for in each 8 s | 14 of 120 |
+
+So gifts do nothing for it. We suspect the asking, which sends every unconfirmed mayday again each 8 s over a link of 9.6 kbps, but did not bisect. The limit wins back about half.
+It was committed and reverted, as it came too late for the whole suite to be run on it.
+
 ## The memory tests are not mended
 
 A backtrace at each new peak showed what a device's is made of. An order's receipts take it to 44.3 KB, and a comparison that falls then adds its list of 3.2 KB, and 0.65 KB of places.
@@ -61,4 +76,5 @@ A backtrace at each new peak showed what a device's is made of. An order's recei
 | a routine probe sums its records and lists none, and no probe lists places | 44,405 and 48,307 | 13.9%, which fails |
 
 The sum took up to 20 KB off the relays' peaks, but more off the short run's than the long one's, and the device's stayed, presumably as such a round differs and is split. It was reverted, and only the list of places is gone.
+With that, on a later commit, the device took 44,229 and 48,649 B, which is 9.99% more. So the test still passes by a hair.
 What would do is a split that needs no list of whole records either.
