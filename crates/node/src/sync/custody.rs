@@ -38,6 +38,7 @@ pub struct Custody {
     /// A map takes room for eleven at once, and there is mostly one.
     held: BTreeMap<Key, Box<Held>>,
     review_at: Option<Time>,
+    asked_again_at: Option<Time>,
 }
 
 #[derive(Default)]
@@ -206,20 +207,23 @@ impl Replicating<'_> {
             custody.held.iter().any(|(key, held)| is_new_mayday(key, held)).then_some(now + REVIEW_PERIOD);
     }
 
+    /// For one mayday in each period. On a slow link most confirmations are only late, and asking after them all would fill it.
     fn ask_again_for_confirmations(&mut self) {
-        let (now, tree) = (self.now, &self.incident.tree);
-        for (&key, held) in self.state.custody.held.iter_mut().filter(|(_, held)| now - held.since > ASKED_AGAIN_AFTER)
+        let (now, tree, custody) = (self.now, &self.incident.tree, &mut self.state.custody);
+        if custody.asked_again_at.is_some_and(|at| now - at < ASKED_AGAIN_AFTER) {
+            return;
+        }
+        let is_overdue = |key: &Key, held: &Held| {
+            now - held.since > ASKED_AGAIN_AFTER
+                && matches!(*key, Key::Mayday(id) if !self.replica.maydays.is_in_flood(id, now))
+        };
+        let overdue = custody.held.iter_mut().filter(|(key, held)| is_overdue(key, held));
+        let Some((&key, held)) = overdue.min_by_key(|(_, held)| held.since) else { return };
+        for peer in self.peers.values_mut().filter(|peer| peer.is_upstream && peer.is_alive && peer.leads_to_post(tree))
         {
-            if !matches!(key, Key::Mayday(id) if !self.replica.maydays.is_in_flood(id, now)) {
-                continue;
-            }
-            for peer in
-                self.peers.values_mut().filter(|peer| peer.is_upstream && peer.is_alive && peer.leads_to_post(tree))
-            {
-                held.since = now;
-                peer.exchange.iter_mut().for_each(|with| held.queue(key, &mut with.outbox, Class::Urgent));
-                peer.wake();
-            }
+            (held.since, custody.asked_again_at) = (now, Some(now));
+            peer.exchange.iter_mut().for_each(|with| held.queue(key, &mut with.outbox, Class::Urgent));
+            peer.wake();
         }
     }
 
