@@ -98,3 +98,5 @@ Start with [the design](design.md), [applied only on proof](safe-rule.md) and [s
 - [A review of the tests that changed with the safe rule](test-review.md)
 - [Running the checks side by side](ci.md)
 - [A test bench for a tree that changes](changing-tree-bench.md)
+- [Each excuse of the judges needs a cause](excuses-need-causes.md)
+- [Slack for the scenarios that pass by a hair](slack.md)

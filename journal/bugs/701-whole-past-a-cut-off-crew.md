@@ -1,4 +1,4 @@
-Status: fixed
+Status: partly fixed
 
 # 701: A roll call said "everyone" past a crew that was cut off
 

@@ -15,8 +15,10 @@ By the code, a question is lost if it is asked while an earlier copy of the mayd
 ## Fix
 A mayday that is still unconfirmed after 8 s goes up again, while `ic` is in reach, unless it is one of a flood.
 
+A node does that for one mayday in each 8 s, the one that has waited longest.
+
 ## What failed
-Nothing.
+The first version asked after every such mayday. On slow links most confirmations are only late, so that crowded them: scenario 81305 was late in 28 of 120 draws, and in 16 with the limit. See [slack](../slack.md).
 
 ## Cost
 Counted: one more copy every 8 s of a mayday that has been acknowledged and not confirmed, which is rare.

@@ -1,4 +1,4 @@
-Status: fixed, as a doubt
+Status: partly fixed
 
 # 810: "No mayday is open." while a store that could not be read held one
 
