@@ -31,3 +31,30 @@ Three fixes were built and undone, as each did more harm than its bug: those of 
 - Pinned scenarios 81305 and 33312 pass by the luck of their draws. With other seeds they were late in about 4% and 33% of runs, so any change of timing can trip them.
 - The `memory` tests can pass or fail with the draw of losses. A device's peak, of about 48 KB over 37 KB held, comes when a comparison lists its records
   while an order's receipts are out, which twelve hours draw and half an hour does not. Sizing that list and boxing custody's entries took 3 KB off it. Saving receipts without a copy and boxing a round's questions took 1 KB more, and the tests then used 8.6 of their 10%.
+
+## Since `ab17874`
+
+`echelon sim scenarios/division.toml` on three new seeds, at `ab17874` and at `77c551f3`, in turn on a machine of 32 cores that did nothing else. Each seed gave the same report three times, and every promise held.
+The fixes that came later are not in this: the crews' answers of [701](bugs/701-whole-past-a-cut-off-crew.md), which has its own figures, those from 790 on, and [slack](slack.md).
+
+| p99 in ms, before and after | 11101 | 11102 | 11103 |
+| --- | ---: | ---: | ---: |
+| order in the inbox | 562, 542 | 495, 496 | 529, 548 |
+| order confirmed by name | 1,201, 1,091 | 1,097, 1,265 | 1,159, 1,222 |
+| last confirmation | 1,624, 1,302 | 1,212, 1,767 | 1,318, 1,555 |
+| critical event at `ic` | 955, 995 | 949, 953 | 912, 1,067 |
+| age of a position | 12,411, 13,505 | 15,209, 13,623 | 12,952, 13,485 |
+| age of the division's summary | 2,234, 2,346 | 2,679, 3,099 | 2,620, 2,953 |
+| first waiting order after a return | 1,246, 893 | 1,043, 1,307 | 766, 1,139 |
+| picture after a return | 6,261, 3,774 | 4,654, 5,551 | 4,141, 3,977 |
+| a device's air, up and down together, B/s | 621, 624 | 612, 617 | 616, 616 |
+
+The order's waits moved both ways, so no cost to them shows. Summaries and critical events were later on all three seeds, which are too few to be sure.
+
+| the three runs together, in s | round 1 | round 2 | round 3 |
+| --- | ---: | ---: | ---: |
+| processor time, before and after | 1,128, 1,671 | 1,114, 1,631 | 861, 1,226 |
+| wall time | 132, 175 | 121, 157 | 81, 112 |
+
+**A run takes 42 to 48% more processor time.** The host was busy in the first two rounds. The simulator now checks every node's invariants every 2 s, and the checker has more rules, so not all of that is the node's.
+We did not separate them, and made no drill, so the cost on real processes is not known.

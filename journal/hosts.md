@@ -144,7 +144,7 @@ on the crowded link. With `121b882` the same faults broke nothing.
 
 ## The full-size runs
 
-[Performance](../docs/performance.md#the-whole-incident-on-101-machines) has the figures.
+[Performance](../docs/performance.md#the-whole-incident) has the figures.
 
 | run | commit | result |
 | --- | --- | --- |
