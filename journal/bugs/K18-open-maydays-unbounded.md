@@ -21,6 +21,9 @@ A full list keeps the lowest ids, and is `stale` until one is cleared or the rad
 Keeping the first 8,000 to arrive was rejected on paper. A captured device could give two crews different ones, and they would offer them to their strike team for good,
 even after a revocation. With the lowest ids all nodes come to the same list.
 
+A restarted crew left the maydays that displaced others from its full list to a later comparison, as if it were fetching back its own, so a team-mate's link stood idle for 2 minutes and 8,000 took about 610 s.
+They now go down at once and take about 485 s (one seed, measured), where the test allows at least 610 s. The rest is the link: each has a 64 B signature, and 17 cross in a second.
+
 ## Cost
 A client's 4,001st open mayday is refused. An honest device could pass 8,000 only by filling its list on each of three disks, without catching up on any. No format has changed.
 

@@ -160,7 +160,8 @@ impl Replicating<'_> {
             self.state.mayday_watch.deferred.entry(id.track).or_default().insert(id.number);
             return false;
         }
-        if is_unsaved && !self.make_room_for(id) {
+        let last_of_full_list = source.and_then(|_| self.replica.last_of_full_list(id.device()));
+        if last_of_full_list.is_some_and(|last| !self.make_room_for(id, last)) {
             return false;
         }
         let call = self.witnessed(id, call);
@@ -172,8 +173,10 @@ impl Replicating<'_> {
         }
         self.changes.push_back(Change::Maydays);
         // Those below a node that is fetching a flood back mostly have it, and have yet to compare. They lack what was raised
-        // since about its start, as they had found no other way by then.
+        // since about its start, as they had found no other way by then. A node whose list was full is fetching nothing back:
+        // those below have at best the same list, without this one.
         let is_left_to_comparisons = !is_new
+            && last_of_full_list.is_none()
             && !self.progress.readiness.can_answer(Section::Roster)
             && self.replica.maydays.is_in_flood(id, self.now);
         self.spread(
@@ -199,8 +202,7 @@ impl Replicating<'_> {
 
     /// A full list keeps a device's lowest ids, so that all nodes come to the same one. The rest stay with the device, and come
     /// with a comparison once there is room.
-    fn make_room_for(&mut self, id: EventId) -> bool {
-        let Some(last) = self.replica.last_of_full_list(id.device()) else { return true };
+    fn make_room_for(&mut self, id: EventId, last: EventId) -> bool {
         self.counters.records_over_limit += 1;
         let gives_way = id < last && id.device() != self.me;
         if gives_way {
