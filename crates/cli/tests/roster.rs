@@ -181,6 +181,8 @@ fn a_repeated_enrolment_offers_no_radio_that_has_been_replaced_into_another_fold
     incident.stop("ic", Signal::KILL);
     incident.start("ic");
     incident.refused(enrol, "can't tell");
+    incident.until("status", |status| status["state"] == "ready");
+    incident.refused(enrol, "another radio has that name now");
 }
 
 /// `ab17874` made it from a roster with the devices `Große 3`, `Grosse 3` and `Αετος`, and enrolled no one.

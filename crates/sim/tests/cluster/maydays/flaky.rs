@@ -28,7 +28,7 @@ fn a_list_is_partial_for_as_long_as_a_caller_that_still_has_its_mayday_shows_as_
             for node in [CREW, STRIKE, "d1", "ic", "d1-s1-c2-u1"] {
                 let shown = list(&mut cluster, node);
                 assert!(
-                    shown.total == 1 || shown.stale || shown.partial.is_some(),
+                    shown.total == 1 || (restarts && shown.stale) || shown.partial.is_some(),
                     "{node} after {second} s, seed {seed}"
                 );
             }
