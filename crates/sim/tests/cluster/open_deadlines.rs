@@ -114,7 +114,7 @@ fn open_ic_has_the_lower_units_roll_calls_in_time_across_a_nearly_full_uplink() 
         load = { events_per_s = 1, critical_share = 0, moves_per_h = 0, commands_per_min = 15 }
         step = [{ at_s = 5, do = "cut", nodes = "d1", for_s = 25 }]
     "#;
-    assert_in_time("K29", Promise::Converged, "times as applied, pending and left", scenario);
+    assert_in_time("K29", Promise::Converged, "times as applied, pending, left, in doubt", scenario);
 }
 
 /// One crew has lost its way down, and the crew that its devices have turned to loses its own just before an order.
