@@ -22,7 +22,7 @@ Each was built as asked, and run on swarm seeds 1 to 150 and then on the scenari
 
 - **`maybe_unseen` needs a restart of the radio since the issue.** Eight seeds failed. A radio can't tell its first start from one on an emptied disk, so it needs the order's age.
   In seed 8 nothing restarts, and the cancellation follows a mover. The rule now also takes a start in the 10 s before, a restart of a unit above, a move or a broken path.
-  It also takes a degraded link. In seed 3723 of the bad links, an order from 13 s after the radio's first start was cancelled behind a link that lost 95%, and came 55 s after its issue.
+  It also takes a degraded link between the issuer and the radio. In seed 3723 of the bad links, an order from 13 s after the radio's first start was cancelled behind a link that lost 95%, and came 55 s after its issue.
   A hop that slow leaves the bounds on an age too wide to prove anything.
 - **A name in doubt stays in some list.** Seeds 56 and 103 failed, where the radio had gone before the issue. The node is meant to drop a name once a card proves that. The rule now holds for a true target.
 - **Every node has the same names in doubt.** Eight seeds failed. A stay whose times are lost or rough is on no replicated list, as the manual says of restarts. Only a post or the issuer may now differ, after a restart or a move within 20 s of the issue.

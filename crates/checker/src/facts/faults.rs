@@ -192,7 +192,13 @@ impl Faults {
 
     /// When any link carried less than the usual one, so that what was due may have been late by chance.
     pub fn degraded(&self) -> Spans {
-        self.links.values().fold(Spans::default(), |all, way| all.or(&way.degraded))
+        self.degraded_among(|_| true)
+    }
+
+    /// The same for the links that have both ends among some nodes.
+    pub fn degraded_among(&self, is_one: impl Fn(NodeId) -> bool) -> Spans {
+        let links = self.links.iter().filter(|&(&(from, to), _)| is_one(from) && is_one(to));
+        links.fold(Spans::default(), |all, (_, way)| all.or(&way.degraded))
     }
 
     fn conditions(&self, from: NodeId, to: NodeId) -> &[(Micros, LinkConditions)] {

@@ -72,12 +72,14 @@ fn judge_doubts(truth: &Truth, device: NodeId, findings: &mut Findings) {
 }
 
 /// A command loses its age where a unit on its way restarts. It may also come without, if it follows a device that moves or
-/// goes round a break by way of another device. A degraded link can widen the bounds on its age past any start.
+/// goes round a break by way of another device. A degraded link on its way can widen the bounds on its age past any start.
 fn may_lack_age(truth: &Truth, order: &Order, device: NodeId, at: Micros) -> bool {
     let placement = truth.placements.of(device);
     let mut units = placement.units.iter().chain([&order.issuer]);
+    let is_on_the_way =
+        |node| node == device || (placement.units.contains(&node) && truth.tree.contains(order.issuer, node));
     placement.has_shifted(order.sent, at)
-        || truth.degraded.touches(order.sent, at)
+        || truth.facts.faults.degraded_among(is_on_the_way).touches(order.sent, at)
         || !truth.path(device, order.issuer).covers(order.sent, at)
         || units.any(|&unit| truth.facts.faults.of(unit).started_within(order.sent, at))
 }
