@@ -8,6 +8,7 @@ mod conductor;
 mod driver;
 mod file;
 mod graph;
+mod ids;
 mod load;
 mod net_reading;
 mod nets;
@@ -23,11 +24,12 @@ mod whereabouts;
 pub use args::RunArgs;
 pub use conductor::{Conductor, Endless, Recording, START_UP_USUAL};
 pub use driver::*;
-pub use echelon_checker::chart::{Chart, Groundwork, TreeChange};
+pub use echelon_checker::chart::{Addition, Chart, Groundwork, TreeChange};
 pub use echelon_checker::history::{ChannelUsage, Micros, NetUsage, Outcome, Phase, TreeOutcome, Usage};
 pub use echelon_checker::{Promise, Report};
 pub use file::{Load, Scenario};
 pub use graph::{FaultId, LinkChange, LinkGraph};
+pub use ids::Ids;
 pub use net_reading::NetReading;
 pub use nets::Nets;
 pub use random::{Generator, generator};
@@ -37,6 +39,9 @@ pub use step::*;
 pub use tree_step::{TreeStep, TreeVerb, UnitShape};
 pub use view::ProgressView;
 pub use whereabouts::Whereabouts;
+
+/// The rate of the link between the posts, unless a scenario gives another.
+pub const POSTS_KBPS_USUAL: f64 = 256.0;
 
 pub const MILLISECOND: Micros = 1_000;
 pub const SECOND: Micros = 1_000_000;

@@ -1,5 +1,7 @@
 //! An incident in virtual time, for tests that make their own calls and faults.
 
+mod growth;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -7,8 +9,8 @@ use echelon_api::{ApiError, NodeState, Reply, Request};
 use echelon_incident::{Authority, Incident, NodeId, Settings, Tree};
 use echelon_radio::{LinkConditions, LinkOverride};
 use echelon_scenario::{
-    Action, CallId, CutDirection, Fault, FaultId, LinkChange, LinkGraph, MILLISECOND, Micros, Outcome, SECOND,
-    SnapshotId, StartDisk,
+    Action, CallId, Chart, CutDirection, Fault, FaultId, LinkChange, LinkGraph, MILLISECOND, Micros, Outcome,
+    POSTS_KBPS_USUAL, SECOND, SnapshotId, StartDisk,
 };
 
 use crate::Image;
@@ -44,10 +46,15 @@ pub struct Cluster {
 impl Cluster {
     /// Every node is about to start, on an empty disk. The nodes know the links only as `settings` describes them.
     pub fn new(tree: Tree, settings: Settings, link: LinkConditions, seed: u64) -> Self {
+        Self::charted(tree.clone(), tree.into(), settings, link, seed)
+    }
+
+    /// The same for an incident that may change. `tree` is the one that `init` makes, and `chart` has all that will come.
+    pub fn charted(tree: Tree, chart: Chart, settings: Settings, link: LinkConditions, seed: u64) -> Self {
         link.validate().expect("bad link conditions");
-        let graph = LinkGraph::new(tree.clone(), settings.neighbours, link);
+        let graph = LinkGraph::new(chart.clone(), settings.neighbours, link).with_posts_kbps(POSTS_KBPS_USUAL);
         let cap_kib = settings.telemetry_cap_kib;
-        let world = World::new(tree, settings, cap_kib, seed).expect("bad settings");
+        let world = World::new(tree, chart, settings, cap_kib, seed).expect("bad settings");
         let mut cluster = Self { world, graph, faults: BTreeMap::new(), outcomes: BTreeMap::new(), serial: 0 };
         cluster.refresh_links();
         cluster
@@ -70,9 +77,20 @@ impl Cluster {
         self.world.authority()
     }
 
+    /// The tree as it stands on the ground.
+    pub fn chart(&self) -> &Chart {
+        self.graph.whereabouts().tree()
+    }
+
+    /// The id that the node itself goes by. An added node has one once it has been started.
     #[track_caller]
     pub fn id(&self, name: &str) -> NodeId {
-        self.incident().founding.find(name).unwrap_or_else(|| panic!("there is no node {name}"))
+        self.world.provision.ids.id(self.slot(name)).unwrap_or_else(|| panic!("{name} has no key yet"))
+    }
+
+    #[track_caller]
+    fn slot(&self, name: &str) -> NodeId {
+        self.chart().find(name).unwrap_or_else(|| panic!("there is no node {name}"))
     }
 
     pub fn now(&self) -> Micros {
@@ -99,11 +117,12 @@ impl Cluster {
         true
     }
 
-    /// Every node must be running.
+    /// Every node that exists must be running.
     #[track_caller]
     pub fn run_until_ready(&mut self) {
-        for node in self.incident().founding.nodes() {
-            let name = self.incident().founding.name(node);
+        let chart = self.chart().clone();
+        for node in chart.nodes().filter(|&node| chart.exists(node)) {
+            let name = chart.name(node);
             let is_ready = |cluster: &mut Self| {
                 let reply = cluster.call(&name, Request::Status);
                 matches!(reply, Ok(Reply::Status(status)) if status.state == NodeState::Ready)
@@ -132,7 +151,7 @@ impl Cluster {
     /// Lets no time pass.
     pub fn begin_call(&mut self, node: &str, request: Request) -> CallId {
         let id = CallId(self.next_id());
-        self.apply(Action::Call { id, node: self.id(node), request });
+        self.apply(Action::Call { id, node: self.slot(node), request });
         id
     }
 
@@ -157,7 +176,7 @@ impl Cluster {
 
     /// Cuts for good each link that `is_cut`, given the names of the end that dials and of the other.
     pub fn sever(&mut self, is_cut: impl Fn(&str, &str) -> bool) {
-        let tree = &self.world.incident().founding;
+        let tree = self.world.chart();
         self.graph.sever(|lower, upper| is_cut(&tree.name(lower), &tree.name(upper)));
         self.refresh_links();
     }
@@ -178,23 +197,23 @@ impl Cluster {
 
     /// Gives a device the links of another crew. Asking it to join, or reassigning it, is up to the test.
     pub fn walk(&mut self, device: &str, crew: &str) {
-        let changes = self.graph.relocate(self.id(device), self.id(crew));
+        let changes = self.graph.relocate(self.slot(device), self.slot(crew));
         self.change_links(changes);
     }
 
     /// The device also hears this crew, wherever it stands and whatever ridge lies between them.
     pub fn bring_in_range(&mut self, device: &str, crew: &str) {
-        self.graph.bring_in_range(self.id(device), self.id(crew));
+        self.graph.bring_in_range(self.slot(device), self.slot(crew));
         self.refresh_links();
     }
 
     /// A batch that is not yet synced is kept or lost at random.
     pub fn kill(&mut self, node: &str) {
-        self.apply(Action::Kill { node: self.id(node) });
+        self.apply(Action::Kill { node: self.slot(node) });
     }
 
     pub fn start(&mut self, node: &str, disk: StartDisk) {
-        self.apply(Action::Start { node: self.id(node), disk });
+        self.apply(Action::Start { node: self.slot(node), disk });
     }
 
     pub fn restart(&mut self, node: &str, disk: StartDisk) {
@@ -205,56 +224,59 @@ impl Cluster {
     /// Copies the node's disk, for one later start.
     pub fn snapshot(&mut self, node: &str) -> StartDisk {
         let snapshot = SnapshotId(self.next_id());
-        self.apply(Action::Snapshot { node: self.id(node), snapshot });
+        self.apply(Action::Snapshot { node: self.slot(node), snapshot });
         StartDisk::Old(snapshot)
     }
 
     pub fn pause(&mut self, node: &str) {
-        self.apply(Action::Pause { node: self.id(node) });
+        self.apply(Action::Pause { node: self.slot(node) });
     }
 
     pub fn resume(&mut self, node: &str) {
-        self.apply(Action::Resume { node: self.id(node) });
+        self.apply(Action::Resume { node: self.slot(node) });
     }
 
     pub fn set_disk_full(&mut self, node: &str, full: bool) {
-        self.apply(Action::DiskFull { node: self.id(node), full });
+        self.apply(Action::DiskFull { node: self.slot(node), full });
     }
 
     /// The disk refuses every batch but those that a store would spend its reserve on.
     pub fn set_disk_only_reserve(&mut self, node: &str, only: bool) {
-        self.world.schedule(self.now(), self.id(node), Event::DiskOnlyReserve(only));
+        self.world.schedule(self.now(), self.slot(node), Event::DiskOnlyReserve(only));
     }
 
     /// The disk neither saves a batch nor refuses it.
     pub fn set_disk_stalled(&mut self, node: &str, stalled: bool) {
-        self.world.schedule(self.now(), self.id(node), Event::DiskStalled(stalled));
+        self.world.schedule(self.now(), self.slot(node), Event::DiskStalled(stalled));
     }
 
     /// This share of the node's reads fail from now on.
     pub fn set_disk_unreadable(&mut self, node: &str, share: f64) {
-        self.apply(Action::DiskUnreadable { node: self.id(node), share });
+        self.apply(Action::DiskUnreadable { node: self.slot(node), share });
     }
 
     /// The keys and values on the node's disk.
     pub fn disk(&self, node: &str) -> Image {
-        self.world.disk(self.id(node)).image()
+        self.world.disk(self.slot(node)).image()
     }
 
     /// The air bytes so far up and down the links that this node dials.
     pub fn air_bytes(&self, node: &str) -> [u64; 2] {
-        self.world.air_bytes()[self.id(node).0 as usize]
+        self.world.air_bytes()[self.slot(node).0 as usize]
     }
 
     /// Every datagram that any node sends while `work` runs.
     pub fn capture(&mut self, work: impl FnOnce(&mut Self)) -> Vec<Datagram> {
         self.world.captured = Some(Vec::new());
         work(self);
-        self.world.captured.take().expect("captures don't nest")
+        let captured = self.world.captured.take().expect("captures don't nest");
+        let id = |slot| self.world.provision.ids.id(slot).unwrap_or(slot);
+        captured.into_iter().map(|sent| Datagram { from: id(sent.from), to: id(sent.to), ..sent }).collect()
     }
 
     /// Hands a datagram straight to `to`, from the address of `from`, whether or not they have a link.
     pub fn inject(&mut self, from: NodeId, to: NodeId, bytes: Vec<u8>) {
+        let [from, to] = [from, to].map(|id| self.world.provision.ids.slot(id).unwrap_or(id));
         self.world.schedule(self.now(), to, Event::Datagram { from, bytes });
     }
 
@@ -266,7 +288,7 @@ impl Cluster {
     }
 
     fn begin_fault(&mut self, node: &str, fault: Fault) -> FaultId {
-        let (id, node) = (FaultId(self.next_id()), self.id(node));
+        let (id, node) = (FaultId(self.next_id()), self.slot(node));
         self.faults.insert(id, node);
         self.graph.begin(node, id, fault);
         self.refresh_links();

@@ -5,9 +5,9 @@
 
 use std::collections::VecDeque;
 
-use echelon_incident::{NodeId, Tree};
+use echelon_incident::NodeId;
 use echelon_radio::{Medium, RadioId, Reception, Role, Tuning};
-use echelon_scenario::{Micros, NetReading, Nets};
+use echelon_scenario::{Chart, Micros, NetReading, Nets};
 use rustc_hash::FxHashMap;
 
 use crate::air::Packet;
@@ -38,7 +38,7 @@ impl NetAir {
         self.medium.next_event().unwrap_or(Micros::MAX)
     }
 
-    pub(crate) fn carries(&self, tree: &Tree, packet: &Packet) -> bool {
+    pub(crate) fn carries(&self, tree: &Chart, packet: &Packet) -> bool {
         let lowest = packet.from.max(packet.to);
         lowest.0 < tree.node_count() && self.nets.carries(tree.tier(lowest))
     }

@@ -66,7 +66,8 @@ fn play(
     let settings = scenario.settings();
     let [telemetry_cap_kib, upper_cap_kib] =
         options.telemetry_cap_kib.map_or_else(|| default_caps_kib(scenario, &tree, &settings), |cap| [cap; 2]);
-    let mut world = World::new(tree, Settings { telemetry_cap_kib, ..settings }, upper_cap_kib, scenario.seed)?;
+    let mut world =
+        World::new(tree, scenario.chart(), Settings { telemetry_cap_kib, ..settings }, upper_cap_kib, scenario.seed)?;
     scenario.net.iter().for_each(|nets| world.add_nets(nets.clone(), scenario.seed));
     world.provision.retrees = options.retrees;
     world.captured = trace.is_some().then(Vec::new);
@@ -135,13 +136,13 @@ struct AirMeter {
 
 impl AirMeter {
     fn start(world: &mut World, now: Micros) -> Self {
-        let (nodes, window_began) = (world.incident().founding.nodes(), world.now());
+        let (nodes, window_began) = (world.chart().nodes(), world.now());
         let radios = world.nets.as_mut().map(|nets| nodes.map(|node| nets.reading(window_began, node)).collect());
         Self { since: now, bytes: world.air_bytes(), radios: radios.unwrap_or_default() }
     }
 
     fn read(&self, world: &mut World, now: Micros) -> Vec<Usage> {
-        let (last, tree) = (Self::start(world, now), &world.incident().founding);
+        let (last, tree) = (Self::start(world, now), world.chart());
         let usage = |node: NodeId| {
             let at = node.0 as usize;
             Usage {

@@ -103,8 +103,7 @@ impl Shard {
             let handle = AssertUnwindSafe(|| station.handle(at, event, provision, &mut self.effects));
             if let Err(panic) = catch_unwind(handle) {
                 let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
-                let (node, message) =
-                    (provision.incident.founding.name(station.id), text.unwrap_or("a panic").to_owned());
+                let (node, message) = (provision.chart.name(station.slot), text.unwrap_or("a panic").to_owned());
                 self.failure = Some(Error::Node { node, at, message });
                 return;
             }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use echelon_api::Request;
 use echelon_incident::{Authority, Credentials, Incident, NodeId, Tier};
 use echelon_node::{Address, DiskError, Node, Output, RadioId, Write};
-use echelon_scenario::{CallId, Generator, Micros, Outcome, SECOND, SnapshotId, StartDisk, generator};
+use echelon_scenario::{CallId, Chart, Generator, Ids, Micros, Outcome, SECOND, SnapshotId, StartDisk, generator};
 use rand::Rng;
 
 use crate::air::Packet;
@@ -40,7 +40,6 @@ pub fn node_at(address: Address) -> NodeId {
 }
 
 /// Something that happens to a station.
-#[derive(Debug)]
 pub(crate) enum Event {
     Datagram {
         from: NodeId,
@@ -59,7 +58,7 @@ pub(crate) enum Event {
     DiskUnreadable(f64),
     DiskOnlyReserve(bool),
     DiskStalled(bool),
-    NewKey(String),
+    NewKey(Box<Credentials>),
 }
 
 /// What a station's events give rise to.
@@ -98,14 +97,14 @@ struct Backlog {
 }
 
 pub(crate) struct Station {
-    pub(crate) id: NodeId,
+    pub(crate) slot: NodeId,
     process: Option<Process>,
     pub(crate) disk: SharedDisk,
     disk_full: bool,
     has_only_reserve: bool,
     disk_stalled: bool,
     read_errors: ReadErrors,
-    /// Those of a radio that has replaced the one that the incident began with.
+    /// Those of a node that the incident did not begin with.
     credentials: Option<Box<Credentials>>,
     snapshots: BTreeMap<SnapshotId, Pages>,
     /// Counted across starts, so that the end of a dead process's fsync is not taken for a later one's.
@@ -119,32 +118,41 @@ pub(crate) struct Provision {
     /// The same for divisions and `ic`, whose cap on telemetry may differ.
     pub(crate) upper_incident: Arc<Incident>,
     pub(crate) authority: Authority,
+    pub(crate) chart: Chart,
+    pub(crate) ids: Ids,
     /// Whether nodes are now and then given the tree that they have, which must change nothing.
     pub(crate) retrees: bool,
 }
 
+impl Provision {
+    /// Those that `init` gives to the node in this slot.
+    fn first_credentials(&self, slot: NodeId) -> Credentials {
+        self.authority.credentials(self.ids.id(slot).expect("it was started without a key"))
+    }
+}
+
 impl Station {
-    pub(crate) fn new(id: NodeId, seed: u64) -> Self {
+    pub(crate) fn new(slot: NodeId, seed: u64) -> Self {
         Self {
-            id,
+            slot,
             process: None,
             disk: SharedDisk::default(),
             disk_full: false,
             has_only_reserve: false,
             disk_stalled: false,
-            read_errors: ReadErrors::new(generator(seed, "read errors", id.0.into())),
+            read_errors: ReadErrors::new(generator(seed, "read errors", slot.0.into())),
             credentials: None,
             snapshots: BTreeMap::new(),
             batches: 0,
-            rng: generator(seed, "station", id.0.into()),
+            rng: generator(seed, "station", slot.0.into()),
         }
     }
 
     pub(crate) fn handle(&mut self, now: Micros, event: Event, provision: &Provision, effects: &mut Effects) {
         if let Some(Process { node, .. }) = self.process.as_mut().filter(|_| provision.retrees)
-            && BuildHasherDefault::<DefaultHasher>::new().hash_one((now, self.id)).is_multiple_of(EVENTS_PER_RETREE)
+            && BuildHasherDefault::<DefaultHasher>::new().hash_one((now, self.slot)).is_multiple_of(EVENTS_PER_RETREE)
         {
-            as_node(self.id, || node.retree(node.tree().clone()));
+            as_node(self.slot, || node.retree(node.tree().clone()));
         }
         match (event, &mut self.process) {
             (Event::Start(disk), None) => self.start(now, disk, provision, effects),
@@ -158,16 +166,14 @@ impl Station {
                 self.handle(now, Event::Synced(self.batches), provision, effects);
             }
             (Event::DiskUnreadable(share), _) => self.read_errors.set_share(share),
-            (Event::NewKey(key), _) => {
-                self.credentials = Some(Box::new(Credentials::from_text(&key).expect("ic gave out a damaged key")));
-            }
+            (Event::NewKey(credentials), _) => self.credentials = Some(credentials),
             (Event::Call(id, _), None) => effects.outcomes.push((now, id, Outcome::NotSent)),
             (_, None) => {}
             (Event::Pause, Some(process)) => drop(process.backlog.get_or_insert_default()),
             (Event::Resume, Some(process)) => {
                 let waiting = process.backlog.take().unwrap_or_default().events;
                 waiting.into_iter().for_each(|event| self.handle(now, event, provision, effects));
-                self.drain(now, effects);
+                self.drain(now, provision, effects);
             }
             (event, Some(Process { backlog: Some(backlog), calls, .. })) => {
                 match event {
@@ -179,13 +185,13 @@ impl Station {
                 backlog.events.push_back(event);
             }
             (Event::Datagram { from, bytes }, Some(process)) => {
-                as_node(self.id, || process.node.handle_datagram(process.clock(now), address(from), &bytes));
-                self.drain(now, effects);
+                as_node(self.slot, || process.node.handle_datagram(process.clock(now), address(from), &bytes));
+                self.drain(now, provision, effects);
             }
             (Event::Call(id, request), Some(process)) => {
                 process.calls.insert(id);
-                as_node(self.id, || process.node.handle_request(process.clock(now), id.0, *request));
-                self.drain(now, effects);
+                as_node(self.slot, || process.node.handle_request(process.clock(now), id.0, *request));
+                self.drain(now, provision, effects);
             }
             (Event::Synced(number), Some(process)) => {
                 let Some(batch) = process.batch.take_if(|_| number == self.batches && !self.disk_stalled) else {
@@ -197,13 +203,13 @@ impl Station {
                     self.disk.apply(&batch, &mut effects.twins);
                     Ok(())
                 };
-                as_node(self.id, || process.node.handle_persisted(process.clock(now), result));
-                self.drain(now, effects);
+                as_node(self.slot, || process.node.handle_persisted(process.clock(now), result));
+                self.drain(now, provision, effects);
             }
             (Event::Timer, Some(process)) if process.timer <= now => {
                 process.timer = Micros::MAX;
                 if process.due <= now {
-                    self.drain(now, effects);
+                    self.drain(now, provision, effects);
                 } else {
                     process.send_timer(effects);
                 }
@@ -221,15 +227,15 @@ impl Station {
         // A clock that counts from the machine's boot may read almost nothing, or years.
         let bits = self.rng.random_range(0..48);
         let clock_at_start = self.rng.random_range(0..1 << bits);
-        let is_upper = provision.incident.founding.tier(self.id) <= Tier::Division;
+        let is_upper = provision.chart.tier(self.slot) <= Tier::Division;
         let incident = if is_upper { &provision.upper_incident } else { &provision.incident };
         let credentials = self.credentials.as_deref().cloned();
-        let credentials = credentials.unwrap_or_else(|| provision.authority.credentials(self.id));
+        let credentials = credentials.unwrap_or_else(|| provision.first_credentials(self.slot));
         let seed = self.rng.random();
         let open = || {
             let (incident, credentials) = (incident.clone(), credentials.clone());
             let disk = Box::new(self.read_errors.afflict(self.disk.clone()));
-            as_node(self.id, || Node::new(incident, credentials, disk, seed, clock_at_start))
+            as_node(self.slot, || Node::new(incident, credentials, disk, seed, clock_at_start))
         };
         // A daemon tries again before it gives up on a store.
         let node = open().or_else(|_| self.read_errors.suspend(open));
@@ -245,7 +251,7 @@ impl Station {
             batch: None,
             backlog: None,
         });
-        self.drain(now, effects);
+        self.drain(now, provision, effects);
     }
 
     fn kill(&mut self, now: Micros, effects: &mut Effects) {
@@ -256,17 +262,17 @@ impl Station {
         effects.outcomes.extend(process.calls.into_iter().map(|id| (now, id, Outcome::Unknown)));
     }
 
-    fn drain(&mut self, now: Micros, effects: &mut Effects) {
+    fn drain(&mut self, now: Micros, provision: &Provision, effects: &mut Effects) {
         let process = self.process.as_mut().expect("only a running node has output");
         let clock = process.clock(now);
         let mut outputs = 0;
-        while let Some(output) = as_node(self.id, || process.node.poll_output(clock)) {
+        while let Some(output) = as_node(self.slot, || process.node.poll_output(clock)) {
             outputs += 1;
             assert!(outputs < OUTPUTS_MAX, "poll_output never ends; the last was {output:?}");
             match output {
                 Output::Send { peer, heard_at, bytes } => {
-                    let to = heard_at.map_or(peer, node_at);
-                    effects.sent.push(Packet { at: now, from: self.id, to, dialled: heard_at.is_none(), bytes });
+                    let to = heard_at.map(node_at).or_else(|| provision.ids.slot(peer)).unwrap_or(peer);
+                    effects.sent.push(Packet { at: now, from: self.slot, to, dialled: heard_at.is_none(), bytes });
                 }
                 Output::Persist(batch) => {
                     assert!(process.batch.replace(batch).is_none(), "it had two batches out at once");

@@ -6,9 +6,9 @@
 
 use std::sync::Arc;
 
-use echelon_incident::{Authority, Incident, NodeId, Settings, Tree};
+use echelon_incident::{Authority, Credentials, Incident, NodeId, Settings, Tree};
 use echelon_radio::HEADER_BYTES;
-use echelon_scenario::{Action, CallId, MILLISECOND, Micros, Nets, Outcome, Phase, StartDisk, generator};
+use echelon_scenario::{Action, CallId, Chart, Ids, MILLISECOND, Micros, Nets, Outcome, Phase, StartDisk, generator};
 use rand::Rng;
 use rayon::prelude::*;
 
@@ -57,11 +57,17 @@ pub(crate) struct World {
 }
 
 impl World {
-    /// Every node starts at time 0, on an empty disk and with no links. Divisions and `ic` have `upper_cap_kib` as
-    /// their cap on telemetry.
-    pub(crate) fn new(tree: Tree, settings: Settings, upper_cap_kib: u32, seed: u64) -> Result<Self, Error> {
+    /// Every node that exists at first starts at time 0, on an empty disk and with no links. `tree` is the one that `init` makes.
+    /// Divisions and posts have `upper_cap_kib` as their cap on telemetry.
+    pub(crate) fn new(
+        tree: Tree,
+        chart: Chart,
+        settings: Settings,
+        upper_cap_kib: u32,
+        seed: u64,
+    ) -> Result<Self, Error> {
         let authority = Authority::from_seed(generator(seed, "authority", 0).random());
-        let seating = Seating::new(&tree.clone().into());
+        let seating = Seating::new(&chart);
         let incident = Incident::new(tree, settings, &authority)?;
         let mut upper_incident = incident.clone();
         upper_incident.settings.telemetry_cap_kib = upper_cap_kib;
@@ -71,6 +77,8 @@ impl World {
                 incident: incident.into(),
                 upper_incident: upper_incident.into(),
                 authority,
+                ids: Ids::new(&chart),
+                chart: chart.clone(),
                 retrees: false,
             },
             shards: seating.shards.iter().map(shard).collect(),
@@ -81,7 +89,8 @@ impl World {
             seating,
             captured: None,
         };
-        world.incident().founding.nodes().for_each(|node| world.schedule(0, node, Event::Start(StartDisk::Empty)));
+        let first = chart.nodes().filter(|&node| chart.exists(node));
+        first.for_each(|node| world.schedule(0, node, Event::Start(StartDisk::Empty)));
         Ok(world)
     }
 
@@ -93,6 +102,11 @@ impl World {
 
     pub(crate) fn incident(&self) -> &Arc<Incident> {
         &self.provision.incident
+    }
+
+    /// As the run began. The world knows every node by its slot in this.
+    pub(crate) fn chart(&self) -> &Chart {
+        &self.provision.chart
     }
 
     pub(crate) fn authority(&self) -> &Authority {
@@ -126,7 +140,11 @@ impl World {
             Action::Resume { node } => (node, Event::Resume),
             Action::DiskFull { node, full } => (node, Event::DiskFull(full)),
             Action::DiskUnreadable { node, share } => (node, Event::DiskUnreadable(share)),
-            Action::NewKey { node, key } => (node, Event::NewKey(key)),
+            Action::NewKey { node, key } => {
+                let credentials = Credentials::from_text(&key).expect("a post gave out a damaged key");
+                self.provision.ids.learn(credentials.node, node);
+                (node, Event::NewKey(Box::new(credentials)))
+            }
             Action::Link { ends, state } => {
                 if let Some(state) = state {
                     let quickest_ms = state.conditions.delay_ms + (HEADER_BYTES * 8) as f64 / state.conditions.kbps;
@@ -162,7 +180,7 @@ impl World {
     /// Runs the next window, up to `end` at most as [`window_end`](Self::window_end) gave it.
     pub(crate) fn step(&mut self, end: Micros) -> Result<(), Error> {
         let is_capturing = self.captured.is_some();
-        let tree = &self.provision.incident.founding;
+        let tree = &self.provision.chart;
         let is_on_net = |packet: &Packet| self.nets.as_ref().is_some_and(|nets| nets.carries(tree, packet));
         let run = |shard: &mut Shard| {
             shard.run(end, &self.provision);
@@ -200,7 +218,7 @@ impl World {
 
     /// For each node, the air bytes so far up and down the links of which it is the lower end.
     pub(crate) fn air_bytes(&self) -> Vec<[u64; 2]> {
-        let mut totals = vec![[0; 2]; self.incident().founding.node_count() as usize];
+        let mut totals = vec![[0; 2]; self.chart().node_count() as usize];
         let airs = self.shards.iter().map(|shard| &shard.air).chain([&self.air]);
         for (lower, [up, down]) in airs.flat_map(Air::air_bytes) {
             let total = &mut totals[lower.0 as usize];
