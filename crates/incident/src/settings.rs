@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalogue, Ranges};
+use crate::{Catalogue, NetSettings, Ranges};
 
 /// A setting that can't be used. The message names it and says what would do.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -53,7 +53,11 @@ pub struct Settings {
     pub neighbours: bool,
     /// How much telemetry history a node keeps on disk before it drops the oldest.
     pub telemetry_cap_kib: u32,
+    /// Of private links.
     pub radio: Radio,
+    /// Without this, every pair of neighbours has a private link.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub net: Option<NetSettings>,
     pub catalogue: Catalogue,
     #[serde(default, skip_serializing_if = "Ranges::is_usual")]
     pub ranges: Ranges,
@@ -68,6 +72,7 @@ impl Default for Settings {
             neighbours: true,
             telemetry_cap_kib: 64 * 1024,
             radio: Radio::default(),
+            net: None,
             catalogue: Catalogue::default(),
             ranges: Ranges::default(),
             renamed: BTreeMap::new(),
@@ -90,6 +95,7 @@ impl Settings {
                 Self::MTU_MIN
             )));
         }
+        self.net.iter().try_for_each(NetSettings::validate).map_err(|error| SettingError(format!("[net]: {error}")))?;
         if self.telemetry_cap_kib < 16 {
             return Err(SettingError(format!("telemetry_cap_kib is {}; give at least 16", self.telemetry_cap_kib)));
         }

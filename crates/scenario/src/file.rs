@@ -158,6 +158,7 @@ impl Scenario {
         Settings {
             neighbours: self.neighbours,
             radio: LinkConditions { mtu, ..self.link }.radio(),
+            net: self.net.as_ref().map(Nets::told),
             ..Settings::default()
         }
     }

@@ -1,7 +1,7 @@
 //! A scenario's `[net]`: which units run nets, and on what radios.
 
 use echelon_checker::history;
-use echelon_incident::{Duplex, Tier};
+use echelon_incident::{Duplex, NetSettings, Tier};
 use echelon_radio::{LinkConditions, LinkOverride, NetConditions, Voice};
 use toml::Table;
 
@@ -36,10 +36,11 @@ impl Nets {
     }
 
     pub(crate) fn validate(&self) -> Result<(), String> {
-        if self.tiers.is_empty() || self.tiers.iter().any(|tier| ![Tier::Crew, Tier::Strike].contains(tier)) {
-            return Err("tiers must have \"crew\", \"strike\" or both, as no other unit can run a net".to_owned());
-        }
-        self.conditions.validate().map_err(|error| error.0)
+        self.conditions.validate().and_then(|()| self.told().validate()).map_err(|error| error.0)
+    }
+
+    pub fn told(&self) -> NetSettings {
+        self.conditions.told(self.tiers.clone())
     }
 
     pub fn runs(&self, tier: Tier) -> bool {

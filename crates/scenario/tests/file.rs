@@ -25,6 +25,13 @@ fn nodes_are_told_the_radio_and_nothing_else_of_the_link() {
 }
 
 #[test]
+fn nodes_are_told_the_radios_of_a_net_which_default_to_the_links() {
+    let keys = "[link]\nkbps = 9.6\ndelay_ms = 35\n[net]\ntiers = ['crew']\nkey_up_ms = 150";
+    let net = format!("{TOP}{keys}").parse::<Scenario>().unwrap().settings().net.unwrap();
+    assert_eq!((net.tiers.len(), net.kbps, net.mtu, net.key_up_ms, net.delay_ms), (1, 9.6, 256, 150.0, 35.0));
+}
+
+#[test]
 fn steps_have_their_defaults() {
     let step = |keys| with_step(keys).parse::<Scenario>().unwrap().steps.remove(0);
     let kill = step("do = 'kill', nodes = { tier = 'crew' }");

@@ -1,6 +1,6 @@
 //! What a net is like: the `[net]` table of a scenario, and the voice of a `busy` step.
 
-use echelon_incident::{SettingError, within};
+use echelon_incident::{NetSettings, SettingError, Tier, within};
 use serde::Deserialize;
 
 use crate::conditions::WAIT_MS_MAX;
@@ -26,17 +26,27 @@ impl Default for NetConditions {
 }
 
 impl NetConditions {
-    pub const MTU_MIN: u16 = 200;
-
     /// The usual net of an incident that has these links.
     pub fn beside(link: LinkConditions) -> Self {
-        Self { pair: LinkConditions { mtu: 256, ..link }, key_up_ms: 10.0, hidden: 0.3, standby_hidden: 0.0 }
+        Self::of(&NetSettings { kbps: link.kbps, delay_ms: link.delay_ms, ..NetSettings::default() }, link)
+    }
+
+    /// A net on the radios that nodes are told of, with the faults of these links.
+    pub fn of(told: &NetSettings, link: LinkConditions) -> Self {
+        let &NetSettings { kbps, mtu, key_up_ms, delay_ms, .. } = told;
+        Self { pair: LinkConditions { kbps, mtu, delay_ms, ..link }, key_up_ms, hidden: 0.3, standby_hidden: 0.0 }
+    }
+
+    /// All that nodes are told of the nets of these tiers.
+    pub fn told(&self, tiers: Vec<Tier>) -> NetSettings {
+        let LinkConditions { kbps, mtu, delay_ms, .. } = self.pair;
+        NetSettings { tiers, kbps, mtu, key_up_ms: self.key_up_ms, delay_ms }
     }
 
     /// [`Medium`](crate::Medium) must only be given conditions that pass.
     pub fn validate(&self) -> Result<(), SettingError> {
         LinkConditions { mtu: u16::MAX, ..self.pair }.validate()?;
-        within("mtu", self.pair.mtu.into(), Self::MTU_MIN.into()..=u16::MAX.into())?;
+        within("mtu", self.pair.mtu.into(), NetSettings::MTU_MIN.into()..=u16::MAX.into())?;
         within("queue_bytes", self.pair.queue_bytes.into(), self.pair.mtu.into()..=u32::MAX.into())?;
         within("key_up_ms", self.key_up_ms, 0.0..=WAIT_MS_MAX)?;
         within("hidden", self.hidden, 0.0..=1.0)?;

@@ -1,24 +1,12 @@
 //! Who hears whom. That follows from two radios' tunings and the seed, so a move or a cut changes one tuning for each radio.
 
+pub use echelon_incident::Role;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::SplitMix64;
 
 use super::{NetConditions, Voice};
 use crate::LinkConditions;
 use crate::fade::{Spells, mix};
-
-/// What a radio is to its net.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub enum Role {
-    Child,
-    Head,
-    /// It belongs to the next unit in the head's ring.
-    Standby,
-}
-
-impl Role {
-    pub const ALL: [Self; 3] = [Self::Child, Self::Head, Self::Standby];
-}
 
 /// A station has at most one radio in each role.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
