@@ -1,4 +1,4 @@
-//! A change to the roster of a running incident, signed by `ic`. A [`Ban`] travels as one too, but is signed by its own node.
+//! A change to the roster of a running incident, signed by a post. A [`Ban`] travels as one too, but is signed by its own node.
 //!
 //! An id has one key for good. A replacement is a new id that takes over the name, so nothing that the lost radio
 //! said can pass for the new one's word, and amendments form a set that only grows: no later one revives a key.
@@ -144,7 +144,7 @@ impl Amendment {
         let bytes = self.change.signed_bytes();
         match self.ban() {
             Some(ban) => ban.signed_with(self.signature).holds(incident, &bytes),
-            None => incident.keys.is_by_ic(&bytes, &self.signature),
+            None => incident.keys.is_by_post(&incident.tree, &bytes, &self.signature),
         }
     }
 }

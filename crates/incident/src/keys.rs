@@ -50,7 +50,7 @@ fn certified(node: NodeId, link_key: &[u8; 32]) -> Vec<u8> {
     [b"echelon 1 certificate".as_slice(), &node.0.to_le_bytes(), link_key].concat()
 }
 
-/// One node's secret, and the word of the authority, or for an enrolled device of `ic`, that it is that node's.
+/// One node's secret, and the word of the authority, or for an enrolled device of a post, that it is that node's.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Credentials {
     pub node: NodeId,
@@ -87,7 +87,7 @@ impl Credentials {
         Self { node, secret: key.to_bytes(), certificate, enrolment: None }
     }
 
-    /// On `ic`: the credentials of the device that an amendment enrols.
+    /// On the post that signed it: the credentials of the device that an amendment enrols.
     pub fn for_newcomer(&self, enrolment: Arc<Amendment>) -> Self {
         let mut hasher = blake3::Hasher::new_derive_key("echelon 1 newcomer");
         hasher.update(&self.secret).update(&layout::to_bytes::<EnrolledKey>(&enrolment));
@@ -189,27 +189,29 @@ impl PublicKeys {
     }
 
     /// The key that checks a unit's commands.
-    pub fn unit(&self, unit: NodeId) -> Option<VerifyingKey> {
-        VerifyingKey::from_bytes(self.units.get(unit.0 as usize)?).ok()
+    pub fn unit(&self, tree: &Topology, unit: NodeId) -> Option<VerifyingKey> {
+        let key = if tree.is_deputy(unit) { tree.deputy_key() } else { self.units.get(unit.0 as usize) };
+        VerifyingKey::from_bytes(key?).ok()
     }
 
     /// The X25519 key with which a unit answers handshakes.
-    pub fn unit_link_key(&self, unit: NodeId) -> Option<[u8; 32]> {
-        self.unit(unit).as_ref().map(link_key)
+    pub fn unit_link_key(&self, tree: &Topology, unit: NodeId) -> Option<[u8; 32]> {
+        self.unit(tree, unit).as_ref().map(link_key)
     }
 
-    /// The authority speaks for the tree's own nodes, and `ic` for the spare ids alone.
+    /// The authority speaks for the tree's own nodes, and either post for the spare ids alone.
     pub fn certifies(&self, tree: &Topology, node: NodeId, link_key: &[u8; 32], certificate: &Signature) -> bool {
         let statement = certified(node, link_key);
         if tree.is_spare(node) {
-            self.is_by_ic(&statement, certificate)
+            self.is_by_post(tree, &statement, certificate)
         } else {
             tree.has(node) && self.authority.verify_strict(&statement, certificate).is_ok()
         }
     }
 
-    pub(crate) fn is_by_ic(&self, statement: &[u8], signature: &Signature) -> bool {
-        self.unit(NodeId::IC).is_some_and(|key| key.verify_strict(statement, signature).is_ok())
+    pub(crate) fn is_by_post(&self, tree: &Topology, statement: &[u8], signature: &Signature) -> bool {
+        let mut keys = tree.chain_of_command(tree.top()).filter_map(|post| self.unit(tree, post));
+        keys.any(|key| key.verify_strict(statement, signature).is_ok())
     }
 
     /// Whether these credentials were made for this incident.

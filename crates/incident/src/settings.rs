@@ -54,6 +54,9 @@ pub struct Settings {
     /// How much telemetry history a node keeps on disk before it drops the oldest.
     pub telemetry_cap_kib: u32,
     /// Of private links.
+    /// The rate of the link between the two command posts, which is otherwise like a radio's.
+    #[serde(skip_serializing_if = "is_usual_between_posts")]
+    pub posts_kbps: f64,
     pub radio: Radio,
     /// Without this, every pair of neighbours has a private link.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -66,11 +69,16 @@ pub struct Settings {
     pub renamed: BTreeMap<String, String>,
 }
 
+fn is_usual_between_posts(kbps: &f64) -> bool {
+    *kbps == Settings::POSTS_KBPS_USUAL
+}
+
 impl Default for Settings {
     fn default() -> Self {
         Self {
             neighbours: true,
             telemetry_cap_kib: 64 * 1024,
+            posts_kbps: Self::POSTS_KBPS_USUAL,
             radio: Radio::default(),
             net: None,
             catalogue: Catalogue::default(),
@@ -83,12 +91,14 @@ impl Default for Settings {
 impl Settings {
     /// A handshake, and a frame with a full set of readings, must each fit one packet.
     pub const MTU_MIN: u16 = 256;
+    pub const POSTS_KBPS_USUAL: f64 = 256.0;
 
     pub fn validate(&self) -> Result<(), SettingError> {
         let Radio { kbps, mtu, .. } = self.radio;
         if !(1.0..=1e6).contains(&kbps) {
             return Err(SettingError(format!("kbps is {kbps}; give a rate from 1 to 1000000")));
         }
+        within("posts_kbps", self.posts_kbps, 1.0..=1e6)?;
         if mtu < Self::MTU_MIN {
             return Err(SettingError(format!(
                 "mtu is {mtu}; Echelon needs packets of at least {} bytes",

@@ -14,13 +14,14 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use crate::{IdSet, Incident, Listing, NodeId, Tier, Tree};
+use crate::{DEPUTY_NAME, IdSet, Incident, Listing, NodeId, Tier, Tree};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Topology {
     founding: Arc<Tree>,
     /// The present parent of each unit that has another than it began with, from the top down.
     moved: BTreeMap<Rank, NodeId>,
+    deputy_key: Option<[u8; 32]>,
 }
 
 /// The lower comes first in the chain of command. No two nodes have the same.
@@ -31,7 +32,7 @@ const UNIT_TIERS: [Tier; 4] = [Tier::Ic, Tier::Division, Tier::Strike, Tier::Cre
 
 impl From<Arc<Tree>> for Topology {
     fn from(founding: Arc<Tree>) -> Self {
-        Self { founding, moved: BTreeMap::new() }
+        Self { founding, moved: BTreeMap::new(), deputy_key: None }
     }
 }
 
@@ -56,8 +57,14 @@ impl Topology {
         Some(tree)
     }
 
+    /// With a second command post, whose signatures this key checks.
+    pub fn with_deputy(&self, key: [u8; 32]) -> Self {
+        Self { deputy_key: Some(key), ..self.clone() }
+    }
+
     /// Corrects for moves the ids that `at_founding` gives of what is in a unit. A lower unit's move overrides a higher one's.
     fn gather(&self, unit: NodeId, at_founding: impl Fn(NodeId) -> Range<u32>) -> IdSet {
+        let unit = self.place(unit);
         let mut ids = IdSet::from(at_founding(unit));
         for &Rank(_, moved) in self.moved.keys().filter(|Rank(tier, _)| *tier > self.tier(unit)) {
             if self.contains(unit, moved) {
@@ -83,15 +90,24 @@ impl Topology {
 
     /// The command posts, which may order anyone and change the roster.
     pub fn posts(&self) -> IdSet {
-        IdSet::of(self.top().0)
+        self.chain_of_command(self.top()).map(|post| post.0).collect()
+    }
+
+    /// The id that is kept for the deputy, whether or not there is one.
+    pub fn deputy_id(&self) -> NodeId {
+        NodeId(self.founding.device_ids().end)
+    }
+
+    pub fn deputy_key(&self) -> Option<&[u8; 32]> {
+        self.deputy_key.as_ref()
     }
 
     pub fn is_post(&self, node: NodeId) -> bool {
-        self.is_top(node)
+        self.is_top(node) || self.is_deputy(node)
     }
 
     pub fn is_unit(&self, node: NodeId) -> bool {
-        self.founding.is_unit(node)
+        self.founding.is_unit(node) || self.is_deputy(node)
     }
 
     pub fn is_crew(&self, node: NodeId) -> bool {
@@ -105,7 +121,7 @@ impl Topology {
 
     /// Whether it has been in the incident from the first, and so needs no enrolment.
     pub fn is_listed(&self, node: NodeId) -> bool {
-        node.0 < self.founding.node_count()
+        node.0 < self.founding.node_count() || self.is_deputy(node)
     }
 
     /// Whether the id is kept for a device that is enrolled later.
@@ -114,11 +130,11 @@ impl Topology {
     }
 
     pub fn has(&self, node: NodeId) -> bool {
-        self.founding.has(node)
+        self.founding.has(node) || self.is_deputy(node)
     }
 
     pub fn tier(&self, node: NodeId) -> Tier {
-        self.founding.tier(node)
+        self.founding.tier(self.place(node))
     }
 
     pub fn rank(&self, node: NodeId) -> Rank {
@@ -130,6 +146,9 @@ impl Topology {
 impl Topology {
     /// A unit's parent, or a device's home crew.
     pub fn parent(&self, node: NodeId) -> Option<NodeId> {
+        if self.is_deputy(node) {
+            return Some(self.top());
+        }
         let moved = if self.moved.is_empty() { None } else { self.moved.get(&self.rank(node)) };
         moved.copied().or_else(|| self.founding.parent(node))
     }
@@ -154,8 +173,9 @@ impl Topology {
         self.ancestor(unit, Tier::Division).unwrap_or(unit)
     }
 
-    /// Whether `node` is `unit` or below it. For a device, by its home crew.
+    /// Whether `node` is `unit` or below it. For a device, by its home crew. Each post contains the other.
     pub fn contains(&self, unit: NodeId, node: NodeId) -> bool {
+        let (unit, node) = (self.place(unit), self.place(node));
         if self.moved.is_empty() {
             self.founding.contains(unit, node)
         } else {
@@ -168,8 +188,11 @@ impl Topology {
         self.is_post(unit) || self.contains(unit, node)
     }
 
-    /// The next unit under the same parent, round the ring. An only child has none.
+    /// The next unit under the same parent, round the ring. An only child has none, and the top's is the deputy.
     pub fn ring_next(&self, unit: NodeId) -> Option<NodeId> {
+        if self.is_post(unit) {
+            return self.deputy().filter(|&deputy| deputy != unit);
+        }
         let ring = self.child_set(self.parent(unit).filter(|_| self.is_unit(unit))?);
         let next = ring.iter().find(|&other| other > unit.0).or_else(|| ring.iter().next());
         next.map(NodeId).filter(|&next| next != unit)
@@ -177,13 +200,13 @@ impl Topology {
 
     /// The unit that stands by for this one's parent.
     pub fn standby(&self, unit: NodeId) -> Option<NodeId> {
-        self.ring_next(self.parent(unit).filter(|_| self.is_unit(unit))?)
+        self.ring_next(self.parent(unit).filter(|_| self.is_unit(unit) && !self.is_post(unit))?)
     }
 
     /// The units that a unit dials besides its parent. In a ring of two each is the other's next, and the first dials.
     pub fn spare_neighbours(&self, unit: NodeId) -> impl Iterator<Item = NodeId> + use<> {
         let ring = self.ring_next(unit).filter(|&next| unit < next || self.ring_next(next) != Some(unit));
-        ring.into_iter().chain(self.standby(unit))
+        ring.filter(|_| !self.is_post(unit)).into_iter().chain(self.standby(unit))
     }
 }
 
@@ -199,8 +222,11 @@ impl Topology {
         self.gather(unit, |unit| self.founding.ids_below(unit, tier))
     }
 
-    /// The unit and all the units below it.
+    /// The unit and all the units below it. Neither post is below the other.
     pub fn units_in(&self, unit: NodeId) -> IdSet {
+        if self.is_deputy(unit) {
+            return IdSet::union([self.units_in(self.top()).minus(&self.posts()), IdSet::of(unit.0)]);
+        }
         if self.moved.is_empty() {
             return UNIT_TIERS.iter().map(|&tier| self.founding.ids_below(unit, tier)).collect();
         }
@@ -228,7 +254,7 @@ impl Topology {
     }
 
     pub fn are_units(&self, ids: &IdSet) -> bool {
-        ids.is_within(0..self.founding.unit_count())
+        self.are_founders_or_deputy(ids, 0..self.founding.unit_count())
     }
 
     pub fn are_devices(&self, ids: &IdSet) -> bool {
@@ -236,7 +262,11 @@ impl Topology {
     }
 
     pub fn are_nodes(&self, ids: &IdSet) -> bool {
-        ids.is_within(0..self.founding.device_ids().end)
+        self.are_founders_or_deputy(ids, 0..self.founding.device_ids().end)
+    }
+
+    fn are_founders_or_deputy(&self, ids: &IdSet, founders: Range<u32>) -> bool {
+        ids.is_within(founders.clone()) || ids.minus(&self.posts()).is_within(founders)
     }
 }
 
@@ -248,16 +278,16 @@ impl Topology {
 
     /// A listed node, by its name.
     pub fn find(&self, name: &str) -> Option<NodeId> {
-        self.founding.find(name)
+        self.founding.find(name).or_else(|| self.deputy().filter(|_| name.eq_ignore_ascii_case(DEPUTY_NAME)))
     }
 
     /// A name for ids, such as `d1-s2-c3`, that needs no escaping in a URL or a shell. No move changes it.
     pub fn code(&self, node: NodeId) -> String {
-        self.founding.code(node)
+        if self.is_deputy(node) { DEPUTY_NAME.to_owned() } else { self.founding.code(node) }
     }
 
     pub fn find_code(&self, code: &str) -> Option<NodeId> {
-        self.founding.find_code(code)
+        if code == DEPUTY_NAME { self.deputy() } else { self.founding.find_code(code) }
     }
 }
 

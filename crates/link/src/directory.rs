@@ -9,14 +9,21 @@ pub trait Directory: Send + Sync {
 
     /// Whether the certificate shows the key to be that node's.
     fn certifies(&self, node: NodeId, key: &[u8; 32], certificate: &Signature) -> bool;
+
+    /// The rate of a link that has one of its own, in place of its radio's.
+    fn kbps_between(&self, ends: [NodeId; 2]) -> Option<f64>;
 }
 
 impl Directory for Incident {
     fn key_to_dial(&self, unit: NodeId) -> Option<[u8; 32]> {
-        self.keys.unit_link_key(unit)
+        self.keys.unit_link_key(&self.tree, unit)
     }
 
     fn certifies(&self, node: NodeId, key: &[u8; 32], certificate: &Signature) -> bool {
         self.keys.certifies(&self.tree, node, key, certificate)
+    }
+
+    fn kbps_between(&self, ends: [NodeId; 2]) -> Option<f64> {
+        ends.iter().all(|&end| self.tree.is_post(end)).then_some(self.settings.posts_kbps)
     }
 }

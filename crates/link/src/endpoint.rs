@@ -348,12 +348,14 @@ impl<T> Endpoint<T> {
     fn offer(&mut self, now: Time, from: Address, copies: u8, bytes: &[u8]) -> Option<(NodeId, Vec<u8>)> {
         let hello = self.identity.read_hello(bytes)?;
         let (peer, key) = (hello.peer, hello.key);
+        let kbps = self.identity.directory.kbps_between([self.identity.node, peer]);
         let link = self.links.entry(peer).or_default();
         link.doubt(now);
         let offer = link.offers.add(hello.ticket, self.identity.draw_ticket(), |ticket| {
             let (welcome, keys) = hello.answer(ticket)?;
-            let session = Session::new(keys, self.radios.estimate_of(from), now, now).after(link.session.as_deref());
-            Some(Offer { hello: bytes.to_vec(), welcome, from, made_at: now, key, copies, session })
+            let session =
+                Session::new(keys, self.radios.estimate_of(from, kbps), now, now).after(link.session.as_deref());
+            Some(Offer { hello: bytes.to_vec(), welcome, from, kbps, made_at: now, key, copies, session })
         })?;
         Some((peer, offer.welcome.clone()))
     }
@@ -362,9 +364,10 @@ impl<T> Endpoint<T> {
         for (&peer, link) in &mut self.links {
             let Some(ticket) = link.dial.as_mut().and_then(|dial| dial.dial.accept(welcome)) else { continue };
             let Dialling { dial, began, .. } = *link.dial.take().expect("it has just accepted");
-            let session = Session::new(dial.into_keys(), self.radios.estimate_of(from), began, now)
+            let kbps = self.identity.directory.kbps_between([self.identity.node, peer]);
+            let session = Session::new(dial.into_keys(), self.radios.estimate_of(from, kbps), began, now)
                 .after(link.session.as_deref());
-            link.begin(session, self.radios.channel_to(from));
+            link.begin(session, self.radios.channel_to(from, kbps));
             (link.address, link.ticket, link.welcome) = (Some(from), ticket, Some(digest(welcome)));
             return Incoming::Opened(peer);
         }

@@ -15,6 +15,8 @@ pub struct Offer<T> {
     pub hello: Vec<u8>,
     pub welcome: Vec<u8>,
     pub from: Address,
+    /// The link's own rate, if it has one.
+    pub kbps: Option<f64>,
     pub made_at: Time,
     /// The dialler's own key, and how many copies of the hello it had sent before.
     pub key: [u8; 32],
@@ -72,7 +74,7 @@ impl<T> Offers<T> {
     ) -> Result<(Frame, Session<T>, Channel), Unreadable> {
         for place in &mut self.places {
             let Some(offer) = place.as_mut().filter(|offer| offer.from.radio == from.radio) else { continue };
-            let mut channel = radios.channel_to(offer.from);
+            let mut channel = radios.channel_to(offer.from, offer.kbps);
             match offer.session.open(now, &mut channel, number, sealed) {
                 Ok(frame) => {
                     let Offer { made_at, session, .. } = *place.take().expect("it has just opened a frame");

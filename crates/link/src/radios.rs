@@ -69,12 +69,18 @@ impl Radios {
         self.0[usize::from(radio.0)].1 = period;
     }
 
-    pub fn channel_to(&self, peer: Address) -> Channel {
-        Channel::new(self.0[usize::from(peer.radio.0)].0, peer)
+    /// `kbps` is the link's own rate, if it has one.
+    fn towards(&self, peer: Address, kbps: Option<f64>) -> (Radio, Time) {
+        let (settings, period) = self.0[usize::from(peer.radio.0)];
+        (Radio { kbps: kbps.unwrap_or(settings.kbps), ..settings }, period)
     }
 
-    pub fn estimate_of(&self, peer: Address) -> Estimate {
-        let (settings, period) = self.0[usize::from(peer.radio.0)];
+    pub fn channel_to(&self, peer: Address, kbps: Option<f64>) -> Channel {
+        Channel::new(self.towards(peer, kbps).0, peer)
+    }
+
+    pub fn estimate_of(&self, peer: Address, kbps: Option<f64>) -> Estimate {
+        let (settings, period) = self.towards(peer, kbps);
         Estimate { period, ..Estimate::new(settings) }
     }
 
@@ -84,6 +90,6 @@ impl Radios {
             let on = |&(settings, _): &(Radio, Time)| Channel::air_time_on(settings, payload_bytes + IPV6_HEADER_BYTES);
             return self.0.iter().map(on).max().unwrap_or_default();
         };
-        self.channel_to(peer).air_time(payload_bytes)
+        self.channel_to(peer, None).air_time(payload_bytes)
     }
 }

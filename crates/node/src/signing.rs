@@ -106,7 +106,7 @@ impl<'a> Statement<'a> {
     }
 
     pub fn is_by(&self, incident: &Incident, unit: NodeId, signature: &Signature) -> bool {
-        incident.keys.unit(unit).is_some_and(|key| key.verify_strict(&self.bytes(), signature).is_ok())
+        incident.keys.unit(&incident.tree, unit).is_some_and(|key| key.verify_strict(&self.bytes(), signature).is_ok())
     }
 }
 
