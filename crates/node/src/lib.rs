@@ -29,6 +29,7 @@ mod frames;
 mod io;
 mod node;
 mod peer;
+mod period;
 mod presence;
 mod recovery;
 mod replica;

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 /// From the top down.
-const LAYERS: [&str; 20] = [
+const LAYERS: [&str; 21] = [
     "node",
     "views",
     "writer",
@@ -23,6 +23,7 @@ const LAYERS: [&str; 20] = [
     "signing",
     "coding",
     "counters",
+    "period",
     "io",
     "lib",
 ];

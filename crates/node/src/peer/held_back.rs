@@ -7,6 +7,7 @@ use echelon_crdt::{IdSet, Time};
 use echelon_incident::{NodeId, Topology};
 
 use super::{Class, DEAD_AFTER, Exchange, Key, Peer, Peers};
+use crate::period::Period;
 use crate::replica::Replica;
 
 /// A longer backlog is not looked through for each frame.
@@ -16,7 +17,7 @@ impl Exchange {
     fn owes_old_mayday(&self, replica: &Replica, now: Time) -> bool {
         let is_old = |key: Key| {
             let call = key.event().and_then(|id| replica.maydays.open().get(&id));
-            call.is_some_and(|call| call.at.is_none_or(|at| now - at > DEAD_AFTER))
+            call.is_some_and(|call| call.at.is_none_or(|at| now - at > DEAD_AFTER.at(Period::NONE)))
         };
         self.outbox.owed(Class::Maydays).enumerate().any(|(place, key)| place == LOOKED_AT_MAX || is_old(key))
     }

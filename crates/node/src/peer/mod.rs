@@ -21,6 +21,7 @@ use echelon_incident::{NodeId, Topology};
 
 use crate::frames::Scheduler;
 use crate::frames::Sent;
+use crate::period::{Period, Timer};
 use crate::presence::PresenceOnLink;
 use crate::recovery::Fence;
 use crate::replica::Interest;
@@ -32,11 +33,14 @@ use std::ops::{Deref, DerefMut};
 use std::sync::{Arc, Weak};
 
 /// A link is dead once nothing sent in this time has been acknowledged. By then over a dozen probes have failed.
-pub const DEAD_AFTER: Time = 10 * SECOND;
+pub const DEAD_AFTER: Timer = Timer::new(10 * SECOND, 8);
 /// A link that was needed lately may soon be needed again.
-pub const WATCHED_FOR: Time = 40 * SECOND;
+pub const WATCHED_FOR: Timer = Timer::new(40 * SECOND, 16);
 /// How often a spare link is checked, so that its session is there when an order needs it.
-const SPARE_QUIET: Time = 25 * SECOND;
+const SPARE_QUIET: Timer = Timer::new(25 * SECOND, 20);
+/// How long a link that is in use may go unconfirmed before its lower end probes it, and before its upper end does.
+const QUIET_UPWARD: Timer = Timer::new(3 * SECOND, 2);
+const QUIET_DOWNWARD: Timer = Timer::new(4 * SECOND, 2);
 
 #[derive(Default)]
 pub struct Peer {
@@ -63,6 +67,8 @@ pub struct Exchange {
     /// Each with its version.
     pub theirs: Option<(u32, Advert)>,
     pub ours: (u32, Advert),
+    /// Of the net that the link crosses.
+    pub period: Period,
     /// What the peer's side needs from us.
     pub interest: Interest,
     pub outbox: Outbox,
@@ -168,6 +174,10 @@ impl Peer {
         self.exchange.as_ref()?.advert()
     }
 
+    pub fn period(&self) -> Period {
+        self.exchange.as_ref().map_or(Period::NONE, |with| with.period)
+    }
+
     /// Whether it has chosen us as its upstream.
     pub fn is_attached(&self) -> bool {
         self.advert().is_some_and(|advert| advert.attachment.is_some())
@@ -192,13 +202,13 @@ impl Peer {
     /// confirmed only now and then, and counts as up in between, unless it was dead when last it was watched.
     pub fn is_up(&self, now: Time, confirmed_at: Option<Time>) -> bool {
         // The end that is dialled learns only from the next probe that its answer to the last was heard.
-        let lasts = if self.is_dialled { 3 } else { 4 } * SPARE_QUIET;
+        let lasts = if self.is_dialled { 3 } else { 4 } * SPARE_QUIET.at(self.period());
         let is_recent = |at: Time| now - at < lasts && Some(at) > self.missed_at;
         confirmed_at.is_some_and(|at| self.is_alive || (self.is_spare() && is_recent(at)))
     }
 
     pub fn watch(&mut self, now: Time) {
-        (self.is_watched, self.watched_until) = (true, now + WATCHED_FOR);
+        (self.is_watched, self.watched_until) = (true, now + WATCHED_FOR.at(self.period()));
         self.wake();
     }
 
@@ -208,13 +218,15 @@ impl Peer {
 
     /// How long the link may go unconfirmed before it is probed, and how long between probes.
     pub fn vigilance(&self, silence: Time) -> Option<(Time, Time)> {
-        if self.is_upstream || self.is_watched {
-            Some((3 * SECOND, if self.is_alive { 300 } else { 200 } * MILLISECOND))
+        let period = self.period();
+        let times = if self.is_upstream || self.is_watched {
+            Some((QUIET_UPWARD, if self.is_alive { 300 } else { 200 } * MILLISECOND))
         } else if self.is_attached() {
-            Some((4 * SECOND, if silence < WATCHED_FOR { 300 * MILLISECOND } else { 2 * SECOND }))
+            Some((QUIET_DOWNWARD, if silence < WATCHED_FOR.at(period) { 300 * MILLISECOND } else { 2 * SECOND }))
         } else {
             self.is_dialled.then_some((SPARE_QUIET, 3 * SECOND))
-        }
+        };
+        times.map(|(quiet, between)| (quiet.at(period), Timer::new(between, 1).at(period)))
     }
 }
 

@@ -6,6 +6,7 @@ mod link;
 mod report;
 mod sightings;
 
+use crate::period::Timer;
 use crate::wire::Report;
 use echelon_crdt::{IdSet, Join, SECOND, Time};
 use echelon_incident::{NodeId, Tier};
@@ -24,7 +25,7 @@ const PRESENT_FOR: Time = 58 * SECOND;
 /// A device is no one's ancestor, and its news of others has come the longest way.
 const PRESENT_ON_DEVICE_FOR: Time = 75 * SECOND;
 /// A neighbour's list vouches for its devices for this long after each report.
-const VOUCHES_FOR: Time = 12 * SECOND;
+const VOUCHES_FOR: Timer = Timer::new(12 * SECOND, 8);
 /// A unit that carries this many of its own tier is a hop of a long detour.
 const CHAIN_MIN: usize = 3;
 
@@ -63,7 +64,7 @@ impl Presence {
             return None;
         }
         if matches!(audience, Audience::Above) {
-            return Some(link.presence.teller.report(now, &self.below, &self.vouched_below));
+            return Some(link.presence.teller.report(now, replica.path_period, &self.below, &self.vouched_below));
         }
         let tree = replica.tree();
         // Below a division, a node knows little but its own division.
@@ -76,7 +77,7 @@ impl Presence {
         let view = IdSet::union(of_tops.chain(visiting.iter().map(|division| replica.members(NodeId(division)))));
         let view = view.minus(&link.presence.listener.list().intersection(link.interest.members()));
         let seen = self.all.filtered(|devices| devices.intersection(&view));
-        Some(link.presence.teller.report(now, &seen, &self.vouched))
+        Some(link.presence.teller.report(now, replica.path_period, &seen, &self.vouched))
     }
 }
 
@@ -117,7 +118,7 @@ impl Watching<'_> {
         let Some(Peer { is_upstream, exchange: Some(exchange), .. }) = self.peers.get_mut(&id) else { return };
         let (from_above, link) = (*is_upstream, &mut exchange.presence);
         let silence = self.now - std::mem::replace(&mut link.last_heard_at, self.now);
-        let has_changes = silence >= VOUCHES_FOR || !report.toggled.is_empty();
+        let has_changes = silence >= VOUCHES_FOR.at(exchange.period) || !report.toggled.is_empty();
         let proofs = link.listener.read(built_at, report);
         // Its word on whom it has heard counts only from now on.
         if !std::mem::replace(&mut link.has_reported, true) {
@@ -151,8 +152,10 @@ impl Watching<'_> {
         for (&id, peer) in self.peers.iter().filter(|(_, peer)| peer.is_alive) {
             if self.is_our_device(id, peer) {
                 below.insert(id.0);
-            } else if let Some(with) =
-                peer.exchange.as_ref().filter(|with| self.now - with.presence.last_heard_at < VOUCHES_FOR)
+            } else if let Some(with) = peer
+                .exchange
+                .as_ref()
+                .filter(|with| self.now - with.presence.last_heard_at < VOUCHES_FOR.at(with.period))
             {
                 if peer.is_upstream { &mut all } else { &mut below }.join(with.presence.listener.list());
             }

@@ -4,6 +4,7 @@ use echelon_crdt::{IdSet, Join, SECOND, Time};
 
 use super::dating::{Stretch, dragging, stretches_of};
 use super::{PRESENT_FOR, Sightings};
+use crate::period::{Period, Timer};
 use crate::wire::{Ago, Report};
 
 /// The room for named devices, which keeps a report within the smallest frame. What is left over goes in the next.
@@ -14,13 +15,13 @@ const OTHER_BYTES_MAX: usize = 60;
 const GROUP_BYTES: usize = 2;
 /// A device that is vouched for joins the list on news of it as recent as the first. It leaves when it is no longer
 /// vouched for, or after the second without news, as lists can vouch for each other in a circle.
-const JOINS_WITHIN: Time = 8 * SECOND;
-const STAYS_WITHIN: Time = 20 * SECOND;
+const JOINS_WITHIN: Timer = Timer::new(8 * SECOND, 2);
+const STAYS_WITHIN: Timer = Timer::new(20 * SECOND, 6);
 /// The most by which a device may hold back the date of others. The second is longer than a dead device is vouched for.
-const LAG_TO_JOIN: Time = 14 * SECOND;
-const LAG_TO_STAY: Time = 18 * SECOND;
+const LAG_TO_JOIN: Timer = Timer::new(14 * SECOND, 4);
+const LAG_TO_STAY: Timer = Timer::new(18 * SECOND, 5);
 /// A device that the list does not cover is named once we know this much more than the peer.
-const WORTH_TELLING: Time = 6 * SECOND;
+const WORTH_TELLING: Timer = Timer::new(6 * SECOND, 1);
 
 fn toggle(list: &IdSet, devices: &IdSet) -> IdSet {
     let mut toggled = list.minus(devices);
@@ -43,12 +44,12 @@ pub struct Teller {
 
 impl Teller {
     /// Returns the list's stretches, if it had to work them out.
-    fn revise_list(&mut self, now: Time, seen: &Sightings, vouched: &IdSet) -> Option<Vec<Stretch>> {
-        let with_news = |within| seen.learned_since(now - within).intersection(vouched);
+    fn revise_list(&mut self, now: Time, path: Period, seen: &Sightings, vouched: &IdSet) -> Option<Vec<Stretch>> {
+        let with_news = |within: Timer| seen.learned_since(now - within.at(path)).intersection(vouched);
         let mut wanted = self.list.intersection(&with_news(STAYS_WITHIN));
         wanted.join(&with_news(JOINS_WITHIN));
         let stretches = stretches_of(&wanted, seen);
-        let keeping_up = |lag| wanted.minus(&dragging(&stretches, &wanted, seen, lag));
+        let keeping_up = |lag: Timer| wanted.minus(&dragging(&stretches, &wanted, seen, lag.at(path)));
         let (leaving, joining) = (self.list.minus(&keeping_up(LAG_TO_STAY)), keeping_up(LAG_TO_JOIN).minus(&self.list));
         // Those that leave go first, as they hold back the date of the rest.
         let mut room = NAMED_BYTES_MAX;
@@ -62,8 +63,8 @@ impl Teller {
         (self.list == wanted).then_some(stretches)
     }
 
-    pub fn report(&mut self, now: Time, seen: &Sightings, vouched: &IdSet) -> Report {
-        let stretches = if self.toggled.is_empty() { self.revise_list(now, seen, vouched) } else { None };
+    pub fn report(&mut self, now: Time, path: Period, seen: &Sightings, vouched: &IdSet) -> Report {
+        let stretches = if self.toggled.is_empty() { self.revise_list(now, path, seen, vouched) } else { None };
         let stretches = stretches.unwrap_or_else(|| stretches_of(&self.list, seen));
         let mut room = (NAMED_BYTES_MAX - self.toggled_bytes).min(OTHER_BYTES_MAX);
         let listed_since = |time: Time| {
@@ -71,11 +72,11 @@ impl Teller {
             self.list.intersection(&fresh.map(|stretch| stretch.ids.clone()).collect())
         };
         self.told.drop_before(now - PRESENT_FOR);
-        let mut others = Vec::new();
-        for (at, devices) in seen.groups().take_while(|&(at, _)| now - at < PRESENT_FOR - WORTH_TELLING) {
-            let untold = devices.minus(&listed_since(at - 4 * WORTH_TELLING));
+        let (mut others, worth_telling) = (Vec::new(), WORTH_TELLING.at(path));
+        for (at, devices) in seen.groups().take_while(|&(at, _)| now - at < PRESENT_FOR - worth_telling) {
+            let untold = devices.minus(&listed_since(at - 4 * worth_telling));
             if !untold.is_empty() && room > GROUP_BYTES {
-                let told = self.told.since(at - WORTH_TELLING);
+                let told = self.told.since(at - worth_telling);
                 let mut left = room - GROUP_BYTES;
                 let part = untold.minus(&told).fitting(&mut left);
                 if !part.is_empty() {
@@ -152,7 +153,7 @@ mod tests {
                 devices.iter().for_each(|device| answered[device as usize] = answered[device as usize].max(Some(at)));
             }
             truth.drop_before(now - PRESENT_FOR);
-            on_the_way.push((now, teller.report(now, &truth, &(0..100).into())));
+            on_the_way.push((now, teller.report(now, Period::NONE, &truth, &(0..100).into())));
             if on_the_way.len() > 2 {
                 let (sent_at, report) = on_the_way.remove(random.random_range(0..2));
                 if random.random_bool(0.7) {

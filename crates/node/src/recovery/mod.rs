@@ -25,6 +25,7 @@ use late_copies::LateCopies;
 use crate::change::{Change, Changes};
 use crate::disk::Saver;
 use crate::peer::Peers;
+use crate::period::{Period, Timer};
 use crate::replica::Replica;
 use crate::router::Route;
 use crate::wire::Readiness;
@@ -34,12 +35,12 @@ use echelon_incident::Topology;
 
 /// How long a node waits for a neighbour that it has not heard, before it counts it as out of reach, and for a child
 /// that it hears to attach, before it takes it to be on a detour.
-const GRACE: Time = 15 * SECOND;
+const GRACE: Timer = Timer::new(15 * SECOND, 6);
 /// How long a unit keeps the commands that it has from those below, while it waits for the rest from above. Its way up may be
 /// busy with others' commands, or keep restarting. This leaves half of an order's deadline.
-const ORDERS_HELD_FOR: Time = 30 * SECOND;
-/// A node on an empty disk has nothing to show until someone helps it, so it waits longer.
-const EMPTY_GRACE: Time = 45 * SECOND;
+const ORDERS_HELD_FOR: Timer = Timer::new(30 * SECOND, 8);
+/// A node on an empty disk has nothing to show until someone helps it, so it waits this many times as long.
+const GRACES_IF_EMPTY: Time = 3;
 /// Progress is reviewed every second, so a longer gap means that the node itself was not running.
 const PAUSE_MIN: Time = 3 * SECOND;
 
@@ -86,12 +87,12 @@ impl Watch {
         self.unattached = unattached.map(|id| (id, self.unattached.get(&id).copied().unwrap_or(now))).collect();
     }
 
-    fn is_over(&self, now: Time) -> bool {
-        now - self.since > GRACE
+    fn is_over(&self, now: Time, path: Period) -> bool {
+        now - self.since > GRACE.at(path)
     }
 
-    fn may_yet_attach(&self, now: Time, id: NodeId) -> bool {
-        self.unattached.get(&id).is_some_and(|since| now - since <= GRACE)
+    fn may_yet_attach(&self, now: Time, path: Period, id: NodeId) -> bool {
+        self.unattached.get(&id).is_some_and(|since| now - since <= GRACE.at(path))
     }
 }
 
@@ -161,11 +162,11 @@ impl Recovering<'_> {
         if self.progress.ready {
             return self.mark_if_filled();
         }
-        let (now, children) = (self.now, self.replica.children());
+        let (now, path, children) = (self.now, self.replica.path_period, self.replica.children());
         let live = || self.peers.iter().filter(|(_, peer)| peer.is_alive);
         let unattached = live().filter(|(id, peer)| children.contains(id.0) && !peer.is_attached());
         self.progress.watch.review(now, live().next().is_some(), unattached.map(|(&id, _)| id));
-        let waited = self.progress.watch.is_over(now);
+        let waited = self.progress.watch.is_over(now, path);
         for (id, _) in live().filter(|(_, peer)| peer.is_attached() && !waited) {
             self.progress.watch.carried.insert(id.0);
         }
@@ -173,11 +174,11 @@ impl Recovering<'_> {
         // Movers may never stop coming. One that comes after the wait is like one that comes just after we are ready.
         let has_just_moved = |id: NodeId| {
             let moved = self.replica.last_move(id);
-            moved.is_exact && watch.is_over(moved.by)
+            moved.is_exact && watch.is_over(moved.by, path)
         };
         let is_awaited = |id: NodeId| match self.peers.get(&id).filter(|peer| peer.is_alive) {
             Some(_) if has_just_moved(id) => false,
-            Some(peer) => !peer.has_given_all() && (peer.is_attached() || watch.may_yet_attach(now, id)),
+            Some(peer) => !peer.has_given_all() && (peer.is_attached() || watch.may_yet_attach(now, path, id)),
             None => !waited,
         };
         let carried = live().filter(|(id, peer)| peer.is_attached() && watch.carried.contains(id.0)).map(|(&id, _)| id);
@@ -188,13 +189,15 @@ impl Recovering<'_> {
 
         let has_upstream = self.peers.live_upstreams().next().is_some();
         // Orders for those below wait on this, so an outage does not put it off.
-        if now - self.started_at > GRACE && !has_upstream {
+        if now - self.started_at > GRACE.at(path) && !has_upstream {
             self.set_readiness(Readiness { informed: [true; 2] });
-        } else if now - self.started_at > ORDERS_HELD_FOR {
+        } else if now - self.started_at > ORDERS_HELD_FOR.at(path) {
             self.set_readiness(Readiness { informed: [true, self.progress.readiness.can_answer(Section::Roster)] });
         }
         let is_root = !has_upstream && (self.incident.tree.is_post(self.me) || (waited && !self.route.wants_detour()));
-        let may_show = self.saver.meta.filled || self.is_helped() || now - self.progress.watch.since > EMPTY_GRACE;
+        let may_show = self.saver.meta.filled
+            || self.is_helped()
+            || now - self.progress.watch.since > GRACES_IF_EMPTY * GRACE.at(path);
         let has_summaries = self
             .replica
             .units_above()

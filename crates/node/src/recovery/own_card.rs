@@ -36,7 +36,7 @@ impl Recovering<'_> {
             || self.replica.units_above().any(|unit| self.replica.reach().contains(unit.0));
         let since = if has_way { since } else { self.now };
         self.progress.host_awaited_since = Some(since);
-        if has_word || self.now - since > ORDERS_HELD_FOR {
+        if has_word || self.now - since > ORDERS_HELD_FOR.at(self.replica.path_period) {
             self.progress.may_apply = true;
             self.changes.push_back(Change::OwnCardKnown);
         }

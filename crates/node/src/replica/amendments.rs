@@ -9,10 +9,11 @@ use echelon_crdt::{IdSet, Time, Visit};
 use echelon_incident::{Amendment, AmendmentId, Ban, Heritage, Listing, Newcomer, NodeId, name};
 
 use super::Replica;
+use crate::period::Timer;
 use echelon_crdt::SECOND;
 
 /// How long clients are kept from a radio's events for want of its name. After that its code is better than silence.
-pub const NAME_WAIT: Time = 20 * SECOND;
+pub const NAME_WAIT: Timer = Timer::new(20 * SECOND, 6);
 
 #[derive(Default)]
 pub struct Amendments {
@@ -253,7 +254,7 @@ impl Replica {
     pub fn awaits_name(&self, device: NodeId, now: Time) -> bool {
         self.lacks_enrolment(device) && {
             let awaited = self.amendments.awaited.get(&device);
-            now - awaited.map_or(self.started_at, |&(since, _)| since) < NAME_WAIT
+            now - awaited.map_or(self.started_at, |&(since, _)| since) < NAME_WAIT.at(self.path_period)
         }
     }
 }

@@ -20,6 +20,7 @@ mod watermarks;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use crate::period::Period;
 use amendments::Amendments;
 pub use amendments::NAME_WAIT;
 use borders::Borders;
@@ -84,6 +85,8 @@ pub struct Replica {
     borders: Borders,
     /// The units that this node has a path to, as far as its view goes.
     reach: IdSet,
+    /// The sum of the nets' periods on the longest path through this node.
+    pub path_period: Period,
     /// When the links were last checked. Presence is known as of then, even if the process has since been paused.
     reviewed_at: Time,
     present: IdSet,
@@ -131,6 +134,7 @@ impl Replica {
             started_at: now,
             moves: 0,
             borders: Borders::default(),
+            path_period: Period::NONE,
             reach: IdSet::default(),
             reviewed_at: now,
             maydays: Maydays::default(),

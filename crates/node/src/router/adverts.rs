@@ -9,7 +9,7 @@ use crate::peer::{Class, Key};
 use crate::replica::{Guests, Interest};
 use crate::wire::Readiness;
 use crate::wire::Word;
-use crate::wire::{Advert, Attachment};
+use crate::wire::{Advert, Attachment, Beyond};
 
 impl Routing<'_> {
     /// `words` has what to say to each neighbour, in the order of their ids.
@@ -29,6 +29,8 @@ impl Routing<'_> {
         self.route.has_maydays = self.has_maydays();
         let has_maydays = self.route.has_maydays && !tree.is_top(path[0]);
         let asked = self.summaries_to_ask_for();
+        let [period_above, period_below] = self.periods_above_and_below();
+        self.replica.path_period = period_above + period_below;
 
         for ((&id, peer), word) in self.peers.iter_mut().zip(words) {
             let is_attached = peer.is_attached();
@@ -53,7 +55,10 @@ impl Routing<'_> {
             let advert = Advert {
                 incarnation: self.incarnation,
                 path: told.to_vec(),
-                is_poor: self.route.is_poor && !peer.is_upstream && !is_device,
+                beyond: Beyond {
+                    is_poor: self.route.is_poor && !peer.is_upstream && !is_device,
+                    period: if peer.is_upstream || is_device { period_below } else { period_above },
+                },
                 has_maydays: has_maydays && tree.is_device(id),
                 has_named_roster: self.route.has_named_roster && is_attached,
                 crew: is_device.then(|| self.replica.crew_of(me)),

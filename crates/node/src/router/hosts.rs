@@ -18,9 +18,10 @@ use super::islands;
 use super::search::Search;
 use crate::change::Change;
 use crate::peer::Peer;
+use crate::period::Timer;
 
 /// How long a device goes without its own team before it dials the crews that it has left, or names a host to its holder.
-const LOST_AFTER: Time = 10 * SECOND;
+const LOST_AFTER: Timer = Timer::new(10 * SECOND, 4);
 /// A beckon may have been altered or forged, so none shuts out the next. The oldest gives way.
 const BECKONS_MAX: usize = 8;
 
@@ -112,7 +113,8 @@ impl Routing<'_> {
         let (strange, mut own): (Vec<_>, Vec<_>) = live.partition(|&(crew, _)| self.is_strange(crew));
         own.retain(|&(crew, _)| !self.is_faint(crew));
         let at_home_at = if own.is_empty() { self.route.hosts.at_home_at.max(self.started_at) } else { self.now };
-        let is_lost = self.now - at_home_at >= LOST_AFTER;
+        let lost_after = LOST_AFTER.at(self.replica.path_period);
+        let is_lost = self.now - at_home_at >= lost_after;
 
         // The search keeps a crew that has answered only if it leads somewhere new.
         let is_sought = |crew: &NodeId| self.route.hosts.sought.contains(crew);
@@ -130,7 +132,7 @@ impl Routing<'_> {
         if let Some(best) = own.iter().filter_map(|(_, peer)| root(peer)).min() {
             // A host that has yet to answer again is given as long as the new team was.
             let leads_elsewhere = |crew: &NodeId| {
-                let may_answer = |peer: &&Peer| peer.is_alive || self.was_heard_within(*crew, 2 * LOST_AFTER);
+                let may_answer = |peer: &&Peer| peer.is_alive || self.was_heard_within(*crew, 2 * lost_after);
                 self.peers.get(crew).filter(may_answer).is_some_and(|peer| {
                     let missed = || self.units_missed().chain(self.former_units_missed());
                     let fills_gap = |top| peer.is_upstream || islands::may_hold(tree, top, missed());
@@ -145,7 +147,7 @@ impl Routing<'_> {
             dialled.extend(self.earlier_crews().into_iter().filter(|_| !reaches_post));
         }
         let has_answered = |crew: NodeId| {
-            self.endpoint.session(crew).is_some_and(|session| session.confirmed_at() >= at_home_at + LOST_AFTER)
+            self.endpoint.session(crew).is_some_and(|session| session.confirmed_at() >= at_home_at + lost_after)
         };
         let serving = strange.iter().find(|&&(crew, peer)| peer.is_upstream && has_answered(crew));
         let stranger = serving.map(|&(crew, _)| crew);

@@ -6,14 +6,15 @@
 
 use std::collections::BTreeMap;
 
-use echelon_crdt::{SECOND, Time};
+use echelon_crdt::SECOND;
 use echelon_incident::{NodeId, Topology};
 
 use super::Routing;
 use crate::peer::{Peer, WATCHED_FOR};
+use crate::period::Timer;
 
 /// While units find their way round a fault, crews disagree for some seconds on what they reach.
-const APART_FOR: Time = 10 * SECOND;
+const APART_FOR: Timer = Timer::new(10 * SECOND, 4);
 
 pub(super) fn root(peer: &Peer) -> Option<NodeId> {
     peer.exchange.as_ref()?.root()
@@ -61,13 +62,13 @@ impl Routing<'_> {
             return Vec::new();
         }
         self.route.is_unsettled = true;
-        let has_waited = now - *self.route.apart_since.get_or_insert(now) >= APART_FOR;
+        let has_waited = now - *self.route.apart_since.get_or_insert(now) >= APART_FOR.at(self.replica.path_period);
         let mut by_root = BTreeMap::new();
         for (id, top) in apart {
             // A new link to a host would lapse before the wait is over, and the wait would begin again.
             let is_needed = has_waited || self.is_strange(id);
             let peer = self.peers.get_mut(&id).expect("it is a neighbour");
-            if is_needed && peer.watched_until < now + WATCHED_FOR / 2 {
+            if is_needed && peer.watched_until < now + WATCHED_FOR.at(peer.period()) / 2 {
                 peer.watch(now);
             }
             if has_waited && peer.is_alive && (peer.is_upstream || !by_root.contains_key(&top)) {

@@ -5,6 +5,7 @@ mod former_units;
 mod hosts;
 mod islands;
 mod neighbours;
+mod periods;
 mod retree;
 mod route;
 mod search;
@@ -46,6 +47,7 @@ pub struct Routing<'a> {
 
 impl Routing<'_> {
     pub fn tick(&mut self) {
+        self.review_periods();
         self.review_peers();
         self.review_former_units();
         self.review_search();

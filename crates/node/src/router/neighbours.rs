@@ -7,6 +7,7 @@ use rand::Rng;
 use super::Routing;
 use crate::change::Change;
 use crate::peer::{Cue, DEAD_AFTER, Exchange, Peer};
+use crate::period::Period;
 use crate::replica::Interest;
 
 /// A neighbour that is not ours to keep is dropped after this much silence. If it comes back, it dials again.
@@ -51,7 +52,7 @@ impl Routing<'_> {
             let unit = self.replica.unit_of(id);
             let is_child = self.replica.parent_of(id) == Some(me);
             let has_walked_off = unit != id && tree.team_of(unit) != tree.team_of(me);
-            !is_child && silence > if has_walked_off { 2 * DEAD_AFTER } else { FORGOTTEN_AFTER }
+            !is_child && silence > if has_walked_off { 2 * DEAD_AFTER.at(peer.period()) } else { FORGOTTEN_AFTER }
         };
         for (id, _) in self.peers.extract_if(.., is_gone).collect::<Vec<_>>() {
             self.endpoint.forget(id);
@@ -70,7 +71,7 @@ impl Routing<'_> {
     pub fn review_liveness(&mut self, id: NodeId) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let is_alive = self.endpoint.session(id).is_some_and(|session| {
-            let limit = session.estimate().allow(DEAD_AFTER);
+            let limit = session.estimate().allow(DEAD_AFTER.at(Period::NONE)).max(DEAD_AFTER.at(peer.period()));
             session.unconfirmed_for(self.now) < limit
         });
         if std::mem::replace(&mut peer.is_alive, is_alive) == is_alive {
@@ -109,6 +110,7 @@ impl Routing<'_> {
         peer.hello = None;
         peer.wake();
         self.route.is_stale = true;
+        self.review_periods();
         Ok(last)
     }
 

@@ -18,23 +18,24 @@ use super::hosts::Hosts;
 use crate::change::Change;
 use crate::peer::{Cue, Outbox};
 use crate::peer::{DEAD_AFTER, Peer, WATCHED_FOR};
+use crate::period::Timer;
 use crate::replica::{Guests, Interest};
 use crate::wire::{Advert, Section};
 use echelon_incident::Rank;
 
 /// How long another way must look better before it is taken. When a unit dies, its other children notice at about
 /// the same time as we do, and until they have, their paths lead through it.
-const DETOUR_AFTER: Time = 4 * SECOND;
+const DETOUR_AFTER: Timer = Timer::new(4 * SECOND, 2);
 /// A start is given longer, as the parent may only be starting too.
-const DETOUR_AFTER_START: Time = 10 * SECOND;
+const DETOUR_AFTER_START: Timer = Timer::new(10 * SECOND, 6);
 /// In a new team any crew may answer first. Turning to it would make our own drop the orders that it has queued.
-const DETOUR_AFTER_ARRIVAL: Time = 2 * SECOND;
+const DETOUR_AFTER_ARRIVAL: Timer = Timer::new(2 * SECOND, 3);
 
 /// A new upstream costs a comparison, so a unit leaves a detour that works only for one that saves more hops than this.
 const HOPS_TO_SAVE: usize = 3;
 
 /// How long a device's link to its crew may go unconfirmed before any other crew looks better.
-const LOSING_AFTER: Time = 6 * SECOND;
+const LOSING_AFTER: Timer = Timer::new(6 * SECOND, 6);
 
 #[derive(Default)]
 pub struct Route {
@@ -118,7 +119,10 @@ impl Routing<'_> {
 
     /// A device looks for another crew before its own gives it up, so that it is never unheard in between.
     pub(super) fn is_losing_crew(&self, id: NodeId) -> bool {
-        let is_in_doubt = |session: &Session<_>| session.unconfirmed_for(self.now) > LOSING_AFTER;
+        let is_in_doubt = |session: &Session<_>| {
+            session.unconfirmed_for(self.now)
+                > LOSING_AFTER.at(self.peers.get(&id).map(Peer::period).unwrap_or_default())
+        };
         let is_relied_on = self.replica.parent() == Some(id) || self.is_strange(id);
         self.is_device && is_relied_on && self.endpoint.session(id).is_some_and(is_in_doubt)
     }
@@ -138,9 +142,9 @@ impl Routing<'_> {
     }
 
     fn offer(&self, id: NodeId, peer: &Peer) -> Option<Offer> {
-        let Advert { path, is_poor: leads_to_poor, .. } = peer.advert()?;
+        let Advert { path, beyond, .. } = peer.advert()?;
         let parent = self.replica.parent();
-        let is_poor = self.is_poor(id) || self.is_losing_crew(id) || (*leads_to_poor && Some(id) != parent);
+        let is_poor = self.is_poor(id) || self.is_losing_crew(id) || (beyond.is_poor && Some(id) != parent);
         let (tree, root) = (&self.incident.tree, *path.first()?);
         let offer = Offer {
             root: tree.rank(root),
@@ -179,7 +183,7 @@ impl Routing<'_> {
             .filter_map(|(_, peer)| peer.exchange.as_ref().filter(|with| with.resync.is_level()));
         for with in level {
             let is_told = with.advert().is_some_and(|advert| !advert.word.heard.is_empty());
-            let until = if is_told { self.now } else { self.now + DEAD_AFTER };
+            let until = if is_told { self.now } else { self.now + DEAD_AFTER.at(with.period) };
             self.route.first_way_until = Some(self.route.first_way_until.map_or(until, |known| known.min(until)));
         }
     }
@@ -207,13 +211,14 @@ impl Routing<'_> {
 
         let chosen = if best.is_some_and(|best| best.is_detour && best.is_change) {
             let since = *self.route.detour_wanted_since.get_or_insert(self.now);
+            let period = best.map(|best| self.peers[&best.via].period()).unwrap_or_default();
             let wait = match (is_device, self.is_arriving) {
-                (false, _) => DETOUR_AFTER,
-                (true, true) => DETOUR_AFTER_ARRIVAL,
+                (false, _) => DETOUR_AFTER.at(period),
+                (true, true) => DETOUR_AFTER_ARRIVAL.at(period),
                 // A device relays for no one, so a wrong turn costs it little.
                 (true, false) => 0,
             };
-            if self.now >= (since + wait).max(self.started_at + DETOUR_AFTER_START) { best } else { kept }
+            if self.now >= (since + wait).max(self.started_at + DETOUR_AFTER_START.at(period)) { best } else { kept }
         } else {
             self.route.detour_wanted_since = None;
             best
@@ -222,7 +227,7 @@ impl Routing<'_> {
         self.route.is_unsettled = !is_usual || self.route.detour_wanted_since.is_some();
         for (&id, peer) in self.peers.iter_mut() {
             if id == parent || better.contains(&id) || best.is_some_and(|best| best.via == id) {
-                peer.watched_until = self.now + WATCHED_FOR;
+                peer.watched_until = self.now + WATCHED_FOR.at(peer.period());
             }
             let is_watched = peer.watched_until > self.now;
             self.route.is_unsettled |= is_watched && id != parent;

@@ -8,13 +8,14 @@ use rand::seq::IndexedRandom;
 
 use super::Routing;
 use crate::peer::Peer;
+use crate::period::Timer;
 
 /// By then units have found their way round a fault, and agree on their root.
-const SEARCH_AFTER: Time = 10 * SECOND;
+const SEARCH_AFTER: Timer = Timer::new(10 * SECOND, 4);
 /// How many of the crews that have answered are dialled at once. Each gets a hello a second.
 const AT_ONCE: usize = 4;
 /// A slow link needs this long for a handshake.
-const DIALLED_FOR: Time = 10 * SECOND;
+const DIALLED_FOR: Timer = Timer::new(10 * SECOND, 6);
 
 /// Hails in a tick, by a radio that hears no one or has a mayday open. They take about half of its air.
 const HAILS_IN_NEED: usize = 40;
@@ -67,7 +68,7 @@ impl Routing<'_> {
 
     fn has_root_settled(&self) -> bool {
         let search = &self.route.hosts.search;
-        search.root.is_some() && self.now - search.since >= SEARCH_AFTER
+        search.root.is_some() && self.now - search.since >= SEARCH_AFTER.at(self.replica.path_period)
     }
 
     fn seeks_unit_above(&self) -> bool {
@@ -151,7 +152,7 @@ impl Routing<'_> {
         let is_wanted = self.is_searching() && self.incident.tree.is_crew(crew) && !self.peers.contains_key(&crew);
         let answered = &mut self.route.hosts.search.answered;
         if is_wanted && answered.len() < AT_ONCE {
-            answered.push((crew, self.now + DIALLED_FOR));
+            answered.push((crew, self.now + DIALLED_FOR.at(self.replica.path_period)));
             self.review_hosts();
         }
     }

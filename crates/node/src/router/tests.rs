@@ -11,8 +11,9 @@ use super::{Route, Routing};
 use crate::change::{Change, Changes};
 use crate::counters::Counters;
 use crate::peer::{Peers, Sessions};
+use crate::period::Period;
 use crate::replica::Replica;
-use crate::wire::Advert;
+use crate::wire::{Advert, Beyond};
 
 /// A strike team, whose neighbours are its parent `d1`, the standby `d2`, and `d1-s2` in its ring.
 const ME: &str = "d1-s1";
@@ -154,4 +155,22 @@ fn a_superior_that_comes_into_reach_behind_a_live_link_is_a_change() {
     unit.router().receive_advert(d1, 2, advert);
     unit.upstreams_after(0);
     assert!(unit.changes.iter().any(|change| matches!(change, Change::Link)));
+}
+
+#[test]
+fn each_neighbour_is_told_the_sum_of_the_periods_on_the_far_side() {
+    let mut unit = Unit::settled();
+    let (ic, d1, crew) = (unit.id("ic"), unit.id("d1"), unit.id("d1-s1-c1"));
+    assert!(unit.router().open_exchange(crew).is_ok());
+    unit.peers.get_mut(&crew).unwrap().is_alive = true;
+    let from_above = Advert { path: vec![ic, d1], ..Advert::default() };
+    let from_below = Advert { attachment: Some(Default::default()), ..Advert::default() };
+    for (id, advert, on_link, further) in [(d1, from_above, 1, 2), (crew, from_below, 4, 8)] {
+        unit.peers.exchange_mut(id).unwrap().period = Period::from_steps(on_link);
+        let beyond = Beyond { is_poor: false, period: Period::from_steps(further) };
+        unit.router().receive_advert(id, 2, Advert { beyond: u8::from(beyond).into(), ..advert });
+    }
+    unit.router().advertise(Default::default(), vec![Default::default(); 4]);
+    let told = [d1, crew].map(|id| unit.peers.exchange_mut(id).unwrap().ours.1.beyond.period.steps());
+    assert_eq!((told, unit.replica.path_period.steps()), ([12, 3], 15));
 }

@@ -13,11 +13,12 @@ use super::spread::Way;
 use crate::change::Change;
 use crate::disk::Row;
 use crate::peer::{Class, Key, Source};
+use crate::period::Timer;
 use crate::replica::NAME_WAIT;
 use crate::replica::{Interest, Replica};
 use crate::wire::{Message, Section};
 
-const ASK_PERIOD: Time = 2 * SECOND;
+const ASK_PERIOD: Timer = Timer::new(2 * SECOND, 3);
 /// A peer that names many radios and acknowledges nothing must not fill our memory with questions.
 const QUEUED_MAX: usize = 128;
 
@@ -101,7 +102,7 @@ impl Replicating<'_> {
         let Some(peer) = source.filter(|_| self.replica.lacks_enrolment(device)) else { return };
         let asked_at = self.replica.await_name(device, self.now);
         let exchange = self.peers.exchange_mut(peer).filter(|to| to.outbox.message_count() < QUEUED_MAX);
-        if let Some(exchange) = exchange.filter(|_| self.now >= asked_at.saturating_add(ASK_PERIOD)) {
+        if let Some(exchange) = exchange.filter(|to| self.now >= asked_at.saturating_add(ASK_PERIOD.at(to.period))) {
             *asked_at = self.now;
             exchange.outbox.post(self.now, Class::Urgent, Message::WhoIs(device));
         }
@@ -120,7 +121,8 @@ impl Replicating<'_> {
 
     /// At every tick. A read that is held must look again once a name is no longer waited for.
     pub(super) fn review_names(&mut self) {
-        let has_just_ended = |since: Time| (NAME_WAIT..NAME_WAIT + 2 * SECOND).contains(&(self.now - since));
+        let wait = NAME_WAIT.at(self.replica.path_period);
+        let has_just_ended = |since: Time| (wait..wait + 2 * SECOND).contains(&(self.now - since));
         if self
             .replica
             .amendments

@@ -18,15 +18,16 @@ use super::Replicating;
 use super::spread::FRESH_FOR;
 use crate::change::Change;
 use crate::peer::{Class, Key, Outbox, Peer, Source};
+use crate::period::Timer;
 
 /// How long the way up has been overdue. Past the end, a detour has been taken if there is one.
-const WHILE_OVERDUE: Range<Time> = 500 * MILLISECOND..30 * SECOND;
+const WHILE_OVERDUE: Range<Timer> = Timer::new(500 * MILLISECOND, 4)..Timer::new(30 * SECOND, 16);
 /// Nearly every confirmation comes within this. A relay that answers may still be unable to pass a mayday on.
-const CONFIRMED_WITHIN: Time = 1_500 * MILLISECOND;
+const CONFIRMED_WITHIN: Timer = Timer::new(1_500 * MILLISECOND, 3);
 /// A question that is asked while the last copy of the same mayday is on its way counts as delivered with it, and is never answered.
-const ASKED_AGAIN_AFTER: Time = 8 * SECOND;
+const ASKED_AGAIN_AFTER: Timer = Timer::new(8 * SECOND, 5);
 /// By then a relay has passed a record on, or has tried its own standby link.
-const PASSED_ON_WITHIN: Time = 2 * SECOND;
+const PASSED_ON_WITHIN: Timer = Timer::new(2 * SECOND, 3);
 /// A new mayday can't wait for the next tick.
 const REVIEW_PERIOD: Time = 100 * MILLISECOND;
 /// More is a backlog, which can wait for a detour.
@@ -169,7 +170,7 @@ impl Replicating<'_> {
         let Some(peer) = self.peers.get_mut(&holder) else { return };
         let is_spare = !peer.is_upstream && !peer.is_attached();
         if let Some(exchange) = &mut peer.exchange {
-            exchange.spare_until = is_spare.then_some(self.now + FRESH_FOR);
+            exchange.spare_until = is_spare.then_some(self.now + FRESH_FOR.at(exchange.period));
         }
         self.peers.queue(holder, Class::Roster, answer);
     }
@@ -201,7 +202,9 @@ impl Replicating<'_> {
         self.divert();
         let custody = &mut self.state.custody;
         let is_new_mayday = |key: &Key, held: &Held| {
-            matches!(key, Key::Mayday(_)) && !held.is_diverted && now - held.since <= CONFIRMED_WITHIN
+            matches!(key, Key::Mayday(_))
+                && !held.is_diverted
+                && now - held.since <= CONFIRMED_WITHIN.at(self.replica.path_period)
         };
         custody.review_at =
             custody.held.iter().any(|(key, held)| is_new_mayday(key, held)).then_some(now + REVIEW_PERIOD);
@@ -210,12 +213,12 @@ impl Replicating<'_> {
     /// For one mayday in each period. On a slow link most confirmations are only late, and asking after them all would fill it.
     fn ask_again_for_confirmations(&mut self) {
         let (now, tree, custody) = (self.now, &self.incident.tree, &mut self.state.custody);
-        if custody.asked_again_at.is_some_and(|at| now - at < ASKED_AGAIN_AFTER) {
+        let wait = ASKED_AGAIN_AFTER.at(self.replica.path_period);
+        if custody.asked_again_at.is_some_and(|at| now - at < wait) {
             return;
         }
         let is_overdue = |key: &Key, held: &Held| {
-            now - held.since > ASKED_AGAIN_AFTER
-                && matches!(*key, Key::Mayday(id) if !self.replica.maydays.is_in_flood(id, now))
+            now - held.since > wait && matches!(*key, Key::Mayday(id) if !self.replica.maydays.is_in_flood(id, now))
         };
         let overdue = custody.held.iter_mut().filter(|(key, held)| is_overdue(key, held));
         let Some((&key, held)) = overdue.min_by_key(|(_, held)| held.since) else { return };
@@ -228,7 +231,7 @@ impl Replicating<'_> {
     }
 
     fn release_passed_on(&mut self) {
-        let held = &mut self.state.custody.held;
+        let (held, wait) = (&mut self.state.custody.held, PASSED_ON_WITHIN.at(self.replica.path_period));
         held.retain(|&key, held| {
             if let Key::Mayday(id) = key {
                 return self.replica.maydays.open().contains_key(&id);
@@ -236,7 +239,7 @@ impl Replicating<'_> {
             let has_it = |peer: &Peer| peer.exchange.as_ref().is_some_and(|with| !with.is_pending(key));
             let holders = self.peers.live_upstreams().filter(|(_, peer)| has_it(peer));
             let heard_at = holders.filter_map(|(id, _)| Some(self.endpoint.session(id)?.heard_at())).max();
-            heard_at.is_none_or(|heard_at| heard_at < *held.acknowledged_at.get_or_insert(self.now) + PASSED_ON_WITHIN)
+            heard_at.is_none_or(|heard_at| heard_at < *held.acknowledged_at.get_or_insert(self.now) + wait)
         });
         if held.is_empty() {
             held.clear();
@@ -252,16 +255,17 @@ impl Replicating<'_> {
         else {
             return;
         };
+        let overdue = WHILE_OVERDUE.start.at(with.period)..WHILE_OVERDUE.end.at(with.period);
         let is_silent = self
             .endpoint
             .session(parent)
-            .is_some_and(|session| WHILE_OVERDUE.contains(&session.overdue(now).min(now - session.heard_at())));
+            .is_some_and(|session| overdue.contains(&session.overdue(now).min(now - session.heard_at())));
         // No confirmation is to be expected where `ic` is out of reach, and none soon for a flood.
         let (reaches_post, maydays) =
             (with.root().is_some_and(|root| self.incident.tree.is_post(root)), &self.replica.maydays);
         let is_late = |key, held: &Held| {
             matches!(key, Key::Mayday(id) if reaches_post && !maydays.is_in_flood(id, now))
-                && now - held.since > CONFIRMED_WITHIN
+                && now - held.since > CONFIRMED_WITHIN.at(self.replica.path_period)
         };
         let standby = self.incident.tree.ring_next(parent).and_then(|standby| self.peers.get_mut(&standby));
         let Some(peer) = standby.filter(|peer| !peer.is_upstream && !peer.is_attached()) else { return };
@@ -275,7 +279,7 @@ impl Replicating<'_> {
                 held.queue(key, &mut exchange.outbox, Class::Urgent);
             }
             if exchange.is_pending(key) {
-                exchange.spare_until = Some(now + FRESH_FOR);
+                exchange.spare_until = Some(now + FRESH_FOR.at(exchange.period));
                 peer.wake();
             }
         }

@@ -11,6 +11,7 @@ use super::Replicating;
 use super::Replicator;
 use crate::change::Change;
 use crate::peer::{Class, Key};
+use crate::period::{Period, Timer};
 use crate::replica::Replica;
 use crate::wire::{Age, Item};
 
@@ -20,7 +21,7 @@ const BLOCK: u32 = 2_000;
 const LEAST_AGES_MAX: usize = 200;
 
 /// Time for a question and its answer on each link of a path. It only spares a repeat.
-const CLOSER_DATE_WAIT: Time = 5 * SECOND;
+const CLOSER_DATE_WAIT: Timer = Timer::new(5 * SECOND, 2);
 
 /// Whether the command would stand for too long here, for want of its age, or could not be told from a later
 /// reassignment.
@@ -58,7 +59,7 @@ fn may_be_dated_soon(entry: &Entry, started_at: Time, now: Time) -> bool {
     match entry.issued {
         IssuedAt::Known(_) => false,
         // After so long without an age, one is too unlikely to hold an evacuation for.
-        IssuedAt::Before(latest) if is_evacuation && latest <= now - CLOSER_DATE_WAIT => false,
+        IssuedAt::Before(latest) if is_evacuation && latest <= now - CLOSER_DATE_WAIT.at(Period::NONE) => false,
         IssuedAt::Before(latest) | IssuedAt::Between(_, latest) => latest > started_at,
     }
 }
@@ -82,7 +83,7 @@ impl Replicating<'_> {
         {
             let way = if self.incident.tree.is_device(from) { self.way_to(id.issuer()) } else { Some(from) };
             way.into_iter().for_each(|way| self.peers.queue(way, Class::Roster, Key::Dates(id.stream, true)));
-            self.state.dates_due_at.insert(id, self.now + CLOSER_DATE_WAIT);
+            self.state.dates_due_at.insert(id, self.now + CLOSER_DATE_WAIT.at(self.replica.path_period));
         }
     }
 

@@ -14,13 +14,14 @@ use super::spread::{FRESH_FOR, Way, backs_up};
 use crate::change::Change;
 use crate::peer::Exchange;
 use crate::peer::{Class, Key, Part, Source};
+use crate::period::Timer;
 use crate::replica::{Interest, Replica};
 use crate::wire::Item;
 
 /// A gap may come before the header that names its stream. So many of those are kept, besides one for each command.
 const UNNAMED_STREAMS_MAX: usize = 256;
 /// Longer than a side takes to ask again.
-const TOLD_KEPT_FOR: Time = 10 * SECOND;
+const TOLD_KEPT_FOR: Timer = Timer::new(10 * SECOND, 6);
 
 #[derive(Default)]
 pub struct GapsOwed {
@@ -112,7 +113,7 @@ impl Replicating<'_> {
     pub(super) fn forget_told_gaps(&mut self) {
         for Exchange { gaps, outbox, .. } in self.peers.exchanges_mut() {
             gaps.owed.retain(|&stream, _| outbox.is_pending(Key::Gap(stream)));
-            gaps.told.retain(|_, &mut (_, asked_at)| self.now - asked_at < TOLD_KEPT_FOR);
+            gaps.told.retain(|_, &mut (_, asked_at)| self.now - asked_at < TOLD_KEPT_FOR.at(self.replica.path_period));
         }
     }
 
@@ -133,7 +134,7 @@ impl Replicating<'_> {
             let is_owed =
                 exchange.owe_gap(replica, if is_awaited { Class::Orders } else { Class::Roster }, stream, gap);
             if is_owed {
-                exchange.spare_until = (way == Way::Spare).then_some(now + FRESH_FOR);
+                exchange.spare_until = (way == Way::Spare).then_some(now + FRESH_FOR.at(exchange.period));
             }
             is_owed
         });

@@ -8,11 +8,12 @@ use echelon_incident::{AmendmentId, NodeId};
 use super::Replicating;
 use crate::disk::Row;
 use crate::peer::{Class, Key};
+use crate::period::Timer;
 use crate::wire::Message;
 
 /// Several round trips of a bad link.
-const PATIENCE: Time = 5 * SECOND;
-const ASK_PERIOD: Time = SECOND / 2;
+const PATIENCE: Timer = Timer::new(5 * SECOND, 4);
+const ASK_PERIOD: Timer = Timer::new(SECOND / 2, 2);
 /// A peer that asks and acknowledges nothing must not fill our memory with answers.
 const QUEUED_MAX: usize = 128;
 
@@ -29,7 +30,12 @@ impl Replicating<'_> {
     pub fn hand_over_revocations(&self, name: &str) -> Handover {
         let amendments = self.replica.namesakes(name).into_iter().flat_map(|radio| self.replica.amendments.of(radio));
         let records = amendments.filter(|each| each.newcomer().is_none()).map(|each| each.id());
-        Handover { records: records.collect(), until: self.now + PATIENCE, ask_at: self.now, queued_after: None }
+        Handover {
+            records: records.collect(),
+            until: self.now + PATIENCE.at(self.replica.path_period),
+            ask_at: self.now,
+            queued_after: None,
+        }
     }
 
     /// Once it is worth waiting no longer, returns whether any neighbour has saved them.
@@ -47,7 +53,7 @@ impl Replicating<'_> {
                 for &record in records.iter() {
                     if !exchange.is_pending(Key::Amendment(record)) {
                         exchange.outbox.post(self.now, Class::Urgent, Message::IsSaved(record.device, record.tag));
-                        *ask_at = self.now + ASK_PERIOD;
+                        *ask_at = self.now + ASK_PERIOD.at(exchange.period);
                     }
                 }
             }

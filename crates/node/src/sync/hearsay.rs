@@ -18,11 +18,12 @@ use super::{Replicating, Replicator};
 use crate::change::Change;
 use crate::disk::Row;
 use crate::peer::{Class, Key, Outbox, Part};
+use crate::period::{Period, Timer};
 use crate::replica::{Interest, Replica};
 use crate::wire::{Backing, Item, Message, Section, Signed};
 
 /// A question or its answer can die with any relay, so one that an inbox waits for is asked again after this.
-const ASK_AGAIN_AFTER: Time = 2 * SECOND;
+const ASK_AGAIN_AFTER: Timer = Timer::new(2 * SECOND, 2);
 /// A device tells its holder of a copy that it withholds after this long, even if its question has had no answer.
 const WITHHELD_AFTER: Time = 30 * SECOND;
 /// How often a unit looks for copies that no comparison covers. An end that it misses in between is no later than on a bad link.
@@ -148,7 +149,8 @@ impl Replicating<'_> {
         let (replica, interest, now) = (&self.replica, &self.route.interest, self.now);
         let is_stray = |&id: &CommandId| {
             let entry = &replica.commands()[&id];
-            entry.issued.known().is_none_or(|at| now - at > FRESH_FOR) && !interest.wants_body(replica, id, entry)
+            entry.issued.known().is_none_or(|at| now - at > FRESH_FOR.at(Period::NONE))
+                && !interest.wants_body(replica, id, entry)
         };
         self.state.hearsay.keep(
             now,
@@ -210,7 +212,11 @@ impl Replicating<'_> {
             let list = match doubt.asked_at {
                 // Its issuer has no better copy, and a unit above may have cancelled it, which the first comparison tells.
                 _ if doubt.is_kept && !self.is_device && replica.tree().may_command(self.me, id.issuer()) => &mut own,
-                at if doubt.is_awaited && at.is_none_or(|at| self.now - at >= ASK_AGAIN_AFTER) => &mut awaited,
+                at if doubt.is_awaited
+                    && at.is_none_or(|at| self.now - at >= ASK_AGAIN_AFTER.at(replica.path_period)) =>
+                {
+                    &mut awaited
+                }
                 None if is_needed() => &mut needed,
                 _ => continue,
             };

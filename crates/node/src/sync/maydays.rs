@@ -14,13 +14,14 @@ use super::spread::Way;
 use crate::change::Change;
 use crate::disk::Row;
 use crate::peer::{Class, Cue, DEAD_AFTER, Key, Source};
+use crate::period::Timer;
 use crate::replica::Call;
 use crate::signing::{Statement, seal_in};
 use crate::wire::{Background, Section};
 
 /// How often a caller's position goes to the rest of its strike team, which gets none of its telemetry. It goes
 /// even if it has not changed, so no comparison need cover it.
-const FOLLOW_PERIOD: Time = 10 * SECOND;
+const FOLLOW_PERIOD: Timer = Timer::new(10 * SECOND, 3);
 /// How many open maydays a link takes that no comparison has asked for.
 const UNASKED_MAX: usize = 16;
 /// How often a node looks at the maydays that it holds for devices that have left.
@@ -166,7 +167,7 @@ impl Replicating<'_> {
         }
         let call = self.witnessed(id, call);
         self.state.mayday_watch.no_longer_lacks(id);
-        let is_new = call.event.at.is_some_and(|at| at > self.started_at - DEAD_AFTER);
+        let is_new = call.event.at.is_some_and(|at| at > self.started_at - DEAD_AFTER.at(self.replica.path_period));
         self.replica.maydays.raise(id, call);
         if is_unsaved {
             self.save_mayday_row(Row::Mayday(id));
@@ -343,7 +344,7 @@ impl Replicating<'_> {
         if self.now < self.state.mayday_watch.follow_at {
             return;
         }
-        self.state.mayday_watch.follow_at = self.now + FOLLOW_PERIOD;
+        self.state.mayday_watch.follow_at = self.now + FOLLOW_PERIOD.at(self.replica.path_period);
         self.mark_old_notices();
         if self.saver.has_saved(Row::is_of_mayday) {
             self.replica.maydays.page_out();

@@ -11,16 +11,17 @@ use super::Replicator;
 use super::shared::signed_part;
 use crate::change::Change;
 use crate::peer::{Class, Key, Part, Peer};
+use crate::period::{Period, Timer};
 use crate::wire::{Item, Message, Section};
 
 /// Most commands that come out of order are a lost frame's, which is sent again sooner than this.
-const ASK_AFTER: Time = SECOND;
+const ASK_AFTER: Timer = Timer::new(SECOND, 1);
 /// A question or its answer can die with any relay, so it is asked again this often.
-const ASK_PERIOD: Time = 3 * SECOND;
+const ASK_PERIOD: Timer = Timer::new(3 * SECOND, 2);
 /// After a pause or an outage, links come back one by one, so the first question with no way to go doesn't count.
-const STRANDED_AFTER: Time = ASK_PERIOD - SECOND;
+const STRANDED_AFTER: Timer = Timer::new(2 * SECOND, 1);
 /// A node that is catching up may yet get the commands. But that can take minutes, and an evacuation may be waiting.
-const HOPEFUL_FOR: Time = 20 * SECOND;
+const HOPEFUL_FOR: Timer = Timer::new(20 * SECOND, 5);
 /// The first runs are asked for first.
 const RUNS_MAX: usize = 32;
 /// The most streams that are asked about at once. Each that is answered makes room for another.
@@ -43,24 +44,25 @@ pub struct Missing {
 
 impl Replicator {
     /// What this device's next commands wait for, and so is to be fetched.
-    pub fn set_awaited(&mut self, now: Time, awaited: Numbers) {
+    pub fn set_awaited(&mut self, now: Time, path: Period, awaited: Numbers) {
         let missing = &mut self.missing;
-        missing.ask_at = (!awaited.is_empty()).then(|| missing.ask_at.unwrap_or(now + ASK_AFTER));
+        missing.ask_at = (!awaited.is_empty()).then(|| missing.ask_at.unwrap_or(now + ASK_AFTER.at(path)));
         missing.awaited = awaited;
     }
 }
 
 impl Missing {
     /// For a question that has no way to go.
-    fn stranded_for(&mut self, now: Time) -> Time {
-        let since = self.stranded.filter(|&(_, last)| now - last < 3 * ASK_PERIOD).map_or(now, |(since, _)| since);
+    fn stranded_for(&mut self, now: Time, path: Period) -> Time {
+        let since =
+            self.stranded.filter(|&(_, last)| now - last < 3 * ASK_PERIOD.at(path)).map_or(now, |(since, _)| since);
         self.stranded = Some((since, now));
         now - since
     }
 
     /// Those of the numbers that no one else's question has just covered.
-    fn unasked(&mut self, now: Time, stream: StreamId, numbers: &IdSet) -> IdSet {
-        self.asked.retain(|_, (at, _)| now - *at < ASK_PERIOD - SECOND);
+    fn unasked(&mut self, now: Time, path: Period, stream: StreamId, numbers: &IdSet) -> IdSet {
+        self.asked.retain(|_, (at, _)| now - *at < ASK_PERIOD.at(path) - SECOND);
         if self.asked.len() >= STREAMS_MAX {
             return IdSet::default();
         }
@@ -76,7 +78,7 @@ impl Replicating<'_> {
     pub(crate) fn ask_for_awaited(&mut self) {
         self.forget_told_gaps();
         if self.state.missing.ask_at.is_some_and(|at| at <= self.now) {
-            self.state.missing.ask_at = Some(self.now + ASK_PERIOD);
+            self.state.missing.ask_at = Some(self.now + ASK_PERIOD.at(self.replica.path_period));
             self.state.missing.awaited.clone().iter().for_each(|(&stream, numbers)| self.fetch(stream, numbers, None));
         }
     }
@@ -86,7 +88,7 @@ impl Replicating<'_> {
         let (replica, is_device) = (&self.replica, self.is_device);
         let Some(peer) = self.peers.get_mut(&from).filter(|_| !is_device) else { return };
         let Some(exchange) = &mut peer.exchange else { return };
-        exchange.asked_until = self.now + 2 * ASK_PERIOD;
+        exchange.asked_until = self.now + 2 * ASK_PERIOD.at(replica.path_period);
         let mut lacked: IdSet = numbers.runs().take(RUNS_MAX).collect();
         if let Some(sweep) = replica.sweeps().get(&stream).filter(|sweep| sweep.numbers.meets(&lacked)) {
             lacked = lacked.minus(&sweep.numbers);
@@ -120,9 +122,10 @@ impl Replicating<'_> {
     }
 
     fn fetch(&mut self, stream: StreamId, numbers: &IdSet, asker: Option<NodeId>) {
+        let path = self.replica.path_period;
         match self.way_to(stream.issuer).filter(|&way| Some(way) != asker) {
             Some(way) => {
-                let numbers = self.state.missing.unasked(self.now, stream, numbers);
+                let numbers = self.state.missing.unasked(self.now, path, stream, numbers);
                 if !numbers.is_empty() {
                     self.post_on_missing(way, Message::Missing(stream, numbers));
                 }
@@ -131,7 +134,7 @@ impl Replicating<'_> {
                 let is_hopeful = self.may_find_a_way(stream.issuer);
                 let is_lost = stream.issuer == self.me && !is_hopeful;
                 let patience = if is_hopeful { HOPEFUL_FOR } else { STRANDED_AFTER };
-                if is_lost || self.state.missing.stranded_for(self.now) >= patience {
+                if is_lost || self.state.missing.stranded_for(self.now, path) >= patience.at(path) {
                     self.receive_out_of_reach(stream, numbers, is_lost);
                 }
             }

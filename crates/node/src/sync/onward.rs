@@ -7,10 +7,11 @@ use smallvec::SmallVec;
 use super::Replicating;
 use crate::peer::Source;
 use crate::peer::{Exchange, Peer};
+use crate::period::Timer;
 use crate::telemetry::Sender;
 
 /// By then those who went round a unit because it was down have gone back to it, and bring it their own events.
-const RETURNED_WITHIN: Time = 20 * SECOND;
+const RETURNED_WITHIN: Timer = Timer::new(20 * SECOND, 8);
 
 pub type Links = SmallVec<[NodeId; 2]>;
 
@@ -54,7 +55,9 @@ impl Replicating<'_> {
         let (replica, now) = (&self.replica, self.now);
         for (_, peer) in self.peers.iter_mut().filter(|(id, peer)| replica.tree().is_unit(**id) && peer.is_attached()) {
             let Some(Exchange { telemetry, interest, presence, .. }) = peer.exchange.as_deref_mut() else { continue };
-            if now < *telemetry.fill_in_at.get_or_insert(now + RETURNED_WITHIN) || !presence.has_reported {
+            if now < *telemetry.fill_in_at.get_or_insert(now + RETURNED_WITHIN.at(replica.path_period))
+                || !presence.has_reported
+            {
                 continue;
             }
             telemetry.fill_in_at = Some(Time::MAX);

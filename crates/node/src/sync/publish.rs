@@ -8,12 +8,13 @@ use echelon_incident::{NodeId, Tier};
 use super::Replicating;
 use super::spread::Way;
 use crate::peer::{Class, Key};
+use crate::period::Timer;
 
 /// Summaries go down lazily: they are for a screen, and every device pays for them in air time.
-const PERIOD_TO_UNIT: Time = 4 * SECOND;
-const PERIOD_TO_DEVICE: Time = 12 * SECOND;
+const PERIOD_TO_UNIT: Timer = Timer::new(4 * SECOND, 6);
+const PERIOD_TO_DEVICE: Timer = Timer::new(12 * SECOND, 8);
 /// Totals that have come to rest don't wait for the period, but for this.
-const PERIOD_ONCE_SETTLED: Time = 2 * SECOND;
+const PERIOD_ONCE_SETTLED: Timer = Timer::new(2 * SECOND, 3);
 /// On a poor link they would take all the air, so each period is this much longer.
 const POOR_LINK_EXTRA: Time = 20 * SECOND;
 
@@ -89,22 +90,26 @@ impl Replicating<'_> {
             if way == Way::Spare {
                 return false;
             }
-            let period = if exchange.interest.is_device() { PERIOD_TO_DEVICE } else { PERIOD_TO_UNIT };
+            let period =
+                if exchange.interest.is_device() { PERIOD_TO_DEVICE } else { PERIOD_TO_UNIT }.at(exchange.period);
+            let silence = 2 * PERIOD_TO_DEVICE.at(replica.path_period);
             let rising = divisions.iter().filter(|_| way == Way::Up && goes_up).map(|division| (NodeId(division), 0));
             let needed = exchange.summaries_needed(replica.tree()).map(|unit| (unit, period));
             let mut any = false;
             for (unit, period) in rising.chain(needed).collect::<Vec<_>>() {
                 let Some(summary) = replica.summaries.get(&unit) else { continue };
                 let is_due = exchange.summaries_sent.get(&unit).is_none_or(|&(at, sent)| {
-                    let is_current = summary.at > Some(at - 2 * PERIOD_TO_DEVICE);
+                    let is_current = summary.at > Some(at - silence);
                     let is_news = || fingerprint(&summary.totals) != sent;
                     (now - at >= period + extra && (is_current || is_news()))
-                        || (now - at >= PERIOD_ONCE_SETTLED + extra && summary.is_settled && is_news())
+                        || (now - at >= PERIOD_ONCE_SETTLED.at(exchange.period) + extra
+                            && summary.is_settled
+                            && is_news())
                 });
                 if is_due {
                     let hash = fingerprint(&summary.totals);
                     let last = exchange.summaries_sent.insert(unit, (now, hash));
-                    let ends_silence = |at| now - at > 2 * PERIOD_TO_DEVICE + extra;
+                    let ends_silence = |at| now - at > silence + extra;
                     if last.is_none_or(|(at, sent)| sent != hash && (summary.is_settled || ends_silence(at))) {
                         // Such news does not wait for a frame to ride on either.
                         exchange.scheduler.repeat_at = Some(now);

@@ -6,9 +6,10 @@ use echelon_incident::NodeId;
 use super::Replicating;
 use crate::peer::Exchange;
 use crate::peer::{Class, Key};
+use crate::period::{Period, Timer};
 
 /// Time for a session to open.
-const RECENT_FOR: Time = 10 * SECOND;
+const RECENT_FOR: Timer = Timer::new(10 * SECOND, 4);
 
 /// On a unit, the commands that have just set out from it or come to it from above, each with when.
 #[derive(Default)]
@@ -19,8 +20,8 @@ impl RecentCommands {
         self.0.push((now, id));
     }
 
-    pub fn drop_old(&mut self, now: Time) {
-        self.0.retain(|&(at, _)| now - at < RECENT_FOR);
+    pub fn drop_old(&mut self, now: Time, path: Period) {
+        self.0.retain(|&(at, _)| now - at < RECENT_FOR.at(path));
         self.0.shrink_to_fit();
     }
 }

@@ -151,7 +151,7 @@ impl Replicating<'_> {
 
     pub fn tick(&mut self) {
         self.state.recent.drop_old(self.now);
-        self.state.recent_commands.drop_old(self.now);
+        self.state.recent_commands.drop_old(self.now, self.replica.path_period);
         self.state.listed_clearings = None;
         self.expire_commands();
         self.ask_for_awaited();

@@ -15,15 +15,16 @@ use super::Replicating;
 use crate::peer::Exchange;
 use crate::peer::Source;
 use crate::peer::{Class, Key, Outbox, Part};
+use crate::period::Timer;
 use crate::replica::{Interest, Replica};
 
 /// How long a command is worth sending over spare links as well. That rides out a fade or a dead relay.
-pub(super) const FRESH_FOR: Time = 4 * SECOND;
+pub(super) const FRESH_FOR: Timer = Timer::new(4 * SECOND, 3);
 /// How long after issuing a routine command someone is likely to be watching its roll call.
 const AWAITED_FOR: Time = 30 * SECOND;
 
 /// After this, a command's receipts are no longer worth frames of their own on the busiest links.
-const LATE_AFTER: Time = 8 * SECOND;
+const LATE_AFTER: Timer = Timer::new(8 * SECOND, 3);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Way {
@@ -95,7 +96,7 @@ impl Replicating<'_> {
         let is_issuer_below = self.route.interest.has_over(self.replica.tree(), id.issuer());
         let is_ours =
             is_issuer_below || source.is_none_or(|id| self.peers.get(&id).is_some_and(|peer| peer.is_attached()));
-        let is_fresh = part == Part::Cancel || entry.issued.time() > now - FRESH_FOR;
+        let is_fresh = part == Part::Cancel || entry.issued.time() > now - FRESH_FOR.at(self.replica.path_period);
         let has_spares = self.incident.settings.neighbours;
         let is_evacuation = entry.body.as_ref().is_some_and(|body| body.action == Action::Evacuate);
         // A cancellation may have to follow a device that has left.
@@ -131,10 +132,10 @@ impl Replicating<'_> {
                 return false;
             }
             if way == Way::Spare {
-                exchange.spare_until = Some(now + FRESH_FOR);
+                exchange.spare_until = Some(now + FRESH_FOR.at(exchange.period));
             }
             if way == Way::Down && !wanted() {
-                exchange.standby_copies.push_back((now + FRESH_FOR, id, part));
+                exchange.standby_copies.push_back((now + FRESH_FOR.at(exchange.period), id, part));
             }
             let class = if way == Way::Up { class_up } else { Class::Orders };
             exchange.queue_command_in(class, id, part);
@@ -165,7 +166,11 @@ impl Replicating<'_> {
         let now = self.now;
         // A team that returns applies its backlog over some seconds, and a whole roll call is far shorter than its parts.
         let gathers = rung == Receipts::APPLIED && self.incident.tree.tier(self.me) < Tier::Crew;
-        let late = self.replica.commands().get(&id).filter(|entry| gathers && entry.issued.time() < now - LATE_AFTER);
+        let late = self
+            .replica
+            .commands()
+            .get(&id)
+            .filter(|entry| gathers && entry.issued.time() < now - LATE_AFTER.at(self.replica.path_period));
         let are_last = late.filter(|_| class_up != Class::Archive).map(|entry| {
             let awaited = self.replica.members(entry.header.target).intersection(self.route.interest.members());
             let applied = self.replica.receipts[&id].rung(rung).expect("they have been merged");
@@ -180,7 +185,7 @@ impl Replicating<'_> {
             let (class, share) = match way {
                 // A second way up shortens the wait of the unluckiest.
                 Way::Spare if standby == Some(peer) => {
-                    exchange.spare_until = Some(now + FRESH_FOR);
+                    exchange.spare_until = Some(now + FRESH_FOR.at(exchange.period));
                     (Class::Roster, devices.clone())
                 }
                 Way::Up if let Some(are_last) = are_last => {

@@ -18,15 +18,16 @@ use super::summaries::SummarySender;
 use super::watermark::WatermarkClaim;
 use super::{ENTRIES_MAX, Recent, Worst};
 use crate::coding::Writer;
+use crate::period::{Period, Timer};
 use crate::replica::{Replica, Watermark};
 
 /// News that has waited this long shows a link without room for whole events.
-const PATIENCE: Time = 2_000 * MILLISECOND;
+const PATIENCE: Timer = Timer::new(2_000 * MILLISECOND, 8);
 /// Such a link rounds positions if it carries this many devices. The exact ones are then on several disks below it.
 const CROWD: usize = 500;
 /// A device is back if this long lies between two of its reports. Its news then goes first, and exact, for a while and
 /// once more, as the first of it may be what was held up on the way.
-const SILENCE: Time = 20 * SECOND;
+const SILENCE: Timer = Timer::new(20 * SECOND, 10);
 const HURRIED_FOR: Time = 3 * SECOND;
 /// A link takes one track of a device at a time, so a busy start could keep another waiting for ever. It may get this
 /// far ahead. Changing tracks costs a full entry each way, so they don't simply take turns.
@@ -68,6 +69,8 @@ pub struct Sender {
     /// The tracks that are back, by when their news came.
     hurried: BTreeSet<(Time, TrackId)>,
     items: u8,
+    /// The link's.
+    pub period: Period,
     rotated_to: Option<TrackId>,
     /// Whether the rotation last came to news that had waited past `PATIENCE`.
     is_behind: bool,
@@ -112,7 +115,7 @@ impl Sender {
         };
         cursor.advance(from, delta, worst);
         let Some(at) = delta.snapshot.fix.and_then(|fix| fix.at) else { return };
-        if cursor.located_at.replace(at).is_some_and(|before| at - before > SILENCE) {
+        if cursor.located_at.replace(at).is_some_and(|before| at - before > SILENCE.at(self.period)) {
             cursor.hurried_until = Some(now + HURRIED_FOR);
         }
         if cursor.hurried_until.is_some() {
@@ -170,7 +173,7 @@ impl Sender {
             let in_flight = self.cursors.values().filter(|cursor| cursor.flight.is_some()).map(|cursor| &cursor.since);
             self.news.values().map(|news| &news.since).chain(in_flight).any(|&since| since <= time)
         };
-        self.claim.advance(now, owes_from, ours)
+        self.claim.advance(now, self.period, owes_from, ours)
     }
 
     pub fn watermark(&self) -> Option<&Watermark> {
@@ -261,7 +264,7 @@ impl Sender {
         for (id, is_in_rotation) in self.turn(ENTRIES_MAX.saturating_sub(devices.len())) {
             let Some(&News { since, is_free: true, .. }) = self.news.get(&id) else { continue };
             longest_wait = longest_wait.max(is_in_rotation.then_some(now - since));
-            let is_behind = self.is_behind || is_crowded || longest_wait >= Some(PATIENCE);
+            let is_behind = self.is_behind || is_crowded || longest_wait >= Some(PATIENCE.at(self.period));
             let (cursor, track) = (self.cursors.entry(id.device).or_default(), &replica.tracks()[&id]);
             if cursor.turn_to(id, track, recent) {
                 self.owed.pass(id, 0..0, u32::MAX);
@@ -298,7 +301,7 @@ impl Sender {
                 self.rotated_to = Some(TrackId { device: NodeId(id.device.0 + 1), incarnation: [0; 4] });
             }
         }
-        self.is_behind = longest_wait.map_or(self.is_behind, |wait| wait >= PATIENCE);
+        self.is_behind = longest_wait.map_or(self.is_behind, |wait| wait >= PATIENCE.at(self.period));
         coder.head(None).ok().filter(|_| !devices.is_empty())?;
         self.items = self.items.wrapping_add(1);
         Some((coder.channel.into_bytes(), devices))

@@ -2,10 +2,11 @@
 
 use echelon_crdt::{SECOND, Time};
 
+use crate::period::{Period, Timer};
 use crate::replica::Watermark;
 
 /// How often a link claims one, at most.
-const PERIOD: Time = 5 * SECOND;
+const PERIOD: Timer = Timer::new(5 * SECOND, 4);
 
 /// A watermark that held for this node at some time holds for its peer once all news up to that time is acknowledged.
 #[derive(Default)]
@@ -18,10 +19,16 @@ pub struct WatermarkClaim {
 
 impl WatermarkClaim {
     /// Returns whether a new one has been reached.
-    pub fn advance(&mut self, now: Time, owes_from: impl Fn(Time) -> bool, ours: impl Fn() -> Watermark) -> bool {
+    pub fn advance(
+        &mut self,
+        now: Time,
+        period: Period,
+        owes_from: impl Fn(Time) -> bool,
+        ours: impl Fn() -> Watermark,
+    ) -> bool {
         let reached = self.rising.take_if(|(since, _)| !owes_from(*since));
         if self.rising.is_none() && now >= self.rests_until {
-            (self.rising, self.rests_until) = (Some((now, ours())), now + PERIOD);
+            (self.rising, self.rests_until) = (Some((now, ours())), now + PERIOD.at(period));
         }
         reached.map(|(_, watermark)| self.reached = Some(watermark)).is_some()
     }

@@ -10,6 +10,7 @@ use echelon_incident::{Amendment, NodeId};
 use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
 
+use super::Beyond;
 use super::{NextCard, NextItem, Report, Word};
 use crate::replica::Guests;
 
@@ -55,8 +56,7 @@ pub struct Advert {
     pub incarnation: Incarnation,
     /// From a unit: the chain from the top of what it reaches down to itself. A device is told only the top.
     pub path: Vec<NodeId>,
-    /// Whether the sender's own way up is a poor link, which no one should turn to from another.
-    pub is_poor: bool,
+    pub beyond: Beyond,
     /// From a crew that can't reach the top, to a device: whether it has a mayday of its strike team open.
     pub has_maydays: bool,
     /// To a neighbour that has chosen it: whether the roster's capabilities are known to have the catalogue's names.

@@ -1,11 +1,13 @@
 //! What crosses a link, and who may send it. It is public only for tests that play a captured node.
 
+mod beyond;
 mod items;
 mod next_item;
 mod presence;
 mod vetting;
 mod word;
 
+pub use beyond::Beyond;
 pub use items::*;
 pub use next_item::{LastItem, NextCard, NextItem};
 pub use presence::{Ago, Report};

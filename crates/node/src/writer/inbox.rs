@@ -83,7 +83,7 @@ impl Drafting<'_> {
             self.own.inbox.take_back(id);
             self.own.unshown.remove(&id);
         }
-        self.replicator.set_awaited(self.lookup.now, awaited);
+        self.replicator.set_awaited(self.lookup.now, self.lookup.replica.path_period, awaited);
     }
 
     /// Has the replicator ask about the hearsay that is due. A reassignment in the inbox may have yet to move the device.

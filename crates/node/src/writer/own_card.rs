@@ -13,10 +13,11 @@ use super::Writing;
 use super::reassigned::Backlog;
 use super::stays::Stays;
 use crate::disk::{CardParts, InboxLine};
+use crate::period::Timer;
 use crate::replica::{LastMove, Replica};
 
 /// The first question may have gone up before every unit was in reach.
-const ASK_PERIOD: Time = 20 * SECOND;
+const ASK_PERIOD: Timer = Timer::new(20 * SECOND, 6);
 
 #[derive(Default)]
 pub struct OwnCard {
@@ -244,7 +245,7 @@ impl Writing<'_> {
         self.own.inbox_may_grow |= std::mem::replace(&mut self.own.card.evidence, evidence) != evidence;
         self.own.inbox_may_grow |= self.own.card.backlog.has_just_ended(self.sync.now);
         if self.own.card.rival.is_some() && self.sync.now >= self.own.card.asks_at {
-            self.own.card.asks_at = self.sync.now + ASK_PERIOD;
+            self.own.card.asks_at = self.sync.now + ASK_PERIOD.at(self.sync.replica.path_period);
             self.sync.ask_since_when();
         }
     }

@@ -23,6 +23,7 @@ use round::Round;
 use super::sections::{rules, sections_where};
 use super::stall::Stall;
 use crate::peer::{Cue, Key};
+use crate::period::{Period, Timer};
 use crate::sync::probe::Probe;
 use crate::sync::shared::Record;
 use crate::wire::{Item, Message, Readiness, Section, Verdict};
@@ -30,7 +31,7 @@ use crate::wire::{Item, Message, Readiness, Section, Verdict};
 const PERIOD: Range<Time> = 40 * SECOND..50 * SECOND;
 const BACKLOG_PATIENCE: Time = 300 * SECOND;
 /// Time for what an outage held back to cross, or to show as a backlog.
-const SETTLING: Time = 5 * SECOND;
+const SETTLING: Timer = Timer::new(5 * SECOND, 3);
 
 /// How things stand with the upstream at a tick.
 #[derive(Default)]
@@ -116,6 +117,8 @@ pub struct Resync {
     /// Whether our side has grown since this round began to compare commands and roster.
     is_wider: bool,
     stall: Stall,
+    /// The link's.
+    pub period: Period,
 
     // On the upper node.
     /// A leaf's verdict waits until the records that it calls for are delivered, and so vouches for them.
@@ -169,8 +172,8 @@ impl Resync {
                 (self.is_informed_for_side, self.is_current) = (false, false);
             }
             Cue::SideChanged => self.urgent = true,
-            Cue::MayDiffer => self.start_by(now + SETTLING),
-            Cue::LinkRevived => self.due = Some(now + SETTLING),
+            Cue::MayDiffer => self.start_by(now + SETTLING.at(self.period)),
+            Cue::LinkRevived => self.due = Some(now + SETTLING.at(self.period)),
         }
     }
 
@@ -208,7 +211,7 @@ impl Resync {
             }
             if let Some(round) = self.round.take_if(|round| round.is_finished()) {
                 // What it compared first may have differed ever since, however long the rest took.
-                self.start_by((round.began_at + random.random_range(PERIOD)).max(now + SETTLING));
+                self.start_by((round.began_at + random.random_range(PERIOD)).max(now + SETTLING.at(self.period)));
             }
         }
         steps.extend(ended.into_iter().map(Step::Compared));
@@ -242,7 +245,7 @@ impl Resync {
     /// again, and this returns the streams whose ages must be asked for again.
     pub fn review_stall(&mut self, now: Time, has_peer_all_questions: impl FnOnce() -> bool) -> Option<Vec<StreamId>> {
         let is_waiting = self.round.as_ref().is_some_and(Round::awaits_answers) && has_peer_all_questions();
-        let has_stalled = self.stall.review(now, is_waiting);
+        let has_stalled = self.stall.review(now, self.period, is_waiting);
         let round = self.round.as_mut().filter(|_| has_stalled)?;
         round.take_back_probes();
         Some(round.undated.iter().copied().collect())

@@ -3,10 +3,11 @@
 
 use echelon_crdt::{MILLISECOND, SECOND, Time};
 
+use crate::period::{Period, Timer};
 use crate::wire::{Item, Message};
 
 /// Far more than a question and its answer take on a link that has nothing else to do.
-const PATIENCE: Time = 20 * SECOND;
+const PATIENCE: Timer = Timer::new(20 * SECOND, 12);
 /// How much longer each record makes it wait. A backlog brings several in this time, and everyday traffic fewer than one.
 const FOR_EACH_RECORD: Time = 700 * MILLISECOND;
 /// Asking again discards the answers that are on their way. So each time in a row it waits twice as long, up to this often.
@@ -37,9 +38,9 @@ impl Stall {
     }
 
     /// Whether to ask again now. `is_waiting` is whether the peer has had a question, and owes the answer.
-    pub fn review(&mut self, now: Time, is_waiting: bool) -> bool {
+    pub fn review(&mut self, now: Time, period: Period, is_waiting: bool) -> bool {
         self.since = is_waiting.then(|| self.since.map_or(now, |since| since.min(now)));
-        let has_stalled = self.since.take_if(|since| now - *since > PATIENCE << self.repeats).is_some();
+        let has_stalled = self.since.take_if(|since| now - *since > PATIENCE.at(period) << self.repeats).is_some();
         self.repeats = (self.repeats + u32::from(has_stalled)).min(DOUBLINGS_MAX);
         has_stalled
     }

@@ -207,8 +207,8 @@ fn each_cue_says_when_the_next_round_is_and_what_the_last_still_counts_for() {
         (Cue::NewRole, 0, false, false),
         (Cue::SideGrew, 0, true, false),
         (Cue::SideChanged, 0, true, true),
-        (Cue::MayDiffer, SETTLING, true, true),
-        (Cue::LinkRevived, SETTLING, true, true),
+        (Cue::MayDiffer, SETTLING.at(Period::NONE), true, true),
+        (Cue::LinkRevived, SETTLING.at(Period::NONE), true, true),
     ];
     for (cue, wait, is_level, is_current) in cases {
         let mut bench = Bench::level();
