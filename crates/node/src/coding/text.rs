@@ -1,7 +1,6 @@
 //! The words of events and commands. Each letter is predicted from what followed the same few letters in a page of
 //! radio traffic, and earlier in the text itself. Text that is not made of words takes seven or eight bits a byte.
 
-use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use super::{Channel, Coded, Malformed, Odds, Spread};
@@ -14,76 +13,77 @@ const DEPTH: usize = 5;
 const DOUBT: f32 = 3.0;
 const SYMBOLS: usize = 128;
 
-/// Some text in small letters, with the places that follow each character.
-#[derive(Default)]
-struct Corpus {
+/// The primer in small letters, arranged so that all that has followed one context lies together.
+struct Primer {
     bytes: Vec<u8>,
-    after: BTreeMap<u8, Vec<u16>>,
+    /// Every place in `bytes`, in the order of what comes before it, read backwards.
+    places: Vec<u16>,
+    /// The byte at each of `places`.
+    followers: Vec<u8>,
+    /// The chance of each character with no context.
+    chances: [f32; SYMBOLS],
 }
 
-impl Corpus {
-    fn push(&mut self, byte: u8) {
-        if let Some(&last) = self.bytes.last() {
-            self.after.entry(last).or_default().push(self.bytes.len() as u16);
-        }
-        self.bytes.push(byte);
-    }
-
-    /// Each byte that has followed the end of `context`, with how many letters of it matched.
-    fn followers<'a>(&'a self, context: &'a [u8]) -> impl Iterator<Item = (usize, u8)> + 'a {
-        let places = context.last().and_then(|last| self.after.get(last)).into_iter().flatten();
-        let (wanted, depth_max) = (ending(context), DEPTH.min(context.len()));
-        places.map(move |&place| {
-            let (before, rest) = self.bytes.split_at(place.into());
-            let matched = (ending(before) ^ wanted).trailing_zeros() as usize / 8;
-            (matched.min(depth_max).min(before.len()), rest[0])
-        })
-    }
-}
-
-/// The last eight bytes, the very last lowest, so that two endings are compared at once.
-fn ending(bytes: &[u8]) -> u64 {
-    match bytes.last_chunk() {
-        Some(&last) => u64::from_be_bytes(last),
-        None => bytes.iter().fold(0, |word, &byte| word << 8 | u64::from(byte)),
-    }
-}
-
-/// The primer, and the chance of each character with no context.
-static KNOWN: LazyLock<(Corpus, [f32; SYMBOLS])> = LazyLock::new(|| {
-    let mut corpus = Corpus::default();
+static KNOWN: LazyLock<Primer> = LazyLock::new(|| {
+    let bytes = PRIMER.replace('\n', " ").to_ascii_lowercase().into_bytes();
+    let mut places: Vec<u16> = (0..bytes.len() as u16).collect();
+    let context = |place: u16| bytes[..place.into()].iter().rev().take(DEPTH);
+    places.sort_unstable_by(|&one, &other| context(one).cmp(context(other)));
+    let followers = places.iter().map(|&place| bytes[usize::from(place)]).collect();
     let mut counts = std::array::from_fn(|byte| match byte as u8 {
         b'A'..=b'Z' => 0.0,
         b'0'..=b'9' => 12.0,
         b' '..=b'~' => 3.0,
         _ => 0.2,
     });
-    for byte in PRIMER.bytes().map(|byte| if byte == b'\n' { b' ' } else { byte.to_ascii_lowercase() }) {
-        corpus.push(byte);
-        counts[usize::from(byte)] += 1.0;
-    }
+    bytes.iter().for_each(|&byte| counts[usize::from(byte)] += 1.0);
     let total: f32 = counts.iter().sum();
-    (corpus, counts.map(|count| count / total))
+    Primer { bytes, places, followers, chances: counts.map(|count| count / total) }
 });
 
-/// For each character, the chance that the next is below it.
-fn predict(text: &Corpus) -> [f32; SYMBOLS] {
-    let (primer, mut chances) = (&KNOWN.0, KNOWN.1);
-    let mut counts = [[0u16; SYMBOLS]; DEPTH];
-    let followers = primer.followers(&text.bytes).chain(text.followers(&text.bytes));
-    followers.for_each(|(depth, byte)| counts[depth - 1][usize::from(byte)] += 1);
-    // What matches a longer context also matches every shorter one.
-    for depth in (1..DEPTH).rev() {
-        let longer = counts[depth];
-        counts[depth - 1].iter_mut().zip(longer).for_each(|(count, more)| *count += more);
+/// How often each character has followed one context.
+#[derive(Clone, Copy)]
+struct Sightings {
+    counts: [u16; SYMBOLS],
+    total: usize,
+}
+
+impl Sightings {
+    fn add(&mut self, followers: &[u8]) {
+        followers.iter().for_each(|&byte| self.counts[usize::from(byte)] += 1);
+        self.total += followers.len();
     }
-    let totals = counts.each_ref().map(|counts| counts.iter().sum::<u16>());
-    for (counts, total) in counts.iter().zip(totals).take_while(|&(_, total)| total > 0) {
-        let doubt = DOUBT + f32::from(total) / 8.0;
-        let scale = 1.0 / (f32::from(total) + doubt);
+}
+
+/// What has followed the last letter of `text`, its last two and so on, in the primer and in `text` itself.
+fn sightings(text: &[u8]) -> [Sightings; DEPTH] {
+    let mut sightings = [Sightings { counts: [0; SYMBOLS], total: 0 }; DEPTH];
+    let Primer { bytes, places, followers, .. } = &*KNOWN;
+    let mut matches = 0..places.len();
+    for (back, (seen, wanted)) in sightings.iter_mut().zip(text.iter().rev()).enumerate() {
+        let letter = |place: u16| bytes[..place.into()].iter().nth_back(back);
+        let places = &places[matches.clone()];
+        matches.end = matches.start + places.partition_point(|&place| letter(place) <= Some(wanted));
+        matches.start += places.partition_point(|&place| letter(place) < Some(wanted));
+        seen.add(&followers[matches.clone()]);
+    }
+    let Some((last, earlier)) = text.split_last() else { return sightings };
+    for (end, _) in earlier.iter().enumerate().filter(|&(_, byte)| byte == last) {
+        let same = text[..=end].iter().rev().zip(text.iter().rev()).take_while(|(then, now)| then == now);
+        sightings.iter_mut().zip(same).for_each(|(seen, _)| seen.add(&[text[end + 1]]));
+    }
+    sightings
+}
+
+/// For each character, the chance that the next after `text` is below it.
+fn predict(text: &[u8]) -> [f32; SYMBOLS] {
+    let mut chances = KNOWN.chances;
+    for seen in sightings(text).iter().take_while(|seen| seen.total > 0) {
+        let doubt = DOUBT + seen.total as f32 / 8.0;
+        let scale = 1.0 / (seen.total as f32 + doubt);
         chances
             .iter_mut()
-            .zip(counts)
+            .zip(&seen.counts)
             .for_each(|(chance, &count)| *chance = (f32::from(count) + doubt * *chance) * scale);
     }
     // A running sum never falls, however it rounds. If it could, some character might have no share of the code.
@@ -97,8 +97,7 @@ fn predict(text: &Corpus) -> [f32; SYMBOLS] {
 
 /// Whether a letter is a capital is told apart from which letter it is.
 fn code_words(channel: &mut impl Channel, length: usize, text: &[u8]) -> Coded<Vec<u8>> {
-    let (mut seen, mut bytes) = (Corpus::default(), Vec::<u8>::new());
-    b". ".iter().for_each(|&byte| seen.push(byte));
+    let (mut seen, mut bytes) = (b". ".to_vec(), Vec::<u8>::new());
     // Inside a word after a small letter and after a capital, and at the start of a word and of a sentence.
     let mut capitals = [Odds::UNLIKELY, Odds::SELDOM, Odds::SELDOM, Odds::LIKELY];
     for index in 0..length {
@@ -107,7 +106,7 @@ fn code_words(channel: &mut impl Channel, length: usize, text: &[u8]) -> Coded<V
             channel.symbol(SYMBOLS as u32, |byte| below[byte as usize], byte.to_ascii_lowercase().into())? as u8;
         let place = match bytes.last() {
             Some(last) if last.is_ascii_alphabetic() => usize::from(last.is_ascii_uppercase()),
-            _ => 2 + usize::from(seen.bytes.ends_with(b". ")),
+            _ => 2 + usize::from(seen.ends_with(b". ")),
         };
         let is_capital = small.is_ascii_lowercase() && channel.flag(&mut capitals[place], byte != small)?;
         bytes.push(if is_capital { small.to_ascii_uppercase() } else { small });
@@ -197,6 +196,18 @@ mod tests {
     }
 
     proptest! {
+        #[test]
+        fn the_sightings_are_those_of_a_plain_search(start in 0..super::PRIMER.len(), length in 0..9usize, lead in "[ aet.]{0,60}") {
+            let primer = &super::KNOWN.bytes;
+            let text: Vec<u8> = lead.bytes().chain(primer[start..].iter().copied().take(length)).collect();
+            for (seen, depth) in super::sightings(&text).iter().zip(1..) {
+                let mut counts = [0; super::SYMBOLS];
+                let runs = primer.windows(depth + 1).chain(text.windows(depth + 1));
+                runs.filter(|run| text.ends_with(&run[..depth])).for_each(|run| counts[usize::from(run[depth])] += 1);
+                prop_assert_eq!((seen.counts, seen.total), (counts, counts.iter().sum::<u16>().into()));
+            }
+        }
+
         #[test]
         fn any_text_comes_back_the_same(text in "[ a-eA-E.]{0,1000}|[\\x00-\\x7f et]{0,200}|.{0,200}") {
             prop_assert!(size(&text) <= 2 * text.len() + 6);
