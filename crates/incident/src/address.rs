@@ -2,6 +2,9 @@
 
 use std::net::{IpAddr, SocketAddr};
 
+/// The longest that a change to the tree may give.
+pub const BYTES_MAX: usize = 1_024;
+
 /// An IP address, with or without a port. The error says what to give instead.
 pub fn read(text: &str, default_port: u16) -> Result<SocketAddr, String> {
     let spellings = [text.to_owned(), format!("{text}:{default_port}"), format!("[{text}]:{default_port}")];

@@ -7,8 +7,8 @@ use ed25519_dalek::{Digest, Sha512, Signature, Signer, SigningKey, VerifyingKey,
 use serde::{Deserialize, Serialize};
 
 use crate::Topology;
-use crate::layout::{self, layouts};
-use crate::{Amendment, Amounts, Ban, Edit, Heritage, Incident, Newcomer, NodeId, Tree};
+use crate::layout::{self, Tail, layouts};
+use crate::{Act, Amendment, Amounts, Ban, Edit, Heritage, Incident, Newcomer, NodeId, Tree, TreeChange};
 
 /// The incident's root secret. The key of every node of the tree derives from it; no node holds it.
 #[derive(Clone, Serialize, Deserialize)]
@@ -50,7 +50,7 @@ fn certified(node: NodeId, link_key: &[u8; 32]) -> Vec<u8> {
     [b"echelon 1 certificate".as_slice(), &node.0.to_le_bytes(), link_key].concat()
 }
 
-/// One node's secret, and the word of the authority, or for an enrolled device of a post, that it is that node's.
+/// One node's secret, and the word of the authority, or for a later node of a post, that it is that node's.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Credentials {
     pub node: NodeId,
@@ -59,13 +59,15 @@ pub struct Credentials {
     /// An enrolled device brings its own, for crews that the news has not reached.
     #[serde(skip)]
     pub enrolment: Option<Arc<Amendment>>,
+    /// A later node brings the changes to the tree that it needs to open its first links.
+    #[serde(skip)]
+    pub tree_changes: Vec<Arc<TreeChange>>,
 }
 
 /// The format of an enrolled device's key, and of the enrolment that its secret is derived from. Radios hold such keys.
 enum EnrolledKey {}
 
 layouts! { EnrolledKey:
-    struct Credentials { node: NodeId, secret: [u8; 32], certificate: Signature, enrolment: Option<Arc<Amendment>> }
     struct Amendment { change: Edit, signature: Signature }
     struct Newcomer {
         device: NodeId, name: String, kind: String, capabilities: Amounts, replaces: Vec<NodeId>, moves: Vec<u32>,
@@ -79,12 +81,14 @@ layouts! { EnrolledKey:
 }
 
 impl Credentials {
-    /// How the text of an enrolled device's credentials begins.
+    /// How the text of a later node's credentials begins.
     pub const TEXT_PREFIX: &str = "echelon-enrolled-1:";
+    /// The same for one that brings changes to the tree, which an earlier release would leave out.
+    pub const TEXT_PREFIX_WITH_TREE: &str = "echelon-enrolled-2:";
 
     fn certify(node: NodeId, key: &SigningKey, by: &SigningKey) -> Self {
         let certificate = by.sign(&certified(node, &link_key(&key.verifying_key())));
-        Self { node, secret: key.to_bytes(), certificate, enrolment: None }
+        Self { node, secret: key.to_bytes(), certificate, enrolment: None, tree_changes: Vec::new() }
     }
 
     /// On the post that signed it: the credentials of the device that an amendment enrols.
@@ -95,19 +99,42 @@ impl Credentials {
         Self { enrolment: Some(enrolment), ..Self::certify(node, &key, &self.signing_key()) }
     }
 
+    /// On a post: what adds a unit, and the credentials of its relay. They follow from the post's own, so no disk keeps them.
+    pub fn for_new_unit(&self, unit: NodeId, parent: NodeId, name: &str, address: Option<String>) -> (Act, Self) {
+        let mut hasher = blake3::Hasher::new_derive_key("echelon 1 added unit");
+        hasher.update(&self.secret).update(&layout::to_bytes::<EnrolledKey>(&(unit, parent, name)));
+        let secret = SigningKey::from_bytes(hasher.finalize().as_bytes());
+        let act = Act::Add { parent, name: name.to_owned(), key: secret.verifying_key().to_bytes(), address };
+        (act, Self::certify(unit, &secret, &self.signing_key()))
+    }
+
+    /// With what its node needs of this tree at its first start.
+    pub fn to_start_in(self, tree: &Topology) -> Self {
+        let unit = tree.lineage(self.node).find(|&node| tree.is_unit(node)).expect("the top is a unit");
+        Self { tree_changes: tree.changes_to_start_in(unit), ..self }
+    }
+
     pub fn name(&self, tree: &Tree) -> String {
-        let newcomer = self.enrolment.as_deref().and_then(Amendment::newcomer);
-        newcomer.map_or_else(|| tree.name(self.node), |newcomer| newcomer.name.clone())
+        let enrolled = self.enrolment.as_deref().and_then(Amendment::newcomer).map(|newcomer| newcomer.name.as_str());
+        let added =
+            || self.tree_changes.iter().filter(|change| change.unit == self.node).find_map(|change| change.name());
+        enrolled.or_else(added).map_or_else(|| tree.name(self.node), str::to_owned)
     }
 
     pub fn to_text(&self) -> String {
-        let bytes = layout::to_bytes::<EnrolledKey>(self);
-        format!("{}{}", Self::TEXT_PREFIX, hex::encode(bytes))
+        let Self { node, secret, certificate, enrolment, tree_changes } = self;
+        let bytes =
+            layout::to_bytes::<EnrolledKey>(&(node, secret, certificate, enrolment, Tail(tree_changes.clone())));
+        let prefix = if tree_changes.is_empty() { Self::TEXT_PREFIX } else { Self::TEXT_PREFIX_WITH_TREE };
+        format!("{prefix}{}", hex::encode(bytes))
     }
 
     pub fn from_text(text: &str) -> Option<Self> {
-        let bytes = hex::decode(text.trim().strip_prefix(Self::TEXT_PREFIX)?).ok()?;
-        layout::from_bytes::<EnrolledKey, _>(&bytes).ok()
+        let mut prefixes = [Self::TEXT_PREFIX, Self::TEXT_PREFIX_WITH_TREE].into_iter();
+        let bytes = hex::decode(prefixes.find_map(|prefix| text.trim().strip_prefix(prefix))?).ok()?;
+        let (node, secret, certificate, enrolment, Tail(tree_changes)) =
+            layout::from_bytes::<EnrolledKey, _>(&bytes).ok()?;
+        Some(Self { node, secret, certificate, enrolment, tree_changes })
     }
 
     pub fn signing_key(&self) -> SigningKey {
@@ -188,10 +215,19 @@ impl PublicKeys {
         self.authority.as_bytes()
     }
 
-    /// The key that checks a unit's commands.
+    /// Every key that checks a unit's signatures. The first is its present relay's.
+    fn all_of<'a>(&'a self, tree: &'a Topology, unit: NodeId) -> impl Iterator<Item = VerifyingKey> + 'a {
+        let first = if tree.is_deputy(unit) { tree.deputy_key() } else { self.units.get(unit.0 as usize) };
+        tree.keys_given(unit).chain(first).filter_map(|key| VerifyingKey::from_bytes(key).ok())
+    }
+
+    /// The key of a unit's present relay.
     pub fn unit(&self, tree: &Topology, unit: NodeId) -> Option<VerifyingKey> {
-        let key = if tree.is_deputy(unit) { tree.deputy_key() } else { self.units.get(unit.0 as usize) };
-        VerifyingKey::from_bytes(key?).ok()
+        self.all_of(tree, unit).next()
+    }
+
+    pub fn is_by(&self, tree: &Topology, unit: NodeId, statement: &[u8], signature: &Signature) -> bool {
+        self.all_of(tree, unit).any(|key| key.verify_strict(statement, signature).is_ok())
     }
 
     /// The X25519 key with which a unit answers handshakes.
@@ -199,10 +235,10 @@ impl PublicKeys {
         self.unit(tree, unit).as_ref().map(link_key)
     }
 
-    /// The authority speaks for the tree's own nodes, and either post for the spare ids alone.
+    /// The authority speaks for the founders, and either post for the nodes that come later.
     pub fn certifies(&self, tree: &Topology, node: NodeId, link_key: &[u8; 32], certificate: &Signature) -> bool {
         let statement = certified(node, link_key);
-        if tree.is_spare(node) {
+        if tree.is_spare(node) || tree.is_added(node) {
             self.is_by_post(tree, &statement, certificate)
         } else {
             tree.has(node) && self.authority.verify_strict(&statement, certificate).is_ok()
@@ -210,8 +246,7 @@ impl PublicKeys {
     }
 
     pub(crate) fn is_by_post(&self, tree: &Topology, statement: &[u8], signature: &Signature) -> bool {
-        let mut keys = tree.chain_of_command(tree.top()).filter_map(|post| self.unit(tree, post));
-        keys.any(|key| key.verify_strict(statement, signature).is_ok())
+        tree.chain_of_command(tree.top()).any(|post| self.is_by(tree, post, statement, signature))
     }
 
     /// Whether these credentials were made for this incident.

@@ -17,6 +17,7 @@ mod settings;
 mod shape;
 mod topology;
 mod tree;
+mod tree_change;
 
 use std::sync::{Arc, OnceLock};
 
@@ -32,8 +33,9 @@ pub use ranges::Ranges;
 pub use roster::Roster;
 pub use settings::{Duplex, Radio, SettingError, Settings, within};
 pub use shape::Shape;
-pub use topology::{Rank, Topology};
+pub use topology::{Held, Rank, Topology};
 pub use tree::{NodeId, Tier, Tree};
+pub use tree_change::{Act, Retirees, TreeChange, TreeChangeId, Version};
 
 /// Everything public about an incident. Every node starts from the same one.
 #[derive(Debug, Clone)]
@@ -68,8 +70,20 @@ impl Incident {
         }
     }
 
+    /// With the changes to the tree that these credentials bring. `None` unless all are of this incident.
+    pub fn as_known_to(&self, credentials: &Credentials) -> Option<Self> {
+        credentials.tree_changes.iter().try_fold(self.clone(), |known, change| {
+            let holds = change.is_well_formed(&known.tree) && change.is_genuine(&known);
+            holds.then(|| known.with_tree(known.tree.with_changes([change.clone()])))
+        })
+    }
+
     /// Whether these are a node's of this incident, with its enrolment if it needs one.
     pub fn owns(&self, credentials: &Credentials) -> bool {
+        self.as_known_to(credentials).is_some_and(|known| known.has_issued(credentials))
+    }
+
+    fn has_issued(&self, credentials: &Credentials) -> bool {
         let is_enrolled = |enrolment: &Amendment| {
             enrolment.newcomer().is_some_and(|newcomer| newcomer.device == credentials.node)
                 && enrolment.is_well_formed(self)

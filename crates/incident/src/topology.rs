@@ -7,20 +7,26 @@
 //! A topology is a value. The tree that the incident began with is shared, and each topology adds only what has changed since,
 //! so the nodes of one process can each have their own.
 //!
-//! An id is only a name: it says nothing of a node's tier, place or rank. Sets of ids are short on the air because
-//! `init` numbers neighbours consecutively, but nothing else may depend on that.
+//! An id is only a name: it says nothing of a node's place or rank. Sets of ids are short on the air because neighbours are
+//! numbered consecutively, but nothing outside this module may depend on that.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
+mod changes;
+mod ids;
+mod overlay;
+#[cfg(test)]
+mod tests;
+
 use std::sync::Arc;
+
+pub use overlay::Held;
+use overlay::{Overlay, among};
 
 use crate::{DEPUTY_NAME, IdSet, Incident, Listing, NodeId, Tier, Tree};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Topology {
     founding: Arc<Tree>,
-    /// The present parent of each unit that has another than it began with, from the top down.
-    moved: BTreeMap<Rank, NodeId>,
+    overlay: Arc<Overlay>,
     deputy_key: Option<[u8; 32]>,
 }
 
@@ -28,11 +34,15 @@ pub struct Topology {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Rank(Tier, NodeId);
 
-const UNIT_TIERS: [Tier; 4] = [Tier::Ic, Tier::Division, Tier::Strike, Tier::Crew];
+impl Tier {
+    pub fn below(self) -> Option<Self> {
+        Self::ALL.get(self as usize + 1).copied()
+    }
+}
 
 impl From<Arc<Tree>> for Topology {
     fn from(founding: Arc<Tree>) -> Self {
-        Self { founding, moved: BTreeMap::new(), deputy_key: None }
+        Self { founding, overlay: Arc::default(), deputy_key: None }
     }
 }
 
@@ -45,35 +55,9 @@ impl Incident {
 
 // How it changes.
 impl Topology {
-    /// With a unit, and all that is below it, under another parent. `None` unless that is a unit of the tier above it.
-    pub fn with_move(&self, unit: NodeId, parent: NodeId) -> Option<Self> {
-        let first = self.founding.parent(unit).filter(|_| self.is_unit(unit))?;
-        let mut tree = (self.tier(parent) == self.tier(first)).then(|| self.clone())?;
-        if parent == first {
-            tree.moved.remove(&self.rank(unit));
-        } else {
-            tree.moved.insert(self.rank(unit), parent);
-        }
-        Some(tree)
-    }
-
     /// With a second command post, whose signatures this key checks.
     pub fn with_deputy(&self, key: [u8; 32]) -> Self {
         Self { deputy_key: Some(key), ..self.clone() }
-    }
-
-    /// Corrects for moves the ids that `at_founding` gives of what is in a unit. A lower unit's move overrides a higher one's.
-    fn gather(&self, unit: NodeId, at_founding: impl Fn(NodeId) -> Range<u32>) -> IdSet {
-        let unit = self.place(unit);
-        let mut ids = IdSet::from(at_founding(unit));
-        for &Rank(_, moved) in self.moved.keys().filter(|Rank(tier, _)| *tier > self.tier(unit)) {
-            if self.contains(unit, moved) {
-                ids.insert_run(at_founding(moved));
-            } else {
-                ids.remove_run(at_founding(moved));
-            }
-        }
-        ids
     }
 }
 
@@ -107,34 +91,38 @@ impl Topology {
     }
 
     pub fn is_unit(&self, node: NodeId) -> bool {
-        self.founding.is_unit(node) || self.is_deputy(node)
+        self.founding.is_unit(node) || self.is_deputy(node) || self.is_added(node)
     }
 
     pub fn is_crew(&self, node: NodeId) -> bool {
-        self.founding.is_crew(node)
+        self.tier(node) == Tier::Crew
     }
 
     /// Whether a device has that id, or may be enrolled under it.
     pub fn is_device(&self, node: NodeId) -> bool {
-        self.founding.is_device(node)
+        self.founding.is_device(node) || self.added_device_ids().contains(&node.0)
     }
 
-    /// Whether it has been in the incident from the first, and so needs no enrolment.
+    /// Whether it needs no enrolment, as it is a unit or has been in the incident from the first.
     pub fn is_listed(&self, node: NodeId) -> bool {
-        node.0 < self.founding.node_count() || self.is_deputy(node)
+        node.0 < self.founding.node_count() || self.is_unit(node)
     }
 
     /// Whether the id is kept for a device that is enrolled later.
     pub fn is_spare(&self, node: NodeId) -> bool {
-        self.founding.is_spare(node)
+        self.founding.is_spare(node) || self.added_device_ids().contains(&node.0)
     }
 
     pub fn has(&self, node: NodeId) -> bool {
-        self.founding.has(node) || self.is_deputy(node)
+        self.is_device(node) || self.is_unit(node)
     }
 
     pub fn tier(&self, node: NodeId) -> Tier {
-        self.founding.tier(self.place(node))
+        match self.founding.tier(node) {
+            Tier::Device if self.is_deputy(node) => Tier::Ic,
+            Tier::Device => self.added_tier(node).unwrap_or(Tier::Device),
+            tier => tier,
+        }
     }
 
     pub fn rank(&self, node: NodeId) -> Rank {
@@ -144,13 +132,22 @@ impl Topology {
 
 // What is above and beside it.
 impl Topology {
-    /// A unit's parent, or a device's home crew.
+    /// A unit's parent, or a device's home crew. An added unit counts as under the top until the news of it has come.
     pub fn parent(&self, node: NodeId) -> Option<NodeId> {
-        if self.is_deputy(node) {
-            return Some(self.top());
+        match among(&self.overlay.parents, node.0..node.0.saturating_add(1)).next() {
+            None if self.founding.has(node) => self.founding.parent(node),
+            None => self.added_home(node).or(Some(self.top())),
+            parent => parent,
         }
-        let moved = if self.moved.is_empty() { None } else { self.moved.get(&self.rank(node)) };
-        moved.copied().or_else(|| self.founding.parent(node))
+    }
+
+    /// Whether every unit in a node's lineage is known.
+    pub fn is_placed(&self, node: NodeId) -> bool {
+        self.is_as_founded(node) || self.lineage(node).count() > self.tier(node) as usize
+    }
+
+    fn is_as_founded(&self, node: NodeId) -> bool {
+        self.overlay.parents.is_empty() && self.founding.has(node)
     }
 
     /// The node itself, then each unit above it. For a device, from its home crew.
@@ -176,7 +173,7 @@ impl Topology {
     /// Whether `node` is `unit` or below it. For a device, by its home crew. Each post contains the other.
     pub fn contains(&self, unit: NodeId, node: NodeId) -> bool {
         let (unit, node) = (self.place(unit), self.place(node));
-        if self.moved.is_empty() {
+        if self.is_as_founded(node) {
             self.founding.contains(unit, node)
         } else {
             self.lineage(node).any(|above| above == unit)
@@ -189,11 +186,18 @@ impl Topology {
     }
 
     /// The next unit under the same parent, round the ring. An only child has none, and the top's is the deputy.
+    ///
+    /// A retired unit is no one's next. One that is moved keeps its old place until it has saved the move, as its links do.
     pub fn ring_next(&self, unit: NodeId) -> Option<NodeId> {
         if self.is_post(unit) {
             return self.deputy().filter(|&deputy| deputy != unit);
         }
-        let ring = self.child_set(self.parent(unit).filter(|_| self.is_unit(unit))?);
+        let parent = self.parent_on_ground(unit).filter(|_| self.is_unit(unit))?;
+        let mut ring = self.child_set(parent);
+        for &(moved, from) in &self.overlay.in_transit {
+            if from == parent { _ = ring.insert(moved.0) } else { ring.remove(moved.0) }
+        }
+        let ring = ring.minus(self.retired());
         let next = ring.iter().find(|&other| other > unit.0).or_else(|| ring.iter().next());
         next.map(NodeId).filter(|&next| next != unit)
     }
@@ -218,146 +222,96 @@ impl Topology {
     }
 
     pub fn child_set(&self, unit: NodeId) -> IdSet {
-        let Some(&tier) = Tier::ALL.get(self.tier(unit) as usize + 1) else { return IdSet::default() };
-        self.gather(unit, |unit| self.founding.ids_below(unit, tier))
+        if self.is_unit(unit) { self.children_of(&IdSet::of(self.place(unit).0)) } else { IdSet::default() }
     }
 
-    /// The unit and all the units below it. Neither post is below the other.
+    /// For units of one tier.
+    fn children_of(&self, units: &IdSet) -> IdSet {
+        let Self { founding, overlay, .. } = self;
+        let ids = |unit| founding.child_ids(NodeId(unit));
+        let founders = units.runs_meeting(0..founding.unit_count());
+        let mut children: IdSet = founders.map(|run| ids(run.start).start..ids(run.end - 1).end).collect();
+        if !overlay.parents.is_empty() {
+            children = children.minus(&overlay.placed);
+            units.runs().flat_map(|run| among(&overlay.children, run)).for_each(|child| _ = children.insert(child.0));
+        }
+        children
+    }
+
+    /// The unit and all the units below it, the retired too. Neither post is below the other.
     pub fn units_in(&self, unit: NodeId) -> IdSet {
-        if self.is_deputy(unit) {
-            return IdSet::union([self.units_in(self.top()).minus(&self.posts()), IdSet::of(unit.0)]);
-        }
-        if self.moved.is_empty() {
-            return UNIT_TIERS.iter().map(|&tier| self.founding.ids_below(unit, tier)).collect();
-        }
-        IdSet::union(UNIT_TIERS.map(|tier| self.units_of_tier(unit, tier)))
+        let below = (self.tier(unit) as usize + 1..Tier::Device as usize).map(|tier| Tier::ALL[tier]);
+        let own = self.is_unit(unit).then(|| IdSet::of(unit.0));
+        IdSet::union(own.into_iter().chain(below.map(|tier| self.units_of_tier(unit, tier))))
     }
 
     /// The units of one tier among those.
     pub fn units_of_tier(&self, unit: NodeId, tier: Tier) -> IdSet {
-        self.gather(unit, |unit| self.founding.ids_below(unit, tier))
+        let (unit, depth) = (self.place(unit), (tier as usize).checked_sub(self.tier(unit) as usize));
+        if self.is_as_founded(unit) {
+            return self.founding.ids_below(unit, tier).into();
+        }
+        depth.map(|depth| (0..depth).fold(IdSet::of(unit.0), |units, _| self.children_of(&units))).unwrap_or_default()
     }
 
     /// The listed devices whose home crews are in the unit.
     pub fn listed_in(&self, unit: NodeId) -> IdSet {
-        self.gather(unit, |unit| self.founding.ids_below(unit, Tier::Device))
+        self.units_of_tier(unit, Tier::Device)
     }
 
     /// The ids that the unit's crews keep for devices that are enrolled later.
     pub fn spares_in(&self, unit: NodeId) -> IdSet {
-        self.gather(unit, |unit| self.founding.spare_ids(unit))
+        if self.is_post(unit) {
+            return [self.founding.spare_ids(self.top()), self.added_device_ids()].into_iter().collect();
+        }
+        self.units_of_tier(unit, Tier::Crew).runs().map(|crews| self.spares_of(crews)).collect()
     }
 
     /// Every id that a device can have.
     pub fn devices(&self) -> IdSet {
-        self.founding.device_ids().into()
+        [self.founding.device_ids(), self.added_device_ids()].into_iter().collect()
     }
 
     pub fn are_units(&self, ids: &IdSet) -> bool {
-        self.are_founders_or_deputy(ids, 0..self.founding.unit_count())
+        let units = || [0..self.founding.unit_count(), self.added_unit_ids()].into_iter().collect();
+        ids.is_within(0..self.founding.unit_count()) || ids.minus(&self.posts()).minus(&units()).is_empty()
     }
 
     pub fn are_devices(&self, ids: &IdSet) -> bool {
-        ids.is_within(self.founding.device_ids())
+        ids.is_within(self.founding.device_ids()) || ids.minus(&self.devices()).is_empty()
     }
 
     pub fn are_nodes(&self, ids: &IdSet) -> bool {
-        self.are_founders_or_deputy(ids, 0..self.founding.device_ids().end)
-    }
-
-    fn are_founders_or_deputy(&self, ids: &IdSet, founders: Range<u32>) -> bool {
-        ids.is_within(founders.clone()) || ids.minus(&self.posts()).is_within(founders)
+        self.are_units(&ids.minus(&self.devices()))
     }
 }
 
 // What it is called.
 impl Topology {
     pub fn listing(&self, node: NodeId) -> Option<Listing<'_>> {
+        if self.is_added(node) {
+            let name = self.changes_of(node).find_map(|change| change.name())?;
+            return Some(Listing { name, kind: "", capabilities: Default::default() });
+        }
         self.founding.listing(node)
     }
 
-    /// A listed node, by its name.
+    /// A founder or the deputy, by its name.
     pub fn find(&self, name: &str) -> Option<NodeId> {
         self.founding.find(name).or_else(|| self.deputy().filter(|_| name.eq_ignore_ascii_case(DEPUTY_NAME)))
     }
 
     /// A name for ids, such as `d1-s2-c3`, that needs no escaping in a URL or a shell. No move changes it.
     pub fn code(&self, node: NodeId) -> String {
-        if self.is_deputy(node) { DEPUTY_NAME.to_owned() } else { self.founding.code(node) }
+        let later = if self.is_deputy(node) { Some(DEPUTY_NAME.to_owned()) } else { self.added_code(node) };
+        later.unwrap_or_else(|| self.founding.code(node))
     }
 
     pub fn find_code(&self, code: &str) -> Option<NodeId> {
-        if code == DEPUTY_NAME { self.deputy() } else { self.founding.find_code(code) }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// The sets are worked out from the numbering, and `parent` is what they must agree with.
-    fn assert_sets_agree_with_parents(tree: &Topology) {
-        let founding = &tree.founding;
-        let all = || (0..founding.device_ids().end).map(NodeId);
-        for unit in founding.units() {
-            let inside = |is_wanted: &dyn Fn(NodeId) -> bool| -> IdSet {
-                let below = all().filter(|&node| tree.lineage(node).any(|above| above == unit));
-                below.filter(|&node| is_wanted(node)).map(|node| node.0).collect()
-            };
-            assert_eq!(tree.units_in(unit), inside(&|node| tree.is_unit(node)));
-            assert_eq!(tree.units_of_tier(unit, Tier::Crew), inside(&|node| tree.is_crew(node)));
-            assert_eq!(tree.listed_in(unit), inside(&|node| tree.is_device(node) && tree.is_listed(node)));
-            assert_eq!(tree.spares_in(unit), inside(&|node| !tree.is_listed(node)));
-            assert_eq!(tree.child_set(unit), inside(&|node| tree.is_listed(node) && tree.parent(node) == Some(unit)));
-            let ring = std::iter::successors(tree.ring_next(unit), |&last| tree.ring_next(last));
-            let others = tree.parent(unit).map(|parent| tree.child_set(parent).minus(&IdSet::of(unit.0)));
-            let passed: IdSet = ring.take_while(|&other| other != unit).map(|other| other.0).collect();
-            assert_eq!(passed, others.unwrap_or_default());
-            assert!(tree.lineage(unit).map(|above| tree.rank(above)).is_sorted_by(|lower, higher| lower > higher));
-        }
-        let units = tree.units_in(tree.top());
-        assert!(tree.are_units(&units) && !tree.are_devices(&units) && !tree.are_units(&tree.devices()));
-        assert!(tree.are_nodes(&tree.devices()) && !tree.are_nodes(&IdSet::of(founding.device_ids().end)));
-    }
-
-    fn uneven() -> Topology {
-        let mut sizes = [2, 3, 1].into_iter().cycle();
-        Arc::new(Tree::from_fan_outs(|_| sizes.next().unwrap())).into()
-    }
-
-    #[test]
-    fn every_set_agrees_with_the_parents_after_any_moves() {
-        let mut tree = uneven();
-        assert_sets_agree_with_parents(&tree);
-        let units = tree.founding.unit_count();
-        // Strides that are prime to the number of units mix the tiers, and leave some units empty.
-        let pairs = (0..units * units).map(|turn| (NodeId(turn * 7 % units), NodeId(turn * 11 / units % units)));
-        for (unit, parent) in pairs {
-            let Some(moved) = tree.with_move(unit, parent) else { continue };
-            assert_eq!((moved.parent(unit), moved.code(unit)), (Some(parent), tree.code(unit)));
-            tree = moved;
-            assert_sets_agree_with_parents(&tree);
-        }
-        assert!(tree.moved.len() > 3);
-    }
-
-    #[test]
-    fn a_unit_moves_only_within_its_tier_and_a_move_back_leaves_no_trace() {
-        let tree = uneven();
-        let id = |name| tree.find(name).unwrap();
-        for (unit, parent) in [("ic", "ic"), ("d1-s1", "ic"), ("d1-s1", "d1-s2"), ("d1-s1-c1-u1", "d1-s1-c2")] {
-            assert_eq!(tree.with_move(id(unit), id(parent)), None, "{unit} under {parent}");
-        }
-        let moved = tree.with_move(id("d1-s1"), id("d2")).unwrap();
-        assert!(moved.may_command(id("d2"), id("d1-s1-c1")) && !moved.may_command(id("d1"), id("d1-s1-c1")));
-        assert_eq!(moved.with_move(id("d1-s1"), id("d1")), Some(tree));
-    }
-
-    #[test]
-    fn at_first_the_rings_are_those_that_the_links_are_laid_by() {
-        let tree = uneven();
-        for node in tree.founding.nodes() {
-            assert!(tree.spare_neighbours(node).eq(tree.founding.spare_neighbours(node)));
+        if code == DEPUTY_NAME {
+            self.deputy()
+        } else {
+            self.founding.find_code(code).or_else(|| self.find_added_code(code))
         }
     }
 }

@@ -106,7 +106,7 @@ impl<'a> Statement<'a> {
     }
 
     pub fn is_by(&self, incident: &Incident, unit: NodeId, signature: &Signature) -> bool {
-        incident.keys.unit(&incident.tree, unit).is_some_and(|key| key.verify_strict(&self.bytes(), signature).is_ok())
+        incident.keys.is_by(&incident.tree, unit, &self.bytes(), signature)
     }
 }
 
@@ -120,7 +120,7 @@ pub fn is_genuine(incident: &Incident, id: CommandId, entry: &Entry, known: Opti
     });
     let cancel_holds = cancel.as_ref().is_none_or(|part| {
         known.is_some_and(|known| known.cancel == *cancel)
-            || (incident.tree.may_command(part.by, id.issuer())
+            || (incident.tree.has_ever_commanded(part.by, id.issuer())
                 && Statement::Cancel(id, header).is_by(incident, part.by, &part.signature))
     });
     body_holds && cancel_holds

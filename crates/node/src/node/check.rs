@@ -54,7 +54,7 @@ impl Node {
 #[cfg(test)]
 mod tests {
     use echelon_crdt::{Entry, Header, IssuedAt, StreamId};
-    use echelon_incident::{Amendment, Authority, Edit, Incident, NodeId, Settings, Tree};
+    use echelon_incident::{Amendment, Authority, Edit, Incident, NodeId, Settings, Tree, TreeChange};
 
     use super::*;
     use crate::peer::{Exchange, Peer};
@@ -152,7 +152,9 @@ mod tests {
                 .map(|side| side.members().len())
         };
         assert_eq!(members(&node), [8, 4]);
-        node.retree(node.tree().with_move(id(&node, "d2-s1-c1"), team).unwrap());
+        let (tree, crew) = (node.tree(), id(&node, "d2-s1-c1"));
+        let change = TreeChange::sign(tree, crew, tree.act_to_move(crew, team), &node.credentials, &[]);
+        node.retree(tree.with_changes([Arc::new(change)]));
         assert_eq!(members(&node), [10, 6]);
         node.check().unwrap();
     }

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 
 use echelon_crdt::{Action, Body, CommandId, Entry, Header, IssuedAt, SECOND, StreamId};
-use echelon_incident::{Authority, Incident, NodeId, Settings, Topology, Tree};
+use echelon_incident::{Authority, Incident, NodeId, Settings, Topology, Tree, TreeChange};
 use ed25519_dalek::Signature;
 
 use super::Invariant;
@@ -70,7 +70,9 @@ fn a_fault_in_each_invariant_is_found() {
 #[test]
 fn a_new_tree_gives_the_totals_of_a_replica_that_began_with_it() {
     let founding = incident().tree;
-    let moved = founding.with_move(id("d1-s1"), id("d2")).unwrap();
+    let (team, post) = (id("d1-s1"), Authority::from_seed([1; 32]).credentials(id("ic")));
+    let change = TreeChange::sign(&founding, team, founding.act_to_move(team, id("d2")), &post, &[]);
+    let moved = founding.with_changes([Arc::new(change)]);
     for (me, devices) in [("ic", 16), ("d1", 4), ("d2", 12), ("d1-s1", 3)] {
         let (mut changed, born) = (replica(me, founding.clone()), replica(me, moved.clone()));
         changed.retree(moved.clone());

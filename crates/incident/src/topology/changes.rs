@@ -1,0 +1,201 @@
+//! How a topology takes changes, what a post puts in a new one, and what the changes say beside who is whose parent.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use super::Topology;
+use super::overlay::{self, Held, Overlay, among};
+use crate::{Act, IdSet, NodeId, Retirees, TreeChange, TreeChangeId, Version};
+
+// The records.
+impl Topology {
+    /// With these too, which are well formed and genuine.
+    pub fn with_changes(&self, changes: impl IntoIterator<Item = impl Into<Held>>) -> Self {
+        let mut held = self.overlay.held.clone();
+        changes.into_iter().for_each(|change| overlay::join(&mut held, change.into()));
+        Self { overlay: Arc::new(Overlay::new(held)), ..self.clone() }
+    }
+
+    /// In the order of their ids.
+    pub fn changes(&self) -> &[Held] {
+        &self.overlay.held
+    }
+
+    pub fn change(&self, id: TreeChangeId) -> Option<&Held> {
+        self.changes().binary_search_by_key(&id, |it| it.change.id()).ok().map(|place| &self.changes()[place])
+    }
+
+    pub fn changes_of(&self, unit: NodeId) -> impl Iterator<Item = &Arc<TreeChange>> + Clone {
+        self.changes()[overlay::of_unit(self.changes(), unit)].iter().map(|it| &it.change)
+    }
+
+    /// Those that take this unit or device.
+    pub fn retirements_of(&self, node: NodeId) -> impl Iterator<Item = &Arc<TreeChange>> {
+        let takes = move |it: &Retirees| it.units.contains(node.0) || it.devices.contains(node.0);
+        let all = if self.is_retired(node) { self.changes() } else { &[] };
+        all.iter().map(|it| &it.change).filter(move |change| change.retirees().is_some_and(takes))
+    }
+
+    /// Whether it is history: a node that has never heard of its units has the present tree without it.
+    pub fn is_spent(&self, change: &TreeChange) -> bool {
+        match change.retirees() {
+            Some(retirees) => retirees.units.is_within(self.added_unit_ids()),
+            None => self.is_retired(change.unit),
+        }
+    }
+
+    /// What a new node in this unit needs to open its first links: the changes of its chain, and of those that it may dial.
+    pub fn changes_to_start_in(&self, unit: NodeId) -> Vec<Arc<TreeChange>> {
+        let team = self.parent(unit).filter(|_| self.is_crew(unit)).map(|team| self.serving_children(team));
+        let others = self.chain_of_command(unit).chain(self.spare_neighbours(unit)).map(|unit| unit.0);
+        let units = IdSet::union(team.into_iter().chain([others.collect()]));
+        self.changes().iter().map(|it| &it.change).filter(|change| change.changes_any(&units)).cloned().collect()
+    }
+}
+
+// What a post signs.
+impl Topology {
+    pub(crate) fn seen_by(&self, unit: NodeId, act: &Act) -> Vec<Version> {
+        let with_earlier = |change: &Arc<TreeChange>| [&change.seen[..], &[change.version()]].concat();
+        if let Act::Retire(retirees) = act {
+            let changes = retirees.units.iter().flat_map(|unit| self.changes_of(NodeId(unit)));
+            return changes.filter(|change| change.is_move()).map(|change| change.version()).collect();
+        }
+        let rivals = self.changes_of(unit).filter(|change| change.act.rivals(act));
+        let seen: BTreeSet<Version> = rivals.flat_map(with_earlier).collect();
+        let next = seen.last().map_or(0, |last| last.generation.saturating_add(1));
+        seen.into_iter().filter(|seen| next - seen.generation <= TreeChange::GENERATIONS_NAMED).collect()
+    }
+
+    pub fn act_to_move(&self, unit: NodeId, parent: NodeId) -> Act {
+        let mut formers = Vec::from_iter(self.parent(unit).into_iter().chain(self.also_under(unit)));
+        let (bound, on_ground) = (formers.len() as u32, self.parent_on_ground(unit));
+        formers.sort_by_key(|&former| (Some(former) != self.parent(unit), Some(former) == on_ground));
+        for former in self.parents_ever(unit) {
+            if !formers.contains(&former) {
+                formers.push(former);
+            }
+        }
+        Act::Move { parent, formers, bound }
+    }
+
+    pub fn act_to_retire(&self, units: IdSet, devices: IdSet, gone: bool) -> Act {
+        let moves = self.changes().iter().map(|it| &it.change).filter(|change| change.is_move());
+        let were_there = moves.filter(|change| change.parents().any(|parent| units.contains(parent.0)));
+        let left = IdSet::from_iter(were_there.map(|change| change.unit.0)).minus(&units);
+        Act::Retire(Box::new(Retirees { units, devices, left, gone }))
+    }
+}
+
+// Moves.
+impl Topology {
+    /// Until a unit has saved its move, the parents beside its own whose evacuations bind it.
+    pub fn also_under(&self, unit: NodeId) -> impl Iterator<Item = NodeId> + '_ {
+        among(&self.overlay.also_under, unit.0..unit.0.saturating_add(1))
+    }
+
+    /// The parent that a unit has by the last move that it is known to have saved.
+    pub fn parent_on_ground(&self, unit: NodeId) -> Option<NodeId> {
+        among(&self.overlay.in_transit, unit.0..unit.0.saturating_add(1)).next().or_else(|| self.parent(unit))
+    }
+
+    /// Whether `node` is in `unit` by any of the chains that bind it.
+    pub fn may_contain(&self, unit: NodeId, node: NodeId) -> bool {
+        let by_another = |moved| self.also_under(moved).any(|parent| self.may_contain(unit, parent));
+        self.contains(unit, node) || (!self.overlay.also_under.is_empty() && self.lineage(node).any(by_another))
+    }
+
+    /// The units that have been moved out of this one, and have yet to save that.
+    pub fn moving_out_of(&self, unit: NodeId) -> impl Iterator<Item = NodeId> + '_ {
+        let is_moving_out = move |&&(moved, from): &&_| self.may_contain(unit, from) && !self.contains(unit, moved);
+        self.overlay.also_under.iter().filter(is_moving_out).map(|&(moved, _)| moved)
+    }
+
+    /// Every parent that a unit has had, the latest first. One may come twice.
+    pub fn parents_ever(&self, unit: NodeId) -> impl Iterator<Item = NodeId> + '_ {
+        let by =
+            move |is_move| self.changes_of(unit).filter(move |it| it.is_move() == is_move).flat_map(|it| it.parents());
+        by(true).chain(by(false)).chain(self.parent(unit))
+    }
+
+    /// These units, and all that have ever been above them.
+    pub fn with_all_ever_above(&self, units: impl IntoIterator<Item = NodeId>) -> IdSet {
+        let (mut all, mut next) = (IdSet::default(), Vec::from_iter(units));
+        while let Some(unit) = next.pop() {
+            if all.insert(unit.0) {
+                next.extend(self.parents_ever(unit));
+            }
+        }
+        all
+    }
+
+    /// Whether `unit`'s signature counts on an order to `node`, or on the cancellation of one that `node` gave. No change takes
+    /// that away, so no two nodes can disagree on it for good.
+    pub fn has_ever_commanded(&self, unit: NodeId, node: NodeId) -> bool {
+        self.may_command(unit, node) || self.with_all_ever_above([node]).contains(unit.0)
+    }
+}
+
+// Retirements.
+impl Topology {
+    /// Units and devices. Such a unit keeps its place, as its devices' events stay, and a device may be left behind in it.
+    pub fn retired(&self) -> &IdSet {
+        &self.overlay.retired
+    }
+
+    pub fn is_retired(&self, node: NodeId) -> bool {
+        self.retired().contains(node.0)
+    }
+
+    /// The retired that have yet to save that, and so may still be on the ground.
+    pub fn leaving(&self) -> &IdSet {
+        &self.overlay.leaving
+    }
+
+    /// Its child units that are not retired.
+    pub fn serving_children(&self, unit: NodeId) -> IdSet {
+        self.child_set(unit).minus(self.retired())
+    }
+
+    /// The units that are not retired, though their parents are.
+    pub fn stranded(&self) -> impl Iterator<Item = NodeId> + '_ {
+        let is_stranded = |&&(unit, parent): &&_| self.is_retired(parent) && !self.is_retired(unit);
+        self.overlay.parents.iter().filter(is_stranded).map(|&(unit, _)| unit)
+    }
+}
+
+// Names, keys, addresses and conflicts.
+impl Topology {
+    /// Each addition's unit and name.
+    pub fn added_names(&self) -> impl Iterator<Item = (NodeId, &str)> {
+        self.changes().iter().filter_map(|it| Some((it.change.unit, it.change.name()?)))
+    }
+
+    /// The keys that changes have given to a unit.
+    pub(crate) fn keys_given(&self, unit: NodeId) -> impl Iterator<Item = &[u8; 32]> {
+        self.changes_of(unit).filter_map(|change| if let Act::Add { key, .. } = &change.act { Some(key) } else { None })
+    }
+
+    /// Where a post has said that a unit is dialled.
+    pub fn address(&self, unit: NodeId) -> Option<&str> {
+        let given = self.changes_of(unit).filter_map(|change| match &change.act {
+            Act::Add { address, .. } => Some((None, address.as_deref()?)),
+            Act::Address(address) => Some((Some(change.version()), address.as_str())),
+            _ => None,
+        });
+        given.max().map(|(_, address)| address)
+    }
+
+    /// The changes that have lost to another, which their posts had not seen. Each stays until a later change settles it.
+    pub fn losers(&self) -> impl Iterator<Item = &Arc<TreeChange>> {
+        self.changes().iter().map(|it| &it.change).filter(|change| match &change.act {
+            Act::Move { .. } if self.is_retired(change.unit) => {
+                self.overlay.void.contains(&change.id())
+                    && self.retirements_of(change.unit).all(|retirement| !retirement.seen.contains(&change.version()))
+            }
+            Act::Move { parent, .. } => self.parent(change.unit) != Some(*parent),
+            Act::Address(address) => !self.is_retired(change.unit) && self.address(change.unit) != Some(address),
+            _ => false,
+        })
+    }
+}

@@ -1,0 +1,115 @@
+use super::*;
+use crate::{Act, Authority, Credentials, TreeChange};
+
+fn post() -> Credentials {
+    Authority::from_seed([1; 32]).credentials(NodeId::IC)
+}
+
+fn changed(tree: &Topology, unit: NodeId, act: Act) -> Option<Topology> {
+    let change = TreeChange::sign(tree, unit, act, &post(), &[]);
+    change.is_well_formed(tree).then(|| {
+        let saved_by = change.awaited();
+        tree.with_changes([Held { change: change.into(), saved_by }])
+    })
+}
+
+fn moved(tree: &Topology, unit: NodeId, parent: NodeId) -> Option<Topology> {
+    changed(tree, unit, tree.act_to_move(unit, parent))
+}
+
+fn grown(tree: &Topology, parent: NodeId) -> (NodeId, Topology) {
+    let unit = tree.free_unit_id(NodeId::IC, tree.tier(parent).below().unwrap(), u64::MAX).unwrap();
+    (unit, changed(tree, unit, post().for_new_unit(unit, parent, "New", None).0).unwrap())
+}
+
+/// The sets are worked out from the numbering, and `parent` is what they must agree with.
+fn assert_sets_agree_with_parents(tree: &Topology) {
+    let added = || tree.added_names().map(|(unit, _)| unit);
+    let radios = || added().filter(|&unit| tree.is_crew(unit)).flat_map(|crew| tree.spares_of(crew.0..crew.0 + 1));
+    let all = || (0..tree.founding.device_ids().end).chain(radios()).map(NodeId).chain(added());
+    let known: IdSet = all().map(|node| node.0).collect();
+    for unit in all().filter(|&node| tree.is_unit(node)) {
+        let inside = |is_wanted: &dyn Fn(NodeId) -> bool| -> IdSet {
+            let below = all().filter(|&node| tree.lineage(node).any(|above| above == unit));
+            below.filter(|&node| is_wanted(node)).map(|node| node.0).collect()
+        };
+        assert_eq!(tree.units_in(unit), inside(&|node| tree.is_unit(node)));
+        assert_eq!(tree.units_of_tier(unit, Tier::Crew), inside(&|node| tree.is_crew(node)));
+        assert_eq!(tree.listed_in(unit), inside(&|node| tree.is_device(node) && tree.is_listed(node)));
+        assert_eq!(tree.spares_in(unit).intersection(&known), inside(&|node| !tree.is_listed(node)));
+        assert_eq!(tree.child_set(unit), inside(&|node| tree.is_listed(node) && tree.parent(node) == Some(unit)));
+        let ring = std::iter::successors(tree.ring_next(unit), |&last| tree.ring_next(last));
+        let others = tree.parent(unit).map(|parent| tree.child_set(parent).minus(&IdSet::of(unit.0)));
+        let passed: IdSet = ring.take_while(|&other| other != unit).map(|other| other.0).collect();
+        assert_eq!(passed, others.unwrap_or_default());
+        assert!(tree.lineage(unit).map(|above| tree.rank(above)).is_sorted_by(|lower, higher| lower > higher));
+    }
+    let units = tree.units_in(tree.top());
+    assert!(tree.are_units(&units) && !tree.are_devices(&units) && !tree.are_units(&tree.devices()));
+    assert!(tree.are_nodes(&tree.devices()) && !tree.are_nodes(&IdSet::of(tree.added_device_ids().end)));
+}
+
+fn uneven() -> Topology {
+    let mut sizes = [2, 3, 1].into_iter().cycle();
+    Arc::new(Tree::from_fan_outs(|_| sizes.next().unwrap())).into()
+}
+
+#[test]
+fn every_set_agrees_with_the_parents_after_any_additions_and_moves() {
+    let mut tree = uneven();
+    assert_sets_agree_with_parents(&tree);
+    for first in ["ic", "d1"] {
+        let mut parent = tree.find(first).unwrap();
+        while !tree.is_crew(parent) {
+            (parent, tree) = grown(&tree, parent);
+            assert_sets_agree_with_parents(&tree);
+        }
+    }
+    let units = Vec::from_iter(tree.units_in(tree.top()).iter().map(NodeId));
+    let count = units.len();
+    // Strides that are prime to the number of units mix the tiers, and leave some units empty.
+    for turn in 0..count * count {
+        let (unit, parent) = (units[turn * 7 % count], units[turn * 11 / count % count]);
+        let Some(moved) = moved(&tree, unit, parent) else { continue };
+        assert_eq!((moved.parent(unit), moved.code(unit)), (Some(parent), tree.code(unit)));
+        tree = moved;
+        assert_sets_agree_with_parents(&tree);
+    }
+    let moves = |&unit: &NodeId| tree.changes_of(unit).filter(|change| change.is_move()).count();
+    assert!(units.iter().map(moves).sum::<usize>() > 3 && units.iter().map(moves).max() == Some(1));
+}
+
+#[test]
+fn a_unit_moves_only_within_its_tier_and_its_old_superior_keeps_only_its_signature() {
+    let tree = uneven();
+    let id = |name| tree.find(name).unwrap();
+    for (unit, parent) in [("ic", "ic"), ("d1-s1", "ic"), ("d1-s1", "d1-s2"), ("d1-s1-c1-u1", "d1-s1-c2")] {
+        assert_eq!(moved(&tree, id(unit), id(parent)), None, "{unit} under {parent}");
+    }
+    let (after, crew) = (moved(&tree, id("d1-s1"), id("d2")).unwrap(), id("d1-s1-c1"));
+    assert!(after.may_command(id("d2"), crew) && !after.may_command(id("d1"), crew));
+    assert!(after.has_ever_commanded(id("d1"), crew) && !after.has_ever_commanded(id("d1-s2"), crew));
+    assert_eq!(moved(&after, id("d1-s1"), id("d1")).unwrap().units_in(id("d1")), tree.units_in(id("d1")));
+}
+
+#[test]
+fn an_added_node_has_its_tier_code_and_home_before_the_news_of_it() {
+    let tree = uneven();
+    let (crew, after) = grown(&tree, tree.find("d1-s1").unwrap());
+    let radio = NodeId(after.spares_in(crew).iter().last().unwrap());
+    assert_eq!((tree.tier(crew), tree.tier(radio), tree.parent(radio)), (Tier::Crew, Tier::Device, Some(crew)));
+    assert_eq!(tree.code(radio), "nc131072-x256");
+    assert_eq!([crew, radio].map(|node| tree.find_code(&after.code(node))), [Some(crew), Some(radio)]);
+    assert!(!tree.is_placed(radio) && after.is_placed(radio));
+    for unknown in ["nc0", "nc01", "nc1-x257", "ns1-x1", "nd999999", "n"] {
+        assert_eq!(tree.find_code(unknown), None, "{unknown}");
+    }
+}
+
+#[test]
+fn at_first_the_rings_are_those_that_the_links_are_laid_by() {
+    let tree = uneven();
+    for node in tree.founding.nodes() {
+        assert!(tree.spare_neighbours(node).eq(tree.founding.spare_neighbours(node)));
+    }
+}

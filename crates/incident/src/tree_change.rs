@@ -1,0 +1,206 @@
+//! A change to the tree of a running incident, signed by a command post.
+//!
+//! An addition and a retirement stand for good. A unit's parent and its address are *registers*: a change to one names the
+//! changes that its post had seen, and takes their place. So only the present is kept, and two that are both left are in conflict.
+
+use ed25519_dalek::Signature;
+use serde::{Deserialize, Serialize};
+
+use crate::layout::{self, Decode, Encode, layouts};
+use crate::{Credentials, IdSet, Incident, NodeId, Topology, address, mark_test, name, sign_marked};
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Act {
+    Add {
+        parent: NodeId,
+        name: String,
+        /// The key that checks its relay's signatures.
+        key: [u8; 32],
+        address: Option<String>,
+    },
+    Move {
+        parent: NodeId,
+        /// Every parent that it had had, the latest first. What those have signed stays valid.
+        formers: Vec<NodeId>,
+        /// How many of those it may still believe itself to be under. The last is the one that it is known to have saved.
+        bound: u32,
+    },
+    Address(String),
+    Retire(Box<Retirees>),
+}
+
+/// Those whom a retirement takes.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Retirees {
+    pub units: IdSet,
+    pub devices: IdSet,
+    /// The units that the post knew to have moved out of those.
+    pub left: IdSet,
+    /// Whether their radios are off, so that no one waits for them to save this.
+    pub gone: bool,
+}
+
+/// A change's place among those of its register. Of two in conflict, the greater wins.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Version {
+    pub generation: u32,
+    pub tag: [u8; 4],
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TreeChange {
+    pub unit: NodeId,
+    pub by: NodeId,
+    pub act: Act,
+    /// The last few generations of its register that its post had seen. For a retirement, the moves of its units.
+    pub seen: Vec<Version>,
+    pub signature: Signature,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TreeChangeId {
+    pub unit: NodeId,
+    pub tag: [u8; 4],
+}
+
+/// The format of what a post signs. Disks and keys keep changes in it too, so a kind's bytes can never change.
+enum Signed {}
+
+layouts! { Signed:
+    struct Retirees { units: IdSet, devices: IdSet, left: IdSet, gone: bool }
+    struct Version { generation: u32, tag: [u8; 4] }
+    enum Act {
+        0 = Add { parent: NodeId, name: String, key: [u8; 32], address: Option<String> },
+        1 = Move { parent: NodeId, formers: Vec<NodeId>, bound: u32 },
+        2 = Address { 0: String },
+        3 = Retire { 0: Box<Retirees> },
+    }
+}
+
+impl<F> Encode<F> for TreeChange {
+    fn encode(&self, out: &mut Vec<u8>) {
+        let Self { unit, by, act, seen, signature } = self;
+        Encode::<Signed>::encode(&(unit, by, act, seen, signature), out);
+    }
+}
+
+impl<F> Decode<F> for TreeChange {
+    fn decode(bytes: &mut &[u8]) -> layout::Result<Self> {
+        let (unit, by, act, seen, signature) = Decode::<Signed>::decode(bytes)?;
+        Ok(Self { unit, by, act, seen, signature })
+    }
+}
+
+impl Act {
+    /// Whether both write the same register of a unit.
+    pub fn rivals(&self, other: &Self) -> bool {
+        matches!((self, other), (Self::Move { .. }, Self::Move { .. }) | (Self::Address(_), Self::Address(_)))
+    }
+}
+
+impl TreeChange {
+    /// How many generations a change names. It takes the place of any that is older, seen or not.
+    pub const GENERATIONS_NAMED: u32 = 4;
+
+    /// It comes after all that `tree` holds. One change makes a record of its own under each [mark](sign_marked).
+    pub fn sign(tree: &Topology, unit: NodeId, act: Act, post: &Credentials, mark: &[u8]) -> Self {
+        let seen = tree.seen_by(unit, &act);
+        let unsigned = Self { unit, by: post.node, act, seen, signature: [0; 64].into() };
+        Self { signature: sign_marked(&post.signing_key(), mark, &unsigned.signed_bytes()), ..unsigned }
+    }
+
+    fn signed_bytes(&self) -> Vec<u8> {
+        layout::to_bytes::<Signed>(&("echelon 1 tree change", self.unit, self.by, &self.act, &self.seen))
+    }
+
+    pub fn has_mark(&self, post: &Credentials, mark: &[u8]) -> bool {
+        mark_test(&post.signing_key(), mark)(&self.signed_bytes(), &self.signature)
+    }
+
+    pub fn id(&self) -> TreeChangeId {
+        let [a, b, c, d, ..] = *self.signature.r_bytes();
+        TreeChangeId { unit: self.unit, tag: [a, b, c, d] }
+    }
+
+    pub fn version(&self) -> Version {
+        let last = self.seen.iter().map(|seen| seen.generation).max();
+        Version { generation: last.map_or(0, |last| last.saturating_add(1)), tag: self.id().tag }
+    }
+
+    /// This is transitive, so what is left is the same in whatever order changes come.
+    pub fn supersedes(&self, other: &Self) -> bool {
+        let is_long_past =
+            || other.version().generation < self.version().generation.saturating_sub(Self::GENERATIONS_NAMED);
+        self.unit == other.unit
+            && self.act.rivals(&other.act)
+            && (self.seen.contains(&other.version()) || is_long_past())
+    }
+
+    pub fn retirees(&self) -> Option<&Retirees> {
+        if let Act::Retire(retirees) = &self.act { Some(retirees) } else { None }
+    }
+
+    pub fn is_move(&self) -> bool {
+        matches!(self.act, Act::Move { .. })
+    }
+
+    /// The name that it gives to a new unit.
+    pub fn name(&self) -> Option<&str> {
+        if let Act::Add { name, .. } = &self.act { Some(name) } else { None }
+    }
+
+    /// The parent that it gives, and then the former ones.
+    pub fn parents(&self) -> impl Iterator<Item = NodeId> + '_ {
+        let (parent, formers) = match &self.act {
+            Act::Add { parent, .. } => (Some(*parent), &[][..]),
+            Act::Move { parent, formers, .. } => (Some(*parent), &formers[..]),
+            _ => (None, &[][..]),
+        };
+        parent.into_iter().chain(formers.iter().copied())
+    }
+
+    /// Whether it changes any of these units.
+    pub fn changes_any(&self, units: &IdSet) -> bool {
+        units.contains(self.unit.0) || self.retirees().is_some_and(|retirees| retirees.units.meets(units))
+    }
+
+    /// The nodes that are to say when they have saved it.
+    pub fn awaited(&self) -> IdSet {
+        match &self.act {
+            Act::Move { .. } => IdSet::of(self.unit.0),
+            Act::Retire(retirees) if !retirees.gone => IdSet::union([&retirees.units, &retirees.devices]),
+            _ => IdSet::default(),
+        }
+    }
+
+    /// It goes by ids alone, so it is the same whichever other changes a node has.
+    pub fn is_well_formed(&self, tree: &Topology) -> bool {
+        let is_address = |text: &String| text.len() <= address::BYTES_MAX;
+        let is_above = |parent| {
+            tree.is_unit(parent)
+                && tree.place(parent) == parent
+                && tree.tier(parent).below() == Some(tree.tier(self.unit))
+        };
+        let fits = match &self.act {
+            Act::Add { name, address, .. } => {
+                tree.is_added(self.unit) && name::check(name).is_ok() && address.iter().all(is_address)
+            }
+            Act::Move { formers, bound, .. } => (1..=formers.len()).contains(&(*bound as usize)),
+            Act::Address(address) => is_address(address),
+            Act::Retire(retirees) => {
+                let Retirees { units, devices, left, .. } = &**retirees;
+                let are_lower_units = |ids: &IdSet| tree.are_units(ids) && !ids.meets(&tree.posts());
+                units.contains(self.unit.0)
+                    && are_lower_units(units)
+                    && are_lower_units(left)
+                    && tree.are_devices(devices)
+            }
+        };
+        tree.is_unit(self.unit) && self.parents().all(is_above) && fits
+    }
+
+    pub fn is_genuine(&self, incident: &Incident) -> bool {
+        let Incident { tree, keys, .. } = incident;
+        tree.is_post(self.by) && keys.is_by(tree, self.by, &self.signed_bytes(), &self.signature)
+    }
+}
