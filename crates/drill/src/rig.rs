@@ -5,9 +5,9 @@ use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use echelon_daemon::folder::{AddressBook, IncidentDir};
+use echelon_daemon::folder::{AddressBook, IncidentDir, NodeFolder};
 use echelon_incident::{NodeId, Tree};
-use echelon_scenario::{Action, Conductor, Micros, Nets, Phase, Share, StartDisk};
+use echelon_scenario::{Action, Chart, Conductor, Ids, Micros, Nets, Phase, Share, StartDisk};
 
 use crate::event::Event;
 use crate::fleet::{FILES_PER_NODE, Fleet, NodePlan, Order};
@@ -35,6 +35,8 @@ pub struct RigArgs {
 
 /// A machine that is ready for an incident: it has radios and addresses, and Ctrl-C no longer ends the process.
 pub struct Site {
+    /// Every node goes by its slot in this.
+    chart: Chart,
     executable: PathBuf,
     share: Share,
     emulator: Emulator,
@@ -45,13 +47,13 @@ pub struct Site {
 
 impl Site {
     /// Once in a process, as it takes over SIGINT, SIGTERM and SIGHUP.
-    pub fn prepare(args: &RigArgs, tree: &Tree, seed: u64, hosts: Option<(&Hosts, Sender<Note>)>) -> Result<Self> {
-        let (all, most) = (tree.node_count(), Addresses::NODES_MAX);
+    pub fn prepare(args: &RigArgs, chart: &Chart, seed: u64, hosts: Option<(&Hosts, Sender<Note>)>) -> Result<Self> {
+        let (all, most) = (chart.node_count(), Addresses::NODES_MAX);
         ensure!(
             all <= most,
             "emulated radios serve {most} nodes at most, not {all}; choose a smaller shape, or use `echelon sim`"
         );
-        let share = hosts.as_ref().map_or_else(|| Share::whole(tree), |(hosts, _)| hosts.share.clone());
+        let share = hosts.as_ref().map_or_else(|| Share::whole_chart(chart), |(hosts, _)| hosts.share.clone());
         let nodes = share.nodes().count() as u32;
         let (needed, allowed) =
             (u64::from(nodes) * FILES_PER_NODE + FILES_BESIDES, rlimit::increase_nofile_limit(u64::MAX)?);
@@ -69,7 +71,7 @@ impl Site {
             Some(pulse) => Emulator::on_mesh(pulse.mesh.clone(), pulse.clock.clone(), seed),
             None => Emulator::start(nodes, seed),
         }?;
-        Ok(Self { executable, share, emulator, pulse, sender, events })
+        Ok(Self { chart: chart.clone(), executable, share, emulator, pulse, sender, events })
     }
 
     /// On several machines, waits until this one has the run and its clock. `None` means Ctrl-C.
@@ -97,6 +99,12 @@ impl Site {
         self.emulator.addresses()
     }
 
+    /// For the units of the tree that `init` makes.
+    pub fn address_book(&self, tree: &Tree) -> AddressBook {
+        let ids = Ids::new(&self.chart);
+        AddressBook::from_fn(tree, |unit| self.addresses().proxy(ids.slot(unit).expect("each founder has a slot")))
+    }
+
     pub fn add_nets(&mut self, nets: &Nets, seed: u64) -> Result<()> {
         self.emulator.add_nets(nets.conditions, seed)
     }
@@ -107,19 +115,19 @@ impl Site {
         std::fs::create_dir_all(&logs).with_context(|| format!("can't make {}", logs.display()))?;
         // Addresses are given on the command line, so the nodes' folders stay fit for a plain `echelon node`.
         let book = dir.path().join(EMULATED_ADDRESSES);
-        AddressBook::from_fn(tree, |unit| self.addresses().proxy(unit)).write(&book, tree)?;
+        self.address_book(tree).write(&book, tree)?;
         let plan = |node| {
-            let (name, api) = (tree.name(node), self.addresses().own(node));
-            let folder = dir.node(node);
+            let (name, api) = (self.chart.name(node), self.addresses().own(node));
+            let folder = NodeFolder::in_incident(dir.path(), &name);
             let log = logs.join(folder.path().file_name().unwrap_or_default()).with_added_extension("log");
-            let is_device = tree.is_device(node);
+            let is_device = self.chart.is_device(node);
             let mut plan = NodePlan { node, name, is_device, folder, args: Vec::new(), api, log, clock: None };
             plan.args.extend(["listen", "api"].map(|option| format!("--{option}={api}").into()));
             plan.args.extend(["--addresses".into(), book.clone().into()]);
             adjust(node, &mut plan).map(|()| plan)
         };
         let plans = self.share.nodes().map(plan).collect::<Result<_>>()?;
-        let Self { executable, share, emulator, pulse, sender, events } = self;
+        let Self { executable, share, emulator, pulse, sender, events, .. } = self;
         let clock = pulse.as_ref().map_or_else(Stopwatch::start, |pulse| pulse.clock.clone());
         let fleet = Fleet::new(executable, plans, clock.clone(), sender)?;
         Ok(Rig { fleet, emulator, events, clock, share, pulse, scribe: None })

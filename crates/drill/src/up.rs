@@ -41,7 +41,8 @@ pub fn run(args: &UpArgs) -> Result<ExitCode> {
     let share = hosts.as_ref().map_or_else(|| Share::whole(&tree), |hosts| hosts.share.clone());
     existing.iter().try_for_each(|dir| check_nodes(dir, &share))?;
     // There is no history for the hosts' notes to go in.
-    let site = Site::prepare(&args.rig, &tree, seed, hosts.as_ref().map(|hosts| (hosts, mpsc::channel().0)))?;
+    let site =
+        Site::prepare(&args.rig, &tree.clone().into(), seed, hosts.as_ref().map(|hosts| (hosts, mpsc::channel().0)))?;
     if hosts.is_some() && site.join()?.is_none() {
         return Ok(ExitCode::SUCCESS);
     }

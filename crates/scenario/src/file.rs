@@ -10,13 +10,12 @@ use echelon_radio::LinkConditions;
 use serde::Deserialize;
 
 use crate::plan::Plan;
-use crate::{Chart, Deed, Error, Fault, Micros, Nets, SECOND, START_UP_USUAL, Step, micros};
+use crate::{Chart, Deed, Error, Fault, Micros, Nets, POSTS_KBPS_USUAL, SECOND, START_UP_USUAL, Step, micros};
 
 /// Ten years, which keeps every sum of times far from overflow.
 pub(crate) const SECONDS: RangeInclusive<f64> = 0.0..=315_360_000.0;
 /// What the promises allow for converging.
 const QUIET_S_MIN: f64 = 60.0;
-const POSTS_KBPS_USUAL: f64 = 256.0;
 
 #[derive(Debug, Clone, PartialEq)]
 pub struct Scenario {

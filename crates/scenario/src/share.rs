@@ -24,7 +24,7 @@ impl Share {
     }
 
     /// The same, with those that are added later.
-    pub(crate) fn whole_chart(chart: &Chart) -> Self {
+    pub fn whole_chart(chart: &Chart) -> Self {
         Self { host: 0, hosts: 1, owners: chart.nodes().map(|_| 0).collect() }
     }
 

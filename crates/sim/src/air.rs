@@ -69,7 +69,8 @@ impl Air {
             let seed = generator(self.seed, "link", u64::from(lower.0) << 32 | u64::from(upper.0)).random();
             Channel { lower, state, link: Link::new(seed) }
         });
-        channel.state = state;
+        // After a ring has changed, the other end may be the one that dials.
+        (channel.lower, channel.state) = (lower, state);
         if let Some(state) = state {
             channel.link.set_cut(Direction::Up, state.cut_up);
             channel.link.set_cut(Direction::Down, state.cut_down);

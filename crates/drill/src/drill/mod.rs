@@ -7,10 +7,11 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::{Context, Result, bail};
-use echelon_daemon::folder::{AddressBook, Endpoints, IncidentDir, fresh_authority};
-use echelon_incident::{NodeId, Tree};
+use echelon_daemon::folder::{Endpoints, IncidentDir, fresh_authority};
+use echelon_incident::NodeId;
 use echelon_scenario::{
-    Conductor, Deed, Draw, Fault, Nodes, Phase, ProgressView, Recording, RunArgs, Scenario, print, publish_report,
+    Chart, Conductor, Deed, Draw, Fault, Ids, Nodes, Phase, ProgressView, Recording, RunArgs, Scenario, print,
+    publish_report,
 };
 use tally::Tally;
 use tempfile::TempDir;
@@ -66,11 +67,11 @@ pub fn run(args: &DrillArgs) -> Result<ExitCode> {
     if scenario.net.is_some() {
         bail!("a node can't use a net's radio yet, so run a scenario with [net] in `echelon sim`");
     }
-    let (tree, settings) = (scenario.tree(), scenario.settings());
+    let (tree, settings) = (scenario.chart(), scenario.settings());
     if tree.nodes().any(|node| may_jump(&scenario, &tree, node)) {
         FakeClock::prove(&args.libfaketime)?;
     }
-    if let Some(mut hosts) = args.rig.hosts.resolve(&tree, &(&scenario, args.quiet_s))? {
+    if let Some(mut hosts) = args.rig.hosts.resolve(&scenario.tree(), &(&scenario, args.quiet_s))? {
         hosts.start_up = scenario.start_up();
         return spread::run(args, &scenario, &hosts).map(|()| ExitCode::SUCCESS);
     }
@@ -103,11 +104,12 @@ fn launch(args: &DrillArgs, scenario: &Scenario, mut site: Site) -> Result<(Temp
     if let Some(nets) = &scenario.net {
         site.add_nets(nets, scenario.seed)?;
     }
-    let (tree, scratch, addresses) = (scenario.tree(), make_scratch(args)?, site.addresses());
-    let book = AddressBook::from_fn(&tree, |unit| addresses.proxy(unit));
+    let (tree, chart, scratch, addresses) = (scenario.tree(), scenario.chart(), make_scratch(args)?, site.addresses());
+    let (book, ids) = (site.address_book(&tree), Ids::new(&chart));
     let dir = IncidentDir::create(scratch.path(), tree.clone(), scenario.settings(), fresh_authority(), &book)?;
-    dir.add_nodes(tree.nodes(), |node| Endpoints { listen: addresses.own(node), api: addresses.own(node) })?;
-    let rig = site.launch(&dir, |node, plan| give_clock(args, scenario, &tree, node, plan))?;
+    let own = |id| addresses.own(ids.slot(id).expect("each founder has a slot"));
+    dir.add_nodes(tree.nodes(), |id| Endpoints { listen: own(id), api: own(id) })?;
+    let rig = site.launch(&dir, |node, plan| give_clock(args, scenario, &chart, node, plan))?;
     Ok((scratch, rig))
 }
 
@@ -124,15 +126,15 @@ fn make_scratch(args: &DrillArgs) -> Result<TempDir> {
     Ok(scratch)
 }
 
-fn give_clock(args: &DrillArgs, scenario: &Scenario, tree: &Tree, node: NodeId, plan: &mut NodePlan) -> Result<()> {
+fn give_clock(args: &DrillArgs, scenario: &Scenario, tree: &Chart, node: NodeId, plan: &mut NodePlan) -> Result<()> {
     if may_jump(scenario, tree, node) {
-        plan.clock = Some(FakeClock::new(&args.libfaketime, plan.folder.path().join("clock"))?);
+        plan.clock = Some(FakeClock::new(&args.libfaketime, plan.log.with_extension("clock"))?);
     }
     Ok(())
 }
 
 /// Whether a `clock` step names this node or may draw it. Devices move, so a draw may find any of them anywhere.
-fn may_jump(scenario: &Scenario, tree: &Tree, node: NodeId) -> bool {
+fn may_jump(scenario: &Scenario, tree: &Chart, node: NodeId) -> bool {
     let is_under = |unit: &str| tree.is_device(node) || tree.find(unit).is_some_and(|unit| tree.contains(unit, node));
     let mut steps =
         scenario.steps.iter().filter(|step| matches!(step.deed, Deed::Fault { fault: Fault::Clock { .. }, .. }));
@@ -147,7 +149,7 @@ fn may_jump(scenario: &Scenario, tree: &Tree, node: NodeId) -> bool {
 fn play(
     rig: &mut Rig,
     conductor: &mut Conductor,
-    tree: &Tree,
+    tree: &Chart,
     mut attend: impl FnMut(&Rig, &mut Conductor),
 ) -> Result<[Tally; 2]> {
     let mut view = ProgressView::default();
@@ -192,7 +194,7 @@ mod tests {
                 { at_s = 1, do = "pause", nodes = "d1" },
             ]"#;
         let scenario: Scenario = text.parse().unwrap();
-        let tree = scenario.tree();
+        let tree = scenario.chart();
         let hit = tree.nodes().filter(|&node| may_jump(&scenario, &tree, node)).map(|node| tree.name(node));
         assert_eq!(hit.collect::<Vec<_>>(), ["ic", "d2-s1-c1", "d2-s1-c2"]);
     }

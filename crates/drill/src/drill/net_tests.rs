@@ -37,7 +37,7 @@ fn a_drill_refuses_nets_and_says_where_they_run() {
 #[test]
 fn the_conductors_radios_get_modems_and_what_they_send_is_in_the_usage() {
     let (args, scenario) = (args_in(&TempDir::new().unwrap()), SCENARIO.parse::<Scenario>().unwrap());
-    let tree = scenario.tree();
+    let tree = scenario.chart();
     let site = Site::prepare(&args.rig, &tree, scenario.seed, None).unwrap();
     let (_scratch, mut rig) = launch(&args, &scenario, site).unwrap();
     let mut conductor = Conductor::new(&scenario, Recording { telemetry_cap_kib: 64, history: None }).unwrap();

@@ -17,11 +17,12 @@ use crate::rig::{Rig, Site, Turn};
 const LINGER: Duration = Duration::from_secs(1);
 
 pub(super) fn run(args: &DrillArgs, scenario: &Scenario, hosts: &Hosts) -> Result<()> {
+    scenario.fits(&hosts.share)?;
     let history =
         args.run.history.as_ref().context("with --hosts, give --history a folder; `echelon check` reads it")?;
     ensure!(args.report.is_none(), "no one host has the verdict; give --report to `echelon check`");
     std::fs::create_dir_all(history).with_context(|| format!("can't make {}", history.display()))?;
-    let (tree, settings, share) = (scenario.tree(), scenario.settings(), &hosts.share);
+    let (tree, settings, share) = (scenario.chart(), scenario.settings(), &hosts.share);
     let notes = mpsc::channel();
     let site = Site::prepare(&args.rig, &tree, scenario.seed, Some((hosts, notes.0.clone())))?;
     let run = site.join()?.context(INTERRUPTED)?;
@@ -31,7 +32,7 @@ pub(super) fn run(args: &DrillArgs, scenario: &Scenario, hosts: &Hosts) -> Resul
     let header = scenario.header(settings.telemetry_cap_kib);
     let (dir, disk) = match IncidentDir::exists(&path) {
         true => (IncidentDir::open(&path)?, Disk::Kept),
-        false => (hosts.create_incident(&path, &tree, settings)?, Disk::Empty),
+        false => (hosts.create_incident(&path, &scenario.tree(), settings)?, Disk::Empty),
     };
     eprintln!("host {} has {} nodes, in {}", share.host(), share.nodes().count(), path.display());
     let mut rig = site.launch(&dir, |node, plan| give_clock(args, scenario, &tree, node, plan))?;

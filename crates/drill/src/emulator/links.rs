@@ -61,11 +61,11 @@ impl Links {
     ) -> Option<impl Iterator<Item = Arrival> + use<>> {
         let entries = self.entries.read();
         let ways = [(from, to, Direction::Up), (to, from, Direction::Down)];
-        let (entry, direction) = ways
-            .into_iter()
-            .find_map(|(lower, upper, direction)| Some((entries.get(&LinkEnds { lower, upper })?, direction)))?;
-        let Entry { link, conditions } = &mut *entry.lock();
-        link.send(conditions.as_ref()?, direction, at, bytes.to_vec()).ok()
+        // After a ring has changed, a pair may have its link the other way round.
+        ways.into_iter().find_map(|(lower, upper, direction)| {
+            let Entry { link, conditions } = &mut *entries.get(&LinkEnds { lower, upper })?.lock();
+            link.send(conditions.as_ref()?, direction, at, bytes.to_vec()).ok()
+        })
     }
 
     pub fn air_bytes(&self, nodes: usize) -> Vec<[u64; 2]> {

@@ -3,7 +3,8 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use echelon_daemon::folder::NodeFolder;
+use echelon_api::Enrolled;
+use echelon_daemon::folder::{NodeFolder, SpareFolder};
 use echelon_scenario::{SnapshotId, StartDisk};
 
 pub(super) fn snapshot(folder: &NodeFolder, snapshot: SnapshotId) -> io::Result<()> {
@@ -22,9 +23,14 @@ pub(super) fn prepare(folder: &NodeFolder, disk: StartDisk) -> io::Result<()> {
     }
 }
 
-/// The file keeps its permissions.
-pub(super) fn change_key(folder: &NodeFolder, key: &str) -> io::Result<()> {
-    fs::write(folder.path().join("node.key"), key)
+/// The file keeps its permissions. A node that has just been added gets its folder, as `enrol` would make it.
+pub(super) fn give_key(folder: &NodeFolder, name: &str, key: String) -> anyhow::Result<()> {
+    if folder.path().try_exists()? {
+        return Ok(fs::write(folder.path().join("node.key"), key)?);
+    }
+    let dir = folder.path().ancestors().nth(2).expect("a node's folder is among an incident's nodes");
+    SpareFolder::prepare(dir, name, None, None)?.fill(&Enrolled { key, ..Enrolled::default() }, None)?;
+    Ok(())
 }
 
 fn snapshot_path(folder: &NodeFolder, SnapshotId(id): SnapshotId) -> PathBuf {

@@ -78,7 +78,12 @@ impl Keeper {
                 self.disk_full = full;
                 self.running.iter().try_for_each(|running| running.process.set_disk_full(full))?;
             }
-            Order::NewKey(key) => disk::change_key(&self.plan.folder, &key).context("can't give it its new key")?,
+            Order::NewKey(key) => {
+                let (folder, name) = (self.plan.folder.clone(), self.plan.name.clone());
+                spawn_blocking(move || disk::give_key(&folder, &name, key))
+                    .await?
+                    .context("can't give it its new key")?;
+            }
             Order::Clock(offset_s) => self.plan.clock.as_ref().context("its clock can't be set")?.set(offset_s)?,
         }
         Ok(())

@@ -13,26 +13,31 @@ use crate::{Deed, Error, HostId, Micros, Outcome, SECOND, Scenario, Share, Stage
 
 const ADOPT_AGAIN_AFTER: Micros = SECOND;
 
+impl Scenario {
+    /// Fails if it needs one host, and the nodes are dealt to several.
+    pub fn fits(&self, share: &Share) -> Result<(), Error> {
+        const ONLY_FOUNDERS: &str = "needs one host, as hosts share out only the tree that init makes";
+        let problem = |(step, number): (&Step, usize)| match &step.deed {
+            Deed::Replace(_) => Some(
+                "a replace step needs one host, as nothing carries a new key from ic's host to the device's".into(),
+            ),
+            Deed::Command(command) if command.cancel_by.is_some() => Some(
+                "cancel_by needs one host, as nothing carries a command's id from its issuer's host to another".into(),
+            ),
+            Deed::Tree(step) => Some(format!("step {number} ({}) {ONLY_FOUNDERS}", step.verb.name())),
+            _ => None,
+        };
+        let problem = self.steps.iter().zip(1..).find_map(problem);
+        let problem = problem.or_else(|| self.deputy.then(|| format!("`deputy = true` {ONLY_FOUNDERS}")));
+        problem.filter(|_| !share.is_whole()).map_or(Ok(()), |problem| Err(Error::Scenario(problem)))
+    }
+}
+
 impl Conductor {
     /// It has no judge: its driver saves what [`take_records`](Self::take_records) gives. It stays in start-up until
     /// [`load_at`](Self::load_at) or [`rejoin_at`](Self::rejoin_at), and its quiet part lasts for `quiet`.
     pub fn shared(scenario: &Scenario, share: Share, now: Micros, quiet: Micros) -> Result<Self, Error> {
-        if !share.is_whole() && scenario.steps.iter().any(|step| matches!(step.deed, Deed::Replace(_))) {
-            let problem = "a replace step needs one host, as nothing carries a new key from ic's host to the device's";
-            return Err(Error::Scenario(problem.to_owned()));
-        }
-        let is_cancelled_elsewhere =
-            |step: &Step| matches!(&step.deed, Deed::Command(command) if command.cancel_by.is_some());
-        if !share.is_whole() && scenario.steps.iter().any(is_cancelled_elsewhere) {
-            let problem =
-                "cancel_by needs one host, as nothing carries a command's id from its issuer's host to another";
-            return Err(Error::Scenario(problem.to_owned()));
-        }
-        if let Some(what) = scenario.beyond_a_fixed_tree().filter(|_| !share.is_whole()) {
-            return Err(Error::Scenario(format!(
-                "{what} needs one host, as hosts share out only the tree that init makes"
-            )));
-        }
+        scenario.fits(&share)?;
         let mut conductor = Self::scripted(scenario, share, now, scenario.settings().telemetry_cap_kib)?;
         conductor.begin_recording(Recorder::unjudged(scenario));
         conductor.script().fixed_quiet = Some(quiet.max(conductor.script().quiet_min));
