@@ -109,14 +109,9 @@ fn what_this_machine_cannot_run_is_refused_before_anything_starts() {
 
 #[test]
 fn what_nodes_cannot_do_yet_is_refused_by_the_drill_and_the_simulator_before_anything_starts() {
-    let (deputy, retire) = (format!("deputy = true\n{LONG_PAUSE}"), LONG_PAUSE.replace("pause", "retire"));
-    for (scenario, cause) in
-        [(deputy, "`deputy = true` can't be run yet"), (retire, "step 1 (retire) can't be run yet")]
-    {
-        let home = with_scenario(&scenario);
-        for command in [DRILL, "sim scenario.toml"] {
-            home.refused(&format!("{command} --history history.jsonl"), cause);
-        }
-        assert!(!home.path("scratch").exists() && !home.path("history.jsonl").exists());
+    let home = with_scenario(&LONG_PAUSE.replace("pause", "replace_relay"));
+    for command in [DRILL, "sim scenario.toml"] {
+        home.refused(&format!("{command} --history history.jsonl"), "step 1 (replace_relay) can't be run yet");
     }
+    assert!(!home.path("scratch").exists() && !home.path("history.jsonl").exists());
 }

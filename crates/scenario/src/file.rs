@@ -10,7 +10,7 @@ use echelon_radio::LinkConditions;
 use serde::Deserialize;
 
 use crate::plan::Plan;
-use crate::{Chart, Deed, Error, Fault, Micros, Nets, POSTS_KBPS_USUAL, SECOND, START_UP_USUAL, Step, micros};
+use crate::{Chart, Deed, Error, Fault, Micros, Nets, SECOND, START_UP_USUAL, Step, micros};
 
 /// Ten years, which keeps every sum of times far from overflow.
 pub(crate) const SECONDS: RangeInclusive<f64> = 0.0..=315_360_000.0;
@@ -131,19 +131,14 @@ impl Scenario {
         Plan::new(self).expect("the scenario was validated")
     }
 
-    /// The first thing in it that needs a deputy, or a tree that can change.
-    pub(crate) fn beyond_a_fixed_tree(&self) -> Option<String> {
-        let step = self.steps.iter().zip(1..).find_map(|(step, number)| match &step.deed {
-            Deed::Tree(step) => Some(format!("step {number} ({})", step.verb.name())),
-            _ => None,
-        });
-        step.or(self.deputy.then(|| "`deputy = true`".to_owned()))
-    }
-
-    /// For a driver of real nodes, which have no deputy and one tree for life.
+    /// For a driver of real nodes, which have one tree for life.
     pub fn require_fixed_tree(&self) -> Result<(), Error> {
-        self.beyond_a_fixed_tree().map_or(Ok(()), |what| {
-            Err(Error::Scenario(format!("{what} can't be run yet: nodes have no deputy, and their tree can't change")))
+        self.steps.iter().zip(1..).try_for_each(|(step, number)| match &step.deed {
+            Deed::Tree(step) => Err(Error::Scenario(format!(
+                "step {number} ({}) can't be run yet: nodes can't do that",
+                step.verb.name()
+            ))),
+            _ => Ok(()),
         })
     }
 
@@ -156,6 +151,7 @@ impl Scenario {
         let mtu = self.net.as_ref().map_or(self.link.mtu, |nets| nets.conditions.pair.mtu.min(self.link.mtu));
         Settings {
             neighbours: self.neighbours,
+            posts_kbps: self.posts_kbps,
             radio: LinkConditions { mtu, ..self.link }.radio(),
             net: self.net.as_ref().map(Nets::told),
             ..Settings::default()
@@ -246,7 +242,7 @@ impl FromStr for Scenario {
             seed: top.seed.unwrap_or(1),
             neighbours: top.neighbours.unwrap_or(true),
             deputy: top.deputy,
-            posts_kbps: top.posts_kbps.unwrap_or(POSTS_KBPS_USUAL),
+            posts_kbps: top.posts_kbps.unwrap_or_else(|| Settings::default().posts_kbps),
             link: top.link,
             net: top.net.map(|keys| Nets::from_keys(keys, top.link)).transpose().map_err(in_net)?,
             load: top.load,

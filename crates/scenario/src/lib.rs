@@ -40,9 +40,6 @@ pub use tree_step::{TreeStep, TreeVerb, UnitShape};
 pub use view::ProgressView;
 pub use whereabouts::Whereabouts;
 
-/// The rate of the link between the posts, unless a scenario gives another.
-pub const POSTS_KBPS_USUAL: f64 = 256.0;
-
 pub const MILLISECOND: Micros = 1_000;
 pub const SECOND: Micros = 1_000_000;
 

@@ -9,8 +9,8 @@ use echelon_api::{ApiError, NodeState, Reply, Request};
 use echelon_incident::{Authority, Incident, NodeId, Settings, Tree};
 use echelon_radio::{LinkConditions, LinkOverride};
 use echelon_scenario::{
-    Action, CallId, Chart, CutDirection, Fault, FaultId, LinkChange, LinkGraph, MILLISECOND, Micros, Outcome,
-    POSTS_KBPS_USUAL, SECOND, SnapshotId, StartDisk,
+    Action, CallId, Chart, CutDirection, Fault, FaultId, LinkChange, LinkGraph, MILLISECOND, Micros, Outcome, SECOND,
+    SnapshotId, StartDisk,
 };
 
 use crate::Image;
@@ -52,7 +52,7 @@ impl Cluster {
     /// The same for an incident that may change. `tree` is the one that `init` makes, and `chart` has all that will come.
     pub fn charted(tree: Tree, chart: Chart, settings: Settings, link: LinkConditions, seed: u64) -> Self {
         link.validate().expect("bad link conditions");
-        let graph = LinkGraph::new(chart.clone(), settings.neighbours, link).with_posts_kbps(POSTS_KBPS_USUAL);
+        let graph = LinkGraph::new(chart.clone(), settings.neighbours, link).with_posts_kbps(settings.posts_kbps);
         let cap_kib = settings.telemetry_cap_kib;
         let world = World::new(tree, chart, settings, cap_kib, seed).expect("bad settings");
         let mut cluster = Self { world, graph, faults: BTreeMap::new(), outcomes: BTreeMap::new(), serial: 0 };

@@ -68,7 +68,11 @@ impl World {
     ) -> Result<Self, Error> {
         let authority = Authority::from_seed(generator(seed, "authority", 0).random());
         let seating = Seating::new(&chart);
-        let incident = Incident::new(tree, settings, &authority)?;
+        let (mut incident, mut ids) = (Incident::new(tree, settings, &authority)?, Ids::new(&chart));
+        if let Some(deputy) = chart.deputy() {
+            incident = incident.founded_with_deputy(&authority);
+            ids.learn(incident.tree.deputy_id(), deputy);
+        }
         let mut upper_incident = incident.clone();
         upper_incident.settings.telemetry_cap_kib = upper_cap_kib;
         let shard = |nodes: &Vec<NodeId>| Shard::new(nodes.iter().map(|&id| Station::new(id, seed)).collect(), seed);
@@ -77,7 +81,7 @@ impl World {
                 incident: incident.into(),
                 upper_incident: upper_incident.into(),
                 authority,
-                ids: Ids::new(&chart),
+                ids,
                 chart: chart.clone(),
                 retrees: false,
             },

@@ -64,6 +64,9 @@ pub fn run(args: &DrillArgs) -> Result<ExitCode> {
         bail!("a drill can't make a real disk fail its reads; run a scenario with disk_unreadable in `echelon sim`");
     }
     scenario.require_fixed_tree()?;
+    if scenario.deputy {
+        bail!("`deputy = true` can't be run yet on real processes; run it in `echelon sim`");
+    }
     if scenario.net.is_some() {
         bail!("a node can't use a net's radio yet, so run a scenario with [net] in `echelon sim`");
     }
