@@ -69,9 +69,12 @@ pub struct Status {
     /// Covers the incident's keys, its tree and its catalogue. Only nodes that have the same one can link.
     #[serde(default)]
     pub fingerprint: String,
-    /// The units above this node, from its parent to `ic`.
+    /// The units above this node, from its parent to `ic`. With a deputy, `ic` counts as in reach here if either post is.
     #[serde(default)]
     pub chain: Vec<Superior>,
+    /// With a deputy, both command posts. One that is out of reach is silent.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub posts: Vec<Superior>,
     pub links: Vec<LinkStatus>,
     pub counters: BTreeMap<String, u64>,
     /// The units that this node has not heard from since it started. What lies behind them may be missing or old.
@@ -111,7 +114,7 @@ pub struct Superior {
 pub struct LinkStatus {
     pub peer: String,
     pub up: bool,
-    /// `parent`, `child` or `spare`.
+    /// `parent`, `child` or `spare`, or `post` for the link between the two command posts.
     pub role: String,
     /// Since the peer was last heard.
     pub silent_ms: Option<u64>,

@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::fs;
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use echelon_daemon::folder::{BASE_PORT_DEFAULT, DIR_DEFAULT, IncidentDir};
+use echelon_daemon::folder::{BASE_PORT_DEFAULT, DIR_DEFAULT, IncidentDir, local_deputy};
 use echelon_incident::{Catalogue, Duplex, NodeId, Radio, ReadingKind, Roster, Settings, Shape, Tree, Worst};
 
 use crate::{HAS_TEST_BENCH, output, parse};
@@ -38,6 +39,12 @@ pub struct InitArgs {
     /// With `half`, both directions of a link share its rate
     #[arg(long, default_value = "full", value_parser = parse::one_of::<Duplex>(&["full", "half"]))]
     duplex: Duplex,
+    /// Add `ic2`, a second command post, which is dialled at ADDRESS or else on loopback
+    #[arg(long, value_name = "ADDRESS", num_args = 0..=1, require_equals = true)]
+    deputy: Option<Option<SocketAddr>>,
+    /// The rate of the link between the two command posts
+    #[arg(long, value_name = "KBPS", requires = "deputy", default_value_t = Settings::POSTS_KBPS_USUAL)]
+    posts_kbps: f64,
     /// Leave out the ring and standby links between units
     #[arg(long)]
     no_neighbours: bool,
@@ -120,13 +127,14 @@ fn read_roster(file: &Path, catalogue: &Catalogue, port: u16, is_confirmed: bool
 
 pub fn run(args: InitArgs) -> Result<()> {
     let radio = Radio { kbps: args.kbps, mtu: args.mtu, duplex: args.duplex };
-    let mut settings = Settings { neighbours: !args.no_neighbours, radio, ..Settings::default() };
+    let mut settings =
+        Settings { neighbours: !args.no_neighbours, posts_kbps: args.posts_kbps, radio, ..Settings::default() };
     let catalogue = &mut settings.catalogue;
     catalogue.capabilities.retain(|known| !args.capabilities.contains(known));
     catalogue.capabilities.extend(args.capabilities);
     args.readings.iter().for_each(|reading| reading.apply(catalogue));
 
-    let (tree, addresses) = match (args.shape, &args.roster) {
+    let (tree, mut addresses) = match (args.shape, &args.roster) {
         (Some(shape), _) => (Tree::from_shape(shape), BTreeMap::new()),
         (None, file) => {
             let file = file.as_ref().expect("one of the two is required");
@@ -135,9 +143,18 @@ pub fn run(args: InitArgs) -> Result<()> {
             (roster.tree, roster.addresses)
         }
     };
+    let (deputy, local) = local_deputy(&tree, args.base_port);
+    if let Some(given) = args.deputy {
+        let is_local = addresses.get(&NodeId::IC).is_none_or(|address| address.ip().is_loopback());
+        ensure!(
+            given.is_some() || is_local,
+            "ic is not on loopback, so the deputy needs an address too, and nothing was made; give --deputy=ADDRESS"
+        );
+        addresses.insert(deputy, given.unwrap_or(local));
+    }
     let dir = IncidentDir::init_at(&args.dir, tree, &addresses, settings, args.base_port)?;
     let (tree, path, ic) = (&dir.incident().founding, args.dir.to_string_lossy(), dir.node(NodeId::IC));
-    let (units, devices) = (tree.unit_count(), tree.device_count());
+    let (units, devices) = (tree.unit_count() + u32::from(args.deputy.is_some()), tree.device_count());
     let plural = if devices == 1 { "" } else { "s" };
     output::line(format_args!("Made {path} with {units} units and {devices} device{plural}."))?;
     let start_ic = output::command(&["node", &ic.path().to_string_lossy()])?;

@@ -171,7 +171,7 @@ pub struct Rollup {
 impl Rollup {
     pub fn new(incident: &Incident, root: NodeId) -> Self {
         let totals = Totals::empty(&incident.settings.catalogue);
-        let ids = incident.tree.units_in(root);
+        let ids = incident.tree.units_in(incident.tree.place(root));
         let empty = Unit { totals, heard: [NO_MEMBER; 2], loose: false, members: Vec::new() };
         let units = vec![empty; ids.len() as usize];
         Self { ids, units, members: FxHashMap::default() }

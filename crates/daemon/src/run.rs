@@ -88,7 +88,7 @@ async fn serve(folder: &NodeFolder, overrides: &Overrides) -> Result<(), RunErro
         }
     };
     let mut driver = Driver::new(radio, Box::new(announce.clone()), boot.incident.clone(), addresses, messages)?;
-    let tier = boot.incident.founding.tier(boot.credentials.node);
+    let tier = boot.incident.tree.tier(boot.credentials.node);
     if let Some(address) = awaited {
         tokio::spawn(serve_once_up(address, handle.clone(), token.clone(), tier));
     }

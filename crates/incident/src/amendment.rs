@@ -140,6 +140,11 @@ impl Amendment {
             && self.ban().is_none_or(|ban| tree.has(ban.by))
     }
 
+    pub fn is_by(&self, incident: &Incident, post: NodeId) -> bool {
+        let key = incident.keys.unit(&incident.tree, post);
+        key.is_some_and(|key| key.verify_strict(&self.change.signed_bytes(), &self.signature).is_ok())
+    }
+
     pub fn is_genuine(&self, incident: &Incident) -> bool {
         let bytes = self.change.signed_bytes();
         match self.ban() {

@@ -3,7 +3,7 @@
 //! It hangs beside the tree. `ic` is its parent, so it sends up to `ic` while it can, and is the root when it can't. But it is
 //! no one's child and in no ring, and what is below `ic` is below it too. It is `ic`'s standby, so every division dials it.
 
-use crate::{Authority, Incident, NodeId, Topology};
+use crate::{Authority, IdSet, Incident, NodeId, Topology, Tree};
 
 /// Its name, and its code.
 pub const DEPUTY_NAME: &str = "ic2";
@@ -13,6 +13,13 @@ impl Incident {
     pub fn founded_with_deputy(&self, authority: &Authority) -> Self {
         let key = authority.credentials(self.tree.deputy_id()).signing_key().verifying_key();
         self.with_tree(self.tree.with_deputy(key.to_bytes()))
+    }
+}
+
+impl Tree {
+    /// The id that is kept for the deputy, whether or not there is one.
+    pub fn deputy_id(&self) -> NodeId {
+        NodeId(self.device_ids().end)
     }
 }
 
@@ -36,6 +43,12 @@ impl Topology {
         if self.is_top(post) { self.deputy() } else { self.is_deputy(post).then(|| self.top()) }
     }
 
+    /// The ids that a post may give out. Two posts have half each, as they may not hear each other.
+    pub fn share_of(&self, post: NodeId, ids: &IdSet) -> IdSet {
+        let count = (ids.len() / self.posts().len()) as usize;
+        ids.iter().skip(if self.is_deputy(post) { count } else { 0 }).take(count).collect()
+    }
+
     /// The node itself, and then all that may command it.
     pub fn chain_of_command(&self, node: NodeId) -> impl Iterator<Item = NodeId> + '_ {
         self.lineage(node).chain(self.deputy().filter(|&deputy| deputy != node))
@@ -45,7 +58,7 @@ impl Topology {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Amendment, Edit, IdSet, Settings, Tree};
+    use crate::{Amendment, Edit, Settings};
 
     fn incidents() -> (Authority, Incident, Incident) {
         let (authority, tree) = (Authority::from_seed([1; 32]), Tree::from_shape("2x2x2x2".parse().unwrap()));

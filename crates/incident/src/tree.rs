@@ -244,6 +244,8 @@ impl Tree {
         let mut code = String::with_capacity(16);
         if node == NodeId::IC {
             code += "ic"
+        } else if node == self.deputy_id() {
+            code += crate::DEPUTY_NAME
         } else {
             self.append_code(&mut code, node)
         }

@@ -488,6 +488,7 @@ impl Model {
             stranger: None,
             maybe_crew: None,
             maybe_capabilities: None,
+            posts: Vec::new(),
             cannot_save: false,
             doubts: Vec::new(),
         };

@@ -4,7 +4,7 @@ use std::fs;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6};
 use std::path::Path;
 
-use echelon_incident::{NodeId, SettingError, Tree, name};
+use echelon_incident::{DEPUTY_NAME, NodeId, SettingError, Tree, name};
 
 use super::files::{At, FolderError};
 
@@ -26,15 +26,33 @@ fn entry(address: SocketAddr) -> Entry {
 
 /// Devices are never dialled, so they have no entry.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub struct AddressBook(Vec<Option<Entry>>);
+pub struct AddressBook {
+    /// By id.
+    founders: Vec<Option<Entry>>,
+    deputy: Option<(NodeId, Entry)>,
+}
 
 impl AddressBook {
     pub fn from_fn(tree: &Tree, dialled_at: impl FnMut(NodeId) -> SocketAddr) -> Self {
-        Self(tree.units().map(dialled_at).map(entry).map(Some).collect())
+        Self { founders: tree.units().map(dialled_at).map(entry).map(Some).collect(), deputy: None }
+    }
+
+    /// An incident that is made with this book has a deputy.
+    pub fn with_deputy(self, tree: &Tree, dialled_at: SocketAddr) -> Self {
+        Self { deputy: Some((tree.deputy_id(), entry(dialled_at))), ..self }
+    }
+
+    /// Returns the entry that it had.
+    fn replace(&mut self, unit: NodeId, address: SocketAddr) -> Option<Entry> {
+        match self.founders.get_mut(unit.0 as usize) {
+            Some(place) => place.replace(entry(address)),
+            None => self.deputy.replace((unit, entry(address))).map(|(_, earlier)| earlier),
+        }
     }
 
     pub fn get(&self, unit: NodeId) -> Option<SocketAddr> {
-        Some(match self.0.get(unit.0 as usize).copied()?? {
+        let of_deputy = || self.deputy.filter(|&(deputy, _)| deputy == unit).map(|(_, entry)| entry);
+        Some(match self.founders.get(unit.0 as usize).copied().unwrap_or_else(of_deputy)? {
             (IpAddr::V6(ip), port, interface) => SocketAddrV6::new(ip, port, 0, interface).into(),
             (ip, port, _) => (ip, port).into(),
         })
@@ -42,20 +60,20 @@ impl AddressBook {
 
     /// Where a device with no address of its own must listen, if some unit can't be reached from loopback.
     pub fn roaming_address(&self) -> Option<SocketAddr> {
-        let (remote, ..) = self.0.iter().flatten().find(|(ip, ..)| !ip.is_loopback())?;
+        let (remote, ..) = self.founders.iter().flatten().find(|(ip, ..)| !ip.is_loopback())?;
         Some(if remote.is_ipv4() { (Ipv4Addr::UNSPECIFIED, 0).into() } else { (Ipv6Addr::UNSPECIFIED, 0).into() })
     }
 
     /// Sets where the unit of this name is dialled.
     pub fn set(&mut self, tree: &Tree, name: &str, address: SocketAddr) -> Result<(), SettingError> {
-        self.0[find_unit(tree, name)?.0 as usize] = Some(entry(address));
+        self.replace(find_unit(tree, name)?, address);
         Ok(())
     }
 
     /// Reads lines of `NAME ADDRESS`, in UTF-8 or whatever a byte-order mark says. A name may have spaces, and may be
     /// in quotation marks. A unit that is left out is never dialled.
     pub fn read(path: &Path, tree: &Tree) -> Result<Self, FolderError> {
-        let mut book = Self(vec![None; tree.unit_count() as usize]);
+        let mut book = Self { founders: vec![None; tree.unit_count() as usize], deputy: None };
         let bytes = fs::read(path).at(path)?;
         let (text, ..) = encoding_rs::UTF_8.decode(&bytes);
         for (line, number) in text.trim_end_matches('\u{1a}').lines().flat_map(|line| line.split('\r')).zip(1..) {
@@ -70,14 +88,14 @@ impl AddressBook {
         }
         let ends = line.match_indices(is_separator).map(|(at, _)| at).filter(|&at| at > 0);
         let splits = ends.filter_map(|end| Some((unquoted(&line[..end]), address_in(&line[end..])?)));
-        let is_unit = |name| tree.find(name).is_some_and(|node| tree.is_unit(node));
+        let is_unit = |name| find_unit(tree, name).is_ok();
         // A name may itself end in a separator.
         let Some((name, address)) = splits.min_by_key(|&(name, _)| !is_unit(name)) else {
             let problem = if line.contains('\0') { NOT_UTF_8 } else { NOT_AN_ENTRY };
             return Err(SettingError(format!("{line:?} {problem}")));
         };
         let unit = find_unit(tree, name)?;
-        match self.0[unit.0 as usize].replace(entry(address)) {
+        match self.replace(unit, address) {
             Some(earlier) if earlier != entry(address) => {
                 Err(SettingError(format!("{name:?} has another address on an earlier line; remove one of them")))
             }
@@ -88,7 +106,8 @@ impl AddressBook {
     /// Overwrites in place, so every folder that links to the file sees the change.
     pub fn write(&self, path: &Path, tree: &Tree) -> Result<(), FolderError> {
         let quoted = |name: String| if name.starts_with(['#', '"', '“']) { format!("\"{name}\"") } else { name };
-        let lines = tree.units().filter_map(|unit| Some(format!("{} {}\n", quoted(tree.name(unit)), self.get(unit)?)));
+        let units = tree.units().chain([tree.deputy_id()]);
+        let lines = units.filter_map(|unit| Some(format!("{} {}\n", quoted(tree.name(unit)), self.get(unit)?)));
         let text: String = lines.collect();
         fs::write(path, format!("# Where each unit is dialled. A node reads this when it starts.\n{text}")).at(path)
     }
@@ -97,7 +116,11 @@ impl AddressBook {
 fn find_unit(tree: &Tree, name: &str) -> Result<NodeId, SettingError> {
     let is_damaged = name.contains(char::REPLACEMENT_CHARACTER);
     let problem = if is_damaged { NOT_UTF_8 } else { "is not a unit of this incident; only units are dialled" };
-    tree.find(name).filter(|&node| tree.is_unit(node)).ok_or_else(|| SettingError(format!("{name:?} {problem}")))
+    let deputy = name.eq_ignore_ascii_case(DEPUTY_NAME).then(|| tree.deputy_id());
+    tree.find(name)
+        .filter(|&node| tree.is_unit(node))
+        .or(deputy)
+        .ok_or_else(|| SettingError(format!("{name:?} {problem}")))
 }
 
 fn is_separator(c: char) -> bool {

@@ -32,6 +32,8 @@ const MAGIC: &[u8] = b"echelon";
 pub const PLAIN: u8 = 1;
 /// A directory that ends in a roster's listings.
 const LISTED: u8 = 2;
+/// A directory that has the deputy's key, and then one of the other versions and its body.
+const WITH_DEPUTY: u8 = 3;
 
 /// A file or folder that can't be read, written or used.
 #[derive(Debug, thiserror::Error)]
@@ -103,9 +105,9 @@ fn read_versioned<T>(path: &Path, decode: impl FnOnce(u8, &[u8]) -> postcard::Re
     let damaged = || FolderError::new(path, "the file is damaged; copy it again from where `echelon init` ran");
     let bytes = fs::read(path).at(path)?;
     let (&version, rest) = bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first).ok_or_else(damaged)?;
-    if !(PLAIN..=LISTED).contains(&version) {
+    if !(PLAIN..=WITH_DEPUTY).contains(&version) {
         let problem = format!(
-            "the file has format {version} and this program reads up to {LISTED}; use the release that made it"
+            "the file has format {version} and this program reads up to {WITH_DEPUTY}; use the release that made it"
         );
         return Err(FolderError::new(path, problem));
     }
@@ -150,20 +152,31 @@ pub fn name_capabilities(folder: &Path, incident: &Incident) -> Result<(), Folde
     fs::File::open(folder).and_then(|folder| folder.sync_all()).at(folder)
 }
 
-fn write_directory_to(path: &Path, Incident { founding, keys, settings, .. }: &Incident) -> Result<(), FolderError> {
-    let tree = &**founding;
+fn write_directory_to(path: &Path, incident: &Incident) -> Result<(), FolderError> {
+    fn write(path: &Path, deputy: Option<&[u8; 32]>, version: u8, body: impl Serialize) -> Result<(), FolderError> {
+        match deputy {
+            Some(key) => write_binary(path, PUBLIC, WITH_DEPUTY, &(key, version, body)),
+            None => write_binary(path, PUBLIC, version, &body),
+        }
+    }
+    let Incident { founding, keys, settings, .. } = incident;
+    let (tree, deputy) = (&**founding, incident.tree.deputy_key());
     match tree.listings() {
         Some(listings) => {
             let names = &settings.catalogue.capabilities[..listings.places_used()];
-            write_binary(path, PUBLIC, LISTED, &(tree, keys, listings, names))
+            write(path, deputy, LISTED, (tree, keys, listings, names))
         }
-        None => write_binary(path, PUBLIC, PLAIN, &(tree, keys)),
+        None => write(path, deputy, PLAIN, (tree, keys)),
     }
 }
 
 /// Reads the shared files, from an incident's directory or a node's folder alike.
 pub fn read_incident(folder: &Path) -> Result<Incident, FolderError> {
-    let (tree, keys, names): (_, _, Vec<String>) = read_versioned(&folder.join(DIRECTORY), |version, body| {
+    let mut deputy = None;
+    let (tree, keys, names): (_, _, Vec<String>) = read_versioned(&folder.join(DIRECTORY), |mut version, mut body| {
+        if version == WITH_DEPUTY {
+            ((*deputy.insert([0; 32]), version), body) = postcard::take_from_bytes(body)?;
+        }
         let ((tree, keys), rest): ((Tree, _), _) = postcard::take_from_bytes(body)?;
         if version != LISTED {
             return Ok((tree, keys, Vec::new()));
@@ -186,7 +199,7 @@ pub fn read_incident(folder: &Path) -> Result<Incident, FolderError> {
     let has_unnamed_capabilities = tree.listings().is_some_and(|listings| listings.places_used() > names.len());
     let mut incident = Incident::from_parts(tree, settings, keys);
     incident.has_unnamed_capabilities = has_unnamed_capabilities;
-    Ok(incident)
+    Ok(deputy.map(|key| incident.with_tree(incident.tree.with_deputy(key))).unwrap_or(incident))
 }
 
 pub fn random_bytes() -> [u8; 32] {

@@ -5,7 +5,7 @@ use std::fs;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
-use echelon_incident::{Authority, Incident, NodeId, Settings, Shape, Tree};
+use echelon_incident::{Authority, DEPUTY_NAME, Incident, NodeId, Settings, Shape, Tree};
 
 use super::files::{self, At, FolderError};
 use super::{AddressBook, Endpoints, NodeFolder};
@@ -27,6 +27,16 @@ pub fn fresh_authority() -> Authority {
     Authority::from_seed(files::random_bytes())
 }
 
+/// Beyond the last port it is any free one.
+fn local_address(base_port: u16, place: u32) -> SocketAddr {
+    (Ipv4Addr::LOCALHOST, u16::try_from(u32::from(base_port) + place).unwrap_or(0)).into()
+}
+
+/// The deputy's address on loopback, which follows the last device's.
+pub fn local_deputy(tree: &Tree, base_port: u16) -> (NodeId, SocketAddr) {
+    (tree.deputy_id(), local_address(base_port, tree.node_count()))
+}
+
 /// The folder that `echelon init` makes. It holds the authority's key, so it is never copied to a device.
 pub struct IncidentDir {
     path: PathBuf,
@@ -41,8 +51,8 @@ impl IncidentDir {
         Self::init_at(path, Tree::from_shape(shape), &BTreeMap::new(), settings, base_port)
     }
 
-    /// Like `init`, but the radios of the nodes in `given` are at those addresses. Every API stays on loopback. All is synced
-    /// when it returns.
+    /// Like `init`, but the radios of the nodes in `given` are at those addresses. Every API stays on loopback. There is a
+    /// deputy if `given` has its id. All is synced when it returns.
     pub fn init_at(
         path: &Path,
         tree: Tree,
@@ -50,18 +60,24 @@ impl IncidentDir {
         settings: Settings,
         base_port: u16,
     ) -> Result<Self, FolderError> {
-        let port = |node: NodeId| u16::try_from(u32::from(base_port) + node.0).ok();
-        if base_port == 0 || port(NodeId(tree.unit_count() - 1)).is_none() {
+        let last = tree.node_count();
+        let local = |node: NodeId| local_address(base_port, node.0.min(last));
+        let deputy = given.get(&tree.deputy_id()).copied();
+        if base_port == 0
+            || deputy.into_iter().chain([local(NodeId(tree.unit_count() - 1))]).any(|unit| unit.port() == 0)
+        {
             let units = tree.unit_count();
             let problem = format!("{units} units need a port each, from 1 to 65535; {base_port} can't be the first");
             return Err(FolderError::new(path, problem));
         }
-        let local = |node| SocketAddr::from((Ipv4Addr::LOCALHOST, port(node).unwrap_or(0)));
-        let book = AddressBook::from_fn(&tree, |unit| given.get(&unit).copied().unwrap_or_else(|| local(unit)));
+        let mut book = AddressBook::from_fn(&tree, |unit| given.get(&unit).copied().unwrap_or_else(|| local(unit)));
+        if let Some(address) = deputy {
+            book = book.with_deputy(&tree, address);
+        }
         let dir = Self::create(path, tree, settings, fresh_authority(), &book)?;
         let (tree, roaming) = (&dir.incident.founding, book.roaming_address());
         let listen = |node| given.get(&node).copied().or(roaming.filter(|_| tree.is_device(node)));
-        dir.add_nodes(tree.nodes(), |node| Endpoints {
+        dir.add_nodes(tree.nodes().chain(dir.incident.tree.deputy()), |node| Endpoints {
             listen: listen(node).unwrap_or(local(node)),
             api: local(node),
         })?;
@@ -70,7 +86,7 @@ impl IncidentDir {
     }
 
     /// Makes an incident with no node folders yet. The same authority, tree and catalogue give the same incident on
-    /// any machine.
+    /// any machine. It has a deputy if the book has an address for one.
     pub fn create(
         path: &Path,
         tree: Tree,
@@ -81,7 +97,14 @@ impl IncidentDir {
         if Self::exists(path) {
             return Err(FolderError::new(path, "there is an incident here already; remove it or name another folder"));
         }
-        let incident = Incident::new(tree, settings, &authority).at(path)?;
+        let mut incident = Incident::new(tree, settings, &authority).at(path)?;
+        if addresses.get(incident.tree.deputy_id()).is_some() {
+            if incident.tree.find(DEPUTY_NAME).is_some() {
+                return Err(format!("{DEPUTY_NAME} is the deputy's name, and the roster has it too; rename that one"))
+                    .at(path);
+            }
+            incident = incident.founded_with_deputy(&authority);
+        }
         fs::create_dir_all(path.join(files::NODES)).at(path)?;
         files::write_toml(&path.join(files::SETTINGS), SETTINGS_COMMENT, &incident.settings)?;
         files::write_directory(path, &incident)?;

@@ -18,7 +18,7 @@ mod spare;
 pub use addresses::AddressBook;
 pub use files::FolderError;
 pub(crate) use files::{At, random_bytes};
-pub use incident_dir::{BASE_PORT_DEFAULT, DIR_DEFAULT, IncidentDir, fresh_authority};
+pub use incident_dir::{BASE_PORT_DEFAULT, DIR_DEFAULT, IncidentDir, fresh_authority, local_deputy};
 pub use node_folder::{Bound, Endpoints, NodeFolder};
 pub(crate) use node_folder::{make_data_folder, metrics_token};
 pub use spare::SpareFolder;

@@ -77,7 +77,7 @@ impl Lookup<'_> {
     }
 
     pub fn find_target(&self, name: &str) -> Outcome<NodeId> {
-        let target = self.find(name)?;
+        let target = self.incident.tree.place(self.find(name)?);
         let message = || format!("{name:?} has been revoked; enrol a new radio under that name first");
         if self.replica.is_on_roster(target) { Ok(target) } else { Err(ApiError::new(ErrorCode::NotFound, message())) }
     }

@@ -54,6 +54,7 @@ impl Lookup<'_> {
     /// The unit that a query names, if `is_in_view`. `what` says what the view is.
     pub fn unit_in_view(&self, name: Option<&str>, what: &str, is_in_view: impl Fn(NodeId) -> bool) -> Outcome<NodeId> {
         let unit = name.map_or(Ok(self.replica.unit_of(self.me)), |name| self.find(name))?;
+        let unit = self.incident.tree.place(unit);
         if !self.incident.tree.is_unit(unit) {
             return Err(bad_request(format!("{} is a device; name a crew or a unit above one", self.name(unit))));
         }

@@ -57,8 +57,9 @@ impl Recovering<'_> {
             if is_widening && !tops.clone().all(|&top| tree.contains(self.me, top)) {
                 caught_up = caught_up.intersection(&tree.units_in(self.me));
             }
-            let view =
-                |&top: &NodeId| [tree.units_in(tree.team_of(top)), tree.lineage(top).map(|unit| unit.0).collect()];
+            let view = |&top: &NodeId| {
+                [tree.units_in(tree.team_of(top)), tree.chain_of_command(top).map(|unit| unit.0).collect()]
+            };
             caught_up = caught_up.intersection(&IdSet::union(tops.flat_map(view)));
         } else if !with.resync.is_current() {
             caught_up = caught_up.intersection(&tree.units_in(self.me));

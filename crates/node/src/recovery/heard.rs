@@ -53,12 +53,15 @@ impl Heard {
     /// and the other children of the units above this node.
     pub fn unheard(&self, replica: &Replica, unit: NodeId) -> Vec<NodeId> {
         let (tree, own) = (replica.tree(), replica.unit_of(self.me));
-        let is_nearest = |&other: &NodeId| match tree.contains(other, own) {
-            true => other == own || tree.lineage(own).any(|below| tree.parent(below) == Some(other) && self.has(below)),
-            false => tree.parent(other).is_some_and(|parent| self.has(parent)),
+        let place = tree.place(self.me);
+        let is_nearest = |&other: &NodeId| match tree.place(other) {
+            other if tree.contains(other, own) => {
+                other == own || tree.lineage(own).any(|below| tree.parent(below) == Some(other) && self.has(below))
+            }
+            _ => tree.parent(other).is_some_and(|parent| parent == place || self.has(parent)),
         };
         let bears = |&other: &NodeId| {
-            let is_beside = |parent| parent != self.me && tree.contains(parent, own);
+            let is_beside = |parent| parent != place && tree.contains(parent, own);
             tree.contains(unit, other) || tree.contains(other, unit) || tree.parent(other).is_none_or(is_beside)
         };
         self.lacking(replica).iter().map(NodeId).filter(is_nearest).filter(bears).collect()
@@ -73,13 +76,17 @@ impl Heard {
                 true => replica.members(unit),
                 false => tree.child_set(unit),
             };
-            let is_passed = !tree.contains(unit, own) || tree.lineage(unit).any(|above| self.has(above));
+            let is_passed = !tree.contains(unit, own) || tree.chain_of_command(unit).any(|above| self.has(above));
             is_passed
                 && (!children.is_empty() || (is_ready && self.is_surely_empty(replica, unit)))
                 && children.minus(&self.nodes).minus(detoured).is_empty()
         };
         let silent = self.lacking(replica).minus(replica.reach());
-        silent.iter().map(NodeId).filter(|&unit| !tree.is_post(unit)).filter(is_bypassed).map(|unit| unit.0).collect()
+        // A post takes the word of all the divisions for the other's, and the rest of the incident takes that post's.
+        let has_all_divisions = |_: &NodeId| tree.child_set(tree.top()).minus(&self.nodes).is_empty();
+        let other_post = tree.other_post(self.me).filter(|post| silent.contains(post.0)).filter(has_all_divisions);
+        let relays = silent.iter().map(NodeId).filter(|&unit| !tree.is_post(unit)).filter(is_bypassed);
+        relays.chain(other_post).map(|unit| unit.0).collect()
     }
 
     fn note_manned(&mut self, replica: &Replica, now: Time) {
@@ -102,7 +109,7 @@ impl Heard {
         let tree = replica.tree();
         let Some(parent) = tree.parent(unit) else { return false };
         let is_witness = |unit: NodeId| match unit == self.me {
-            true => tree.lineage(unit).skip(1).any(|above| self.has(above)),
+            true => !tree.is_post(unit) && tree.chain_of_command(unit).skip(1).any(|above| self.has(above)),
             false => self.has(unit),
         };
         // One division does not hold another's roster, so those who have left must speak for themselves.

@@ -162,7 +162,11 @@ impl Recovering<'_> {
         if self.progress.ready {
             return self.mark_if_filled();
         }
-        let (now, path, children) = (self.now, self.replica.path_period, self.replica.children());
+        let (now, path) = (self.now, self.replica.path_period);
+        let has_upstream = self.peers.live_upstreams().next().is_some();
+        // The divisions come to the deputy only when `ic` is gone. Until then `ic` gathers what they hold, and says when it has.
+        let stands_by = has_upstream && self.incident.tree.is_deputy(self.me);
+        let children = if stands_by { IdSet::default() } else { self.replica.children() };
         let live = || self.peers.iter().filter(|(_, peer)| peer.is_alive);
         let unattached = live().filter(|(id, peer)| children.contains(id.0) && !peer.is_attached());
         self.progress.watch.review(now, live().next().is_some(), unattached.map(|(&id, _)| id));
@@ -187,14 +191,13 @@ impl Recovering<'_> {
             self.changes.push_back(Change::Readiness);
         }
 
-        let has_upstream = self.peers.live_upstreams().next().is_some();
         // Orders for those below wait on this, so an outage does not put it off.
         if now - self.started_at > GRACE.at(path) && !has_upstream {
             self.set_readiness(Readiness { informed: [true; 2] });
         } else if now - self.started_at > ORDERS_HELD_FOR.at(path) {
             self.set_readiness(Readiness { informed: [true, self.progress.readiness.can_answer(Section::Roster)] });
         }
-        let is_root = !has_upstream && (self.incident.tree.is_post(self.me) || (waited && !self.route.wants_detour()));
+        let is_root = !has_upstream && (self.incident.tree.is_top(self.me) || (waited && !self.route.wants_detour()));
         let may_show = self.saver.meta.filled
             || self.is_helped()
             || now - self.progress.watch.since > GRACES_IF_EMPTY * GRACE.at(path);
@@ -202,7 +205,7 @@ impl Recovering<'_> {
             .replica
             .units_above()
             .all(|unit| self.replica.summaries.contains_key(&unit) || !self.replica.reach().contains(unit.0));
-        let is_told = has_summaries || waited;
+        let is_told = if stands_by { self.progress.heard.is_told } else { has_summaries || waited };
         self.progress.has_been_informed |= self.is_informed() && is_told;
         if (self.progress.has_been_informed || (is_root && is_told)) && gathered && may_show {
             self.progress.ready = true;

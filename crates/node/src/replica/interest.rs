@@ -42,6 +42,9 @@ impl Interest {
 
     /// The units of a set that have no ancestor in it.
     pub fn tops_of(tree: &Topology, units: &IdSet) -> Vec<NodeId> {
+        if let Some(post) = tree.chain_of_command(tree.top()).find(|post| units.contains(post.0)) {
+            return vec![post];
+        }
         units
             .iter()
             .map(NodeId)
@@ -132,7 +135,7 @@ impl Interest {
 
     /// The units that command someone on that side, from outside it or from its top.
     pub fn issuers_above(&self, tree: &Topology) -> IdSet {
-        self.places().flat_map(|unit| tree.lineage(unit)).map(|unit| unit.0).collect()
+        self.places().flat_map(|unit| tree.chain_of_command(unit)).map(|unit| unit.0).collect()
     }
 
     /// Whether the issuer commands anyone on that side.

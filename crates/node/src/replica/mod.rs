@@ -223,6 +223,11 @@ impl Replica {
         self.parent().into_iter().flat_map(|parent| self.tree().lineage(parent))
     }
 
+    /// Those, and the deputy. On a post, it is the other one.
+    pub fn superiors(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.units_above().chain(self.tree().deputy().filter(|&deputy| deputy != self.me))
+    }
+
     /// This node's child units, or on a crew its present-day devices.
     pub fn children(&self) -> IdSet {
         self.children_of(self.me)

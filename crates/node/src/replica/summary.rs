@@ -75,7 +75,7 @@ impl Replica {
         let (totals, [absent, present]) = rollup.totals(&self.incident.tree, unit)?;
         let lately = Some(self.reviewed_at - PRESENCE_LAG);
         // The rows' own times would be fresher, but a whole earlier start of a device may still be on its way.
-        let at = if unit == self.me { Some(now) } else { self.watermarks.of(unit) };
+        let at = if unit == self.tree().place(self.me) { Some(now) } else { self.watermarks.of(unit) };
         let oldest = absent.min(present.max(lately)).min(Some(now));
         Some(Published { at, oldest, totals: totals.clone(), members: self.borders.digest(unit), is_settled: false })
     }

@@ -54,7 +54,7 @@ impl Routing<'_> {
 
     /// The units above this node, and its former ones.
     pub(super) fn units_needed(&self) -> impl Iterator<Item = NodeId> {
-        self.replica.units_above().chain(self.route.hosts.former.units.iter().copied())
+        self.replica.superiors().chain(self.route.hosts.former.units.iter().copied())
     }
 
     pub(super) fn former_units_missed(&self) -> impl Iterator<Item = NodeId> {

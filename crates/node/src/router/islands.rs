@@ -28,7 +28,7 @@ pub(super) fn may_hold(tree: &Topology, root: NodeId, mut units: impl Iterator<I
 impl Routing<'_> {
     /// Those above this node that are out of its reach.
     pub(super) fn units_missed(&self) -> impl Iterator<Item = NodeId> {
-        self.replica.units_above().filter(|unit| !self.replica.reach().contains(unit.0))
+        self.replica.superiors().filter(|unit| !self.replica.reach().contains(unit.0))
     }
 
     /// `false` above the crews.

@@ -23,8 +23,9 @@ impl Routing<'_> {
         let mut wanted: Vec<NodeId> = parent.into_iter().chain(self.route.hosts.dialled.iter().copied()).collect();
         if self.is_device {
             wanted.extend(self.crews_beside(self.replica.crew_of(me)));
-        } else if self.incident.settings.neighbours {
-            wanted.extend(tree.spare_neighbours(me));
+        } else {
+            wanted
+                .extend(tree.spare_neighbours(me).filter(|&id| self.incident.settings.neighbours || tree.is_post(id)));
         }
         for (id, _) in self.peers.extract_if(.., |id, peer| peer.is_dialled && !wanted.contains(id)) {
             self.endpoint.forget(id);

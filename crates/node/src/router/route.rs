@@ -81,6 +81,8 @@ struct Offer {
     is_poor: bool,
     is_strange: bool,
     is_detour: bool,
+    /// A division's link to the deputy is its own, and any other way shares a neighbour's.
+    is_not_to_post: bool,
     /// The hops, and a few more for a way that is not the present one.
     length: usize,
     is_change: bool,
@@ -152,6 +154,7 @@ impl Routing<'_> {
             is_poor,
             is_strange: self.is_strange(id),
             is_detour: Some(id) != parent,
+            is_not_to_post: !tree.is_post(id),
             length: path.len() + if peer.is_upstream { 0 } else { HOPS_TO_SAVE },
             is_change: !peer.is_upstream,
             is_unfamiliar: self.route.hosts.familiar != Some(id),
@@ -213,6 +216,12 @@ impl Routing<'_> {
             let since = *self.route.detour_wanted_since.get_or_insert(self.now);
             let period = best.map(|best| self.peers[&best.via].period()).unwrap_or_default();
             let wait = match (is_device, self.is_arriving) {
+                // The deputy has given `ic` up too, so its way can't be one that is about to end.
+                _ if best
+                    .is_some_and(|best| !best.is_not_to_post && best.root == self.incident.tree.rank(best.via)) =>
+                {
+                    0
+                }
                 (false, _) => DETOUR_AFTER.at(period),
                 (true, true) => DETOUR_AFTER_ARRIVAL.at(period),
                 // A device relays for no one, so a wrong turn costs it little.
@@ -313,12 +322,12 @@ impl Routing<'_> {
         let carries_others = |id: NodeId, peer: &Peer| {
             tree.is_unit(id)
                 && peer.is_attached()
-                && peer.exchange.as_ref().is_some_and(|with| !with.interest.places().eq([id]))
+                && peer.exchange.as_ref().is_some_and(|with| tree.is_post(id) || !with.interest.places().eq([id]))
         };
         let carriers = self.peers.iter().filter(|&(&id, peer)| peer.is_upstream || carries_others(id, peer));
         self.route.carriers = carriers.map(|(&id, _)| id).collect();
 
-        if self.replica.units_above().any(|unit| reach.contains(unit.0) != self.replica.reach().contains(unit.0)) {
+        if self.replica.superiors().any(|unit| reach.contains(unit.0) != self.replica.reach().contains(unit.0)) {
             self.changes.push_back(Change::Link);
         }
         self.replica.set_reach(reach);

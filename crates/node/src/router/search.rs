@@ -58,7 +58,9 @@ impl Routing<'_> {
 
     fn present_reach(&self) -> Reach {
         let (tree, root) = (&self.incident.tree, self.present_root());
-        let gaps = self.units_missed().filter(|&unit| self.is_device && tree.rank(root) < tree.rank(unit));
+        // One post is enough, or the death of the other would set every radio searching.
+        let is_gap = |&unit: &NodeId| self.is_device && !tree.is_post(unit) && tree.rank(root) < tree.rank(unit);
+        let gaps = self.units_missed().filter(is_gap);
         Reach { root, gaps: gaps.collect() }
     }
 

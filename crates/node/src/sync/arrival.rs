@@ -22,7 +22,7 @@ impl Replicating<'_> {
         let arrival = self.state.arrival.get_or_insert_default();
         arrival.untold_from.get_or_insert(from);
         let last_of = |issuer| self.replica.commands().range(CommandId::all_of(issuer)).next_back();
-        arrival.lasts = self.replica.units_above().filter_map(last_of).map(|(&id, _)| id).collect();
+        arrival.lasts = self.replica.superiors().filter_map(last_of).map(|(&id, _)| id).collect();
     }
 
     /// Tells the new crew, in the session's first frame, the last command that we have of each unit above it.
@@ -50,7 +50,7 @@ impl Replicating<'_> {
             // So that what is issued from now on goes to it too.
             exchange.interest = Interest::of_bystander(device, self.me);
         }
-        for issuer in tree.lineage(self.me) {
+        for issuer in tree.chain_of_command(self.me) {
             let last = lasts.iter().find(|last| last.issuer() == issuer);
             for (&id, entry) in replica.commands().range(CommandId::all_of(issuer)) {
                 let is_lacked = |&part: &Part| Some(&id) > last || !before.wants_part(replica, id, entry, part);

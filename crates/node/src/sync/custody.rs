@@ -117,7 +117,7 @@ impl Custody {
 impl Replicating<'_> {
     /// Whether this node is a post and the present root, so that all that goes up ends here.
     pub(super) fn is_acting_post(&self) -> bool {
-        self.incident.tree.is_post(self.me) && !self.peers.values().any(|peer| peer.is_upstream)
+        self.incident.tree.is_post(self.me) && self.peers.live_upstreams().next().is_none()
     }
 
     /// Takes a record that has been queued for the upstream, unless it came from above or ends here.

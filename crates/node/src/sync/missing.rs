@@ -157,7 +157,9 @@ impl Replicating<'_> {
         let mut paths = self.peers.live_upstreams().filter_map(|(_, peer)| Some(&peer.advert()?.path));
         let tree = &self.incident.tree;
         let is_higher = |&root: &NodeId| tree.rank(root) < tree.rank(unit);
-        !tree.contains(unit, self.me) || paths.any(|path| path.first().is_some_and(is_higher) && !path.contains(&unit))
+        !tree.contains(unit, self.me)
+            || is_higher(&self.me)
+            || paths.any(|path| path.first().is_some_and(is_higher) && !path.contains(&unit))
     }
 
     pub(super) fn may_find_a_way(&self, issuer: NodeId) -> bool {

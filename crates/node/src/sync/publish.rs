@@ -59,7 +59,8 @@ impl Replicating<'_> {
 
     /// A division's summary goes up at every tick. The others' need not, as their ancestors hold the same rows.
     pub(crate) fn publish_summaries(&mut self) {
-        let (me, now) = (self.me, self.now);
+        // While `ic` is gone, the deputy gives the summary of the whole incident in its place.
+        let (me, now) = (if self.is_acting_post() { self.incident.tree.top() } else { self.me }, self.now);
         if self.progress.ready
             && let Some(mut summary) = self.replica.summarise(me, now)
         {
@@ -93,7 +94,8 @@ impl Replicating<'_> {
             let period =
                 if exchange.interest.is_device() { PERIOD_TO_DEVICE } else { PERIOD_TO_UNIT }.at(exchange.period);
             let silence = 2 * PERIOD_TO_DEVICE.at(replica.path_period);
-            let rising = divisions.iter().filter(|_| way == Way::Up && goes_up).map(|division| (NodeId(division), 0));
+            let is_to_post = way == Way::Up || exchange.interest.has_over(replica.tree(), replica.tree().top());
+            let rising = divisions.iter().filter(|_| is_to_post && goes_up).map(|division| (NodeId(division), 0));
             let needed = exchange.summaries_needed(replica.tree()).map(|unit| (unit, period));
             let mut any = false;
             for (unit, period) in rising.chain(needed).collect::<Vec<_>>() {

@@ -203,10 +203,11 @@ impl Replicating<'_> {
     fn ask_after_sweeps(&mut self, upstream: NodeId, lacked: &[Key]) {
         let is_first = !self.is_device && !self.progress.readiness.can_answer(Section::Orders);
         let Some(exchange) = self.peers.exchange_mut(upstream).filter(|_| is_first) else { return };
+        let tree = &self.incident.tree;
         for key in lacked {
             // An issuer below us stands between us and its targets, and knows its own sweeps.
             if let Key::Command(id, Part::Body) = key
-                && (id.issuer() == self.me || !self.incident.tree.may_command(self.me, id.issuer()))
+                && (id.issuer() == self.me || tree.is_post(self.me) || !tree.may_command(self.me, id.issuer()))
                 && exchange.resync.await_stock(id.stream)
             {
                 exchange.strays.add(id.stream);

@@ -101,7 +101,12 @@ impl Replicating<'_> {
         let is_evacuation = entry.body.as_ref().is_some_and(|body| body.action == Action::Evacuate);
         // A cancellation may have to follow a device that has left.
         let is_for_us = self.replica.scope(id.issuer(), &entry.header).is_some() && part != Part::Cancel;
-        let class_up = if is_issuer_below && is_for_us { Class::Archive } else { Class::Roster };
+        let class_up = match is_issuer_below {
+            // The deputy's targets are all beyond its upstream.
+            true if self.carries_deputy() => Class::Orders,
+            true if is_for_us => Class::Archive,
+            _ => Class::Roster,
+        };
         let is_stray = self.route.interest.stray_part(self.replica, id, &entry) == Some(part);
         let is_from_ancestor = !self.is_device && self.replica.tree().may_command(id.issuer(), me);
         if is_from_ancestor {
@@ -180,19 +185,26 @@ impl Replicating<'_> {
         if is_own || (class_up == Class::Urgent && are_last.is_none() && rung != Receipts::CREWS) {
             self.guard_receipts(id, rung, devices, source);
         }
-        let standby = self.replica.parent().and_then(|crew| self.incident.tree.ring_next(crew)).filter(|_| is_own);
+        let standby = self.replica.parent().and_then(|parent| self.incident.tree.ring_next(parent));
+        let is_awaited = class_up == Class::Urgent && are_last.is_none() && rung != Receipts::CREWS;
+        let standby = standby.filter(|&standby| is_own || (is_awaited && standby == id.issuer()));
+        let class_down =
+            if self.incident.tree.is_deputy(id.issuer()) { self.class_of_awaited(id) } else { Class::Roster };
         self.each_onward(source, |replica, peer, way, exchange| {
             let (class, share) = match way {
                 // A second way up shortens the wait of the unluckiest.
                 Way::Spare if standby == Some(peer) => {
                     exchange.spare_until = Some(now + FRESH_FOR.at(exchange.period));
-                    (Class::Roster, devices.clone())
+                    (if is_own { Class::Roster } else { class_up }, devices.clone())
                 }
                 Way::Up if let Some(are_last) = are_last => {
                     exchange.outbox.gather_receipts(id, devices, are_last);
                     return are_last;
                 }
                 Way::Up => (class_up, devices.clone()),
+                Way::Down if class_down != Class::Roster && exchange.interest.has_over(replica.tree(), id.issuer()) => {
+                    (class_down, devices.clone())
+                }
                 Way::Down => (Class::Roster, exchange.interest.share_of_receipts(replica, id, rung, devices)),
                 Way::Spare => return false,
             };
@@ -203,13 +215,20 @@ impl Replicating<'_> {
 
     /// Receipts are urgent until they have reached the issuer, unless they are of a backlog of routine commands.
     pub(super) fn class_of_receipts_up(&self, id: CommandId) -> Class {
+        let has_arrived = self.route.interest.has_over(self.replica.tree(), id.issuer());
+        if has_arrived { Class::Archive } else { self.class_of_awaited(id) }
+    }
+
+    /// Whether this is the deputy, or a unit on its way round to `ic`.
+    fn carries_deputy(&self) -> bool {
+        self.incident.tree.deputy().is_some_and(|deputy| self.route.below.contains(deputy.0))
+    }
+
+    fn class_of_awaited(&self, id: CommandId) -> Class {
         let is_routine = |entry: &Entry| {
             self.replica.issued_by(id, self.now) < self.now - AWAITED_FOR
                 && entry.body.as_ref().is_none_or(|body| body.action != Action::Evacuate)
         };
-        if self.route.interest.has_over(self.replica.tree(), id.issuer()) {
-            return Class::Archive;
-        }
         if self.replica.commands().get(&id).is_some_and(is_routine) { Class::Roster } else { Class::Urgent }
     }
 }

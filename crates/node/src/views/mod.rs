@@ -12,6 +12,7 @@ mod orders;
 mod overview;
 mod page;
 mod picture;
+mod posts;
 mod revisions;
 mod roll_call;
 mod roll_reply;

@@ -72,7 +72,7 @@ impl View<'_> {
     pub(super) fn whereabouts(&self, query: &UnitQuery) -> Outcome<Read> {
         self.require_ready(query.stale)?;
         let (tree, node) = (&self.incident.tree, self.own_or_below(query.unit.as_deref(), "positions")?);
-        let units = tree.units_in(self.replica.unit_of(node));
+        let units = tree.units_in(tree.place(self.replica.unit_of(node)));
         let mut top_down: Vec<NodeId> = units.iter().map(NodeId).collect();
         top_down.sort_by_key(|&unit| tree.rank(unit));
         let (ids, places) =

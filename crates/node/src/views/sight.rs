@@ -21,11 +21,16 @@ impl View<'_> {
         unit != self.me && (self.is_revoked() || !self.replica.reach().contains(unit.0))
     }
 
+    /// As the way to those in it, for which either post will do.
+    fn is_cut_off(&self, unit: NodeId) -> bool {
+        self.is_out_of_reach(unit) && self.incident.tree.other_post(unit).is_none_or(|post| self.is_out_of_reach(post))
+    }
+
     /// The nearest units within `unit` to which there is no path.
     fn lost_within(&self, unit: NodeId) -> Vec<NodeId> {
         let tree = &self.incident.tree;
         let is_nearest = |&other: &NodeId| {
-            other != unit && other != self.me && tree.parent(other).is_some_and(|parent| !self.is_out_of_reach(parent))
+            other != unit && other != self.me && tree.parent(other).is_some_and(|parent| !self.is_cut_off(parent))
         };
         tree.units_in(unit).minus(self.replica.reach()).iter().map(NodeId).filter(is_nearest).collect()
     }
@@ -44,8 +49,8 @@ impl View<'_> {
     pub(super) fn sight_of_commands(&self, node: NodeId) -> Option<Partial> {
         let (tree, unit) = (&self.incident.tree, self.replica.unit_of(node));
         let is_held = tree.contains(tree.team_of(self.replica.unit_of(self.me)), unit);
-        let mut lost: Vec<NodeId> = tree.lineage(unit).filter(|&above| self.is_out_of_reach(above)).collect();
-        let mut issuers: IdSet = tree.lineage(unit).map(|above| above.0).collect();
+        let mut lost: Vec<NodeId> = tree.chain_of_command(unit).filter(|&above| self.is_out_of_reach(above)).collect();
+        let mut issuers: IdSet = tree.chain_of_command(unit).map(|above| above.0).collect();
         if is_held {
             issuers.insert_all(&tree.units_in(unit));
             lost.extend(self.lost_within(unit));
@@ -85,7 +90,7 @@ impl View<'_> {
         if self.incident.tree.is_device(scope) {
             return None;
         }
-        let lost = if self.is_out_of_reach(scope) { vec![scope] } else { self.lost_within(scope) };
+        let lost = if self.is_cut_off(scope) { vec![scope] } else { self.lost_within(scope) };
         let mut absent = self.replica.absent_in(scope);
         // A neighbour's word on its devices lapses now and then, so it is not asked for where there is a path.
         let own_crew = self.incident.tree.is_crew(self.me).then_some(&self.me);
@@ -145,7 +150,7 @@ impl View<'_> {
         }
         if tree.is_unit(target) && !entry.is_reassignment() {
             sources.insert_all(&tree.units_in(target));
-            lost.extend((target != issuer && self.is_out_of_reach(target)).then_some(target));
+            lost.extend((target != issuer && self.is_cut_off(target)).then_some(target));
             lost.extend(self.lost_within(target));
             awaited = self.yet_to_answer(id, target);
         }

@@ -11,7 +11,8 @@ use crate::peer::Peer;
 
 impl View<'_> {
     pub(super) fn status(&self) -> Status {
-        let parent = self.replica.parent();
+        let tree = &self.incident.tree;
+        let parent = self.replica.parent().filter(|_| !tree.is_post(self.me));
         let link = |(&id, peer): (&NodeId, &Peer)| {
             let session = self.endpoint.session(id);
             let is_child = self.replica.parent_of(id) == Some(self.me);
@@ -23,7 +24,9 @@ impl View<'_> {
             LinkStatus {
                 peer: self.name(id),
                 up: peer.is_up(self.now, confirmed_at),
-                role: if parent == Some(id) {
+                role: if tree.other_post(self.me) == Some(id) {
+                    "post"
+                } else if parent == Some(id) {
                     "parent"
                 } else if is_child {
                     "child"
@@ -49,8 +52,11 @@ impl View<'_> {
             .sizes()
             .into_iter()
             .chain([("held_inbox_ids", self.own.inbox.ids().len()), ("link_drains", drains as usize)]);
-        let superior =
-            |unit: NodeId| Superior { unit: self.name(unit), in_reach: self.replica.reach().contains(unit.0) };
+        let is_in_reach = |unit: NodeId| self.replica.reach().contains(unit.0);
+        let superior = |unit: NodeId| Superior {
+            unit: self.name(unit),
+            in_reach: is_in_reach(unit) || tree.other_post(unit).is_some_and(is_in_reach),
+        };
         let members = self.replica.members(self.me);
         let mut clashes = self.replica.clashing();
         self.replicator.clashes().devices().for_each(|device| _ = clashes.insert(device.0));
@@ -62,7 +68,8 @@ impl View<'_> {
             parent: parent.map(|parent| self.name(parent)),
             state: if self.progress.ready { NodeState::Ready } else { NodeState::CatchingUp },
             fingerprint: self.incident.fingerprint_text(),
-            chain: self.replica.units_above().map(superior).collect(),
+            chain: self.replica.units_above().filter(|_| parent.is_some()).map(superior).collect(),
+            posts: self.posts(),
             links: self.peers.iter().map(link).collect(),
             counters: self
                 .counters
@@ -79,6 +86,7 @@ impl View<'_> {
             maybe_capabilities: self.own.card.maybe_capabilities().map(|values| self.capabilities(values)),
             doubts: self
                 .doubts_of_inbox()
+                .chain(self.doubt_of_other_post())
                 .chain(self.clash_doubts(&self.replica.placed_in(self.me)))
                 .chain(self.saver.doubt_of_unplaced_values())
                 .chain(self.doubts_of_store())

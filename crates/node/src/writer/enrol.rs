@@ -186,7 +186,8 @@ impl Drafting<'_> {
 
     /// Each start of a signer counts from a place of its own. An id that only others know to be taken is then unlikely to be given again.
     fn free_id(&self, crew: NodeId) -> Outcome<NodeId> {
-        let (ids, amendments) = (self.incident.tree.spares_in(crew), &self.replica.amendments);
+        let (tree, amendments) = (&self.incident.tree, &self.replica.amendments);
+        let ids = tree.share_of(self.me, &tree.spares_in(crew));
         let first = fingerprint(&self.incarnation) as usize % ids.len() as usize;
         let mut candidates = ids.iter().skip(first).chain(ids.iter().take(first));
         let free = candidates.find(|&id| !amendments.enrolled().contains(id) && !amendments.retired().contains(id));

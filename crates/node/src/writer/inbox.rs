@@ -54,7 +54,7 @@ impl Drafting<'_> {
         let (mut drafted, mut awaited) = (Vec::new(), Numbers::new());
         let entries_max = (LOOKED_AT_MAX / (self.replica.commands().len() + 1)).clamp(1, BATCH_WRITES_MAX);
         self.await_hearsay();
-        let issuers: Vec<NodeId> = self.replica.units_above().collect();
+        let issuers: Vec<NodeId> = self.replica.superiors().collect();
         'issuers: for &issuer in issuers.iter().rev() {
             loop {
                 match self.next_to_show(issuer) {

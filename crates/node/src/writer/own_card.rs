@@ -292,7 +292,7 @@ impl Writing<'_> {
     /// is true, though its disk has lost it.
     fn refute_false_move(&mut self, theirs: &Card) {
         // Until then the card may tell of such a move from a release that had no tags.
-        let is_current = self.sync.replica.units_above().all(|unit| self.sync.progress.heard.has(unit));
+        let is_current = self.sync.replica.superiors().all(|unit| self.sync.progress.heard.has(unit));
         let mut card = self.sync.replica.card(self.sync.me);
         let is_with_crew = self.sync.peers.get(&card.crew.value).is_some_and(|crew| crew.is_alive);
         let is_true = || theirs.tag == tag_of(&theirs.crew, self.sync.signing_key);

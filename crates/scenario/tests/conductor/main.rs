@@ -67,6 +67,7 @@ impl StandIns {
                 fingerprint: String::new(),
                 maybe_crew: None,
                 maybe_capabilities: None,
+                posts: Vec::new(),
                 cannot_save: false,
                 node: name,
                 tier: self.tree.tier(node).name().to_owned(),

@@ -20,6 +20,7 @@ mod compaction;
 mod criticals;
 mod current;
 mod custody;
+mod deputy;
 mod ended_orders;
 mod enrol;
 mod event_limits;

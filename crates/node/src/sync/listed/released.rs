@@ -29,11 +29,12 @@ pub fn to_list_on_release(replica: &Replica, radio: NodeId) -> Vec<(CommandId, I
 }
 
 impl Replicating<'_> {
-    /// Before an amendment is joined. `ic` lists a radio in the batch that revokes it, and any revocation that it is told of is old.
-    /// So are those that a disk gets as it first catches up.
+    /// Before an amendment is joined. A post lists a radio in the batch that revokes it, and any of its own revocations that it is
+    /// told of is old. So are those that a disk gets as it first catches up.
     pub(in crate::sync) fn list_released(&mut self, amendment: &Amendment, source: Source) {
         let Edit::Revoke(radio) = amendment.change else { return };
-        if self.incident.tree.is_post(self.me) {
+        let tree = &self.incident.tree;
+        if tree.is_post(self.me) && !tree.other_post(self.me).is_some_and(|post| amendment.is_by(self.incident, post)) {
             if source.is_none() && self.replica.is_on_roster(radio) {
                 self.replica.amendments.revoked_here.insert(radio.0);
             }
