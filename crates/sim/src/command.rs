@@ -23,6 +23,9 @@ pub struct Args {
     /// Draw only tiny incidents with a link that is nearly useless, as the tests do to measure how often those are late
     #[arg(long, conflicts_with = "RunArgs")]
     pub bad_links: bool,
+    /// Let every seed draw these, and no other change to the incident [default: every third seed draws any]
+    #[arg(long, value_name = "WHAT", value_delimiter = ',', num_args = 0.., conflicts_with_all = ["RunArgs", "bad_links"])]
+    pub season: Option<Vec<swarm::Novelty>>,
     /// Also write the report as JSON. A swarm's has `seeds`, and the lists `wrong` and `late`
     #[arg(long, value_name = "FILE", conflicts_with = "swarm_scenario")]
     pub report: Option<PathBuf>,
@@ -42,7 +45,11 @@ fn parse_seeds(text: &str) -> Result<RangeInclusive<u64>, String> {
 /// Succeeds only if every promise held. An error means that there is no verdict.
 pub fn command(args: &Args) -> Result<ExitCode, Error> {
     let report_file = args.report.as_deref();
-    let draw = if args.bad_links { swarm::bad_link_text } else { swarm::scenario_text };
+    let draw = |seed| match &args.season {
+        Some(novelties) => swarm::scenario_text_with(seed, novelties),
+        None if args.bad_links => swarm::bad_link_text(seed),
+        None => swarm::scenario_text(seed),
+    };
     let held = match (&args.run, &args.swarm, args.swarm_scenario) {
         (Some(run_args), ..) => {
             let (history, telemetry_cap_kib) = (run_args.history.clone(), args.telemetry_cap_kib);
@@ -66,7 +73,11 @@ pub fn command(args: &Args) -> Result<ExitCode, Error> {
     Ok(if held { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn run_swarm(seeds: RangeInclusive<u64>, draw: fn(u64) -> String, threads: Option<NonZeroUsize>) -> swarm::Tally {
+fn run_swarm(
+    seeds: RangeInclusive<u64>,
+    draw: impl Fn(u64) -> String + Sync,
+    threads: Option<NonZeroUsize>,
+) -> swarm::Tally {
     let bar = ProgressBar::new((seeds.end() - seeds.start()).saturating_add(1));
     let tally = swarm::try_seeds(seeds, draw, threads, |seed, failure| {
         if let Some(failure) = failure {

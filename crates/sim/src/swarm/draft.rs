@@ -33,14 +33,14 @@ pub(super) const LOAD: Choices = &[
     ("cancel_share", &["0", "0.5"]),
 ];
 
-const COMMAND: Choices =
+pub(super) const COMMAND: Choices =
     &[("text_bytes", &["12", "300", "1000"]), ("expires_s", &["5", "40"]), ("cancel_after_s", &["0", "0.3", "20"])];
 
 pub(super) struct Draft {
     pub(super) rng: Generator,
     pub(super) tree: Tree,
     duration_s: u32,
-    text: String,
+    pub(super) text: String,
 }
 
 impl Draft {

@@ -4,6 +4,8 @@ mod bad_links;
 mod draft;
 mod plots;
 mod roll_calls;
+mod season;
+mod season_plots;
 mod troubles;
 
 use std::num::NonZeroUsize;
@@ -12,8 +14,9 @@ use std::{fmt, iter, thread};
 
 pub use bad_links::bad_link_text;
 use echelon_scenario::{Report, Scenario};
+pub use season::Novelty;
 use serde::Serialize;
-pub use troubles::scenario_text;
+pub use troubles::{scenario_text, scenario_text_with};
 
 use crate::play::cores;
 use crate::{Options, run};

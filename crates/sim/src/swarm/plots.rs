@@ -8,7 +8,7 @@ use super::draft::{Choices, Draft};
 pub(super) const ALL: [fn(&mut Draft); 6] =
     [cleared_mayday, flood, many_starts, crossed_reassignment, traceless_rollback, swapped_disks];
 
-const LOST_DISK: Choices = &[("disk", &["\"empty\"", "\"old\""])];
+pub(super) const LOST_DISK: Choices = &[("disk", &["\"empty\"", "\"old\""])];
 const SHORT_STOP: Choices = &[("for_s", &["0.1", "3"])];
 
 /// A mayday is cleared on its device or above it. The device may then move, lose its disk or get a new radio.
@@ -182,7 +182,7 @@ fn isolate(draft: &mut Draft, at_s: f64, node: NodeId, for_s: f64) {
     draft.key("for_s", for_s);
 }
 
-fn mayday(draft: &mut Draft, at_s: f64, device: NodeId) {
+pub(super) fn mayday(draft: &mut Draft, at_s: f64, device: NodeId) {
     draft.step_on(at_s, "burst", &[device]);
     draft.word("kind", "mayday");
     draft.key("over_s", 0);

@@ -7,7 +7,7 @@ use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use super::draft::{Choices, Draft, LINK, LOAD};
-use super::{plots, roll_calls};
+use super::{Novelty, plots, roll_calls, season};
 
 const DEVICES_MAX: u32 = 36;
 const TROUBLES_MAX: u32 = 12;
@@ -19,6 +19,8 @@ const SECOND_DETOUR_CHANCE: f64 = 0.3;
 /// Time for two detours, and for what the second lost to be overdue.
 const SECOND_DETOUR_S: u32 = 130;
 const LOST_ENTRY_CHANCE: f64 = 0.15;
+/// What every third seed may draw as well.
+const NOVELTIES: &[Novelty] = &[];
 
 const LINK_STEP: Choices =
     &[("kbps", &["2.4", "9.6"]), ("loss", &["0.6", "0.95"]), ("delay_ms", &["300", "2000"]), ("fade_ms", &["3000"])];
@@ -47,9 +49,17 @@ const VERBS: [&str; 14] = [
 
 /// The seed's scenario, as the text of a file.
 pub fn scenario_text(seed: u64) -> String {
+    scenario_text_with(seed, if seed.is_multiple_of(3) { NOVELTIES } else { &[] })
+}
+
+/// The same, where the seed may draw these and no others. With none, the incident stays as `init` made it.
+pub fn scenario_text_with(seed: u64, novelties: &[Novelty]) -> String {
     let mut rng = generator(seed, "swarm", 0);
     let mut fan_outs = std::iter::repeat_with(|| [3, 3, 3, 4].map(|most| rng.random_range(1..=most)));
-    let shape = fan_outs.find(|all| all.iter().product::<u32>() <= DEVICES_MAX).expect("the draws never end");
+    // With one strike team, no unit has anywhere to move to.
+    let fits =
+        |all: &[u32; 4]| all.iter().product::<u32>() <= DEVICES_MAX && (novelties.is_empty() || all[0] * all[1] > 1);
+    let shape = fan_outs.find(fits).expect("the draws never end");
     let duration_s = rng.random_range(30..=200);
     let mut draft = Draft::new(rng, seed, shape, duration_s);
     draft.some(&[("neighbours", &["false"])], 0.25);
@@ -81,6 +91,9 @@ pub fn scenario_text(seed: u64) -> String {
     draft.rng = generator(seed, "swarm roll calls", 0);
     if draft.rng.random_bool(ROLL_CALL_CHANCE) {
         draft.pick(&roll_calls::ALL)(&mut draft);
+    }
+    if !novelties.is_empty() {
+        season::add_to(&mut draft, seed, novelties);
     }
     draft.finish()
 }
@@ -133,6 +146,7 @@ fn command(draft: &mut Draft) {
 
 #[cfg(test)]
 mod tests {
+    use clap::ValueEnum;
     use echelon_scenario::Scenario;
 
     use super::*;
@@ -145,6 +159,20 @@ mod tests {
         }
         for verb in VERBS.into_iter().chain(["stay"]) {
             assert!(texts.iter().any(|text| text.contains(&format!("do = {verb:?}"))), "{verb}");
+        }
+    }
+
+    /// A plot that makes a scenario invalid is dropped, so one that always did would never be seen.
+    #[test]
+    fn each_novelty_comes_up_often_and_only_where_it_is_allowed() {
+        let marks = ["deputy = true", "\"add_unit\"", "\"move_unit\"", "\"retire\"", "@old"];
+        for (&novelty, own) in Novelty::value_variants().iter().zip(marks) {
+            let texts: Vec<_> = (0..60).map(|seed| scenario_text_with(seed, &[novelty])).collect();
+            assert!(texts.iter().all(|text| text.parse::<Scenario>().is_ok()));
+            for mark in marks {
+                let count = texts.iter().filter(|text| text.contains(mark)).count();
+                assert!(if mark == own { count >= 20 } else { count == 0 }, "{count} of {novelty:?} have {mark}");
+            }
         }
     }
 }
