@@ -6,7 +6,6 @@ use echelon_api::EventClass;
 use echelon_incident::NodeId;
 
 use super::currency;
-use crate::chart::TOP;
 use crate::facts::Write;
 use crate::findings::Findings;
 use crate::report::Promise;
@@ -39,7 +38,7 @@ pub fn judge(truth: &Truth, findings: &mut Findings) {
     judge_put_off(truth, findings);
     for status in pictures.statuses.iter().filter(|status| status.read.is_final) {
         let node = status.read.node;
-        let parent = truth.placements.lineage(node).nth(1).or((truth.tree.deputy() == Some(node)).then_some(TOP));
+        let parent = truth.placements.lineage(node).nth(1);
         findings.check(Promise::Saved, status.parent == parent, || {
             let [shown, parent] = [status.parent, parent].map(|node| node.map(|node| truth.name(node)));
             format!("{} gave its parent as {shown:?}, but it is {parent:?}", truth.shown(status.read))
