@@ -3,9 +3,10 @@
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
-use echelon_daemon::Overrides;
+use anyhow::{Result, ensure};
 use echelon_daemon::folder::NodeFolder;
+use echelon_daemon::{ModemAddress, Overrides};
+use echelon_incident::Role;
 
 use crate::logging::LogArgs;
 use crate::output::line;
@@ -27,13 +28,27 @@ pub struct NodeArgs {
     /// An address book to use in place of the folder's addresses.txt
     #[arg(long, value_name = "FILE")]
     addresses: Option<PathBuf>,
+    /// A radio on a net, in place of node.toml's. ROLE is parent, own or standby. ADDRESS is kiss+tcp://HOST:PORT or
+    /// kiss:///dev/NAME?baud=N
+    #[arg(long = "radio", value_name = "ROLE=ADDRESS", value_parser = radio)]
+    radios: Vec<(Role, ModemAddress)>,
     #[command(flatten)]
     log: LogArgs,
 }
 
-pub fn run(NodeArgs { folder, listen, api, peers, addresses, log }: NodeArgs) -> Result<()> {
+fn radio(text: &str) -> Result<(Role, ModemAddress), String> {
+    let split = |role: Role| Some((role, text.strip_prefix(role.name())?.strip_prefix('=')?));
+    let (role, address) =
+        Role::ALL.into_iter().find_map(split).ok_or("it must start with parent=, own= or standby=")?;
+    Ok((role, address.parse()?))
+}
+
+pub fn run(NodeArgs { folder, listen, api, peers, addresses, radios, log }: NodeArgs) -> Result<()> {
+    for role in Role::ALL {
+        ensure!(radios.iter().filter(|(given, _)| *given == role).count() < 2, "--radio {role}= is given twice");
+    }
     let _log = log.start();
-    Ok(echelon_daemon::run(&folder, &Overrides { listen, api, addresses, peers })?)
+    Ok(echelon_daemon::run(&folder, &Overrides { listen, api, addresses, peers, radios })?)
 }
 
 pub fn confirm_capabilities(folder: &Path) -> Result<()> {

@@ -1,5 +1,7 @@
 //! Feeds a node its datagrams, calls, commits and time, and carries out what it asks.
 
+#[allow(dead_code, reason = "no node sends a frame yet")]
+mod modems;
 mod radio;
 mod socket;
 
@@ -13,6 +15,7 @@ use echelon_api::{Reply, Request};
 use echelon_incident::{Incident, NodeId};
 use echelon_node::{Address, Disk, DiskError, Node, Output, RadioId, RequestId};
 use echelon_store::StoreError;
+pub use modems::{ModemAddress, ModemAddresses, Modems};
 pub use radio::{Radio, is_not_up};
 use tokio::sync::mpsc::UnboundedReceiver;
 use tracing::{info, warn};
@@ -29,6 +32,7 @@ const MONITORS_REQUEST: RequestId = RequestId::MAX;
 
 pub struct Driver {
     radio: Radio,
+    modems: Modems,
     /// Told where the radio listens, if it begins to only later, or the disk begins to take writes.
     announce: Box<dyn Fn(SocketAddr)>,
     incident: Arc<Incident>,
@@ -48,6 +52,7 @@ pub struct Driver {
 impl Driver {
     pub fn new(
         radio: Radio,
+        modems: Modems,
         announce: Box<dyn Fn(SocketAddr)>,
         incident: Arc<Incident>,
         addresses: AddressBook,
@@ -55,6 +60,7 @@ impl Driver {
     ) -> io::Result<Self> {
         Ok(Self {
             radio,
+            modems,
             announce,
             incident,
             addresses,
@@ -85,12 +91,14 @@ impl Driver {
                 (self.announce)(self.radio.address());
             }
             self.carry_out(&mut node, &storage);
+            self.modems.flush(now());
             let timeout = node.poll_timeout();
             tokio::select! {
                 () = poll_fn(|context| self.radio.poll_receive(context, &mut buffer, |from, bytes| {
                     node.handle_datagram(now(), Address::udp(RadioId::FIRST, from), bytes);
                     node.take_mismatch().into_iter().for_each(|found| self.mismatches.log(now(), &self.incident, found));
                 })) => {}
+                () = poll_fn(|context| self.modems.poll_receive(context, |role, bytes| _ = (role, bytes))) => {}
                 Some(message) = self.messages.recv() => self.handle_message(&mut node, message),
                 news = storage.news() => match news {
                     News::Committed(Err(StoreError::Damaged(damage))) => {
@@ -175,7 +183,12 @@ impl Driver {
                 Output::Reply(MONITORS_REQUEST, Ok(Reply::Status(status))) => self.monitor.look(status),
                 Output::Reply(id, mut reply) => {
                     if let Ok(Reply::Status(status)) = &mut reply {
-                        status.counters.extend(self.counters().map(|(name, count)| (name.to_owned(), count)));
+                        status.counters.extend(
+                            self.counters()
+                                .into_iter()
+                                .chain(self.modems.counters())
+                                .map(|(name, count)| (name.to_owned(), count)),
+                        );
                     }
                     reply.iter().for_each(monitor::log_reply);
                     if let Some(responder) = self.waiting.remove(&id) {

@@ -1,7 +1,7 @@
 //! Runs a node on real sockets and disks, and serves its HTTP API.
 //!
 //! One thread runs the node, its socket, its timer and the HTTP connections. A second one commits to the store, so
-//! that no fsync delays a packet. A third comes and goes to serialise large replies.
+//! that no fsync delays a packet. A third comes and goes to serialise large replies, and another to open a radio's modem.
 
 mod boot;
 mod clock;
@@ -14,5 +14,6 @@ mod run;
 mod writer;
 
 pub use clock::now as uptime_micros;
+pub use driver::ModemAddress;
 pub use http::client::{CallError, Client, Doubt};
 pub use run::{Overrides, RunError, run};

@@ -43,6 +43,24 @@ impl Monitor {
     }
 }
 
+/// Keeps a fault that goes on to one line in the log each minute.
+#[derive(Default)]
+pub struct Hush {
+    until: Micros,
+}
+
+impl Hush {
+    const LASTS: Micros = 60_000_000;
+
+    pub fn admits(&mut self, now: Micros) -> bool {
+        let is_over = now >= self.until;
+        if is_over {
+            self.until = now + Self::LASTS;
+        }
+        is_over
+    }
+}
+
 /// The mismatches that were logged in the last period, and when.
 #[derive(Default)]
 pub struct MismatchLog(Vec<(Micros, Mismatch)>);

@@ -6,13 +6,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use echelon_incident::{SettingError, Tier};
+use echelon_incident::{Role, SettingError, Tier};
 use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::{info, warn};
 
 use crate::boot::Boot;
-use crate::driver::{Driver, Radio, is_not_up};
+use crate::driver::{Driver, ModemAddress, Modems, Radio, is_not_up};
 use crate::folder::{AddressBook, Bound, FolderError, NodeFolder};
 use crate::handle::Handle;
 use crate::http;
@@ -26,6 +26,7 @@ pub struct Overrides {
     pub addresses: Option<PathBuf>,
     /// Units by name, and where to dial them.
     pub peers: Vec<(String, SocketAddr)>,
+    pub radios: Vec<(Role, ModemAddress)>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -63,16 +64,19 @@ async fn serve(folder: &NodeFolder, overrides: &Overrides) -> Result<(), RunErro
     let _ = signal(SignalKind::from_raw(rustix::process::Signal::XFSZ.as_raw()))?;
 
     let (incident, credentials) = folder.identity()?;
-    let (endpoints, token) = (folder.endpoints()?, folder.token()?);
+    let (mut config, token) = (folder.config()?, folder.token()?);
     let book = overrides.addresses.clone().unwrap_or_else(|| folder.addresses_path());
     let mut addresses = AddressBook::read(&book, &incident.founding)?;
     for (name, address) in &overrides.peers {
         addresses.set(&incident.founding, name, *address)?;
     }
 
-    let address = overrides.listen.unwrap_or(endpoints.listen);
+    config.radio.extend(overrides.radios.iter().cloned());
+    let tier = incident.tree.tier(credentials.node);
+    let modems = Modems::open(&incident.settings, tier, config.radio)?;
+    let address = overrides.listen.unwrap_or(config.listen);
     let radio = Radio::open(address).map_err(|cause| RunError::Bind { name: "listen", address, cause })?;
-    let address = overrides.api.unwrap_or(endpoints.api);
+    let address = overrides.api.unwrap_or(config.api);
     let (listener, awaited) =
         bind_api(address).await.map_err(|cause| RunError::Bind { name: "api", address, cause })?;
     let bound = Bound { pid: std::process::id(), listen: radio.address(), api: listener.local_addr()? };
@@ -87,8 +91,8 @@ async fn serve(folder: &NodeFolder, overrides: &Overrides) -> Result<(), RunErro
             warn!(%error, "commands on this machine will need --api to find this node");
         }
     };
-    let mut driver = Driver::new(radio, Box::new(announce.clone()), boot.incident.clone(), addresses, messages)?;
-    let tier = boot.incident.tree.tier(boot.credentials.node);
+    let mut driver =
+        Driver::new(radio, modems, Box::new(announce.clone()), boot.incident.clone(), addresses, messages)?;
     if let Some(address) = awaited {
         tokio::spawn(serve_once_up(address, handle.clone(), token.clone(), tier));
     }

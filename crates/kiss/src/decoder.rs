@@ -9,7 +9,7 @@ use std::ops::Add;
 
 use slip_codec::{SlipDecoder, SlipError};
 
-use crate::{DATA, Frame, PERSISTENCE, SLOT_TIME};
+use crate::{DATA, Frame, KEY_UP, PERSISTENCE, SLOT_TIME, TAIL};
 
 const DELIMITER: u8 = 0xC0;
 
@@ -21,7 +21,7 @@ pub struct Dropped {
     pub too_long: u64,
     /// For a port other than 0.
     pub other_port: u64,
-    /// With a command that [`Frame`] doesn't have, such as the TX delay.
+    /// With a command that [`Frame`] doesn't have, such as full duplex.
     pub other_command: u64,
 }
 
@@ -98,7 +98,9 @@ impl Decoder {
             [DATA, ref payload @ ..] => return Some(Frame::Data(payload.to_vec())),
             [PERSISTENCE, persistence] => return Some(Frame::Persistence(persistence)),
             [SLOT_TIME, units] => return Some(Frame::SlotTime(units)),
-            [PERSISTENCE | SLOT_TIME, ..] => &mut self.dropped.garbled,
+            [KEY_UP, units] => return Some(Frame::KeyUp(units)),
+            [TAIL, units] => return Some(Frame::Tail(units)),
+            [KEY_UP..=TAIL, ..] => &mut self.dropped.garbled,
             _ => &mut self.dropped.other_command,
         };
         *count += 1;

@@ -17,11 +17,13 @@ pub use decoder::{Decoder, Dropped};
 use slip_codec::SlipEncoder;
 
 const DATA: u8 = 0;
+const KEY_UP: u8 = 1;
 const PERSISTENCE: u8 = 2;
 const SLOT_TIME: u8 = 3;
+const TAIL: u8 = 4;
 
-/// The unit of [`Frame::SlotTime`], in microseconds.
-pub const SLOT_UNIT_US: u64 = 10_000;
+/// The unit of the times in a [`Frame`], in microseconds.
+pub const TIME_UNIT_US: u64 = 10_000;
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Frame {
@@ -29,8 +31,12 @@ pub enum Frame {
     Data(Vec<u8>),
     /// P: the modem takes a free channel with the chance (P + 1) / 256.
     Persistence(u8),
-    /// How long it otherwise waits before it looks again, in units of [`SLOT_UNIT_US`].
+    /// How long it otherwise waits before it looks again.
     SlotTime(u8),
+    /// The TX delay: how long it keys up before the first frame.
+    KeyUp(u8),
+    /// The TX tail: how long it stays keyed after the last.
+    Tail(u8),
 }
 
 impl Frame {
@@ -40,6 +46,8 @@ impl Frame {
             Self::Data(payload) => [&[DATA], &payload[..]].concat(),
             Self::Persistence(persistence) => vec![PERSISTENCE, *persistence],
             Self::SlotTime(units) => vec![SLOT_TIME, *units],
+            Self::KeyUp(units) => vec![KEY_UP, *units],
+            Self::Tail(units) => vec![TAIL, *units],
         };
         let mut bytes = Vec::new();
         SlipEncoder::new(true).encode(&body, &mut bytes).expect("a Vec takes every write");

@@ -19,6 +19,7 @@ fn frames_have_the_bytes_that_modems_expect() {
     assert_eq!(Frame::Data(vec![1, 0xC0, 0xDB, 0xDC]).encode(), [0xC0, 0, 1, 0xDB, 0xDC, 0xDB, 0xDD, 0xDC, 0xC0]);
     assert_eq!(Frame::Persistence(0xC0).encode(), [0xC0, 2, 0xDB, 0xDC, 0xC0]);
     assert_eq!(Frame::SlotTime(10).encode(), [0xC0, 3, 10, 0xC0]);
+    assert_eq!([Frame::KeyUp(15).encode(), Frame::Tail(1).encode()], [[0xC0, 1, 15, 0xC0], [0xC0, 4, 1, 0xC0]]);
 }
 
 #[test]
@@ -34,7 +35,7 @@ fn a_fault_is_counted_once_and_spares_a_frame_that_shares_its_delimiter() {
         ("one byte too many", &[0xC0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0], Dropped { too_long: 1, ..NONE }),
         ("port 1", &[0xC0, 0x10, 1], Dropped { other_port: 1, ..NONE }),
         ("port 12, whose byte is escaped", &[0xC0, 0xDB, 0xDC, 1], Dropped { other_port: 1, ..NONE }),
-        ("the TX delay", &[0xC0, 1, 30], Dropped { other_command: 1, ..NONE }),
+        ("full duplex", &[0xC0, 5, 1], Dropped { other_command: 1, ..NONE }),
     ];
     for (name, before, dropped) in cases {
         assert_eq!(decode([before, &[0xC0, 0, 7, 0xC0]]), (vec![Frame::Data(vec![7])], dropped), "{name}");

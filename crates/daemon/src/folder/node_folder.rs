@@ -10,6 +10,7 @@ use echelon_incident::{Credentials, Incident, name};
 use serde::{Deserialize, Serialize};
 
 use super::files::{self, At, FolderError};
+use crate::driver::ModemAddresses;
 
 const BOUND: &str = "bound.toml";
 const BOUND_DRAFT: &str = "bound.new";
@@ -18,13 +19,28 @@ const CONFIG_COMMENT: &str =
     "# Where this node listens: `listen` is UDP for the radios, `api` is HTTP. Port 0 is any free one.";
 
 /// Where a node listens.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Endpoints {
     /// UDP, for other nodes.
     pub listen: SocketAddr,
     /// TCP, for the HTTP API.
     pub api: SocketAddr,
+}
+
+/// What `node.toml` holds.
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Config {
+    pub listen: SocketAddr,
+    pub api: SocketAddr,
+    #[serde(default, skip_serializing_if = "ModemAddresses::is_empty")]
+    pub radio: ModemAddresses,
+}
+
+impl From<Endpoints> for Config {
+    fn from(Endpoints { listen, api }: Endpoints) -> Self {
+        Self { listen, api, radio: ModemAddresses::new() }
+    }
 }
 
 /// What a running node says of itself in `data/bound.toml`. A node that was killed leaves it behind.
@@ -86,9 +102,14 @@ impl NodeFolder {
         })
     }
 
-    pub(super) fn create(&self, name: &str, credentials: &Credentials, at: Endpoints) -> Result<(), FolderError> {
+    pub(super) fn create(
+        &self,
+        name: &str,
+        credentials: &Credentials,
+        at: impl Into<Config>,
+    ) -> Result<(), FolderError> {
         fs::create_dir(&self.0).at(&self.0)?;
-        files::write_toml(&self.0.join(files::CONFIG), &format!("# {name}\n{CONFIG_COMMENT}"), &at)?;
+        files::write_toml(&self.0.join(files::CONFIG), &format!("# {name}\n{CONFIG_COMMENT}"), &at.into())?;
         files::write_key(&self.0.join(files::KEY), credentials)?;
         let token = blake3::Hash::from_bytes(files::random_bytes()).to_hex();
         files::write_new(&self.0.join(files::TOKEN), files::SECRET, token.as_bytes())
@@ -108,6 +129,10 @@ impl NodeFolder {
     }
 
     pub fn endpoints(&self) -> Result<Endpoints, FolderError> {
+        self.config().map(|Config { listen, api, .. }| Endpoints { listen, api })
+    }
+
+    pub(crate) fn config(&self) -> Result<Config, FolderError> {
         files::read_toml(&self.0.join(files::CONFIG))
     }
 

@@ -8,6 +8,7 @@ use echelon_api::Enrolled;
 use echelon_incident::{Credentials, Incident, Tier};
 
 use super::files::{self, At, FolderError};
+use super::node_folder::Config;
 use super::{AddressBook, Endpoints, NodeFolder};
 
 /// In a folder whose enrolment had an idempotency key, the request and its reply.
@@ -77,9 +78,9 @@ impl SpareFolder {
             return files::sync_folder(path).map(|()| &self.folder);
         }
         let any = SocketAddr::from((Ipv4Addr::LOCALHOST, 0));
-        let mut endpoints = Endpoints { listen: self.book.roaming_address().unwrap_or(any), api: any };
+        let mut endpoints = Config::from(Endpoints { listen: self.book.roaming_address().unwrap_or(any), api: any });
         if self.predecessor.is_some() {
-            endpoints = self.folder.endpoints().unwrap_or(endpoints);
+            endpoints = self.folder.config().unwrap_or(endpoints);
         }
         endpoints.listen = listen.unwrap_or(endpoints.listen);
 

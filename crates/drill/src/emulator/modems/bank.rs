@@ -6,7 +6,7 @@ use std::net::TcpListener;
 use std::sync::Arc;
 
 use echelon_incident::NodeId;
-use echelon_kiss::{Frame, SLOT_UNIT_US};
+use echelon_kiss::{Frame, TIME_UNIT_US};
 use echelon_radio::{Access, HEADER_BYTES, Medium, Micros, NetConditions, RadioId, Reception, Tuning};
 use echelon_scenario::NetReading;
 use nix::errno::Errno;
@@ -148,7 +148,9 @@ impl Bank {
                 Err(_) => self.stats.modems.refused += 1,
             },
             Frame::Persistence(persistence) => access.persistence = persistence,
-            Frame::SlotTime(units) => access.slot = Micros::from(units) * SLOT_UNIT_US,
+            Frame::SlotTime(units) => access.slot = Micros::from(units) * TIME_UNIT_US,
+            // The scenario sets the key-up.
+            Frame::KeyUp(_) | Frame::Tail(_) => {}
         }
         self.medium.set_access(self.now, *radio, *access);
     }

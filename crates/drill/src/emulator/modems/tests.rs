@@ -265,7 +265,7 @@ fn what_a_radio_cannot_send_is_counted_and_spoils_nothing_else() {
     let pair = LinkConditions { mtu: 256, queue_bytes: 256, ..usual.pair };
     let mut bench = Bench::new(NetConditions { pair, ..usual });
     let (mut head, mut device) = (bench.join(HEAD, 0), bench.join(child(1), 0));
-    let faults = [0xC0, 0, 0xDB, 1, 0xC0, 0x10, 1, 0xC0, 1, 30, 0xC0];
+    let faults = [0xC0, 0, 0xDB, 1, 0xC0, 0x10, 1, 0xC0, 5, 1, 0xC0];
     // One write, so that the last frame finds the queue full.
     let frames = [229, 228, 1].map(|length| Frame::Data(vec![9; length]).encode());
     device.stream.write_all(&[&faults[..], &frames.concat()].concat()).unwrap();

@@ -1,0 +1,83 @@
+//! An open socket or serial port to a modem. Opening or closing one can take seconds, and nothing else here waits.
+
+use std::fs::{File, TryLockError};
+use std::io::{self, ErrorKind, Read, Write};
+use std::net::{TcpStream, ToSocketAddrs};
+use std::os::fd::{AsRawFd, OwnedFd, RawFd};
+use std::path::Path;
+use std::time::Duration;
+
+use nix::libc::{CLOCAL, CREAD};
+use serial2::{SerialPort, Settings};
+use socket2::SockRef;
+
+use super::ModemAddress;
+
+/// A modem that takes nothing for this long is opened afresh.
+pub const PATIENCE: Duration = Duration::from_secs(2);
+
+pub struct Line {
+    file: File,
+    is_socket: bool,
+}
+
+impl Line {
+    pub fn open(address: &ModemAddress) -> io::Result<Self> {
+        Ok(match address {
+            ModemAddress::Tcp(place) => Self { file: dial(place.as_str())?, is_socket: true },
+            ModemAddress::Serial { path, baud } => Self { file: open_port(path, baud.get())?, is_socket: false },
+        })
+    }
+
+    pub fn read(&self, buffer: &mut [u8]) -> io::Result<usize> {
+        let length = (&self.file).read(buffer)?;
+        if length == 0 {
+            return Err(io::Error::other("the modem has hung up"));
+        }
+        if self.is_socket {
+            // A modem that leaves Nagle's algorithm on would hold its next frame for our delayed acknowledgment.
+            SockRef::from(&self.file).set_tcp_quickack(true)?;
+        }
+        Ok(length)
+    }
+
+    /// Returns how much the kernel had room for.
+    pub fn write(&self, bytes: &[u8]) -> io::Result<usize> {
+        match (&self.file).write(bytes) {
+            Err(error) if error.kind() == ErrorKind::WouldBlock => Ok(0),
+            written => written,
+        }
+    }
+}
+
+impl AsRawFd for Line {
+    fn as_raw_fd(&self) -> RawFd {
+        self.file.as_raw_fd()
+    }
+}
+
+fn dial(place: &str) -> io::Result<File> {
+    let connect = |last: io::Result<_>, address| last.or_else(|_| TcpStream::connect_timeout(&address, PATIENCE));
+    let stream = place.to_socket_addrs()?.fold(Err(ErrorKind::NotFound.into()), connect)?;
+    stream.set_nodelay(true)?;
+    // A pulled cable gives no sign, and all that was written meanwhile would go on the air once it was back.
+    let socket = SockRef::from(&stream);
+    socket.set_tcp_user_timeout(Some(PATIENCE))?;
+    socket.set_linger(Some(Duration::ZERO))?;
+    Ok(OwnedFd::from(stream).into())
+}
+
+fn open_port(path: &Path, baud: u32) -> io::Result<File> {
+    let port = SerialPort::open(path, |mut settings: Settings| {
+        settings.set_raw();
+        settings.set_baud_rate(baud)?;
+        // A modem may show the channel's carrier on DCD, whose end would otherwise hang the port up.
+        settings.as_termios_mut().c_cflag |= CLOCAL | CREAD;
+        Ok(settings)
+    })?;
+    let file = File::from(OwnedFd::from(port));
+    match file.try_lock() {
+        Err(TryLockError::WouldBlock) => Err(io::Error::other("another program has the port")),
+        locked => Ok(locked.map(|()| file)?),
+    }
+}
