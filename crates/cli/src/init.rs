@@ -10,6 +10,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use echelon_daemon::folder::{BASE_PORT_DEFAULT, DIR_DEFAULT, IncidentDir, local_deputy};
 use echelon_incident::{Catalogue, Duplex, NodeId, Radio, ReadingKind, Roster, Settings, Shape, Tree, Worst};
 
+use crate::nets::NetArgs;
 use crate::{HAS_TEST_BENCH, output, parse};
 
 const NAMES_SHOWN: usize = 12;
@@ -58,6 +59,8 @@ pub struct InitArgs {
     /// The port of `ic` on loopback; the other nodes count up from it
     #[arg(long, value_name = "PORT", default_value_t = BASE_PORT_DEFAULT)]
     base_port: u16,
+    #[command(flatten)]
+    nets: NetArgs,
 }
 
 /// What is left out stays as the catalogue has it.
@@ -129,6 +132,7 @@ pub fn run(args: InitArgs) -> Result<()> {
     let radio = Radio { kbps: args.kbps, mtu: args.mtu, duplex: args.duplex };
     let mut settings =
         Settings { neighbours: !args.no_neighbours, posts_kbps: args.posts_kbps, radio, ..Settings::default() };
+    settings.net = args.nets.settings(args.kbps)?;
     let catalogue = &mut settings.catalogue;
     catalogue.capabilities.retain(|known| !args.capabilities.contains(known));
     catalogue.capabilities.extend(args.capabilities);
@@ -152,6 +156,7 @@ pub fn run(args: InitArgs) -> Result<()> {
         );
         addresses.insert(deputy, given.unwrap_or(local));
     }
+    settings.net.iter().try_for_each(|net| net.check_room(&tree))?;
     let dir = IncidentDir::init_at(&args.dir, tree, &addresses, settings, args.base_port)?;
     let (tree, path, ic) = (&dir.incident().founding, args.dir.to_string_lossy(), dir.node(NodeId::IC));
     let (units, devices) = (tree.unit_count() + u32::from(args.deputy.is_some()), tree.device_count());

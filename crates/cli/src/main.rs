@@ -4,6 +4,7 @@ mod doubts;
 mod heap;
 mod init;
 mod logging;
+mod nets;
 mod node;
 mod output;
 mod parse;
@@ -48,7 +49,12 @@ enum Command {
     /// Start a whole incident on this machine, behind emulated radios, until Ctrl-C
     #[command(after_help = examples!("up", "up small --shape 1x1x2x3 --no-traffic"))]
     #[cfg(feature = "test-bench")]
-    Up(echelon_drill::UpArgs),
+    Up {
+        #[command(flatten)]
+        args: echelon_drill::UpArgs,
+        #[command(flatten)]
+        nets: nets::NetArgs,
+    },
     /// Make an incident: its keys, and a folder to copy to each node
     #[command(after_help = examples!(
         "init incident --shape 2x2x5x10",
@@ -181,7 +187,9 @@ impl Command {
         }
         match self {
             #[cfg(feature = "test-bench")]
-            Self::Up(args) => return echelon_drill::up::run(&args),
+            Self::Up { args, nets } => {
+                return echelon_drill::up::run(&args, nets.settings(echelon_incident::Radio::default().kbps)?);
+            }
             #[cfg(feature = "test-bench")]
             Self::Drill(args) => return echelon_drill::drill::run(&args),
             #[cfg(feature = "test-bench")]

@@ -1,12 +1,14 @@
 //! Puts a conductor's actions into effect, on real processes and in real time.
 
+use std::ffi::OsString;
 use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use echelon_daemon::folder::{AddressBook, IncidentDir, NodeFolder};
-use echelon_incident::{NodeId, Tree};
+use echelon_incident::{NodeId, Role, Settings, Tree};
+use echelon_radio::RadioId;
 use echelon_scenario::{Action, Chart, Conductor, Ids, Micros, Nets, Phase, Share, StartDisk};
 
 use crate::event::Event;
@@ -16,6 +18,8 @@ use crate::hosts::{Hosts, HostsArgs, Pulse, Run};
 use crate::meter::Meter;
 use crate::{Addresses, Emulator, Stopwatch};
 
+/// A modem's port, and its client.
+const FILES_PER_RADIO: u64 = 2;
 const FILES_BESIDES: u64 = 256;
 /// The longest that one turn lasts.
 const TURN_US: Micros = 100_000;
@@ -55,13 +59,7 @@ impl Site {
         );
         let share = hosts.as_ref().map_or_else(|| Share::whole_chart(chart), |(hosts, _)| hosts.share.clone());
         let nodes = share.nodes().count() as u32;
-        let (needed, allowed) =
-            (u64::from(nodes) * FILES_PER_NODE + FILES_BESIDES, rlimit::increase_nofile_limit(u64::MAX)?);
-        ensure!(
-            needed <= allowed,
-            "{nodes} nodes need {needed} open files, and this machine allows {allowed}; raise `ulimit -Hn`, choose a \
-             smaller shape, add --hosts, or use `echelon sim`"
-        );
+        make_room_for_files(nodes, 0)?;
         let executable = args.executable.clone().map_or_else(std::env::current_exe, Ok)?;
         let (sender, events) = mpsc::channel();
         let interrupts = sender.clone();
@@ -106,7 +104,24 @@ impl Site {
     }
 
     pub fn add_nets(&mut self, nets: &Nets, seed: u64) -> Result<()> {
+        let radios = |tier| u64::from(nets.carries(tier)) + 2 * u64::from(nets.runs(tier));
+        make_room_for_files(
+            self.chart.node_count(),
+            self.chart.nodes().map(|node| radios(self.chart.tier(node))).sum(),
+        )?;
         self.emulator.add_nets(nets.conditions, seed)
+    }
+
+    /// A unit that is alone in its tier never stands by for another, however the tree changes.
+    fn radios(&self, settings: &Settings, node: NodeId) -> impl Iterator<Item = OsString> {
+        let tier = self.chart.tier(node);
+        let has_fellow = move || self.chart.nodes().any(|other| other != node && self.chart.tier(other) == tier);
+        let is_used = move |&role: &Role| settings.allows_radio(tier, role) && (role != Role::Standby || has_fellow());
+        let modem = move |role| self.addresses().modem(RadioId { station: node.0, role });
+        Role::ALL
+            .into_iter()
+            .filter(is_used)
+            .map(move |role| format!("--radio={role}=kiss+tcp://{}", modem(role)).into())
     }
 
     /// Makes ready to start this host's nodes. `adjust` may add to each one's plan. On one machine, time begins now.
@@ -124,6 +139,7 @@ impl Site {
             let mut plan = NodePlan { node, name, is_device, folder, args: Vec::new(), api, log, clock: None };
             plan.args.extend(["listen", "api"].map(|option| format!("--{option}={api}").into()));
             plan.args.extend(["--addresses".into(), book.clone().into()]);
+            plan.args.extend(self.radios(&dir.incident().settings, node));
             adjust(node, &mut plan).map(|()| plan)
         };
         let plans = self.share.nodes().map(plan).collect::<Result<_>>()?;
@@ -132,6 +148,17 @@ impl Site {
         let fleet = Fleet::new(executable, plans, clock.clone(), sender)?;
         Ok(Rig { fleet, emulator, events, clock, share, pulse, scribe: None })
     }
+}
+
+fn make_room_for_files(nodes: u32, radios: u64) -> Result<()> {
+    let needed = u64::from(nodes) * FILES_PER_NODE + radios * FILES_PER_RADIO + FILES_BESIDES;
+    let allowed = rlimit::increase_nofile_limit(u64::MAX)?;
+    ensure!(
+        needed <= allowed,
+        "{nodes} nodes need {needed} open files, and this machine allows {allowed}; raise `ulimit -Hn`, choose a \
+         smaller shape, add --hosts, or use `echelon sim`"
+    );
+    Ok(())
 }
 
 /// Why a turn ended.

@@ -6,9 +6,9 @@ use std::sync::mpsc;
 
 use anyhow::{Result, ensure};
 use echelon_daemon::folder::{BASE_PORT_DEFAULT, DIR_DEFAULT, IncidentDir};
-use echelon_incident::{NodeId, Radio, Settings, Shape, Tree};
-use echelon_radio::LinkConditions;
-use echelon_scenario::{Conductor, Endless, Load, ProgressView, START_UP_USUAL, Share, Stage, print};
+use echelon_incident::{NetSettings, NodeId, Radio, Settings, Shape, Tree};
+use echelon_radio::{LinkConditions, NetConditions};
+use echelon_scenario::{Conductor, Endless, Load, Nets, ProgressView, START_UP_USUAL, Share, Stage, print};
 
 use crate::field::Field;
 use crate::rig::{LOGS, RigArgs, Site, Turn};
@@ -30,19 +30,23 @@ pub struct UpArgs {
     pub rig: RigArgs,
 }
 
-/// Runs until SIGINT, SIGTERM or SIGHUP.
-pub fn run(args: &UpArgs) -> Result<ExitCode> {
-    let existing = IncidentDir::exists(&args.dir).then(|| reopen(args)).transpose()?;
+/// Runs until SIGINT, SIGTERM or SIGHUP. `net` is for a new incident.
+pub fn run(args: &UpArgs, net: Option<NetSettings>) -> Result<ExitCode> {
+    let existing = IncidentDir::exists(&args.dir).then(|| reopen(args, net.as_ref())).transpose()?;
     let shape = args.shape.map_or_else(|| SHAPE_DEFAULT.parse(), Ok)?;
     let tree = existing.as_ref().map_or_else(|| Tree::from_shape(shape), |dir| Tree::clone(&dir.incident().founding));
     let seed = rand::random();
-    let settings = existing.as_ref().map_or_else(Settings::default, |dir| dir.incident().settings.clone());
+    net.iter().try_for_each(|net| net.check_room(&tree))?;
+    let settings = existing
+        .as_ref()
+        .map_or_else(|| Settings { net, ..Settings::default() }, |dir| dir.incident().settings.clone());
     let hosts = args.rig.hosts.resolve(&tree, &(&tree, &settings))?;
     let share = hosts.as_ref().map_or_else(|| Share::whole(&tree), |hosts| hosts.share.clone());
     existing.iter().try_for_each(|dir| check_nodes(dir, &share))?;
     // There is no history for the hosts' notes to go in.
-    let site =
+    let mut site =
         Site::prepare(&args.rig, &tree.clone().into(), seed, hosts.as_ref().map(|hosts| (hosts, mpsc::channel().0)))?;
+    nets(&settings).iter().try_for_each(|nets| site.add_nets(nets, seed))?;
     if hosts.is_some() && site.join()?.is_none() {
         return Ok(ExitCode::SUCCESS);
     }
@@ -64,12 +68,22 @@ pub fn run(args: &UpArgs) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-fn reopen(args: &UpArgs) -> Result<IncidentDir> {
+fn nets(settings: &Settings) -> Option<Nets> {
+    let told = settings.net.as_ref()?;
+    Some(Nets { tiers: told.tiers.clone(), conditions: NetConditions::of(told, LinkConditions::default()) })
+}
+
+fn reopen(args: &UpArgs, net: Option<&NetSettings>) -> Result<IncidentDir> {
     let dir = IncidentDir::open(&args.dir)?;
     let tree = &*dir.incident().founding;
     ensure!(
         args.shape.is_none_or(|shape| Tree::from_shape(shape) == *tree),
         "{} holds an incident of another shape; leave out --shape to start it, or name another folder",
+        args.dir.display()
+    );
+    ensure!(
+        net.is_none() || net == dir.incident().settings.net.as_ref(),
+        "{} holds an incident with other radios; leave out --nets to start it, or name another folder",
         args.dir.display()
     );
     Ok(dir)
@@ -95,7 +109,7 @@ fn serve(args: &UpArgs, site: Site, dir: &IncidentDir, seed: u64) -> Result<()> 
         tree: tree.clone(),
         neighbours: settings.neighbours,
         link: LinkConditions { kbps, mtu, duplex, ..LinkConditions::default() },
-        net: None,
+        net: nets(settings),
         start_up: START_UP_USUAL,
         load: (!args.no_traffic).then(|| sample_load(tree)),
         seed,
@@ -119,6 +133,10 @@ fn serve(args: &UpArgs, site: Site, dir: &IncidentDir, seed: u64) -> Result<()> 
     print(format_args!(
         "{nodes} nodes are up, {devices} of them devices, on {kbps} kbps radios with {loss_pct}% loss.\n"
     ));
+    if let Some(NetSettings { tiers, kbps, key_up_ms, .. }) = &settings.net {
+        let heads = tree.units().filter(|&unit| tiers.contains(&tree.tier(unit))).count();
+        print(format_args!("Shared channels: {heads}, at {kbps} kbps with a key-up of {key_up_ms} ms.\n"));
+    }
     if let late @ 1.. = conductor.progress().late_nodes {
         print(format_args!(
             "{late} of them are still catching up; see their logs in {}.\n",

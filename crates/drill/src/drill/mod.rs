@@ -67,14 +67,14 @@ pub fn run(args: &DrillArgs) -> Result<ExitCode> {
     if scenario.deputy {
         bail!("`deputy = true` can't be run yet on real processes; run it in `echelon sim`");
     }
-    if scenario.net.is_some() {
-        bail!("a node can't use a net's radio yet, so run a scenario with [net] in `echelon sim`");
-    }
     let (tree, settings) = (scenario.chart(), scenario.settings());
     if tree.nodes().any(|node| may_jump(&scenario, &tree, node)) {
         FakeClock::prove(&args.libfaketime)?;
     }
     if let Some(mut hosts) = args.rig.hosts.resolve(&scenario.tree(), &(&scenario, args.quiet_s))? {
+        if scenario.net.is_some() {
+            bail!("nets can't span machines, so run them without --hosts");
+        }
         hosts.start_up = scenario.start_up();
         return spread::run(args, &scenario, &hosts).map(|()| ExitCode::SUCCESS);
     }

@@ -1,4 +1,4 @@
-//! A scenario with nets, from its file to a node's usage. TCP clients stand in for the nodes, which can't use a radio yet.
+//! A scenario with nets, from its file to a node's usage. TCP clients stand in for the nodes, so that the count is exact.
 
 use std::io::{Read, Write};
 use std::net::TcpStream;
@@ -26,12 +26,6 @@ fn args_in(folder: &TempDir) -> DrillArgs {
     let file = folder.path().join("nets.toml");
     std::fs::write(&file, SCENARIO).unwrap();
     Line::parse_from(["drill".as_ref(), file.as_os_str()]).args
-}
-
-#[test]
-fn a_drill_refuses_nets_and_says_where_they_run() {
-    let error = run(&args_in(&TempDir::new().unwrap())).unwrap_err();
-    assert_eq!(error.to_string(), "a node can't use a net's radio yet, so run a scenario with [net] in `echelon sim`");
 }
 
 #[test]

@@ -1,0 +1,33 @@
+//! Shared channels, from the command line.
+
+mod common;
+
+use common::{DEVICE, Incident};
+
+#[test]
+fn a_net_that_cannot_work_is_refused_with_the_arithmetic() {
+    let home = Incident::empty();
+    for verb in ["init", "up"] {
+        let slow = format!("{verb} --shape 1x1x1x20 --nets crew --net-kbps 1.2 --key-up-ms 300");
+        home.refused(&slow, "the net of d1-s1-c1 can't work. A turn takes 2307 ms: 1707 ms for 256 B at 1.2 kbps");
+        home.refused(&slow, "a round takes 48.5 s");
+        home.refused(
+            &format!("{verb} --shape 1x1x1x2 --nets crew --net-mtu 100"),
+            "mtu is 100; give a number from 200",
+        );
+        home.refused(&format!("{verb} --shape 1x1x1x2 --nets division"), "possible values: crew, strike");
+        home.refused(&format!("{verb} --shape 1x1x1x2 --key-up-ms 100"), "--nets");
+    }
+    assert!(!home.path("incident").exists());
+}
+
+#[test]
+fn a_node_on_a_net_says_which_radio_it_needs() {
+    let home = Incident::empty();
+    home.ok("init --shape 1x1x1x2 --nets crew");
+    home.refused("up --nets crew,strike", "other radios");
+    let node = |options| format!("node incident/nodes/{DEVICE} --listen 127.0.0.1:0 --api 127.0.0.1:0{options}");
+    home.refused(&node(""), "give --radio parent=ADDRESS");
+    home.refused(&node(" --radio kiss:///dev/ttyUSB0?baud=9600"), "must start with parent=, own= or standby=");
+    home.refused(&node(" --radio parent=/dev/ttyUSB0"), "is no radio's address");
+}
