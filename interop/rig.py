@@ -30,13 +30,14 @@ class IncidentTest(unittest.TestCase):
 
     shape = "1x1x1x2"
     kbps = 1000
+    init_options: tuple[str, ...] = ()
 
     def setUp(self) -> None:
         self.assertEqual([name for _, name in socket.if_nameindex()], ["lo"], "use scripts/interop")
         self.home = Path(self.enterContext(tempfile.TemporaryDirectory()))
         self.running: dict[str, subprocess.Popen[bytes]] = {}
         self.addCleanup(self.stop_all)
-        self.run_verb("init", "--shape", self.shape, "--kbps", str(self.kbps))
+        self.run_verb("init", "--shape", self.shape, "--kbps", str(self.kbps), *self.init_options)
 
     def attempt(self, *words: str) -> subprocess.CompletedProcess[str]:
         command = ["echelon", *words]
