@@ -23,6 +23,9 @@ pub struct Args {
     /// Draw only tiny incidents with a link that is nearly useless, as the tests do to measure how often those are late
     #[arg(long, conflicts_with = "RunArgs")]
     pub bad_links: bool,
+    /// Put every seed's crews or strike teams on shared channels
+    #[arg(long, conflicts_with_all = ["RunArgs", "bad_links"])]
+    pub nets: bool,
     /// Let every seed draw these, and no other change to the incident [default: every third seed draws any]
     #[arg(long, value_name = "WHAT", value_delimiter = ',', num_args = 0.., conflicts_with_all = ["RunArgs", "bad_links"])]
     pub season: Option<Vec<swarm::Novelty>>,
@@ -50,6 +53,7 @@ pub fn command(args: &Args) -> Result<ExitCode, Error> {
         None if args.bad_links => swarm::bad_link_text(seed),
         None => swarm::scenario_text(seed),
     };
+    let draw = |seed| if args.nets { swarm::on_nets(seed, &draw(seed)) } else { draw(seed) };
     let held = match (&args.run, &args.swarm, args.swarm_scenario) {
         (Some(run_args), ..) => {
             let (history, telemetry_cap_kib) = (run_args.history.clone(), args.telemetry_cap_kib);

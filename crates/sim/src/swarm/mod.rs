@@ -2,6 +2,7 @@
 
 mod bad_links;
 mod draft;
+mod nets;
 mod plots;
 mod roll_calls;
 mod season;
@@ -14,6 +15,7 @@ use std::{fmt, iter, thread};
 
 pub use bad_links::bad_link_text;
 use echelon_scenario::{Report, Scenario};
+pub use nets::on_nets;
 pub use season::Novelty;
 use serde::Serialize;
 pub use troubles::{scenario_text, scenario_text_with};
