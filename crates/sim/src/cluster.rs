@@ -174,6 +174,13 @@ impl Cluster {
         self.begin_fault(node, Fault::Link(changes))
     }
 
+    /// Parts two sides, as a scenario's step does, until [`heal`](Self::heal).
+    pub fn partition(&mut self, sides: [&[&str]; 2]) {
+        for (side, nodes) in sides.into_iter().enumerate() {
+            nodes.iter().for_each(|node| _ = self.begin_fault(node, Fault::Side { partition: 0, side }));
+        }
+    }
+
     /// Cuts for good each link that `is_cut`, given the names of the end that dials and of the other.
     pub fn sever(&mut self, is_cut: impl Fn(&str, &str) -> bool) {
         let tree = self.world.chart();

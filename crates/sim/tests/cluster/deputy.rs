@@ -164,8 +164,7 @@ fn the_posts_agree_when_either_returns_on_its_own_disk_an_old_one_or_none() {
 #[test]
 fn each_post_commands_its_side_of_a_partition_and_they_agree_afterwards() {
     let mut cluster = with_deputy();
-    let is_far = |node: &str| node == "ic2" || node.starts_with("d2");
-    cluster.sever(|one, other| is_far(one) != is_far(other));
+    cluster.partition([&["ic"], &["ic2", "d2"]]);
     cluster.run_for(30 * SECOND);
     let ids = POSTS.map(|post| cluster.at(post).evacuate("ic"));
     cluster.run_for(10 * SECOND);
@@ -183,7 +182,7 @@ fn each_post_commands_its_side_of_a_partition_and_they_agree_afterwards() {
 #[test]
 fn posts_that_can_not_hear_each_other_never_give_out_the_same_id() {
     let mut cluster = with_deputy();
-    cluster.sever(|one, other| [one, other].contains(&"ic2"));
+    cluster.partition([&["ic"], &["ic2"]]);
     let mut last = None;
     for (post, number) in POSTS.into_iter().flat_map(|post| (0..128).map(move |number| (post, number))) {
         last = Some(enrol_at(&mut cluster, post, &format!("{post} {number}")));
