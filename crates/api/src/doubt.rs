@@ -20,6 +20,8 @@ pub struct Doubt {
 impl Doubt {
     /// The code on a range whose `worst` may be that of an earlier event.
     pub const WORST_IS_BOUND: &str = "worst_is_bound";
+    /// The code on a picture in which some crews are empty only as far as the node knows. It names them.
+    pub const MAYBE_MANNED: &str = "maybe_manned";
 
     pub fn new(code: &str, text: impl Into<String>) -> Self {
         Self { code: code.to_owned(), text: text.into(), names: Vec::new() }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use echelon_api::{self as api, Feature, Positions, Reply, Roster, Sighting, UnitQuery};
 use echelon_crdt::{Member, Values};
-use echelon_incident::NodeId;
+use echelon_incident::{NodeId, Tier};
 
 use super::View;
 use super::listing::{Lane, Read, Rows};
@@ -105,11 +105,7 @@ impl View<'_> {
             name: self.name(unit),
             staleness: self.staleness(unit),
             digest: 0,
-            doubts: self
-                .doubt_of_roster_names()
-                .into_iter()
-                .chain(self.clash_doubts(&self.replica.placed_in(unit)))
-                .collect(),
+            doubts: self.doubts_of_roster(unit).chain(self.clash_doubts(&self.replica.placed_in(unit))).collect(),
             members: BTreeMap::new(),
         };
         Ok(Read::listing(Lane::Picture, self.replica.members(unit), rows))
@@ -124,7 +120,34 @@ impl View<'_> {
 }
 
 impl View<'_> {
-    pub(super) fn doubt_of_roster_names(&self) -> Option<api::Doubt> {
+    /// They hold for the unit's summary too.
+    pub(super) fn doubts_of_roster(&self, unit: NodeId) -> impl Iterator<Item = api::Doubt> {
+        self.doubt_of_roster_names().into_iter().chain(self.doubt_of_empty_crews(unit))
+    }
+
+    /// A cut-off crew shows as such by its absent devices, or by keeping the reply stale. An empty one does neither, though
+    /// someone may have joined it there.
+    fn doubt_of_empty_crews(&self, unit: NodeId) -> Option<api::Doubt> {
+        let tree = &self.incident.tree;
+        let [listed, watched] =
+            [unit, tree.team_of(self.replica.unit_of(self.me))].map(|unit| tree.units_of_tier(unit, Tier::Crew));
+        let unseen = listed.intersection(&watched).minus(&self.progress.caught_up.intersection(self.replica.reach()));
+        let is_taken_for_empty =
+            |&crew: &NodeId| crew != self.me && self.progress.heard.has(crew) && self.replica.members(crew).is_empty();
+        let names = Vec::from_iter(unseen.iter().map(NodeId).filter(is_taken_for_empty).map(|crew| self.name(crew)));
+        let crews = match names.as_slice() {
+            [] => return None,
+            [only] => only.clone(),
+            [first, others @ ..] => format!("{first} and {} more", others.len()),
+        };
+        let text = format!(
+            "No one is listed in {crews}, but there is no fresh word from there. Anyone who has joined there since is still \
+             listed in their old crew. Ask after those who are absent."
+        );
+        Some(api::Doubt::new(api::Doubt::MAYBE_MANNED, text).about(names))
+    }
+
+    fn doubt_of_roster_names(&self) -> Option<api::Doubt> {
         let text = "An earlier release made this roster, and the names of its capabilities come from today's catalogue. \
                     Check them against your own roster, and then run `echelon confirm-capabilities` on ic's folder.";
         (self.incident.has_unnamed_capabilities && !self.route.has_named_roster)

@@ -57,7 +57,7 @@ impl View<'_> {
             commands_digest: digest(totals.commands_digest),
             stale: stale || !is_known,
             unheard,
-            doubts: Vec::from_iter(self.doubt_of_roster_names()),
+            doubts: self.doubts_of_roster(unit).collect(),
         })
     }
 

@@ -1,7 +1,7 @@
 //! A picture that may be old says so, and names whom it lacks, for as long as that lasts.
 
 use crate::support::*;
-use echelon_api::{CommandsQuery, MaydaysQuery, Reply, Request, Stale, UnitQuery};
+use echelon_api::{CommandsQuery, Doubt, MaydaysQuery, Reply, Request, Stale, UnitQuery};
 use echelon_incident::Settings;
 use echelon_scenario::CutDirection;
 use echelon_sim::{Cluster, SECOND, StartDisk};
@@ -266,4 +266,39 @@ fn a_standby_does_not_vouch_for_units_that_it_heard_long_ago_and_no_longer_reach
     let status = cluster.at("d2-s1").status();
     assert!(status.links.iter().any(|link| link.peer == "d1" && link.up));
     assert_eq!(status.unheard, ["d2"]);
+}
+
+#[test]
+fn a_picture_that_lacks_a_newcomer_to_an_emptied_and_cut_off_crew_names_that_crew() {
+    let (newcomer, away) = ("d2-s1-c1-u1", "d2-s1-c1");
+    let mut cluster = Cluster::ready("2x1x1x1", 1);
+    cluster.at(DEVICE).call(place(away)).unwrap();
+    cluster.walk(DEVICE, away);
+    cluster.run_for(MINUTE);
+    let ridge = cluster.cut(CREW);
+    cluster.walk(newcomer, CREW);
+    cluster.at(newcomer).call(place(CREW)).unwrap();
+    cluster.run_for(2 * MINUTE);
+    cluster.restart(STRIKE, StartDisk::Kept);
+    cluster.expect("the team is current", |cluster| {
+        cluster.at(STRIKE).is_ready() && cluster.at(STRIKE).status().unheard.is_empty()
+    });
+
+    let is_sure = |cluster: &mut Cluster| {
+        let reads = [STRIKE, "d1", "ic"].map(|node| [Request::Roster, Request::Summary].map(|read| (node, read)));
+        let doubted = reads.into_iter().flatten().filter(|(node, read)| {
+            let (devices, doubts) = match cluster.call(node, read(unit(STRIKE))) {
+                Ok(Reply::Roster(roster)) => (roster.members.len() as u64, roster.doubts),
+                Ok(Reply::Summary(summary)) => (summary.devices, summary.doubts),
+                other => panic!("{other:?}"),
+            };
+            let is_named = doubts.iter().any(|doubt| doubt.code == Doubt::MAYBE_MANNED && doubt.names == [CREW]);
+            assert!(devices == 1 || is_named, "{node} says that the team is empty");
+            is_named
+        });
+        doubted.count() == 0
+    };
+    assert!(!cluster.run_until(10 * SECOND, is_sure));
+    cluster.mend(ridge);
+    cluster.expect("the doubt ends", is_sure);
 }
