@@ -28,6 +28,20 @@ Each was built as asked, and run on swarm seeds 1 to 150 and then on the scenari
 - **Every node has the same names in doubt.** Eight seeds failed. A stay whose times are lost or rough is on no replicated list, as the manual says of restarts. Only a post or the issuer may now differ, after a restart or a move within 20 s of the issue.
   To forbid it for a true target as well shows [bug 800](bugs/800-ic-omits-a-visitor-that-the-issuer-doubts.md), so that part is reverted.
 
+## Two more, from fresh seeds
+
+In both the node had said what it could not know, and the checker's list of causes was short of one.
+
+- **Seed 6001631: a mover carried a cancellation.** A crew's uplink failed 0.4 s after the cancellation of another team's order. Then a radio that had shown the order joined that crew, and handed it over.
+  No unit believes a device about an age, so the crew passed it on undated to a radio that was pending, which showed it with `maybe_unseen`. The checker saw an unbroken path, by the standby.
+  Holding the cancellation until a dated copy comes was weighed and not built. It would keep a wiped radio's holder walking out, to spare another a sentence, and the wait would need an end, after which the doubt is back.
+  The rule now takes one more cause: a device with the order in its inbox has come to the team, and that team is outside the target.
+- **Seed 7003108: a mayday in a crew that seemed empty.** A radio left its crew, the crew was cut off, and the radio went back and called. After a restart the team's list lacked the call, and was `partial` with that crew's name, but not `stale`.
+  The checker excused that only for a team that was truly empty. Had the radio's battery died instead, the team would have had the same packets, and then it may not be stale ([940](bugs/940-emptied-crew-passes-for-empty.md)). So no node could pass both.
+  A list that names the unit is now excused if everyone in it lost the path to the node within a second of joining.
+  A first try, that no word of the move *can* have reached the node, did not excuse this seed: a mover's old link lasts until the move is saved.
+  One of the checker's own tests had manned its team with just such a newcomer. Its device now joins 2 s before the ridge, and the old history is a test of the excuse.
+
 ## Cost
 
 None in the node.

@@ -41,6 +41,8 @@ pub struct Roster {
     pub read: Read,
     pub unit: NodeId,
     pub stale: bool,
+    /// The crews that it calls empty only as far as it knows.
+    pub doubted: Vec<NodeId>,
     pub digest: String,
     /// By device, each once.
     pub rows: Arc<[Row]>,
@@ -166,7 +168,9 @@ impl Pictures {
             *last = rows.into();
         }
         let rows = last.clone();
-        self.rosters.push(Roster { read, unit, stale: roster.stale, digest: roster.digest.clone(), rows });
+        let doubts = roster.doubts.iter().filter(|doubt| doubt.code == api::Doubt::MAYBE_MANNED);
+        let doubted = doubts.flat_map(|doubt| &doubt.names).filter_map(|name| setup.tree.find(name)).collect();
+        self.rosters.push(Roster { read, unit, stale: roster.stale, doubted, digest: roster.digest.clone(), rows });
         Ok(())
     }
 

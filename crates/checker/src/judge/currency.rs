@@ -3,11 +3,12 @@
 use echelon_incident::NodeId;
 
 use crate::facts::Read;
+use crate::facts::pictures::Roster;
 use crate::findings::{Breach, Findings};
 use crate::history::Micros;
 use crate::report::Promise;
 use crate::spans::Spans;
-use crate::time::{GRACE, SECOND, Secs};
+use crate::time::{FAULT_LAG_MAX, GRACE, SECOND, Secs};
 use crate::truth::Truth;
 
 /// What a neighbour held at a start is known from a read that was answered this close to it.
@@ -64,6 +65,17 @@ fn is_deserted(truth: &Truth, unit: NodeId, read: Read) -> bool {
     !truth.tree.is_crew(unit) && !truth.placements.visitors(&unit).iter().any(is_there)
 }
 
+/// Whether all who are surely in a unit lost their path to the reader as they joined it. A mover's old links end up to
+/// [`FAULT_LAG_MAX`] after its move, and news is allowed as much again.
+fn seems_empty(truth: &Truth, unit: NodeId, read: Read) -> bool {
+    truth.placements.visitors(&unit).iter().all(|&device| {
+        let stay = truth.placements.surely_in(device, unit).around(read.at).filter(|&(since, _)| since <= read.sent);
+        stay.is_none_or(|(since, _)| {
+            since > 0 && !truth.has_news(device, read.node, since + 2 * FAULT_LAG_MAX, read.at)
+        })
+    })
+}
+
 /// A deserted unit may still hold commands and maydays. So a current list that has had no word of it has it among the
 /// `unseen` of its `partial`.
 pub fn judge_deserted(
@@ -81,6 +93,28 @@ pub fn judge_deserted(
             findings.check(Promise::CaughtUp, unseen.contains(&child), || {
                 let (who, name) = (truth.shown(read), truth.name(child));
                 format!("{who} gave its {what} as whole, with no word of the deserted {name} since its start")
+            });
+        }
+    }
+}
+
+/// Someone may have joined an empty crew behind a ridge. So a current roster that has had no word of one says so.
+pub fn judge_empty_crews(truth: &Truth, roster: &Roster, findings: &mut Findings) {
+    let read = roster.read;
+    let start = truth.facts.faults.of(read.node).last_start(read.sent);
+    let Some(start) = start.filter(|_| !roster.stale && truth.tree.is_unit(read.node)) else { return };
+    let hearing = Hearing { truth, read };
+    let mut below = Vec::from_iter(hearing.child_units(read.node));
+    while let Some(unit) = below.pop() {
+        if hearing.has_news(unit, start) {
+            continue;
+        }
+        below.extend(hearing.child_units(unit));
+        let is_empty = || roster.rows.iter().all(|row| row.crew != unit);
+        if truth.tree.is_crew(unit) && truth.tree.contains(roster.unit, unit) && is_empty() {
+            findings.check(Promise::CaughtUp, roster.doubted.contains(&unit), || {
+                let (who, name) = (truth.shown(read), truth.name(unit));
+                format!("{who} gave {name} as surely empty, with no word of it since its start")
             });
         }
     }
@@ -200,8 +234,10 @@ fn is_witness(truth: &Truth, earlier: Read, start: Micros, (read, unseen): (Read
     let is_only_child = tree.contains(witness, node)
         && tree.children(witness).into_iter().all(|child| child == node || !has_stayed(child));
     let is_excused = tree.parent(witness) == Some(node)
-        && is_deserted(truth, witness, read)
-        && unseen.is_none_or(|unseen| unseen.contains(&witness));
+        && match unseen {
+            Some(unseen) => unseen.contains(&witness) && seems_empty(truth, witness, read),
+            None => is_deserted(truth, witness, read),
+        };
     alone.iter().all(|(from, until)| {
         !is_only_child
             && !is_excused

@@ -72,7 +72,7 @@ fn judge_doubts(truth: &Truth, device: NodeId, findings: &mut Findings) {
 }
 
 /// A command loses its age where a unit on its way restarts. It may also come without, if it follows a device that moves or
-/// goes round a break by way of another device. A degraded link on its way can widen the bounds on its age past any start.
+/// if another device brings it, round a break or into the team. A degraded link on its way can widen the bounds on its age past any start.
 fn may_lack_age(truth: &Truth, order: &Order, device: NodeId, at: Micros) -> bool {
     let placement = truth.placements.of(device);
     let mut units = placement.units.iter().chain([&order.issuer]);
@@ -82,6 +82,21 @@ fn may_lack_age(truth: &Truth, order: &Order, device: NodeId, at: Micros) -> boo
         || truth.facts.faults.degraded_among(is_on_the_way).touches(order.sent, at)
         || !truth.path(device, order.issuer).covers(order.sent, at)
         || units.any(|&unit| truth.facts.faults.of(unit).started_within(order.sent, at))
+        || placement.crews_at(at).iter().any(|&crew| was_carried_to(truth, order, crew, at))
+}
+
+/// Whether a device that had the command has come to a crew's team, which is outside the target and so was not sent it.
+fn was_carried_to(truth: &Truth, order: &Order, crew: NodeId, at: Micros) -> bool {
+    let tree = truth.tree_at(at);
+    let Some(team) = tree.parent(crew) else { return false };
+    let has_brought_it = |&other: &NodeId| {
+        let mut entries = truth.facts.inboxes[other.0 as usize].appearances.iter();
+        entries.find(|entry| entry.id == order.id && entry.earliest <= at).is_some_and(|entry| {
+            truth.placements.maybe_in(other, team).touches(entry.earliest, at)
+                && !truth.placements.surely_in(other, team).covers(order.sent, at)
+        })
+    };
+    !tree.contains(order.target, team) && truth.placements.visitors(&team).iter().any(has_brought_it)
 }
 
 /// Of one issuer's commands that a device has had, those issued last.

@@ -2,7 +2,7 @@
 
 use echelon_incident::NodeId;
 
-use super::currency::{held_at_start, speaks_for};
+use super::currency::{held_at_start, judge_empty_crews, speaks_for};
 use super::presence::Presence;
 use super::rejoin::{Part, Returns};
 use crate::facts::pictures::{Roster, Row};
@@ -20,6 +20,7 @@ pub fn judge(truth: &Truth, members: &Members, returns: &mut Returns, findings: 
         } else {
             judge_sample(truth, members, roster, findings);
             judge_refilled(truth, roster, findings);
+            judge_empty_crews(truth, roster, findings);
         }
         for row in roster.rows.iter().filter(|row| row.present) {
             let capabilities = &members.of(row.device).capabilities;
@@ -82,7 +83,8 @@ fn judge_sample(truth: &Truth, members: &Members, roster: &Roster, findings: &mu
     }
 }
 
-/// A roster given as current has each move that the node's neighbours showed when it started, or a later one.
+/// A roster given as current has each move that the node's neighbours showed when it started, or a later one. It may lack
+/// one into a crew that it has as empty and that has lately been out of reach, if it says so.
 fn judge_refilled(truth: &Truth, roster: &Roster, findings: &mut Findings) {
     let (read, placements) = (roster.read, &truth.placements);
     let earlier = held_at_start(truth, (read, None), &truth.facts.pictures.rosters, |roster| roster.read);
@@ -103,7 +105,12 @@ fn judge_refilled(truth: &Truth, roster: &Roster, findings: &mut Findings) {
                             .any(|crew| !truth.chains().under(crew, roster.unit, Certainty::Surely).covers(0, read.at))
                 }
             };
-            findings.check(Promise::CaughtUp, is_as_new, || {
+            let is_in_doubt = || {
+                roster.doubted.contains(&known.crew)
+                    && roster.rows.iter().all(|row| row.crew != known.crew)
+                    && !truth.steady(known.crew, read.node).covers(read.sent.saturating_sub(GRACE), read.at)
+            };
+            findings.check(Promise::CaughtUp, is_as_new || is_in_doubt(), || {
                 let (shown, witness, known) =
                     (describe(truth, row), truth.shown(earlier.read), describe(truth, Some(known)));
                 format!("{} gave as current {shown}, though {witness} had {known}", heading(truth, roster))

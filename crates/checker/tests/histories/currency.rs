@@ -1,7 +1,7 @@
 //! A picture is current only with word of the node's neighbours, and with all that they held.
 
 use echelon_api::{
-    ApiError, CommandKind, EntryType, ErrorCode, Member, NewCommand, Partial, Placement, Reply, Request,
+    ApiError, CommandKind, Doubt, EntryType, ErrorCode, Member, NewCommand, Partial, Placement, Reply, Request,
 };
 use echelon_checker::Promise::{CaughtUp, Delivered};
 use echelon_checker::history::{Disk, Micros, Outcome};
@@ -205,7 +205,7 @@ fn only_a_team_that_is_empty_and_named_excuses_the_lack_of_its_commands() {
     {
         let mut history = deserted_team();
         if is_manned {
-            place(&mut history, s(100) + 500_000, "d1-s2-c1-u1", "d1-s1-c1");
+            place(&mut history, s(98), "d1-s2-c1-u1", "d1-s1-c1");
         }
         for (node, at, count) in [("d1-s1", s(112), 2), ("d1", s(113), 1)] {
             history.read_again(node, at, |reply| matches!(reply, Reply::Commands(_)));
@@ -215,5 +215,74 @@ fn only_a_team_that_is_empty_and_named_excuses_the_lack_of_its_commands() {
         history.cut_both_ways(&["d1"], &["ic", "d2", "d1-s2", "d1-s2-c1", "d1-s2-c2"], s(109)..s(115));
         alter!(history, "d1", ..CHECK, Commands(list) => list.partial = partial.clone());
         assert_eq!(says(&history, "which d1-s1 at 112.000 s had listed"), is_wrong, "{is_manned} {partial:?}");
+    }
+}
+
+fn doubt_of(crews: &[&str]) -> Vec<Doubt> {
+    vec![Doubt::new(Doubt::MAYBE_MANNED, "").about(crews.iter().map(|&crew| crew.to_owned()))]
+}
+
+#[test]
+fn a_current_roster_names_each_empty_crew_that_it_has_not_heard() {
+    for (crews, is_wrong) in [(&[][..], true), (&["d1-s1-c1"], true), (&["d1-s1-c1", "d1-s1-c2"], false)] {
+        let mut history = deserted_team();
+        history.read_again("d1", s(113), |reply| matches!(reply, Reply::Roster(_)));
+        alter!(history, "d1", s(112)..CHECK, Roster(roster) => {
+            roster.members.retain(|member| !member.crew.starts_with("d1-s1"));
+            roster.doubts = doubt_of(crews);
+        });
+        assert_eq!(says(&history, "as surely empty"), is_wrong, "{crews:?}");
+    }
+}
+
+#[test]
+fn only_a_crew_that_is_empty_and_named_excuses_the_lack_of_its_newcomer() {
+    let (newcomer, crew) = ("d1-s2-c1-u1", "d1-s1-c1");
+    for (named, is_empty, is_wrong) in [(crew, true, false), ("d1-s1-c2", true, true), (crew, false, true)] {
+        let mut history = deserted_team();
+        place(&mut history, s(100) + 500_000, newcomer, crew);
+        for (node, at) in [("d1-s1", 112), ("d1", 113)] {
+            history.read_again(node, s(at), |reply| matches!(reply, Reply::Roster(_)));
+        }
+        alter!(history, "d1-s1", s(111)..s(113), Roster(roster) => {
+            roster.members.push(Member { device: newcomer.into(), crew: crew.into(), ..roster.members[0].clone() });
+        });
+        history.cut_both_ways(&["d1"], &["ic", "d2", "d1-s2", "d1-s2-c1", "d1-s2-c2"], s(109)..s(115));
+        alter!(history, "d1", s(112)..CHECK, Roster(roster) => {
+            roster.members.retain(|member| !is_empty || member.crew != crew);
+            roster.doubts = doubt_of(&[named]);
+        });
+        assert_eq!(says(&history, "though d1-s1 at 112.000 s had"), is_wrong, "{named} {is_empty}");
+    }
+}
+
+#[test]
+fn no_doubt_excuses_the_lack_of_a_newcomer_to_a_crew_that_is_in_reach() {
+    let (mut history, crew) = (History::new(), "d2-s2-c1");
+    history.restart("ic", s(91), s(92), Disk::Empty);
+    for (node, at) in [("d2", 92), ("ic", 170)] {
+        history.read_again(node, s(at), |reply| matches!(reply, Reply::Roster(_)));
+    }
+    alter!(history, "ic", s(165)..s(175), Roster(roster) => {
+        roster.members.retain(|member| member.crew != crew);
+        roster.doubts = doubt_of(&[crew]);
+    });
+    assert!(says(&history, "though d2 at 92.000 s had"));
+}
+
+#[test]
+fn a_team_whose_only_device_came_unseen_excuses_a_list_that_names_it() {
+    let (newcomer, outside) = ("d1-s2-c1-u1", ["ic", "d2", "d1-s2", "d1-s2-c1", "d1-s2-c2"]);
+    for (partial, is_wrong) in [(out_of_reach("d1-s1"), false), (None, true)] {
+        let mut history = deserted_team();
+        history.cut_both_ways(&[newcomer], &outside[3..], s(100)..s(115));
+        place(&mut history, s(100) + 500_000, newcomer, "d1-s1-c1");
+        for (node, at, count) in [("d1-s1", s(112), 2), ("d1", s(113), 1)] {
+            history.read_again(node, at, |reply| matches!(reply, Reply::Commands(_)));
+            alter!(history, node, ..CHECK, Commands(list) => list.commands.truncate(count));
+        }
+        history.cut_both_ways(&["d1"], &outside, s(109)..s(115));
+        alter!(history, "d1", ..CHECK, Commands(list) => list.partial = partial.clone());
+        assert_eq!(says(&history, "which d1-s1 at 112.000 s had listed"), is_wrong, "{partial:?}");
     }
 }

@@ -6,7 +6,7 @@ use echelon_checker::Promise::OnceInOrder;
 use echelon_checker::history::{Disk, Micros, Outcome};
 use echelon_checker::report::Repeats;
 
-use crate::model::{CHECK, HIDDEN, WITNESS, entry, inbox_page, s, write};
+use crate::model::{CHECK, HIDDEN, MOVER, WITNESS, entry, inbox_page, s, write};
 use crate::{EVERY_NODE, History, alter, unconfirm, with_inbox};
 
 /// `WITNESS` repeats `o4`, which is issued at 150 s.
@@ -152,5 +152,30 @@ fn a_restart_of_its_crew_may_leave_an_order_unseen_but_no_entry_late() {
         let mut history = doubting(id, code);
         history.restart("d2-s1-c1", s(251), s(252), Disk::Kept);
         assert_eq!(history.report().ok, is_right, "{code}");
+    }
+}
+
+#[test]
+fn an_order_may_be_unseen_if_a_radio_that_had_it_has_joined_a_team_that_was_not_sent_it() {
+    let outsider = "d1-s2-c1-u1";
+    for (device, mover, crew, is_wrong) in [
+        (outsider, MOVER, "d1-s2-c1", false),
+        (outsider, HIDDEN, "d1-s2-c1", true),
+        (outsider, MOVER, "d1-s1-c1", true),
+        (WITNESS, MOVER, "d2-s1-c1", true),
+    ] {
+        let (mut history, to) = (History::new(), Placement { crew: crew.into() });
+        history.add(write(s(80), mover, Request::Place(to.clone()), Outcome::Reply(Reply::Placed(to))));
+        history.read_again(device, s(90), |reply| matches!(reply, Reply::Inbox(_)));
+        alter!(history, device, s(89)..s(91), Inbox(inbox) => {
+            inbox.entries.push(entry(EntryType::Cancelled, "o3"));
+            inbox.entries.last_mut().unwrap().doubts = vec![Doubt::new("maybe_unseen", "In doubt.")];
+        });
+        let examples = &history.report().promises[&OnceInOrder].examples;
+        assert_eq!(
+            examples.iter().any(|it| it.contains("no restart to cause it")),
+            is_wrong,
+            "{device} {mover} {crew}"
+        );
     }
 }
