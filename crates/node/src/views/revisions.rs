@@ -84,6 +84,7 @@ impl Revising {
         self.counts.status += u64::from(std::mem::replace(&mut self.cannot_save, cannot_save) != cannot_save);
         let withheld = sources.withheld_evacuations().map(|(id, ..)| fingerprint(&id)).fold(0, u64::wrapping_add);
         self.counts.status += u64::from(std::mem::replace(&mut self.withheld, withheld) != withheld);
+        self.counts.roster += u64::from(has_new_reach);
         self.counts.commands += u64::from(has_new_reach);
         self.counts.roll_calls += u64::from(has_new_reach);
         self.counts.maydays += u64::from(has_new_reach || has_moved);
