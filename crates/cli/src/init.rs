@@ -100,9 +100,9 @@ impl ReadingArg {
 }
 
 /// Says what was made of the file wherever that is not plain from the file itself.
-fn read_roster(file: &Path, catalogue: &Catalogue, port: u16, is_confirmed: bool) -> Result<Roster> {
+fn read_roster(file: &Path, catalogue: &Catalogue, port: u16, has_nets: bool, is_confirmed: bool) -> Result<Roster> {
     let bytes = fs::read(file).with_context(|| format!("can't read the roster {}", file.display()))?;
-    let roster = Roster::read(&bytes, catalogue.clone(), port)
+    let roster = Roster::read_for(&bytes, catalogue.clone(), port, has_nets)
         .map_err(|problems| anyhow!("{} can't be used, and nothing was made:\n{problems}", file.display()))?;
     let Roster { tree, addresses, doubts, .. } = &roster;
     ensure!(
@@ -142,8 +142,11 @@ pub fn run(args: InitArgs) -> Result<()> {
         (Some(shape), _) => (Tree::from_shape(shape), BTreeMap::new()),
         (None, file) => {
             let file = file.as_ref().expect("one of the two is required");
-            let roster = read_roster(file, catalogue, args.base_port, args.confirm_rows)?;
+            let roster = read_roster(file, catalogue, args.base_port, settings.net.is_some(), args.confirm_rows)?;
             *catalogue = roster.catalogue;
+            if let Some(net) = &mut settings.net {
+                net.channels = roster.channels;
+            }
             (roster.tree, roster.addresses)
         }
     };

@@ -32,7 +32,14 @@ impl NetArgs {
             return Ok(None);
         }
         let tiers = NetSettings::TIERS.into_iter().filter(|tier| nets.contains(tier)).collect();
-        let net = NetSettings { tiers, kbps: net_kbps.unwrap_or(links_kbps), mtu, key_up_ms, delay_ms };
+        let net = NetSettings {
+            tiers,
+            kbps: net_kbps.unwrap_or(links_kbps),
+            mtu,
+            key_up_ms,
+            delay_ms,
+            ..NetSettings::default()
+        };
         net.validate().map_err(|problem| anyhow!("the nets' {problem}"))?;
         Ok(Some(net))
     }

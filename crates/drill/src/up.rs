@@ -81,8 +81,9 @@ fn reopen(args: &UpArgs, net: Option<&NetSettings>) -> Result<IncidentDir> {
         "{} holds an incident of another shape; leave out --shape to start it, or name another folder",
         args.dir.display()
     );
+    let held = dir.incident().settings.net.clone().map(|held| NetSettings { channels: Default::default(), ..held });
     ensure!(
-        net.is_none() || net == dir.incident().settings.net.as_ref(),
+        net.is_none() || net == held.as_ref(),
         "{} holds an incident with other radios; leave out --nets to start it, or name another folder",
         args.dir.display()
     );

@@ -5,7 +5,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, SettingError, Settings, Tier, Topology, Tree, within};
+use crate::{Channels, NodeId, SettingError, Settings, Tier, Topology, Tree, within};
 
 /// All that a node is told of the nets. It is no part of the fingerprint, so an incident can change its radios.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -21,11 +21,13 @@ pub struct NetSettings {
     pub key_up_ms: f64,
     /// From the end of a frame until other nodes have it.
     pub delay_ms: f64,
+    #[serde(skip_serializing_if = "Channels::is_empty")]
+    pub channels: Channels,
 }
 
 impl Default for NetSettings {
     fn default() -> Self {
-        Self { tiers: Vec::new(), kbps: 20.0, mtu: 256, key_up_ms: 10.0, delay_ms: 20.0 }
+        Self { tiers: Vec::new(), kbps: 20.0, mtu: 256, key_up_ms: 10.0, delay_ms: 20.0, channels: Channels::default() }
     }
 }
 
@@ -45,7 +47,8 @@ impl NetSettings {
         within("kbps", self.kbps, 1.0..=1e6)?;
         within("mtu", self.mtu.into(), Self::MTU_MIN.into()..=u16::MAX.into())?;
         within("key_up_ms", self.key_up_ms, 0.0..=Self::WAIT_MS_MAX)?;
-        within("delay_ms", self.delay_ms, 0.0..=Self::WAIT_MS_MAX)
+        within("delay_ms", self.delay_ms, 0.0..=Self::WAIT_MS_MAX)?;
+        self.channels.validate()
     }
 
     /// Refuses a net on which a station could wait too long for its turn. It is for a new incident only, as a node that refused to

@@ -329,3 +329,19 @@ fn two_names_that_differ_only_in_case_are_one_in_any_script() {
     assert_refused(format!("{HEADER}\nA,S,C,Große 3\nA,S,C,GROSSE 3"), "is a duplicate");
     assert_refused(format!("{HEADER}\nA,S,Αετος,E1\nA,S,ΑΕΤΟΣ,E2"), "spell it one way");
 }
+
+#[test]
+fn any_of_a_units_rows_gives_its_channel_and_they_must_agree() {
+    let sheet = |rows| {
+        format!("{HEADER},Channel,Team Channel\nA,Valley,E = 7,Ortiz,,CMD 2\nA,Valley,E = 7,Baker,TAC 4,\n{rows}")
+    };
+    let on_nets =
+        |rows| Roster::read_for(sheet(rows).as_bytes(), Catalogue::default(), 1, true).map_err(|error| error.0);
+    let channels = on_nets("A,Valley,E = 7,Chen,tac 4,\nA,Valley,E8,Diaz,,").unwrap().channels;
+    assert_eq!(["Valley", "E = 7", "E8"].map(|unit| channels.label(unit)), [Some("CMD 2"), Some("TAC 4"), None]);
+
+    let other = "A,Valley,E = 7,Chen,TAC 5,";
+    assert!(on_nets(other).unwrap_err().starts_with(r#"row 4: Channel is "TAC 5", but row 3 has "TAC 4""#));
+    assert!(on_nets("A,Valley,E8,Diaz,#REF!,").unwrap_err().contains("write the channel out"));
+    assert_eq!(read(sheet(other)).unwrap().unused_columns, ["Channel", "Team Channel"]);
+}

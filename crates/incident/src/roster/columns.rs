@@ -13,11 +13,14 @@ const OTHER_TITLES: [&[&str]; 4] = [
     &["resource", "resource name", "resource identifier"],
     &["callsign", "radio call sign"],
 ];
+const CHANNELS: [[&str; 2]; 2] = [["strike_team_channel", "team_channel"], ["crew_channel", "channel"]];
 
 pub struct Columns {
     pub tiers: [usize; 4],
     pub kind: Option<usize>,
     pub address: Option<usize>,
+    /// Of the strike team's net, and of the crew's.
+    pub channels: [Option<usize>; 2],
     /// Each with its place in the catalogue.
     pub capabilities: Vec<(usize, u8)>,
     /// The titles of the others.
@@ -62,17 +65,23 @@ pub fn repeats(header: &Row, row: &Row) -> bool {
 
 impl Columns {
     /// A column of nothing but ticks is added to the catalogue. One of other numbers may as well be telephones.
-    pub fn find(Sheet { header, rows }: &Sheet, catalogue: &mut Catalogue) -> Result<Self, SettingError> {
+    pub fn find(
+        Sheet { header, rows }: &Sheet,
+        catalogue: &mut Catalogue,
+        has_nets: bool,
+    ) -> Result<Self, SettingError> {
         let tiers = [0, 1, 2, 3].map(|tier| tier_position(header, tier).expect("the header has every tier"));
         let (kind, address) = (position(header, "kind"), position(header, "address"));
-        let mut columns = Self { tiers, kind, address, capabilities: Vec::new(), unused: Vec::new() };
+        let channels =
+            CHANNELS.map(|titles| titles.iter().find_map(|title| position(header, title)).filter(|_| has_nets));
+        let mut columns = Self { tiers, kind, address, channels, capabilities: Vec::new(), unused: Vec::new() };
         let mut used = Vec::new();
         for (index, title) in header.cells.iter().enumerate().filter(|(_, title)| !title.is_empty()) {
             if used.contains(&key(title)) {
                 let number = header.number;
                 return Err(SettingError(format!("row {number}: two columns are named {title:?}; remove one")));
             }
-            if !tiers.contains(&index) && ![kind, address].contains(&Some(index)) {
+            if !tiers.contains(&index) && ![[kind, address], channels].as_flattened().contains(&Some(index)) {
                 let known = catalogue.capabilities.iter().position(|name| key(name) == key(title));
                 let Some(place) = known.or_else(|| add_ticked(catalogue, title, rows, index)) else {
                     columns.unused.push(title.clone());

@@ -13,7 +13,7 @@ use columns::{Columns, TIERS};
 use outline::Outline;
 use sheet::{Row, Sheet};
 
-use crate::{Catalogue, Listing, Listings, NodeId, SettingError, Shape, Tree, name};
+use crate::{Catalogue, Channels, Listing, Listings, NodeId, SettingError, Shape, Tree, name};
 
 /// The `kind` of a row that gives the address of a unit's own node.
 const RELAY: &str = "relay";
@@ -25,6 +25,7 @@ pub struct Roster {
     /// The catalogue that was given, with any capabilities that the columns add.
     pub catalogue: Catalogue,
     pub addresses: BTreeMap<NodeId, SocketAddr>,
+    pub channels: Channels,
     /// The titles of the columns that were left out.
     pub unused_columns: Vec<String>,
     /// The units whose names had to take their parents' before them.
@@ -51,13 +52,18 @@ impl Problems {
 
 impl Roster {
     /// An address that has no port gets `port`.
-    pub fn read(bytes: &[u8], mut catalogue: Catalogue, port: u16) -> Result<Self, SettingError> {
+    pub fn read(bytes: &[u8], catalogue: Catalogue, port: u16) -> Result<Self, SettingError> {
+        Self::read_for(bytes, catalogue, port, false)
+    }
+
+    /// Channels are read only for an incident that has nets, as another's roster may list each person's voice channel.
+    pub fn read_for(bytes: &[u8], mut catalogue: Catalogue, port: u16, has_nets: bool) -> Result<Self, SettingError> {
         let sheet = Sheet::read(bytes)?;
         if !(1..=Shape::DEVICES_MAX).contains(&(sheet.rows.len() as u64)) {
             let (count, most) = (sheet.rows.len(), Shape::DEVICES_MAX);
             return Err(SettingError(format!("there are {count} rows under the header; list 1 to {most} devices")));
         }
-        let columns = Columns::find(&sheet, &mut catalogue)?;
+        let columns = Columns::find(&sheet, &mut catalogue, has_nets)?;
         let is_ragged = sheet.rows.iter().any(|row| row.cells.len() < sheet.header.cells.len());
         let mut reader = Reader {
             header: &sheet.header,
@@ -90,7 +96,8 @@ impl Roster {
         let addresses = tree.nodes().zip(&entries).filter_map(|(node, entry)| Some((node, entry.address?))).collect();
         let tree = tree.with_listings(Listings::new(&listings.collect::<Vec<_>>()));
         let doubts = doubts::find(&sheet, &columns);
-        Ok(Self { tree, catalogue, addresses, unused_columns: columns.unused, qualified, doubts })
+        let channels = entries.iter().filter_map(|entry| Some((&*entry.name, &*entry.channel.as_ref()?.0))).collect();
+        Ok(Self { tree, catalogue, addresses, channels, unused_columns: columns.unused, qualified, doubts })
     }
 }
 
@@ -175,6 +182,29 @@ impl Reader<'_> {
             (entry.kind, entry.capabilities) = (kind.to_owned(), capabilities);
         } else if !capabilities.is_empty() {
             return Err("only a device has capabilities; name the device, or clear them".to_owned());
+        }
+        self.take_channels(row, path)
+    }
+
+    /// Any one of a unit's rows may give its channel.
+    fn take_channels(&mut self, row: &Row, path: &[&str]) -> Result<(), String> {
+        for (index, depth) in self.columns.channels.into_iter().zip([2, 3]) {
+            let Some(index) = index.filter(|&index| !row.cell(index).is_empty()) else { continue };
+            let (title, label) = (self.header.cell(index), row.cell(index));
+            Channels::check_label(label).map_err(|problem| format!("{title} {problem}"))?;
+            if ditto::is_ditto(label) || ditto::is_failed_formula(label) || ditto::is_doubtful_name(label) {
+                return Err(format!("{title} is {label:?}; write the channel out, or leave it empty"));
+            }
+            let unit =
+                path.get(..depth).ok_or_else(|| format!("{title} is for a {}; clear it here", TIERS[depth - 1]))?;
+            let entry = self.outline.reach(row.number, unit)?;
+            let (first, first_row) = entry.channel.get_or_insert_with(|| (label.to_owned(), row.number));
+            if name::fold(first) != name::fold(label) {
+                return Err(format!(
+                    "{title} is {label:?}, but row {first_row} has {first:?} for {:?}; a net has one channel",
+                    entry.name
+                ));
+            }
         }
         Ok(())
     }

@@ -16,6 +16,8 @@ pub struct Entry {
     pub kind: String,
     pub capabilities: Amounts,
     pub address: Option<SocketAddr>,
+    /// The label of the net that it heads, and the first row to give it.
+    pub channel: Option<(String, usize)>,
     /// The first row to mention it.
     pub row: usize,
     /// 0 for `ic`, and 4 for a device.

@@ -40,7 +40,7 @@ impl NetConditions {
     /// All that nodes are told of the nets of these tiers.
     pub fn told(&self, tiers: Vec<Tier>) -> NetSettings {
         let LinkConditions { kbps, mtu, delay_ms, .. } = self.pair;
-        NetSettings { tiers, kbps, mtu, key_up_ms: self.key_up_ms, delay_ms }
+        NetSettings { tiers, kbps, mtu, key_up_ms: self.key_up_ms, delay_ms, ..NetSettings::default() }
     }
 
     /// [`Medium`](crate::Medium) must only be given conditions that pass.
