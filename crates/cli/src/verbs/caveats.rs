@@ -50,6 +50,7 @@ pub fn warn_if_partial(partial: Option<&Partial>, things: &str, status: Option<&
 pub fn within(word: &str, named: Option<&str>, status: Option<&Status>, tiers_up: usize) -> String {
     let own = status.map(|status| match status.chain.get(tiers_up - 1) {
         Some(above) if status.tier == "device" => &*above.unit,
+        _ if status.tier == "ic" => "ic",
         _ => &*status.node,
     });
     match named.or(own) {
@@ -95,6 +96,13 @@ pub fn warn_if_isolated(status: &Status, meaning: &str) -> Result<()> {
 
 fn unreached(status: &Status) -> impl Iterator<Item = &str> {
     status.chain.iter().filter(|above| !above.in_reach).map(|above| &*above.unit)
+}
+
+/// A post says so itself, in a doubt.
+pub fn warn_of_silent_post(status: &Status) -> Result<()> {
+    let post = |in_reach| status.posts.iter().find(|post| post.in_reach == in_reach && post.unit != status.node);
+    let (Some(silent), Some(other)) = (post(false), post(true)) else { return Ok(()) };
+    line(format_args!("ONE POST: {} is silent, and {} is in reach.", silent.unit, other.unit))
 }
 
 pub fn warn_of_stranger(status: &Status) -> Result<()> {

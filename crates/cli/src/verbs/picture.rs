@@ -4,7 +4,9 @@ use anyhow::Result;
 use echelon_api::{Feature, LinkStatus, ReadingSummary, Request, UnitQuery, body_of};
 
 use super::StaleArg;
-use super::caveats::{ask_holder, warn_if_isolated, warn_if_stale, warn_of_clashes, warn_of_stranger};
+use super::caveats::{
+    ask_holder, warn_if_isolated, warn_if_stale, warn_of_clashes, warn_of_silent_post, warn_of_stranger,
+};
 use crate::output::{self, age, degrees, line, pairs, table, word, yes_or_no};
 use crate::session::{Session, SessionArgs, call};
 
@@ -31,6 +33,7 @@ pub fn status(args: SessionArgs) -> Result<()> {
         line(format_args!("{} ({}{under}): {}", status.node, status.tier, word(status.state).replace('_', " ")))?;
         warn_of_clashes(status)?;
         warn_if_isolated(status, "")?;
+        warn_of_silent_post(status)?;
         warn_of_stranger(status)?;
         ask_holder(status)?;
         warn_if_stale(false, &status.unheard)?;

@@ -19,6 +19,10 @@ pub const DEVICE: &str = "d1-s1-c1-u1";
 const UNITS: [&str; 5] = ["ic", "d1", "d1-s1", "d1-s1-c1", "d1-s1-c2"];
 const DEVICES: [&str; 4] = [DEVICE, "d1-s1-c1-u2", "d1-s1-c2-u1", "d1-s1-c2-u2"];
 
+fn is_unit(name: &str) -> bool {
+    UNITS.contains(&name) || name == "ic2"
+}
+
 pub struct Ran {
     pub code: Option<i32>,
     pub out: String,
@@ -93,11 +97,11 @@ impl Incident {
 
     /// A unit that starts again does so where its neighbours know to dial it.
     pub fn start(&mut self, name: &str) {
-        let known = self.bound.get(name).filter(|_| UNITS.contains(&name));
+        let known = self.bound.get(name).filter(|_| is_unit(name));
         let port = known.map_or(0, |bound| bound.listen.port());
         let mut command =
             self.command(&format!("node incident/nodes/{name} --listen 127.0.0.1:{port} --api 127.0.0.1:0"));
-        for (unit, bound) in self.bound.iter().filter(|(unit, _)| UNITS.contains(&unit.as_str())) {
+        for (unit, bound) in self.bound.iter().filter(|(unit, _)| is_unit(unit)) {
             command.arg(format!("--peer={unit}={}", bound.listen));
         }
         let folder = self.folder(name);
