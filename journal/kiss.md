@@ -1,7 +1,7 @@
 # KISS modems
 
-> The first code for this was lost. The framing has been built again, and [the last section](#the-second-build) says what differs. All before
-> that section is of the lost code: today's daemon opens no modem, and no node has a protocol for a net.
+> The first code for this was lost. It has been built again from this entry, and [the last section](#the-second-build) says what differs. The
+> figures before that section are of the lost code.
 
 The node times turns on a net from the moments at which it hears frames. So the path between it and the modem must add little
 delay, and above all little jitter, and must never hold a frame back to send it later. This entry has what was chosen for that
@@ -125,4 +125,31 @@ The library therefore does only the escapes, and the decoder is no shorter than 
 
 **What comes before a connection's first delimiter is garbled,** even if it looks like data, as a serial port may be opened in the middle of a frame. The price is the first frame of a modem that sends no opening delimiter.
 
-Not built yet: the daemon's end, serial ports, and the TX delay and tail. The emulator counts those two commands and ignores them, as the scenario sets the key-up.
+### The daemon's end
+
+`crates/daemon/src/driver/modems.rs` follows "Never block, never keep" above, on `serial2`. The emulator ignores the TX delay and tail, as the scenario sets the key-up.
+These choices are new. Each was weighed, and only the chosen way was built.
+
+| question | chosen | passed over |
+| --- | --- | --- |
+| no `parent` or `own` radio is configured | The node refuses to start, and says what to give. Waiting can't mend that, as it can an unplugged cable | A warning. The device would take maydays that no one could ever hear |
+| an address with no baud | refused | A default. Modems come set to 9,600, 57,600 and 115,200, and a wrong one looks like a dead channel |
+| retrying | the opening thread tries twice a second until it succeeds, and then ends | a timer in the driver, and a new thread for each try |
+| a fault that goes on | one line in the log each minute | A line at each power of two, as for UDP. After a season's 64 unpluggings the next 63 would be silent |
+| where channel labels are kept | one text of `UNIT = LABEL` lines in `settings.toml` | The directory, as before. That needs a new format, can't be edited when the radio plan changes, and has no place for a unit that arrives later. One text costs a device no more to parse |
+| how a person learns to turn the knob | the reassignment names the channel, and `status` has a doubt while the crew is unheard | a field of the inbox entry, which would be wrong once a later move had won |
+
+**On direwolf again.** `interop/channel.py` ticks every 4 ms, and fills the silence with hiss, as an open squelch does. These are from one client's write until another's
+read, in ms, for 20 frames each at 19,200 baud with a tail of 10 ms. The machine's load average was 86. All arrived, and frames of 14 B still don't.
+
+| TX delay | bytes | least | median | most | the model, with that key-up and no delay |
+| ---: | ---: | ---: | ---: | ---: | ---: |
+| 10 | 15 | 28 | 28 | 36 | 28 |
+| 10 | 100 | 64 | 64 | 68 | 63 |
+| 10 | 228 | 115 | 116 | 123 | 117 |
+| 20 | 15 | 39 | 40 | 48 | 38 |
+| 20 | 100 | 68 | 72 | 77 | 73 |
+| 20 | 228 | 124 | 128 | 136 | 127 |
+
+A wrong guess, again: the first run took 190 to 290 ms, and I blamed the hiss for a false carrier. The measuring script had sent its four settings with one delimiter between
+each two. direwolf then takes only every second frame, so the slot time and the tail stayed at 100 ms. The daemon gives each frame both of its delimiters.

@@ -216,7 +216,6 @@ carried five, and confirmed in 12 s. Now one crew in each team gives orders. The
 ## The second build
 
 `crates/drill/src/emulator/modems/` gives each tuned radio a TCP port at its node's loopback address, and a frame enters the medium at the kernel's stamp, as above.
-No node can use a radio yet, so `drill` still refuses `[net]`, and the only clients are those of the tests. Its lateness under a division's load has not been measured.
 
 | choice | why |
 | --- | --- |
@@ -231,4 +230,4 @@ No node can use a radio yet, so `drill` still refuses `[net]`, and the only clie
 
 `NetReading` in `crates/scenario` turns the medium's totals into a node's usage for both `sim` and `drill`.
 
-Left for when a node can use a radio: its `--radio` arguments, two descriptors for each radio in the rig's check of open files, and `up --nets`.
+The rig gives a node a `--radio` for every role that its tier allows, so a unit that gains a sibling later already has its standby radio.
