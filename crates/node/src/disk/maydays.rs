@@ -59,7 +59,7 @@ pub fn read_maydays(disk: &dyn Disk, incident: &Incident, now: Time) -> Result<M
             // A salvage may have brought back one that was void.
             if !maydays.is_open_despite(id, &clearing) {
                 maydays.remove(id);
-                maydays.count_cleared(id);
+                maydays.count_cleared(id, &clearing);
             }
         },
     )?;
@@ -94,7 +94,7 @@ impl Saver {
     pub fn cleared_of(&self, maydays: &Maydays, device: NodeId) -> Result<Vec<EventId>, DiskError> {
         let Some(cleared) = maydays.cleared().get(&device) else { return Ok(Vec::new()) };
         if !cleared.has_more {
-            return Ok(cleared.latest.iter().copied().collect());
+            return Ok(cleared.latest().collect());
         }
         let all = EventId::all_of(device);
         let mut ids: Vec<EventId> = maydays.unsaved().range(all.clone()).map(|(&id, _)| id).collect();

@@ -47,7 +47,8 @@ pub struct Cleared {
     /// Of them all.
     pub digest: u64,
     pub count: u64,
-    pub latest: VecDeque<EventId>,
+    /// Each with the seal that its clearing is for, so that one which comes again is known for what it is without the disk.
+    latest: VecDeque<(EventId, Option<Seal>)>,
     /// Whether the disk has more than `latest`.
     pub has_more: bool,
     /// Once it has, the digest of each share, so that a neighbour that lacks one clearing is not sent them all.
@@ -65,18 +66,22 @@ impl Cleared {
         (!self.has_more).then_some((None, self.digest)).into_iter().chain(shares)
     }
 
-    fn add(&mut self, id: EventId) {
+    pub fn latest(&self) -> impl Iterator<Item = EventId> + '_ {
+        self.latest.iter().map(|&(id, _)| id)
+    }
+
+    fn add(&mut self, id: EventId, seal: Option<Seal>) {
         self.count += 1;
         self.digest = self.digest.wrapping_add(fingerprint(&id));
         if self.has_more || self.latest.len() == CLEARED_HELD_MAX {
             let uncounted = if std::mem::replace(&mut self.has_more, true) { 0 } else { CLEARED_HELD_MAX };
-            for &id in self.latest.iter().take(uncounted).chain([&id]) {
+            for &id in self.latest.iter().map(|(id, _)| id).take(uncounted).chain([&id]) {
                 let digest = self.shares.entry(Self::share_of(id)).or_default();
                 *digest = digest.wrapping_add(fingerprint(&id));
             }
         }
         self.latest.truncate(CLEARED_HELD_MAX - 1);
-        self.latest.push_front(id);
+        self.latest.push_front((id, seal));
     }
 
     fn take_back(&mut self, id: EventId) {
@@ -84,7 +89,7 @@ impl Cleared {
         self.digest = self.digest.wrapping_sub(fingerprint(&id));
         self.shares.entry(Self::share_of(id)).and_modify(|digest| *digest = digest.wrapping_sub(fingerprint(&id)));
         self.shares.retain(|_, digest| *digest != 0);
-        self.latest.retain(|&other| other != id);
+        self.latest.retain(|&(other, _)| other != id);
     }
 }
 
@@ -143,9 +148,14 @@ impl Maydays {
     /// `None` if only the disk can tell.
     pub fn is_cleared(&self, id: EventId) -> Option<bool> {
         let Some(cleared) = self.cleared.get(&id.device()) else { return Some(false) };
-        let is_held = cleared.latest.contains(&id);
+        let is_held = self.seal_of_clearing(id).is_some();
         let is_surely_open = self.open.contains_key(&id) && !self.undecided.contains_key(&id);
         (is_held || !cleared.has_more || is_surely_open).then_some(is_held)
+    }
+
+    /// `None` unless it is one of its device's latest clearings. A mayday of an earlier release has no seal.
+    pub fn seal_of_clearing(&self, id: EventId) -> Option<Option<Seal>> {
+        self.cleared.get(&id.device())?.latest.iter().find_map(|&(other, seal)| (other == id).then_some(seal))
     }
 
     /// Whether the device has any, open or cleared.
@@ -215,13 +225,13 @@ impl Maydays {
     }
 
     /// Once for each cleared mayday.
-    pub fn count_cleared(&mut self, id: EventId) {
-        self.cleared.entry(id.device()).or_default().add(id);
+    pub fn count_cleared(&mut self, id: EventId, clearing: &Clearing) {
+        self.cleared.entry(id.device()).or_default().add(id, seal_in(id.device(), clearing));
     }
 
     /// Takes the first clearing of a mayday.
     pub fn add_clearing(&mut self, id: EventId, clearing: Clearing) {
-        self.count_cleared(id);
+        self.count_cleared(id, &clearing);
         self.unsaved.insert(id, clearing);
     }
 

@@ -16,7 +16,7 @@ impl Replicating<'_> {
         let visits = self.replica.card(self.me).past.visits;
         let has_left = visits.0.iter().any(|visit| tree.team_of(visit.crew) == tree.team_of(crew));
         if let Some(exchange) = self.peers.exchange_mut(crew).filter(|_| has_left) {
-            let keys = cleared.latest.iter().map(|&id| Key::Clearing(id));
+            let keys = cleared.latest().map(Key::Clearing);
             let unsent: Vec<Key> = keys.filter(|&key| !exchange.outbox.is_pending(key)).collect();
             unsent.into_iter().for_each(|key| exchange.outbox.mark(Class::Roster, key));
         }

@@ -43,13 +43,15 @@ impl Replicating<'_> {
         if maydays.open().contains_key(&id) {
             return self.is_cleared(id);
         }
-        let covers = |clearing: &Clearing| seal_in(id.device(), clearing) == stamp.seal;
-        match self.saver.clearing(maydays, id).inspect_err(|_| self.counters.disk_errors += 1)? {
-            Some(clearing) if covers(&clearing) => return Ok(true),
+        let on_disk = || Ok(self.saver.clearing(maydays, id)?.map(|clearing| seal_in(id.device(), &clearing)));
+        let cleared = maydays.seal_of_clearing(id).map_or_else(on_disk, |seal| Ok(Some(seal)));
+        match cleared.inspect_err(|_: &DiskError| self.counters.disk_errors += 1)? {
+            Some(seal) if seal == stamp.seal => return Ok(true),
             Some(_) => self.void_clearing(id),
             None => {}
         }
         let tries = stamp.token.and_then(|token| self.saver.tries(id.device(), token).ok()).unwrap_or_default();
+        let covers = |clearing: &Clearing| seal_in(id.device(), clearing) == stamp.seal;
         let clearing_of = |other| Some(self.saver.clearing(&self.replica.maydays, other).ok()??.copy_of(other));
         if let Some(clearing) = tries.into_iter().filter_map(clearing_of).find(covers) {
             self.merge_clearing(id, clearing, None);

@@ -85,7 +85,7 @@ impl View<'_> {
                 id,
                 is_dated,
                 self.rank_of_start(id).filter(|_| is_any_undated),
-                self.maybe_cleared_by(id),
+                (self.maybe_cleared_by(id), self.replica.maydays.undecided.contains_key(&id)),
                 self.crew_of_caller(device),
                 point,
                 self.replica.is_on_roster(device),
@@ -233,6 +233,11 @@ impl View<'_> {
     }
 
     fn doubt_of_clearing(&self, id: EventId) -> Option<Doubt> {
+        if self.replica.maydays.undecided.contains_key(&id) {
+            let text = "This may be an old call that has been cleared. Only this node's disk can tell, and it can't be read. \
+                        Treat the call as open, and check on another node.";
+            return Some(Doubt::new("clearing_unread", text));
+        }
         let unit = self.name(self.maybe_cleared_by(id)?);
         let text = format!("{unit} cleared this before the upgrade, and may have reopened it. Check, then clear it.");
         Some(Doubt::new("maybe_cleared", text).about([unit]))

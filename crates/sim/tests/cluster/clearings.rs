@@ -123,6 +123,42 @@ fn no_list_is_current_with_a_mayday_whose_clearing_is_on_a_disk_that_cannot_be_r
 }
 
 #[test]
+fn a_disk_that_cannot_be_read_does_not_open_a_cleared_mayday_again() {
+    for has_restarted in [false, true] {
+        let mut cluster = Cluster::ready("1x1x1x1", 1);
+        let id = cluster.at(DEVICE).emit(critical("mayday", "trapped"));
+        expect_open(&mut cluster, &["ic"], &[&id]);
+        cluster.run_for(10 * SECOND);
+        cluster.kill("ic");
+        clear(&mut cluster, STRIKE, &id);
+        // By then the clearing is on the disk alone.
+        cluster.run_for(MINUTE);
+        if has_restarted {
+            cluster.restart("d1", StartDisk::Kept);
+            cluster.run_for(MINUTE);
+        }
+        cluster.set_disk_unreadable("d1", 1.0);
+        cluster.start("ic", StartDisk::Kept);
+        assert!(!cluster.run_until(MINUTE, |cluster| list(cluster, "d1").total > 0), "bug 900");
+        cluster.set_disk_unreadable("d1", 0.0);
+        expect_open(&mut cluster, &["d1", "ic"], &[]);
+    }
+}
+
+#[test]
+fn a_mayday_says_so_while_only_a_failing_disk_can_tell_whether_it_was_cleared() {
+    let (mut cluster, _) = after_many_clearings("ic", 4);
+    cluster.set_disk_unreadable("d1", 1.0);
+    let id = cluster.at(DEVICE).emit(critical("mayday", "trapped"));
+    cluster.expect("it is listed", |cluster| list(cluster, "d1").total == 1);
+    assert_eq!(list(&mut cluster, "d1").maydays[0].doubts[0].code, "clearing_unread");
+    cluster.set_disk_unreadable("d1", 0.0);
+    cluster.run_for(5 * SECOND);
+    expect_open(&mut cluster, &["d1"], &[&id]);
+    assert_eq!(list(&mut cluster, "d1").maydays[0].doubts, []);
+}
+
+#[test]
 fn a_disk_that_cannot_be_read_hides_no_new_mayday_of_a_device_that_has_had_many_cleared() {
     let (mut cluster, _) = after_many_clearings("ic", 4);
     let before = cluster.at(DEVICE).emit(critical("mayday", "before"));
