@@ -165,10 +165,18 @@ fn nodes_agree_on_who_is_in_doubt_and_who_is_released() {
 
 #[test]
 fn a_node_keeps_a_doubt_to_itself_only_after_a_restart_or_a_move_close_to_the_issue() {
-    for (issued, has_restarted, is_wrong) in [(95, true, false), (95, false, true), (75, false, false)] {
+    let cases = [
+        (95, Some(("ic", 240)), false),
+        (95, None, true),
+        (75, None, false),
+        (69, Some(("ic", 240)), true),
+        (95, Some(("ic", 2)), true),
+        (95, Some((MOVER, 240)), true),
+    ];
+    for (issued, restart, is_wrong) in cases {
         let (mut history, command) = movers_crew(s(issued));
-        if has_restarted {
-            history.restart("ic", s(240), s(241), Disk::Kept);
+        if let Some((node, at)) = restart {
+            history.restart(node, s(at), s(at + 1), Disk::Kept);
         }
         let on = |node| roll_call(CHECK + s(1), node, &command, [&[], &[WITNESS], &[]]);
         history.add([doubting_mover(on("ic")), on("d2")]);

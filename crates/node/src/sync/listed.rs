@@ -57,6 +57,24 @@ impl Replicating<'_> {
         }
     }
 
+    /// A command's body is new here, so this node has never weighed the stays that it knows of against it. That is done only
+    /// once, as a later restart may lose the times that had ruled a device out.
+    pub(super) fn list_undated_leavers(&mut self, id: CommandId) {
+        if !self.is_kept(id) {
+            let undated = self.leavers().all(id, Departure::MayHaveLeft);
+            let unnamed = undated.iter().filter(|&radio| self.would_go_unnamed(id, NodeId(radio))).collect();
+            self.merge_receipts(id, Receipts::MAYBE, &unnamed, None);
+        }
+    }
+
+    /// Whether a radio that may have left a command's target is in no other node's roll call, unless this one lists it.
+    fn would_go_unnamed(&self, id: CommandId, radio: NodeId) -> bool {
+        let (replica, entry) = (&*self.replica, &self.replica.commands()[&id]);
+        !entry.expired
+            && !replica.binds(id, entry, replica.amendments.current_radio(radio))
+            && ![Receipts::LISTED, Receipts::APPLIED].iter().any(|&rung| replica.has_receipt(id, rung, radio))
+    }
+
     /// Once more of the roster is known to be current.
     pub(super) fn list_heard_targets(&mut self) {
         let own = self.own_commands();
@@ -91,16 +109,23 @@ impl Replicating<'_> {
         let leavers = self.leavers();
         let list_for = |id, visit| match leavers.judge(id, device, visit) {
             Departure::Left => Some(Receipts::LISTED),
-            // For a command that it has lost, it may have heard of this stay before, and known better.
             Departure::MayHaveLeft
                 if self.is_kept(id) && leavers.keeps_card_of(device) && leavers.ended_in_time(id, device, visit) =>
             {
                 self.list_for_undated_stay(id, device)
             }
+            // It may have heard of this stay before and known better, or the issuer for which it stands in may have.
+            Departure::MayHaveLeft if self.would_go_unnamed(id, device) => Some(Receipts::MAYBE),
             _ => None,
         };
+        // Until the device left the issuer's division, its stays were for the issuer to weigh, and that may have been dead.
+        let (tree, all) = (&self.incident.tree, self.replica.card(device).past.visits.0);
+        let unweighed = |id: CommandId| {
+            let was_near = visits.iter().any(|visit| tree.contains(tree.division_of(id.issuer()), visit.crew));
+            if was_near && id.issuer() != self.me { &all[..] } else { visits }
+        };
         let ids = self.replica.commands().keys().copied().filter(|&id| leavers.answers_for(id, device));
-        let stays = ids.flat_map(|id| visits.iter().map(move |visit| (id, visit)));
+        let stays = ids.flat_map(|id| unweighed(id).iter().map(move |visit| (id, visit)));
         for (id, rung) in Vec::from_iter(stays.filter_map(|(id, visit)| Some((id, list_for(id, visit)?)))) {
             self.merge_receipts(id, rung, &IdSet::of(device.0), None);
         }

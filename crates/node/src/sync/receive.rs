@@ -44,11 +44,16 @@ impl Replicating<'_> {
                     }
                     _ => self.date_command(origin, dated, age, issued_by),
                 };
+                let has_body = |it: &Self| it.replica.commands().get(&id).is_some_and(|entry| entry.body.is_some());
+                let had_body = has_body(self);
                 self.receive_command(origin, id, header, issued, age, signed);
                 if self.incident.tree.is_unit(peer) {
                     self.replica.note_issued_by(id, issued_by);
                 }
                 self.list_regained(id);
+                if !had_body && has_body(self) {
+                    self.list_undated_leavers(id);
+                }
                 self.note_enrolments_since_expiry(id);
             }
             Item::Gap { stream, gap } if stream.issuer != self.me && self.trusts_header(peer, stream.command(1)) => {

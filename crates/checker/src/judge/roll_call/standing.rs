@@ -75,19 +75,19 @@ impl Replay<'_> {
         truth.is_owed(order, device) && truth.surely_bound(order, device).touches(order.done, at.min(order.expiry.0))
     }
 
-    /// Whether a post or the issuer doubts a device as it can't tell its stay from the issue: the two were close, or a
-    /// restart has lost their times. It tells no other node of such a doubt.
+    /// Whether a post or the issuer had ruled a device out, and has since lost the proof: it has restarted, or a later move has
+    /// left the stay's time less sure. It tells no other node of such a doubt, which is never about a true target.
     fn has_own_doubt(&self, device: NodeId) -> bool {
         let (truth, order, placement) = (self.truth, self.order, self.truth.placements.of(device));
         let has_started = |node, since| truth.facts.faults.of(node).started_within(since, NEVER);
-        let lacks_times = |node| {
-            placement.has_moved(order.sent.saturating_sub(AGE_ERROR_MAX), order.done)
-                || [node, device].iter().any(|&node| has_started(node, 0))
-                || placement.units.iter().any(|&unit| has_started(unit, order.sent))
-        };
+        let left = truth.maybe_bound(order, device).iter().last().map_or(0, |(_, until)| until);
+        let is_blurred = left.saturating_add(AGE_ERROR_MAX) >= order.sent
+            || (placement.has_shifted(left + 1, NEVER)
+                && placement.units.iter().chain([&device]).any(|&node| has_started(node, left)));
+        let lacks_times = |node| is_blurred || has_started(node, order.sent);
         let node =
             self.last.map(|roll| roll.read.node).filter(|&node| node == order.issuer || truth.tree.is_post(node));
-        self.is_in(RollList::Maybe, device) && node.is_some_and(lacks_times)
+        self.is_in(RollList::Maybe, device) && !self.was_target(device, NEVER) && node.is_some_and(lacks_times)
     }
 
     /// At the check, a node has each device in the same list as the issuer. Below the issuer it answers for its own only.

@@ -79,3 +79,47 @@ fn an_old_card_of_a_forgotten_visitor_makes_no_leaver() {
     assert!(cluster.at("d1").roll_call(&id).pending.contains(&VISITOR.to_owned()));
     cluster.expect("the cancellation follows it", |cluster| cluster.at("d1").roll_call(&id).pending.is_empty());
 }
+
+/// A radio passes through `CREW` without hearing it while `d1` is dead, and goes on by way of `then`.
+fn after_an_unheard_stay(radio: &str, restarts: bool, then: &[&str], disk: StartDisk) -> (Cluster, String) {
+    let mut cluster = Cluster::ready("2x2x1x1", 1);
+    let id = cluster.at("d1").evacuate(CREW);
+    cluster.run_for(MINUTE);
+    cluster.kill("d1");
+    let ridge = cluster.cut(radio);
+    for crew in [CREW, then[0]] {
+        cluster.at(radio).call(place(crew)).unwrap();
+        cluster.run_for(3 * SECOND);
+    }
+    if restarts {
+        cluster.restart(radio, StartDisk::Kept);
+    }
+    cluster.mend(ridge);
+    then.iter().for_each(|crew| move_to(&mut cluster, radio, crew));
+    cluster.run_for(MINUTE);
+    cluster.start("d1", disk);
+    cluster.run_for(2 * MINUTE);
+    (cluster, id)
+}
+
+#[test]
+fn every_node_names_one_whose_stay_no_one_can_date_and_a_cancellation_follows_it() {
+    const NEAR: &str = "d1-s2-c1";
+    for (radio, then) in [(VISITOR, &[NEAR][..]), ("d1-s2-c1-u1", &[NEAR]), (VISITOR, &[NEAR, "d2-s1-c1"])] {
+        let (mut cluster, id) = after_an_unheard_stay(radio, true, then, StartDisk::Empty);
+        for node in ["d1", "ic", STRIKE] {
+            assert_eq!(cluster.at(node).roll_call(&id).maybe_left, [radio], "bug 800, on {node} after {then:?}");
+        }
+        cluster.at("d1").call(cancel(&id)).unwrap();
+        assert!(cluster.at("d1").roll_call(&id).pending.contains(&radio.to_owned()));
+        cluster.expect("the cancellation follows it", |cluster| cluster.at("d1").roll_call(&id).pending.is_empty());
+    }
+}
+
+#[test]
+fn a_visitor_who_goes_home_by_way_of_another_crew_while_the_issuer_is_dead_has_left() {
+    let (mut cluster, id) = after_an_unheard_stay(VISITOR, false, &["d1-s2-c1", "d2-s1-c1"], StartDisk::Kept);
+    for node in ["d1", "ic"] {
+        assert_eq!(cluster.at(node).roll_call(&id).left, [VISITOR], "on {node}");
+    }
+}
