@@ -3,6 +3,8 @@
 //! A unit is back in reach with the first frame, but what the outage held back can take minutes. So each neighbour passes
 //! on whom it has caught up with, behind the [`Fence`](super::Fence). Its word from before an outage must not count after
 //! it, and it may not have noticed one, so it also repeats our count of the link's returns.
+//!
+//! A store that can't be read holds records back as an outage does, so its unit leaves itself out of what it says.
 
 use echelon_crdt::IdSet;
 use echelon_incident::NodeId;
@@ -63,6 +65,9 @@ impl Recovering<'_> {
             caught_up = caught_up.intersection(&IdSet::union(tops.flat_map(view)));
         } else if !with.resync.is_current() {
             caught_up = caught_up.intersection(&tree.units_in(self.me));
+        }
+        if self.saver.unread.is_some() {
+            caught_up.remove(self.me.0);
         }
         let as_of = with.advert().map_or(0, |advert| advert.word.returns);
         Word { caught_up: CaughtUp { units: caught_up, as_of }, ..word }
