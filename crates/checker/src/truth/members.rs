@@ -8,6 +8,7 @@ use super::Truth;
 use super::latest::Latest;
 use super::register::{Register, versions};
 use crate::facts::pictures::{CapabilitySet, Row};
+use crate::spans::NEVER;
 
 pub struct Member {
     pub capabilities: Register<CapabilitySet>,
@@ -45,9 +46,12 @@ impl Members {
             let sets = capabilities.candidates(facts.now, facts.now);
             let set = testimony.get(&device).copied().filter(|set| sets.contains(set)).unwrap_or(sets[sets.len() - 1]);
             let row = Row { device, crew: truth.placements.unit(device), present: true, capabilities: set };
-            let has_cause = |other: &CapabilitySet| {
-                facts.faults.of(device).lost_disk_within(0, facts.now)
-                    && capabilities.candidates(0, facts.now).contains(other)
+            // Both were once set, and one of them on a disk that was then lost.
+            let has_cause = |&other: &CapabilitySet| {
+                let writes = |value| capabilities.versions.iter().filter(move |version| version.value == value);
+                other != set
+                    && writes(other).next().is_some()
+                    && writes(other).chain(writes(set)).any(|version| version.lost != NEVER)
             };
             let maybe_capabilities = asked.get(&device).copied().filter(has_cause);
             Member { capabilities, row, maybe_capabilities, latest: Latest::new(facts, device) }

@@ -1,8 +1,8 @@
 use echelon_api::{Member, NodeState, Reply, Request};
 use echelon_checker::Promise::*;
-use echelon_checker::history::{Disk, Entry, Phase};
+use echelon_checker::history::{Disk, Entry, Outcome, Phase};
 
-use crate::model::{CHECK, HIDDEN, MOVER, read, s};
+use crate::model::{CHECK, HIDDEN, MOVER, read, s, write};
 use crate::{EVERY_NODE, History, alter};
 
 #[test]
@@ -86,7 +86,10 @@ fn a_summary_that_counts_capabilities_which_their_device_has_cause_to_doubt() {
     history.read_again(HIDDEN, CHECK, |reply| matches!(reply, echelon_api::Reply::Status(_)));
     alter!(history, HIDDEN, CHECK.., Status(status) => status.maybe_capabilities = Some(Default::default()));
     history.passes();
-    history.restart(HIDDEN, s(1), s(2), echelon_checker::history::Disk::Empty);
+    history.restart(HIDDEN, s(1), s(2), Disk::Empty);
+    assert_eq!(history.report().promises[&Exact].violations, 0, "it never set those");
+    let none = echelon_api::Capabilities::default;
+    history.add(write(s(1) / 2, HIDDEN, Request::SetCapabilities(none()), Outcome::Reply(Reply::Capabilities(none()))));
     history.breaks(&[Exact], "the capabilities");
 }
 
