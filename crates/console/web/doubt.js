@@ -52,7 +52,7 @@ export function doubtsOf(...holders) {
  * Such a doubt in a node's status may be all that its reader is ever shown of that evacuation.
  * @param {Doubt} doubt
  */
-export const isOfEvacuation = ({ code, text }) => /evacuat/i.test(`${code} ${text}`);
+export const isOfEvacuation = ({ code }) => code === "withheld_evacuation";
 
 /**
  * It stays the same while figures in its text change.
