@@ -81,6 +81,9 @@ pub struct Tally {
     /// device overrules the answer of a lost disk.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub answer_version: Option<u32>,
+    /// As in a roll call.
+    #[serde(default)]
+    pub targets_age_ms: Option<u64>,
     /// Why the counts may not be those of the whole roll call.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub partial: Option<Partial>,

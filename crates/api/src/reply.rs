@@ -365,6 +365,10 @@ pub struct RollCall {
     #[serde(flatten)]
     pub command: Command,
     pub targets: u64,
+    /// It names everyone whom a crew of the target had heard join by this long ago. Word of a later one may be on its way.
+    /// Null if it is stale or partial, or if this node knows only that it holds as of the issue or the cancellation.
+    #[serde(default)]
+    pub targets_age_ms: Option<u64>,
     pub applied: u64,
     pub accepted: u64,
     pub unable: Vec<String>,

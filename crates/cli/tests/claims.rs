@@ -105,6 +105,15 @@ fn a_wait_succeeds_only_if_the_order_is_known_to_have_reached_everyone() {
 }
 
 #[test]
+fn a_whole_roll_call_says_as_of_when_it_is_whole() {
+    let read = |changes| run("orders A", &[("GET /v1/commands/A", roll_call(changes))]);
+    check(&read(json!({"targets_age_ms": 12_000})), 0, &["as of 12 s ago"], &[]);
+    check(&read(json!({"targets_age_ms": null})), 0, &["as of the order's issue"], &[]);
+    check(&read(json!({"targets_age_ms": 0})), 0, &[], &["as of"]);
+    check(&read(json!({"partial": {"behind": ["Ridge"]}})), 0, &["PARTIAL"], &["as of"]);
+}
+
+#[test]
 fn a_wait_outlasts_a_stale_roll_call_but_not_the_order() {
     let wait =
         |calls: [Value; 2]| run("order evacuate ic --wait", &calls.map(|it| ("GET /v1/commands/A", roll_call(it))));

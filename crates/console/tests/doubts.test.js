@@ -62,6 +62,7 @@ test("a roll call is no all-clear while it is stale, partial or in doubt, or a r
   changes[ROLL_CALL] = {};
   await button(ic, "Missing").first().click();
   await see(ic, "✓ No one is missing this order");
+  await see(ic, /Covers all who had joined as of .* ago/);
   await ic.route("**/v1/commands/*", (route) => route.abort());
   await see(ic, "This roll call is not updating");
   await assertUnsaid(ic, /No one is missing/);
@@ -143,7 +144,13 @@ test("a doubt in the status about an evacuation is in view, and sounds, as an or
     });
   }
   const text = "This radio has an evacuation that no one in reach can vouch for: Go east.";
-  changes["/v1/status"] = { doubts: [{ code: "unvouched", text }] };
+  const other = "Two radios have the name Evacuation Bus.";
+  changes["/v1/status"] = { doubts: [{ code: "one_name_two_radios", text: other }] };
+  for (const page of pages) {
+    await see(page, other);
+    await assertUnsaid(page, /Evacuation in/);
+  }
+  changes["/v1/status"] = { doubts: [{ code: "withheld_evacuation", text }] };
   for (const page of pages) {
     await seeInView(page, /Evacuation in/);
     await see(page.locator("article.evacuate, .banner.grave"), text);

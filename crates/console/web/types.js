@@ -84,6 +84,7 @@
  * @typedef {object} Names
  * @property {string} next
  * @property {number} targets
+ * @property {number | null} targets_age_ms
  * @property {string[]} pending
  * @property {string[]} unable
  * @property {string[]} left

@@ -3,7 +3,7 @@
 use echelon_incident::{NodeId, Topology};
 use serde::{Deserialize, Serialize};
 
-use crate::{IdSet, Join, Said};
+use crate::{Entry, IdSet, Join, Said};
 
 /// Each set is a rung. Rung 0 is "applied", and the next two are first answers. Earlier releases went on up a ladder, whose odd
 /// rungs are "accepted" and even ones "unable". A device's highest counts, unless it has [`Said`] more. The other rungs follow the ladder.
@@ -49,9 +49,11 @@ impl Receipts {
     /// Those whom the issuer would list, but that it has no proof that they were in the target while the command stood. It may
     /// yet list them, and they may be found late.
     pub const MAYBE: u8 = 39;
-    /// The crews that have had the command, and whose newcomers' cards have come ahead. No other rung holds units.
+    /// The crews that have had the command, and whose newcomers' cards have come ahead.
     pub const CREWS: u8 = 40;
-    pub const RUNGS: u8 = 41;
+    /// The same for its cancellation.
+    pub const CREWS_ENDED: u8 = 41;
+    pub const RUNGS: u8 = 42;
     /// The issuer's lists.
     pub const LISTS: [u8; 2] = [Self::LISTED, Self::MAYBE];
     /// Whoever is on one of these may have the command.
@@ -59,9 +61,19 @@ impl Receipts {
     /// What became of a reassignment. That is a matter of the call sign, so a new radio inherits it.
     pub const OUTCOMES: [u8; 2] = [Self::OVERRULED, Self::MOVED];
 
+    /// All other rungs hold devices.
+    pub fn is_of_crews(rung: u8) -> bool {
+        matches!(rung, Self::CREWS | Self::CREWS_ENDED)
+    }
+
     /// Whether all of these are of the kind that the rung holds.
     pub fn fits(tree: &Topology, rung: u8, nodes: &IdSet) -> bool {
-        if rung == Self::CREWS { tree.are_units(nodes) } else { rung < Self::RUNGS && tree.are_devices(nodes) }
+        if Self::is_of_crews(rung) { tree.are_units(nodes) } else { rung < Self::RUNGS && tree.are_devices(nodes) }
+    }
+
+    /// Where a crew answers the last word on a command.
+    pub fn crews_rung(entry: &Entry) -> u8 {
+        if entry.cancel.is_some() { Self::CREWS_ENDED } else { Self::CREWS }
     }
 
     pub fn rung(&self, rung: u8) -> Option<&IdSet> {

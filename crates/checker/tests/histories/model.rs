@@ -353,6 +353,7 @@ impl Model {
         };
         let accepted = Vec::from_iter((command.id == "o1" && at > s(26)).then(|| WITNESS.to_owned()));
         let roll = RollCall {
+            targets_age_ms: None,
             released: released.collect(),
             shown_unsaved: Vec::new(),
             maybe_left: Vec::new(),

@@ -9,7 +9,7 @@ use anyhow::Result;
 use echelon_api::{CommandKind, CommandState, LastSeen, Released, Request, RollCall, RollCallQuery, Stale, Status};
 
 use super::caveats::{warn_if_isolated, warn_if_stale, why_stale};
-use crate::output::{last_position, line, lines, table, word, yes_or_no};
+use crate::output::{age, last_position, line, lines, table, word, yes_or_no};
 use crate::session::{HOLD_S, Session, call};
 
 /// Apart from 1, which is an error, and 2, which is a wrong argument.
@@ -213,6 +213,10 @@ pub fn report(roll_call: &RollCall, status: &Status) -> Result<()> {
             line(format_args!("The order is cancelled, and no device{known} is missing the cancellation."))?;
         }
         state => line(format_args!("The order no longer stands: it is {}.", word(state)))?,
+    }
+    if known.is_empty() && roll_call.targets_age_ms != Some(0) {
+        let when = roll_call.targets_age_ms.map_or("the order's issue".to_owned(), |ms| age(Some(ms)) + " ago");
+        line(format_args!("That is as of {when}. Word of anyone who has joined since may be on its way."))?;
     }
     if let Some(whole_on) = roll_call.partial.as_ref().and_then(|partial| partial.whole_on.as_ref()) {
         line(format_args!("This counts only {}; the whole roll call is on {whole_on}.", status.node))?;

@@ -3,7 +3,7 @@
 import { Alarm } from "../alarm.js";
 import { commandPath, get, Refusal } from "../api.js";
 import { redraw } from "../dom.js";
-import { Feed } from "../feed.js";
+import { Feed, Moment } from "../feed.js";
 import { Lapsed } from "../lapsed.js";
 import { byCaller, callerPosition, MAYDAYS_AT_ONCE, readMaydays } from "../maydays.js";
 import { News } from "../news.js";
@@ -69,6 +69,8 @@ export class Desk {
     () => this.#readOrders(),
     () => 1000,
   );
+  /** This changes at every read, so it is kept apart from the roll call. */
+  #targetsAge = { ms: /** @type {number | null} */ (null), at: new Moment() };
   /** @type {Feed<RollCall>} */
   #rollCall = new Feed(
     () => this.#readRollCall(),
@@ -114,6 +116,10 @@ export class Desk {
   /** Whether the roll call on show could not be read again. */
   get isRollCallOld() {
     return this.contact.isLost || this.#rollCall.error !== undefined;
+  }
+
+  get targetsAge() {
+    return this.#targetsAge.at.aged(this.#targetsAge.ms);
   }
 
   get rollCall() {
@@ -275,6 +281,7 @@ export class Desk {
       let call = await read(part === "silent" || part === "accepted");
       // One who has not moved may have answered, so only the names give the count of those who have not.
       if (call.kind === "reassign" && !call.applied_names) call = await read(true);
+      this.#targetsAge = { ms: call.targets_age_ms, at: new Moment() };
       const last = this.#rollCall.value;
       // Keeping the last one spares all that was worked out from it.
       const mark = (/** @type {RollCall} */ it) =>

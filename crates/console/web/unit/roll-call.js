@@ -120,6 +120,7 @@ export function rollCall(desk, picture) {
       h("p.note", {}, "From ", quoted(call.issuer), tally && ` · issued ${ago(desk.orders.at.aged(tally.age_ms))}`),
       call.note && h("p", { key: "note" }, h("b", {}, call.note)),
       figure(call, untold, isSure),
+      isSure && call.targets_age_ms !== 0 && asOf(desk.targetsAge),
       whole_on &&
         h(
           "p",
@@ -134,6 +135,11 @@ export function rollCall(desk, picture) {
     names?.length === 0 && h("p.empty", { key: "none" }, whyEmpty(call, desk.part, isSure)),
     names && names.length > 0 && people.view(desk, picture, wordsFor(call, desk.part).title, names, remarks),
   ];
+}
+
+/** @param {number | null} age */
+function asOf(age) {
+  return h("p.note", { key: "as of" }, `Covers all who had joined as of ${age === null ? "the order's issue" : ago(age)}.`);
 }
 
 /**

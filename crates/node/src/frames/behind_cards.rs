@@ -10,7 +10,7 @@ use crate::replica::Replica;
 
 /// The crews whose receipts wait on one link.
 #[derive(Default)]
-pub struct BehindCards(BTreeMap<(Class, CommandId), IdSet>);
+pub struct BehindCards(BTreeMap<(Class, CommandId, u8), IdSet>);
 
 pub fn crews_of_owed_cards(replica: &Replica, outbox: &Outbox) -> IdSet {
     let mut crews = IdSet::default();
@@ -25,12 +25,12 @@ pub fn crews_of_owed_cards(replica: &Replica, outbox: &Outbox) -> IdSet {
 
 impl BehindCards {
     /// Takes out of the outbox those of a command's that may not go yet.
-    pub fn hold(&mut self, class: Class, id: CommandId, replica: &Replica, outbox: &mut Outbox) {
-        let Some(owed) = outbox.owed_receipts(id, Receipts::CREWS) else { return };
+    pub fn hold(&mut self, class: Class, id: CommandId, rung: u8, replica: &Replica, outbox: &mut Outbox) {
+        let Some(owed) = outbox.owed_receipts(id, rung).filter(|_| Receipts::is_of_crews(rung)) else { return };
         let crews = owed.intersection(&crews_of_owed_cards(replica, outbox));
         if !crews.is_empty() {
-            outbox.receipts_delivered(id, Receipts::CREWS, &crews);
-            self.0.entry((class, id)).or_default().insert_all(&crews);
+            outbox.receipts_delivered(id, rung, &crews);
+            self.0.entry((class, id, rung)).or_default().insert_all(&crews);
         }
     }
 
@@ -40,8 +40,8 @@ impl BehindCards {
             return;
         }
         let waiting = crews_of_owed_cards(replica, outbox);
-        self.0.retain(|&(class, id), crews| {
-            outbox.owe_receipts(class, id, Receipts::CREWS, &crews.minus(&waiting));
+        self.0.retain(|&(class, id, rung), crews| {
+            outbox.owe_receipts(class, id, rung, &crews.minus(&waiting));
             *crews = crews.intersection(&waiting);
             !crews.is_empty()
         });

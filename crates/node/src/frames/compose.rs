@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use echelon_crdt::{Action, CommandId, Entry, IdSet, Receipts, Time, TrackId};
+use echelon_crdt::{Action, CommandId, Entry, IdSet, Time, TrackId};
 use echelon_incident::NodeId;
 use echelon_link::Ask;
 
@@ -358,8 +358,8 @@ impl<'a> Composer<'a> {
             let has_many = self.records.replica.maydays.is_in_flood(id, self.records.now);
             self.exchange.outbox.set_has_many_maydays(id.device(), has_many);
         }
-        if let Key::Receipts(id, Receipts::CREWS) = key {
-            self.exchange.scheduler.behind_cards.hold(class, id, self.records.replica, &mut self.exchange.outbox);
+        if let Key::Receipts(id, rung) = key {
+            self.exchange.scheduler.behind_cards.hold(class, id, rung, self.records.replica, &mut self.exchange.outbox);
         }
         let item = match if is_needless { Ok(None) } else { self.records.read(self.exchange, key) } {
             Ok(Some(item)) => item,

@@ -197,7 +197,7 @@ impl Records<'_> {
         let held = self.replica.receipts.get(&id)?.rung(rung)?;
         let all: IdSet =
             if self.is_upstream { owed.flat_map(|run| held.runs_meeting(run)).collect() } else { owed.collect() };
-        Some(if rung == Receipts::CREWS {
+        Some(if Receipts::is_of_crews(rung) {
             all.minus(&crews_of_owed_cards(self.replica, &exchange.outbox))
         } else {
             all

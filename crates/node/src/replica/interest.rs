@@ -227,7 +227,7 @@ impl Interest {
         if self.holds_roll_call(replica, id) {
             return devices.clone();
         }
-        if rung == Receipts::CREWS {
+        if Receipts::is_of_crews(rung) {
             let tops = self.tops.iter().filter(|_| !self.is_device());
             return IdSet::union(tops.map(|&top| devices.intersection(&replica.tree().units_in(top))));
         }

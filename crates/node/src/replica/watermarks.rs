@@ -8,7 +8,7 @@ use echelon_incident::NodeId;
 /// A peer's that is older than this is left out of ours, which it would hold back.
 const LAG_MAX: Time = 60 * SECOND;
 
-/// All the readings that these units held at this time have crossed the link.
+/// All the readings and cards that these units held at this time have crossed the link.
 #[derive(Debug, Clone)]
 pub struct Watermark {
     pub units: IdSet,
@@ -37,6 +37,16 @@ impl Watermarks {
     pub fn of(&self, unit: NodeId) -> Option<Time> {
         let all = self.by_peer.values().chain(&self.stranded);
         all.filter(|watermark| watermark.units.contains(unit.0)).map(|watermark| watermark.at).max()
+    }
+
+    /// The same for the rows of all these units together.
+    pub fn of_all(&self, mut units: IdSet) -> Option<Time> {
+        let mut all = Vec::from_iter(self.by_peer.values().chain(&self.stranded));
+        all.sort_unstable_by_key(|watermark| watermark.at);
+        all.into_iter().rev().find_map(|watermark| {
+            units = units.minus(&watermark.units);
+            units.is_empty().then_some(watermark.at)
+        })
     }
 
     /// The one that this node has reached, for itself and for the units behind its live links.

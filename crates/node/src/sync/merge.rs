@@ -239,7 +239,7 @@ impl Replicating<'_> {
         self.changes.push_back(Change::Receipts { rung });
         self.saver.mark(self.now, Row::Receipts(id));
         self.spread_receipts(id, rung, &new, source);
-        if rung == Receipts::CREWS {
+        if Receipts::is_of_crews(rung) {
             return;
         }
         self.pass_outcome_to_heirs(id, rung, &new);

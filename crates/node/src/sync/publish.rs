@@ -31,7 +31,13 @@ impl Replicating<'_> {
             // Earlier starts that go from the disk are news as much as readings are.
             let owes_starts = exchange.starts.owes_tracks()
                 || exchange.outbox.has_any(Class::Archive, |key| matches!(key, Key::Start(_)));
-            let has_risen = way == Way::Up && !owes_starts && exchange.telemetry.raise_watermark(now, || ours.clone());
+            // It dates who is in each crew too. Only a comparison finds the cards that an earlier session left behind.
+            let owes_cards = || {
+                !exchange.resync.is_level()
+                    || exchange.outbox.owed(Class::Roster).any(|key| matches!(key, Key::Card(_)))
+            };
+            let may_rise = way == Way::Up && !owes_starts && !owes_cards();
+            let has_risen = may_rise && exchange.telemetry.raise_watermark(now, || ours.clone());
             if has_risen {
                 exchange.outbox.mark(Class::Roster, Key::Watermark);
             }

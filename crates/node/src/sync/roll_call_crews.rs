@@ -1,5 +1,5 @@
 //! A crew may have a newcomer of which only it knows, and a lost path takes a while to notice. So each crew in a command's
-//! target adds its own id to the receipts, and the roll call is partial until all have.
+//! target adds its own id to the receipts, and the roll call is partial until all have. It does so again for a cancellation.
 //!
 //! That id stands for the cards that the crew held. No link lets it overtake them (`frames/behind_cards.rs`), and it takes
 //! no spare link, as they take none.
@@ -14,13 +14,12 @@ impl Replicating<'_> {
         self.progress.ready && self.incident.tree.is_crew(self.me)
     }
 
-    /// A crew that gives a command lists its targets itself, and a reassignment can gain no one.
+    /// A reassignment can gain no one. A crew answers its own commands too, for the units above it.
     pub(super) fn answer_as_crew(&mut self, id: CommandId) {
         let Some(entry) = self.replica.commands().get(&id).filter(|_| self.may_answer_as_crew()) else { return };
         let (tree, target) = (&self.incident.tree, entry.header.target);
-        if id.issuer() != self.me && !entry.is_reassignment() && tree.is_unit(target) && tree.contains(target, self.me)
-        {
-            self.merge_receipts(id, Receipts::CREWS, &IdSet::of(self.me.0), None);
+        if !entry.is_reassignment() && tree.is_unit(target) && tree.contains(target, self.me) {
+            self.merge_receipts(id, Receipts::crews_rung(entry), &IdSet::of(self.me.0), None);
         }
     }
 

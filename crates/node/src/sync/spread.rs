@@ -182,11 +182,11 @@ impl Replicating<'_> {
             !awaited.minus(applied).iter().any(|device| self.replica.is_present(NodeId(device)))
         });
         let is_own = self.is_device && source.is_none();
-        if is_own || (class_up == Class::Urgent && are_last.is_none() && rung != Receipts::CREWS) {
+        if is_own || (class_up == Class::Urgent && are_last.is_none() && !Receipts::is_of_crews(rung)) {
             self.guard_receipts(id, rung, devices, source);
         }
         let standby = self.replica.parent().and_then(|parent| self.incident.tree.ring_next(parent));
-        let is_awaited = class_up == Class::Urgent && are_last.is_none() && rung != Receipts::CREWS;
+        let is_awaited = class_up == Class::Urgent && are_last.is_none() && !Receipts::is_of_crews(rung);
         let standby = standby.filter(|&standby| is_own || (is_awaited && standby == id.issuer()));
         let class_down =
             if self.incident.tree.is_deputy(id.issuer()) { self.class_of_awaited(id) } else { Class::Roster };

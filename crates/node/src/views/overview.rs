@@ -123,9 +123,12 @@ impl View<'_> {
             Action::Reassign { .. } | Action::ReassignUnlisted { .. } if !entry.is_dead() => 1,
             _ => 2,
         });
+        let node = query.unit.as_deref().map_or(Ok(self.me), |name| self.find(name))?;
+        let (stale, unheard) = self.staleness(node);
         let tally = |&(id, entry, body): &(CommandId, &Entry, &Body)| {
             let roll = self.roll(id, entry);
             let said = self.replica.receipts.get(&id).and_then(|receipts| receipts.said(self.me));
+            let partial = self.sight_of_roll_call(id, entry);
             Tally {
                 command: self.show_command((id, entry, body)),
                 age_ms: self.age_ms(entry.issued.known()),
@@ -141,12 +144,11 @@ impl View<'_> {
                 maybe_left: roll.maybe_left.len(),
                 maybe_targets: roll.maybe_targets.len(),
                 answer_version: said.map(|said| said.version),
-                partial: self.sight_of_roll_call(id, entry),
+                targets_age_ms: self.targets_age_ms(id, entry).filter(|_| !stale && partial.is_none()),
+                partial,
             }
         };
         let tallies = commands.iter().map(tally).collect();
-        let node = query.unit.as_deref().map_or(Ok(self.me), |name| self.find(name))?;
-        let (stale, unheard) = self.staleness(node);
         Ok(Tallies {
             tallies,
             total,

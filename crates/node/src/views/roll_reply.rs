@@ -144,6 +144,7 @@ impl View<'_> {
         let call = RollCall {
             command,
             targets: self.replica.head_count(&roll.targets),
+            targets_age_ms: self.targets_age_ms(id, entry).filter(|_| !stale && partial.is_none()),
             applied: roll.applied.len(),
             accepted: roll.accepted.len(),
             unable: Vec::new(),

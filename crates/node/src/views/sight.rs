@@ -109,16 +109,16 @@ impl View<'_> {
         Partial { whole_on: None, out_of_reach, behind, absent: absent.len() }.if_any()
     }
 
-    /// The crews of `target` that seem to be in reach, but have not answered a command. A unit stands for its crews if that
-    /// is true of them all.
-    fn yet_to_answer(&self, id: CommandId, target: NodeId) -> Vec<NodeId> {
+    /// The crews of `target` that seem to be in reach, but have not answered a command, or its cancellation. A unit stands
+    /// for its crews if that is true of them all.
+    fn yet_to_answer(&self, id: CommandId, entry: &Entry, target: NodeId) -> Vec<NodeId> {
         let (tree, receipts) = (&self.incident.tree, self.replica.receipts_of(id));
         let crews = |unit| tree.units_of_tier(unit, Tier::Crew);
         let mut awaited = crews(target).intersection(self.replica.reach());
-        if let Some(answered) = receipts.as_deref().and_then(|all| all.rung(Receipts::CREWS)) {
+        if let Some(answered) = receipts.as_deref().and_then(|all| all.rung(Receipts::crews_rung(entry))) {
             awaited = awaited.minus(answered);
         }
-        [self.me, id.issuer()].into_iter().for_each(|crew| awaited.remove(crew.0));
+        awaited.remove(self.me.0);
         let (mut named, mut next) = (Vec::new(), vec![target]);
         while let Some(unit) = next.pop() {
             match crews(unit) {
@@ -129,6 +129,17 @@ impl View<'_> {
         }
         named.sort();
         named
+    }
+
+    /// A roll call that is neither stale nor partial names everyone whom a crew of the target had heard join by this long ago.
+    /// Each crew's answer is later than the issue, and each watermark follows the cards of its time.
+    pub(super) fn targets_age_ms(&self, id: CommandId, entry: &Entry) -> Option<u64> {
+        let (tree, target) = (&self.incident.tree, entry.header.target);
+        if !tree.is_unit(target) || entry.is_reassignment() || target == self.me && tree.is_crew(target) {
+            return Some(0);
+        }
+        let watermark = self.replica.watermarks.of_all(tree.units_of_tier(target, Tier::Crew));
+        self.age_ms(watermark.max(id.earliest(self.replica.commands(), self.now)))
     }
 
     /// A node that does not hold a roll call counts its own devices, which is everyone only if the order is for one of them.
@@ -152,7 +163,7 @@ impl View<'_> {
             sources.insert_all(&tree.units_in(target));
             lost.extend((target != issuer && self.is_cut_off(target)).then_some(target));
             lost.extend(self.lost_within(target));
-            awaited = self.yet_to_answer(id, target);
+            awaited = self.yet_to_answer(id, entry, target);
         }
         let out_of_reach = lost.into_iter().map(|unit| self.name(unit)).collect();
         let mut behind = self.behind(&sources);

@@ -3,7 +3,7 @@
 use echelon_api::{CommandsQuery, NewCommand, Partial, Reply, Request, RollCallQuery};
 use echelon_crdt::fingerprint;
 use echelon_radio::LinkOverride;
-use echelon_sim::{Cluster, SECOND, StartDisk};
+use echelon_sim::{Cluster, MILLISECOND, SECOND, StartDisk};
 
 use crate::last_word_roll_calls::move_to;
 use crate::support::*;
@@ -41,6 +41,76 @@ fn no_roll_call_is_whole_before_a_ridge_has_been_noticed() {
         let roll = cluster.at("ic").roll_call(&id);
         assert!(roll.stale || roll.partial.is_some() || !roll.pending.is_empty(), "bug 701");
     }
+}
+
+/// The crew behind the ridge has answered the order, and then gained a newcomer who obeys it.
+fn as_a_newcomer_joins_a_crew_that_has_answered(issuer: &str) -> (Cluster, String) {
+    let mut cluster = Cluster::ready("1x2x2x1", 1);
+    move_to(&mut cluster, "d1-s1-c2-u1", CREW);
+    let id = cluster.at(issuer).evacuate(if issuer == RIDGE { RIDGE } else { STRIKE });
+    cluster.run_for(2 * MINUTE);
+    cluster.cut(RIDGE);
+    cluster.walk(NEWCOMER, RIDGE);
+    cluster.at(NEWCOMER).call(place(RIDGE)).unwrap();
+    cluster.expect_delivery(NEWCOMER, &id);
+    (cluster, id)
+}
+
+#[test]
+fn no_cancellation_s_roll_call_is_whole_before_a_ridge_has_been_noticed() {
+    for issuer in ["ic", RIDGE] {
+        let (mut cluster, id) = as_a_newcomer_joins_a_crew_that_has_answered(issuer);
+        cluster.at("ic").call(cancel(&id)).unwrap();
+        let is_all_clear = |cluster: &mut Cluster| {
+            let roll = cluster.at("ic").roll_call(&id);
+            !roll.stale && roll.partial.is_none() && roll.pending.is_empty()
+        };
+        assert!(!cluster.run_until(80 * SECOND, is_all_clear), "bug 701, from {issuer}");
+        cluster.heal();
+        cluster.expect("all have the cancellation", is_all_clear);
+        assert_eq!(cluster.at(NEWCOMER).standing(), [""; 0]);
+    }
+}
+
+#[test]
+fn a_whole_roll_call_that_lacks_a_newcomer_is_dated_before_it_joined() {
+    let (mut cluster, id) = as_a_newcomer_joins_a_crew_that_has_answered("ic");
+    let (joined_by, mut ages) = (cluster.now(), Vec::new());
+    for step in 0..900 {
+        if step == 50 {
+            cluster.heal();
+        }
+        let roll = cluster.at("ic").roll_call(&id);
+        assert_eq!(roll.targets_age_ms.is_some(), roll.partial.is_none());
+        if let Some(age) = roll.targets_age_ms.filter(|_| roll.targets == 2) {
+            assert!(cluster.now() - age * MILLISECOND < joined_by, "bug 701");
+            ages.push(age);
+        }
+        cluster.run_for(SECOND / 10);
+    }
+    assert!(ages[0] < 60_000, "the order is two minutes old, and the date has moved on since");
+    assert_eq!(cluster.at("ic").roll_call(&id).targets, 3);
+}
+
+/// Each newcomer's card and the crew's watermark take their chances on the same links.
+#[test]
+fn no_roll_call_s_date_overtakes_a_newcomer_s_card() {
+    let mut cluster = Cluster::ready("1x2x1x60", 1);
+    let id = cluster.at("ic").evacuate(CREW);
+    cluster.run_for(MINUTE);
+    cluster.change_uplink("d1", LinkOverride { kbps: Some(2.4), ..LinkOverride::default() });
+    (1..=60).for_each(|n| _ = cluster.at(&format!("d1-s2-c1-u{n}")).call(place(CREW)).unwrap());
+    let (mut counts, mut judged) = (vec![(0, 60)], 0);
+    for _ in 0..900 {
+        cluster.run_for(SECOND / 10);
+        counts.push((cluster.now(), cluster.at(CREW).summary(CREW).devices));
+        let roll = cluster.at("ic").roll_call(&id);
+        let Some(age) = roll.targets_age_ms else { continue };
+        let &(_, then) = counts.iter().rfind(|(at, _)| at + age * MILLISECOND <= cluster.now()).unwrap();
+        assert!(roll.targets >= then, "{} targets as of {age} ms ago, when the crew had {then}", roll.targets);
+        judged += u32::from(then > 60);
+    }
+    assert!(judged > 0);
 }
 
 #[test]
