@@ -67,8 +67,7 @@ impl View<'_> {
         let is_in_doubt = |&(id, _): &(EventId, u64)| {
             let is_by_roster =
                 id.device() == scope || self.incident.tree.contains(scope, self.replica.crew_of(id.device()));
-            self.replica.maydays.undecided.contains_key(&id)
-                || (!is_by_roster && self.replica.lost_move(id.device()).is_some())
+            self.is_undecided(id) || (!is_by_roster && self.replica.lost_move(id.device()).is_some())
         };
         let is_cut_short =
             |caller| self.replica.is_on_roster(caller) && self.replica.last_of_full_list(caller).is_some();
@@ -85,7 +84,7 @@ impl View<'_> {
                 id,
                 is_dated,
                 self.rank_of_start(id).filter(|_| is_any_undated),
-                (self.maybe_cleared_by(id), self.replica.maydays.undecided.contains_key(&id)),
+                (self.maybe_cleared_by(id), self.is_undecided(id)),
                 self.crew_of_caller(device),
                 point,
                 self.replica.is_on_roster(device),
@@ -232,8 +231,12 @@ impl View<'_> {
         self.replica.maydays.open()[&id].maybe_cleared_by.filter(|&issuer| !is_reopened(self.replica, id, issuer))
     }
 
+    fn is_undecided(&self, id: EventId) -> bool {
+        self.replica.maydays.undecided.contains_key(&id)
+    }
+
     fn doubt_of_clearing(&self, id: EventId) -> Option<Doubt> {
-        if self.replica.maydays.undecided.contains_key(&id) {
+        if self.is_undecided(id) {
             let text = "This may be an old call that has been cleared. Only this node's disk can tell, and it can't be read. \
                         Treat the call as open, and check on another node.";
             return Some(Doubt::new("clearing_unread", text));
