@@ -123,7 +123,7 @@ export class Contact {
   }
 
   links() {
-    const rank = (/** @type {Link} */ link) => ["parent", "child", "spare"].indexOf(link.role);
+    const rank = (/** @type {Link} */ link) => ["post", "parent", "child", "spare"].indexOf(link.role);
     const links = this.status.links.toSorted((a, b) => rank(a) - rank(b));
     const head = ["Link", "State", "Out", "In", "Round trip"].map((title) => h("th", { scope: "col" }, title));
     const rows = links.map((link) => linkRow(link, this.#feed.at));

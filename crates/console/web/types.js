@@ -12,7 +12,7 @@
  * @typedef {object} Link
  * @property {string} peer
  * @property {boolean} up
- * @property {"parent" | "child" | "spare"} role
+ * @property {"post" | "parent" | "child" | "spare"} role
  * @property {number | null} silent_ms
  * @property {number | null} rtt_ms
  * @property {number} loss_out
@@ -27,6 +27,7 @@
  * @property {string | null} parent
  * @property {"catching_up" | "ready"} state
  * @property {{unit: string, in_reach: boolean}[]} chain
+ * @property {{unit: string, in_reach: boolean}[]} [posts]
  * @property {Link[]} links
  * @property {Record<string, number>} counters
  * @property {string[]} [unheard]

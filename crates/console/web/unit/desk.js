@@ -87,12 +87,13 @@ export class Desk {
   /** @param {Contact} contact */
   constructor(contact) {
     this.contact = contact;
-    this.me = contact.status.node;
+    /** The unit that this node answers for. That is the whole incident on either command post. */
+    this.me = contact.status.tier === "ic" ? "ic" : contact.status.node;
     this.news = new News(contact.status);
     /** The unit that the reader has chosen. */
     this.unit = this.me;
     this.expanded = new Set([this.me]);
-    this.#slot = `echelon view ${contact.status.fingerprint} ${this.me}`;
+    this.#slot = `echelon view ${contact.status.fingerprint} ${contact.status.node}`;
     const { expanded = [], ...choices } = JSON.parse(inTab.recall(this.#slot) ?? "{}");
     Object.assign(this, choices, { expanded: new Set([this.me, ...expanded]) });
   }
@@ -241,7 +242,8 @@ export class Desk {
     const read = async (unit) => ({ ...(await get("/v1/tallies", { unit, state: "all", ...EVEN_IF_STALE })), unit });
     const all = await read(this.me);
     this.lapsed.note(all.tallies);
-    const above = this.contact.status.chain.map(({ unit }) => unit);
+    const { node, chain, posts = [] } = this.contact.status;
+    const above = [...chain, ...posts].map(({ unit }) => unit).filter((unit) => unit !== node);
     const orders = all.tallies.filter(({ issuer, state }) => state === "standing" && above.includes(issuer));
     const bindsAll = (/** @type {Tally} */ order) => Number(this.bindsAll(order));
     this.fromAbove = orders.filter(({ kind }) => kind === "evacuate").sort((a, b) => bindsAll(b) - bindsAll(a));
@@ -299,7 +301,7 @@ export class Desk {
   async #readMaydays(last) {
     const list = await readMaydays(last, this.#maydaysWanted);
     this.#alarms.maydays.check(list.maydays.map(({ id }) => id));
-    document.title = `${list.total > 0 ? `MAYDAY (${list.total}) · ` : ""}${this.me} · Echelon`;
+    document.title = `${list.total > 0 ? `MAYDAY (${list.total}) · ` : ""}${this.contact.status.node} · Echelon`;
     return list;
   }
 }

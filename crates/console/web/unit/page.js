@@ -36,7 +36,7 @@ export function unitPage(contact) {
           "header.bar",
           {},
           h("img", { src: "icon.svg", alt: "" }),
-          h("div.who", {}, h("h1", {}, quoted(desk.me)), h("small", {}, tier(contact.status.tier))),
+          h("div.who", {}, h("h1", {}, quoted(contact.status.node)), h("small", {}, tier(contact.status.tier))),
           contact.badge(),
           reminder(desk),
           h(

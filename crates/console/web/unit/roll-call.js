@@ -107,8 +107,8 @@ export function rollCall(desk, picture) {
   const isSure = isWhole(call) && !call.maybe_left && !call.maybe_targets && !desk.isRollCallOld;
   const { whole_on, ...sight } = call.partial ?? { absent: 0 };
   const isBlind = sight.out_of_reach || sight.behind || sight.absent > 0;
-  // Only its issuer and the units above that may cancel an order.
-  const mayCancel = picture.unit(call.issuer) !== undefined && call.state === "standing";
+  // Only its issuer, the units above that and the command posts may cancel an order.
+  const mayCancel = (desk.me === "ic" || picture.unit(call.issuer) !== undefined) && call.state === "standing";
   const names = lists[desk.part];
   return [
     h(
