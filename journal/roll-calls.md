@@ -46,6 +46,7 @@ Reach is up to 75 s out of date, so it is no proof. The proof must be younger th
 
 Only the last was built. A link holds back only the crews concerned, so a stream of moves elsewhere can't starve a roll call.
 A crew answers all that it holds as it becomes ready, so orders on released or lost disks need no migration.
+It answers a cancellation on rung 41, and watermarks date the roll call after that: see [701](bugs/701-whole-past-a-cut-off-crew.md).
 
 ## Wrong guesses
 

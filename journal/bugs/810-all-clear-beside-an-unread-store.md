@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # 810: "No mayday is open." while a store that could not be read held one
 
@@ -20,16 +20,18 @@ The daemon tells the node, and no longer edits the reply.
 - The replies that have no `stale` have the doubt: the status, the inbox, the events and the bans. The list of maydays has both.
 - Each frame has the mark of [761](761-present-caller-hides-its-mayday.md), which says that old maydays are still to come. So lists of maydays on the way to `ic`,
   and below the node, are `partial`, with `behind`.
+- A unit leaves itself out of its word of who has caught up. So every list of orders and every roll call that it could add to names it as `behind`.
 
 ## What failed
 These were ruled out on paper.
 
 - **Have the daemon edit each kind of reply.** The next kind would be forgotten, and `ic` would still give the all-clear.
-- **Leave the node out of the word of who has caught up.** That covers no radio, and every wait for an order would exit 3 while one relay has no card.
+- **Only leave the node out of the word of who has caught up.** That covers no radio. It was first ruled out for units too, as a wait for an order then exits 3 while a relay in its target has no card.
+  But that store may hold an order, or the only card of a silent newcomer, so the wait can't truly succeed. A dead relay has the same effect.
+- **A set of unread units in the advert.** It would let a reply name the cause, for a byte in every advert.
 
 ## What is left
-Other nodes' lists of orders and roll calls don't show that a store is unread. An order that only that store holds has reached no one, and comes after the repair.
-`ic` names the division that is `behind`, and not the node, and its words for that are "still catching up". The node's own status names the cause.
+Other nodes' words for `behind` are "still catching up", and a list of maydays on `ic` names the division first. The node's own status names the cause.
 
 ## Cost
 Nothing on a sound disk. While a store is unread, it is one byte in each frame that has the mark, by count. `ic` gives no all-clear for as long as that node runs so,
