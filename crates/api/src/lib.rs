@@ -9,6 +9,7 @@ mod overview;
 mod partial;
 mod reply;
 mod request;
+mod units;
 
 pub use ban::{Ban, Bans};
 pub use doubt::Doubt;
@@ -19,6 +20,7 @@ pub use overview::*;
 pub use partial::Partial;
 pub use reply::*;
 pub use request::*;
+pub use units::*;
 
 /// The longest text of a command or event, in bytes of UTF-8.
 pub const TEXT_BYTES_MAX: usize = 1000;

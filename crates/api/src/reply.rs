@@ -39,6 +39,10 @@ pub enum Reply {
     Revoked(Revoked),
     Banned(crate::Ban),
     Bans(crate::Bans),
+    UnitAdded(crate::UnitAdded),
+    Unit(crate::Unit),
+    UnitRetired(crate::UnitRetired),
+    Units(crate::Units),
 }
 
 fn is_false(flag: &bool) -> bool {

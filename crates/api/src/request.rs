@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use crate::{Ban, Clearing, MaydaysQuery, NewDevice, Revocation};
+use crate::{Ban, Clearing, MaydaysQuery, NewDevice, NewUnit, Retirement, Revocation, UnitChange};
 
 use crate::{KIND_BYTES_MAX, PAGE_EVENTS_MAX, TEXT_BYTES_MAX, WAIT_S_MAX};
 
@@ -61,6 +61,14 @@ pub enum Request {
     Ban(Ban),
     /// `GET /v1/bans`
     Bans,
+    /// `POST /v1/units`
+    AddUnit { unit: NewUnit, key: Option<String> },
+    /// `PUT /v1/units/{name}`
+    ChangeUnit { name: String, change: UnitChange, key: Option<String> },
+    /// `DELETE /v1/units/{name}`
+    RetireUnit { name: String, retirement: Retirement, key: Option<String> },
+    /// `GET /v1/units`
+    Units,
 }
 
 pub type Capabilities = BTreeMap<String, i64>;

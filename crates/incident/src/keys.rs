@@ -81,10 +81,9 @@ layouts! { EnrolledKey:
 }
 
 impl Credentials {
-    /// How the text of a later node's credentials begins.
-    pub const TEXT_PREFIX: &str = "echelon-enrolled-1:";
-    /// The same for one that brings changes to the tree, which an earlier release would leave out.
-    pub const TEXT_PREFIX_WITH_TREE: &str = "echelon-enrolled-2:";
+    /// How the text of a later node's credentials begins. The second is for those that bring changes to the tree, which an
+    /// earlier release would leave out.
+    pub const TEXT_PREFIXES: [&str; 2] = ["echelon-enrolled-1:", "echelon-enrolled-2:"];
 
     fn certify(node: NodeId, key: &SigningKey, by: &SigningKey) -> Self {
         let certificate = by.sign(&certified(node, &link_key(&key.verifying_key())));
@@ -125,12 +124,12 @@ impl Credentials {
         let Self { node, secret, certificate, enrolment, tree_changes } = self;
         let bytes =
             layout::to_bytes::<EnrolledKey>(&(node, secret, certificate, enrolment, Tail(tree_changes.clone())));
-        let prefix = if tree_changes.is_empty() { Self::TEXT_PREFIX } else { Self::TEXT_PREFIX_WITH_TREE };
+        let prefix = Self::TEXT_PREFIXES[usize::from(!tree_changes.is_empty())];
         format!("{prefix}{}", hex::encode(bytes))
     }
 
     pub fn from_text(text: &str) -> Option<Self> {
-        let mut prefixes = [Self::TEXT_PREFIX, Self::TEXT_PREFIX_WITH_TREE].into_iter();
+        let mut prefixes = Self::TEXT_PREFIXES.into_iter();
         let bytes = hex::decode(prefixes.find_map(|prefix| text.trim().strip_prefix(prefix))?).ok()?;
         let (node, secret, certificate, enrolment, Tail(tree_changes)) =
             layout::from_bytes::<EnrolledKey, _>(&bytes).ok()?;

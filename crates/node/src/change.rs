@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use echelon_crdt::{Card, CommandId, Entry, IdSet, StreamId, Sweep};
-use echelon_incident::{Amendment, NodeId};
+use echelon_incident::{Amendment, NodeId, Topology, TreeChange};
 
 use crate::wire::Section;
 
@@ -24,6 +24,12 @@ pub enum Change {
     NameWaitEnded,
     /// Two radios have been found to share an identity, or no longer do.
     Clashes,
+
+    // From the replicator, of the tree.
+    /// A change is new here, or a unit is now known to have saved its move.
+    Tree(Box<Reshaping>),
+    /// More nodes are known to have saved their retirement.
+    RetirementSaved,
 
     // From the replicator, of events.
     /// A track, a summary or a caller's position.
@@ -100,6 +106,13 @@ pub enum Change {
         /// Whether critical events wait, which are now shown from memory.
         has_criticals: bool,
     },
+}
+
+pub struct Reshaping {
+    pub before: Topology,
+    pub change: Arc<TreeChange>,
+    /// Whether the change was surely made after this node's start.
+    pub is_fresh: bool,
 }
 
 /// What of its own a device's disk had lost.

@@ -131,7 +131,7 @@ pub fn write_key(path: &Path, credentials: &Credentials) -> Result<(), FolderErr
 
 pub fn read_key(path: &Path) -> Result<Credentials, FolderError> {
     match String::from_utf8(fs::read(path).at(path)?) {
-        Ok(text) if text.starts_with(Credentials::TEXT_PREFIX) => {
+        Ok(text) if Credentials::TEXT_PREFIXES.iter().any(|prefix| text.starts_with(prefix)) => {
             Credentials::from_text(&text).ok_or("the key is damaged; copy all of it again").at(path)
         }
         _ => read_binary(path),

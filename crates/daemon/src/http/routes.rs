@@ -5,7 +5,7 @@ use aide::generate::GenContext;
 use aide::openapi::Operation;
 use aide::operation::{OperationHandler, OperationOutput};
 use axum::handler::Handler;
-use axum::routing::{MethodRouter, get, post, put};
+use axum::routing::{MethodRouter, delete, get, post, put};
 use axum::{Extension, Router};
 use echelon_api::{Reply, Request};
 use hyper::{Method, StatusCode};
@@ -47,6 +47,7 @@ impl Route {
             Method::GET => ("get", get(handler)),
             Method::POST => ("post", post(handler)),
             Method::PUT => ("put", put(handler)),
+            Method::DELETE => ("delete", delete(handler)),
             _ => unreachable!("the table has no other methods"),
         };
         Self { method, path, id, summary, describe_inputs: I::operation_input, success, handler }
@@ -156,6 +157,14 @@ routes! {
     POST "/v1/enrolments": Enrol { key: key, device: body } => CREATED Enrolled;
     /// Shut a device's radio out, and take it off the roster, on `ic`
     POST "/v1/revocations": Revoke { key: key, revocation: body } => OK Revoked;
+    /// Every unit that is not retired, with its tier and parent
+    GET "/v1/units": Units {} => OK Units;
+    /// Add a unit to the running incident, on a command post
+    POST "/v1/units": AddUnit { key: key, unit: body } => CREATED UnitAdded;
+    /// Move a unit, or say where it is dialled, on a command post
+    PUT "/v1/units/{id}": ChangeUnit { name: id, key: key, change: body } => OK Unit;
+    /// Retire a unit with all that is below it, on a command post
+    DELETE "/v1/units/{id}": RetireUnit { name: id, key: key, retirement: query } => OK UnitRetired;
     /// Record that a certificate of this node's TAK gateway is revoked
     POST "/v1/bans": Ban { 0: body } => OK Banned;
     /// The certificates that this node's TAK gateway must shut out

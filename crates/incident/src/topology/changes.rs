@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::Topology;
 use super::overlay::{self, Held, Overlay, among};
-use crate::{Act, IdSet, NodeId, Retirees, TreeChange, TreeChangeId, Version};
+use crate::{Act, IdSet, NodeId, Retirees, Tier, TreeChange, TreeChangeId, Version};
 
 // The records.
 impl Topology {
@@ -92,6 +92,32 @@ impl Topology {
     /// Until a unit has saved its move, the parents beside its own whose evacuations bind it.
     pub fn also_under(&self, unit: NodeId) -> impl Iterator<Item = NodeId> + '_ {
         among(&self.overlay.also_under, unit.0..unit.0.saturating_add(1))
+    }
+
+    /// Each such unit with each such parent.
+    pub fn unsaved_moves(&self) -> impl Iterator<Item = (NodeId, NodeId)> + '_ {
+        self.overlay.also_under.iter().copied()
+    }
+
+    /// The units that have another parent than in an earlier tree, or are bound by other chains.
+    pub fn moved_since<'a>(&'a self, before: &'a Self) -> impl Iterator<Item = NodeId> + 'a {
+        let has_moved = move |&unit: &NodeId| {
+            self.parent(unit) != before.parent(unit) || self.also_under(unit).ne(before.also_under(unit))
+        };
+        self.overlay.parents.iter().map(|&(unit, _)| unit).filter(has_moved)
+    }
+
+    /// Whether any unit in a node's lineage has ever been moved.
+    pub fn has_moved(&self, node: NodeId) -> bool {
+        self.lineage(node).flat_map(|unit| self.changes_of(unit)).any(|change| change.is_move())
+    }
+
+    /// The crews that a unit has gained or lost since the incident began.
+    pub fn crews_exchanged(&self, unit: NodeId) -> IdSet {
+        let now = self.units_of_tier(unit, Tier::Crew);
+        let first =
+            IdSet::from(if self.founding.is_unit(unit) { self.founding.ids_below(unit, Tier::Crew) } else { 0..0 });
+        IdSet::union([now.minus(&first), first.minus(&now)])
     }
 
     /// The parent that a unit has by the last move that it is known to have saved.

@@ -3,6 +3,7 @@
 mod clashes;
 mod names;
 mod scope;
+mod units;
 
 use echelon_api::{ApiError, ErrorCode, Reply};
 use echelon_crdt::Time;
@@ -48,7 +49,7 @@ impl From<DiskError> for ApiError {
 
 impl Lookup<'_> {
     pub fn is_revoked(&self) -> bool {
-        self.replica.amendments.retired().contains(self.me.0)
+        self.replica.amendments.shut_out().contains(self.me.0)
     }
 
     pub fn require_on_roster(&self) -> Outcome<()> {

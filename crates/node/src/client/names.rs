@@ -78,14 +78,19 @@ impl Lookup<'_> {
 
     pub fn find_target(&self, name: &str) -> Outcome<NodeId> {
         let target = self.incident.tree.place(self.find(name)?);
-        let message = || format!("{name:?} has been revoked; enrol a new radio under that name first");
-        if self.replica.is_on_roster(target) { Ok(target) } else { Err(ApiError::new(ErrorCode::NotFound, message())) }
+        let fate = if self.incident.tree.is_retired(target) { "retired with its unit" } else { "revoked" };
+        let message = || format!("{name:?} has been {fate}; enrol a new radio under that name first");
+        if self.replica.is_on_roster(target) || self.replica.leaving().contains(target.0) {
+            Ok(target)
+        } else {
+            Err(ApiError::new(ErrorCode::NotFound, message()))
+        }
     }
 
     pub fn find_crew(&self, name: &str) -> Outcome<NodeId> {
         let crew = self.find(name)?;
         if self.incident.tree.is_crew(crew) {
-            Ok(crew)
+            self.find_serving_unit(name)
         } else {
             Err(bad_request(format!("{name} is not a crew; the roster has the name of each device's crew")))
         }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use echelon_api::Reply;
 use echelon_crdt::{Card, Clearing, CommandId, Entry, EventId, IdSet, Sample, Span, Time};
-use echelon_incident::Amendment;
+use echelon_incident::{Amendment, TreeChange};
 
 use super::schema::{CardParts, InboxLine, Ledger, Logged, Row};
 use super::shown::HeldReply;
@@ -28,6 +28,7 @@ pub enum Effect {
     Receipt(CommandId, u8),
     Inbox(InboxLine),
     Amendment(Arc<Amendment>),
+    TreeChange(Arc<TreeChange>),
 }
 
 /// The node's own part of a batch.

@@ -10,7 +10,7 @@ use echelon_crdt::{
     Card, CommandId, Entry, IdSet, Incarnation, Join, Sample, StreamId, Sweep, Time, Totals, Track, TrackId,
 };
 use echelon_incident::layout::{self, Decode};
-use echelon_incident::{Amendment, Credentials, Incident, NodeId, Topology};
+use echelon_incident::{Amendment, Credentials, Incident, NodeId, Topology, TreeChange};
 
 use super::catalogue::{Entries, check_catalogue};
 use super::criticals::mark_plain_events;
@@ -64,6 +64,7 @@ pub fn mend_salvaged(
     mending.count_replies()?;
     let tree = &incident.tree;
     mending.keep(Table::Catalogue, |_, _: Entries| true)?;
+    mending.keep(Table::TreeChanges, |_, (change, _): (TreeChange, IdSet)| change.is_well_formed(tree))?;
     mending.keep(Table::Amendments, |_, amendment: Arc<Amendment>| amendment.is_well_formed(incident))?;
     mending.keep(Table::OpenRevocations, |_, radio: NodeId| tree.is_device(radio))?;
     mending.keep(Table::Receipts, |_, row| sound::receipts(tree, &row))?;

@@ -5,7 +5,7 @@ use echelon_crdt::{
     Action, CommandId, EventId, IdSet, Incarnation, Receipts, Register, Sample, StreamId, Time, TrackId, Values,
 };
 use echelon_incident::layout::{self, Decode, Encode};
-use echelon_incident::{AmendmentId, NodeId};
+use echelon_incident::{AmendmentId, NodeId, TreeChangeId};
 use ed25519_dalek::Signature;
 
 pub use super::history::Logged;
@@ -29,6 +29,8 @@ pub enum Table {
     Originals = b'l',
     /// For each earlier start, the [`Counts`] that it left.
     Starts = b'B',
+    /// Each with those who are known to have saved it.
+    TreeChanges = b'N',
     Amendments = b'A',
     /// The radios that `ic` revoked before it had heard every unit. A lost disk may have replaced them.
     OpenRevocations = b'V',
@@ -175,6 +177,8 @@ pub enum Row {
     Silences,
     Retirement(NodeId),
     Unconfirmed(NodeId),
+    /// Its value has no id.
+    TreeChange(TreeChangeId),
 }
 
 impl Row {
@@ -189,6 +193,7 @@ impl Row {
         };
         match self {
             Self::Amendment(id) => Table::Amendments.key([id.device.0, id.tag].map(u32::to_be_bytes).as_flattened()),
+            Self::TreeChange(id) => Table::TreeChanges.key([id.unit.0.to_be_bytes(), id.tag].as_flattened()),
             Self::Card(node) => Table::Cards.key(&node.0.to_be_bytes()),
             Self::Summary(node) => Table::Summaries.key(&node.0.to_be_bytes()),
             Self::Command(id) => Table::Commands.key(&command(id)),

@@ -127,6 +127,18 @@ impl Records<'_> {
                 }
             }
             Key::Amendment(id) => Item::Amendment(replica.amendments.records().get(&id)?.clone()),
+            Key::TreeChange(id) => Item::TreeChange {
+                change: replica.tree().change(id)?.change.clone(),
+                age: age(replica.tree_changed_at.get(&id).copied()),
+            },
+            Key::TreeSaved(id) => {
+                let held = replica.tree().change(id)?;
+                let nodes = match self.is_upstream {
+                    true => held.saved_by.iter().filter(|&node| replica.speaks_for(NodeId(node))).collect(),
+                    false => exchange.interest.surroundings(replica.tree()).share_of(held),
+                };
+                Item::TreeSaved { id, nodes: Some(nodes).filter(|nodes| !nodes.is_empty())? }
+            }
             Key::Dates(stream, is_question) => dates_item(replica, now, stream.command(0), is_question),
             Key::LaterDates(first) => dates_item(replica, now, first, false),
             Key::Gap(stream) => exchange.gap_item(replica, stream)?,

@@ -45,7 +45,7 @@ impl Framing<'_> {
         let peer = self.peers.get_mut(&id)?;
         let (due, sent) = peer.hello?;
         // A radio that knows that it has been retired would only be told so again.
-        if self.replica.amendments.retired().contains(self.me.0) {
+        if self.replica.amendments.shut_out().contains(self.me.0) {
             self.endpoint.forget(id);
             return None;
         }

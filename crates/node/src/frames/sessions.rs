@@ -19,7 +19,7 @@ impl Framing<'_> {
     /// If the peer whose hello has just come is retired, sends it the amendment that says so in place of a welcome.
     pub fn dismisses(&mut self, peer: NodeId) -> bool {
         let amendments = &self.replica.amendments;
-        let is_retired = amendments.retired().contains(peer.0);
+        let is_retired = amendments.shut_out().contains(peer.0);
         if is_retired {
             let own = amendments.of(peer).chain(amendments.of(amendments.current_radio(peer)));
             let reason = own.filter(|amendment| amendment.retires().contains(&peer)).map(postcard::to_stdvec).next();

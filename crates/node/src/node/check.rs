@@ -19,9 +19,16 @@ impl Node {
     /// It sends nothing, and chooses no other neighbours.
     pub fn retree(&mut self, tree: Topology) {
         self.replica.retree(tree);
-        self.incident = self.replica.incident.clone();
-        self.endpoint.set_directory(self.incident.clone());
+        self.share_tree();
         self.router().retree();
+    }
+
+    /// Lends the parts the replica's tree, if that has changed.
+    pub(super) fn share_tree(&mut self) {
+        if !Arc::ptr_eq(&self.incident, &self.replica.incident) {
+            self.incident = self.replica.incident.clone();
+            self.endpoint.set_directory(self.incident.clone());
+        }
     }
 
     /// Checks each [`Invariant`], at a cost that grows with all that the node holds. It changes nothing. Call it when

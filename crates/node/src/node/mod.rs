@@ -83,7 +83,7 @@ impl Node {
         let mut random = ChaCha8Rng::from_seed(blake3::derive_key("echelon 1 timers", &seed));
         let incarnation = random.random();
         let found = start::read_back(&incident, &credentials, disk, incarnation)?;
-        let started_at = found.clock;
+        let (started_at, incident) = (found.clock, found.replica.incident.clone());
         let mut node = Self {
             me,
             incarnation,
@@ -112,6 +112,7 @@ impl Node {
         };
         node.saver.adopt_catalogue(&node.replica, me)?;
         node.replicator().adopt_old_maydays();
+        node.router().recall_old_ways();
         node.router().choose_neighbours();
         node.pass_on_changes();
         Ok(node)
@@ -250,6 +251,7 @@ impl Node {
     /// which come after it.
     fn pass_on_changes(&mut self) {
         while let Some(change) = self.changes.pop_front() {
+            self.share_tree();
             self.router().note(&change);
             self.recovery().note(&change);
             self.replicator().note(&change);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use echelon_crdt::{
     Card, CommandId, Entry, Header, IdSet, Incarnation, IssuedAt, Receipts, Sample, StreamId, Sweep, Time, Totals,
 };
-use echelon_incident::{Amendment, Credentials, Incident, NodeId, Tier};
+use echelon_incident::{Amendment, Credentials, Held, Incident, NodeId, Tier, TreeChange};
 
 use crate::disk::{
     CommandRow, FORMAT_VERSION, InboxLine, Ledger, LineKind, Logged, Meta, Row, Saver, Table, TrackRow,
@@ -43,6 +43,7 @@ pub fn read_back(
     let (me, tier) = (credentials.node, incident.tree.tier(credentials.node));
     let mut meta = read_meta(&*disk, credentials)?;
     check_catalogue(&*disk, incident)?;
+    let incident = &read_tree(&*disk, incident, credentials)?;
     let mut recent = Recent::new(tier);
     let mut replica = read_replica(&*disk, incident, me, meta.clock, &mut recent.peaks)?;
     credentials.enrolment.iter().for_each(|enrolment| _ = replica.join_amendment(enrolment));
@@ -112,6 +113,16 @@ pub fn read_back(
         replica.list_old_reassignments().into_iter().for_each(|id| saver.mark(clock, Row::Receipts(id)));
     }
     Ok(Found { clock, replica, recent, own, saver })
+}
+
+fn read_tree(disk: &dyn Disk, incident: &Arc<Incident>, credentials: &Credentials) -> Result<Arc<Incident>, DiskError> {
+    let mut all = Vec::from_iter(credentials.tree_changes.iter().cloned().map(Held::from));
+    Table::TreeChanges.each(
+        disk,
+        |(change, _): &(Arc<TreeChange>, IdSet)| change.is_well_formed(&incident.tree),
+        |(change, saved_by)| all.push(Held { change, saved_by }),
+    )?;
+    Ok(if all.is_empty() { incident.clone() } else { Arc::new(incident.with_tree(incident.tree.with_changes(all))) })
 }
 
 fn read_meta(disk: &dyn Disk, credentials: &Credentials) -> Result<Meta, StartError> {

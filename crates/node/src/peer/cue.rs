@@ -9,6 +9,8 @@ pub enum Cue {
     SideGrew,
     /// Our side has changed in some other way. Another round follows any that is under way.
     SideChanged,
+    /// The tree has changed in our side's division, or in its own chain. What was compared by the old tree does not count.
+    TreeChanged { is_of_chain: bool },
     /// Some record may differ, and nothing else is sure to bring it.
     MayDiffer,
     /// The link has been dead.

@@ -2,7 +2,7 @@
 //! changed while it waited costs nothing, and no outage makes a queue longer than the node's view.
 
 use echelon_crdt::{CommandId, EventId, StreamId, TrackId};
-use echelon_incident::{AmendmentId, NodeId};
+use echelon_incident::{AmendmentId, NodeId, TreeChangeId};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Part {
@@ -22,6 +22,9 @@ pub enum Key {
     Confirmation(EventId),
     Summary(NodeId),
     Watermark,
+    TreeChange(TreeChangeId),
+    /// Who has saved that change.
+    TreeSaved(TreeChangeId),
     Amendment(AmendmentId),
     /// It goes ahead of a card, so that a move brings no mayday into view that is over.
     Clearing(EventId),
@@ -75,6 +78,7 @@ impl Key {
             Self::Receipts(..) => &[Class::Urgent, Class::Roster, Class::Archive],
             Self::Amendment(_) | Self::Answer(..) | Self::Clearing(_) => &[Class::Urgent, Class::Roster],
             Self::Critical(..) => &[Class::Urgent, Class::Repair],
+            Self::TreeChange(_) | Self::TreeSaved(_) => &[Class::Roster, Class::Repair],
             Self::Mayday(_) => &[Class::Maydays],
             Self::Start(_) => &[Class::Archive],
             _ => &[Class::Roster],

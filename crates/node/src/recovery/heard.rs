@@ -4,6 +4,8 @@
 //! A unit that has no one in it keeps no one stale, as its relays may have gone home. What it may still hold is told by a
 //! list's `partial`, for as long as it is out of reach.
 //!
+//! Nor does one that is retired, or was added after this start. One that is moved into view must be heard of afresh.
+//!
 //! Neighbours pass on whom they have heard: see [`Word`](crate::wire::Word).
 
 use std::collections::BTreeMap;
@@ -12,7 +14,7 @@ use echelon_crdt::{IdSet, Join, SECOND, Time};
 use echelon_incident::{NodeId, Topology};
 
 use super::Recovering;
-use crate::change::Change;
+use crate::change::{Change, Reshaping};
 use crate::replica::Replica;
 
 /// A team or division that has just lost its last device may be taking in another, whose card has this long to come.
@@ -22,6 +24,8 @@ const DESERTED_AFTER: Time = 60 * SECOND;
 pub struct Heard {
     me: NodeId,
     pub(super) nodes: IdSet,
+    /// Those that have been moved under this node since its start. It has lost nothing of theirs, so an upstream's word will do.
+    pub(super) arrived: IdSet,
     /// Whether an upstream has said whom it has heard.
     pub(super) is_told: bool,
     /// The unheard teams and divisions that have lately had devices, by a roster that had caught up. Each is with when it last had.
@@ -33,12 +37,12 @@ pub(super) fn view_of(tree: &Topology, unit: NodeId) -> IdSet {
     let mut view = tree.units_in(tree.division_of(unit));
     view.insert_all(&tree.posts());
     view.insert_all(&tree.child_set(tree.top()));
-    view
+    view.minus(tree.retired())
 }
 
 impl Heard {
     pub fn new(me: NodeId) -> Self {
-        Self { me, nodes: IdSet::of(me.0), is_told: false, manned: BTreeMap::new() }
+        Self { me, nodes: IdSet::of(me.0), arrived: IdSet::default(), is_told: false, manned: BTreeMap::new() }
     }
 
     pub fn has(&self, unit: NodeId) -> bool {
@@ -56,9 +60,14 @@ impl Heard {
         let place = tree.place(self.me);
         let is_nearest = |&other: &NodeId| match tree.place(other) {
             other if tree.contains(other, own) => {
-                other == own || tree.lineage(own).any(|below| tree.parent(below) == Some(other) && self.has(below))
+                other == own
+                    || tree
+                        .lineage(own)
+                        .any(|below| tree.parent(below) == Some(other) && (self.has(below) || tree.is_retired(below)))
             }
-            _ => tree.parent(other).is_some_and(|parent| parent == place || self.has(parent)),
+            _ => {
+                tree.parent(other).is_some_and(|parent| parent == place || self.has(parent) || tree.is_retired(parent))
+            }
         };
         let bears = |&other: &NodeId| {
             let is_beside = |parent| parent != place && tree.contains(parent, own);
@@ -74,7 +83,7 @@ impl Heard {
             let children = match tree.is_crew(unit) {
                 true if detoured.is_empty() && !is_ready && unit != own => return false,
                 true => replica.members(unit),
-                false => tree.child_set(unit),
+                false => tree.serving_children(unit),
             };
             let is_passed = !tree.contains(unit, own) || tree.chain_of_command(unit).any(|above| self.has(above));
             is_passed
@@ -83,7 +92,7 @@ impl Heard {
         };
         let silent = self.lacking(replica).minus(replica.reach());
         // A post takes the word of all the divisions for the other's, and the rest of the incident takes that post's.
-        let has_all_divisions = |_: &NodeId| tree.child_set(tree.top()).minus(&self.nodes).is_empty();
+        let has_all_divisions = |_: &NodeId| tree.serving_children(tree.top()).minus(&self.nodes).is_empty();
         let other_post = tree.other_post(self.me).filter(|post| silent.contains(post.0)).filter(has_all_divisions);
         let relays = silent.iter().map(NodeId).filter(|&unit| !tree.is_post(unit)).filter(is_bypassed);
         relays.chain(other_post).map(|unit| unit.0).collect()
@@ -137,6 +146,24 @@ impl Recovering<'_> {
         if self.progress.heard.nodes.join(&units.minus(&self.incident.tree.devices())) {
             self.changes.push_back(Change::Heard);
         }
+    }
+
+    pub(super) fn follow_tree(&mut self, Reshaping { before, change, is_fresh }: &Reshaping) {
+        let (tree, own, heard) = (&self.incident.tree, self.replica.unit_of(self.me), &mut self.progress.heard);
+        if change.name().is_some() {
+            heard.nodes.insert_all(&is_fresh.then_some(change.unit.0).into_iter().collect());
+        } else {
+            let views: [fn(&Topology, NodeId) -> IdSet; 3] = [
+                view_of,
+                |tree, own| tree.units_in(tree.team_of(own)),
+                |tree, own| tree.lineage(own).map(|unit| unit.0).collect(),
+            ];
+            heard.nodes = heard.nodes.minus(&IdSet::union(views.map(|view| view(tree, own).minus(&view(before, own)))));
+            if *is_fresh {
+                heard.arrived.insert_all(&tree.units_in(self.me).minus(&before.units_in(self.me)));
+            }
+        }
+        self.changes.push_back(Change::Heard);
     }
 
     /// At every tick.

@@ -54,6 +54,8 @@ pub struct Progress {
     has_been_informed: bool,
     /// It has caught up, and answers clients' reads.
     pub ready: bool,
+    /// A comparison has brought it the changes to the tree of other divisions.
+    pub has_whole_tree: bool,
     pub heard: Heard,
     /// The units from which all has come that an outage held back.
     pub caught_up: IdSet,
@@ -106,6 +108,7 @@ impl Progress {
             gathered: false,
             has_been_informed: false,
             ready: false,
+            has_whole_tree: false,
             may_apply: false,
             host_awaited_since: None,
             watch: Watch::default(),
@@ -138,7 +141,11 @@ impl Recovering<'_> {
     }
 
     pub fn note(&mut self, change: &Change) {
+        if let Change::Tree(reshaping) = change {
+            self.follow_tree(reshaping);
+        }
         if let Change::Compared(section, upstream) = *change {
+            self.progress.has_whole_tree |= section == Section::History;
             let mut readiness = self.progress.readiness;
             if let Some(informed) = readiness.informed.get_mut(section as usize) {
                 *informed = true;

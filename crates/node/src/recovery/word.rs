@@ -174,8 +174,13 @@ impl Recovering<'_> {
         let (tree, claimed) = (&self.incident.tree, self.claimed_by(id, is_above, advert));
         let proved = proved_by(id, advert);
         let covered = proved.iter().map(NodeId).filter(|&node| tree.is_unit(node)).map(|unit| self.spoken_for_by(unit));
-        let outside = if is_above { claimed.minus(&tree.units_in(self.me)) } else { IdSet::default() };
+        let outside = if is_above { claimed.minus(&self.units_to_prove()) } else { IdSet::default() };
         claimed.intersection(&IdSet::union(covered.chain([outside])))
+    }
+
+    /// Those whose records this disk may have lost, and no upstream need have.
+    fn units_to_prove(&self) -> IdSet {
+        self.incident.tree.units_in(self.me).minus(&self.progress.heard.arrived)
     }
 
     /// A unit speaks for those in it, but not for ours: their records come to it through us.
@@ -205,7 +210,7 @@ impl Recovering<'_> {
     /// A neighbour may have last heard a unit long ago. That will do only if it is the way that the unit's records take.
     fn claimed_by(&self, id: NodeId, is_above: bool, advert: &Advert) -> IdSet {
         let (tree, Word { heard, in_touch, .. }) = (&self.incident.tree, &advert.word);
-        let (own, ours) = (self.replica.unit_of(self.me), tree.units_in(self.me));
+        let (own, ours) = (self.replica.unit_of(self.me), self.units_to_prove());
         let doubtful = match &advert.attachment {
             Some(side) if !is_above && side.below.iter().all(|unit| !tree.contains(NodeId(unit), self.me)) => {
                 IdSet::default()

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use echelon_crdt::{IdSet, Time, Visit};
-use echelon_incident::{Amendment, AmendmentId, Ban, Heritage, Listing, Newcomer, NodeId, name};
+use echelon_incident::{Amendment, AmendmentId, Ban, Heritage, Listing, Newcomer, NodeId, Topology, name};
 
 use super::Replica;
 use crate::period::Timer;
@@ -22,7 +22,10 @@ pub struct Amendments {
     records: BTreeMap<AmendmentId, Arc<Amendment>>,
     /// The spare ids that have been given out, whether or not they have been retired since.
     enrolled: IdSet,
+    /// The radios that are off the roster: revoked, replaced, or retired with their units.
     retired: IdSet,
+    /// Those of them whose keys are dead. A radio that goes home is still heard.
+    shut_out: IdSet,
     contested: IdSet,
     /// The enrolled radios that have had each name, in small letters.
     by_name: BTreeMap<String, IdSet>,
@@ -53,7 +56,15 @@ impl Amendments {
         &self.retired
     }
 
-    /// Whether it has been revoked, and no later radio has its name.
+    pub fn shut_out(&self) -> &IdSet {
+        &self.shut_out
+    }
+
+    pub(super) fn follow_tree(&mut self, tree: &Topology) {
+        self.retired.insert_all(&tree.retired().intersection(&tree.devices()));
+    }
+
+    /// Whether it is off the roster, and no later radio has its name.
     pub fn is_released(&self, radio: NodeId) -> bool {
         self.retired.contains(radio.0) && !self.successors.contains_key(&radio)
     }
@@ -129,7 +140,9 @@ impl Amendments {
 
     fn insert(&mut self, amendment: Arc<Amendment>) {
         self.records.insert(amendment.id(), amendment.clone());
-        amendment.retires().iter().for_each(|device| _ = self.retired.insert(device.0));
+        for radios in [&mut self.retired, &mut self.shut_out] {
+            amendment.retires().iter().for_each(|device| _ = radios.insert(device.0));
+        }
         let Some(Newcomer { device, name, replaces, .. }) = amendment.newcomer() else { return };
         self.by_name.entry(name::lower(name)).or_default().insert(device.0);
         if !self.enrolled.insert(device.0) {
@@ -167,11 +180,10 @@ impl Replica {
         true
     }
 
-    /// Before an amendment is joined.
-    pub fn date_retirements(&mut self, amendment: &Amendment, now: Time) {
+    /// Before they leave the roster.
+    pub fn date_retirements(&mut self, radios: &[NodeId], now: Time) {
         let Amendments { retired, retired_by, .. } = &mut self.amendments;
-        retired_by
-            .extend(amendment.retires().iter().filter(|radio| !retired.contains(radio.0)).map(|&radio| (radio, now)));
+        retired_by.extend(radios.iter().filter(|radio| !retired.contains(radio.0)).map(|&radio| (radio, now)));
     }
 
     /// A time by which one of a device's stays had ended. None outlasts its radio's place on the roster, however late the card comes.
@@ -227,15 +239,22 @@ impl Replica {
         let listed = listed.iter().map(|(node, name)| (*node, name.as_str()));
         let newcomers = self.amendments.records.values().filter_map(|amendment| amendment.newcomer());
         let enrolled = newcomers.map(|newcomer| (newcomer.device, newcomer.name.as_str()));
-        let mut nodes = name::matching(name, listed.chain(enrolled));
-        nodes.sort_by_key(|&node| (self.is_on_roster(node), self.amendments.generation(node)));
+        let mut nodes = name::matching(name, listed.chain(enrolled).chain(self.tree().added_names()));
+        nodes.sort_by_key(|&node| (self.is_serving(node), self.amendments.generation(node)));
         nodes
     }
 
     /// The node that has this name, or else the last that had it.
     pub fn find(&self, name: &str) -> Option<NodeId> {
-        let is_it = |&node: &NodeId| self.is_on_roster(node) && name::lower(&self.name(node)) == name::lower(name);
-        self.tree().find(name).filter(is_it).or_else(|| self.namesakes(name).pop())
+        let is_it = |&node: &NodeId| self.is_serving(node) && name::lower(&self.name(node)) == name::lower(name);
+        let tree = self.tree();
+        let by_code = || tree.find_code(name).filter(|&unit| tree.is_added(unit) && tree.listing(unit).is_some());
+        tree.find(name).filter(is_it).or_else(|| self.namesakes(name).pop()).or_else(by_code)
+    }
+
+    /// For a unit or a device.
+    pub fn is_serving(&self, node: NodeId) -> bool {
+        self.is_on_roster(node) && !self.tree().is_retired(node)
     }
 
     /// Once the disk has been read.

@@ -10,9 +10,12 @@ use std::sync::Arc;
 use echelon_crdt::{
     CommandId, CommandLog, Entry, Header, IdSet, IssuedAt, Join, Receipts, StreamId, Sweep, Sweeps, Time, fingerprint,
 };
-use echelon_incident::NodeId;
+use echelon_incident::{NodeId, Topology};
 
 use super::Replica;
+use super::tree::is_evacuation;
+
+type Contains = fn(&Topology, NodeId, NodeId) -> bool;
 
 impl Replica {
     pub fn is_of_device(&self) -> bool {
@@ -43,11 +46,15 @@ impl Replica {
     }
 
     fn is_within(&self, id: CommandId, entry: &Entry, device: NodeId, crew: NodeId) -> bool {
+        self.is_within_by(Topology::contains, id, entry, device, crew)
+    }
+
+    fn is_within_by(&self, contains: Contains, id: CommandId, entry: &Entry, device: NodeId, crew: NodeId) -> bool {
         let (tree, target) = (self.tree(), entry.header.target);
         if self.amendments.current_radio(target) == device {
-            tree.is_unit(id.issuer()) && tree.may_command(id.issuer(), crew)
+            tree.is_unit(id.issuer()) && contains(tree, id.issuer(), crew)
         } else {
-            tree.is_unit(target) && tree.contains(target, crew)
+            tree.is_unit(target) && contains(tree, target, crew) && contains(tree, id.issuer(), target)
         }
     }
 
@@ -58,10 +65,13 @@ impl Replica {
             && self.binds(id, entry, device)
     }
 
+    /// An evacuation binds a moved unit by both its chains, until that has saved the move.
+    ///
     /// A reassignment binds only those whom its issuer listed. It follows those whom an earlier one has taken away,
     /// and a call sign that it has moved itself until that confirms it, as a failing disk may lose it after the move.
     pub fn binds_in(&self, id: CommandId, entry: &Entry, device: NodeId, crew: NodeId) -> bool {
-        let (tree, is_within) = (self.tree(), self.is_within(id, entry, device, crew));
+        let contains = if is_evacuation(entry) { Topology::may_contain } else { Topology::contains };
+        let (tree, is_within) = (self.tree(), self.is_within_by(contains, id, entry, device, crew));
         if !entry.is_reassignment() {
             return is_within;
         }
@@ -82,8 +92,8 @@ impl Replica {
     /// All that it binds now.
     pub fn bound_by(&self, id: CommandId, entry: &Entry) -> IdSet {
         let target = self.amendments.current_radio(entry.header.target);
-        let members = self.members(target);
-        if self.tree().is_unit(target) && !entry.is_reassignment() {
+        let members = if is_evacuation(entry) { self.on_the_ground_in(target) } else { self.members(target) };
+        if self.tree().is_unit(target) && !entry.is_reassignment() && self.tree().may_command(id.issuer(), target) {
             return members;
         }
         let candidates = IdSet::union([members, self.on_roster(&self.movers_of(entry))]);

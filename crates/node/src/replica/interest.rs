@@ -106,9 +106,10 @@ impl Interest {
         self.places().any(|place| tree.contains(unit, place)) || self.has_over(tree, unit)
     }
 
-    /// A roster is held throughout its division.
+    /// A roster is held throughout its division, and through one that it has left until that move is saved.
     pub fn wants_roster_of(&self, tree: &Topology, node: NodeId) -> bool {
-        tree.ancestor(node, Tier::Division).is_some_and(|division| self.touches(tree, division))
+        let is_ours = |node| tree.ancestor(node, Tier::Division).is_some_and(|division| self.touches(tree, division));
+        is_ours(node) || tree.unsaved_moves().any(|(moved, parent)| tree.contains(moved, node) && is_ours(parent))
     }
 
     /// A card also goes to the device's home division, where its absence would mean "at home".
@@ -127,10 +128,10 @@ impl Interest {
         self.touches(tree, tree.team_of(unit))
     }
 
-    /// All the units that it `holds_commands_of`.
+    /// All the units that it `holds_commands_of`, and its other chains.
     pub fn issuers(&self, tree: &Topology) -> IdSet {
         let in_teams = self.places().map(|place| tree.units_in(tree.team_of(place)));
-        IdSet::union(in_teams.chain([self.issuers_above(tree)]))
+        IdSet::union(in_teams.chain([self.issuers_above(tree), self.other_chains(tree).map(|unit| unit.0).collect()]))
     }
 
     /// The units that command someone on that side, from outside it or from its top.
@@ -173,6 +174,7 @@ impl Interest {
         };
         self.guests.iter().any(is_for_guest)
             || (entry.is_reassignment() && is_for_mover())
+            || self.is_bound_on_paper(replica, id, entry)
             || match replica.scope(id.issuer(), &entry.header) {
                 Some(unit) => self.holds_commands_of(tree, unit),
                 None => self.has_over(tree, id.issuer()),
@@ -211,7 +213,9 @@ impl Interest {
     pub fn holds_roll_call(&self, replica: &Replica, id: CommandId) -> bool {
         let (tree, target) = (replica.tree(), replica.commands().get(&id).map(|entry| entry.header.target));
         self.has_over(tree, id.issuer())
-            || target.is_some_and(|target| tree.is_unit(target) && self.has_over(tree, target))
+            || target.is_some_and(|target| {
+                tree.is_unit(target) && self.has_over(tree, target) && tree.may_command(id.issuer(), target)
+            })
     }
 
     /// The enrolled devices in the roll calls that it holds, whose names it needs wherever they have gone.

@@ -15,6 +15,7 @@ mod retree;
 mod silences;
 mod start_order;
 mod summary;
+mod tree;
 mod watermarks;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -29,7 +30,7 @@ use echelon_crdt::{
     Card, CommandId, CommandLog, Gaps, IdSet, Join, Member, PackedMap, Receipts, Rollup, SECOND, Snapshot, Sweeps,
     Time, Track, TrackId, Values,
 };
-use echelon_incident::{Incident, NodeId, Tier, Topology};
+use echelon_incident::{Incident, NodeId, Tier, Topology, TreeChangeId};
 pub use interest::{Guests, Interest};
 use issuer_notes::IssuerNotes;
 pub use mayday_text::{cleared_by, clearing_in, clearing_text, is_mayday, parse_clearing};
@@ -40,6 +41,7 @@ pub use silences::Silences;
 use start_order::StartsHeard;
 use std::cell::RefCell;
 pub use summary::Published;
+pub use tree::Nearness;
 pub use watermarks::Watermark;
 use watermarks::Watermarks;
 
@@ -68,9 +70,11 @@ impl LastMove {
 }
 
 pub struct Replica {
-    /// With the tree as this node knows it. Only `retree` replaces it.
+    /// With the tree as this node knows it. Only `set_tree` replaces it.
     pub incident: Arc<Incident>,
     me: NodeId,
+    /// On a unit, the earliest that each change can have been made, where this start knows.
+    pub tree_changed_at: BTreeMap<TreeChangeId, Time>,
     pub amendments: Amendments,
     cards: PackedMap<Card>,
     /// The crews of the devices that are not in their home crew.
@@ -126,6 +130,7 @@ impl Replica {
             rollup: RefCell::new(Rollup::new(&incident, me)),
             incident,
             me,
+            tree_changed_at: BTreeMap::new(),
             amendments: Amendments::default(),
             cards: PackedMap::default(),
             away: BTreeMap::new(),
@@ -158,6 +163,8 @@ impl Replica {
             issued_by: BTreeMap::new(),
             expiries: BTreeSet::new(),
         };
+        replica.amendments.follow_tree(&replica.incident.tree);
+        replica.borders = replica.recount_borders();
         replica.tree().listed_in(me).iter().for_each(|device| replica.recount(NodeId(device)));
         replica
     }
@@ -234,7 +241,7 @@ impl Replica {
     }
 
     pub fn children_of(&self, unit: NodeId) -> IdSet {
-        if self.tree().is_crew(unit) { self.members(unit) } else { self.tree().child_set(unit) }
+        if self.tree().is_crew(unit) { self.members(unit) } else { self.tree().serving_children(unit) }
     }
 
     /// Its members, and the retired radios that were last there, whose events still belong to it.
@@ -356,9 +363,10 @@ impl Replica {
     }
 
     /// How many records of each kind are in memory.
-    pub fn sizes(&self) -> [(&'static str, usize); 7] {
+    pub fn sizes(&self) -> [(&'static str, usize); 8] {
         [
             ("held_amendments", self.amendments.records().len()),
+            ("held_tree_changes", self.tree().changes().len()),
             ("held_cards", self.cards.len()),
             ("held_tracks", self.tracks.len()),
             ("held_maydays", self.maydays.open().len() + self.maydays.unsaved().len()),
@@ -389,7 +397,7 @@ impl Replica {
     /// A device's part in the totals, if it has one. Only when it was last heard depends on the rows `before`.
     fn row(&self, device: NodeId, before: &Rollup) -> Option<Member> {
         let crew = self.is_on_roster(device).then(|| self.crew_of(device))?;
-        if !self.tree().contains(self.me, crew) {
+        if !(self.tree().contains(self.me, crew) && self.tree().is_placed(crew)) {
             return None;
         }
         let old = before.member(device).map(|old| (old.present, old.heard));

@@ -17,10 +17,17 @@ pub(super) struct Recount {
 }
 
 impl Replica {
+    /// For a tree in which everyone has the same place.
+    pub fn set_tree(&mut self, tree: Topology) {
+        self.incident = Arc::new(self.incident.with_tree(tree));
+        self.moves += 1;
+    }
+
     /// The tree must be of this incident. No record changes.
     pub fn retree(&mut self, tree: Topology) {
         if tree != *self.tree() {
-            self.incident = Arc::new(self.incident.with_tree(tree));
+            self.amendments.follow_tree(&tree);
+            self.set_tree(tree);
         }
         let Recount { rollup, borders, standing } = self.recount_all();
         (self.rollup, self.borders, self.standing) = (rollup.into(), borders, standing);
@@ -41,12 +48,16 @@ impl Replica {
             standing.insert((entry.header.target, id), scope);
             scope.into_iter().for_each(|unit| rollup.add_command(tree, unit, fingerprint(&id)));
         }
-        let retired = self.amendments.retired();
+        Recount { rollup, borders: self.recount_borders(), standing }
+    }
+
+    pub(super) fn recount_borders(&self) -> Borders {
+        let (tree, retired) = (self.tree(), self.amendments.retired());
         let not_at_home = IdSet::union([&self.away.keys().map(|device| device.0).collect(), retired]);
         let crossings = not_at_home.iter().map(NodeId).map(|device| {
             let now_in = if retired.contains(device.0) { tree.top() } else { self.crew_of(device) };
             (device, [self.home_crew(device), now_in])
         });
-        Recount { rollup, borders: self.borders.recounted(tree, crossings), standing }
+        self.borders.recounted(tree, crossings)
     }
 }

@@ -4,7 +4,7 @@
 //! once. `ic` takes a division's fresher readings from its published summary, corrected by the rows of any movers that
 //! the two place differently. Any other summary of a unit below is dated by a watermark.
 
-use echelon_crdt::{SECOND, Time, Totals};
+use echelon_crdt::{SECOND, Time, Totals, fingerprint};
 use echelon_incident::{NodeId, Tier};
 use serde::{Deserialize, Serialize};
 
@@ -77,7 +77,19 @@ impl Replica {
         // The rows' own times would be fresher, but a whole earlier start of a device may still be on its way.
         let at = if unit == self.tree().place(self.me) { Some(now) } else { self.watermarks.of(unit) };
         let oldest = absent.min(present.max(lately)).min(Some(now));
-        Some(Published { at, oldest, totals: totals.clone(), members: self.borders.digest(unit), is_settled: false })
+        Some(Published {
+            at,
+            oldest,
+            totals: totals.clone(),
+            members: self.borders.digest(unit) ^ self.digest_of_crews(unit),
+            is_settled: false,
+        })
+    }
+
+    /// So that a division's summary stands in for no rows by another tree. It is 0 while that has its first crews.
+    fn digest_of_crews(&self, unit: NodeId) -> u32 {
+        let exchanged = (self.tree().tier(unit) == Tier::Division).then(|| self.tree().crews_exchanged(unit));
+        exchanged.filter(|crews| !crews.is_empty()).map_or(0, |crews| fingerprint(&crews) as u32)
     }
 
     fn stand_in(&self, division: NodeId, now: Time) -> Option<StandIn> {
@@ -85,7 +97,7 @@ impl Replica {
         let is_usable = |own: &&Published| is_division && division != self.me && own.at > Some(now - STANDS_IN_FOR);
         let mut own = self.summaries.get(&division).filter(is_usable)?.clone();
         let (rollup, mut had_leavers) = (self.rollup.borrow(), false);
-        for device in self.borders.disputed(division, own.members)? {
+        for device in self.borders.disputed(division, own.members ^ self.digest_of_crews(division))? {
             let row = rollup.member(device)?;
             if self.tree().contains(division, row.crew) {
                 own.totals.add_readings_of(row);

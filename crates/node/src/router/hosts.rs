@@ -51,7 +51,8 @@ impl Routing<'_> {
 
     pub(super) fn crews_beside(&self, crew: NodeId) -> Vec<NodeId> {
         let tree = &self.incident.tree;
-        tree.units_of_tier(tree.team_of(crew), Tier::Crew).iter().map(NodeId).collect()
+        let may_be_on = |&other: &NodeId| tree.is_retired(crew) || !tree.is_retired(other);
+        tree.units_of_tier(tree.team_of(crew), Tier::Crew).iter().map(NodeId).filter(may_be_on).collect()
     }
 
     /// This device has a new crew. It may be walking away from those that it heard, so each must answer again.

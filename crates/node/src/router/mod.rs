@@ -5,6 +5,7 @@ mod former_units;
 mod hosts;
 mod islands;
 mod neighbours;
+mod old_ways;
 mod periods;
 mod retree;
 mod route;
@@ -49,6 +50,7 @@ impl Routing<'_> {
     pub fn tick(&mut self) {
         self.review_periods();
         self.review_peers();
+        self.review_old_ways();
         self.review_former_units();
         self.review_search();
         self.review_hosts();
@@ -59,6 +61,7 @@ impl Routing<'_> {
             Change::Level | Change::Watched | Change::Readiness | Change::Heard | Change::Ready => {
                 self.route.is_stale = true
             }
+            Change::Tree(ref reshaping) => self.follow_tree(reshaping),
             Change::Placed(device) => self.follow_move(device),
             Change::OwnMove { from, .. } => self.keep_hosts_after_move(from),
             Change::Amendment(ref amendment) => amendment.retires().iter().for_each(|&radio| self.shut_out(radio)),

@@ -16,8 +16,8 @@ const FORGOTTEN_AFTER: Time = 300 * SECOND;
 pub struct Refused;
 
 impl Routing<'_> {
-    /// Dials the neighbours that this node's place in the tree gives it.
-    pub fn choose_neighbours(&mut self) {
+    /// Those that this node's place in the tree gives it.
+    pub(super) fn wanted_neighbours(&self) -> Vec<NodeId> {
         let (tree, me) = (&self.incident.tree, self.me);
         let parent = self.replica.parent();
         let mut wanted: Vec<NodeId> = parent.into_iter().chain(self.route.hosts.dialled.iter().copied()).collect();
@@ -27,6 +27,12 @@ impl Routing<'_> {
             wanted
                 .extend(tree.spare_neighbours(me).filter(|&id| self.incident.settings.neighbours || tree.is_post(id)));
         }
+        wanted
+    }
+
+    pub fn choose_neighbours(&mut self) {
+        let (parent, wanted) =
+            (self.replica.parent(), [self.wanted_neighbours(), self.route.old_ways.clone()].concat());
         for (id, _) in self.peers.extract_if(.., |id, peer| peer.is_dialled && !wanted.contains(id)) {
             self.endpoint.forget(id);
         }

@@ -44,7 +44,7 @@ impl Route {
                 Invariant::Sides.agree(id, &exchange.interest, &side)?;
             }
             Invariant::Neighbours
-                .require(!replica.amendments.retired().contains(id.0), || format!("{id:?} is retired"))?;
+                .require(!replica.amendments.shut_out().contains(id.0), || format!("{id:?} is retired"))?;
         }
         let is_dialled = |parent| peers.get(&parent).is_some_and(|peer| peer.is_dialled);
         Invariant::Neighbours

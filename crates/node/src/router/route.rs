@@ -55,6 +55,8 @@ pub struct Route {
     /// The upstreams, and the units below that carry others than their own.
     pub carriers: Vec<NodeId>,
     pub hosts: Hosts,
+    /// Those that it dials only because an earlier tree gave them.
+    pub(super) old_ways: Vec<NodeId>,
     detour_wanted_since: Option<Time>,
     /// Once this start has been level with an upstream, how long it waits there for word of whom that has heard.
     first_way_until: Option<Time>,

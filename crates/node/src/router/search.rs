@@ -79,7 +79,7 @@ impl Routing<'_> {
 
     fn is_searching(&self) -> bool {
         (self.seeks_unit_above() || self.former_units_missed().next().is_some())
-            && !self.replica.amendments.retired().contains(self.me.0)
+            && !self.replica.amendments.shut_out().contains(self.me.0)
     }
 
     /// At every tick.
@@ -120,7 +120,7 @@ impl Routing<'_> {
             _ => HAILS_WITHOUT_DIVISION,
         };
         let known: IdSet = self.peers.keys().map(|crew| crew.0).collect();
-        let unknown = tree.units_of_tier(tree.top(), Tier::Crew).minus(&known);
+        let unknown = tree.units_of_tier(tree.top(), Tier::Crew).minus(tree.retired()).minus(&known);
         let near = unknown.intersection(&tree.units_in(tree.division_of(own)));
         let far = unknown.minus(&near);
         let [next_near, next_far] = &mut self.route.hosts.search.next;

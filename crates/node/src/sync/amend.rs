@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use echelon_crdt::{SECOND, Time};
-use echelon_incident::{Amendment, AmendmentId, NodeId, Tier};
+use echelon_incident::{Amendment, AmendmentId, Edit, IdSet, NodeId, Tier};
 
 use super::Replicating;
 use super::spread::Way;
@@ -55,9 +55,12 @@ impl Replicating<'_> {
         }
         let class =
             if self.replica.amendments.awaited.contains_key(&id.device) { Class::Urgent } else { Class::Roster };
-        self.list_released(amendment, source);
-        self.note_retirements(amendment);
-        self.replica.date_retirements(amendment, self.now);
+        if let Edit::Revoke(radio) = amendment.change {
+            let tree = &self.incident.tree;
+            let is_others = tree.other_post(self.me).is_some_and(|post| amendment.is_by(self.incident, post));
+            self.list_released(&IdSet::of(radio.0), tree.is_post(self.me) && !is_others, source);
+        }
+        self.note_retirements(amendment.retires());
         if !self.replica.join_amendment(amendment) {
             return;
         }

@@ -44,6 +44,7 @@ mod spread;
 mod starts;
 mod strays;
 mod sweep;
+mod tree;
 
 pub use custody::Custody;
 pub use dates::dates_item;

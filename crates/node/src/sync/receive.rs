@@ -71,6 +71,12 @@ impl Replicating<'_> {
             }
 
             Item::Amendment(amendment) => self.receive_amendment(&amendment, peer),
+            Item::TreeChange { change, age } => {
+                // A captured device must not make a unit pass for new.
+                let age = age.filter(|_| self.incident.tree.is_unit(peer));
+                self.receive_tree_change(&change, age.map(|age| built_at - age.span()), peer);
+            }
+            Item::TreeSaved { id, nodes } => self.merge_tree_saved(id, &nodes, source),
             Item::Holdings { track, criticals, is_answer } => self.receive_holdings(peer, track, &criticals, is_answer),
             Item::Watermark { units, age } => {
                 self.replica.watermarks.insert(peer, Watermark { units, at: built_at - age.span() });

@@ -5,6 +5,7 @@ use echelon_incident::{NodeId, Tier};
 
 use super::Replicating;
 use super::shared::signed_part;
+use super::tree::class_for;
 use crate::peer::{Class, Cue, Key, Part};
 use crate::replica::Cleared;
 use crate::wire::Item;
@@ -117,6 +118,10 @@ impl Replicating<'_> {
             Key::Track(id) => exchange.telemetry.mark(self.now, id),
             Key::Mayday(id) => exchange.outbox.owe_mayday(id),
             key if exchange.outbox.is_pending(key) => {}
+            Key::TreeChange(id) | Key::TreeSaved(id) if let Some(held) = self.replica.tree().change(id) => {
+                let side = if peer.is_upstream { &self.route.interest } else { &exchange.interest };
+                exchange.outbox.mark(class_for(side, self.replica.tree(), &held.change), key);
+            }
             key => exchange.outbox.mark(Class::Roster, key),
         }
     }

@@ -174,6 +174,7 @@ impl Replicating<'_> {
     }
 
     pub fn after_batch(&mut self) {
+        self.confirm_tree_changes();
         self.page_out_starts();
         self.compact();
     }
@@ -200,6 +201,7 @@ impl Replicating<'_> {
             }
             Change::Upstream(id) => self.turn_to(id),
             Change::Side(id) => self.introduce_gaps(id),
+            Change::Tree(_) => self.answer_all_as_crew(),
             Change::Twin(id) => self.raise_clash(id),
             Change::Compared(Section::Orders, _) => {
                 self.state.arrival = None;

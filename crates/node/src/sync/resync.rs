@@ -156,6 +156,9 @@ impl Replicating<'_> {
         if let Some(exchange) = self.peers.exchange_mut(id) {
             exchange.resync.await_gifts(&gifts);
             exchange.resync.await_delivery(&lacked);
+            if lacked.iter().any(|key| matches!(key, Key::TreeChange(_))) {
+                exchange.resync.note(self.now, Cue::TreeChanged { is_of_chain: section == Section::Orders });
+            }
             if !disowned.is_empty() {
                 // The upstream may have got it since it looked.
                 exchange.resync.note(self.now, Cue::SideChanged);

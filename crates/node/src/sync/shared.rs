@@ -5,12 +5,12 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use echelon_crdt::{CommandId, Entry, EventId, IdSet, Receipts, Snapshot, StreamId, fingerprint};
-use echelon_incident::NodeId;
+use echelon_incident::{NodeId, Topology};
 
 use super::dates::lacks_date;
 use super::mayday_ages::block_of;
 use crate::peer::{Key, Part};
-use crate::replica::{Interest, Replica};
+use crate::replica::{Interest, Nearness, Replica};
 use crate::telemetry::Carriage;
 use crate::wire::Section;
 
@@ -25,6 +25,10 @@ pub struct Record {
 /// Room for a device's card, and for the ages that it lacks.
 const OTHER_RECORDS: usize = 4;
 const ISSUER_SHIFT: u32 = 42;
+/// The ids that are kept for later units are many, so each has less room.
+const LATER_ISSUER_SHIFT: u32 = 40;
+/// Past all else.
+const TREE: u64 = 0xffff << 48;
 /// Past every card.
 const AMENDMENTS: u64 = 1 << 32;
 /// Past every amendment.
@@ -42,9 +46,26 @@ const FULL: u64 = 1;
 /// What is left of a command's places, past its rungs.
 const ANSWER_PARTS: Range<u8> = 4 + Receipts::RUNGS..64;
 
-fn command_place(id: CommandId, part: u8) -> u64 {
+fn command_place(tree: &Topology, id: CommandId, part: u8) -> u64 {
     let (epoch, number) = (u64::from(id.stream.epoch) & 0xfff, u64::from(id.number) & 0xff_ffff);
-    u64::from(id.issuer().0) << ISSUER_SHIFT | epoch << 30 | number << 6 | u64::from(part)
+    let within = epoch << 30 | number << 6 | u64::from(part);
+    match id.issuer().0.checked_sub(tree.deputy_id().0) {
+        None => u64::from(id.issuer().0) << ISSUER_SHIFT | within,
+        Some(later) => {
+            past_founders(tree) + (u64::from(later) << LATER_ISSUER_SHIFT) + within % (1 << LATER_ISSUER_SHIFT)
+        }
+    }
+}
+
+fn past_founders(tree: &Topology) -> u64 {
+    u64::from(tree.founding_units()) << ISSUER_SHIFT
+}
+
+fn issuer_at(tree: &Topology, place: u64) -> NodeId {
+    NodeId(match place.checked_sub(past_founders(tree)) {
+        None => (place >> ISSUER_SHIFT) as u32,
+        Some(later) => tree.deputy_id().0 + (later >> LATER_ISSUER_SHIFT) as u32,
+    })
 }
 
 /// A command's cancellation, or its body while it stands.
@@ -145,6 +166,7 @@ pub fn shared(
         Section::Tracks => listing.tracks(false),
     }
     listing.amendments(section);
+    listing.tree(section);
     listing.records.sort_by_key(|record| record.place);
     listing.records
 }
@@ -159,7 +181,7 @@ impl Listing<'_> {
 
     fn commands(&mut self) {
         let Self { replica, interest, .. } = *self;
-        let issuer = |place: u64| CommandId::all_of(NodeId((place >> ISSUER_SHIFT) as u32));
+        let issuer = |place: u64| CommandId::all_of(issuer_at(replica.tree(), place));
         let ids = *issuer(self.places.start).start()..=*issuer(self.places.end).end();
         // At `ic`, nineteen commands in twenty are of other divisions.
         let asked = ids.start().issuer().0..ids.end().issuer().0.saturating_add(1);
@@ -168,7 +190,7 @@ impl Listing<'_> {
             self.command(id, entry);
         }
         for (&stream, sweep) in replica.sweeps().range(ids.start().stream..=ids.end().stream) {
-            self.add(command_place(stream.command(0), 0), Key::Sweep(stream), || {
+            self.add(command_place(replica.tree(), stream.command(0), 0), Key::Sweep(stream), || {
                 replica
                     .is_live(stream, |id, entry| interest.wants_header(replica, id, entry))
                     .then(|| fingerprint(&(stream, &sweep.numbers)))
@@ -189,7 +211,7 @@ impl Listing<'_> {
     fn ended_bodies(&mut self) {
         let Self { replica, interest, .. } = *self;
         for (&id, _) in replica.commands().iter().filter(|(_, entry)| entry.is_dead()) {
-            self.add(ENDED_BODIES + command_place(id, 0), Key::Command(id, Part::Body), || {
+            self.add(ENDED_BODIES + command_place(replica.tree(), id, 0), Key::Command(id, Part::Body), || {
                 interest.wants_ended_body(replica, id).then(|| fingerprint(&id))
             });
         }
@@ -199,20 +221,22 @@ impl Listing<'_> {
     fn command(&mut self, id: CommandId, entry: &Entry) {
         let Some(part) = self.interest.fullest_part(self.replica, id, entry) else { return };
         let detail = (part == Part::Header).then_some((&entry.header, entry.expired));
-        self.add(command_place(id, 0), Key::Command(id, part), || Some(fingerprint(&(id, part as u8, detail))));
+        self.add(command_place(self.replica.tree(), id, 0), Key::Command(id, part), || {
+            Some(fingerprint(&(id, part as u8, detail)))
+        });
     }
 
     fn receipts(&mut self, id: CommandId, receipts: &Receipts) {
         let Self { replica, interest, .. } = *self;
         for (rung, devices) in receipts.rungs() {
-            self.add(command_place(id, 4 + rung), Key::Receipts(id, rung), || {
+            self.add(command_place(replica.tree(), id, 4 + rung), Key::Receipts(id, rung), || {
                 let share = interest.share_of_receipts(replica, id, rung, devices);
                 (!share.is_empty()).then(|| fingerprint(&(id, 4 + rung, share)))
             });
         }
         for (device, said) in receipts.later_answers() {
             let part = ANSWER_PARTS.start + (device.0 % ANSWER_PARTS.len() as u32) as u8;
-            self.add(command_place(id, part), Key::Answer(id, device), || {
+            self.add(command_place(replica.tree(), id, part), Key::Answer(id, device), || {
                 interest.wants_answer(replica, id, device).then(|| fingerprint(&(id, device, said)))
             });
         }
@@ -246,6 +270,29 @@ impl Listing<'_> {
                 let is_shared = interest.section_of(replica, amendment).map_or_else(is_named, |of| of == section);
                 is_shared.then(|| fingerprint(&(id.device, id.tag)))
             });
+        }
+    }
+
+    fn tree(&mut self, section: Section) {
+        let Self { replica, interest, .. } = *self;
+        let around = LazyCell::new(|| interest.surroundings(replica.tree()));
+        let nearness = match section {
+            Section::Orders => Nearness::Chain,
+            Section::Roster => Nearness::Division,
+            Section::History => Nearness::Far,
+            Section::Tracks => return,
+        };
+        for held in replica.tree().changes() {
+            let id = held.change.id();
+            let place = TREE + (u64::from(id.unit.0) << 9 | u64::from(id.tag[0]) << 1);
+            if self.places.start <= place + 1
+                && place < self.places.end
+                && around.nearness(&held.change) == Some(nearness)
+            {
+                self.add(place, Key::TreeChange(id), || Some(fingerprint(&id)));
+                let share = Some(around.share_of(held)).filter(|share| !share.is_empty());
+                self.add(place + 1, Key::TreeSaved(id), || share.map(|share| fingerprint(&(id, share))));
+            }
         }
     }
 

@@ -99,7 +99,7 @@ impl View<'_> {
             worst: worst.unwrap_or_default(),
             kind: note.kind,
             text: note.text,
-            revoked: self.replica.amendments.retired().contains(track.device.0),
+            revoked: self.replica.amendments.shut_out().contains(track.device.0),
             doubts: Vec::from_iter(bound),
         }
     }

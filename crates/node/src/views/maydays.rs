@@ -271,7 +271,7 @@ impl View<'_> {
             position: event.point.map(position),
             last_position,
             last_position_age_ms: self.age_ms(at),
-            revoked: self.replica.amendments.retired().contains(device.0),
+            revoked: self.replica.amendments.shut_out().contains(device.0),
             doubts: self.doubt_of_clearing(id).into_iter().collect(),
         })
     }

@@ -131,7 +131,10 @@ impl View<'_> {
         let tree = &self.incident.tree;
         let [listed, watched] =
             [unit, tree.team_of(self.replica.unit_of(self.me))].map(|unit| tree.units_of_tier(unit, Tier::Crew));
-        let unseen = listed.intersection(&watched).minus(&self.progress.caught_up.intersection(self.replica.reach()));
+        let unseen = listed
+            .intersection(&watched)
+            .minus(tree.retired())
+            .minus(&self.progress.caught_up.intersection(self.replica.reach()));
         let is_taken_for_empty =
             |&crew: &NodeId| crew != self.me && self.progress.heard.has(crew) && self.replica.members(crew).is_empty();
         let names = Vec::from_iter(unseen.iter().map(NodeId).filter(is_taken_for_empty).map(|crew| self.name(crew)));

@@ -140,6 +140,7 @@ impl Serving<'_> {
         let read = match &request {
             Request::Status => Ok(Reply::Status(self.view.status()).into()),
             Request::Bans => Ok(Reply::Bans(self.view.bans()).into()),
+            Request::Units => Ok(Reply::Units(self.view.units()).into()),
             Request::Roster(query) => self.view.roster(query),
             Request::Positions(query) => self.view.positions(query),
             Request::Summary(query) => self.view.summary(query).map(Reply::Summary).map(Read::from),

@@ -62,7 +62,8 @@ impl View<'_> {
         let mut summaries = vec![self.summary(query)?];
         let unit = self.find(&summaries[0].unit)?;
         let tree = &self.incident.tree;
-        let is_held = |&child: &NodeId| tree.is_unit(child) && tree.contains(self.me, child);
+        let is_held =
+            |&child: &NodeId| tree.is_unit(child) && tree.contains(self.me, child) && self.replica.is_in_picture(child);
         for child in tree.children(unit).filter(is_held).collect::<Vec<_>>() {
             summaries.push(self.summary(&UnitQuery { unit: Some(self.name(child)), stale: query.stale })?);
         }
@@ -73,6 +74,7 @@ impl View<'_> {
         self.require_ready(query.stale)?;
         let (tree, node) = (&self.incident.tree, self.own_or_below(query.unit.as_deref(), "positions")?);
         let units = tree.units_in(tree.place(self.replica.unit_of(node)));
+        let units: IdSet = units.iter().filter(|&unit| self.replica.is_in_picture(NodeId(unit))).collect();
         let mut top_down: Vec<NodeId> = units.iter().map(NodeId).collect();
         top_down.sort_by_key(|&unit| tree.rank(unit));
         let (ids, places) =

@@ -34,7 +34,7 @@ impl Revising {
             Change::Maydays => &mut [events, commands, maydays],
             Change::DiskRefused { has_criticals: true } => &mut [events, maydays],
             Change::Receipts { rung: Receipts::OVERRULED } => &mut [commands, roll_calls],
-            Change::Vouched => &mut [status, commands, roll_calls],
+            Change::Vouched | Change::RetirementSaved => &mut [status, commands, roll_calls],
             Change::Receipts { .. } => &mut [roll_calls],
             Change::Placed(_) => &mut [roster, readings, commands, roll_calls, maydays],
             Change::Command | Change::Swept(..) => &mut [commands, roll_calls, maydays],
@@ -42,7 +42,9 @@ impl Revising {
             Change::Heard | Change::Ready | Change::OwnMove { .. } => {
                 &mut [status, roster, readings, commands, roll_calls, maydays]
             }
-            Change::Amendment(_) => &mut [status, roster, readings, commands, roll_calls, events, maydays],
+            Change::Amendment(_) | Change::Tree(_) => {
+                &mut [status, roster, readings, commands, roll_calls, events, maydays]
+            }
             Change::Saved { inbox: lines, events: logged } => {
                 (*inbox, *events) = (*inbox + lines, *events + logged);
                 // A device's tallies are of what has entered its inbox.

@@ -16,7 +16,7 @@ pub(super) struct Roll {
     pub left: IdSet,
     /// All of them, and those who have saved its cancellation.
     pub targets: IdSet,
-    /// The targets that have been revoked. They are in the other lists too, but never pending.
+    /// The targets that have been revoked, or have saved their retirement. They are in the other lists too, but never pending.
     pub released: IdSet,
     /// Those who have moved away, and may have been targets. They are in no other list.
     pub maybe_left: IdSet,
@@ -64,6 +64,7 @@ impl View<'_> {
         let receipts = receipts.as_deref();
         let mut roll = Roll { released: receipts.map(|all| self.released(all)).unwrap_or_default(), ..Roll::default() };
         roll.released.join(&self.shut_out_with_another(id));
+        roll.released.join(&replica.leaving_under(id, entry));
         let released = roll.released.clone();
         let on_roll = |devices: &IdSet| IdSet::union([replica.on_roster(devices), released.intersection(devices)]);
         for (rung, devices) in receipts.into_iter().flat_map(Receipts::ladder) {
@@ -84,9 +85,9 @@ impl View<'_> {
         let rung = |rung| receipts.and_then(|all| all.rung(rung)).cloned().unwrap_or_default();
         let target = replica.amendments.current_radio(entry.header.target);
         // A reassignment may follow a device out of its target, but only the nodes that hold that device's card can tell.
-        let mut bound = replica.bound_by(id, entry).intersection(&replica.members(target));
+        let mut bound = replica.bound_by(id, entry).intersection(&replica.on_the_ground_in(target));
         bound.join(&released.iter().filter(|&radio| replica.binds(id, entry, NodeId(radio))).collect());
-        bound.join(&replica.rivals(target));
+        bound.join(&replica.members_of_rivals(target));
         let listed = rung(Receipts::LISTED);
         let named = match tree.is_device(target) {
             true => IdSet::union([&replica.members(target), &released]),
@@ -119,6 +120,8 @@ impl View<'_> {
         let own_targets = IdSet::union([&bound, &named, &roll.applied]);
         roll.applied.join(&inherited);
         roll.targets = IdSet::union([&own_targets, &inherited]);
+        // A retirement on paper takes no one off the ground.
+        let released = released.minus(&replica.leaving());
         // To have a reassignment is not to have moved. A device that can't tell whether it should is still awaited.
         let asked = if entry.asks_outcome() {
             roll.applied.clone()

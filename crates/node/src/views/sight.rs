@@ -32,7 +32,14 @@ impl View<'_> {
         let is_nearest = |&other: &NodeId| {
             other != unit && other != self.me && tree.parent(other).is_some_and(|parent| !self.is_cut_off(parent))
         };
-        tree.units_in(unit).minus(self.replica.reach()).iter().map(NodeId).filter(is_nearest).collect()
+        let may_be_manned = |&other: &NodeId| self.replica.is_in_picture(other) || tree.leaving().contains(other.0);
+        tree.units_in(unit)
+            .minus(self.replica.reach())
+            .iter()
+            .map(NodeId)
+            .filter(is_nearest)
+            .filter(may_be_manned)
+            .collect()
     }
 
     /// Of `units`, the nearest that are in reach and have more on its way.

@@ -12,7 +12,8 @@ use crate::peer::Peer;
 impl View<'_> {
     pub(super) fn status(&self) -> Status {
         let tree = &self.incident.tree;
-        let parent = self.replica.parent().filter(|_| !tree.is_post(self.me));
+        let parent = if self.is_device { self.replica.parent() } else { tree.parent_on_ground(self.me) };
+        let parent = parent.filter(|_| !tree.is_post(self.me));
         let link = |(&id, peer): (&NodeId, &Peer)| {
             let session = self.endpoint.session(id);
             let is_child = self.replica.parent_of(id) == Some(self.me);
@@ -87,6 +88,7 @@ impl View<'_> {
             doubts: self
                 .doubts_of_inbox()
                 .chain(self.doubt_of_other_post())
+                .chain(self.doubts_of_tree())
                 .chain(self.clash_doubts(&self.replica.placed_in(self.me)))
                 .chain(self.saver.doubt_of_unplaced_values())
                 .chain(self.doubts_of_store())

@@ -6,7 +6,7 @@ use echelon_crdt::{
     Body, Cancel, Card, Clearing, CommandId, EventId, Fix, Gap, Header, IdSet, Incarnation, MILLISECOND, Point, Said,
     Sample, Sighting, StreamId, Sweep, Time, Totals, Track, TrackId, Witness,
 };
-use echelon_incident::{Amendment, NodeId};
+use echelon_incident::{Amendment, NodeId, TreeChange, TreeChangeId};
 use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
 
@@ -395,6 +395,16 @@ pub enum Item {
     },
     /// First in every frame, for as long as maydays that an outage held back are still to come this way.
     HeldBack,
+    /// It was made at most `age` ago.
+    TreeChange {
+        change: Arc<TreeChange>,
+        age: Option<Age>,
+    },
+    /// These have saved a move or a retirement of their own.
+    TreeSaved {
+        id: TreeChangeId,
+        nodes: IdSet,
+    },
 }
 
 /// On disk and under its signature, a command's text is plain.

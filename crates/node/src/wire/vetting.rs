@@ -71,6 +71,8 @@ impl Item {
             Self::MaydayFix { device, .. } => tree.is_device(*device),
             Self::Clearing { id, clearing } => is_sound_clearing(incident, *id, clearing),
             Self::Amendment(amendment) => amendment.is_well_formed(incident),
+            Self::TreeChange { change, .. } => change.is_well_formed(tree),
+            Self::TreeSaved { nodes, .. } => tree.are_nodes(nodes),
             Self::Sweep { stream, .. } | Self::Dates { stream, .. } => tree.is_unit(stream.issuer),
             Self::Holdings { track, .. } => tree.is_device(track.device),
             Self::Card { device, card, .. } => {
@@ -100,11 +102,11 @@ impl Item {
         let from_unit = tree.is_unit(sender);
         match self {
             Self::Command { id, header, signed, .. } => {
-                (tree.is_device(header.target) || tree.may_command(id.issuer(), header.target))
+                (tree.is_device(header.target) || tree.has_ever_commanded(id.issuer(), header.target))
                     && (from_unit || *signed != Signed::Nothing)
             }
             _ if from_unit => true,
-            Self::Sweep { .. } | Self::Amendment(_) | Self::HeldBack => true,
+            Self::Sweep { .. } | Self::Amendment(_) | Self::TreeChange { .. } | Self::HeldBack => true,
             // Of its team-mates' maydays it is believed only in what a unit signed.
             Self::Mayday { .. } | Self::Clearing { .. } => true,
             Self::MaydayAges { first, ages, .. } => ages.is_empty() || first.device() == sender,
@@ -121,7 +123,7 @@ impl Item {
             Self::Message { message: Message::SinceWhen(device, _), .. } => *device == sender,
             // The telemetry receiver checks each entry of the readings.
             Self::Message { .. } | Self::Readings(_) => true,
-            Self::Receipts { devices, .. } => *devices == IdSet::of(sender.0),
+            Self::Receipts { devices, .. } | Self::TreeSaved { nodes: devices, .. } => *devices == IdSet::of(sender.0),
             Self::Critical { track, .. } | Self::Holdings { track, .. } | Self::Backfill { track, .. } => {
                 track.device == sender
             }

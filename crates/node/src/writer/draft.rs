@@ -27,7 +27,7 @@ type KeyHash = [u8; 32];
 #[derive(Default)]
 pub(super) struct Draft {
     pub(super) own: OwnWrites,
-    /// Whether it changes the roster.
+    /// Whether it changes the roster or the tree.
     pub(super) amends: bool,
     pub(super) track: Option<Track>,
     pub(super) card: Option<Card>,
@@ -47,6 +47,9 @@ fn key_of(request: &Request) -> Option<&str> {
         | Request::Cancel { key, .. }
         | Request::Enrol { key, .. }
         | Request::Revoke { key, .. }
+        | Request::AddUnit { key, .. }
+        | Request::ChangeUnit { key, .. }
+        | Request::RetireUnit { key, .. }
         | Request::ClearMayday { key, .. }
         | Request::Answer { key, .. } => key.as_deref(),
         _ => None,

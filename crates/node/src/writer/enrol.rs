@@ -5,8 +5,8 @@
 
 use std::sync::Arc;
 
-use echelon_api::{ApiError, Enrolled, ErrorCode, NewDevice, Reply, Revocation, Revoked};
-use echelon_crdt::{Receipts, fingerprint};
+use echelon_api::{ApiError, Enrolled, ErrorCode, NewDevice, Reply, Revocation, Revoked, UnitAdded};
+use echelon_crdt::{IdSet, Receipts, fingerprint};
 use echelon_incident::{Amendment, AmendmentId, Credentials, Edit, Heritage, Newcomer, NodeId, name};
 
 use super::Draft;
@@ -17,7 +17,7 @@ use crate::disk::{Effect, OpenRevocation, Row, Table, put, put_receipts};
 use crate::replica::Replica;
 use crate::sync::to_list_on_release;
 
-fn conflict(message: String) -> ApiError {
+pub(super) fn conflict(message: String) -> ApiError {
     ApiError::new(ErrorCode::Conflict, message)
 }
 
@@ -25,7 +25,7 @@ fn open_revocation(radio: NodeId) -> Vec<u8> {
     Table::OpenRevocations.nth(radio.0.into())
 }
 
-fn tidy(what: &str, text: &str) -> Outcome<String> {
+pub(super) fn tidy(what: &str, text: &str) -> Outcome<String> {
     let text = name::tidy(text);
     name::check(&text).map_err(|problem| bad_request(format!("the {what} {problem}")))?;
     Ok(text)
@@ -40,6 +40,9 @@ pub(super) fn without_secret(draft: &Draft, reply: &Reply) -> Reply {
     match (reply.clone(), draft.own.effects.last()) {
         (Reply::Enrolled(enrolled), Some(Effect::Amendment(enrolment))) => {
             Reply::Enrolled(Enrolled { key: stand_in(enrolment.id()), ..enrolled })
+        }
+        (Reply::UnitAdded(added), Some(Effect::TreeChange(change))) => {
+            Reply::UnitAdded(UnitAdded { key: change.unit.0.to_string(), ..added })
         }
         (reply, _) => reply,
     }
@@ -68,6 +71,9 @@ impl Drafting<'_> {
                 .records()
                 .get(&AmendmentId { device: NodeId(device.parse().ok()?), tag: tag.parse().ok()? })
         };
+        if let Reply::UnitAdded(added) = &reply {
+            return self.added_again(added).map(Reply::UnitAdded);
+        }
         if let Reply::Enrolled(enrolled) = &mut reply {
             let Enrolled { device, key, .. } = enrolled;
             self.require_caught_up()?;
@@ -84,7 +90,7 @@ impl Drafting<'_> {
                 return Err(conflict(format!("{device:?} was enrolled by this request, {fate}")));
             }
             if kept.is_none() {
-                *key = self.credentials.for_newcomer(enrolment.clone()).to_text();
+                *key = self.credentials.for_newcomer(enrolment.clone()).to_start_in(&self.incident.tree).to_text();
             }
             if self.replica.amendments.enrolled_here.iter().all(|&(_, radio)| radio != enrolment.id().device) {
                 enrolled.doubt_key(self.unheard(self.me));
@@ -93,7 +99,7 @@ impl Drafting<'_> {
         Ok(reply)
     }
 
-    fn require_caught_up(&self) -> Outcome<()> {
+    pub(super) fn require_caught_up(&self) -> Outcome<()> {
         let message = "this node is catching up, and may not know the whole roster yet; nothing was changed";
         if self.progress.ready { Ok(()) } else { Err(ApiError::new(ErrorCode::CatchingUp, message)) }
     }
@@ -117,7 +123,8 @@ impl Drafting<'_> {
             return Err(ApiError::new(ErrorCode::WrongTier, "only incident command changes the roster; call `ic`"));
         }
         self.require_caught_up()?;
-        let radios = self.replica.namesakes(name);
+        let (tree, mut radios) = (&self.incident.tree, self.replica.namesakes(name));
+        radios.retain(|&node| !(tree.is_unit(node) && tree.is_retired(node)));
         if radios.iter().any(|&node| self.incident.tree.is_unit(node)) {
             return Err(conflict(format!("{name:?} is a unit, and only devices are enrolled and revoked")));
         }
@@ -141,8 +148,10 @@ impl Drafting<'_> {
         }
         let crew = match (&new.crew, last) {
             (Some(crew), _) => self.find_crew(crew)?,
-            (None, Some(last)) => self.replica.crew_of(last),
-            (None, None) => return Err(bad_request("a new device needs a crew; name the one that it joins")),
+            (None, Some(last)) if !self.incident.tree.is_retired(self.replica.crew_of(last)) => {
+                self.replica.crew_of(last)
+            }
+            (None, _) => return Err(bad_request("a new device needs a crew; name the one that it joins")),
         };
         let kind = new.kind.as_deref().or_else(|| Some(self.replica.listing_as(last?, &name)?.kind));
         let capabilities = match &new.capabilities {
@@ -169,7 +178,7 @@ impl Drafting<'_> {
             false => Edit::Replace(Box::new(newcomer), Box::new(heritage)),
         };
         let enrolment = self.draft_amendment(draft, change, &draft.mark.clone());
-        let key = self.credentials.for_newcomer(enrolment).to_text();
+        let key = self.credentials.for_newcomer(enrolment).to_start_in(&self.incident.tree).to_text();
         Ok(Enrolled { device: name, crew: self.name(crew), replaced: last.is_some(), key, doubts: Vec::new() })
     }
 
@@ -261,15 +270,15 @@ impl Drafting<'_> {
         draft.own.writes.push(put(Row::Amendment(amendment.id()).key(), &amendment));
         draft.own.effects.push(Effect::Amendment(amendment.clone()));
         if let Edit::Revoke(radio) = amendment.change {
-            self.keep_on_roll_calls(draft, radio);
+            self.keep_on_roll_calls(draft, &IdSet::of(radio.0));
         }
         draft.amends = true;
         amendment
     }
 
-    /// In the batch that revokes it, so that no crash can drop its name.
-    fn keep_on_roll_calls(&self, draft: &mut Draft, radio: NodeId) {
-        for (id, radios) in to_list_on_release(self.replica, radio) {
+    /// In the batch that takes them off the roster, so that no crash can drop their names.
+    pub(super) fn keep_on_roll_calls(&self, draft: &mut Draft, radios: &IdSet) {
+        for (id, radios) in to_list_on_release(self.replica, radios) {
             let held = || self.replica.receipts.get(&id).cloned().unwrap_or_default();
             let receipts = draft.receipts.entry(id).or_insert_with(held);
             receipts.add(Receipts::LISTED, &radios);

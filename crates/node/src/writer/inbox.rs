@@ -54,7 +54,12 @@ impl Drafting<'_> {
         let (mut drafted, mut awaited) = (Vec::new(), Numbers::new());
         let entries_max = (LOOKED_AT_MAX / (self.replica.commands().len() + 1)).clamp(1, BATCH_WRITES_MAX);
         self.await_hearsay();
-        let issuers: Vec<NodeId> = self.replica.superiors().collect();
+        let mut issuers: Vec<NodeId> = self.replica.superiors().collect();
+        for other in self.replica.own_interest().other_chains(&self.incident.tree) {
+            if !issuers.contains(&other) {
+                issuers.push(other);
+            }
+        }
         'issuers: for &issuer in issuers.iter().rev() {
             loop {
                 match self.next_to_show(issuer) {
@@ -106,6 +111,9 @@ impl Drafting<'_> {
         };
         // They get no receipt either, so no roll call says that anyone obeys them.
         let void = replica.twins_of_cancelled(issuer);
+        // A radio that has saved its retirement takes only the orders that had been waiting for it.
+        let has_gone = replica.tree().is_retired(self.me) && !replica.tree().leaving().contains(self.me.0);
+        let counts = |id| counts(id) && (!has_gone || replica.has_receipt(id, Receipts::LISTED, self.me));
         let binds = |id, entry: &Entry| replica.binds(id, entry, self.me) && !void.contains(&id) && counts(id);
         let held = Holdings { log: replica.commands(), now: self.now, binds: &binds, needless: &needless };
         self.own.inbox.next(&held, issuer)

@@ -18,6 +18,7 @@ mod questions;
 mod reassigned;
 mod stays;
 mod twins;
+mod units;
 mod writes;
 
 use std::ops::Deref;
@@ -82,6 +83,7 @@ impl Writing<'_> {
             Effect::Listed(id, devices) => self.sync.list_as_saved(id, &devices),
             Effect::Receipt(id, rung) => self.own_receipt_was_saved(id, rung),
             Effect::Amendment(amendment) => self.sync.merge_amendment(&amendment, None),
+            Effect::TreeChange(change) => self.sync.merge_tree_change(&change, Some(self.sync.now), None),
             Effect::Inbox(line) => {
                 if line.kind.is_order() && self.sync.saver.has_unsaved_line(line.id) {
                     self.sync.merge_receipts(line.id, Receipts::SHOWN, &IdSet::of(self.sync.me.0), None);

@@ -106,11 +106,15 @@ impl Own {
             | Cancel { .. }
             | Enrol { .. }
             | Revoke { .. }
+            | AddUnit { .. }
+            | ChangeUnit { .. }
+            | RetireUnit { .. }
             | Ban(_)
             | ClearMayday { .. }
             | Answer { .. } => true,
             Status
             | Bans
+            | Units
             | Events(_)
             | Roster(_)
             | Positions(_)

@@ -11,7 +11,7 @@ use echelon_crdt::{
     Action, Body, Cancel, Card, CommandId, Entry, EventId, EventToken, Header, IdSet, IssuedAt, Join, Movers, Note,
     Receipts, Sample, Stamp, Track, fingerprint,
 };
-use echelon_incident::NodeId;
+use echelon_incident::{NodeId, Topology};
 
 use super::Draft;
 use super::Drafting;
@@ -56,6 +56,11 @@ impl Drafting<'_> {
             Request::Issue { command, .. } => self.draft_order(draft, command).map(Reply::Issued),
             Request::Enrol { device, .. } => self.draft_enrolment(draft, device).map(Reply::Enrolled),
             Request::Revoke { revocation, .. } => self.draft_revocation(draft, revocation).map(Reply::Revoked),
+            Request::AddUnit { unit, .. } => self.draft_addition(draft, unit).map(Reply::UnitAdded),
+            Request::ChangeUnit { name, change, .. } => self.draft_unit_change(draft, name, change).map(Reply::Unit),
+            Request::RetireUnit { name, retirement, .. } => {
+                self.draft_retirement(draft, name, retirement.gone).map(Reply::UnitRetired)
+            }
             Request::Ban(ban) => self.draft_ban(draft, ban).map(Reply::Banned),
             Request::Cancel { id, .. } => self.draft_cancel(draft, id),
             Request::Answer { id, answer, .. } => self.draft_answer(draft, id, answer.reply).map(Reply::Answered),
@@ -157,7 +162,9 @@ impl Drafting<'_> {
         }
         let named = self.find_target(&command.target)?;
         let mut targets = Vec::from_iter(self.replica.rivals(named).iter().map(NodeId).chain([named]));
-        targets.retain(|&target| self.incident.tree.may_command(self.me, self.replica.unit_of(target)));
+        let is_under =
+            if command.kind == CommandKind::Evacuate { Topology::may_contain } else { Topology::may_command };
+        targets.retain(|&target| is_under(&self.incident.tree, self.me, self.replica.unit_of(target)));
         let last = targets.pop().ok_or_else(|| self.outside_authority(named))?;
         // With no key to make them twins, they take the id that the first will have.
         if !targets.is_empty() && draft.write.is_empty() {
@@ -231,8 +238,14 @@ impl Drafting<'_> {
     }
 
     pub(super) fn issued(&self, id: CommandId, entry: &Entry) -> Issued {
-        let devices =
-            Some(IdSet::union([self.replica.bound_by(id, entry), self.replica.rivals(entry.header.target)]).len());
+        let devices = Some(
+            IdSet::union([
+                self.replica.bound_by(id, entry),
+                self.replica.members_of_rivals(entry.header.target),
+                self.replica.leaving_under(id, entry),
+            ])
+            .len(),
+        );
         Issued { id: self.command_name(id), issuer: self.name(self.me), devices }
     }
 
@@ -325,8 +338,8 @@ impl Drafting<'_> {
     /// For a command that is being issued. A disk that has never caught up has everyone at home, which is worth nothing.
     fn first_listed(&self, id: CommandId, entry: &Entry) -> IdSet {
         let (replica, heard) = (self.replica, &self.progress.heard);
-        let placed = if self.saver.meta.filled { replica.members(self.me) } else { heard.members(replica) };
-        to_list(replica, id, entry, &placed)
+        let placed = if self.saver.meta.filled { replica.on_the_ground_in(self.me) } else { heard.members(replica) };
+        IdSet::union([to_list(replica, id, entry, &placed), replica.leaving_under(id, entry)])
     }
 }
 

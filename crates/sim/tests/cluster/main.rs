@@ -70,5 +70,6 @@ mod strays;
 mod support;
 mod sweeps;
 mod two_disks;
+mod units;
 mod values;
 mod world;

@@ -6,6 +6,7 @@ mod enrolment;
 pub mod fuzz;
 mod guest;
 mod outsider;
+mod units;
 
 pub use captured::*;
 pub use client::*;
@@ -16,6 +17,7 @@ use echelon_sim::{Cluster, Micros, SECOND};
 pub use enrolment::*;
 pub use guest::*;
 pub use outsider::*;
+pub use units::*;
 
 pub const DEVICE: &str = "d1-s1-c1-u1";
 pub const MATE: &str = "d1-s1-c1-u2";

@@ -77,10 +77,18 @@ impl Replica {
         shared.map(|radios| radios.minus(&self.amendments.retired)).filter(|radios| radios.len() > 1)
     }
 
-    /// The other radios on the roster that have this one's name.
+    /// The other radios on the roster that have this one's name, or likewise for a unit.
     pub fn rivals(&self, radio: NodeId) -> IdSet {
+        if self.tree().is_unit(radio) {
+            return self.rival_units(radio).map(|unit| unit.0).collect();
+        }
         let namesakes = self.doubled_names().filter(|radios| radios.contains(radio.0));
         IdSet::union(namesakes).minus(&IdSet::of(radio.0))
+    }
+
+    /// The devices that an order to this node's name is for beside its own.
+    pub fn members_of_rivals(&self, node: NodeId) -> IdSet {
+        IdSet::union(self.rivals(node).iter().map(|rival| self.members(NodeId(rival))))
     }
 
     /// The radios on the roster that share an id or a name.

@@ -25,6 +25,22 @@ impl Replicating<'_> {
         self.record_as_late(device, ids);
     }
 
+    /// Before their unit is moved. For each expired command of our own, those of these devices that it does not bind.
+    pub(in crate::sync) fn outside_expired_commands(&self, devices: &IdSet) -> Vec<(CommandId, IdSet)> {
+        let expired = self.replica.own_commands().filter(|(_, entry)| entry.expired && !devices.is_empty());
+        expired.map(|(&id, entry)| (id, devices.minus(&self.replica.bound_by(id, entry)))).collect()
+    }
+
+    /// After that move, which was made no earlier than `made_since`.
+    pub(in crate::sync) fn note_late_units(&mut self, outside: Vec<(CommandId, IdSet)>, made_since: Option<Time>) {
+        for (id, devices) in outside {
+            let entry = &self.replica.commands()[&id];
+            let is_late = self.expired_by(id, entry).is_some_and(|by| Some(by) < made_since);
+            let new = devices.intersection(&self.replica.bound_by(id, entry));
+            self.merge_receipts(id, if is_late { Receipts::LATE } else { Receipts::MAYBE }, &new, None);
+        }
+    }
+
     /// On `ic`, which has just saved the enrolment.
     pub(in crate::sync) fn note_late_enrolment(&mut self, device: NodeId) {
         self.replica.amendments.enrolled_here.push((self.now, device));
@@ -53,7 +69,9 @@ impl Replicating<'_> {
         let (tree, card) = (&self.incident.tree, replica.card(device));
         // A card forgets old stays, so it may not have the one in the home crew.
         let mut crews = card.past.visits.0.iter().map(|visit| visit.crew).chain(tree.parent(device));
-        let was_always_there = tree.is_listed(device) && crews.all(|crew| replica.binds_in(id, entry, device, crew));
+        let was_always_there = tree.is_listed(device)
+            && !tree.has_moved(device)
+            && crews.all(|crew| replica.binds_in(id, entry, device, crew));
         was_always_there || (card.crew.version > 0 && Some(replica.last_move(device).by) < stood_until)
     }
 

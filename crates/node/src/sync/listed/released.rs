@@ -1,9 +1,9 @@
-//! A target that is revoked stays on the roll call. Nothing else says whether a revocation came before a command or after it,
+//! A target that is revoked or retired stays on the roll call. Nothing else says whether a revocation came before a command or after it,
 //! so the issuer lists the radio as it leaves the roster, even for a command that otherwise needs no list. It also notes which of its
 //! commands came first, as word of a retired radio's last stay may come much later.
 
 use echelon_crdt::{CommandId, IdSet, Receipts};
-use echelon_incident::{Amendment, Edit, NodeId};
+use echelon_incident::NodeId;
 
 use crate::disk::Row;
 use crate::peer::Source;
@@ -22,24 +22,22 @@ fn to_list_for(replica: &Replica, id: CommandId, radio: NodeId) -> Option<IdSet>
     is_new.then(|| IdSet::of(last.0))
 }
 
-/// The same for each of this node's own commands, while the radio is still on the roster.
-pub fn to_list_on_release(replica: &Replica, radio: NodeId) -> Vec<(CommandId, IdSet)> {
-    let own = replica.own_commands().filter(|_| replica.is_on_roster(radio));
-    own.filter_map(|(&id, _)| Some((id, to_list_for(replica, id, radio)?))).collect()
+/// The same for each of this node's own commands, while the radios are still on the roster.
+pub fn to_list_on_release(replica: &Replica, radios: &IdSet) -> Vec<(CommandId, IdSet)> {
+    let radios = replica.on_roster(radios);
+    let to_list = |id| IdSet::union(radios.iter().filter_map(|radio| to_list_for(replica, id, NodeId(radio))));
+    replica.own_commands().map(|(&id, _)| (id, to_list(id))).filter(|(_, radios)| !radios.is_empty()).collect()
 }
 
 impl Replicating<'_> {
-    /// Before an amendment is joined. A post lists a radio in the batch that revokes it, and any of its own revocations that it is
-    /// told of is old. So are those that a disk gets as it first catches up.
-    pub(in crate::sync) fn list_released(&mut self, amendment: &Amendment, source: Source) {
-        let Edit::Revoke(radio) = amendment.change else { return };
-        let tree = &self.incident.tree;
-        if tree.is_post(self.me) && !tree.other_post(self.me).is_some_and(|post| amendment.is_by(self.incident, post)) {
-            if source.is_none() && self.replica.is_on_roster(radio) {
-                self.replica.amendments.revoked_here.insert(radio.0);
-            }
-        } else if self.saver.meta.filled {
-            for (id, radios) in to_list_on_release(self.replica, radio) {
+    /// Before radios leave the roster with no replacement. A post lists them in the batch that says so, and any record of its own
+    /// that it is told of is old. So are those that a disk gets as it first catches up.
+    pub(in crate::sync) fn list_released(&mut self, radios: &IdSet, is_own: bool, source: Source) {
+        if is_own && source.is_none() {
+            let radios = self.replica.on_roster(radios);
+            self.replica.amendments.revoked_here.insert_all(&radios);
+        } else if !is_own && self.saver.meta.filled {
+            for (id, radios) in to_list_on_release(self.replica, radios) {
                 if self.is_kept(id) {
                     self.merge_receipts(id, Receipts::LISTED, &radios, None);
                 }
@@ -47,13 +45,14 @@ impl Replicating<'_> {
         }
     }
 
-    /// Before an amendment is joined. Until it has heard everyone, a unit may yet get back commands that it has lost.
-    pub(in crate::sync) fn note_retirements(&mut self, amendment: &Amendment) {
+    /// Before radios leave the roster. Until it has heard everyone, a unit may yet get back commands that it has lost.
+    pub(in crate::sync) fn note_retirements(&mut self, radios: &[NodeId]) {
+        self.replica.date_retirements(radios, self.now);
         if self.is_device || !self.progress.heard.lacking(self.replica).is_empty() {
             return;
         }
         let newest = self.replica.own_commands().last().map(|(&id, _)| id);
-        for &radio in amendment.retires() {
+        for &radio in radios {
             if !self.replica.amendments.retired().contains(radio.0) {
                 self.replica.notes.newest_at_retirement.insert(radio, newest);
                 self.saver.mark(self.now, Row::Retirement(radio));

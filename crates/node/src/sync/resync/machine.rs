@@ -171,6 +171,13 @@ impl Resync {
                 (self.urgent, self.is_wider) = (true, true);
                 (self.is_informed_for_side, self.is_current) = (false, false);
             }
+            Cue::TreeChanged { is_of_chain } => {
+                let sections = if is_of_chain { &Section::PICTURE[..] } else { &[Section::Roster] };
+                self.round.iter_mut().for_each(|round| round.outdate(sections));
+                self.start_by(now);
+                (self.is_informed, self.is_informed_for_side) = (false, false);
+                (self.is_level, self.is_current) = (false, false);
+            }
             Cue::SideChanged => self.urgent = true,
             Cue::MayDiffer => self.start_by(now + SETTLING.at(self.period)),
             Cue::LinkRevived => self.due = Some(now + SETTLING.at(self.period)),

@@ -5,7 +5,7 @@
 //!
 //! A retry that comes before its record is back is saved again, and that [token](echelon_crdt::Stamp) makes the two one.
 
-use echelon_api::{ApiError, EventClass, NewCommand, NewEvent, Reply, Request, Revoked};
+use echelon_api::{ApiError, EventClass, NewCommand, NewEvent, NewUnit, Reply, Request, Revoked};
 use echelon_crdt::{CommandId, fingerprint};
 use echelon_incident::{NodeId, name};
 
@@ -42,6 +42,9 @@ impl Drafting<'_> {
             Request::Issue { command, .. } => self.recall_order(command, mark).transpose(),
             Request::Emit { event, .. } => self.recall_event(event, mark),
             _ if !self.incident.tree.is_post(self.me) => Ok(None),
+            Request::AddUnit { unit: NewUnit { unit: name, .. }, .. }
+            | Request::ChangeUnit { name, .. }
+            | Request::RetireUnit { name, .. } => Ok(self.recall_tree_change(request, name, mark)),
             Request::Enrol { device, .. } => Ok(marked(&device.device).0.and_then(|found| self.reply_to(found))),
             Request::Revoke { revocation, .. } => {
                 // While its radio is the latest, doing it again changes nothing, and opens it again if need be.

@@ -43,6 +43,8 @@ pub(super) struct Round {
     /// Whether any push was of a visitor's card. The upstream may answer one with a later card, which no comparison covers.
     pub awaits_cards: bool,
     finished: Vec<Section>,
+    /// Those that are to be compared again once what is out has been answered, as the two ends may have had different trees.
+    outdated: Vec<Section>,
     /// Whether commands are being compared while the upstream still lacks those above it. That gets their receipts and
     /// ages across meanwhile, and counts for nothing else.
     is_early: bool,
@@ -84,6 +86,23 @@ impl Round {
         self.unasked.extend(again);
     }
 
+    pub fn outdate(&mut self, sections: &[Section]) {
+        [&mut self.finished, &mut self.outdated].into_iter().for_each(|all| all.retain(|it| !sections.contains(it)));
+        self.outdated.extend(sections);
+    }
+
+    fn ask_again_if_outdated(&mut self) {
+        for section in std::mem::take(&mut self.outdated) {
+            if self.is_open(section)
+                || self.pushed.iter().any(|key| matches!(key, Key::TreeChange(_) | Key::TreeSaved(_)))
+            {
+                self.outdated.push(section);
+            } else {
+                self.unasked.insert(Unasked::new(section, &EVERYTHING, false));
+            }
+        }
+    }
+
     /// Gives up on the probes that are out, so that their ranges are asked about anew.
     pub fn take_back_probes(&mut self) {
         for probe in std::mem::take(&mut self.asked).into_values() {
@@ -101,6 +120,7 @@ impl Round {
         upstream.drop_delivered(&mut self.gifts);
         self.ask_for_later_cards();
         self.unvouched.retain(|&stream| upstream.owes_stock(stream));
+        self.ask_again_if_outdated();
         self.send_probes(conditions, upstream);
         let has_ended = |section: &Section| !self.is_open(*section) && !self.finished.contains(section);
         let ended: Vec<Section> = Section::ALL.into_iter().filter(has_ended).collect();
@@ -146,6 +166,7 @@ impl Round {
     fn is_open(&self, section: Section) -> bool {
         self.asked.values().any(|probe| probe.section == section)
             || self.unasked.iter().any(|range| range.section == section)
+            || self.outdated.contains(&section)
             || (self.is_early && rules(section).may_be_early)
             || (section == Section::Orders && !(self.undated.is_empty() && self.unvouched.is_empty()))
     }

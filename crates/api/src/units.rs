@@ -1,0 +1,83 @@
+//! The tree of units, and changes to it. Only a command post makes them.
+
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use crate::Doubt;
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewUnit {
+    pub unit: String,
+    /// The new unit is of the tier below this one.
+    pub parent: Option<String>,
+    /// Where its relay is dialled, such as `192.0.2.7:17000`.
+    pub address: Option<String>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct UnitAdded {
+    pub unit: String,
+    pub tier: String,
+    pub parent: String,
+    /// A secret: the text of the new relay's `node.key`.
+    pub key: String,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub doubts: Vec<Doubt>,
+}
+
+/// What is left out stays as it is.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct UnitChange {
+    /// A unit of the same tier as its present parent.
+    pub parent: Option<String>,
+    /// Where its relay is dialled from now on.
+    pub address: Option<String>,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Retirement {
+    /// Its radios are switched off already, so no evacuation is to wait for them.
+    #[serde(default)]
+    pub gone: bool,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct UnitRetired {
+    pub unit: String,
+    /// The unit, and those that were below it.
+    pub units: Vec<String>,
+    /// The devices that it takes. Any other that turns out to be there stays on the roster.
+    pub devices: Vec<String>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Unit {
+    pub name: String,
+    /// `ic`, `division`, `strike` or `crew`.
+    pub tier: String,
+    /// Null for a command post.
+    pub parent: Option<String>,
+    /// For a unit that was added, the code that the ids of its orders start with. It serves as a name too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub code: Option<String>,
+    /// Where it is dialled, if a post has said so.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub address: Option<String>,
+    /// Until it is known to have saved its move, the other parents whose evacuations bind it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub also_under: Vec<String>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+pub struct Units {
+    /// From the top down. Those that are retired are left out.
+    pub units: Vec<Unit>,
+    /// Whether this node may lack changes that were made before it started.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub stale: bool,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub doubts: Vec<Doubt>,
+}

@@ -1,0 +1,157 @@
+//! Units by their names, and what people are told of changes to the tree that need their attention.
+
+use std::collections::BTreeMap;
+
+use echelon_api::{ApiError, Doubt, ErrorCode, Unit, Units};
+use echelon_crdt::IdSet;
+use echelon_incident::{Act, NodeId, Topology, TreeChange, name};
+
+use super::{Lookup, Outcome, bad_request};
+
+/// How many names a doubt's text gives.
+const NAMES_IN_A_TEXT: usize = 5;
+
+fn first_few(names: &[String]) -> String {
+    match names.split_at_checked(NAMES_IN_A_TEXT) {
+        Some((first, rest @ [_, ..])) => format!("{} and {} more", first.join(", "), rest.len()),
+        _ => names.join(", "),
+    }
+}
+
+impl Lookup<'_> {
+    pub fn find_unit(&self, name: &str) -> Outcome<NodeId> {
+        let (tree, unit) = (&self.incident.tree, self.find(name)?);
+        if !tree.is_unit(unit) {
+            return Err(bad_request(format!("{} is a device, and not a unit", self.name(unit))));
+        }
+        let namesakes = Vec::from_iter(self.replica.rival_units(unit).chain([unit]));
+        if namesakes.len() > 1 && tree.find_code(name) != Some(unit) {
+            let message =
+                format!("{name:?} is the name of {}; give the code of the one that you mean", self.places(&namesakes));
+            return Err(ApiError::new(ErrorCode::Conflict, message));
+        }
+        Ok(unit)
+    }
+
+    pub fn find_serving_unit(&self, name: &str) -> Outcome<NodeId> {
+        let unit = self.find_unit(name)?;
+        let message =
+            || format!("{} has been retired; name another unit, or add a new one of that name", self.name(unit));
+        if self.incident.tree.is_retired(unit) { Err(ApiError::new(ErrorCode::NotFound, message())) } else { Ok(unit) }
+    }
+
+    fn places(&self, units: &[NodeId]) -> String {
+        let tree = &self.incident.tree;
+        let place = |&unit| Some(format!("{} under {}", tree.code(unit), self.name(tree.parent(unit)?)));
+        Vec::from_iter(units.iter().filter_map(place)).join(" and ")
+    }
+
+    pub fn unit_row(&self, tree: &Topology, unit: NodeId) -> Unit {
+        Unit {
+            name: self.name(unit),
+            tier: tree.tier(unit).name().to_owned(),
+            parent: tree.parent(unit).filter(|_| !tree.is_post(unit)).map(|parent| self.name(parent)),
+            code: tree.is_added(unit).then(|| tree.code(unit)),
+            address: tree.address(unit).map(str::to_owned),
+            also_under: tree.also_under(unit).map(|parent| self.name(parent)).collect(),
+        }
+    }
+
+    pub fn units(&self) -> Units {
+        let tree = &self.incident.tree;
+        let all = IdSet::union([tree.units_in(tree.top()), tree.posts()]).minus(tree.retired());
+        let mut units = Vec::from_iter(all.iter().map(NodeId));
+        units.sort_by_key(|&unit| tree.rank(unit));
+        Units {
+            units: units.into_iter().map(|unit| self.unit_row(tree, unit)).collect(),
+            stale: self.staleness(self.me).0 || !(self.progress.has_whole_tree || tree.is_post(self.me)),
+            doubts: self.doubts_of_tree(),
+        }
+    }
+
+    /// Those that concern this node, a unit above it, or anyone below it.
+    pub fn doubts_of_tree(&self) -> Vec<Doubt> {
+        let (tree, own) = (&self.incident.tree, self.replica.unit_of(self.me));
+        if tree.changes().is_empty() {
+            return Vec::new();
+        }
+        let is_ours = |&unit: &NodeId| tree.contains(self.me, unit) || tree.contains(unit, own);
+        let lost = tree.losers().filter(|lost| is_ours(&lost.unit)).filter_map(|lost| self.doubt_of_loser(lost));
+        let lists = [
+            (
+                "needs_crew",
+                self.replica.left_behind_in(self.me),
+                "These are in crews that were retired without them",
+                "They stay on the roster. Move each to another crew.",
+            ),
+            (
+                "needs_parent",
+                tree.stranded().filter(is_ours).map(|unit| unit.0).collect(),
+                "These are under units that were retired without them",
+                "They go on serving. Move each under another unit.",
+            ),
+            (
+                "may_not_know_retired",
+                self.replica.leaving().intersection(&self.replica.placed_in(self.me)).minus(&IdSet::of(self.me.0)),
+                "These have not confirmed their retirement",
+                "They may still be on the ground, so evacuations wait for them. If their radios are off, retire their unit again as gone.",
+            ),
+        ];
+        let lists = lists.into_iter().filter(|(_, nodes, ..)| !nodes.is_empty()).map(|(code, nodes, what, advice)| {
+            let names = Vec::from_iter(nodes.iter().map(|node| self.name(NodeId(node))));
+            Doubt::new(code, format!("{what}: {}. {advice}", first_few(&names))).about(names)
+        });
+        lost.chain(self.doubts_of_clashing_units(is_ours)).chain(lists).collect()
+    }
+
+    fn doubt_of_loser(&self, lost: &TreeChange) -> Option<Doubt> {
+        let (tree, [post, unit]) = (&self.incident.tree, [lost.by, lost.unit].map(|node| self.name(node)));
+        let (what, outcome) = match &lost.act {
+            Act::Move { parent, .. } => {
+                let outcome = match tree.is_retired(lost.unit) {
+                    true => "It is retired. Retire it again to confirm that, or add it anew".to_owned(),
+                    false => format!(
+                        "It is under {}. Move it again, there or elsewhere, to settle this",
+                        self.name(tree.parent(lost.unit)?)
+                    ),
+                };
+                (format!("moved {unit} under {}", self.name(*parent)), outcome)
+            }
+            Act::Address(address) => (
+                format!("gave {unit} the address {address}"),
+                format!("It is dialled at {}. Give its address again to settle this", tree.address(lost.unit)?),
+            ),
+            _ => return None,
+        };
+        let text = format!("{post} {what}, but that has lost to a change which {post} had not seen. {outcome}.");
+        Some(Doubt::new("change_lost", text).about([unit]))
+    }
+
+    fn doubts_of_clashing_units(&self, is_ours: impl Fn(&NodeId) -> bool) -> Vec<Doubt> {
+        let tree = &self.incident.tree;
+        let added = Vec::from_iter(tree.added_names().filter(|(unit, _)| !tree.is_retired(*unit) && is_ours(unit)));
+        let mut doubts = Vec::new();
+        for twins in added.chunk_by(|one, next| one.0 == next.0).filter(|twins| twins.len() > 1) {
+            let names = Vec::from_iter(twins.iter().map(|(_, name)| (*name).to_owned()));
+            let text = format!(
+                "{} were added under one id, so they count as one unit, and either relay may cut the other off. Add a new unit \
+                 for each, move all that is below them there, and retire this one.",
+                names.join(" and ")
+            );
+            doubts.push(Doubt::new("one_id_two_units", text).about(names));
+        }
+        let mut by_name: BTreeMap<String, IdSet> = BTreeMap::new();
+        added.iter().for_each(|(unit, name)| _ = by_name.entry(name::fold(name)).or_default().insert(unit.0));
+        for units in by_name.into_values().filter(|units| units.len() > 1) {
+            let units = Vec::from_iter(units.iter().map(NodeId));
+            let name = self.name(units[0]);
+            let text = format!(
+                "The name {name} was given to more than one unit: {}. Each gets an order of its own when you give one to that \
+                 name. Use their codes to move everyone into one of them, and retire the other.",
+                self.places(&units)
+            );
+            doubts.push(Doubt::new("one_name_two_units", text).about([name]));
+        }
+        doubts
+    }
+}

@@ -1,0 +1,122 @@
+//! Which changes to the tree a side needs first, and what they mean for orders and names.
+//!
+//! Every node gets every change. But a comparison takes those of a side's own chain with its orders, and those of its division
+//! with its roster. No one waits for the rest.
+
+use echelon_crdt::{Action, CommandId, Entry, IdSet};
+use echelon_incident::{Held, NodeId, Topology, TreeChange, name};
+
+use super::{Interest, Replica};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Nearness {
+    /// It decides which orders that side needs, or whose signatures hold on them.
+    Chain,
+    /// It decides who is on that side's roster.
+    Division,
+    Far,
+}
+
+/// One side's view of the tree.
+pub struct Surroundings<'a> {
+    tree: &'a Topology,
+    side: &'a Interest,
+    pub chain: IdSet,
+    pub divisions: IdSet,
+    devices: IdSet,
+}
+
+impl Interest {
+    pub fn surroundings<'a>(&'a self, tree: &'a Topology) -> Surroundings<'a> {
+        let own: IdSet = self.places().map(|place| tree.division_of(place).0).collect();
+        let held = || own.iter().map(NodeId).flat_map(|division| tree.moving_out_of(division).chain([division]));
+        let at_home = held().flat_map(|unit| [tree.listed_in(unit), tree.spares_in(unit)]);
+        Surroundings {
+            tree,
+            side: self,
+            chain: tree.with_all_ever_above(self.issuers(tree).iter().map(NodeId)),
+            divisions: IdSet::union(held().map(|unit| tree.units_in(unit)).chain([tree.child_set(tree.top())])),
+            devices: IdSet::union(at_home.chain(self.served().cloned())),
+        }
+    }
+
+    /// The units whose evacuations bind someone there only because a move has yet to be saved.
+    pub fn other_chains<'a>(&'a self, tree: &'a Topology) -> impl Iterator<Item = NodeId> + 'a {
+        let moves = tree.unsaved_moves().filter(|&(moved, _)| self.holds_commands_of(tree, moved));
+        moves.flat_map(|(_, parent)| tree.lineage(parent))
+    }
+
+    /// Whether it is an evacuation that binds someone there by such a chain.
+    pub(super) fn is_bound_on_paper(&self, replica: &Replica, id: CommandId, entry: &Entry) -> bool {
+        let tree = replica.tree();
+        tree.unsaved_moves().next().is_some() && is_evacuation(entry) && {
+            let unit = replica.unit_of(replica.amendments.current_radio(entry.header.target));
+            tree.may_contain(id.issuer(), unit)
+                && tree.moving_out_of(unit).chain([unit]).any(|unit| self.holds_commands_of(tree, unit))
+        }
+    }
+}
+
+pub fn is_evacuation(entry: &Entry) -> bool {
+    entry.body.as_ref().is_some_and(|body| body.action == Action::Evacuate)
+}
+
+impl Surroundings<'_> {
+    /// `None` for the history of units elsewhere, which a side that has never heard of them does not need.
+    pub fn nearness(&self, change: &TreeChange) -> Option<Nearness> {
+        let takes_ours = change.retirees().is_some_and(|retirees| retirees.devices.meets(&self.devices));
+        if change.changes_any(&self.chain) {
+            Some(Nearness::Chain)
+        } else if takes_ours || change.changes_any(&self.divisions) {
+            Some(Nearness::Division)
+        } else {
+            (!self.tree.is_spent(change)).then_some(Nearness::Far)
+        }
+    }
+
+    /// Of those who have saved a change, the ones that this side needs to know of.
+    pub fn share_of(&self, Held { change, saved_by }: &Held) -> IdSet {
+        if change.is_move() || (!self.side.is_device() && change.changes_any(&self.chain)) {
+            return saved_by.clone();
+        }
+        IdSet::union(self.side.served().map(|served| saved_by.intersection(served)))
+    }
+}
+
+impl Replica {
+    /// All that an evacuation of a unit binds, but for the retired.
+    pub fn on_the_ground_in(&self, unit: NodeId) -> IdSet {
+        IdSet::union([unit].into_iter().chain(self.tree().moving_out_of(unit)).map(|unit| self.members(unit)))
+    }
+
+    /// The radios that have been retired with their units, and may not know it.
+    pub fn leaving(&self) -> IdSet {
+        self.tree().leaving().intersection(&self.tree().devices()).minus(self.amendments.shut_out())
+    }
+
+    /// Those of them that a command binds, if it is an evacuation.
+    pub fn leaving_under(&self, id: CommandId, entry: &Entry) -> IdSet {
+        let leaving = if is_evacuation(entry) { self.leaving() } else { IdSet::default() };
+        leaving.iter().filter(|&radio| self.binds(id, entry, NodeId(radio))).collect()
+    }
+
+    /// The devices of a unit that are on the roster, though their crews are retired.
+    pub fn left_behind_in(&self, unit: NodeId) -> IdSet {
+        let tree = self.tree();
+        let members = if tree.retired().is_empty() { IdSet::default() } else { self.on_roster(&self.members(unit)) };
+        members.iter().filter(|&device| tree.is_retired(self.crew_of(NodeId(device)))).collect()
+    }
+
+    /// A retired unit is shown only while someone is left in it.
+    pub fn is_in_picture(&self, unit: NodeId) -> bool {
+        !self.tree().is_retired(unit) || unit == self.unit_of(self.me) || !self.members(unit).is_empty()
+    }
+
+    /// The other serving units that have been given this one's name.
+    pub fn rival_units(&self, unit: NodeId) -> impl Iterator<Item = NodeId> + '_ {
+        let tree = self.tree();
+        let own = tree.listing(unit).filter(|_| tree.is_added(unit) && !tree.is_retired(unit));
+        let namesakes = own.map(|own| name::matching(own.name, tree.added_names())).unwrap_or_default();
+        namesakes.into_iter().filter(move |&other| other != unit && !tree.is_retired(other))
+    }
+}

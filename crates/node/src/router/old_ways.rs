@@ -1,0 +1,53 @@
+//! A change to the tree gives a node other neighbours, but it may have no link to those yet. So it goes on dialling the old
+//! ones until it hears its parent or that parent's standby, and after that for as long as either end sends up by the link.
+
+use echelon_incident::NodeId;
+
+use super::Routing;
+use crate::change::Reshaping;
+use crate::peer::Cue;
+
+/// How many of its former parents a unit tries after a start.
+const FORMER_PARENTS: usize = 3;
+
+impl Routing<'_> {
+    /// At a start. No disk says whether a moved unit had heard its new parent.
+    pub fn recall_old_ways(&mut self) {
+        let (tree, me) = (&self.incident.tree, self.me);
+        let formers = tree.parents_ever(me).filter(|&former| Some(former) != tree.parent(me)).take(FORMER_PARENTS);
+        let with_standby =
+            |former| [Some(former), tree.ring_next(former).filter(|_| self.incident.settings.neighbours)];
+        self.route.old_ways = formers.flat_map(with_standby).flatten().collect();
+    }
+
+    pub(super) fn follow_tree(&mut self, Reshaping { before, change, is_fresh }: &Reshaping) {
+        let side_before = self.route.interest.clone();
+        self.retree();
+        let (old, new) = (side_before.surroundings(before), self.route.interest.surroundings(&self.incident.tree));
+        let issuers = [side_before.issuers(before), self.route.interest.issuers(&self.incident.tree)];
+        let is_of_chain = issuers[0] != issuers[1] || (change.name().is_some() && change.changes_any(&new.chain));
+        let is_of_chain = is_of_chain || old.chain != new.chain;
+        // A unit that has just been added has only those records that have overtaken it.
+        let cue = if *is_fresh && change.name().is_some() { Cue::MayDiffer } else { Cue::TreeChanged { is_of_chain } };
+        if is_of_chain || old.divisions != new.divisions {
+            self.peers.exchanges_mut().for_each(|exchange| exchange.resync.note(self.now, cue));
+        }
+        let (wanted, dialled) = (self.wanted_neighbours(), self.peers.iter().filter(|(_, peer)| peer.is_dialled));
+        self.route.old_ways = dialled.map(|(&id, _)| id).filter(|id| !wanted.contains(id)).collect();
+        self.choose_neighbours();
+    }
+
+    /// At every tick.
+    pub(super) fn review_old_ways(&mut self) {
+        let Some(parent) = self.replica.parent().filter(|_| !self.route.old_ways.is_empty()) else { return };
+        let live = |id: NodeId| self.peers.get(&id).filter(|peer| peer.is_alive);
+        let has_new_way = [parent].into_iter().chain(self.incident.tree.ring_next(parent)).any(|id| live(id).is_some());
+        let count = self.route.old_ways.len();
+        self.route
+            .old_ways
+            .retain(|&id| !has_new_way || live(id).is_some_and(|peer| peer.is_upstream || peer.is_attached()));
+        if self.route.old_ways.len() < count {
+            self.choose_neighbours();
+        }
+    }
+}

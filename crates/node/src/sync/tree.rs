@@ -1,0 +1,136 @@
+//! Merges and spreads changes to the tree, and the word of those who have saved a move or a retirement of their own.
+
+use std::sync::Arc;
+
+use echelon_crdt::{CommandId, IdSet, Time};
+use echelon_incident::{Held, NodeId, Topology, TreeChange, TreeChangeId};
+
+use super::Replicating;
+use super::spread::Way;
+use crate::change::{Change, Reshaping};
+use crate::disk::Row;
+use crate::peer::{Class, Cue, Key, Source};
+use crate::replica::{Interest, Nearness};
+
+/// No card waits behind the changes of other divisions.
+pub(super) fn class_for(side: &Interest, tree: &Topology, change: &TreeChange) -> Class {
+    match side.surroundings(tree).nearness(change) {
+        Some(Nearness::Chain | Nearness::Division) => Class::Roster,
+        Some(Nearness::Far) | None => Class::Repair,
+    }
+}
+
+impl Replicating<'_> {
+    pub(super) fn receive_tree_change(&mut self, change: &Arc<TreeChange>, made_since: Option<Time>, from: NodeId) {
+        let tree = &self.incident.tree;
+        if tree.change(change.id()).is_none() && !change.is_genuine(self.incident) {
+            self.counters.signatures_refused += 1;
+            return;
+        }
+        self.answer_source(Some(from), Key::TreeChange(change.id()), false);
+        // The retirement of a unit elsewhere is not compared, so it goes in answer to any word of that unit.
+        let later = tree.changes_of(change.unit).filter(|held| held.supersedes(change));
+        for answer in later.clone().chain(tree.retirements_of(change.unit).filter(|_| change.retirees().is_none())) {
+            self.answer_source(Some(from), Key::TreeChange(answer.id()), true);
+        }
+        if later.count() == 0 {
+            self.merge_tree_change(change, made_since, Some(from));
+        }
+    }
+
+    /// Its signature has been checked.
+    pub(crate) fn merge_tree_change(&mut self, change: &Arc<TreeChange>, made_since: Option<Time>, source: Source) {
+        let (id, before) = (change.id(), self.replica.tree().clone());
+        if before.change(id).is_some() {
+            return;
+        }
+        if let Some(retirees) = change.retirees() {
+            self.list_released(&retirees.devices, change.by == self.me, source);
+            self.note_retirements(&Vec::from_iter(retirees.devices.iter().map(NodeId)));
+        }
+        for earlier in before.changes_of(change.unit).filter(|earlier| change.supersedes(earlier)) {
+            self.saver.mark(self.now, Row::TreeChange(earlier.id()));
+            self.replica.tree_changed_at.remove(&earlier.id());
+        }
+        self.replica.tree_changed_at.extend(made_since.filter(|_| !self.is_device).map(|at| (id, at)));
+        self.reshape(change.clone().into(), made_since);
+        self.each_onward(source, |replica, _, way, exchange| {
+            let class = match way {
+                Way::Up => Class::Roster,
+                Way::Down => [&before, replica.tree()]
+                    .map(|tree| class_for(&exchange.interest, tree, change))
+                    .into_iter()
+                    .min()
+                    .expect("there are two"),
+                Way::Spare => return false,
+            };
+            exchange.outbox.mark(class, Key::TreeChange(id));
+            true
+        });
+        if change.awaited().contains(self.me.0) {
+            self.saver.save_soon(self.now);
+        }
+    }
+
+    pub(super) fn merge_tree_saved(&mut self, id: TreeChangeId, nodes: &IdSet, source: Source) {
+        let Some(Held { change, saved_by }) = self.replica.tree().change(id).cloned() else {
+            let exchange = source.and_then(|id| self.peers.exchange_mut(id));
+            return exchange.into_iter().for_each(|exchange| exchange.resync.note(self.now, Cue::MayDiffer));
+        };
+        let new = Held { saved_by: nodes.intersection(&change.awaited()).minus(&saved_by), change };
+        if new.saved_by.is_empty() {
+            return;
+        }
+        self.reshape(new.clone(), None);
+        self.each_onward(source, |replica, _, way, exchange| {
+            let is_needed = || !exchange.interest.surroundings(replica.tree()).share_of(&new).is_empty();
+            let goes = way == Way::Up || (way == Way::Down && is_needed());
+            if goes {
+                // It must not overtake its change.
+                let is_behind = exchange.outbox.is_queued(Class::Repair, Key::TreeChange(id));
+                exchange.outbox.mark(if is_behind { Class::Repair } else { Class::Roster }, Key::TreeSaved(id));
+            }
+            goes
+        });
+    }
+
+    /// To all else, the devices of a unit that has moved are devices that have moved.
+    fn reshape(&mut self, news: Held, made_since: Option<Time>) {
+        let (before, change) = (self.replica.tree().clone(), news.change.clone());
+        let (is_new, after) = (before.change(change.id()).is_none(), before.with_changes([news]));
+        self.saver.mark(self.now, Row::TreeChange(change.id()));
+        if !is_new && !change.is_move() {
+            self.replica.set_tree(after);
+            return self.changes.push_back(Change::RetirementSaved);
+        }
+        let bound_before: Vec<CommandId> =
+            if self.is_device { self.replica.standing_over(self.me).collect() } else { Vec::new() };
+        let side = &self.route.interest;
+        let is_near = |&unit: &NodeId| [&before, &after].iter().any(|tree| side.holds_commands_of(tree, unit));
+        let moved = Vec::from_iter(after.moved_since(&before).filter(is_near));
+        let movers = IdSet::union(moved.iter().map(|&unit| self.replica.placed_in(unit)));
+        movers.iter().for_each(|device| self.list_leaver(NodeId(device), self.now));
+        let outside = self.outside_expired_commands(&movers);
+        if is_new {
+            self.replica.retree(after)
+        } else {
+            self.replica.set_tree(after)
+        }
+        self.note_late_units(outside, made_since);
+        if self.is_device && movers.contains(self.me.0) {
+            self.doubt_after_move(&bound_before);
+        }
+        let is_fresh = made_since >= Some(self.started_at);
+        self.changes.push_back(Change::Tree(Box::new(Reshaping { before, change, is_fresh })));
+        self.changes.extend(movers.iter().map(NodeId).map(Change::Placed));
+    }
+
+    /// After a batch. Says that this node has saved its own move or retirement.
+    pub(super) fn confirm_tree_changes(&mut self) {
+        let (tree, me) = (self.replica.tree(), self.me);
+        let own = tree.changes_of(me).chain(tree.retirements_of(me)).map(|change| change.id());
+        for id in Vec::from_iter(own.filter(|&id| self.saver.has_saved_row(Row::TreeChange(id)))) {
+            self.merge_tree_saved(id, &IdSet::of(me.0), None);
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! A command post's changes to the tree. A batch holds those of one request at most, so each is checked against all before it.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use echelon_api::{ApiError, ErrorCode, NewUnit, Reply, Request, Unit, UnitAdded, UnitChange, UnitRetired};
+use echelon_crdt::{IdSet, fingerprint};
+use echelon_incident::{Act, DEPUTY_NAME, NodeId, Retirees, Tier, TreeChange, address, name};
+
+use super::enrol::{conflict, tidy};
+use super::{Draft, Drafting};
+use crate::client::{Outcome, bad_request};
+use crate::disk::{Effect, Row, put};
+
+fn noun(tier: Tier) -> &'static str {
+    ["command post", "division", "strike team", "crew", "device"][tier as usize]
+}
+
+fn read_address(text: &str) -> Outcome<String> {
+    let problem = match text.trim().parse::<SocketAddr>().map(address::check) {
+        Ok(Ok(address)) if address.port() != 0 && !address.ip().is_unspecified() => return Ok(address.to_string()),
+        Ok(Err(problem)) => problem,
+        _ => "give the IP address and port that others dial, such as 192.0.2.7:17000".to_owned(),
+    };
+    Err(bad_request(format!("{text:?} is no address of a relay; {problem}")))
+}
+
+impl Drafting<'_> {
+    fn require_post(&self) -> Outcome<()> {
+        if !self.incident.tree.is_post(self.me) {
+            return Err(ApiError::new(ErrorCode::WrongTier, "only a command post changes the tree; call `ic`"));
+        }
+        self.require_caught_up()
+    }
+
+    fn draft_tree_change(&self, draft: &mut Draft, unit: NodeId, act: Act) -> Arc<TreeChange> {
+        let change = Arc::new(TreeChange::sign(&self.incident.tree, unit, act, self.credentials, &draft.mark));
+        draft.own.writes.push(put(Row::TreeChange(change.id()).key(), &(&change, IdSet::default())));
+        draft.own.effects.push(Effect::TreeChange(change.clone()));
+        draft.amends = true;
+        change
+    }
+
+    pub(super) fn draft_addition(&self, draft: &mut Draft, new: &NewUnit) -> Outcome<UnitAdded> {
+        self.require_post()?;
+        let (tree, name) = (&self.incident.tree, tidy("name", &new.unit)?);
+        self.require_free_name(&name)?;
+        let parent = new
+            .parent
+            .as_deref()
+            .ok_or_else(|| bad_request("a new unit needs a parent; name the unit that it is under"))?;
+        let parent = tree.place(self.find_serving_unit(parent)?);
+        let Some(tier) = tree.tier(parent).below().filter(|&tier| tier != Tier::Device) else {
+            return Err(bad_request(format!(
+                "{} is a crew, and only devices are below a crew; enrol {name:?} in it",
+                self.name(parent)
+            )));
+        };
+        let address = new.address.as_deref().map(read_address).transpose()?;
+        // Each start counts from a place of its own, so an id that only others know to be taken is unlikely to be given again.
+        let unit = tree.free_unit_id(self.me, tier, fingerprint(&self.incarnation));
+        let unit =
+            unit.ok_or_else(|| conflict(format!("this post has given out all its ids for a new {}", noun(tier))))?;
+        let (act, _) = self.credentials.for_new_unit(unit, parent, &name, address);
+        Ok(self.added_by(&self.draft_tree_change(draft, unit, act)).expect("it is an addition"))
+    }
+
+    /// That of a retired unit, or of a revoked radio, may be used again.
+    fn require_free_name(&self, name: &str) -> Outcome<()> {
+        let tree = &self.incident.tree;
+        match self.replica.find(name).filter(|&node| self.replica.is_serving(node)) {
+            _ if name.is_empty() => Err(bad_request("the name is empty; give the new unit's name")),
+            Some(node) => {
+                Err(conflict(format!("{name:?} is the name of a {} already; choose another", noun(tree.tier(node)))))
+            }
+            None if name::fold(name) == DEPUTY_NAME => {
+                Err(conflict(format!("{name:?} is kept for the deputy; choose another name")))
+            }
+            None => Ok(()),
+        }
+    }
+
+    /// The reply to an addition that this post has signed.
+    fn added_by(&self, change: &Arc<TreeChange>) -> Option<UnitAdded> {
+        let Act::Add { parent, name, .. } = &change.act else { return None };
+        let tree = self.incident.tree.with_changes([change.clone()]);
+        let (_, credentials) = self.credentials.for_new_unit(change.unit, *parent, name, None);
+        Some(UnitAdded {
+            unit: name.clone(),
+            tier: tree.tier(change.unit).name().to_owned(),
+            parent: self.name(*parent),
+            key: credentials.to_start_in(&tree).to_text(),
+            doubts: Vec::new(),
+        })
+    }
+
+    /// For a repeat, whose reply the disk has kept with the unit's id in place of its key.
+    pub(super) fn added_again(&self, UnitAdded { unit: name, key, .. }: &UnitAdded) -> Outcome<UnitAdded> {
+        self.require_caught_up()?;
+        let tree = &self.incident.tree;
+        let mut changes = key.parse().into_iter().flat_map(|unit| tree.changes_of(NodeId(unit)));
+        let change = changes.find(|change| change.name() == Some(name) && !tree.is_retired(change.unit));
+        change.and_then(|change| self.added_by(change)).ok_or_else(|| {
+            conflict(format!("{name:?} was added by this request, but is no longer in the tree; nothing was changed"))
+        })
+    }
+
+    /// What an earlier try was told, if its change has come back after the loss of a disk.
+    pub(super) fn recall_tree_change(&self, request: &Request, name: &str, mark: &[u8]) -> Option<Reply> {
+        let (tree, units) = (&self.incident.tree, self.replica.namesakes(&name::tidy(name)));
+        let mut changes = units.iter().flat_map(|&unit| tree.changes_of(unit));
+        let change = changes.find(|change| change.has_mark(self.credentials, mark))?;
+        Some(match request {
+            Request::AddUnit { .. } => {
+                Reply::UnitAdded(UnitAdded { key: change.unit.0.to_string(), ..self.added_by(change)? })
+            }
+            Request::RetireUnit { .. } => Reply::UnitRetired(self.retired(change.unit, change.retirees()?)),
+            _ => Reply::Unit(self.unit_row(tree, change.unit)),
+        })
+    }
+
+    /// What is so already is not signed again, unless that settles a conflict.
+    pub(super) fn draft_unit_change(&self, draft: &mut Draft, name: &str, wanted: &UnitChange) -> Outcome<Unit> {
+        self.require_post()?;
+        let (tree, unit) = (&self.incident.tree, self.find_serving_unit(name)?);
+        if *wanted == UnitChange::default() {
+            return Err(bad_request("there is nothing to change; give the unit's new `parent`, or its new `address`"));
+        }
+        let parent = wanted.parent.as_deref().map(|parent| self.find_new_parent(unit, parent)).transpose()?;
+        let address = wanted.address.as_deref().map(read_address).transpose()?;
+        if tree.is_post(unit) && unit != self.me {
+            let message = format!("neither post can give the other's address; call {}", self.name(unit));
+            return Err(ApiError::new(ErrorCode::Forbidden, message));
+        }
+        let moved = parent.map(|parent| (tree.parent(unit) != Some(parent), tree.act_to_move(unit, parent)));
+        let dialled = address.map(|address| (tree.address(unit) != Some(&address), Act::Address(address)));
+        let settles = |act: &Act| tree.losers().any(|lost| lost.unit == unit && lost.act.rivals(act));
+        let acts = moved.into_iter().chain(dialled).filter(|(is_new, act)| *is_new || settles(act));
+        let changes = Vec::from_iter(acts.map(|(_, act)| self.draft_tree_change(draft, unit, act)));
+        Ok(self.unit_row(&tree.with_changes(changes), unit))
+    }
+
+    fn find_new_parent(&self, unit: NodeId, name: &str) -> Outcome<NodeId> {
+        let tree = &self.incident.tree;
+        let (parent, tier) = (tree.place(self.find_serving_unit(name)?), tree.tier(unit));
+        let [unit_name, parent_name] = [unit, parent].map(|node| self.name(node));
+        match Tier::ALL.into_iter().find(|above| above.below() == Some(tier)) {
+            None => Err(bad_request(format!("{unit_name} is a command post, and is under no unit"))),
+            Some(above) if above == tree.tier(parent) => Ok(parent),
+            Some(above) => Err(bad_request(format!(
+                "{unit_name} is a {}, so it must be under a {}, and {parent_name} is a {}",
+                noun(tier),
+                noun(above),
+                noun(tree.tier(parent))
+            ))),
+        }
+    }
+
+    /// To retire a unit again takes whoever has turned up in it since. To say that it has gone takes no one more.
+    pub(super) fn draft_retirement(&self, draft: &mut Draft, name: &str, gone: bool) -> Outcome<UnitRetired> {
+        self.require_post()?;
+        let (tree, unit) = (&self.incident.tree, self.find_unit(name)?);
+        if tree.is_post(unit) {
+            return Err(bad_request(format!("{} is a command post, which can't be retired", self.name(unit))));
+        }
+        let (mut units, mut devices) = (tree.units_in(unit), self.replica.members(unit));
+        if gone && tree.is_retired(unit) {
+            (units, devices) = (units.intersection(tree.retired()), IdSet::default());
+        }
+        let earlier =
+            units.iter().flat_map(|unit| tree.changes_of(NodeId(unit))).filter_map(|change| change.retirees());
+        earlier.for_each(|retirees| _ = devices.insert_all(&retirees.devices));
+        devices.insert_all(&self.replica.placed_in(unit).intersection(tree.retired()));
+        let all = IdSet::union([&units, &devices]);
+        let reply =
+            self.retired(unit, &Retirees { units: units.clone(), devices: devices.clone(), ..Retirees::default() });
+        if !all.minus(tree.retired()).is_empty()
+            || (gone && all.meets(tree.leaving()))
+            || tree.losers().any(|lost| units.contains(lost.unit.0))
+        {
+            self.keep_on_roll_calls(draft, &devices);
+            self.draft_tree_change(draft, unit, tree.act_to_retire(units, devices, gone));
+        }
+        Ok(reply)
+    }
+
+    fn retired(&self, unit: NodeId, Retirees { units, devices, .. }: &Retirees) -> UnitRetired {
+        let names = |nodes: &IdSet| nodes.iter().flat_map(|node| self.replica.names(NodeId(node))).collect();
+        UnitRetired { unit: self.name(unit), units: names(units), devices: names(devices) }
+    }
+}

@@ -1,0 +1,163 @@
+//! Units are added, moved and retired while the incident runs.
+
+mod conflicts;
+mod moves;
+mod retirements;
+
+use echelon_api::{ErrorCode, Request, UnitChange};
+use echelon_sim::{Cluster, SECOND, StartDisk};
+
+use crate::support::*;
+
+/// A device that no change in the first division concerns.
+const FAR: &str = "d2-s1-c1-u1";
+
+fn names_in(cluster: &mut Cluster, node: &str, unit: &str) -> Vec<String> {
+    cluster.at(node).roster(unit).members.into_iter().map(|member| member.device).collect()
+}
+
+/// The names of a doubt in a node's status.
+fn alarm(cluster: &mut Cluster, node: &str, code: &str) -> Vec<String> {
+    cluster
+        .at(node)
+        .status()
+        .doubts
+        .into_iter()
+        .filter(|doubt| doubt.code == code)
+        .flat_map(|doubt| doubt.names)
+        .collect()
+}
+
+/// Adds each node under the one that its name says, and then starts them all.
+fn bring_in(cluster: &mut Cluster, nodes: &[&str]) {
+    let request = |name: &str| match name.rsplit_once('-') {
+        Some((crew, last)) if last.starts_with('u') => enrolment(newcomer(name, crew)),
+        above => addition(name, above.map_or("ic", |(parent, _)| parent)),
+    };
+    let keys = Vec::from_iter(nodes.iter().map(|name| key_from(cluster, "ic", request(name))));
+    cluster.arrive(nodes[0]);
+    nodes.iter().zip(keys).for_each(|(name, key)| cluster.start_new(name, &key));
+}
+
+#[test]
+fn an_added_division_is_served_and_outlives_any_lost_disk() {
+    let mut cluster = Cluster::changing("2x1x1x1", false, &[("ic", "1x1x1")], 1);
+    let backup = cluster.snapshot("ic");
+    let standing = cluster.at("ic").evacuate("ic");
+    let nodes @ [.., device] = ["d3", "d3-s1", "d3-s1-c1", "d3-s1-c1-u1"];
+    bring_in(&mut cluster, &nodes);
+    cluster.expect_delivery(device, &standing);
+    let own = cluster.at("d3-s1").evacuate("d3-s1");
+    cluster.expect_delivery(device, &own);
+    let losses = ["ic", "d3", "d3-s1-c1", FAR].map(|node| (node, StartDisk::Empty));
+    for (node, disk) in [("ic", backup)].into_iter().chain(losses) {
+        cluster.restart(node, disk);
+        cluster.run_for(MINUTE);
+        let units = units_at(&mut cluster, node);
+        assert_eq!((units.units.len(), units.stale), (10, false), "{node}");
+        assert_eq!(cluster.at("ic").summary("ic").devices, 3);
+        assert_eq!(cluster.at("ic").roll_call(&own).applied_names.unwrap(), [device]);
+        cluster.expect_service(device);
+    }
+}
+
+#[test]
+fn units_whose_relays_have_yet_to_start_keep_no_one_stale_and_block_no_enrolment() {
+    let mut cluster = Cluster::ready("2x1x1x1", 1);
+    cluster.run_for(20 * SECOND);
+    let units =
+        [("North", "ic"), ("Engines", "d1"), ("Hotshots", "Engines")].map(|(unit, parent)| addition(unit, parent));
+    let radios = (1..=22).map(|number| enrolment(newcomer(&format!("Hotshot {number}"), "Hotshots")));
+    for request in units.into_iter().chain(radios) {
+        cluster.call("ic", request).unwrap();
+        cluster.run_for(SECOND / 2);
+        for node in ["ic", "d1", DEVICE, FAR] {
+            assert_eq!(cluster.at(node).status().unheard, [""; 0], "{node}");
+        }
+    }
+    cluster.expect("a neighbour has their names", |cluster| names_in(cluster, DEVICE, "Hotshots").len() == 22);
+    cluster.restart("ic", StartDisk::Kept);
+    cluster.expect("ic does not wait for the empty division", |cluster| !units_at(cluster, "ic").stale);
+}
+
+#[test]
+fn a_change_that_can_not_be_made_is_refused_with_its_cause() {
+    let mut cluster = Cluster::ready("2x1x2x1", 1);
+    cluster.call("ic", retirement("d2-s1", true)).unwrap();
+    let before = units_at(&mut cluster, "ic").units;
+    let half_bad = UnitChange { parent: Some("d2".into()), address: Some("10.0.0.1".into()) };
+    let cases = [
+        (addition("D1-S1", "d2"), ErrorCode::Conflict, "name of a strike team already"),
+        (addition(DEVICE, "d2"), ErrorCode::Conflict, "name of a device already"),
+        (addition(" ", "d2"), ErrorCode::BadRequest, "name is empty"),
+        (addition("New", "d9"), ErrorCode::NotFound, "d9"),
+        (addition("New", CREW), ErrorCode::BadRequest, "only devices are below a crew"),
+        (addition("New", "d2-s1"), ErrorCode::NotFound, "has been retired"),
+        (transfer(CREW, "d2"), ErrorCode::BadRequest, "must be under a strike team"),
+        (transfer(DEVICE, CREW), ErrorCode::BadRequest, "is a device"),
+        (transfer("ic", "d1"), ErrorCode::BadRequest, "is a command post"),
+        (transfer("d2-s1", "d1"), ErrorCode::NotFound, "has been retired"),
+        (Request::ChangeUnit { name: STRIKE.into(), change: half_bad, key: None }, ErrorCode::BadRequest, "and port"),
+        (retirement("ic", false), ErrorCode::BadRequest, "can't be retired"),
+        (enrolment(newcomer("New", "d2-s1-c1")), ErrorCode::NotFound, "has been retired"),
+    ];
+    for (request, code, cause) in cases {
+        let error = cluster.call("ic", request).unwrap_err();
+        assert!(error.code == code && error.message.contains(cause), "{error:?}");
+    }
+    assert_eq!(cluster.at("d1").refusal(addition("New", "d1")), ErrorCode::WrongTier);
+    assert_eq!(units_at(&mut cluster, "ic").units, before);
+}
+
+#[test]
+fn a_repeated_addition_gives_the_same_key_even_after_a_lost_disk() {
+    let mut cluster = Cluster::ready("1x1x1x1", 1);
+    let Request::AddUnit { unit, .. } = addition("Engines", "d1") else { unreachable!() };
+    let request = Request::AddUnit { unit, key: Some("k".into()) };
+    let key = key_from(&mut cluster, "ic", request.clone());
+    assert!(cluster.disk("ic").iter().all(|(_, row)| !String::from_utf8_lossy(row).contains(&key)));
+    for disk in [StartDisk::Kept, StartDisk::Empty] {
+        cluster.run_for(10 * SECOND);
+        cluster.restart("ic", disk);
+        cluster.run_until_ready();
+        assert_eq!(key_from(&mut cluster, "ic", request.clone()), key);
+    }
+}
+
+#[test]
+fn an_order_does_not_wait_for_the_changes_of_other_divisions() {
+    let mut cluster = Cluster::ready("2x1x1x1", 1);
+    cluster.kill(FAR);
+    for number in 0..400 {
+        cluster.call("ic", addition(&format!("Crew {number}"), STRIKE)).unwrap();
+    }
+    cluster.run_for(2 * MINUTE);
+    let id = cluster.at("d2").evacuate("d2");
+    cluster.start(FAR, StartDisk::Empty);
+    cluster.expect_delivery(FAR, &id);
+    cluster.expect("it is ready", |cluster| cluster.at(FAR).is_ready());
+    let early = units_at(&mut cluster, FAR);
+    assert!(early.stale && early.units.len() < 200, "{}", early.units.len());
+    assert!(cluster.run_until(2 * MINUTE, |cluster| !units_at(cluster, FAR).stale));
+    assert_eq!(units_at(&mut cluster, FAR).units.len(), 407);
+}
+
+#[test]
+fn a_new_node_gets_the_present_tree_and_not_its_history() {
+    let mut cluster = Cluster::ready("2x2x1x1", 1);
+    cluster.call("ic", addition("Visitors", STRIKE)).unwrap();
+    cluster.run_for(2 * MINUTE);
+    let backup = cluster.snapshot(FAR);
+    for parent in ["d1-s2", STRIKE].repeat(10) {
+        cluster.call("ic", transfer(CREW, parent)).unwrap();
+    }
+    cluster.call("ic", retirement("Visitors", true)).unwrap();
+    // One that knew of the visitors must be told that they have gone.
+    for (disk, held) in [(StartDisk::Empty, 1), (backup, 3)] {
+        cluster.run_for(MINUTE);
+        cluster.restart(FAR, disk);
+        cluster.run_for(MINUTE);
+        assert_eq!(units_at(&mut cluster, FAR).units, units_at(&mut cluster, "ic").units);
+        assert_eq!(cluster.at(FAR).counter("held_tree_changes"), held);
+    }
+}
