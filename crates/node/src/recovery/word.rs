@@ -140,7 +140,11 @@ impl Recovering<'_> {
         let in_touch = if crew == Some(self.me) { IdSet::default() } else { self.in_touch(id).intersection(&wanted) };
         // We hold another division's records only while we serve someone from there, so what we once heard of it may be gone.
         let told = IdSet::union(self.level_adverts(Some(id)).map(|(_, advert)| &advert.word.heard));
-        let lapsed = view.minus(&view_of(tree, self.replica.unit_of(self.me))).minus(&self.route.below).minus(&told);
+        // The deputy lets a division speak for its units, as we do. So it is told only what the divisions say now.
+        let lapsed = match tree.other_post(self.me) == Some(id) {
+            true => view.minus(&tree.posts()).minus(&told),
+            false => view.minus(&view_of(tree, self.replica.unit_of(self.me))).minus(&self.route.below).minus(&told),
+        };
         Word { heard: self.progress.heard.nodes.intersection(&view).minus(&lapsed), in_touch, ..Word::default() }
     }
 
@@ -215,6 +219,7 @@ impl Recovering<'_> {
             Some(side) if !is_above && side.below.iter().all(|unit| !tree.contains(NodeId(unit), self.me)) => {
                 IdSet::default()
             }
+            _ if is_above && tree.other_post(self.me) == Some(id) => IdSet::default(),
             _ if !is_above || self.replica.parent() == Some(id) => ours.minus(in_touch),
             _ => {
                 let division = tree.ancestor(own, Tier::Division).filter(|_| advert.reach.meets(&tree.posts()));

@@ -324,7 +324,7 @@ impl Routing<'_> {
         let carries_others = |id: NodeId, peer: &Peer| {
             tree.is_unit(id)
                 && peer.is_attached()
-                && peer.exchange.as_ref().is_some_and(|with| tree.is_post(id) || !with.interest.places().eq([id]))
+                && peer.exchange.as_ref().is_some_and(|with| !with.interest.places().eq([id]))
         };
         let carriers = self.peers.iter().filter(|&(&id, peer)| peer.is_upstream || carries_others(id, peer));
         self.route.carriers = carriers.map(|(&id, _)| id).collect();

@@ -17,6 +17,9 @@ pub type Links = SmallVec<[NodeId; 2]>;
 
 impl Replicating<'_> {
     /// Those towards its ancestors: the way up, and any link down with one of them, or the device, on its side.
+    ///
+    /// A division also sends straight to the deputy. A link needs half a minute to introduce a division's devices, and longer to learn
+    /// their courses, so one that began at the death of `ic` would give old positions when they matter most.
     pub(super) fn links_for_telemetry(&self, device: NodeId, source: Source) -> Links {
         let from_above = self.is_from_above(source);
         let goes = |id: &NodeId| match self.peers.get(id).filter(|_| Some(*id) != source) {
@@ -24,14 +27,15 @@ impl Replicating<'_> {
                 !from_above && (!exchange.telemetry.is_confined || self.has_ancestor_beyond(device))
             }
             Some(peer @ Peer { exchange: Some(exchange), .. }) => {
-                peer.is_attached() && exchange.interest.serves(device)
+                (peer.is_attached() && exchange.interest.serves(device))
+                    || (!from_above && self.incident.tree.is_deputy(*id))
             }
             _ => false,
         };
         if self.route.is_stale {
             return self.peers.keys().copied().filter(goes).collect();
         }
-        let chain = self.incident.tree.lineage(self.replica.crew_of(device)).chain([device]);
+        let chain = self.incident.tree.chain_of_command(self.replica.crew_of(device)).chain([device]);
         let carriers = &self.route.carriers;
         chain.filter(|id| !carriers.contains(id)).chain(carriers.iter().copied()).filter(goes).collect()
     }
