@@ -296,6 +296,11 @@ impl Topology {
         self.founding.listing(node)
     }
 
+    /// An enrolled device has only its code here.
+    pub fn name(&self, node: NodeId) -> String {
+        self.listing(node).map_or_else(|| self.code(node), |listing| listing.name.to_owned())
+    }
+
     /// A founder or the deputy, by its name.
     pub fn find(&self, name: &str) -> Option<NodeId> {
         self.founding.find(name).or_else(|| self.deputy().filter(|_| name.eq_ignore_ascii_case(DEPUTY_NAME)))

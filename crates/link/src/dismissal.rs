@@ -1,7 +1,7 @@
 //! What a unit sends in place of a welcome to a radio that it shuts out: a few bytes that tell it why.
 //!
 //! They go a piece for each hello, so that the unit keeps nothing for that radio. Only the radio can read them, but
-//! nothing here proves who sent them.
+//! nothing here proves who sent them. A summons goes in the same pieces.
 
 use serde::{Deserialize, Serialize};
 
@@ -21,6 +21,10 @@ pub struct Piece {
 }
 
 impl Piece {
+    pub fn all_of(bytes: &[u8]) -> impl Iterator<Item = Self> {
+        (0..=u8::MAX).zip(bytes.chunks(PIECE_BYTES)).filter_map(|(turn, _)| Self::cut(bytes, turn))
+    }
+
     /// Successive turns give each piece. `None` if the reason is empty or far too long.
     pub fn cut(reason: &[u8], turn: u8) -> Option<Self> {
         let count = u8::try_from(reason.chunks(PIECE_BYTES).len()).ok()?;

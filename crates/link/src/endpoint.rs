@@ -65,6 +65,8 @@ pub enum Incoming {
     WornOut(NodeId),
     /// Someone has sent this with [`Endpoint::dismiss`]. It may be anyone.
     Dismissed(Vec<u8>),
+    /// What was given to [`Endpoint::summon`]. It may be from anyone.
+    Summoned(Vec<u8>),
     /// Nothing needs doing.
     Ignored,
     /// With a hint to send back, in case the sender is a neighbour from before our restart, or one that is set up wrong.
@@ -194,6 +196,26 @@ impl<T> Endpoint<T> {
         Some(Transmit { peer, heard_at: Some(from), bytes: Packet::Dismissal(&sealed).to_bytes() })
     }
 
+    /// Tells a unit, or a device that has dialled us before, what it needs to dial us. Only that node can read it.
+    pub fn summon(&mut self, peer: NodeId, news: &[u8]) -> Vec<Transmit> {
+        let (key, heard_at) = match (self.identity.directory.key_to_dial(peer), self.links.get(&peer)) {
+            (None, Some(link)) => (link.key, link.address),
+            (key, _) => (key, None),
+        };
+        let seal = |piece: Piece| {
+            let sealed = self.identity.seal_for(&key?, &postcard::to_stdvec(&piece).ok()?)?;
+            Some(Transmit { peer, heard_at, bytes: Packet::Summons(&sealed).to_bytes() })
+        };
+        Piece::all_of(news).filter_map(seal).collect()
+    }
+
+    fn receive_piece(&mut self, sealed: &[u8], whole: fn(Vec<u8>) -> Incoming) -> Incoming {
+        match self.identity.open(sealed).map(|plain| postcard::from_bytes(&plain)) {
+            Some(Ok(piece)) => self.dismissals.add(piece).map_or(Incoming::Ignored, whole),
+            _ => Incoming::Refused(Refusal::Unreadable, None),
+        }
+    }
+
     pub fn beckon(&self, device: NodeId) -> Transmit {
         self.transmit(device, Packet::Beckon(self.identity.node).to_bytes())
     }
@@ -231,10 +253,8 @@ impl<T> Endpoint<T> {
             }
             Packet::Invitation(crew) => Incoming::Invited(crew),
             Packet::Terms(terms) => self.receive_terms(from, terms),
-            Packet::Dismissal(sealed) => match self.identity.open(sealed).map(|plain| postcard::from_bytes(&plain)) {
-                Some(Ok(piece)) => self.dismissals.add(piece).map_or(Incoming::Ignored, Incoming::Dismissed),
-                _ => Incoming::Refused(Refusal::Unreadable, None),
-            },
+            Packet::Dismissal(sealed) => self.receive_piece(sealed, Incoming::Dismissed),
+            Packet::Summons(sealed) => self.receive_piece(sealed, Incoming::Summoned),
         };
         if matches!(incoming, Incoming::Frame { .. } | Incoming::Opened(_)) {
             self.retries.end(from);
@@ -351,6 +371,7 @@ impl<T> Endpoint<T> {
         let kbps = self.identity.directory.kbps_between([self.identity.node, peer]);
         let link = self.links.entry(peer).or_default();
         link.doubt(now);
+        link.key = Some(key);
         let offer = link.offers.add(hello.ticket, self.identity.draw_ticket(), |ticket| {
             let (welcome, keys) = hello.answer(ticket)?;
             let session =

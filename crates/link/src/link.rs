@@ -23,6 +23,8 @@ pub struct Dialling {
 
 pub struct Link<T> {
     pub address: Option<Address>,
+    /// That of its last hello.
+    pub key: Option<[u8; 32]>,
     pub session: Option<Box<Session<T>>>,
     /// A private link has a channel to itself, which begins afresh with each session.
     channel: Option<Box<Channel>>,
@@ -40,6 +42,7 @@ impl<T> Default for Link<T> {
         let offers = Offers::default();
         Self {
             address: None,
+            key: None,
             session: None,
             channel: None,
             offers,

@@ -21,6 +21,7 @@ const BECKON: u8 = 0xc3;
 const DISMISSAL: u8 = 0xc4;
 const HAIL: u8 = 0xc5;
 const INVITATION: u8 = 0xc6;
+const SUMMONS: u8 = 0xcf;
 
 /// Enough to tell a few things apart. It is no defence against a forger.
 pub type Digest = [u8; 4];
@@ -71,6 +72,8 @@ pub enum Packet<'a> {
     Invitation(NodeId),
     Terms(&'a [u8]),
     Dismissal(&'a [u8]),
+    /// A piece of what a node must know before it can dial the sender.
+    Summons(&'a [u8]),
 }
 
 impl<'a> Packet<'a> {
@@ -97,6 +100,7 @@ impl<'a> Packet<'a> {
             INVITATION => Self::Invitation(node()?),
             TERMS => Self::Terms(rest),
             DISMISSAL => Self::Dismissal(rest),
+            SUMMONS => Self::Summons(rest),
             _ => return None,
         })
     }
@@ -122,6 +126,7 @@ impl<'a> Packet<'a> {
             Self::OldReset(node) => join(&[RESET], &node.0.to_be_bytes()),
             Self::Terms(terms) => join(&[TERMS], terms),
             Self::Dismissal(sealed) => join(&[DISMISSAL], sealed),
+            Self::Summons(sealed) => join(&[SUMMONS], sealed),
             Self::Beckon(node) => join(&[BECKON], &node.0.to_be_bytes()),
             Self::Hail(ref reach) => join(&[HAIL], &reach.to_bytes()),
             Self::Invitation(node) => join(&[INVITATION], &node.0.to_be_bytes()),

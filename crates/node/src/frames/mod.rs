@@ -9,6 +9,7 @@ mod records;
 mod send;
 mod sessions;
 mod shares;
+mod summons;
 mod turn;
 
 pub use compose::Sent;

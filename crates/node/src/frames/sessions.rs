@@ -11,7 +11,10 @@ impl Framing<'_> {
                 peer.hello.get_or_insert((self.now, 0));
                 peer.wake();
             }
-            Some(_) if self.incident.tree.is_device(id) => self.transmit(self.endpoint.beckon(id)),
+            Some(_) if self.incident.tree.is_device(id) => {
+                self.summon(id, std::iter::empty());
+                self.transmit(self.endpoint.beckon(id));
+            }
             _ => {}
         }
     }

@@ -34,6 +34,7 @@ impl Node {
             Incoming::Answer(welcome) if self.framer().dismisses(welcome.peer) => self.counters.handshakes_refused += 1,
             Incoming::Answer(welcome) => self.framer().transmit(welcome),
             Incoming::Dismissed(reason) => self.replicator().receive_dismissal(&reason),
+            Incoming::Summoned(news) => self.replicator().receive_summons(&news),
             Incoming::Reset(peer) => self.framer().seek_new_session(peer),
             Incoming::WornOut(peer) => {
                 self.counters.keys_worn_out += 1;

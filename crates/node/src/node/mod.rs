@@ -237,6 +237,7 @@ impl Node {
         self.router().tick();
         self.replicator().review_upstreams();
         self.reroute();
+        self.framer().summon_silent_units();
         self.saver().tick();
         self.writer().tick();
         self.presence().tick();

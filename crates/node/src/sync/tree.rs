@@ -30,18 +30,26 @@ impl Replicating<'_> {
         self.answer_source(Some(from), Key::TreeChange(change.id()), false);
         // The retirement of a unit elsewhere is not compared, so it goes in answer to any word of that unit.
         let later = tree.changes_of(change.unit).filter(|held| held.supersedes(change));
-        for answer in later.clone().chain(tree.retirements_of(change.unit).filter(|_| change.retirees().is_none())) {
+        for answer in later.chain(tree.retirements_of(change.unit).filter(|_| change.retirees().is_none())) {
             self.answer_source(Some(from), Key::TreeChange(answer.id()), true);
         }
-        if later.count() == 0 {
-            self.merge_tree_change(change, made_since, Some(from));
+        self.merge_tree_change(change, made_since, Some(from));
+    }
+
+    /// Anyone can send one, so only a post's signature counts.
+    pub(crate) fn receive_summons(&mut self, news: &[u8]) {
+        let holds =
+            |change: &TreeChange| change.is_well_formed(&self.incident.tree) && change.is_genuine(self.incident);
+        match postcard::from_bytes(news).ok().filter(holds) {
+            Some(change) => self.merge_tree_change(&Arc::new(change), None, None),
+            None => self.counters.signatures_refused += 1,
         }
     }
 
     /// Its signature has been checked.
     pub(crate) fn merge_tree_change(&mut self, change: &Arc<TreeChange>, made_since: Option<Time>, source: Source) {
         let (id, before) = (change.id(), self.replica.tree().clone());
-        if before.change(id).is_some() {
+        if before.changes_of(id.unit).any(|held| held.id() == id || held.supersedes(change)) {
             return;
         }
         if let Some(retirees) = change.retirees() {

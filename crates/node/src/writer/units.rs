@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::sync::Arc;
 
-use echelon_api::{ApiError, ErrorCode, NewUnit, Reply, Request, Unit, UnitAdded, UnitChange, UnitRetired};
+use echelon_api::{ApiError, Doubt, ErrorCode, NewUnit, Reply, Request, Unit, UnitAdded, UnitChange, UnitRetired};
 use echelon_crdt::{IdSet, fingerprint};
 use echelon_incident::{Act, DEPUTY_NAME, NodeId, Retirees, Tier, TreeChange, address, name};
 
@@ -82,15 +82,17 @@ impl Drafting<'_> {
 
     /// The reply to an addition that this post has signed.
     fn added_by(&self, change: &Arc<TreeChange>) -> Option<UnitAdded> {
-        let Act::Add { parent, name, .. } = &change.act else { return None };
+        let Act::Add { parent, name, address, .. } = &change.act else { return None };
         let tree = self.incident.tree.with_changes([change.clone()]);
         let (_, credentials) = self.credentials.for_new_unit(change.unit, *parent, name, None);
+        let no_address =
+            format!("{name} has no address, so no one below or beside it can dial it over a link. Give it one.");
         Some(UnitAdded {
             unit: name.clone(),
             tier: tree.tier(change.unit).name().to_owned(),
             parent: self.name(*parent),
             key: credentials.to_start_in(&tree).to_text(),
-            doubts: Vec::new(),
+            doubts: address.is_none().then(|| Doubt::new("no_address", no_address)).into_iter().collect(),
         })
     }
 

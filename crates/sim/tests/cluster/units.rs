@@ -62,6 +62,18 @@ fn an_added_division_is_served_and_outlives_any_lost_disk() {
 }
 
 #[test]
+fn a_device_that_loses_its_disk_in_an_added_crew_is_told_how_to_dial_it() {
+    let mut cluster = Cluster::changing("2x1x1x1", false, &[("d1", "1x1")], 1);
+    bring_in(&mut cluster, &["d1-s2", "d1-s2-c1", "d1-s2-c1-u1"]);
+    cluster.run_for(20 * SECOND);
+    cluster.at(FAR).call(place("d1-s2-c1")).unwrap();
+    cluster.walk(FAR, "d1-s2-c1");
+    cluster.run_for(MINUTE);
+    cluster.restart(FAR, StartDisk::Empty);
+    cluster.expect_service(FAR);
+}
+
+#[test]
 fn units_whose_relays_have_yet_to_start_keep_no_one_stale_and_block_no_enrolment() {
     let mut cluster = Cluster::ready("2x1x1x1", 1);
     cluster.run_for(20 * SECOND);

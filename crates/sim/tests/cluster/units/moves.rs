@@ -102,7 +102,7 @@ fn a_moved_crew_that_loses_its_disk_is_found_by_its_new_parent() {
     cluster.call("ic", transfer(CREW, "d2-s1")).unwrap();
     await_saved_move(&mut cluster, CREW, "d2-s1");
     cluster.relink(CREW, "d2-s1");
-    cluster.settle(CREW);
+    cluster.sever(|lower, upper| lower == CREW && upper.starts_with("d1"));
     cluster.run_for(MINUTE);
     [CREW, DEVICE].into_iter().for_each(|node| cluster.restart(node, StartDisk::Empty));
     await_saved_move(&mut cluster, CREW, "d2-s1");

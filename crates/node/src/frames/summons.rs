@@ -1,0 +1,44 @@
+//! The lower end opens a link, so it must know whom to dial, where, and under which key. One that was out of reach during a
+//! change, or has lost its disk since, may not. So a unit sends the signed changes that say so to a child that it does not hear.
+
+use echelon_crdt::{SECOND, Time};
+use echelon_incident::{NodeId, TreeChange};
+
+use super::Framing;
+use crate::period::Timer;
+
+const SUMMONS_PERIOD: Timer = Timer::new(5 * SECOND, 20);
+
+impl Framing<'_> {
+    /// At every tick. Each child has its own second.
+    pub fn summon_silent_units(&mut self) {
+        let (tree, me) = (&self.incident.tree, self.me);
+        if tree.changes().is_empty() || self.is_device || tree.is_crew(me) {
+            return;
+        }
+        let (second, period) = (self.now / SECOND, SUMMONS_PERIOD.at(self.replica.path_period) / SECOND);
+        let has_turn = |child: &u32| (second + Time::from(*child)) % period == 0;
+        for child in tree.child_set(me).iter().filter(has_turn).map(NodeId) {
+            let may_be_on = !tree.is_retired(child) || tree.leaving().contains(child.0);
+            let moves = tree.changes_of(child).filter(|change| change.is_move());
+            // Its key has brought it what its first parent was added with.
+            let may_be_lost = moves.clone().count() > 0 || self.own_particulars().any(|change| change.name().is_none());
+            if may_be_on && may_be_lost && !self.peers.get(&child).is_some_and(|peer| peer.is_alive) {
+                self.summon(child, moves.map(|change| &**change));
+            }
+        }
+    }
+
+    pub(super) fn summon<'a>(&mut self, node: NodeId, moves: impl Iterator<Item = &'a TreeChange>) {
+        let encode = |change: &TreeChange| postcard::to_stdvec(change).expect("a change serialises");
+        for news in Vec::from_iter(self.own_particulars().map(encode).chain(moves.map(encode))) {
+            self.endpoint.summon(node, &news).into_iter().for_each(|piece| self.transmit(piece));
+        }
+    }
+
+    /// The changes that give this unit's key and address.
+    fn own_particulars(&self) -> impl Iterator<Item = &TreeChange> {
+        let own = self.incident.tree.changes_of(self.me).map(|change| &**change);
+        own.filter(|change| !change.is_move() && change.retirees().is_none())
+    }
+}
