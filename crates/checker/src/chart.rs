@@ -41,13 +41,15 @@ pub struct Chart {
     moved: BTreeMap<NodeId, NodeId>,
     /// For a moved unit that still has links to former parents: those, with the earliest first.
     old_parents: BTreeMap<NodeId, Vec<NodeId>>,
+    /// The id and the code that a post has given to each added unit.
+    numbers: BTreeMap<NodeId, (u32, Arc<str>)>,
 }
 
 /// A tree that stays as it was founded.
 impl From<Tree> for Chart {
     fn from(tree: Tree) -> Self {
-        let (added, absent, moved, old_parents) = Default::default();
-        Self { births: Arc::new(tree), has_deputy: false, added, absent, moved, old_parents }
+        let (added, absent, moved, old_parents, numbers) = Default::default();
+        Self { births: Arc::new(tree), has_deputy: false, added, absent, moved, old_parents, numbers }
     }
 }
 
@@ -81,12 +83,17 @@ impl Chart {
             let parent = births.find(&addition.parent).expect("a tree that grows keeps its names");
             heads.extend(births.children(parent).last().map(|unit| births.name(unit)));
         }
-        let mut chart = Self { has_deputy, ..Self::from(births) };
+        let mut chart = Self::founded(births, has_deputy);
         let heads: BTreeSet<_> = heads.iter().filter_map(|name| chart.find(name)).collect();
         let head_of = |node| Some((node, chart.lineage(node).find(|above| heads.contains(above))?));
         chart.added = Arc::new(chart.nodes().filter_map(head_of).collect());
         chart.absent = chart.added.keys().copied().collect();
         Ok(chart)
+    }
+
+    /// The same for a tree that nothing is to be added to.
+    pub fn founded(tree: Tree, has_deputy: bool) -> Self {
+        Self { has_deputy, ..Self::from(tree) }
     }
 
     fn slot(&self, born: NodeId) -> NodeId {
@@ -180,8 +187,14 @@ impl Chart {
 
     /// The crew in which the radio of this code was enrolled, if it is the code of an enrolled radio.
     pub fn crew_of_code(&self, code: &str) -> Option<NodeId> {
-        let radio = self.births.find_code(code).filter(|&radio| self.births.is_spare(radio))?;
-        self.births.parent(radio).map(|crew| self.slot(crew))
+        if let Some(radio) = self.births.find_code(code) {
+            return self.births.parent(radio).filter(|_| self.births.is_spare(radio)).map(|crew| self.slot(crew));
+        }
+        self.added_by_code(code.split_once("-x")?.0).filter(|&crew| self.is_crew(crew))
+    }
+
+    pub fn added_by_code(&self, code: &str) -> Option<NodeId> {
+        self.numbers.iter().find(|(_, (_, given))| **given == *code).map(|(&unit, _)| unit)
     }
 
     /// The unit in which a node is born. A post has none.
@@ -262,8 +275,14 @@ impl Chart {
         if unit == TOP {
             return self.deputy();
         }
-        let ring = self.children(self.parent(unit).filter(|_| self.is_unit(unit) && self.exists(unit))?);
-        ring.iter().copied().find(|&other| other > unit).or(Some(ring[0]).filter(|&first| first != unit))
+        let mut ring = self.children(self.parent(unit).filter(|_| self.is_unit(unit) && self.exists(unit))?);
+        ring.retain(|&other| other != unit);
+        ring.into_iter().min_by_key(|&other| (self.ring_place(other) < self.ring_place(unit), self.ring_place(other)))
+    }
+
+    /// A ring goes by the nodes' own ids, and those of added units come after all the founders'.
+    fn ring_place(&self, unit: NodeId) -> (Option<u32>, NodeId) {
+        (self.added_with(unit).map(|_| self.numbers.get(&unit).map_or(u32::MAX, |number| number.0)), unit)
     }
 
     /// The next unit in its parent's ring.
@@ -278,7 +297,8 @@ impl Chart {
             return Vec::from_iter((self.deputy() == Some(unit)).then_some(TOP));
         }
         // In a ring of two each is the other's next, and the first dials.
-        let ring = self.ring_next(unit).filter(|&next| unit < next || self.ring_next(next) != Some(unit));
+        let is_first = |next| self.ring_place(unit) < self.ring_place(next);
+        let ring = self.ring_next(unit).filter(|&next| is_first(next) || self.ring_next(next) != Some(unit));
         let spare = ring.into_iter().chain(self.standby(unit)).filter(|&other| neighbours || self.is_post(other));
         let mut uppers: Vec<_> = self.parent(unit).into_iter().chain(spare).collect();
         for old in self.old_parents(unit) {

@@ -33,6 +33,7 @@
 //! | just before a start | the node's parent and child units | roster, commands and maydays |
 //! | from a start until its status names no one as unheard | the node | status, commands and maydays, often; then the roster |
 //! | from a call that moves a unit until it has saved that | the unit | status, often |
+//! | if the tree changes, every 5 s and after `Check` | the nodes that are read then | units |
 //! | after a move, and after a `reassign` enters the inbox | the device | status |
 //! | every 500 ms, for 30 s after a cut ends | the post in charge | positions and roster of the unit that was cut off |
 //! | if the telemetry cap may be reached | each division | a standing poll on telemetry, so that whole events are counted before they are folded |

@@ -14,8 +14,10 @@ mod fleet;
 mod history;
 mod hosts;
 mod meter;
+mod newcomers;
 mod rig;
 mod stopwatch;
+mod terrain;
 pub mod up;
 
 pub use addresses::Addresses;

@@ -1,13 +1,14 @@
 //! Puts a conductor's actions into effect, on real processes and in real time.
 
 use std::ffi::OsString;
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::mpsc::{self, Receiver, Sender};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use echelon_daemon::folder::{AddressBook, IncidentDir, NodeFolder};
-use echelon_incident::{NodeId, Role, Settings, Tree};
+use echelon_incident::{NodeId, Role, Settings, Tier, Tree};
 use echelon_radio::RadioId;
 use echelon_scenario::{Action, Chart, Conductor, Ids, Micros, Nets, Phase, Share, StartDisk};
 
@@ -16,6 +17,7 @@ use crate::fleet::{FILES_PER_NODE, Fleet, NodePlan, Order};
 use crate::history::{Note, Scribe};
 use crate::hosts::{Hosts, HostsArgs, Pulse, Run};
 use crate::meter::Meter;
+use crate::terrain::Place;
 use crate::{Addresses, Emulator, Stopwatch};
 
 /// A modem's port, and its client.
@@ -25,6 +27,8 @@ const FILES_BESIDES: u64 = 256;
 const TURN_US: Micros = 100_000;
 const AWAITED_TOLD_EVERY: Micros = 10_000_000;
 const EMULATED_ADDRESSES: &str = "emulated-addresses.txt";
+/// How many nodes a rig on one machine can [take on](Rig::take_on).
+pub const NEWCOMERS_MAX: u32 = 1024;
 pub const LOGS: &str = "logs";
 
 // What `drill` and `up` share on the command line.
@@ -52,7 +56,7 @@ pub struct Site {
 impl Site {
     /// Once in a process, as it takes over SIGINT, SIGTERM and SIGHUP.
     pub fn prepare(args: &RigArgs, chart: &Chart, seed: u64, hosts: Option<(&Hosts, Sender<Note>)>) -> Result<Self> {
-        let (all, most) = (chart.node_count(), Addresses::NODES_MAX);
+        let (all, most) = (chart.node_count(), Addresses::NODES_MAX - NEWCOMERS_MAX);
         ensure!(
             all <= most,
             "emulated radios serve {most} nodes at most, not {all}; choose a smaller shape, or use `echelon sim`"
@@ -97,10 +101,12 @@ impl Site {
         self.emulator.addresses()
     }
 
-    /// For the units of the tree that `init` makes.
+    /// For the units that `init` makes.
     pub fn address_book(&self, tree: &Tree) -> AddressBook {
         let ids = Ids::new(&self.chart);
-        AddressBook::from_fn(tree, |unit| self.addresses().proxy(ids.slot(unit).expect("each founder has a slot")))
+        let proxy = |slot| self.addresses().proxy(slot);
+        let book = AddressBook::from_fn(tree, |unit| proxy(ids.slot(unit).expect("each founder has a slot")));
+        self.chart.deputy().into_iter().fold(book, |book, deputy| book.with_deputy(tree, proxy(deputy)))
     }
 
     pub fn add_nets(&mut self, nets: &Nets, seed: u64) -> Result<()> {
@@ -132,22 +138,32 @@ impl Site {
         let book = dir.path().join(EMULATED_ADDRESSES);
         self.address_book(tree).write(&book, tree)?;
         let plan = |node| {
-            let (name, api) = (self.chart.name(node), self.addresses().own(node));
+            let (name, tier) = (self.chart.name(node), self.chart.tier(node));
             let folder = NodeFolder::in_incident(dir.path(), &name);
-            let log = logs.join(folder.path().file_name().unwrap_or_default()).with_added_extension("log");
-            let is_device = self.chart.is_device(node);
-            let mut plan = NodePlan { node, name, is_device, folder, args: Vec::new(), api, log, clock: None };
-            plan.args.extend(["listen", "api"].map(|option| format!("--{option}={api}").into()));
-            plan.args.extend(["--addresses".into(), book.clone().into()]);
+            let mut plan = plan(dir, self.addresses(), node, (name, tier), folder);
             plan.args.extend(self.radios(&dir.incident().settings, node));
             adjust(node, &mut plan).map(|()| plan)
         };
         let plans = self.share.nodes().map(plan).collect::<Result<_>>()?;
-        let Self { executable, share, emulator, pulse, sender, events, .. } = self;
+        let Self { chart, executable, share, emulator, pulse, sender, events } = self;
         let clock = pulse.as_ref().map_or_else(Stopwatch::start, |pulse| pulse.clock.clone());
         let fleet = Fleet::new(executable, plans, clock.clone(), sender)?;
-        Ok(Rig { fleet, emulator, events, clock, share, pulse, scribe: None })
+        Ok(Rig { chart, fleet, emulator, events, clock, share, pulse, scribe: None })
     }
+}
+
+fn plan(
+    dir: &IncidentDir,
+    addresses: Addresses,
+    node: NodeId,
+    (name, tier): (String, Tier),
+    folder: NodeFolder,
+) -> NodePlan {
+    let (api, is_device) = (addresses.own(node), tier == Tier::Device);
+    let log = dir.path().join(LOGS).join(folder.path().file_name().unwrap_or_default()).with_added_extension("log");
+    let mut args = Vec::from(["listen", "api"].map(|option| format!("--{option}={api}").into()));
+    args.extend(["--addresses".into(), dir.path().join(EMULATED_ADDRESSES).into()]);
+    NodePlan { node, name, is_device, folder, args, api, log, clock: None }
 }
 
 fn make_room_for_files(nodes: u32, radios: u64) -> Result<()> {
@@ -173,6 +189,7 @@ pub enum Turn {
 
 /// A running incident. Dropping it stops every node.
 pub struct Rig {
+    chart: Chart,
     fleet: Fleet,
     emulator: Emulator,
     events: Receiver<Event>,
@@ -185,7 +202,24 @@ pub struct Rig {
 
 impl Rig {
     pub fn start_nodes(&self) {
-        self.share.nodes().for_each(|node| self.fleet.order(node, Order::Start(StartDisk::Kept)));
+        let first = self.share.nodes().filter(|&node| self.chart.exists(node));
+        first.for_each(|node| self.fleet.order(node, Order::Start(StartDisk::Kept)));
+    }
+
+    /// Starts a node that the chart does not have, in the next slot. Others reach it through the emulator at `dialled_at`.
+    pub fn take_on(
+        &mut self,
+        dir: &IncidentDir,
+        (name, tier): (String, Tier),
+        folder: NodeFolder,
+        dialled_at: Option<SocketAddr>,
+    ) -> Result<Place> {
+        let (node, addresses) = (NodeId(self.fleet.size()), self.emulator.addresses());
+        let place = Place::new((name.clone(), tier), None, addresses.own(node), &folder)?;
+        self.emulator.add_proxy(node, dialled_at)?;
+        self.fleet.add(plan(dir, addresses, node, (name, tier), folder));
+        self.fleet.order(node, Order::Start(StartDisk::Kept));
+        Ok(place)
     }
 
     /// Runs for a tenth of a second, or until there is something for the caller to know.
@@ -228,7 +262,7 @@ impl Rig {
     }
 
     fn act(&self, action: Action) -> Result<()> {
-        match action {
+        match action.addressed(&self.chart, |unit| self.emulator.addresses().proxy(unit)) {
             Action::Phase(_) => {}
             Action::Link { ends, state } => {
                 self.pulse.iter().for_each(|pulse| pulse.watch(self.share.owner(ends.upper)));

@@ -5,13 +5,15 @@ use std::process::ExitCode;
 use std::sync::mpsc;
 
 use anyhow::{Result, ensure};
-use echelon_daemon::folder::{BASE_PORT_DEFAULT, DIR_DEFAULT, IncidentDir};
+use echelon_daemon::folder::{BASE_PORT_DEFAULT, DIR_DEFAULT, IncidentDir, NodeFolder, local_deputy};
 use echelon_incident::{NetSettings, NodeId, Radio, Settings, Shape, Tree};
 use echelon_radio::{LinkConditions, NetConditions};
-use echelon_scenario::{Conductor, Endless, Load, Nets, ProgressView, START_UP_USUAL, Share, Stage, print};
+use echelon_scenario::{Chart, Conductor, Endless, Load, Nets, ProgressView, START_UP_USUAL, Share, Stage, print};
 
 use crate::field::Field;
+use crate::newcomers::Newcomers;
 use crate::rig::{LOGS, RigArgs, Site, Turn};
+use crate::terrain::{Place, Terrain};
 
 const SHAPE_DEFAULT: &str = "2x2x5x10";
 
@@ -23,6 +25,9 @@ pub struct UpArgs {
     /// For a new incident: divisions, strike teams in each, crews in each, devices in each [default: 2x2x5x10]
     #[arg(long)]
     pub shape: Option<Shape>,
+    /// For a new incident: a second command post, ic2
+    #[arg(long, conflicts_with = "hosts")]
+    pub deputy: bool,
     /// Feed the nodes no sample events, moves or notices
     #[arg(long)]
     pub no_traffic: bool,
@@ -41,11 +46,14 @@ pub fn run(args: &UpArgs, net: Option<NetSettings>) -> Result<ExitCode> {
         .as_ref()
         .map_or_else(|| Settings { net, ..Settings::default() }, |dir| dir.incident().settings.clone());
     let hosts = args.rig.hosts.resolve(&tree, &(&tree, &settings))?;
-    let share = hosts.as_ref().map_or_else(|| Share::whole(&tree), |hosts| hosts.share.clone());
-    existing.iter().try_for_each(|dir| check_nodes(dir, &share))?;
+    let has_deputy = existing.as_ref().map_or(args.deputy, |dir| dir.incident().tree.deputy().is_some());
+    ensure!(!has_deputy || hosts.is_none(), "an incident with a deputy runs on one machine; leave out --hosts");
+    let chart = Chart::founded(tree.clone(), has_deputy);
+    let share = hosts.as_ref().map_or_else(|| Share::whole_chart(&chart), |hosts| hosts.share.clone());
+    let folders = Vec::from_iter(share.nodes().map(|node| NodeFolder::in_incident(&args.dir, &chart.name(node))));
+    existing.iter().try_for_each(|_| check_nodes(&folders))?;
     // There is no history for the hosts' notes to go in.
-    let mut site =
-        Site::prepare(&args.rig, &tree.clone().into(), seed, hosts.as_ref().map(|hosts| (hosts, mpsc::channel().0)))?;
+    let mut site = Site::prepare(&args.rig, &chart, seed, hosts.as_ref().map(|hosts| (hosts, mpsc::channel().0)))?;
     nets(&settings).iter().try_for_each(|nets| site.add_nets(nets, seed))?;
     if hosts.is_some() && site.join()?.is_none() {
         return Ok(ExitCode::SUCCESS);
@@ -53,12 +61,15 @@ pub fn run(args: &UpArgs, net: Option<NetSettings>) -> Result<ExitCode> {
     let dir = match (existing, hosts) {
         (Some(dir), _) => dir,
         (None, Some(hosts)) => hosts.create_incident(&args.dir, &tree, settings)?,
-        (None, None) => IncidentDir::init(&args.dir, shape, settings, BASE_PORT_DEFAULT)?,
+        (None, None) => {
+            let given = has_deputy.then(|| local_deputy(&tree, BASE_PORT_DEFAULT)).into_iter().collect();
+            IncidentDir::init_at(&args.dir, tree, &given, settings, BASE_PORT_DEFAULT)?
+        }
     };
 
-    let result = serve(args, site, &dir, seed);
+    let result = serve(args, site, &dir, &chart, seed);
     // A killed node leaves its address behind, and the next run will have other ones.
-    for folder in share.nodes().map(|node| dir.node(node)) {
+    for folder in folders {
         if let Ok(_claim) = folder.claim() {
             folder.withdraw();
         }
@@ -87,12 +98,17 @@ fn reopen(args: &UpArgs, net: Option<&NetSettings>) -> Result<IncidentDir> {
         "{} holds an incident with other radios; leave out --nets to start it, or name another folder",
         args.dir.display()
     );
+    ensure!(
+        !args.deputy || dir.incident().tree.deputy().is_some(),
+        "{} holds an incident that was made with no deputy; leave out --deputy to start it, or name another folder",
+        args.dir.display()
+    );
     Ok(dir)
 }
 
 /// Each of this host's nodes must have its folder, and must not be running.
-fn check_nodes(dir: &IncidentDir, share: &Share) -> Result<()> {
-    for folder in share.nodes().map(|node| dir.node(node)) {
+fn check_nodes(folders: &[NodeFolder]) -> Result<()> {
+    for folder in folders {
         ensure!(
             folder.path().exists(),
             "{} is missing; if the incident was made with --hosts, give as many hosts and the same index",
@@ -103,13 +119,15 @@ fn check_nodes(dir: &IncidentDir, share: &Share) -> Result<()> {
     Ok(())
 }
 
-fn serve(args: &UpArgs, site: Site, dir: &IncidentDir, seed: u64) -> Result<()> {
-    let (tree, settings, addresses) = (&*dir.incident().founding, &dir.incident().settings, site.addresses());
+fn serve(args: &UpArgs, site: Site, dir: &IncidentDir, tree: &Chart, seed: u64) -> Result<()> {
+    let (settings, addresses) = (&dir.incident().settings, site.addresses());
     let Radio { kbps, mtu, duplex } = settings.radio;
+    let link = LinkConditions { kbps, mtu, duplex, ..LinkConditions::default() };
     let endless = Endless {
         tree: tree.clone(),
         neighbours: settings.neighbours,
-        link: LinkConditions { kbps, mtu, duplex, ..LinkConditions::default() },
+        link,
+        posts_kbps: settings.posts_kbps,
         net: nets(settings),
         start_up: START_UP_USUAL,
         load: (!args.no_traffic).then(|| sample_load(tree)),
@@ -144,12 +162,23 @@ fn serve(args: &UpArgs, site: Site, dir: &IncidentDir, seed: u64) -> Result<()> 
             dir.path().join(LOGS).display()
         ));
     }
-    let console = |node| Ok(echelon_console::link(addresses.own(node), &dir.node(node).token()?));
+    let place = |node| {
+        let folder = NodeFolder::in_incident(dir.path(), &tree.name(node));
+        Place::new((tree.name(node), tree.tier(node)), tree.parent(node), addresses.own(node), &folder)
+    };
+    let (mut field, mut newcomers) = (None, None);
     // A ridge would cut only this machine's links.
-    let field = share.is_whole().then(|| Field::serve(tree.clone(), tree.nodes().map(console).collect::<Result<_>>()?));
-    let mut field = field.transpose()?;
+    if share.is_whole() {
+        let mut terrain = Terrain::default();
+        tree.nodes().try_for_each(|node| place(node).map(|place| terrain.add(place)))?;
+        newcomers = Some(Newcomers::new(dir, &terrain));
+        field = Some(Field::serve(terrain)?);
+    }
     if share.has(NodeId::IC) {
-        print(format_args!("\nIncident command's console:\n\n    {}\n\n", console(NodeId::IC)?));
+        print(format_args!("\nIncident command's console:\n\n    {}\n\n", place(NodeId::IC)?.console));
+        if let Some(deputy) = tree.deputy() {
+            print(format_args!("The deputy's:\n\n    {}\n\n", place(deputy)?.console));
+        }
         if let Some(field) = &field {
             print(format_args!(
                 "To send a strike team behind a ridge, or open any device's page:\n\n    {}\n\n",
@@ -160,16 +189,19 @@ fn serve(args: &UpArgs, site: Site, dir: &IncidentDir, seed: u64) -> Result<()> 
     }
     print(format_args!("Ctrl-C stops every node{}.\n", if share.is_whole() { "" } else { " on this machine" }));
     while rig.turn(&mut conductor)? != Turn::Interrupted {
-        field.iter_mut().for_each(|field| field.apply(&mut conductor));
+        if let Some((field, newcomers)) = field.as_mut().zip(newcomers.as_mut()) {
+            newcomers.start_any(&mut rig, field.terrain())?;
+            field.apply(&mut conductor, rig.emulator(), link);
+        }
     }
     Ok(())
 }
 
 /// Devices report as in a scenario. Maydays and notices are rare enough for one person to read them all.
-fn sample_load(tree: &Tree) -> Load {
+fn sample_load(tree: &Chart) -> Load {
     let (load, devices) = (Load::default(), f64::from(tree.node_count() - tree.unit_count()));
     let one_a_minute = 1.0 / (60.0 * devices * load.events_per_s);
-    let capability_changes_per_h = if tree.listings().is_some() { 0.0 } else { load.capability_changes_per_h };
+    let capability_changes_per_h = if tree.is_listed() { 0.0 } else { load.capability_changes_per_h };
     Load {
         capability_changes_per_h,
         critical_share: load.critical_share.min(one_a_minute),

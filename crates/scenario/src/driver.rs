@@ -1,12 +1,13 @@
 //! What passes between the conductor and a driver.
 
 use std::fmt;
+use std::net::SocketAddr;
 
 use echelon_api::Request;
 use echelon_incident::NodeId;
 use echelon_radio::{LinkConditions, RadioId, Tuning};
 
-use crate::{Phase, TreeChange};
+use crate::{Chart, Phase};
 
 /// The longest `wait` that the conductor puts on a read, in seconds.
 pub const POLL_WAIT_S: f64 = 120.0;
@@ -69,7 +70,7 @@ pub enum Action {
         node: NodeId,
         share: f64,
     },
-    /// The device is killed. From its next start it is another radio, whose `node.key` has this text.
+    /// The node is killed, or has yet to start. From its next start it is the radio or relay whose `node.key` has this text.
     NewKey {
         node: NodeId,
         key: String,
@@ -79,24 +80,29 @@ pub enum Action {
         node: NodeId,
         offset_s: i64,
     },
-    /// Only a scenario that changes the tree has these.
+    /// Only a scenario with a stolen relay has these.
     Tree(TreeAction),
     /// A part of the run begins. Count usage from `Load`, and hand it in at `Heal`.
     Phase(Phase),
 }
 
+impl Action {
+    /// Lets a request for a new unit say where that is dialled, which only the driver knows.
+    #[must_use]
+    pub fn addressed(mut self, chart: &Chart, address: impl FnOnce(NodeId) -> SocketAddr) -> Self {
+        if let Self::Call { request: Request::AddUnit { unit, .. }, .. } = &mut self {
+            unit.address = chart.find(&unit.unit).map(|slot| address(slot).to_string());
+        }
+        self
+    }
+}
+
 #[derive(Debug, Clone, PartialEq)]
 pub enum TreeAction {
-    /// Ask a post for a change, and give its one outcome to [`handle_tree_outcome`](crate::Conductor::handle_tree_outcome).
-    /// Keep the folders that it makes, as the new nodes start from those. A change with no answer is asked for again with
-    /// the same `key`, which must make it once at most.
-    Change { id: CallId, post: NodeId, key: u64, change: TreeChange<NodeId> },
     /// In place of an [`Action::Kill`], and the same for all later actions. But the process lives on, unpaused, as the unit's
     /// stolen relay, which ignores its revocation. It sends and hears wherever the unit has a link or a radio. It takes the
     /// place of any earlier one.
     Steal { node: NodeId },
-    /// The unit is killed. From its next start it is the relay that a post last made for it.
-    NewRelay { node: NodeId },
     /// As an [`Action::Call`], to the relay that was stolen from the unit.
     CallStolen { id: CallId, node: NodeId, request: Request },
 }

@@ -3,8 +3,8 @@
 use echelon_incident::Tier;
 use echelon_scenario::{Chart, Scenario};
 
-const SHIFT_CHANGE: &str = include_str!("season/shift-change.toml");
-const POST_DIES: &str = include_str!("season/post-dies.toml");
+const SHIFT_CHANGE: &str = include_str!("../../../scenarios/season-shift-change.toml");
+const POST_DIES: &str = include_str!("../../../scenarios/season-post-dies.toml");
 
 fn with_steps(steps: &[&str]) -> String {
     let steps: Vec<_> = steps.iter().zip(1..).map(|(keys, at_s)| format!("{{ at_s = {at_s}, {keys} }}")).collect();

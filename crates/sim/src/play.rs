@@ -9,8 +9,8 @@ use echelon_scenario::{
     Action, Conductor, Micros, NetReading, Phase, ProgressView, Recording, Report, Scenario, Usage,
 };
 
-use crate::Error;
 use crate::world::World;
+use crate::{Error, address};
 
 /// What the telemetry of all nodes together may take. A load that could overrun it runs with the two caps below.
 const TELEMETRY_BUDGET_KIB: f64 = (2 << 20) as f64;
@@ -85,7 +85,7 @@ fn play(
                     Action::Phase(Phase::Heal) => {
                         meter.read(&mut world, now).into_iter().for_each(|used| conductor.handle_usage(used))
                     }
-                    action => world.apply(now, action),
+                    action => world.apply(now, action.addressed(world.chart(), |unit| address(unit).socket())),
                 }
             }
         }

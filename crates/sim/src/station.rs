@@ -59,6 +59,9 @@ pub(crate) enum Event {
     DiskOnlyReserve(bool),
     DiskStalled(bool),
     NewKey(Box<Credentials>),
+    /// As a kill, but the process lives on in a thief's hands.
+    Steal,
+    ForThief(Box<Event>),
 }
 
 /// What a station's events give rise to.
@@ -110,6 +113,8 @@ pub(crate) struct Station {
     /// Counted across starts, so that the end of a dead process's fsync is not taken for a later one's.
     batches: u64,
     rng: Generator,
+    /// The relay that was last stolen from it, which has its address and its links.
+    thief: Option<Box<Station>>,
 }
 
 /// What every station of a world is set up from.
@@ -144,6 +149,7 @@ impl Station {
             credentials: None,
             snapshots: BTreeMap::new(),
             batches: 0,
+            thief: None,
             rng: generator(seed, "station", slot.0.into()),
         }
     }
@@ -154,7 +160,12 @@ impl Station {
         {
             as_node(self.slot, || node.retree(node.tree().clone()));
         }
+        if let (Event::Datagram { from, bytes }, Some(_)) = (&event, &self.thief) {
+            self.pass_to_thief(now, Event::Datagram { from: *from, bytes: bytes.clone() }, provision, effects);
+        }
         match (event, &mut self.process) {
+            (Event::Steal, _) => self.steal(now, provision, effects),
+            (Event::ForThief(event), _) => self.pass_to_thief(now, *event, provision, effects),
             (Event::Start(disk), None) => self.start(now, disk, provision, effects),
             (Event::Start(_), Some(_)) => panic!("it was started while it ran"),
             (Event::Kill, _) => self.kill(now, effects),
@@ -260,6 +271,29 @@ impl Station {
             self.disk.apply(&batch, &mut effects.twins);
         }
         effects.outcomes.extend(process.calls.into_iter().map(|id| (now, id, Outcome::Unknown)));
+    }
+
+    fn steal(&mut self, now: Micros, provision: &Provision, effects: &mut Effects) {
+        let Some(mut process) = self.process.take() else { return };
+        for id in std::mem::take(&mut process.calls) {
+            process.node.forget_request(id.0);
+            effects.outcomes.push((now, id, Outcome::Unknown));
+        }
+        // The timer and the fsync that are on their way will come to this station.
+        (process.backlog, process.timer) = (None, now);
+        let (mut thief, copy) = (Self::new(self.slot, self.rng.random()), SharedDisk::new(self.disk.copy()));
+        (thief.process, thief.disk) = (Some(process), std::mem::replace(&mut self.disk, copy));
+        self.thief = Some(Box::new(thief));
+        for event in [Event::Timer, Event::Synced(0)] {
+            self.pass_to_thief(now, event, provision, effects);
+        }
+    }
+
+    fn pass_to_thief(&mut self, now: Micros, event: Event, provision: &Provision, effects: &mut Effects) {
+        let before = effects.later.len();
+        self.thief.as_mut().expect("no relay of it was stolen").handle(now, event, provision, effects);
+        let thiefs = effects.later.split_off(before);
+        effects.later.extend(thiefs.into_iter().map(|(at, event)| (at, Event::ForThief(Box::new(event)))));
     }
 
     fn drain(&mut self, now: Micros, provision: &Provision, effects: &mut Effects) {

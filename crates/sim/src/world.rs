@@ -8,7 +8,9 @@ use std::sync::Arc;
 
 use echelon_incident::{Authority, Credentials, Incident, NodeId, Settings, Tree};
 use echelon_radio::HEADER_BYTES;
-use echelon_scenario::{Action, CallId, Chart, Ids, MILLISECOND, Micros, Nets, Outcome, Phase, StartDisk, generator};
+use echelon_scenario::{
+    Action, CallId, Chart, Ids, MILLISECOND, Micros, Nets, Outcome, Phase, StartDisk, TreeAction, generator,
+};
 use rand::Rng;
 use rayon::prelude::*;
 
@@ -168,7 +170,10 @@ impl World {
                     .retunings
                     .push_back((at, radio, tuning));
             }
-            Action::Tree(_) => unreachable!("the simulator refuses such a scenario"),
+            Action::Tree(TreeAction::Steal { node }) => (node, Event::Steal),
+            Action::Tree(TreeAction::CallStolen { id, node, request }) => {
+                (node, Event::ForThief(Box::new(Event::Call(id, Box::new(request)))))
+            }
             Action::Phase(Phase::Check) => return self.window = self.window.min(CHECK_WINDOW_MAX),
             // A node is never told the wall clock, so there is none to set.
             Action::Clock { .. } | Action::Phase(_) => return,

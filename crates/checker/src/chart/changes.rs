@@ -84,6 +84,8 @@ impl TreeChange {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(tag = "what", rename_all = "snake_case")]
 pub enum Groundwork {
+    /// A post has given an added unit this id, which is its place in a ring, and this code.
+    Numbered { unit: String, id: u32, code: String },
     /// An added unit is there, with all that comes with it. Each node is dead until its first start.
     Arrived { unit: String },
     /// The unit's status has named a new parent, so it has saved a move. It gains its links there, and keeps its old uplink.
@@ -97,6 +99,9 @@ pub enum Groundwork {
 impl Chart {
     pub fn apply(&mut self, work: &Groundwork) -> Result<(), String> {
         match work {
+            Groundwork::Numbered { unit, id, code } => {
+                self.numbers.insert(self.lower_unit(unit)?, (*id, code.as_str().into()));
+            }
             Groundwork::Arrived { unit } => {
                 let unit = self.addition(unit)?;
                 self.absent.retain(|node| self.added.get(node) != Some(&unit));

@@ -10,6 +10,7 @@ pub mod pictures;
 pub mod shown;
 mod stays;
 pub mod tree;
+pub mod units;
 mod writes;
 
 use std::collections::HashMap;
@@ -81,6 +82,7 @@ pub struct Facts {
     /// When the incident last had something new to spread. After a retirement, that is when its radios will go off.
     pub last_write: Micros,
     pub tree: tree::TreeLog,
+    pub units: units::UnitLists,
     pub faults: faults::Faults,
     pub stays: stays::Stays,
     pub events: events::Events,
@@ -113,6 +115,7 @@ impl Facts {
             now: 0,
             last_write: 0,
             tree: tree::TreeLog::new(tree.clone()),
+            units: units::UnitLists::default(),
             faults: faults::Faults::new(&tree, &header),
             stays: stays::Stays::default(),
             events: events::Events::new(nodes),
@@ -244,6 +247,7 @@ impl Facts {
                 let unit = self.unit(read, query.unit.as_ref())?;
                 self.maydays.list(setup, &self.events, (read, unit), list, findings);
             }
+            (Request::Units, Reply::Units(list)) => self.units.note(setup, read, list, findings),
             (Request::Revisions(_), _) => {}
             _ => return Err(HistoryError(format!("the reply of {} is not one to {request:?}", setup.shown(read)))),
         }

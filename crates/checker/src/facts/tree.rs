@@ -112,8 +112,9 @@ impl Facts {
                 for name in nodes {
                     self.faults.switch_off(self.setup.node(name)?, self.now);
                 }
+                self.last_write = self.last_write.max(self.now);
             }
-            Groundwork::Arrived { .. } | Groundwork::Settled { .. } => {}
+            Groundwork::Numbered { .. } | Groundwork::Arrived { .. } | Groundwork::Settled { .. } => {}
         }
         Ok(())
     }

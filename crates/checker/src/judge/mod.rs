@@ -20,6 +20,7 @@ mod telemetry;
 mod thefts;
 mod totals;
 mod tree;
+mod units;
 mod usage;
 
 use crate::findings::Findings;
@@ -70,6 +71,7 @@ fn judge_writes(truth: &Truth, findings: &mut Findings, report: &mut Report) {
     moves::judge(truth, findings);
     names::judge(truth, findings);
     tree::judge(truth, findings);
+    units::judge(truth, findings);
     thefts::judge(truth, findings);
 
     critical::judge(truth, findings, report);

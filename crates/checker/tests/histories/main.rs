@@ -17,6 +17,7 @@ mod repeats;
 mod reshaping;
 mod roll_calls;
 mod thefts;
+mod units;
 mod verdicts;
 mod whole_roll_calls;
 

@@ -10,24 +10,24 @@ use crate::{EVERY_NODE, History, alter};
 
 const NEWCOMER: &str = "d2-s2-c3-u1";
 
-fn moving(unit: &str, parent: &str) -> TreeChange {
+pub fn moving(unit: &str, parent: &str) -> TreeChange {
     TreeChange::MoveUnit { unit: unit.into(), parent: parent.into() }
 }
 
 /// A crew of two comes at 140 s, ten seconds before `o4`.
-fn with_new_crew(ready_after: Micros) -> History {
+pub fn with_new_crew(ready_after: Micros) -> History {
     let additions = vec![Addition { parent: "d2-s2".into(), shape: vec![2] }];
     let changes = vec![(s(140), TreeChange::AddUnit { unit: "d2-s2-c3".into() })];
     History::of(Plot { additions, ready_after, changes, ..Plot::default() })
 }
 
 /// The team behind the ridge is moved at 110 s, and saves that when it is back. Meanwhile both divisions order everyone out.
-fn with_moved_team() -> History {
+pub fn with_moved_team() -> History {
     let orders = vec![(s(151), "old", "d1"), (s(152), "new", "d2")];
     History::of(Plot { changes: vec![(s(110), moving("d1-s1", "d2"))], orders, ..Plot::default() })
 }
 
-fn with_retired(unit: &str, at: Micros) -> History {
+pub fn with_retired(unit: &str, at: Micros) -> History {
     History::of(Plot { changes: vec![(at, TreeChange::Retire { unit: unit.into() })], ..Plot::default() })
 }
 

@@ -64,9 +64,6 @@ pub fn run(args: &DrillArgs) -> Result<ExitCode> {
         bail!("a drill can't make a real disk fail its reads; run a scenario with disk_unreadable in `echelon sim`");
     }
     scenario.require_fixed_tree()?;
-    if scenario.deputy {
-        bail!("`deputy = true` can't be run yet on real processes; run it in `echelon sim`");
-    }
     let (tree, settings) = (scenario.chart(), scenario.settings());
     if tree.nodes().any(|node| may_jump(&scenario, &tree, node)) {
         FakeClock::prove(&args.libfaketime)?;
@@ -110,8 +107,8 @@ fn launch(args: &DrillArgs, scenario: &Scenario, mut site: Site) -> Result<(Temp
     let (tree, chart, scratch, addresses) = (scenario.tree(), scenario.chart(), make_scratch(args)?, site.addresses());
     let (book, ids) = (site.address_book(&tree), Ids::new(&chart));
     let dir = IncidentDir::create(scratch.path(), tree.clone(), scenario.settings(), fresh_authority(), &book)?;
-    let own = |id| addresses.own(ids.slot(id).expect("each founder has a slot"));
-    dir.add_nodes(tree.nodes(), |id| Endpoints { listen: own(id), api: own(id) })?;
+    let own = |id| addresses.own(ids.slot(id).or(chart.deputy()).expect("each founder has a slot"));
+    dir.add_nodes(tree.nodes().chain(dir.incident().tree.deputy()), |id| Endpoints { listen: own(id), api: own(id) })?;
     let rig = site.launch(&dir, |node, plan| give_clock(args, scenario, &chart, node, plan))?;
     Ok((scratch, rig))
 }

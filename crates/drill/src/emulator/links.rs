@@ -15,16 +15,29 @@ struct Entry {
     conditions: Option<LinkConditions>,
 }
 
+/// Links for a tree that changes with no plan.
+pub(super) struct OpenGround {
+    pub conditions: LinkConditions,
+    /// For each node, the unit whose ridge it is behind.
+    pub ridges: Vec<Option<NodeId>>,
+}
+
 /// The two directions of a link may belong to different shards, so each link has a lock.
 pub(super) struct Links {
     seed: u64,
     entries: RwLock<HashMap<LinkEnds, Mutex<Entry>>>,
     least_delay_us: AtomicU64,
+    pub open_ground: RwLock<Option<OpenGround>>,
 }
 
 impl Links {
     pub fn new(seed: u64) -> Self {
-        Self { seed, entries: RwLock::default(), least_delay_us: AtomicU64::new(u64::MAX) }
+        Self {
+            seed,
+            entries: RwLock::default(),
+            least_delay_us: AtomicU64::new(u64::MAX),
+            open_ground: RwLock::default(),
+        }
     }
 
     /// Of any link that has been modelled here.
@@ -51,6 +64,13 @@ impl Links {
         [(one, other), (other, one)].into_iter().any(|(lower, upper)| entries.contains_key(&LinkEnds { lower, upper }))
     }
 
+    fn joins(&self, one: NodeId, other: NodeId) -> bool {
+        let entries = self.entries.read();
+        let is_there =
+            |(lower, upper)| entries.get(&LinkEnds { lower, upper }).is_some_and(|it| it.lock().conditions.is_some());
+        [(one, other), (other, one)].into_iter().any(is_there)
+    }
+
     /// `None` if the packet is lost, or the two have no link.
     pub fn carry(
         &self,
@@ -59,6 +79,15 @@ impl Links {
         at: Micros,
         bytes: &[u8],
     ) -> Option<impl Iterator<Item = Arrival> + use<>> {
+        if let Some(OpenGround { conditions, ridges }) = &*self.open_ground.read() {
+            if ridges.get(from.0 as usize) != ridges.get(to.0 as usize) {
+                return None;
+            }
+            if !self.joins(from, to) {
+                let state = LinkState { conditions: *conditions, cut_up: false, cut_down: false };
+                self.set(LinkEnds { lower: from, upper: to }, Some(state));
+            }
+        }
         let entries = self.entries.read();
         let ways = [(from, to, Direction::Up), (to, from, Direction::Down)];
         // After a ring has changed, a pair may have its link the other way round.
@@ -70,7 +99,7 @@ impl Links {
 
     pub fn air_bytes(&self, nodes: usize) -> Vec<[u64; 2]> {
         let mut totals = vec![[0; 2]; nodes];
-        for (ends, entry) in self.entries.read().iter() {
+        for (ends, entry) in self.entries.read().iter().filter(|(ends, _)| (ends.lower.0 as usize) < nodes) {
             let ([up, down], link) = (&mut totals[ends.lower.0 as usize], &entry.lock().link);
             *up += link.air_bytes(Direction::Up);
             *down += link.air_bytes(Direction::Down);

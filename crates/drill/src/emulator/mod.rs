@@ -17,15 +17,16 @@ mod shard;
 mod stats;
 
 use std::io::{self, ErrorKind};
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 
 use anyhow::{Context, Result, ensure};
 use echelon_incident::NodeId;
-use echelon_radio::{NetConditions, RadioId, Tuning};
+use echelon_radio::{LinkConditions, NetConditions, RadioId, Tuning};
 use echelon_scenario::{LinkEnds, LinkState, NetReading};
-use links::Links;
+use links::{Links, OpenGround};
 use modems::Modems;
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 use parking_lot::Mutex;
@@ -34,6 +35,7 @@ use shard::Shard;
 pub use stats::{EmulatorStats, ModemStats};
 
 use crate::hosts::Mesh;
+use crate::rig::NEWCOMERS_MAX;
 use crate::{Addresses, Stopwatch};
 
 /// How many blocks of addresses to try. One is nearly always free.
@@ -46,6 +48,8 @@ const NODES_PER_SHARD: usize = 128;
 /// What the shards have in common.
 struct Air {
     addresses: Addresses,
+    /// The slots after these are for nodes that are added as it runs, whose use of the air is not reported.
+    first_nodes: u32,
     clock: Stopwatch,
     /// Each node's proxy. One shard reads it, and any may send from it.
     ports: Vec<OnceLock<Port>>,
@@ -111,9 +115,11 @@ impl Emulator {
     fn build(nodes: u32, seed: u64, shards: usize, clock: Stopwatch, mesh: Option<Arc<Mesh>>) -> Result<Self> {
         let own: Vec<_> = (0..nodes).map(NodeId).filter(|&node| mesh.iter().all(|mesh| mesh.share.has(node))).collect();
         assert!(nodes <= Addresses::NODES_MAX && shards > 0);
+        let (first_nodes, nodes) = (nodes, Addresses::NODES_MAX.min(nodes + NEWCOMERS_MAX));
         let (addresses, ports) = bind_proxies(nodes, &own).context("can't open the emulator's sockets on loopback")?;
         let air = Air {
             addresses,
+            first_nodes,
             clock,
             ports: (0..nodes).map(|_| OnceLock::new()).collect(),
             opening: Mutex::default(),
@@ -144,6 +150,19 @@ impl Emulator {
         self.air.port(node).map(drop).context("can't open a socket on loopback for another host's node")
     }
 
+    /// For a node beyond those that it started with. Others dial it at `address`, or at the usual one.
+    pub(crate) fn add_proxy(&self, node: NodeId, address: Option<SocketAddr>) -> Result<()> {
+        ensure!((node.0 as usize) < self.air.ports.len(), "there are radios for {NEWCOMERS_MAX} added nodes at most");
+        let address = address.unwrap_or(self.addresses().proxy(node));
+        let installed = Port::bind(address).and_then(|port| self.air.install(node, port));
+        installed.map(drop).with_context(|| format!("can't listen at {address}"))
+    }
+
+    /// From now on any two nodes get a link when one sends to the other, unless they are behind different `ridges`.
+    pub(crate) fn link_on_demand(&self, conditions: LinkConditions, ridges: Vec<Option<NodeId>>) {
+        *self.air.links.open_ground.write() = Some(OpenGround { conditions, ridges });
+    }
+
     /// Makes, changes or removes a link. Packets already on their way still arrive.
     pub fn set_link(&self, ends: LinkEnds, state: Option<LinkState>) {
         self.air.links.set(ends, state);
@@ -169,13 +188,13 @@ impl Emulator {
     /// One for each node, or none if there are no nets.
     pub fn net_readings(&self) -> Result<Vec<NetReading>> {
         let Some(modems) = &self.modems else { return Ok(Vec::new()) };
-        let nodes = (0..self.air.ports.len() as u32).map(NodeId);
+        let nodes = (0..self.air.first_nodes).map(NodeId);
         modems.with_bank(|bank| Ok(nodes.map(|node| bank.reading(node)).collect())).context("the radio emulator failed")
     }
 
     /// For each node, the air bytes up and down on all links of which it was ever the lower end.
     pub fn air_bytes(&self) -> Vec<[u64; 2]> {
-        self.air.links.air_bytes(self.air.ports.len())
+        self.air.links.air_bytes(self.air.first_nodes as usize)
     }
 
     /// The figures since they were last taken.

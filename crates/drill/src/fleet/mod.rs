@@ -29,6 +29,7 @@ use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use crate::Stopwatch;
 use crate::event::Event;
 use crate::meter::Meter;
+use crate::rig::NEWCOMERS_MAX;
 
 /// Its proxy, its output, a held read, a write, and one to spare.
 pub const FILES_PER_NODE: u64 = 5;
@@ -92,9 +93,9 @@ impl Common {
 /// processes at once, and the clients' end then reaps them.
 pub struct Fleet {
     _spawner: Spawner,
-    _clients: Clients,
+    clients: Clients,
     keepers: HashMap<NodeId, UnboundedSender<Order>>,
-    meter: Meter,
+    common: Arc<Common>,
 }
 
 impl Fleet {
@@ -109,24 +110,23 @@ impl Fleet {
         let clients = Clients::start(plans.iter().filter(|plan| plan.is_device).count(), cores)?;
         let nicer = if plans.len() > CROWDED_NODES_PER_CORE * cores { CROWDED_NICER } else { 0 };
         let ids = plans.iter().map(|plan| plan.node.0 + 1).max().unwrap_or(0);
-        let (spawner, meter) = (Spawner::start(nicer)?, Meter::new(ids));
+        let (spawner, meter) = (Spawner::start(nicer)?, Meter::new(ids + NEWCOMERS_MAX));
         let files_each = rlimit::Resource::NOFILE.get_soft()? / plans.len().max(1) as u64;
         let emits_at_once = (files_each.saturating_sub(FILES_PER_NODE) + 1).min(EMITS_AT_ONCE_MAX) as usize;
-        let common = Arc::new(Common {
-            executable,
-            spawner: spawner.handle(),
-            meter: meter.clone(),
-            clock,
-            events,
-            emits_at_once,
-        });
-        let keep = |plan: NodePlan| {
-            let (node, (sender, orders)) = (plan.node, unbounded_channel());
-            clients.of(&plan).spawn(Keeper::new(plan, common.clone()).run(orders));
-            (node, sender)
-        };
-        let keepers = plans.into_iter().map(keep).collect();
-        Ok(Self { _spawner: spawner, _clients: clients, keepers, meter })
+        let common = Arc::new(Common { executable, spawner: spawner.handle(), meter, clock, events, emits_at_once });
+        let mut fleet = Self { _spawner: spawner, clients, keepers: HashMap::new(), common };
+        plans.into_iter().for_each(|plan| fleet.add(plan));
+        Ok(fleet)
+    }
+
+    pub fn add(&mut self, plan: NodePlan) {
+        let (sender, orders) = unbounded_channel();
+        self.keepers.insert(plan.node, sender);
+        self.clients.of(&plan).spawn(Keeper::new(plan, self.common.clone()).run(orders));
+    }
+
+    pub fn size(&self) -> u32 {
+        self.keepers.len() as u32
     }
 
     /// Returns at once. Orders to one node take effect in turn.
@@ -136,7 +136,7 @@ impl Fleet {
     }
 
     pub fn meter(&self) -> &Meter {
-        &self.meter
+        &self.common.meter
     }
 }
 

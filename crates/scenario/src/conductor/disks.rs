@@ -21,6 +21,8 @@ pub(super) struct Disks {
     spare: Option<Snapshot>,
     /// When the present radio first started, if it is a replacement.
     new_radio_at: Option<Micros>,
+    /// How many kills have taken its disk.
+    pub(super) losses: u32,
 }
 
 impl Disks {
@@ -69,6 +71,7 @@ impl Disks {
     }
 
     fn choose(&mut self, disk: StartDisk, recorded: Disk) {
+        self.losses += 1;
         if !self.awaits_new_radio() {
             self.next = Some((disk, recorded));
         }

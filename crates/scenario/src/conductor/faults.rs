@@ -22,6 +22,8 @@ pub(super) struct Health {
     /// So is one that has yet to be added, or has gone.
     pub(super) killed: bool,
     pub(super) paused: bool,
+    /// It is one of an addition, and no post has given it a key yet.
+    pub(super) lacks_key: bool,
     /// How often it has been killed.
     pub(super) boot: u32,
     /// Its next kill leaves its process running as a stolen relay, and whether one has.
@@ -68,7 +70,7 @@ impl Conductor {
         let id = FaultId(self.next_id());
         for &(node, snapshot) in victims {
             match (snapshot, fault) {
-                _ if !self.tree().exists(node) => {}
+                _ if !self.is_there(node) => {}
                 (Some(snapshot), _) => self.contact(node).disks.restore(snapshot),
                 (_, Fault::Kill { disk: DiskFate::Empty, .. }) => self.contact(node).disks.empty(),
                 (_, Fault::Kill { disk: DiskFate::Swapped, .. }) => {
@@ -114,9 +116,13 @@ impl Conductor {
         nodes.iter().filter(|&&node| share.has(node)).for_each(|&node| self.settle_health(node));
     }
 
+    /// Whether it has come, and has not gone.
+    pub(super) fn is_there(&self, node: NodeId) -> bool {
+        self.tree().exists(node) && !self.contacts[node.0 as usize].health.lacks_key
+    }
+
     fn settle_health(&mut self, node: NodeId) {
-        let (mut killed, mut paused, mut full, mut offset_s) =
-            (self.is_away || !self.tree().exists(node), false, false, 0);
+        let (mut killed, mut paused, mut full, mut offset_s) = (self.is_away || !self.is_there(node), false, false, 0);
         let mut unreadable = 0.0;
         for fault in self.graph.faults(node) {
             match fault {

@@ -13,6 +13,8 @@ use crate::{Micros, Outcome, SECOND, Stage};
 const PATIENCE: Micros = 120 * SECOND;
 /// Few, so that a small machine still has time for the radios while its nodes are read.
 const SHARE_NODES_AT_ONCE: u32 = 2;
+/// Of all the lists of units together. In a larger incident, only a share of the nodes give theirs.
+const UNIT_ROWS_MAX: u64 = 5_000_000;
 
 #[derive(Default)]
 pub(super) struct Finals {
@@ -72,7 +74,7 @@ impl Conductor {
 
     fn final_reads(&mut self, node: NodeId) -> VecDeque<Request> {
         let issued = self.finals.issued.remove(&node).unwrap_or_default();
-        let tree = self.tree();
+        let (changes_tree, tree) = (self.script().changes_tree, self.tree());
         let of = |unit| UnitQuery { unit: Some(self.name(unit)), stale: None };
         let mut reads = VecDeque::from([
             Request::Status,
@@ -82,6 +84,10 @@ impl Conductor {
             self.all_maydays(node),
             Request::Summary(UnitQuery::default()),
         ]);
+        let stride = (u64::from(tree.node_count()) * u64::from(tree.unit_count())).div_ceil(UNIT_ROWS_MAX);
+        if changes_tree && (tree.is_post(node) || u64::from(node.0).is_multiple_of(stride)) {
+            reads.push_back(Request::Units);
+        }
         // While `ic` lives, the deputy is owed no telemetry, and only some critical events.
         if Some(node) == tree.deputy() {
             reads.retain(|read| !matches!(read, Request::Positions(_) | Request::Summary(_)));

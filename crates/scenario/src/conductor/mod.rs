@@ -8,6 +8,7 @@ mod finals;
 mod judge;
 mod moves;
 mod observers;
+mod petitions;
 mod recorder;
 mod replacements;
 mod reshaping;
@@ -17,10 +18,11 @@ mod steps;
 mod writes;
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::sync::Arc;
 
 use echelon_api::Request;
 use echelon_checker::history::Entry;
-use echelon_incident::{NodeId, Tree};
+use echelon_incident::NodeId;
 use echelon_radio::LinkConditions;
 
 use crate::load::{Stream, Traffic};
@@ -34,10 +36,11 @@ use faults::{Health, Outage};
 use finals::Finals;
 use moves::Trail;
 use observers::{Poll, Sample};
+use petitions::Petition;
 use recorder::Recorder;
 pub use recorder::Recording;
 use replacements::Replacement;
-use reshaping::{Chore, Reshaping};
+use reshaping::{Chore, Farewell, Transit};
 pub use stages::START_UP_USUAL;
 use steps::{Burst, Round, Script};
 use writes::{Desk, Write};
@@ -45,9 +48,11 @@ use writes::{Desk, Write};
 /// An incident that runs until it is stopped, with no steps and no check. Its links follow devices wherever they go.
 #[derive(Debug, Clone)]
 pub struct Endless {
-    pub tree: Tree,
+    pub tree: Chart,
     pub neighbours: bool,
     pub link: LinkConditions,
+    /// The rate of the link between the posts.
+    pub posts_kbps: f64,
     pub net: Option<Nets>,
     /// The most that the load waits for the nodes to be ready.
     pub start_up: Micros,
@@ -91,6 +96,7 @@ enum Purpose {
     Glance,
     Adopt,
     Transit,
+    Farewell(Farewell),
     Clear { desk: Desk, count: usize },
     Final,
 }
@@ -98,6 +104,7 @@ enum Purpose {
 /// A call that is out.
 enum Errand {
     Write(Write),
+    Petition(Petition),
     Read { sent_us: Micros, request: Box<Request>, purpose: Purpose },
 }
 
@@ -142,7 +149,7 @@ pub struct Conductor {
     script: Option<Script>,
     recorder: Option<Recorder>,
     outages: BTreeMap<FaultId, Outage>,
-    reshaping: Reshaping,
+    transits: BTreeMap<NodeId, Transit>,
     finals: Finals,
     /// For the observers alone.
     rng: Generator,
@@ -168,7 +175,9 @@ impl Conductor {
             fixed_quiet: None,
             duration: micros(scenario.duration_s),
             steps: scenario.steps.iter().zip(0..).map(|(step, n)| (step.clone(), generator(seed, "step", n))).collect(),
+            changes_tree: !changes.is_empty(),
             changes,
+            founding: Arc::new(scenario.tree()).into(),
             polls_telemetry: observers::may_reach_cap(scenario, telemetry_cap_kib),
         });
         Ok(conductor)
@@ -176,9 +185,9 @@ impl Conductor {
 
     /// For all of the nodes or some, with start-up beginning at `now`.
     pub fn endless(endless: Endless, share: Share, now: Micros) -> Self {
-        let Endless { tree, neighbours, link, net, start_up, load, seed } = endless;
+        let Endless { tree, neighbours, link, posts_kbps, net, start_up, load, seed } = endless;
         Self::begin(
-            LinkGraph::shared(share, tree.into(), neighbours, link).with_nets(net, seed),
+            LinkGraph::shared(share, tree, neighbours, link).with_nets(net, seed).with_posts_kbps(posts_kbps),
             load,
             seed,
             now,
@@ -207,7 +216,7 @@ impl Conductor {
             script: None,
             recorder: None,
             outages: BTreeMap::new(),
-            reshaping: Reshaping::default(),
+            transits: BTreeMap::new(),
             finals: Finals::default(),
             rng: generator(seed, "observers", 0),
         };
@@ -245,6 +254,7 @@ impl Conductor {
                 self.follow_write(at, node, write, &mut outcome);
                 self.record(at, Entry::Return { id: id.0, outcome });
             }
+            (_, Errand::Petition(petition)) => self.follow_petition(at, petition, outcome),
             (node, Errand::Read { sent_us, request, purpose }) => {
                 let is_news = match purpose {
                     Purpose::Greet => self.follow_greeting(at, node, &outcome),
@@ -254,6 +264,7 @@ impl Conductor {
                     Purpose::Final => self.follow_final(at, node, &request, &outcome),
                     Purpose::Adopt => self.follow_adoption(at, node, &outcome),
                     Purpose::Transit => self.follow_transit(at, node, &outcome),
+                    Purpose::Farewell(farewell) => self.follow_farewell(at, farewell, &outcome),
                     Purpose::Clear { desk, count } => self.clear_listed(at, desk, count, &outcome),
                     Purpose::Sample => true,
                 };

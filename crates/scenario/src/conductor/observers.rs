@@ -235,6 +235,7 @@ impl Conductor {
             Sample::PictureAtPost => {
                 self.look(post, None, &PICTURE);
                 self.look_at_lists(post);
+                self.look_at_units(post);
             }
             Sample::RandomPictures => (0..RANDOM_NODES).for_each(|_| {
                 // By tier first, or nearly all would be devices.
@@ -243,6 +244,7 @@ impl Conductor {
                 let node = NodeId(self.rng.random_range(ids));
                 self.look(node, None, &PICTURE);
                 self.look_at_lists(node);
+                self.look_at_units(node);
             }),
             Sample::Return { until, .. } if self.now > until => return,
             Sample::Return { unit, .. } => self.look(post, Some(unit), &PICTURE[..2]),
@@ -261,6 +263,12 @@ impl Conductor {
         if self.can_look_at(node) {
             self.read(node, Request::Commands(CommandsQuery::default()), Purpose::Sample);
             self.read(node, self.all_maydays(node), Purpose::Sample);
+        }
+    }
+
+    fn look_at_units(&mut self, node: NodeId) {
+        if self.can_look_at(node) && self.script().changes_tree {
+            self.read(node, Request::Units, Purpose::Sample);
         }
     }
 

@@ -1,40 +1,24 @@
-//! Asks posts to change the tree, and then does on the ground what people would: brings radios, links them, and switches them off.
-
-use std::collections::{BTreeMap, HashMap};
+//! Does on the ground what people would when a post has changed the tree: brings radios, links them, and switches them off.
 
 use echelon_api::{Reply, Request};
-use echelon_checker::chart::{Groundwork, TreeChange};
-use echelon_checker::history::{Entry, RETIRED_RUN_FOR, TreeOutcome};
-use echelon_incident::{NodeId, Tier};
+use echelon_checker::chart::Groundwork;
+use echelon_checker::history::Entry;
+use echelon_incident::{Credentials, NodeId, Tier};
 
+use super::petitions::Petition;
 use super::replacements::{ASK_AGAIN_AFTER, SWAP_TAKES, SWITCH_OFF};
 use super::{Conductor, Purpose, Task};
 use crate::load::Wish;
-use crate::{Action, CallId, MILLISECOND, Micros, Outcome, SECOND, Stage, TreeAction};
+use crate::{Action, MILLISECOND, Micros, Outcome, SECOND, Stage};
 
 const WATCH_EVERY: Micros = 250 * MILLISECOND;
 /// How long a moved unit keeps its old uplink, once it has a path by the new.
 const OLD_WAY_KEPT_FOR: Micros = 60 * SECOND;
 const REHOUSE_EVERY: Micros = 5 * SECOND;
 
-#[derive(Default)]
-pub(super) struct Reshaping {
-    petitions: HashMap<CallId, Petition>,
-    transits: BTreeMap<NodeId, Transit>,
-}
-
-/// One change, however often it has to be asked for.
-pub(super) struct Petition {
-    key: u64,
-    post: NodeId,
-    change: TreeChange<NodeId>,
-    /// A call got no answer, so only the post can say whether the change was made.
-    is_in_doubt: bool,
-}
-
 /// A unit that a post has been asked to move. It is watched from then on, as a move by the other post may yet win.
 #[derive(Default)]
-struct Transit {
+pub(super) struct Transit {
     /// The parent in each move that was not refused.
     parents: Vec<NodeId>,
     /// A read of its status is out.
@@ -43,75 +27,52 @@ struct Transit {
     has_path_since: Option<Micros>,
 }
 
+/// A retirement whose radios are still on.
+pub(super) struct Farewell {
+    pub(super) post: NodeId,
+    /// How many disks the post had lost when it made it.
+    pub(super) losses: u32,
+    pub(super) unit: NodeId,
+    pub(super) nodes: Vec<NodeId>,
+}
+
 pub(super) enum Chore {
-    AskAgain(Petition),
-    Arrive(NodeId),
+    Ask(Petition),
+    Arrive { node: NodeId, key: String },
     Watch(NodeId),
     Relink { unit: NodeId, parent: NodeId },
-    SwapRelay { unit: NodeId, stolen: bool },
+    SwapRelay { unit: NodeId, stolen: bool, key: String },
+    Dismiss(Farewell),
     SwitchOff(Vec<NodeId>),
     Rehouse(NodeId),
 }
 
 impl Conductor {
-    /// As [`handle_outcome`](Self::handle_outcome), for a [`TreeAction::Change`].
-    pub fn handle_tree_outcome(&mut self, at: Micros, id: CallId, outcome: TreeOutcome) {
-        let petition = self.reshaping.petitions.remove(&id).expect("a call has one outcome");
-        if outcome == TreeOutcome::Unknown || (outcome == TreeOutcome::NotSent && petition.is_in_doubt) {
-            return self.plan_chore(at + ASK_AGAIN_AFTER, Chore::AskAgain(Petition { is_in_doubt: true, ..petition }));
+    pub(super) fn expect_move(&mut self, unit: NodeId, parent: NodeId) {
+        if !self.transits.contains_key(&unit) {
+            self.plan_chore(self.now, Chore::Watch(unit));
         }
-        match (petition.change, &outcome) {
-            (TreeChange::AddUnit { unit }, TreeOutcome::Saved { .. }) => self.plan_chore(at, Chore::Arrive(unit)),
-            (TreeChange::ReplaceRelay { unit, stolen }, TreeOutcome::Saved { .. }) => {
-                self.plan_chore(at, Chore::SwapRelay { unit, stolen });
-            }
-            (TreeChange::Retire { .. }, TreeOutcome::Saved { retired }) => {
-                let nodes = retired.iter().filter_map(|name| self.tree().find(name)).collect();
-                self.plan_chore(at + RETIRED_RUN_FOR, Chore::SwitchOff(nodes));
-            }
-            (TreeChange::MoveUnit { unit, parent }, TreeOutcome::Refused(_) | TreeOutcome::NotSent) => {
-                let parents = &mut self.transit(unit).parents;
-                parents.remove(parents.iter().position(|&asked| asked == parent).expect("it was noted with the call"));
-            }
-            _ => {}
-        }
-        self.record(at, Entry::TreeReturn { id: petition.key, outcome });
+        self.transit(unit).parents.push(parent);
     }
 
-    pub(super) fn change_tree(&mut self, post: NodeId, named: TreeChange) {
-        let (key, change) = (self.next_id(), named.resolve(self.tree()).expect("the plan was validated"));
-        self.record(self.now, Entry::TreeCall { id: key, node: self.name(post), change: named });
-        if let TreeChange::MoveUnit { unit, parent } = change {
-            if !self.reshaping.transits.contains_key(&unit) {
-                self.plan_chore(self.now, Chore::Watch(unit));
-            }
-            self.transit(unit).parents.push(parent);
-        }
-        self.petition(Petition { key, post, change, is_in_doubt: false });
+    pub(super) fn forget_move(&mut self, unit: NodeId, parent: NodeId) {
+        let parents = &mut self.transit(unit).parents;
+        parents.remove(parents.iter().position(|&asked| asked == parent).expect("it was noted with the call"));
     }
 
-    fn petition(&mut self, petition: Petition) {
-        let (id, &Petition { key, post, change, .. }) = (CallId(self.next_id()), &petition);
-        self.reshaping.petitions.insert(id, petition);
-        if self.contact(post).health.admits_write() {
-            self.actions.push_back(Action::Tree(TreeAction::Change { id, post, key, change }));
-        } else {
-            self.handle_tree_outcome(self.now, id, TreeOutcome::NotSent);
-        }
-    }
-
-    fn plan_chore(&mut self, due: Micros, chore: Chore) {
+    pub(super) fn plan_chore(&mut self, due: Micros, chore: Chore) {
         self.schedule(due, Task::Chore(chore));
     }
 
     pub(super) fn do_chore(&mut self, due: Micros, chore: Chore) {
         match chore {
             _ if self.stage > Stage::Quiet => {}
-            Chore::AskAgain(petition) => self.petition(petition),
-            Chore::Arrive(unit) => self.arrive_with(unit),
+            Chore::Ask(petition) => self.petition(petition),
+            Chore::Arrive { node, key } => self.bring(node, key),
             Chore::Watch(unit) => self.watch_transit(unit),
             Chore::Relink { unit, parent } => self.relink(unit, parent),
-            Chore::SwapRelay { unit, stolen } => self.swap_relay(unit, stolen),
+            Chore::SwapRelay { unit, stolen, key } => self.swap_relay(unit, stolen, key),
+            Chore::Dismiss(farewell) => self.dismiss(farewell),
             Chore::SwitchOff(nodes) => self.switch_off(&nodes),
             Chore::Rehouse(device) => self.rehouse(due, device),
         }
@@ -127,22 +88,28 @@ impl Conductor {
         self.change_links(self.now, changes);
     }
 
-    fn arrive_with(&mut self, unit: NodeId) {
-        self.do_groundwork(Groundwork::Arrived { unit: self.name(unit) });
-        let nodes: Vec<_> = self.tree().newcomers(unit).collect();
-        for &node in &nodes {
-            self.contact(node).disks.first();
-            self.watch_readiness(node);
-            if self.tree().is_device(node) {
-                self.schedule(self.now + SWAP_TAKES, Task::Equip(node));
-            }
+    /// The first node of an addition brings the links of all.
+    fn bring(&mut self, node: NodeId, key: String) {
+        if let Some(credentials) = Credentials::from_text(&key).filter(|_| self.tree().is_unit(node)) {
+            let (id, code) = (credentials.node.0, self.script().founding.code(credentials.node));
+            self.do_groundwork(Groundwork::Numbered { unit: self.name(node), id, code });
         }
-        self.watch_picture_of(unit);
-        self.settle(&nodes);
+        if self.tree().added_with(node) == Some(node) {
+            self.do_groundwork(Groundwork::Arrived { unit: self.name(node) });
+            self.watch_picture_of(node);
+        }
+        self.actions.push_back(Action::NewKey { node, key });
+        self.contact(node).health.lacks_key = false;
+        self.contact(node).disks.first();
+        self.watch_readiness(node);
+        if self.tree().is_device(node) {
+            self.schedule(self.now + SWAP_TAKES, Task::Equip(node));
+        }
+        self.settle(&[node]);
     }
 
     fn transit(&mut self, unit: NodeId) -> &mut Transit {
-        self.reshaping.transits.entry(unit).or_default()
+        self.transits.entry(unit).or_default()
     }
 
     fn watch_transit(&mut self, unit: NodeId) {
@@ -183,12 +150,32 @@ impl Conductor {
         }
     }
 
-    fn swap_relay(&mut self, unit: NodeId, stolen: bool) {
+    fn swap_relay(&mut self, unit: NodeId, stolen: bool, key: String) {
         let health = &mut self.contact(unit).health;
         health.is_being_stolen = stolen && !health.killed;
         self.begin_fault(SWITCH_OFF, &[(unit, None)], Some(self.now + SWAP_TAKES));
-        self.actions.push_back(Action::Tree(TreeAction::NewRelay { node: unit }));
+        self.actions.push_back(Action::NewKey { node: unit, key });
         self.contact(unit).disks.replace_radio();
+    }
+
+    /// If the post has lost its disk since, no one goes home until it shows the retirement again.
+    fn dismiss(&mut self, farewell: Farewell) {
+        if self.contact(farewell.post).disks.losses == farewell.losses {
+            self.switch_off(&farewell.nodes);
+        } else {
+            self.read(farewell.post, Request::Units, Purpose::Farewell(farewell));
+        }
+    }
+
+    pub(super) fn follow_farewell(&mut self, at: Micros, farewell: Farewell, outcome: &Outcome) -> bool {
+        let name = self.name(farewell.unit);
+        match outcome {
+            Outcome::Reply(Reply::Units(list)) if !list.stale && list.units.iter().all(|unit| unit.name != name) => {
+                self.plan_chore(at, Chore::SwitchOff(farewell.nodes));
+            }
+            _ => self.plan_chore(at + ASK_AGAIN_AFTER, Chore::Dismiss(farewell)),
+        }
+        false
     }
 
     fn switch_off(&mut self, nodes: &[NodeId]) {

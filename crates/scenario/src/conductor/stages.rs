@@ -31,7 +31,8 @@ impl Conductor {
         self.change_links(self.now, links);
         for node in self.share().nodes() {
             if !self.tree().exists(node) {
-                self.contact(node).health.killed = true;
+                let health = &mut self.contact(node).health;
+                (health.killed, health.lacks_key) = (true, true);
                 continue;
             }
             // A roster gives its own capabilities.

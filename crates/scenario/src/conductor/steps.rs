@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use echelon_api::{NewCommand, Request};
 use echelon_checker::chart::{Chart, TOP, TreeChange};
 use echelon_checker::history::STOLEN_SUFFIX;
-use echelon_incident::{NodeId, Tier};
+use echelon_incident::{NodeId, Tier, Topology};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
@@ -25,6 +25,9 @@ pub(super) struct Script {
     pub(super) steps: Vec<(Step, Generator)>,
     /// The changes to the tree, by step and round.
     pub(super) changes: BTreeMap<(usize, u32), Vec<TreeChange>>,
+    /// It gives the code of an added unit's id.
+    pub(super) founding: Topology,
+    pub(super) changes_tree: bool,
     pub(super) polls_telemetry: bool,
 }
 
@@ -95,9 +98,7 @@ impl Conductor {
             }
             let nodes = this.choose(step, rng).into_iter();
             let nodes = nodes
-                .map(|node| {
-                    (node, step.snapshot_lead().filter(|_| this.tree().exists(node)).map(|_| this.snapshot(node)))
-                })
+                .map(|node| (node, step.snapshot_lead().filter(|_| this.is_there(node)).map(|_| this.snapshot(node))))
                 .collect();
             this.schedule(
                 this.stage_began + step.round_at(round),

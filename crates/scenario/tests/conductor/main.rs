@@ -44,11 +44,8 @@ impl StandIns {
                 match &action {
                     Action::Phase(Phase::Load) => (self.load_began, self.log) = (now, Vec::new()),
                     Action::Start { node, disk: StartDisk::Empty } => drop(self.crews.remove(node)),
-                    &Action::Tree(TreeAction::Change { id, change, .. }) => {
-                        conductor.handle_tree_outcome(now, id, self.change_tree(now, change))
-                    }
                     Action::Call { id, node, request } | Action::Tree(TreeAction::CallStolen { id, node, request }) => {
-                        for (id, outcome) in self.answer(*id, *node, request) {
+                        for (id, outcome) in self.answer(now, *id, *node, request) {
                             conductor.handle_outcome(now, id, outcome);
                         }
                     }
@@ -59,7 +56,10 @@ impl StandIns {
         }
     }
 
-    fn answer(&mut self, id: CallId, node: NodeId, request: &Request) -> Vec<(CallId, Outcome)> {
+    fn answer(&mut self, now: Micros, id: CallId, node: NodeId, request: &Request) -> Vec<(CallId, Outcome)> {
+        if let Some(change) = self.change_asked_by(request) {
+            return vec![(id, self.change_tree(now, change))];
+        }
         let (name, unique) = (self.tree.name(node), id.0.to_string());
         let mut outcomes = Vec::new();
         let reply = match request.clone() {
@@ -365,9 +365,10 @@ fn an_endless_run_without_a_load_only_follows_devices_that_others_move() {
     let Scenario { link, .. } = scenario(&[]);
     let mut nodes = StandIns::new(scenario(&[]).tree());
     let endless = Endless {
-        tree: scenario(&[]).tree(),
+        tree: scenario(&[]).chart(),
         neighbours: true,
         link,
+        posts_kbps: link.kbps,
         net: None,
         start_up: START_UP_USUAL,
         load: None,

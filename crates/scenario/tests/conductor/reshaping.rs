@@ -2,22 +2,24 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use echelon_api::{ApiError, ErrorCode, Request};
+use echelon_api::{ApiError, ErrorCode, Reply, Request, Unit, UnitAdded, UnitRetired};
 use echelon_checker::history::{Disk, Entry, Record};
 use echelon_incident::{NodeId, Tier};
 use echelon_radio::Role;
 use echelon_scenario::{
-    Action, Conductor, Groundwork, Micros, Phase, Recording, SECOND, Scenario, Share, StartDisk, TreeAction,
-    TreeChange, TreeOutcome,
+    Action, Conductor, Groundwork, Micros, Outcome, Phase, Recording, SECOND, Scenario, Share, StartDisk, TreeAction,
+    TreeChange,
 };
 
 use crate::{RECORDING, StandIns, conduct};
+
+const KEY: &str = "a relay's secret";
 
 /// How the stand-ins take changes to the tree.
 #[derive(Default)]
 pub struct Posts {
     /// What the next calls get, from the last to the first. After those, each is saved.
-    answers: Vec<TreeOutcome>,
+    answers: Vec<Outcome>,
     /// From a move until its unit has saved it.
     delay: Micros,
     /// The moves that units have yet to save, each with when it will.
@@ -25,23 +27,42 @@ pub struct Posts {
 }
 
 impl StandIns {
-    pub fn change_tree(&mut self, now: Micros, change: TreeChange<NodeId>) -> TreeOutcome {
+    pub fn change_asked_by(&self, request: &Request) -> Option<TreeChange<NodeId>> {
+        Some(match request {
+            Request::AddUnit { unit, .. } if unit.parent.is_some() => TreeChange::AddUnit { unit: self.id(&unit.unit) },
+            Request::AddUnit { unit, .. } => TreeChange::ReplaceRelay { unit: self.id(&unit.unit), stolen: false },
+            Request::ChangeUnit { name, change, .. } => {
+                TreeChange::MoveUnit { unit: self.id(name), parent: self.id(change.parent.as_ref()?) }
+            }
+            Request::RetireUnit { name, .. } => TreeChange::Retire { unit: self.id(name) },
+            _ => return None,
+        })
+    }
+
+    pub fn change_tree(&mut self, now: Micros, change: TreeChange<NodeId>) -> Outcome {
         if let Some(outcome) = self.posts.answers.pop() {
             return outcome;
         }
-        let (unit, mut retired) = (self.tree.name(*change.unit()), Vec::new());
-        match change {
-            TreeChange::AddUnit { .. } => self.tree.apply(&Groundwork::Arrived { unit }).unwrap(),
-            TreeChange::MoveUnit { unit, parent } => self.posts.moves.push((now + self.posts.delay, unit, parent)),
-            TreeChange::ReplaceRelay { .. } => {}
+        let (unit, added) = (self.tree.name(*change.unit()), UnitAdded { key: KEY.into(), ..UnitAdded::default() });
+        Outcome::Reply(match change {
+            TreeChange::AddUnit { unit: head } if self.tree.added_with(head) == Some(head) => {
+                self.tree.apply(&Groundwork::Arrived { unit }).unwrap();
+                Reply::UnitAdded(added)
+            }
+            TreeChange::MoveUnit { unit, parent } => {
+                self.posts.moves.push((now + self.posts.delay, unit, parent));
+                Reply::Unit(Unit::default())
+            }
+            TreeChange::AddUnit { .. } | TreeChange::ReplaceRelay { .. } => Reply::UnitAdded(added),
             // A post that has heard of no device's move.
             TreeChange::Retire { unit } => {
-                retired.extend(
-                    Tier::ALL.iter().flat_map(|&tier| self.tree.below(unit, tier)).map(|node| self.tree.name(node)),
-                );
+                let (tree, mut retired) = (&self.tree, UnitRetired::default());
+                for node in Tier::ALL.iter().flat_map(|&tier| tree.below(unit, tier)) {
+                    if tree.is_unit(node) { &mut retired.units } else { &mut retired.devices }.push(tree.name(node));
+                }
+                Reply::UnitRetired(retired)
             }
-        }
-        TreeOutcome::Saved { retired }
+        })
     }
 
     pub fn save_moves(&mut self, now: Micros) {
@@ -127,12 +148,13 @@ fn an_added_unit_is_linked_started_equipped_loaded_and_checked_but_only_once_it_
     assert_eq!(calls.map(|(at, _)| at).min(), Some(10));
     assert!(nodes.called(|request| matches!(request, Request::Emit { .. })).iter().any(|call| call.1 == "d1-s2-c3-u2"));
     assert!(nodes.read_at_the_check().contains("d1-s2-c3-u2"));
+    assert!(nodes.called(|request| *request == Request::Units).contains(&(260, "d1-s2-c3-u2".into())));
     assert!(history.iter().any(|record| record.entry == Entry::Started { node: "d1-s2-c3".into(), disk: Disk::Kept }));
 }
 
 #[test]
 fn a_change_that_is_refused_or_never_sent_changes_nothing() {
-    let answers = vec![TreeOutcome::Refused(ApiError::new(ErrorCode::CatchingUp, "a stand-in")); 2];
+    let answers = vec![Outcome::Refused(ApiError::new(ErrorCode::CatchingUp, "a stand-in")); 2];
     let (refused, _) = play_with(Posts { answers, ..Posts::default() }, &season("", &[ADD_CREW, MOVE_TEAM]));
     let unsent = play("", &["at_s = 10, do = 'kill', nodes = 'ic', for_s = 5", ADD_CREW, MOVE_TEAM]);
     for nodes in [refused, unsent] {
@@ -144,10 +166,9 @@ fn a_change_that_is_refused_or_never_sent_changes_nothing() {
 #[test]
 fn a_change_with_no_answer_is_asked_for_again_under_its_key_and_is_one_call_in_the_history() {
     let scenario = season("", &[ADD_CREW, "at_s = 10.5, do = 'kill', nodes = 'ic', for_s = 5"]);
-    let (nodes, history) = play_with(Posts { answers: vec![TreeOutcome::Unknown], ..Posts::default() }, &scenario);
-    let keys = nodes
-        .actions(|action| if let Action::Tree(TreeAction::Change { key, .. }) = *action { Some(key) } else { None });
-    assert!(matches!(keys[..], [(10, first), (16, second)] if first == second), "{keys:?}");
+    let (nodes, history) = play_with(Posts { answers: vec![Outcome::Unknown], ..Posts::default() }, &scenario);
+    let keys = nodes.calls(|request| if let Request::AddUnit { key, .. } = request { key.clone() } else { None });
+    assert!(matches!(&keys[..], [(10, first), (16, second)] if first == second), "{keys:?}");
     assert_eq!(nodes.starts()[0], (16, "d1-s2-c3".to_owned()));
     assert_eq!(
         history
@@ -212,12 +233,12 @@ fn a_burnt_relay_is_killed_and_a_stolen_one_runs_on_to_issue_cancel_and_clear() 
     let swap = |at, end: Action, node| {
         [
             (at, end),
-            (at, Action::Tree(TreeAction::NewRelay { node })),
+            (at, Action::NewKey { node, key: KEY.into() }),
             (at + 1, Action::Start { node, disk: StartDisk::Empty }),
         ]
     };
     let mut faults = nodes.faults();
-    faults.retain(|(at, action)| *at < 25 && !matches!(action, Action::Tree(TreeAction::Change { .. })));
+    faults.retain(|(at, _)| *at < 25);
     let steal = Action::Tree(TreeAction::Steal { node: stolen });
     assert_eq!(faults, [swap(10, Action::Kill { node: burnt }, burnt), swap(20, steal, stolen)].concat());
 
@@ -290,7 +311,7 @@ fn several_hosts_cannot_share_a_tree_that_changes() {
 /// Stand-ins keep no promise, so there is no verdict to expect. But the checker must take the whole history.
 #[test]
 fn a_shift_change_is_played_to_its_end_and_no_pair_ever_has_two_links() {
-    let mut scenario: Scenario = include_str!("../season/shift-change.toml").parse().unwrap();
+    let mut scenario: Scenario = include_str!("../../../../scenarios/season-shift-change.toml").parse().unwrap();
     (scenario.shape, scenario.load.events_per_s, scenario.load.moves_per_h) = ("3x4x3x2".parse().unwrap(), 0.01, 20.0);
     let (nodes, history) = play_with(Posts { delay: 2 * SECOND, ..Posts::default() }, &scenario);
     let mut lowers = BTreeMap::new();

@@ -25,7 +25,8 @@ impl Replay<'_> {
             .tree
             .units()
             .filter(|&unit| truth.tree_at(0).contains(order.target, unit) && truth.chains().has_stayed(unit, read.at));
-        let lost = units.find(|&unit| !truth.has_news(unit, read.node, since, read.at));
+        // A post counts the other as heard once it has heard every division, as no device joins a post.
+        let lost = units.find(|&unit| !truth.tree.is_post(unit) && !truth.has_news(unit, read.node, since, read.at));
         findings.check(Promise::TrueAcknowledgments, lost.is_none(), || {
             let lost = lost.map(|unit| truth.name(unit)).unwrap_or_default();
             format!("{} passed for whole, with no word of {lost} since {}", self.what(roll), Secs(since))

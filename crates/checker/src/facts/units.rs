@@ -1,0 +1,41 @@
+//! The lists of units that nodes showed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use echelon_incident::NodeId;
+
+use super::{Read, Setup};
+use crate::findings::Findings;
+use crate::report::Promise;
+
+pub struct UnitList {
+    pub read: Read,
+    pub stale: bool,
+    /// Nearly all lists are the same as the one before.
+    pub parents: Arc<BTreeMap<NodeId, Option<NodeId>>>,
+    /// The units of which it said that a change had lost to another.
+    pub alarms: Vec<NodeId>,
+}
+
+#[derive(Default)]
+pub struct UnitLists(pub Vec<UnitList>);
+
+impl UnitLists {
+    pub fn note(&mut self, setup: &Setup, read: Read, list: &echelon_api::Units, findings: &mut Findings) {
+        let (tree, mut parents) = (&setup.tree, BTreeMap::new());
+        for row in &list.units {
+            let unit = tree.find(&row.name).filter(|&unit| tree.is_unit(unit) && tree.tier(unit).name() == row.tier);
+            let parent = row.parent.as_ref().and_then(|name| tree.find(name));
+            let is_new = unit.is_some_and(|unit| parents.insert(unit, parent).is_none());
+            findings.check(Promise::CountedOnce, is_new, || {
+                format!("{} listed a unit twice, or a strange one: {row:?}", setup.shown(read))
+            });
+        }
+        let alarms = list.doubts.iter().filter(|doubt| doubt.code == "change_lost").flat_map(|doubt| &doubt.names);
+        let same = self.0.last().map(|last| &last.parents).filter(|last| ***last == parents).cloned();
+        let (parents, alarms) =
+            (same.unwrap_or_else(|| parents.into()), alarms.filter_map(|name| tree.find(name)).collect());
+        self.0.push(UnitList { read, stale: list.stale, parents, alarms });
+    }
+}

@@ -1,0 +1,116 @@
+//! Where the nodes of `up` stand, and which strike teams are behind ridges.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use echelon_api::{Reply, Request, Unit};
+use echelon_daemon::Client;
+use echelon_daemon::folder::NodeFolder;
+use echelon_incident::{NodeId, Tier};
+use parking_lot::Mutex;
+
+pub const SURVEY_EVERY: Duration = Duration::from_secs(1);
+/// A node that takes longer to answer stays where it was.
+const ANSWER_WAIT: Duration = Duration::from_secs(2);
+
+pub struct Place {
+    pub name: String,
+    pub tier: Tier,
+    pub parent: Option<NodeId>,
+    /// It holds the node's token.
+    pub console: String,
+    client: Arc<Client>,
+}
+
+#[derive(Default)]
+pub struct Terrain {
+    /// By slot.
+    pub places: Vec<Place>,
+    slots: BTreeMap<String, NodeId>,
+    pub behind_ridges: BTreeSet<NodeId>,
+    /// Whether a post has shown another tree than `init` made.
+    pub has_changed: bool,
+    /// Where the posts say that units are dialled.
+    pub addresses: BTreeMap<String, Option<String>>,
+}
+
+impl Place {
+    pub fn new(
+        (name, tier): (String, Tier),
+        parent: Option<NodeId>,
+        api: SocketAddr,
+        folder: &NodeFolder,
+    ) -> Result<Self> {
+        let token = folder.token()?;
+        Ok(Self {
+            name,
+            tier,
+            parent,
+            console: echelon_console::link(api, &token),
+            client: Client::new(api, &token).into(),
+        })
+    }
+}
+
+impl Terrain {
+    /// It takes the next slot.
+    pub fn add(&mut self, place: Place) {
+        self.slots.insert(place.name.clone(), NodeId(self.places.len() as u32));
+        self.places.push(place);
+    }
+
+    pub fn find(&self, name: &str) -> Option<NodeId> {
+        self.slots.get(name).copied()
+    }
+
+    pub fn place(&self, node: NodeId) -> &Place {
+        &self.places[node.0 as usize]
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
+        (0..self.places.len() as u32).map(NodeId)
+    }
+
+    /// For each node, the team whose ridge it is behind.
+    pub fn ridges(&self) -> Vec<Option<NodeId>> {
+        let lineage = |node| std::iter::successors(Some(node), |&node| self.place(node).parent);
+        self.nodes().map(|node| lineage(node).find(|unit| self.behind_ridges.contains(unit))).collect()
+    }
+
+    fn note_units(&mut self, units: Vec<Unit>) {
+        let parent = |unit: &Unit| unit.parent.as_deref().and_then(|name| self.find(name));
+        let is_known = |unit: &Unit| self.find(&unit.name).is_some_and(|node| self.place(node).parent == parent(unit));
+        let known = self.places.iter().filter(|place| place.tier != Tier::Device).count();
+        self.has_changed |= units.len() != known || !units.iter().all(is_known);
+        self.addresses.extend(units.into_iter().map(|unit| (unit.name, unit.address)));
+    }
+}
+
+/// Asks the posts for their units. Once those have changed, it also asks each node for its parent.
+pub async fn keep_surveyed(terrain: Arc<Mutex<Terrain>>) {
+    loop {
+        let nodes = terrain.lock().nodes();
+        for node in nodes {
+            let (client, is_post, has_changed) = {
+                let terrain = terrain.lock();
+                (terrain.place(node).client.clone(), terrain.place(node).tier == Tier::Ic, terrain.has_changed)
+            };
+            if !is_post && !has_changed {
+                continue;
+            }
+            let call = client.call(if is_post { Request::Units } else { Request::Status });
+            match tokio::time::timeout(ANSWER_WAIT, call).await {
+                Ok(Ok(Reply::Units(list))) => terrain.lock().note_units(list.units),
+                Ok(Ok(Reply::Status(status))) => {
+                    let mut terrain = terrain.lock();
+                    terrain.places[node.0 as usize].parent = status.parent.and_then(|name| terrain.find(&name));
+                }
+                _ => {}
+            }
+        }
+        tokio::time::sleep(SURVEY_EVERY).await;
+    }
+}

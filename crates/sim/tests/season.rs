@@ -1,0 +1,20 @@
+//! The two scenarios of an incident that changes, with fewer nodes.
+
+use std::path::Path;
+
+use echelon_scenario::{Report, Scenario};
+use echelon_sim::{Options, run};
+
+fn play(file: &str, shape: &str) -> Report {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios").join(file);
+    let scenario = Scenario { shape: shape.parse().unwrap(), ..Scenario::read(&path).unwrap() };
+    let report = run(&scenario, &Options::default()).unwrap();
+    assert!(report.ok, "{report}");
+    report
+}
+
+#[test]
+fn the_deputy_orders_everyone_out_each_time_that_ic_dies() {
+    let report = play("season-post-dies.toml", "3x2x2x2");
+    assert_eq!(report.orders["deputy"].confirmed_ms.n, 10 * 24);
+}
