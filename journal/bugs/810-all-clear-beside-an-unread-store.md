@@ -31,7 +31,7 @@ These were ruled out on paper.
 - **A set of unread units in the advert.** It would let a reply name the cause, for a byte in every advert.
 
 ## What is left
-Other nodes' words for `behind` are "still catching up", and a list of maydays on `ic` names the division first. The node's own status names the cause.
+Other nodes' words for `behind` are "still catching up", and for a radio they name a unit above it. The node's own status names the cause.
 
 ## Cost
 Nothing on a sound disk. While a store is unread, it is one byte in each frame that has the mark, by count. `ic` gives no all-clear for as long as that node runs so,

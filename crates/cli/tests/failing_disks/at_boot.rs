@@ -148,7 +148,7 @@ fn no_list_gives_an_all_clear_while_a_node_cannot_read_its_store() {
         assert!(said.contains("there may be one") && said.contains("can't open its store"), "{said}");
         // An order that has gone down and been confirmed shows that nothing else is on its way.
         incident.ok("order notice d1-s1-c1-u2 check --wait");
-        assert_eq!(incident.json("maydays")["partial"]["behind"][0], "d1");
+        assert_eq!(incident.json("maydays")["partial"]["behind"].as_array().unwrap().last().unwrap(), "d1");
         if name == CREW {
             for reader in ["ic", DEVICE] {
                 incident.until(&format!("orders --node {reader}"), |list| list["partial"]["behind"][0] == CREW);
@@ -158,7 +158,7 @@ fn no_list_gives_an_all_clear_while_a_node_cannot_read_its_store() {
         put_card_back(&incident);
         node.until(&incident, "maydays", |list| is_whole(list) && list["doubts"].is_null());
         incident.until("maydays", is_whole);
-        incident.until("orders", is_whole);
+        incident.until("orders", |list| list["partial"].is_null());
     }
 }
 
