@@ -13,6 +13,9 @@ pub struct NewUnit {
     pub parent: Option<String>,
     /// Where its relay is dialled, such as `192.0.2.7:17000`.
     pub address: Option<String>,
+    /// It is the second command post. That is named `ic2`, and has no parent.
+    #[serde(default)]
+    pub deputy: bool,
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]

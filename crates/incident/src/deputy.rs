@@ -24,13 +24,9 @@ impl Tree {
 }
 
 impl Topology {
-    /// `None` until there is one.
-    pub fn deputy(&self) -> Option<NodeId> {
-        self.deputy_key().map(|_| self.deputy_id())
-    }
-
+    /// It goes by the id alone, as word of a deputy can overtake the change that adds it.
     pub fn is_deputy(&self, node: NodeId) -> bool {
-        self.deputy() == Some(node)
+        self.deputy_id() == node
     }
 
     /// The unit whose devices a node answers for. That is the top for the deputy, and any other node itself.

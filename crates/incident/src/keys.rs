@@ -239,6 +239,8 @@ impl PublicKeys {
         let statement = certified(node, link_key);
         if tree.is_spare(node) || tree.is_added(node) {
             self.is_by_post(tree, &statement, certificate)
+        } else if tree.is_deputy(node) && tree.deputy_key().is_none() {
+            self.is_by(tree, tree.top(), &statement, certificate)
         } else {
             tree.has(node) && self.authority.verify_strict(&statement, certificate).is_ok()
         }

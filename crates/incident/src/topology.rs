@@ -79,9 +79,15 @@ impl Topology {
 
     /// The id that is kept for the deputy, whether or not there is one.
     pub fn deputy_id(&self) -> NodeId {
-        NodeId(self.founding.device_ids().end)
+        self.founding.deputy_id()
     }
 
+    /// `None` until there is one.
+    pub fn deputy(&self) -> Option<NodeId> {
+        (self.deputy_key.is_some() || self.overlay.adds_deputy).then(|| self.deputy_id())
+    }
+
+    /// That of a deputy which the incident began with.
     pub fn deputy_key(&self) -> Option<&[u8; 32]> {
         self.deputy_key.as_ref()
     }
@@ -274,7 +280,8 @@ impl Topology {
 
     pub fn are_units(&self, ids: &IdSet) -> bool {
         let units = || [0..self.founding.unit_count(), self.added_unit_ids()].into_iter().collect();
-        ids.is_within(0..self.founding.unit_count()) || ids.minus(&self.posts()).minus(&units()).is_empty()
+        ids.is_within(0..self.founding.unit_count())
+            || ids.minus(&IdSet::of(self.deputy_id().0)).minus(&units()).is_empty()
     }
 
     pub fn are_devices(&self, ids: &IdSet) -> bool {
@@ -308,8 +315,7 @@ impl Topology {
 
     /// A name for ids, such as `d1-s2-c3`, that needs no escaping in a URL or a shell. No move changes it.
     pub fn code(&self, node: NodeId) -> String {
-        let later = if self.is_deputy(node) { Some(DEPUTY_NAME.to_owned()) } else { self.added_code(node) };
-        later.unwrap_or_else(|| self.founding.code(node))
+        self.added_code(node).unwrap_or_else(|| self.founding.code(node))
     }
 
     pub fn find_code(&self, code: &str) -> Option<NodeId> {

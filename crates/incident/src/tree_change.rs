@@ -7,7 +7,7 @@ use ed25519_dalek::Signature;
 use serde::{Deserialize, Serialize};
 
 use crate::layout::{self, Decode, Encode, layouts};
-use crate::{Credentials, IdSet, Incident, NodeId, Topology, address, mark_test, name, sign_marked};
+use crate::{Credentials, DEPUTY_NAME, IdSet, Incident, NodeId, Topology, address, mark_test, name, sign_marked};
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Act {
@@ -182,6 +182,11 @@ impl TreeChange {
                 && tree.tier(parent).below() == Some(tree.tier(self.unit))
         };
         let fits = match &self.act {
+            // Otherwise one post could give the other a new key.
+            Act::Add { parent, name, address, .. } if tree.is_deputy(self.unit) => {
+                let is_first = tree.deputy_key().is_none() && [self.by, *parent] == [tree.top(); 2];
+                return is_first && name == DEPUTY_NAME && address.iter().all(is_address);
+            }
             Act::Add { name, address, .. } => {
                 tree.is_added(self.unit) && name::check(name).is_ok() && address.iter().all(is_address)
             }
@@ -189,7 +194,9 @@ impl TreeChange {
             Act::Address(address) => is_address(address),
             Act::Retire(retirees) => {
                 let Retirees { units, devices, left, .. } = &**retirees;
-                let are_lower_units = |ids: &IdSet| tree.are_units(ids) && !ids.meets(&tree.posts());
+                let are_lower_units = |ids: &IdSet| {
+                    tree.are_units(ids) && [tree.top(), tree.deputy_id()].iter().all(|post| !ids.contains(post.0))
+                };
                 units.contains(self.unit.0)
                     && are_lower_units(units)
                     && are_lower_units(left)

@@ -13,7 +13,7 @@ impl Topology {
     pub fn with_changes(&self, changes: impl IntoIterator<Item = impl Into<Held>>) -> Self {
         let mut held = self.overlay.held.clone();
         changes.into_iter().for_each(|change| overlay::join(&mut held, change.into()));
-        Self { overlay: Arc::new(Overlay::new(held)), ..self.clone() }
+        Self { overlay: Arc::new(Overlay::new(held, self.deputy_id())), ..self.clone() }
     }
 
     /// In the order of their ids.
@@ -49,7 +49,11 @@ impl Topology {
         let team = self.parent(unit).filter(|_| self.is_crew(unit)).map(|team| self.serving_children(team));
         let others = self.chain_of_command(unit).chain(self.spare_neighbours(unit)).map(|unit| unit.0);
         let units = IdSet::union(team.into_iter().chain([others.collect()]));
-        self.changes().iter().map(|it| &it.change).filter(|change| change.changes_any(&units)).cloned().collect()
+        let needed = self.changes().iter().map(|it| &it.change).filter(|change| change.changes_any(&units));
+        let mut changes = Vec::from_iter(needed.cloned());
+        // What the deputy has signed can be checked only after its own addition.
+        changes.sort_by_key(|change| self.rank(change.by));
+        changes
     }
 }
 

@@ -40,6 +40,7 @@ pub(super) struct Overlay {
     pub retired: IdSet,
     /// Those of them that may not know it yet.
     pub leaving: IdSet,
+    pub adds_deputy: bool,
 }
 
 /// The pairs that start with one of these ids.
@@ -74,7 +75,7 @@ fn beats(retirement: &TreeChange, Retirees { units, left, .. }: &Retirees, moved
 }
 
 impl Overlay {
-    pub fn new(mut held: Vec<Held>) -> Self {
+    pub fn new(mut held: Vec<Held>, deputy: NodeId) -> Self {
         held.shrink_to_fit();
         let (mut overlay, mut told) = (Self::default(), IdSet::default());
         let retirements = Vec::from_iter(held.iter().filter_map(|it| Some((it, it.change.retirees()?))));
@@ -90,7 +91,10 @@ impl Overlay {
                 overlay.void.push(moved.id());
             }
         }
-        held.chunk_by(|one, next| one.change.unit == next.change.unit).for_each(|of_unit| overlay.place(of_unit));
+        // The deputy is no one's child.
+        overlay.adds_deputy = held[of_unit(&held, deputy)].iter().any(|it| it.change.name().is_some());
+        let by_unit = held.chunk_by(|one, next| one.change.unit == next.change.unit);
+        by_unit.filter(|of_unit| of_unit[0].change.unit != deputy).for_each(|of_unit| overlay.place(of_unit));
         overlay.children = overlay.parents.iter().map(|&(unit, parent)| (parent, unit)).collect();
         overlay.children.sort_unstable();
         overlay.also_under.sort_unstable();

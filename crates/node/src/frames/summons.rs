@@ -18,7 +18,8 @@ impl Framing<'_> {
         }
         let (second, period) = (self.now / SECOND, SUMMONS_PERIOD.at(self.replica.path_period) / SECOND);
         let has_turn = |child: &u32| (second + Time::from(*child)) % period == 0;
-        for child in tree.child_set(me).iter().filter(has_turn).map(NodeId) {
+        let deputy = tree.deputy().filter(|_| tree.is_top(me)).map(|deputy| deputy.0);
+        for child in tree.child_set(me).iter().chain(deputy).filter(has_turn).map(NodeId) {
             let may_be_on = !tree.is_retired(child) || tree.leaving().contains(child.0);
             let moves = tree.changes_of(child).filter(|change| change.is_move());
             // Its key has brought it what its first parent was added with.

@@ -28,7 +28,9 @@ impl Routing<'_> {
         let is_of_chain = issuers[0] != issuers[1] || (change.name().is_some() && change.changes_any(&new.chain));
         let is_of_chain = is_of_chain || old.chain != new.chain;
         // A unit that has just been added has only those records that have overtaken it.
-        let cue = if *is_fresh && change.name().is_some() { Cue::MayDiffer } else { Cue::TreeChanged { is_of_chain } };
+        // A deputy's may be orders, which were refused.
+        let is_new = *is_fresh && change.name().is_some() && !self.incident.tree.is_deputy(change.unit);
+        let cue = if is_new { Cue::MayDiffer } else { Cue::TreeChanged { is_of_chain } };
         if is_of_chain || old.divisions != new.divisions {
             self.peers.exchanges_mut().for_each(|exchange| exchange.resync.note(self.now, cue));
         }

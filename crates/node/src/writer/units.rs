@@ -44,6 +44,9 @@ impl Drafting<'_> {
     pub(super) fn draft_addition(&self, draft: &mut Draft, new: &NewUnit) -> Outcome<UnitAdded> {
         self.require_post()?;
         let (tree, name) = (&self.incident.tree, tidy("name", &new.unit)?);
+        if new.deputy {
+            return self.draft_deputy(draft, &name, new);
+        }
         self.require_free_name(&name)?;
         let parent = new
             .parent
@@ -63,6 +66,30 @@ impl Drafting<'_> {
             unit.ok_or_else(|| conflict(format!("this post has given out all its ids for a new {}", noun(tier))))?;
         let (act, _) = self.credentials.for_new_unit(unit, parent, &name, address);
         Ok(self.added_by(&self.draft_tree_change(draft, unit, act)).expect("it is an addition"))
+    }
+
+    fn draft_deputy(&self, draft: &mut Draft, name: &str, new: &NewUnit) -> Outcome<UnitAdded> {
+        let tree = &self.incident.tree;
+        if name::fold(name) != DEPUTY_NAME || new.parent.is_some() {
+            return Err(bad_request(format!(
+                "the deputy is named {DEPUTY_NAME}, and is under no unit; give that name, and no parent"
+            )));
+        }
+        match self.replica.find(DEPUTY_NAME) {
+            None => {}
+            Some(node) if tree.is_deputy(node) => {
+                return Err(conflict("this incident has a deputy already".to_owned()));
+            }
+            Some(node) => {
+                let noun = noun(tree.tier(node));
+                return Err(conflict(format!(
+                    "a {noun} has been named {DEPUTY_NAME}, so this incident can have no deputy"
+                )));
+            }
+        }
+        let address = new.address.as_deref().map(read_address).transpose()?;
+        let (act, _) = self.credentials.for_new_unit(tree.deputy_id(), tree.top(), DEPUTY_NAME, address);
+        Ok(self.added_by(&self.draft_tree_change(draft, tree.deputy_id(), act)).expect("it is an addition"))
     }
 
     /// That of a retired unit, or of a revoked radio, may be used again.

@@ -24,6 +24,20 @@ impl Cluster {
         cluster
     }
 
+    /// An incident that has run for a minute with one post. The deputy has its links, and is off until it is [started](Self::start_new).
+    pub fn awaiting_deputy(shape: &str, seed: u64) -> Self {
+        let mut cluster = Self::changing(shape, true, &[], seed);
+        let (chart, founding) = (cluster.chart().clone(), cluster.incident().founding.clone());
+        chart.nodes().for_each(|node| cluster.kill(&chart.name(node)));
+        let provision = &mut cluster.world.provision;
+        for incident in [&mut provision.incident, &mut provision.upper_incident] {
+            *incident = incident.with_tree(founding.clone().into()).into();
+        }
+        founding.nodes().for_each(|node| cluster.start(&founding.name(node), StartDisk::Empty));
+        cluster.run_for(60 * crate::SECOND);
+        cluster
+    }
+
     /// An addition's nodes get their links. Each is off until it is [started](Self::start_new).
     #[track_caller]
     pub fn arrive(&mut self, unit: &str) {

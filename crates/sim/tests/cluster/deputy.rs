@@ -1,5 +1,7 @@
 //! The second command post, while the first lives, after it has died, and across a partition.
 
+mod added;
+
 use echelon_api::*;
 use echelon_incident::Credentials;
 use echelon_sim::{Cluster, SECOND, StartDisk};
@@ -48,15 +50,17 @@ fn expect_whole_roll_call(cluster: &mut Cluster, post: &str, id: &str) {
 /// Until both are current, and have the same roster, orders and maydays.
 #[track_caller]
 fn expect_agreement(cluster: &mut Cluster) {
-    cluster.expect("the posts agree", |cluster| {
-        let [first, second] = POSTS.map(|post| {
-            let summary = cluster.at(post).is_ready().then(|| cluster.at(post).summary("ic")).filter(|it| !it.stale)?;
+    let pictures = |cluster: &mut Cluster| {
+        POSTS.map(|post| {
+            let summary = cluster.at(post).is_ready().then(|| cluster.at(post).summary("ic")).filter(|it| !it.stale);
+            let summary = summary.ok_or_else(|| cluster.at(post).status().unheard)?;
             let mut open = Vec::from_iter(maydays(cluster, post).maydays.into_iter().map(|mayday| mayday.id));
             open.sort();
-            Some((summary.roster_digest, summary.commands_digest, open, cluster.at(post).critical_texts()))
-        });
-        first.is_some() && first == second
-    });
+            Ok::<_, Vec<_>>((summary.roster_digest, summary.commands_digest, open, cluster.at(post).critical_texts()))
+        })
+    };
+    let agree = |cluster: &mut Cluster| matches!(pictures(cluster), [Ok(first), Ok(second)] if first == second);
+    assert!(cluster.run_until(MINUTE, agree), "{:?}", pictures(cluster));
 }
 
 fn silent_posts(cluster: &mut Cluster, node: &str) -> Vec<String> {
