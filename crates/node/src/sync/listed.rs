@@ -22,6 +22,9 @@ use crate::disk::Saver;
 use crate::peer::Class;
 use crate::replica::Replica;
 
+/// The holder of a radio on one of these rungs has seen the command.
+const SHOWN: [u8; 2] = [Receipts::APPLIED, Receipts::SHOWN];
+
 impl Replicator {
     /// Whether this disk has held one of its node's commands ever since the issue.
     pub fn has_kept(&self, id: CommandId, saver: &Saver) -> bool {
@@ -169,6 +172,10 @@ impl Replicating<'_> {
         if earlier.len() < 2 {
             return;
         }
+        let replaced = earlier.minus(&IdSet::of(device.0));
+        let was_shown = |all: &Receipts| SHOWN.iter().filter_map(|&rung| all.rung(rung)).any(|by| by.meets(&replaced));
+        let shown = Vec::from_iter(self.replica.receipts.iter().filter(|(_, all)| was_shown(all)).map(|(&id, _)| id));
+        shown.into_iter().for_each(|id| self.list_heirs_of(id, &replaced));
         for rung in Receipts::LISTS.into_iter().chain(Receipts::OUTCOMES) {
             let was_there = |&(&id, receipts): &(&CommandId, &Receipts)| {
                 self.speaks_for_heirs(id) && receipts.rung(rung).is_some_and(|radios| radios.meets(&earlier))
@@ -183,6 +190,16 @@ impl Replicating<'_> {
     pub(super) fn pass_outcome_to_heirs(&mut self, id: CommandId, rung: u8, radios: &IdSet) {
         if Receipts::OUTCOMES.contains(&rung) && self.speaks_for_heirs(id) {
             self.merge_receipts(id, rung, &self.replica.amendments.successors_of(radios), None);
+        } else if SHOWN.contains(&rung) {
+            self.list_heirs_of(id, radios);
+        }
+    }
+
+    /// These radios have shown a command, and may have been replaced before anyone could list them.
+    fn list_heirs_of(&mut self, id: CommandId, radios: &IdSet) {
+        let replica = &*self.replica;
+        if self.speaks_for_heirs(id) && replica.commands().get(&id).is_none_or(|entry| needs_list(replica, id, entry)) {
+            self.merge_receipts(id, Receipts::LISTED, &replica.amendments.successors_of(radios), None);
         }
     }
 

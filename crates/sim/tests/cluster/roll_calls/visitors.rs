@@ -123,3 +123,27 @@ fn a_visitor_who_goes_home_by_way_of_another_crew_while_the_issuer_is_dead_has_l
         assert_eq!(cluster.at(node).roll_call(&id).left, [VISITOR], "on {node}");
     }
 }
+
+#[test]
+fn a_cancellation_follows_the_heir_of_a_radio_that_showed_the_order_and_was_never_listed() {
+    for issuer in ["ic", "d1"] {
+        let mut cluster = Cluster::ready("2x1x1x1", 1);
+        let id = cluster.at(issuer).evacuate(CREW);
+        cluster.expect_delivery(DEVICE, &id);
+        cluster.cut(CREW);
+        cluster.walk(VISITOR, CREW);
+        cluster.at(VISITOR).call(place(CREW)).unwrap();
+        cluster.expect("its crew has its receipt", |cluster| cluster.at(CREW).roll_call(&id).applied == 2);
+        cluster.kill(VISITOR);
+        let credentials = enrol(&mut cluster, replacement(VISITOR));
+        cluster.run_for(MINUTE);
+        cluster.heal();
+        cluster.run_for(MINUTE);
+        cluster.at(issuer).call(cancel(&id)).unwrap();
+        cluster.run_for(MINUTE);
+        assert_eq!(cluster.at(issuer).roll_call(&id).pending, [VISITOR], "bug 941, on {issuer}");
+        let mut radio = switch_on(&cluster, credentials);
+        radio.run_for(&mut cluster, MINUTE);
+        assert_eq!(cluster.at(issuer).roll_call(&id).pending, [""; 0], "on {issuer}");
+    }
+}
