@@ -188,8 +188,7 @@ impl Replicating<'_> {
             let held = |part| if part == Part::Cancel { &stock.cancels } else { &stock.bodies };
             let stray = self.route.interest.stray_part(self.replica, id, entry);
             if let Some(part) = stray.filter(|&part| !held(part).contains(id.number)) {
-                let is_early = part == Part::Body && !exchange.resync.has_taken_all() && !self.is_device;
-                exchange.queue_command_in(if is_early { Class::Archive } else { Class::Roster }, id, part);
+                exchange.queue_command(true, id, part);
             }
             if self.route.interest.has_stray_ended_body(self.replica, id, entry) && !stock.bodies.contains(id.number) {
                 exchange.queue_command_in(Class::Archive, id, Part::Body);
