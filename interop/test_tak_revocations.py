@@ -136,6 +136,29 @@ class DoorTest(GatewayCase):
         self.run_verb("emit", "--node", DEVICE, "--critical", "--kind", "tak_revocation", "--text", text)
         self.assert_only_lost_is_shut_out()
 
+    def test_while_units_are_unheard_a_handset_answers_but_its_calls_are_marked_and_it_clears_none(self) -> None:
+        self.start_all()
+        order = self.order("evacuate", "ic", "South road")
+        eventually(lambda: self.read("orders", order)["applied"])
+        self.revoke_and_restore("tak", "data")
+        self.pause(*UNITS[1:])
+        self.stop(CREW)
+        self.start(CREW)
+        self.start(DEVICE)
+        self.serve()
+        spare = self.secure("spare")
+        chat = spare.expect_chat("EVACUATE")
+        spare.send(spare.answer(chat, f"UNABLE {number(chat)}"))
+        spare.expect_chat("Saved on the radio")
+        spare.send(spare.alert("Trapped"))
+        spare.expect_chat("MAYDAY saved")
+        self.assertIn("911 Alert (certificate not checked) from", self.texts()[0])
+        spare.send(spare.cancel())
+        spare.expect_chat("can't be sure of your certificate")
+
+        self.resume(*UNITS[1:])
+        spare.expect_chat("Your mayday is cancelled")
+
     def test_until_a_unit_is_heard_a_handset_can_call_and_undo_nothing(self) -> None:
         self.start_all()
         order = self.order("evacuate", "ic", "South road")

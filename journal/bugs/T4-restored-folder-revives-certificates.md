@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # T4: A restored folder lets a revoked handset in again
 
@@ -20,6 +20,8 @@ The gateway reads the bans before it listens and then every second, and revokes 
 Until its node has answered and has heard a unit, a gateway that has just started can't know whether its folder is an old one. It then serves every listed handset, and raises their emergencies marked `(certificate not checked)`.
 Cancels and answers wait, and are dropped if the certificate proves revoked. Positions are refused in chat.
 
+That unit may have lost the ban too. So while the node has unheard units, its list has the doubt `bans_unconfirmed`, emergencies keep their mark, and cancels still wait. Answers and positions are taken, as an outage can last for hours.
+
 ## What failed
 The first fix saved a revocation as a critical event. A unit saves no events, and a radio gets only its own back, so units and replacements had no record. Those events are still read, and become bans.
 
@@ -27,12 +29,11 @@ Three other ways were ruled out on paper.
 
 - A notice would carry the record, but it would go to every device's inbox, and end with its sweep.
 - Keying the record by the gateway's authority needs no signature of the node. But any relay could then write any number of records, so none could be bounded. Signed by its node, a captured key costs each unit 256 records at most.
-- Waiting until the node is not stale is the strictest check. But a division that restarts while it is cut off stays stale for the whole outage, and would get no position or answer from any handset. One unit's word is enough, as every unit keeps every ban.
+- Waiting until the node is not stale is the strictest check. But a division that restarts while it is cut off stays stale for the whole outage, and would get no position or answer from any handset. We first took one unit's word as enough for everything. A second reader, a model, did not accept that.
 
 ## What is left
-A revoked handset is served as a good one if the only units that the node has heard lack the ban too, until one that has it is in reach. A ban that never left the node is lost with its disk, like any other write.
-That has no test. A second reader, a model, did not accept it as a limit: only a ban behind a ridge is one. While the node is stale, it could keep the doubt and the mark on emergencies, and still take answers and positions.
-A handset that is not yet checked is sent the orders and maydays, since an honest one must have them.
+A ban that never left the node is lost with its disk, like any other write. One that survives only behind a ridge in another division looks like no ban at all: every unit that the node could ask has the same records in both histories.
+A handset that is not yet checked is sent the orders and maydays, since an honest one must have them. While the doubt lasts, a revoked one can also answer and give positions.
 
 ## Cost
 A ban is about 185 B, counted, once on each link between units and once to its device. A gateway with TLS makes four local reads a second. After a start with no unit in reach, its handsets' positions are not saved until one is heard.
@@ -40,3 +41,4 @@ A ban is about 185 B, counted, once on each link between units and once to its d
 ## Test
 `crates/sim/tests/cluster/bans.rs` covers the record. The gateway's tests are in `interop/test_tak_revocations.py`. That of a unit fails on `ab17874`. Those of a replacement and of a handset that is not yet checked replace the two open tests that showed the bug.
 The last also found that an answer which waited behind another handset's was never told that it waited. It now is.
+`a_unit_that_has_lost_the_ban_too_does_not_end_the_doubt` and `test_while_units_are_unheard_a_handset_answers_but_its_calls_are_marked_and_it_clears_none` cover the second doubt.

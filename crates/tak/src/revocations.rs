@@ -2,6 +2,9 @@
 //!
 //! Any start may be from a restored folder. So no certificate is *checked* until the node has answered, and has heard a unit. A handset
 //! is served meanwhile, and its calls for help go out with a mark. What could undo or misplace another's call waits.
+//!
+//! That unit may have lost the ban too. So the mark stays, and cancels wait, until the node has heard all that it should. Answers and
+//! positions can't wait so long, as that may be a whole outage.
 
 use std::collections::HashSet;
 use std::time::Duration;
@@ -22,9 +25,12 @@ const EVENT_TEXT: &str = "A TAK handset is shut out: certificate ";
 /// How long `tak-cert` waits for the node.
 const PATIENCE: Duration = Duration::from_secs(3);
 
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Standing {
     Good,
+    /// The units that the node has heard have no ban of it, but others are unheard.
+    Unconfirmed,
+    #[default]
     Unchecked,
     Revoked,
 }
@@ -36,7 +42,8 @@ pub struct Revocations(Sender<Known>);
 #[derive(Default)]
 struct Known {
     fingerprints: HashSet<String>,
-    is_checked: bool,
+    /// Of a certificate that is not among them.
+    others: Standing,
     /// A start of the node, and how far its events have been read.
     read_to: Option<(String, String)>,
 }
@@ -47,8 +54,8 @@ impl Revocations {
         let known = self.0.borrow();
         match fingerprint {
             Some(fingerprint) if known.fingerprints.contains(fingerprint) => Standing::Revoked,
-            Some(_) if !known.is_checked => Standing::Unchecked,
-            _ => Standing::Good,
+            Some(_) => known.others,
+            None => Standing::Good,
         }
     }
 
@@ -62,7 +69,11 @@ impl Revocations {
         let bans = bans.await.inspect(|bans| {
             self.0.send_modify(|known| {
                 known.fingerprints.extend(bans.certificates.iter().cloned());
-                known.is_checked |= bans.doubts.is_empty();
+                known.others = known.others.min(match &bans.doubts[..] {
+                    [] => Standing::Good,
+                    [doubt] if doubt.code == "bans_unconfirmed" => Standing::Unconfirmed,
+                    _ => Standing::Unchecked,
+                });
             })
         });
         let fingerprints = self.0.borrow().fingerprints.clone();

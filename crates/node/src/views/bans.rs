@@ -9,6 +9,8 @@ use super::View;
 
 const UNCHECKED: &str = "This node has heard no unit since it started, so it may lack bans that its disk has lost. \
     Count no certificate as good until it has.";
+const UNCONFIRMED: &str = "Since it started, this node has not heard some units, which may hold a ban that the others have lost. \
+    A certificate that is not listed may yet be revoked.";
 
 impl View<'_> {
     pub(super) fn bans(&self) -> Bans {
@@ -18,7 +20,11 @@ impl View<'_> {
         let tree = &self.incident.tree;
         let is_heard = |unit: NodeId| unit != self.me && self.progress.heard.has(unit);
         let has_heard_any = tree.units_in(tree.top()).iter().map(NodeId).any(is_heard);
-        let doubt = (!has_heard_any).then(|| Doubt::new("bans_unchecked", UNCHECKED));
+        let doubt = match self.unheard(self.me) {
+            _ if !has_heard_any => Some(Doubt::new("bans_unchecked", UNCHECKED)),
+            unheard if unheard.is_empty() => None,
+            unheard => Some(Doubt::new("bans_unconfirmed", UNCONFIRMED).about(unheard)),
+        };
         Bans {
             certificates: Vec::from_iter(certificates),
             doubts: doubt.into_iter().chain(self.doubts_of_store()).collect(),

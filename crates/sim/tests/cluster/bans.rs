@@ -54,6 +54,22 @@ fn a_radio_that_hears_no_one_keeps_its_bans_and_its_doubt() {
 }
 
 #[test]
+fn a_unit_that_has_lost_the_ban_too_does_not_end_the_doubt() {
+    let mut cluster = Cluster::ready("1x1x1x2", 1);
+    cluster.call(DEVICE, ban(LOST)).unwrap();
+    cluster.run_for(10 * SECOND);
+    cluster.cut(CREW);
+    [DEVICE, CREW].into_iter().for_each(|node| cluster.restart(node, StartDisk::Empty));
+    cluster.run_for(5 * MINUTE);
+    let Bans { certificates, doubts } = bans(&mut cluster, DEVICE);
+    let codes = Vec::from_iter(doubts.iter().map(|doubt| doubt.code.as_str()));
+    assert_eq!((certificates.len(), codes), (0, vec!["bans_unconfirmed"]));
+    cluster.heal();
+    cluster.expect("the doubt ends", |cluster| bans(cluster, DEVICE).doubts.is_empty());
+    assert_eq!(bans(&mut cluster, DEVICE).certificates, [LOST]);
+}
+
+#[test]
 fn a_captured_relay_bans_for_no_other_node_and_fills_no_memory() {
     let mut cluster = Cluster::ready("1x1x2x2", 1);
     let mut relay = Captured::take(&mut cluster, CREW);

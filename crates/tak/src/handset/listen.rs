@@ -106,7 +106,7 @@ impl<'a> Listener<'a> {
         let Incoming { time, uid, sender, is_exercise, mut messages } = cot::read(frame);
         match self.standing() {
             Standing::Good => {}
-            Standing::Unchecked => messages.iter_mut().for_each(mark_unchecked),
+            Standing::Unconfirmed | Standing::Unchecked => messages.iter_mut().for_each(mark_unchecked),
             // It is about to be dropped.
             Standing::Revoked => return,
         }
@@ -202,7 +202,7 @@ impl<'a> Listener<'a> {
     }
 
     fn send(&self, errand: Errand) {
-        let unchecked = self.handset.certificate.clone().filter(|_| self.standing() == Standing::Unchecked);
+        let unchecked = self.handset.certificate.clone().filter(|_| self.standing() != Standing::Good);
         self.gateway.uplink.errands.add(
             self.gateway,
             errand,

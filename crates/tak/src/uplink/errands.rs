@@ -383,7 +383,10 @@ async fn save(gateway: &Gateway, waiting: &Waiting) -> Result<(), CallError> {
     if matches!(waiting.errand, Errand::Cancel(_) | Errand::Answer(..)) {
         let refuse = |code, why| Err(CallError::Refused(ApiError::new(code, why)));
         match gateway.standing(waiting.unchecked.as_ref()) {
-            Standing::Good => {}
+            Standing::Unconfirmed if matches!(waiting.errand, Errand::Cancel(_)) => {
+                return refuse(ErrorCode::CatchingUp, words::UNCONFIRMED);
+            }
+            Standing::Good | Standing::Unconfirmed => {}
             Standing::Unchecked => return refuse(ErrorCode::CatchingUp, words::UNCHECKED),
             Standing::Revoked => return refuse(ErrorCode::Forbidden, "your certificate is revoked"),
         }
