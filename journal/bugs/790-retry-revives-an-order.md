@@ -22,7 +22,7 @@ A device takes no order whose twin it holds as cancelled, and gives no receipt f
 
 A hidden reassignment moves no one, and has the outcome of the one that was shown. A hidden order that outlasts the shown one enters the inbox then, as a `repeat`. A hidden order whose cancellation has been confirmed gets no entry.
 
-These are limits, and each errs towards showing a write twice. A radio that lacks the first try's words can't know the second for its twin, and shows it until the issuer cancels it. A retry after the first try has expired is a new order.
+These are limits, and each errs towards showing a write twice. A radio that lacks the first try's words can't know the second for its twin, and shows it until the issuer cancels it. A retry after the first try has expired is shown as a repeat ([920](920-retry-applied-after-expiry.md)).
 
 ## What failed
 We had ruled out hiding the retry of a cancelled order, as its roll call would say that everyone has it. That holds only if the radio confirms it. Left unconfirmed, the roll call is true: no one obeys it.

@@ -157,6 +157,7 @@ impl Drafting<'_> {
             // Whatever age a relay gives it, a receipt shows that some start has had it.
             _ if replica.has_receipt(id, Receipts::APPLIED, self.me) => LineKind::BeforeStart,
             Some(Doubt::OrderUnknown) => LineKind::OrderUnknown,
+            None if self.own.has_had_twin(replica, id, self.me) => LineKind::Repeat,
             None => LineKind::Applied,
         };
         self.own.unshown.extend((kind == LineKind::Twin).then_some(id));

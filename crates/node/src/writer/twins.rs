@@ -1,7 +1,8 @@
 //! What the writer does about [twins](crate::replica::Replica::twins): a device shows and obeys one of them, or none once one is
 //! cancelled, and their issuer ends them together.
 
-use echelon_crdt::{CommandId, Entry};
+use echelon_crdt::{CommandId, Entry, Receipts};
+use echelon_incident::NodeId;
 
 use super::{Draft, Drafting, Own};
 use crate::disk::LineKind;
@@ -12,6 +13,11 @@ impl Own {
     pub(super) fn shown_twin<'a>(&self, replica: &'a Replica, id: CommandId) -> Option<(CommandId, &'a Entry)> {
         let is_shown = |twin: CommandId| self.inbox.has(twin) && !self.unshown.contains(&twin);
         replica.twins(id).find(|&(twin, entry)| is_shown(twin) && !entry.expired)
+    }
+
+    /// Whether its holder has had this write before, under another id. It can't be new then.
+    pub(super) fn has_had_twin(&self, replica: &Replica, id: CommandId, me: NodeId) -> bool {
+        replica.twins(id).any(|(twin, _)| self.inbox.has(twin) || replica.has_receipt(twin, Receipts::APPLIED, me))
     }
 }
 

@@ -192,6 +192,25 @@ fn a_retry_that_outlasts_its_first_try_is_shown_when_that_expires() {
 }
 
 #[test]
+fn a_retry_that_comes_after_its_first_try_has_expired_is_a_repeat() {
+    for is_at_once in [false, true] {
+        let mut cluster = Cluster::ready("1x1x1x2", 1);
+        let write = keyed(issue(NewCommand { expires_s: Some(100), ..evacuation("ic") }), "a");
+        cluster.run_for(20 * SECOND);
+        let first = id_of(&mut cluster, "ic", &write);
+        cluster.run_for(4 * MINUTE);
+        cluster.restart("ic", StartDisk::Empty);
+        if !is_at_once {
+            settle(&mut cluster);
+        }
+        let is_known = id_of(&mut cluster, "ic", &write) == first;
+        settle(&mut cluster);
+        let expected = &[EntryType::Applied, EntryType::Repeat][..if is_at_once { 2 } else { 1 }];
+        assert_eq!((is_known, &inbox(&mut cluster, DEVICE)[..]), (!is_at_once, expected));
+    }
+}
+
+#[test]
 fn the_same_words_under_another_key_are_another_order_and_another_mayday() {
     let mut cluster = Cluster::ready("1x1x1x1", 1);
     for key in ["a", "b"] {
