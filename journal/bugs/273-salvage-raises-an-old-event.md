@@ -1,4 +1,4 @@
-Status: partly fixed
+Status: fixed
 
 # 273: After an upgrade, a salvage made an open mayday of an old plain event
 
@@ -21,7 +21,10 @@ Only a kind that was not always a mayday's can be marked. An event of the kind `
 
 ## What is left
 A store of `ab17874` has no such bits. If it has got such an event from a neighbour, and is damaged before its first start on records 4, the salvage lists the event. That store has the event and no mayday's row,
-just like one that had the only copy of a true `May Day` and lost its row. We take the safe answer. A second reader, a model, noted that the list states it as fact, where it should have a doubt. That is not built.
+just like one that had the only copy of a true `May Day` and lost its row. We take the safe answer, and the mayday has the doubt `maybe_plain`.
+
+The doubt needs no record. It could have travelled from the salvaged node as one more bit of the mayday. But only an earlier release's maydays lack a seal, so every node can tell by itself which ones a salvage may have raised.
+The price is that a true `May Day` of `ab17874` that is open at the upgrade has the doubt too.
 
 ## What failed
 - Going by the old rule in every salvage was ruled out on paper, as it would drop that true mayday.
@@ -34,4 +37,4 @@ One byte on such a row, and none on the air. The first start on records 4 reads 
 ## Test
 In `crates/sim/tests/salvage.rs`: `a_salvage_makes_no_mayday_of_an_old_plain_event_that_came_after_the_upgrade`, which fails if a new row is not marked, and `a_salvage_makes_no_mayday_of_an_earlier_builds_plain_event`.
 For the other way round, `a_salvage_finds_a_later_may_day_again_whose_own_row_is_lost` and `an_event_that_was_saved_as_plain_is_a_mayday_once_it_comes_as_one`.
-`an_upgrade_from_records_3_marks_the_plain_events_unless_a_salvage_comes_first` requires what is left.
+`an_upgrade_from_records_3_marks_the_plain_events_unless_a_salvage_comes_first` requires that doubt, and that a new `May Day` has none.

@@ -647,7 +647,13 @@ fn an_upgrade_from_records_3_marks_the_plain_events_unless_a_salvage_comes_first
             image = maydays_after(&mut cluster, image).1;
         }
         let image = mended(&cluster, STRIKE, image);
-        assert_eq!(maydays_after(&mut cluster, image).0, listed);
+        let (total, image) = maydays_after(&mut cluster, image);
+        assert_eq!(total, listed);
+        cluster.at(DEVICE).emit(NewEvent { kind: Some("May Day".to_owned()), ..event(EventClass::Critical, None) });
+        maydays_after(&mut cluster, image);
+        let Ok(Reply::Maydays(list)) = cluster.call("ic", Request::Maydays(Default::default())) else { panic!() };
+        let doubts = list.maydays.iter().flat_map(|mayday| &mayday.doubts).filter(|doubt| doubt.code == "maybe_plain");
+        assert_eq!((doubts.count() as u64, list.total), (listed, listed + 1), "only the old one is in doubt");
     }
 }
 

@@ -41,7 +41,7 @@ impl Decode<Stored> for CriticalRow {
 }
 
 /// Whether its kind makes a mayday today, and did not always.
-fn may_be_plain(event: &Sample) -> bool {
+pub fn may_be_plain(event: &Sample) -> bool {
     let kind = event.note.as_ref().and_then(|note| note.kind.as_deref());
     is_mayday(event) && kind.is_some_and(|kind| !kind.eq_ignore_ascii_case(STRICT_KIND))
 }

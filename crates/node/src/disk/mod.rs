@@ -34,6 +34,7 @@ pub use batch::{Effect, OwnWrites};
 pub use catalogue::check_catalogue;
 pub use commands::CommandRow;
 pub use conversion::{Conversion, convert_catalogue};
+pub(crate) use criticals::may_be_plain;
 use maydays::write_mayday;
 pub use maydays::{put_clearing, put_mayday, read_maydays};
 pub use open_revocation::OpenRevocation;

@@ -7,6 +7,7 @@ use echelon_incident::NodeId;
 use smallvec::SmallVec;
 
 use super::Replica;
+use super::start_order::Ranks;
 
 #[derive(Debug, Clone, Default)]
 pub struct Past {
@@ -18,6 +19,7 @@ pub struct Past {
     /// Of the tracks, and of the critical events held.
     pub digests: [u64; 2],
     starts: usize,
+    ranks: Ranks,
     /// How many critical events are held of those that are on disk alone.
     criticals: u64,
     /// Whether some of those values are in no track in memory. No earlier start may then come back by itself.
@@ -85,6 +87,7 @@ impl Past {
 
     fn fold(&mut self, id: TrackId, track: &Track) {
         self.add(track);
+        self.ranks.add(track.rank);
         self.located = sighting(id, track).or(self.located);
         self.criticals += track.criticals.len();
         let hashes = hashes(id, track);
@@ -126,6 +129,13 @@ impl Replica {
         tracks.pop();
         tracks.into_iter().for_each(|(id, track)| past.fold(id, track));
         past
+    }
+
+    /// Of all its starts, in memory or not.
+    pub(super) fn ranks(&self, device: NodeId) -> Ranks {
+        let mut ranks = self.pasts.get(&device).map(|past| past.ranks.clone()).unwrap_or_default();
+        self.tracks_in_order(device).iter().for_each(|(_, track)| ranks.add(track.rank));
+        ranks
     }
 
     /// Whether any of the device's starts are on disk alone.
@@ -213,6 +223,7 @@ impl Replica {
         past.digests = [0, 1].map(|part| past.digests[part].wrapping_sub(hashes[part]));
         past.events = past.events.saturating_sub(track.snapshot.events());
         past.criticals = past.criticals.saturating_sub(track.criticals.len());
+        past.ranks.remove(track.rank);
         past.starts -= 1;
         if past.starts == 0 {
             self.pasts.remove(&id.device);

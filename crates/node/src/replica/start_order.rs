@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use echelon_crdt::{Incarnation, Sighting, Time, Track, TrackId};
+use echelon_crdt::{Fix, IdSet, Incarnation, Sighting, Time, Track, TrackId};
 use echelon_incident::NodeId;
 
 use super::Replica;
@@ -41,6 +41,30 @@ impl StartsHeard {
     }
 }
 
+/// The ranks of some of a device's starts. Two share one only if they ran on different disks, and no one has put those in order.
+#[derive(Debug, Clone, Default)]
+pub(super) struct Ranks {
+    taken: IdSet,
+    /// Once for each start but the first that has it.
+    shared: Vec<u32>,
+}
+
+impl Ranks {
+    pub fn add(&mut self, rank: u32) {
+        // Zero is for a start whose rank has yet to come.
+        if rank > 0 && !self.taken.insert(rank) {
+            self.shared.push(rank);
+        }
+    }
+
+    pub fn remove(&mut self, rank: u32) {
+        match self.shared.iter().position(|&shared| shared == rank) {
+            Some(at) => _ = self.shared.swap_remove(at),
+            None => self.taken = self.taken.minus(&IdSet::of(rank)),
+        }
+    }
+}
+
 fn is_after(at: Option<Time>, bound: Time, now: Time) -> bool {
     at.is_some_and(|at| at - (now - at).max(0) / DRIFT > bound)
 }
@@ -67,6 +91,13 @@ impl Replica {
     pub fn earlier_starts(&self, own: TrackId) -> Vec<Incarnation> {
         let starts = self.tracks_in_order(own.device).into_iter().filter(|&(id, _)| id != own);
         starts.map(|(id, _)| id.incarnation).collect()
+    }
+
+    /// Whether a start on another of the device's disks may have a later position than this, which is the one that is shown.
+    pub fn may_have_later_fix(&self, device: NodeId, fix: Fix, now: Time) -> bool {
+        let StartsHeard { devices, rest_by, .. } = &self.starts_heard;
+        let all_begun_by = devices.get(&device).map_or(*rest_by, |heard| heard.newest_at);
+        !is_after(fix.at, all_begun_by, now) && !self.ranks(device).shared.is_empty()
     }
 
     /// A caller's position comes ahead of its track. If it was taken after all that the tracks have brought, it outranks them.

@@ -4,17 +4,25 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use echelon_api::{Apart, ClearedMayday, Doubt, Mayday, Maydays, MaydaysQuery, Unplaced};
-use echelon_crdt::{Clearing, EventId, Time, TrackId, fingerprint};
+use echelon_crdt::{Clearing, EventId, Sample, Time, TrackId, fingerprint};
 use echelon_incident::{NodeId, Tier};
 
 use super::View;
 use crate::client::{Outcome, bad_request, digest, position};
+use crate::disk::may_be_plain;
 use crate::sync::{cleared_by_old_notices, is_reopened};
 
 const LISTED_MAX: usize = 1_000;
 const CLEARED_MAX: usize = 8;
 /// How many other calls a doubt names.
 const RIVALS_MAX: usize = 8;
+
+/// A salvage of an earlier release's store can't always tell such a plain event from a mayday, and lists it. No other node can tell that
+/// it has, so all doubt them. Only an earlier release's have no seal.
+fn doubt_of_kind(event: &Sample) -> Option<Doubt> {
+    let text = "An earlier release saved this, and its kind may not have meant a mayday there. Treat it as one until you have checked.";
+    (may_be_plain(event) && event.stamp().seal.is_none()).then(|| Doubt::new("maybe_plain", text))
+}
 
 impl View<'_> {
     /// The node whose devices a query is about.
@@ -262,6 +270,8 @@ impl View<'_> {
             Some(apart) => (Some(apart.point), event.at.filter(|_| apart.is_current)),
             None => (fix.map(|fix| position(fix.point)), fix.and_then(|fix| fix.at)),
         };
+        let elsewhere = fix.and_then(|fix| self.doubt_of_position(device, fix));
+        let doubts = [self.doubt_of_clearing(id), doubt_of_kind(&event), elsewhere];
         Ok(Mayday {
             id: self.mayday_name(id),
             device: self.name(device),
@@ -272,7 +282,7 @@ impl View<'_> {
             last_position,
             last_position_age_ms: self.age_ms(at),
             revoked: self.replica.amendments.shut_out().contains(device.0),
-            doubts: self.doubt_of_clearing(id).into_iter().collect(),
+            doubts: doubts.into_iter().flatten().collect(),
         })
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use echelon_api::{self as api, Feature, Positions, Reply, Roster, Sighting, UnitQuery};
-use echelon_crdt::{Member, Values};
+use echelon_crdt::{Fix, Member, Values};
 use echelon_incident::{NodeId, Tier};
 
 use super::View;
@@ -83,6 +83,12 @@ impl Rows for Positions {
 }
 
 impl View<'_> {
+    pub(super) fn doubt_of_position(&self, device: NodeId, fix: Fix) -> Option<api::Doubt> {
+        let text = "This radio has run on disks that can't be put in order, so it may have reported another position after this one. \
+            Ask where it is.";
+        self.replica.may_have_later_fix(device, fix, self.now).then(|| api::Doubt::new("maybe_elsewhere", text))
+    }
+
     fn doubt_of_capabilities(&self, other: &Values) -> api::Doubt {
         let amounts = Vec::from_iter(self.capabilities(other).iter().map(|(name, amount)| format!("{name}={amount}")));
         let other = if amounts.is_empty() { "none".to_owned() } else { amounts.join(", ") };

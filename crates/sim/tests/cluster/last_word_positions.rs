@@ -48,6 +48,36 @@ fn the_units_put_a_start_on_an_empty_disk_last_though_the_device_is_lost_at_once
 }
 
 #[test]
+fn a_position_is_in_doubt_while_no_one_can_put_two_lost_disks_in_order() {
+    let mut cluster = after_starts(3);
+    cluster.restart(DEVICE, StartDisk::Empty);
+    call_mayday(&mut cluster);
+    // The radio and its crew forget how old that is, and neither has heard of the first disk.
+    cluster.restart(DEVICE, StartDisk::Kept);
+    cluster.heal();
+    cluster.cut(CREW);
+    cluster.restart(CREW, StartDisk::Empty);
+    cluster.run_for(3 * MINUTE);
+    cluster.restart(DEVICE, StartDisk::Empty);
+    cluster.heal();
+    cluster.run_for(3 * MINUTE);
+    let codes = |cluster: &mut Cluster| {
+        let Ok(Reply::Maydays(list)) = cluster.call("ic", Request::Maydays(Default::default())) else { panic!() };
+        let doubts = list.maydays[0].doubts.clone();
+        Vec::from_iter(doubts.into_iter().map(|doubt| doubt.code))
+    };
+    for _ in 0..2 {
+        assert_eq!(cluster.at("ic").latitude(DEVICE), Some(OLD));
+        assert_eq!(codes(&mut cluster), ["maybe_elsewhere"]);
+        cluster.restart("ic", StartDisk::Kept);
+        cluster.run_for(MINUTE);
+    }
+    cluster.at(DEVICE).emit(fix(NEW));
+    cluster.run_for(MINUTE);
+    assert_eq!((cluster.at("ic").latitude(DEVICE), codes(&mut cluster).len()), (Some(NEW), 0));
+}
+
+#[test]
 fn a_mayday_from_an_empty_disk_is_never_shown_at_the_old_place() {
     let mut cluster = after_starts(3);
     cluster.restart(DEVICE, StartDisk::Empty);
