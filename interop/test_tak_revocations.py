@@ -136,7 +136,7 @@ class DoorTest(GatewayCase):
         self.run_verb("emit", "--node", DEVICE, "--critical", "--kind", "tak_revocation", "--text", text)
         self.assert_only_lost_is_shut_out()
 
-    def test_while_units_are_unheard_a_handset_answers_but_its_calls_are_marked_and_it_clears_none(self) -> None:
+    def test_while_units_are_unheard_a_handset_answers_but_clears_nothing(self) -> None:
         self.start_all()
         order = self.order("evacuate", "ic", "South road")
         eventually(lambda: self.read("orders", order)["applied"])

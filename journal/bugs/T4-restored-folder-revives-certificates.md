@@ -41,4 +41,4 @@ A ban is about 185 B, counted, once on each link between units and once to its d
 ## Test
 `crates/sim/tests/cluster/bans.rs` covers the record. The gateway's tests are in `interop/test_tak_revocations.py`. That of a unit fails on `ab17874`. Those of a replacement and of a handset that is not yet checked replace the two open tests that showed the bug.
 The last also found that an answer which waited behind another handset's was never told that it waited. It now is.
-`a_unit_that_has_lost_the_ban_too_does_not_end_the_doubt` and `test_while_units_are_unheard_a_handset_answers_but_its_calls_are_marked_and_it_clears_none` cover the second doubt.
+`a_unit_that_has_lost_the_ban_too_does_not_end_the_doubt` and `test_while_units_are_unheard_a_handset_answers_but_clears_nothing` cover the second doubt.
