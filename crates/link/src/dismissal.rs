@@ -1,7 +1,7 @@
 //! What a unit sends in place of a welcome to a radio that it shuts out: a few bytes that tell it why.
 //!
 //! They go a piece for each hello, so that the unit keeps nothing for that radio. Only the radio can read them, but
-//! nothing here proves who sent them. A summons goes in the same pieces.
+//! nothing here proves who sent them. A summons and a protest go in the same pieces.
 
 use serde::{Deserialize, Serialize};
 

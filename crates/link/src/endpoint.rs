@@ -67,6 +67,8 @@ pub enum Incoming {
     Dismissed(Vec<u8>),
     /// What was given to [`Endpoint::summon`]. It may be from anyone.
     Summoned(Vec<u8>),
+    /// What was given to [`Endpoint::protest`]. It may be from anyone.
+    Protest(Vec<u8>),
     /// Nothing needs doing.
     Ignored,
     /// With a hint to send back, in case the sender is a neighbour from before our restart, or one that is set up wrong.
@@ -198,13 +200,22 @@ impl<T> Endpoint<T> {
 
     /// Tells a unit, or a device that has dialled us before, what it needs to dial us. Only that node can read it.
     pub fn summon(&mut self, peer: NodeId, news: &[u8]) -> Vec<Transmit> {
+        self.send_pieces(peer, news, |sealed| Packet::Summons(sealed))
+    }
+
+    /// Tells a unit that has dismissed us what it must still know of us.
+    pub fn protest(&mut self, unit: NodeId, news: &[u8]) -> Vec<Transmit> {
+        self.send_pieces(unit, news, |sealed| Packet::Protest(sealed))
+    }
+
+    fn send_pieces(&mut self, peer: NodeId, news: &[u8], packet: fn(&[u8]) -> Packet<'_>) -> Vec<Transmit> {
         let (key, heard_at) = match (self.identity.directory.key_to_dial(peer), self.links.get(&peer)) {
             (None, Some(link)) => (link.key, link.address),
             (key, _) => (key, None),
         };
         let seal = |piece: Piece| {
             let sealed = self.identity.seal_for(&key?, &postcard::to_stdvec(&piece).ok()?)?;
-            Some(Transmit { peer, heard_at, bytes: Packet::Summons(&sealed).to_bytes() })
+            Some(Transmit { peer, heard_at, bytes: packet(&sealed).to_bytes() })
         };
         Piece::all_of(news).filter_map(seal).collect()
     }
@@ -255,6 +266,7 @@ impl<T> Endpoint<T> {
             Packet::Terms(terms) => self.receive_terms(from, terms),
             Packet::Dismissal(sealed) => self.receive_piece(sealed, Incoming::Dismissed),
             Packet::Summons(sealed) => self.receive_piece(sealed, Incoming::Summoned),
+            Packet::Protest(sealed) => self.receive_piece(sealed, Incoming::Protest),
         };
         if matches!(incoming, Incoming::Frame { .. } | Incoming::Opened(_)) {
             self.retries.end(from);

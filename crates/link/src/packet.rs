@@ -21,6 +21,7 @@ const BECKON: u8 = 0xc3;
 const DISMISSAL: u8 = 0xc4;
 const HAIL: u8 = 0xc5;
 const INVITATION: u8 = 0xc6;
+const PROTEST: u8 = 0xce;
 const SUMMONS: u8 = 0xcf;
 
 /// Enough to tell a few things apart. It is no defence against a forger.
@@ -74,6 +75,8 @@ pub enum Packet<'a> {
     Dismissal(&'a [u8]),
     /// A piece of what a node must know before it can dial the sender.
     Summons(&'a [u8]),
+    /// A piece of a radio's answer to a dismissal.
+    Protest(&'a [u8]),
 }
 
 impl<'a> Packet<'a> {
@@ -101,6 +104,7 @@ impl<'a> Packet<'a> {
             TERMS => Self::Terms(rest),
             DISMISSAL => Self::Dismissal(rest),
             SUMMONS => Self::Summons(rest),
+            PROTEST => Self::Protest(rest),
             _ => return None,
         })
     }
@@ -127,6 +131,7 @@ impl<'a> Packet<'a> {
             Self::Terms(terms) => join(&[TERMS], terms),
             Self::Dismissal(sealed) => join(&[DISMISSAL], sealed),
             Self::Summons(sealed) => join(&[SUMMONS], sealed),
+            Self::Protest(sealed) => join(&[PROTEST], sealed),
             Self::Beckon(node) => join(&[BECKON], &node.0.to_be_bytes()),
             Self::Hail(ref reach) => join(&[HAIL], &reach.to_bytes()),
             Self::Invitation(node) => join(&[INVITATION], &node.0.to_be_bytes()),

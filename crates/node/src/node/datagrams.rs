@@ -33,7 +33,9 @@ impl Node {
             Incoming::Opened(peer) => self.open_exchange(peer),
             Incoming::Answer(welcome) if self.framer().dismisses(welcome.peer) => self.counters.handshakes_refused += 1,
             Incoming::Answer(welcome) => self.framer().transmit(welcome),
+            Incoming::Dismissed(reason) if self.framer().protests(&reason) => {}
             Incoming::Dismissed(reason) => self.replicator().receive_dismissal(&reason),
+            Incoming::Protest(enrolment) => self.replicator().receive_protest(&enrolment),
             Incoming::Summoned(news) => self.replicator().receive_summons(&news),
             Incoming::Reset(peer) => self.framer().seek_new_session(peer),
             Incoming::WornOut(peer) => {

@@ -152,6 +152,18 @@ impl Replicating<'_> {
         }
     }
 
+    /// The enrolment of a radio that can have no session in which to send it. Anyone can send one, so only its signature counts.
+    pub(crate) fn receive_protest(&mut self, enrolment: &[u8]) {
+        let is_of_retired = |amendment: &Amendment| {
+            amendment.is_well_formed(self.incident)
+                && amendment.newcomer().is_some_and(|new| self.replica.amendments.shut_out().contains(new.device.0))
+        };
+        match postcard::from_bytes(enrolment).ok().filter(is_of_retired).map(Arc::new) {
+            Some(enrolment) => self.receive_amendment(&enrolment, enrolment.id().device),
+            None => self.counters.signatures_refused += 1,
+        }
+    }
+
     /// A division that a device walks into must learn its name, or that it has been retired.
     pub(super) fn send_amendments_after(&mut self, device: NodeId, from: NodeId) {
         let (tree, amendments, crew) = (&self.incident.tree, &self.replica.amendments, self.replica.crew_of(device));

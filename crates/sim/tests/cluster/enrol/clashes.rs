@@ -181,20 +181,27 @@ fn a_name_that_is_shut_out_with_another_stays_in_the_roll_call() {
 }
 
 #[test]
-#[should_panic(expected = "bug 794")]
-fn open_a_name_whose_id_was_revoked_before_anyone_heard_of_it_is_told_of() {
-    let mut cluster = with_one_spare_id();
-    let old = cluster.snapshot("ic");
-    ["d1", "d2"].into_iter().for_each(|division| _ = cluster.cut(division));
-    let lost = enrol(&mut cluster, newcomer("Ash", CREW));
-    cluster.restart("ic", old);
-    cluster.heal();
-    cluster.run_for(MINUTE);
-    assert_eq!(enrol(&mut cluster, newcomer("Birch", CREW)).node, lost.node);
-    revoke(&mut cluster, "Birch");
-    cluster.run_for(MINUTE);
-    switch_on(&cluster, lost).run_for(&mut cluster, MINUTE);
-    assert_eq!(told(cluster.at("ic").status().doubts), ["shut_out_with_another: Ash"], "bug 794");
+fn a_name_whose_id_was_shut_out_before_anyone_heard_of_it_is_told_of() {
+    let replacing = enrolment(NewDevice { replace: true, ..newcomer("Birch", FAR_CREW) });
+    // A revocation has only the id, so it does not tell which name was meant.
+    for (shutting_out, names) in [(revocation("Birch"), "Ash Birch"), (replacing, "Ash")] {
+        let mut cluster = with_one_spare_id();
+        let old = cluster.snapshot("ic");
+        ["d1", "d2"].into_iter().for_each(|division| _ = cluster.cut(division));
+        let lost = enrol(&mut cluster, newcomer("Ash", CREW));
+        cluster.restart("ic", old);
+        cluster.heal();
+        cluster.run_for(MINUTE);
+        assert_eq!(enrol(&mut cluster, newcomer("Birch", CREW)).node, lost.node);
+        cluster.call("ic", shutting_out).unwrap();
+        cluster.run_for(MINUTE);
+        let mut radio = switch_on(&cluster, lost);
+        radio.run_for(&mut cluster, MINUTE);
+        assert_eq!(told(cluster.at("ic").status().doubts), [format!("shut_out_with_another: {names}")]);
+        assert!(radio.status().revoked);
+        revoke(&mut cluster, "Birch");
+        assert_eq!(told(cluster.at("ic").status().doubts), ["shut_out_with_another: Ash"]);
+    }
 }
 
 #[test]
