@@ -88,3 +88,12 @@ Two tests in `open_deadlines` show what is left, and are expected to fail. Each 
 - `open_a_restarted_unit_whose_long_uplink_keeps_failing_is_current_in_a_minute`.
 - `open_a_whole_incident_on_long_links_settles_in_a_minute_after_a_restart`, which has 2 s of delay. With 600 ms, on half-duplex 9.6 kbps that loses 40%,
   such a restart was late in 2 runs of 3 under a busy load, and in none of 6 under a light one.
+
+## Swarm seed 39
+It has links of 9.6 kbps and about 280 orders. `ic` starts on its own disk as `d1` starts on an empty one. Over 12 other seeds it was late once, both before and after crews came to answer cancellations.
+That change redrew seed 39 itself: `ic` was then ready after 59 s in place of 53, too late for its summary to reach every device. It passed again at `307b8d4b`, with nothing done to speed it up.
+
+A trace of the late run's items showed this. From 10 to 35 s, `d1-s1` filled its uplink with about 11 kB of other divisions' orders. Its second comparison of orders began at 31 s,
+and `d1` was ready at 53 s. From 40 s on, most of what `d1` sent to `ic` and to `d1-s1` was backfill.
+
+Sending those early strays in the `Archive` class was built, and gained nothing: over seeds 39 to 50, `ic` was ready after 49 s on average, against 46 s without it. Holding backfill until a link is level has not been tried.
