@@ -6,8 +6,8 @@ use schemars::{JsonSchema, Schema, json_schema};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Answer, Capabilities, Cleared, CommandKind, Doubt, Enrolled, EventClass, Maydays, Partial, Placement, Position,
-    Readings, Revoked, Summaries, Tallies, Whereabouts,
+    Answer, Capabilities, Cleared, CommandKind, Doubt, Enrolled, EventClass, Maydays, NetStatus, Partial, Placement,
+    Position, Readings, Revoked, Summaries, Tallies, Whereabouts,
 };
 
 /// The answer to a [`Request`](crate::Request). Over HTTP, the body is the value inside.
@@ -80,6 +80,8 @@ pub struct Status {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub posts: Vec<Superior>,
     pub links: Vec<LinkStatus>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub nets: Vec<NetStatus>,
     pub counters: BTreeMap<String, u64>,
     /// The units that this node has not heard from since it started. What lies behind them may be missing or old.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]

@@ -125,9 +125,9 @@ export class Contact {
   links() {
     const rank = (/** @type {Link} */ link) => ["post", "parent", "child", "spare"].indexOf(link.role);
     const links = this.status.links.toSorted((a, b) => rank(a) - rank(b));
-    const head = ["Link", "State", "Out", "In", "Round trip"].map((title) => h("th", { scope: "col" }, title));
     const rows = links.map((link) => linkRow(link, this.#feed.at));
-    return h("table.links", {}, h("thead", {}, h("tr", {}, head)), h("tbody", {}, rows));
+    const nets = this.status.nets?.map(netRow);
+    return [nets && table(["Net", "Radio", "Heard"], nets), table(["Link", "State", "Out", "In", "Round trip"], rows)];
   }
 }
 
@@ -174,5 +174,28 @@ function linkRow(link, at) {
     way(link.loss_out, link.kbps_out),
     way(link.loss_in, link.kbps_in),
     h("td", {}, link.up && link.rtt_ms !== null ? `${number(link.rtt_ms)} ms` : "–"),
+  );
+}
+
+/**
+ * @param {string[]} titles
+ * @param {Child[]} rows
+ */
+function table(titles, rows) {
+  const head = titles.map((title) => h("th", { scope: "col" }, title));
+  return h("table.links", {}, h("thead", {}, h("tr", {}, head)), h("tbody", {}, rows));
+}
+
+/** @param {import("./types.js").Net} net */
+function netRow({ role, head, channel, heard, address, connected, busy }) {
+  const state = connected
+    ? [h("span.good", {}, "✓ Connected"), h("small", {}, `at least ${Math.round(busy * 100)}% busy`)]
+    : h("strong.bad", {}, address ? "✕ Unplugged" : "✕ None");
+  return h(
+    "tr",
+    { key: role },
+    h("th", { scope: "row" }, quoted(head), h("small", {}, role, channel && [", channel ", quoted(channel)])),
+    h("td", {}, state),
+    h("td", {}, heard.length > 0 ? [number(heard.length), h("small", {}, names(heard))] : "No one"),
   );
 }

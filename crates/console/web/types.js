@@ -20,6 +20,15 @@
  * @property {number} kbps_out
  * @property {number} kbps_in
  *
+ * @typedef {object} Net
+ * @property {"parent" | "own" | "standby"} role
+ * @property {string} head
+ * @property {string | null} channel
+ * @property {string[]} heard
+ * @property {string | null} address
+ * @property {boolean} connected
+ * @property {number} busy
+ *
  * @typedef {object} Status
  * @property {string} node
  * @property {string} tier
@@ -29,6 +38,7 @@
  * @property {{unit: string, in_reach: boolean}[]} chain
  * @property {{unit: string, in_reach: boolean}[]} [posts]
  * @property {Link[]} links
+ * @property {Net[]} [nets]
  * @property {Record<string, number>} counters
  * @property {string[]} [unheard]
  * @property {string[]} [clashes]

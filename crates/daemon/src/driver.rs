@@ -183,6 +183,7 @@ impl Driver {
                 Output::Reply(MONITORS_REQUEST, Ok(Reply::Status(status))) => self.monitor.look(status),
                 Output::Reply(id, mut reply) => {
                     if let Ok(Reply::Status(status)) = &mut reply {
+                        self.modems.describe(status);
                         status.counters.extend(
                             self.counters()
                                 .into_iter()

@@ -482,6 +482,7 @@ impl Model {
             fingerprint: String::new(),
             chain: Vec::new(),
             links: Vec::new(),
+            nets: Vec::new(),
             counters: BTreeMap::new(),
             clashes: Vec::new(),
             revoked: false,

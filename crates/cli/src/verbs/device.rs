@@ -3,7 +3,7 @@
 use anyhow::Result;
 use echelon_api::{
     Answer, CommandKind, CommandState, CommandsQuery, CursorQuery, EntryType, Inbox, InboxEntry, NewAnswer, Placement,
-    RepeatReason, Request, Stale, StateFilter, Tallies,
+    RepeatReason, Request, Stale, StateFilter, Status, Tallies,
 };
 
 use super::caveats::{ORDERS_MAY_BE_MISSING, warn_if_isolated, warn_if_node_is_stale, warn_if_rewound};
@@ -42,7 +42,8 @@ pub fn inbox(args: InboxArgs) -> Result<()> {
         // The entries are shown even if the node fails in between.
         let query = CommandsQuery { unit: None, state: Some(StateFilter::All), stale: Some(Stale::Ok) };
         let held = call!(session, Request::Tallies(query) => Tallies).ok();
-        feed.print(inbox.entries.iter().map(|entry| row(entry, held.as_ref())))
+        let status = session.status().ok();
+        feed.print(inbox.entries.iter().map(|entry| row(entry, held.as_ref(), status.as_ref())))
     };
     session.show(&inbox, |inbox| {
         print(inbox)?;
@@ -61,9 +62,15 @@ pub fn inbox(args: InboxArgs) -> Result<()> {
     }
 }
 
-fn row(entry: &InboxEntry, held: Option<&Tallies>) -> [String; 5] {
+/// It goes by the crew that the device is in, as a reassignment that was overridden would name the wrong channel.
+fn tuning(status: Option<&Status>, crew: &str) -> Option<String> {
+    Some(format!("Turn your radio to channel {}.", status?.channel_in(crew)?))
+}
+
+fn row(entry: &InboxEntry, held: Option<&Tallies>, status: Option<&Status>) -> [String; 5] {
     let fate = held.filter(|_| entry.entry_type != EntryType::Cancelled).and_then(|held| fate(entry, held));
-    let text = order_text(&entry.text, entry.to.as_deref(), fate.or(remark(entry)));
+    let mut text = order_text(&entry.text, entry.to.as_deref(), fate.or(remark(entry)));
+    text.extend(entry.to.iter().filter_map(|crew| tuning(status, crew)).map(|words| format!(" {words}")));
     [word(entry.entry_type), entry.id.clone(), entry.issuer.clone(), word(entry.kind), text]
 }
 
@@ -123,7 +130,10 @@ pub struct MoveArgs {
 pub fn move_to(args: MoveArgs) -> Result<()> {
     let session = args.session.open()?;
     let placed = call!(session, Request::Place(Placement { crew: args.crew }) => Placed)?;
-    session.show(&placed, |placed| line(format_args!("Joined {}", placed.crew)))
+    session.show(&placed, |placed| {
+        line(format_args!("Joined {}", placed.crew))?;
+        tuning(session.status().ok().as_ref(), &placed.crew).map_or(Ok(()), line)
+    })
 }
 
 #[derive(clap::Args)]

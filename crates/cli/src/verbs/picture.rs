@@ -1,7 +1,7 @@
 //! `status`, `console`, `roster`, `summary` and `positions`
 
 use anyhow::Result;
-use echelon_api::{Feature, LinkStatus, ReadingSummary, Request, UnitQuery, body_of};
+use echelon_api::{Feature, LinkStatus, NetStatus, ReadingSummary, Request, UnitQuery, body_of};
 
 use super::StaleArg;
 use super::caveats::{
@@ -38,6 +38,10 @@ pub fn status(args: SessionArgs) -> Result<()> {
         ask_holder(status)?;
         warn_if_stale(false, &status.unheard)?;
         line("")?;
+        if !status.nets.is_empty() {
+            table(["NET OF", "RADIO", "CHANNEL", "MODEM", "BUSY", "HEARD"], status.nets.iter().map(net_row))?;
+            line("")?;
+        }
         let head = ["PEER", "ROLE", "UP", "SILENT", "ROUND TRIP", "LOSS OUT", "LOSS IN", "KBPS OUT", "KBPS IN"];
         table(head, status.links.iter().map(link_row))?;
         line("")?;
@@ -54,8 +58,28 @@ pub fn console(args: SessionArgs) -> Result<()> {
     session.show(&serde_json::json!({ "link": link }), |_| line(&link))
 }
 
+fn percent(share: f64) -> String {
+    format!("{:.0}%", share * 100.0)
+}
+
+fn net_row(net: &NetStatus) -> [String; 6] {
+    let modem = match net.address {
+        Some(_) if net.connected => "connected",
+        Some(_) => "UNPLUGGED",
+        None => "none given",
+    };
+    let heard = if net.heard.is_empty() { "no one".to_owned() } else { net.heard.join(", ") };
+    [
+        net.head.clone(),
+        net.role.clone(),
+        net.channel.clone().unwrap_or_default(),
+        modem.to_owned(),
+        percent(net.busy),
+        heard,
+    ]
+}
+
 fn link_row(link: &LinkStatus) -> [String; 9] {
-    let percent = |share: f64| format!("{:.0}%", share * 100.0);
     [
         link.peer.clone(),
         link.role.clone(),

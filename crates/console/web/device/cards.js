@@ -45,6 +45,7 @@ export function orderCard(order, reason, { status, at, answers }) {
   const given = order.accepted > 0 ? "accepted" : order.unable > 0 ? "unable" : undefined;
   const problem = answers.problem(id, given);
   const repeat = isStanding && !unmoved && !isFormer && reason && REPEATS[reason];
+  const channel = status.nets?.find(({ head }) => head === order.to)?.channel;
   const isGrave = kind === "evacuate" && !isFormer;
   // An order that has its answer has been read, if only on another screen.
   const isNews = isStanding ? !given || unmoved : state !== "expired" || kind === "evacuate";
@@ -64,6 +65,7 @@ export function orderCard(order, reason, { status, at, answers }) {
         "If you are still where they are, or this differs from your crew's orders, ask your crew boss now.",
       ),
     text && h("p.words", { key: "words" }, quoted(text)),
+    channel && h("p.repeat", { key: "channel" }, "Turn your radio to channel ", quoted(channel), "."),
     repeat && h("p.repeat", { key: "repeat" }, repeat),
     isStanding && reason !== "order_unknown" && unorderedNote(order),
     note && h("p", { key: "note" }, h("b", {}, note)),

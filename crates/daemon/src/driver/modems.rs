@@ -4,6 +4,7 @@
 
 mod address;
 mod line;
+mod usage;
 
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
@@ -13,6 +14,7 @@ use std::thread;
 use std::time::Duration;
 
 pub use address::ModemAddress;
+use echelon_api::{Doubt, Status};
 use echelon_incident::{NetSettings, Role, SettingError, Settings, Tier};
 use echelon_kiss::{Decoder, Frame, TIME_UNIT_US};
 use echelon_node::Micros;
@@ -21,6 +23,7 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use tokio::sync::oneshot;
 use tracing::{info, warn};
+use usage::Usage;
 
 use crate::clock::now;
 use crate::monitor::Hush;
@@ -46,7 +49,7 @@ impl Modems {
     /// It leaves with the next [`Self::flush`].
     pub fn queue(&mut self, role: Role, bytes: Vec<u8>) {
         if let Some(modem) = self.0.iter_mut().find(|modem| modem.role == role) {
-            modem.queued.push(Frame::Data(bytes));
+            modem.queued.push(bytes);
         }
     }
 
@@ -63,10 +66,18 @@ impl Modems {
         if ready.count() > 0 { Poll::Ready(()) } else { Poll::Pending }
     }
 
-    /// The address of the radio in this role, and whether its modem is open.
-    pub fn state(&self, role: Role) -> Option<(&ModemAddress, bool)> {
-        let modem = self.0.iter().find(|modem| modem.role == role)?;
-        Some((&modem.address, matches!(modem.state, State::Open(_))))
+    /// Adds what only the modems know.
+    pub fn describe(&self, status: &mut Status) {
+        for net in &mut status.nets {
+            let Some(modem) = self.0.iter().find(|modem| modem.role.name() == net.role) else { continue };
+            (net.address, net.connected, net.busy) =
+                (Some(modem.address.to_string()), modem.is_open(), modem.usage.busy);
+            if !net.connected {
+                let text =
+                    format!("The radio for the net of {} does not answer. Check its cable and its power.", net.head);
+                status.doubts.push(Doubt::new("radio_unplugged", text));
+            }
+        }
     }
 
     /// None without a radio.
@@ -115,7 +126,8 @@ struct Modem {
     key_up_units: u8,
     payload_max: usize,
     state: State,
-    queued: Vec<Frame>,
+    queued: Vec<Vec<u8>>,
+    usage: Usage,
     outages: u64,
     unsent: u64,
     garbled: u64,
@@ -183,6 +195,7 @@ impl Modem {
             key_up_units: ((net.key_up_ms * 1e3 / TIME_UNIT_US as f64) as u8).max(1),
             payload_max: usize::from(net.mtu) - HEADER_BYTES,
             queued: Vec::new(),
+            usage: Usage::new(net),
             outages: 0,
             unsent: 0,
             garbled: 0,
@@ -190,9 +203,14 @@ impl Modem {
         }
     }
 
+    fn is_open(&self) -> bool {
+        matches!(self.state, State::Open(_))
+    }
+
     fn flush(&mut self, now: Micros) -> io::Result<()> {
-        let mut frames = std::mem::take(&mut self.queued);
-        let count = frames.len() as u64;
+        self.usage.review(now);
+        let queued = std::mem::take(&mut self.queued);
+        let count = queued.len() as u64;
         self.unsent += count;
         if matches!(self.state, State::Closed) {
             self.state = State::opening(self.role, self.address.clone(), None, false);
@@ -202,6 +220,8 @@ impl Modem {
             let has_stalled = now - connection.written_at > PATIENCE.as_micros() as Micros;
             return if has_stalled { Err(io::Error::other("the modem takes no more bytes")) } else { Ok(()) };
         }
+        self.usage.sent(queued.iter().map(Vec::len));
+        let mut frames = Vec::from_iter(queued.into_iter().map(Frame::Data));
         if now >= connection.settings_due {
             connection.settings_due = now + SETTINGS_EVERY;
             // The modem must not wait by chance, and its usual tail would cover the next station's turn.
@@ -224,7 +244,10 @@ impl Modem {
                     line.and_then(|line| Connection::new(line, self.payload_max)).map_or(State::Closed, State::Open);
                 Ok(0)
             }
-            State::Open(connection) => ready!(connection.poll_receive(context, |bytes| take(self.role, bytes))),
+            State::Open(connection) => ready!(connection.poll_receive(context, |bytes| {
+                self.usage.heard(now(), bytes.len());
+                take(self.role, bytes);
+            })),
         };
         match outcome {
             Ok(garbled) => self.count_garbled(garbled),

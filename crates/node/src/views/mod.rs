@@ -8,6 +8,7 @@ mod link_rates;
 mod listing;
 mod maydays;
 mod members;
+mod nets;
 mod orders;
 mod overview;
 mod page;

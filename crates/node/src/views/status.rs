@@ -72,6 +72,7 @@ impl View<'_> {
             chain: self.replica.units_above().filter(|_| parent.is_some()).map(superior).collect(),
             posts: self.posts(),
             links: self.peers.iter().map(link).collect(),
+            nets: self.nets(),
             counters: self
                 .counters
                 .by_name()
@@ -92,6 +93,7 @@ impl View<'_> {
                 .chain(self.clash_doubts(&self.replica.placed_in(self.me)))
                 .chain(self.saver.doubt_of_unplaced_values())
                 .chain(self.doubts_of_store())
+                .chain(self.doubt_of_channel())
                 .collect(),
         }
     }

@@ -75,6 +75,7 @@ impl StandIns {
                 state: if self.never_ready == Some(node) { NodeState::CatchingUp } else { NodeState::Ready },
                 chain: Vec::new(),
                 links: Vec::new(),
+                nets: Vec::new(),
                 counters: BTreeMap::new(),
                 clashes: Vec::new(),
                 revoked: false,

@@ -21,7 +21,7 @@ fn device(address: &str) -> Modems {
 
 impl Modems {
     async fn until_open_is(&mut self, is_open: bool) {
-        while self.state(Role::Child).unwrap().1 != is_open {
+        while self.0[0].is_open() != is_open {
             poll_fn(|context| self.poll_receive(context, |_, bytes| panic!("{bytes:?} was no whole frame"))).await;
         }
     }

@@ -1,0 +1,56 @@
+//! The nets that this node belongs on. Whatever drives it adds the state of each radio.
+
+use std::cmp::Ordering;
+
+use echelon_api::{Doubt, NetStatus};
+use echelon_incident::{NodeId, Role};
+
+use super::View;
+use crate::peer::DEAD_AFTER;
+
+impl View<'_> {
+    pub(super) fn nets(&self) -> Vec<NetStatus> {
+        let net = |role: Role| {
+            let head = self.name(self.head_of(role)?);
+            let heard = self.peers.keys().filter(|&&id| self.is_on_net(id, role) && self.is_heard(id));
+            let (channel, heard) =
+                (self.channel_of(&head).map(str::to_owned), heard.map(|&id| self.name(id)).collect());
+            Some(NetStatus { role: role.to_string(), head, channel, heard, ..NetStatus::default() })
+        };
+        Role::ALL.into_iter().filter_map(net).collect()
+    }
+
+    /// A radio does not say what channel it is on.
+    pub(super) fn doubt_of_channel(&self) -> Option<Doubt> {
+        let has_listened = self.now - self.started_at > DEAD_AFTER.at(self.replica.path_period);
+        let crew = self.head_of(Role::Child).filter(|&crew| self.is_device && has_listened && !self.is_heard(crew))?;
+        let name = self.name(crew);
+        let channel =
+            self.channel_of(&name).map_or_else(|| "that crew's channel".to_owned(), |label| format!("channel {label}"));
+        Some(Doubt::new("maybe_wrong_channel", format!("This radio can't hear {name}. Check that it is on {channel}.")))
+    }
+
+    fn head_of(&self, role: Role) -> Option<NodeId> {
+        let head = self.incident.settings.net_of(&self.incident.tree, self.me, role)?;
+        if role == Role::Child { self.replica.parent() } else { Some(head) }
+    }
+
+    fn channel_of(&self, head: &str) -> Option<&str> {
+        self.incident.settings.net.as_ref()?.channels.label(head)
+    }
+
+    fn is_heard(&self, id: NodeId) -> bool {
+        let confirmed_at = self.endpoint.session(id).filter(|session| session.has_heard()).map(|it| it.confirmed_at());
+        self.peers.get(&id).is_some_and(|peer| peer.is_up(self.now, confirmed_at))
+    }
+
+    fn is_on_net(&self, id: NodeId, role: Role) -> bool {
+        let (tree, stood_by) = (&self.incident.tree, self.head_of(Role::Standby));
+        role == match tree.tier(id).cmp(&tree.tier(self.me)) {
+            Ordering::Less => Role::Child,
+            Ordering::Equal if Some(id) == stood_by => Role::Standby,
+            Ordering::Greater if self.replica.parent_of(id) == stood_by => Role::Standby,
+            _ => Role::Head,
+        }
+    }
+}
