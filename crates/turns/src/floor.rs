@@ -1,0 +1,68 @@
+//! Which caller has the channel. Each round names the next caller, in the order of their ids. If that one does not begin, the
+//! others wait a random time, or two that had collided once would do so for ever.
+
+use std::collections::BTreeMap;
+
+use echelon_incident::NodeId;
+
+use crate::timing::Timing;
+use crate::{MILLISECOND, SECOND, Time};
+
+/// A caller that has not been heard for this long, and as long again for each of the others, has stopped.
+const RIVAL_FOR: Time = 2 * SECOND;
+const RIVALS_MAX: usize = 64;
+/// By then, two frames of the caller that was named would have been heard.
+const HANDED_OVER_WITHIN: Time = 300 * MILLISECOND;
+
+pub(crate) struct Floor {
+    timing: Timing,
+    /// The other callers, and when each was last heard to call.
+    rivals: BTreeMap<NodeId, Time>,
+    /// When the last round of another's ends.
+    pub taken_until: Time,
+    is_ours_next: bool,
+    /// From 0 to 1, drawn again for each round.
+    luck: f64,
+}
+
+impl Floor {
+    pub fn new(timing: Timing, taken_until: Time) -> Self {
+        Self { timing, rivals: BTreeMap::new(), taken_until, is_ours_next: true, luck: 0.0 }
+    }
+
+    pub fn callers(&self) -> Time {
+        self.rivals.len() as Time + 1
+    }
+
+    fn forget_stopped(&mut self, now: Time) {
+        let lasts = self.timing.scaled(RIVAL_FOR) * self.callers();
+        self.rivals.retain(|_, at| now - *at < lasts);
+    }
+
+    pub fn hear_call(&mut self, now: Time, from: NodeId, is_ours_next: bool, luck: f64) {
+        self.forget_stopped(now);
+        if self.rivals.len() < RIVALS_MAX || self.rivals.contains_key(&from) {
+            self.rivals.insert(from, now);
+        }
+        (self.is_ours_next, self.luck) = (is_ours_next, luck);
+    }
+
+    /// For a round of ours. Returns who is next.
+    pub fn hand_on(&mut self, now: Time, me: NodeId, luck: f64) -> Option<NodeId> {
+        self.forget_stopped(now);
+        let next = self.rivals.range(me..).chain(&self.rivals).map(|(&id, _)| id).next();
+        (self.is_ours_next, self.luck) = (next.is_none(), luck);
+        next
+    }
+
+    /// A random wait, which keeps callers that don't know of each other out of step.
+    pub fn jitter(&self) -> Time {
+        (self.timing.scaled(HANDED_OVER_WITHIN) as f64 * self.luck) as Time
+    }
+
+    /// When we may begin a round, if our last ends at this time.
+    pub fn free_at(&self, ours_until: Time) -> Time {
+        let wait = self.timing.scaled(HANDED_OVER_WITHIN) as f64 * (1.0 + self.luck * self.callers() as f64);
+        self.taken_until.max(ours_until) + if self.is_ours_next { 0 } else { wait as Time }
+    }
+}

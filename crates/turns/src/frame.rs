@@ -1,0 +1,154 @@
+//! The bytes of a frame on a net.
+
+use echelon_incident::{NodeId, Role};
+use serde::{Deserialize, Serialize};
+
+use crate::Size;
+
+/// Sealed bytes for one station, or with no addressee for all who can read them.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Letter {
+    pub to: Option<NodeId>,
+    pub bytes: Vec<u8>,
+}
+
+/// Which part of a letter that is too long for one frame.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Part {
+    /// A check of the whole letter.
+    pub of: [u8; 2],
+    pub index: u8,
+    pub count: u8,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub(crate) struct Call {
+    /// From when this frame is heard until the first turn.
+    pub lead_ms: u32,
+    /// After each turn.
+    pub gap_ms: u8,
+    /// How long a station may wait for a turn, in quarters of a second.
+    pub period: u8,
+    /// The caller that has the channel after this round.
+    pub next: Option<NodeId>,
+    pub turns: Vec<(NodeId, Size)>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(crate) struct Frame {
+    /// The head of the sender's net.
+    pub net: NodeId,
+    pub from: NodeId,
+    pub role: Role,
+    /// The turn that the sender would like next, and whether it would like that soon.
+    pub wish: Size,
+    pub has_more: bool,
+    /// Whether the sender's head is not serving it, so that the standby should.
+    pub is_lost: bool,
+    /// How long the round lasts from when this frame is heard, in steps.
+    pub taken: u8,
+    pub call: Option<Call>,
+    pub letters: Vec<(Letter, Option<Part>)>,
+}
+
+/// It tells damage and other programs' frames from ours. It is no defence against a forger.
+pub(crate) fn check(bytes: &[u8]) -> [u8; 2] {
+    *blake3::hash(bytes).as_bytes().first_chunk().expect("a hash is longer")
+}
+
+fn put(bytes: &mut Vec<u8>, value: impl Serialize) {
+    postcard::to_io(&value, bytes).expect("numbers and bytes serialise");
+}
+
+fn take<'a, T: Deserialize<'a>>(bytes: &mut &'a [u8]) -> Option<T> {
+    let (value, rest) = postcard::take_from_bytes(bytes).ok()?;
+    *bytes = rest;
+    Some(value)
+}
+
+fn code(node: Option<NodeId>) -> u64 {
+    node.map_or(0, |node| u64::from(node.0) + 1)
+}
+
+fn node(code: u64) -> Option<NodeId> {
+    code.checked_sub(1).map(|id| NodeId(id as u32))
+}
+
+impl Letter {
+    fn write(&self, part: Option<Part>, bytes: &mut Vec<u8>) {
+        put(bytes, (code(self.to) << 1 | u64::from(part.is_some())) + 1);
+        part.into_iter().for_each(|part| put(bytes, part));
+        put(bytes, &self.bytes);
+    }
+
+    /// With its address and its length.
+    pub(crate) fn length(&self, part: Option<Part>) -> usize {
+        let mut bytes = Vec::new();
+        self.write(part, &mut bytes);
+        bytes.len()
+    }
+}
+
+impl Call {
+    fn write(&self, bytes: &mut Vec<u8>) {
+        let mut last = 0;
+        let step = |&(station, size): &(NodeId, Size)| {
+            (i64::from(station.0) - std::mem::replace(&mut last, station.0.into())) << 2 | size as i64
+        };
+        let steps: Vec<i64> = self.turns.iter().map(step).collect();
+        put(bytes, (self.lead_ms, self.gap_ms, self.period, code(self.next), steps));
+    }
+
+    fn read(bytes: &mut &[u8]) -> Option<Self> {
+        let (lead_ms, gap_ms, period, next, steps): (_, _, _, _, Vec<i64>) = take(bytes)?;
+        let mut last = 0u32;
+        let turn = |step: i64| {
+            last = last.wrapping_add((step >> 2) as u32);
+            (NodeId(last), Size::ALL[(step & 3) as usize])
+        };
+        Some(Self { lead_ms, gap_ms, period, next: node(next), turns: steps.into_iter().map(turn).collect() })
+    }
+}
+
+impl Frame {
+    /// Modems drop shorter ones.
+    pub const BYTES_MIN: usize = 15;
+    const CHECK_BYTES: usize = 2;
+
+    fn unpadded(&self) -> Vec<u8> {
+        let flags = u8::from(self.has_more) | u8::from(self.is_lost) << 1 | u8::from(self.call.is_some()) << 2;
+        // With an odd first byte, no modem takes it for AX.25.
+        let mut bytes = vec![1 | (self.role as u8) << 1 | (self.wish as u8) << 3 | flags << 5];
+        put(&mut bytes, (self.net, self.from, self.taken));
+        self.call.iter().for_each(|call| call.write(&mut bytes));
+        self.letters.iter().for_each(|(letter, part)| letter.write(*part, &mut bytes));
+        bytes
+    }
+
+    /// Before any padding.
+    pub fn length(&self) -> usize {
+        self.unpadded().len() + Self::CHECK_BYTES
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes = self.unpadded();
+        bytes.resize(bytes.len().max(Self::BYTES_MIN - Self::CHECK_BYTES), 0);
+        bytes.extend(check(&bytes));
+        bytes
+    }
+
+    pub fn parse(bytes: &[u8]) -> Option<Self> {
+        let (mut bytes, _) = bytes.split_last_chunk().filter(|&(body, sum)| check(body) == *sum)?;
+        let (first, net, from, taken): (u8, _, _, _) = take(&mut bytes)?;
+        let [is_ours, has_more, is_lost, has_call] = [0, 5, 6, 7].map(|bit| first >> bit & 1 == 1);
+        let role = *Role::ALL.get(usize::from(first >> 1 & 3)).filter(|_| is_ours)?;
+        let call = if has_call { Some(Call::read(&mut bytes)?) } else { None };
+        let mut letters = Vec::new();
+        while let Some(head) = take::<u64>(&mut bytes).and_then(|head| head.checked_sub(1)) {
+            let part = if head & 1 == 1 { Some(take(&mut bytes)?) } else { None };
+            letters.push((Letter { to: node(head >> 1), bytes: take::<&[u8]>(&mut bytes)?.to_vec() }, part));
+        }
+        let wish = Size::ALL[usize::from(first >> 3 & 3)];
+        Some(Self { net, from, role, wish, has_more, is_lost, taken, call, letters })
+    }
+}
